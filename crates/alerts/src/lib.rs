@@ -1,0 +1,1 @@
+//! Stores rules and alerts, counts matches and delivers notifications.

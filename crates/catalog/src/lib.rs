@@ -1,0 +1,1 @@
+//! The record of what is indexed, kept in the bucket.

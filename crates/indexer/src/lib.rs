@@ -1,0 +1,1 @@
+//! Finds new log files, indexes them and commits the result.

@@ -1,0 +1,1 @@
+//! Stand-in store, log generator, oracle, benchmarks and promise checker.

@@ -1,0 +1,55 @@
+//! Log files and their blocks.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{SourceId, TimeRange, Timestamp};
+
+/// Names one attempt at indexing one version of a file. Hiding it hides all of that attempt's blocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FileId(pub u64);
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FileVersion {
+    /// Every read of the file is conditional on this.
+    pub etag: String,
+    pub size: u64,
+    pub modified: Timestamp,
+}
+
+impl FileVersion {
+    /// Uploading the same bytes again moves `modified` and nothing else.
+    pub fn same_content(&self, other: &Self) -> bool {
+        self.etag == other.etag && self.size == other.size
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FileRef {
+    pub id: FileId,
+    pub source: SourceId,
+    /// Relative to the source's URL.
+    pub key: String,
+    pub version: FileVersion,
+}
+
+/// A run of whole records of one file, and all that is needed to read it alone.
+///
+/// Each block may also have a *sidecar* in its segment: a gzip window, or a copy of the block.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlockInfo {
+    pub file: Arc<FileRef>,
+    /// Counts from 1.
+    pub first_record: u64,
+    pub records: u32,
+    /// Uncompressed size.
+    pub bytes: u32,
+    /// The tightest range that holds every record's time.
+    pub time: TimeRange,
+    /// What to fetch of the log file. Empty when the sidecar is a copy.
+    pub raw: Range<u64>,
+    /// How to resume decompressing and parsing here. Only `spoor-records` reads it.
+    pub resume: Vec<u8>,
+}

@@ -1,0 +1,17 @@
+//! The nouns that every other crate shares. Nothing here does I/O.
+
+mod alert;
+mod environment;
+mod file;
+mod object;
+mod segment;
+mod source;
+mod time;
+
+pub use alert::{Alert, AlertBatchMeta, AlertId, Level, RuleInfo};
+pub use environment::{Clock, Environment, SystemClock};
+pub use file::{BlockInfo, FileId, FileRef, FileVersion};
+pub use object::{ObjectId, ObjectKind, Seq};
+pub use segment::{SegmentId, SegmentMeta};
+pub use source::{CopyPolicy, DateOrder, LogSource, ReadSettings, Source, SourceId, SourceSettings};
+pub use time::{TimeRange, Timestamp};

@@ -1,0 +1,63 @@
+//! Names of the immutable objects in the index area.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Environment;
+
+/// The position of a commit in the catalog's one order.
+pub type Seq = u64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum ObjectKind {
+    Segment,
+    Alerts,
+    /// A large value that a catalog register points to, such as the rule set.
+    Blob,
+}
+
+impl ObjectKind {
+    pub const ALL: [Self; 3] = [Self::Segment, Self::Alerts, Self::Blob];
+
+    pub fn folder(self) -> &'static str {
+        match self {
+            Self::Segment => "segments",
+            Self::Alerts => "alerts",
+            Self::Blob => "blobs",
+        }
+    }
+}
+
+/// Names one immutable object. No name is ever used for two different contents.
+///
+/// `born` is the catalog position that the writer knew when it began. The catalog refuses commits that
+/// name objects born before its upload fence, so older objects that it does not know are safe to delete
+/// whatever any clock says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ObjectId {
+    pub born: Seq,
+    pub random: u64,
+}
+
+impl ObjectId {
+    pub fn new(environment: &Environment, born: Seq) -> Self {
+        Self { born, random: environment.random() }
+    }
+
+    /// The key below the index area. The random part leads, because S3 limits requests per prefix.
+    pub fn key(self, kind: ObjectKind) -> String {
+        format!("{}/{:02x}/{self}", kind.folder(), self.random >> 56)
+    }
+
+    pub fn from_key(key: &str) -> Option<Self> {
+        let (random, born) = key.rsplit('/').next()?.split_once('-')?;
+        Some(Self { born: born.parse().ok()?, random: u64::from_str_radix(random, 16).ok()? })
+    }
+}
+
+impl fmt::Display for ObjectId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}-{}", self.random, self.born)
+    }
+}

@@ -1,0 +1,73 @@
+//! A place that holds log files, and the user's settings for it.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Timestamp;
+
+/// Never reused, so a source that is removed and added again starts afresh.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SourceId(pub u32);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Source {
+    pub id: SourceId,
+    pub name: String,
+    pub url: String,
+    pub added_at: Timestamp,
+    pub settings: SourceSettings,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct SourceSettings {
+    pub read: ReadSettings,
+    pub retention_days: Option<u32>,
+    /// Routes rules to this source, in place of what is recognised from each record.
+    pub logsource: Option<LogSource>,
+    /// From the name that rules use to the name in the records.
+    pub field_map: BTreeMap<String, String>,
+    pub sqs_queue_url: Option<String>,
+}
+
+/// Overrides for what is otherwise recognised from a file's content.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ReadSettings {
+    pub format: Option<String>,
+    pub time_field: Option<String>,
+    /// A `strptime` layout.
+    pub time_format: Option<String>,
+    /// For times that carry no offset. UTC if unset.
+    pub timezone: Option<String>,
+    pub date_order: Option<DateOrder>,
+    pub copy: CopyPolicy,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum DateOrder {
+    DayFirst,
+    MonthFirst,
+}
+
+/// When the index keeps a compressed copy of the logs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum CopyPolicy {
+    /// Only for files that cannot be read well in place.
+    #[default]
+    Auto,
+    /// For buckets whose files expire.
+    Always,
+}
+
+/// Sigma's description of a kind of log.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(default)]
+pub struct LogSource {
+    pub product: Option<String>,
+    pub category: Option<String>,
+    pub service: Option<String>,
+}

@@ -1,0 +1,1 @@
+//! One node: its services, its HTTP API and its page.

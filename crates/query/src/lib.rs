@@ -1,0 +1,1 @@
+//! The query language, its matcher and its aggregates.

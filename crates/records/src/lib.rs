@@ -1,0 +1,1 @@
+//! Turns log files into blocks of records with fields and times.

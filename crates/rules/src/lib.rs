@@ -1,0 +1,1 @@
+//! Compiles detection rules and matches them against records.

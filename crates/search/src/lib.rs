@@ -1,0 +1,1 @@
+//! Runs a query across nodes and worker processes.

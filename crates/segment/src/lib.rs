@@ -1,0 +1,1 @@
+//! The index format: building, probing and merging segments.

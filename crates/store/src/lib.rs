@@ -1,0 +1,1 @@
+//! Object storage: S3 or a directory, with hedged reads.

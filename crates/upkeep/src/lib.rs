@@ -1,0 +1,1 @@
+//! Merging, retention and collection of unused objects.
