@@ -1,0 +1,236 @@
+//! A directory as a store: durable writes, and compare-and-swap that holds across processes.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+use std::{fmt, fs};
+
+use async_trait::async_trait;
+use futures::stream::BoxStream;
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::{
+    CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
+    ObjectStoreExt, PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+};
+
+use crate::OpenError;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Directory(LocalFileSystem);
+
+impl Directory {
+    pub(crate) fn open(path: PathBuf) -> Result<Self, OpenError> {
+        if let Err(cause) = fs::read_dir(&path) {
+            return Err(OpenError::Directory { path, cause });
+        }
+        Ok(Self(LocalFileSystem::new_with_prefix(path)?.with_fsync(true)))
+    }
+
+    /// Takes no lock, since a process that is paused while it holds one would stop every other writer.
+    ///
+    /// A writer stages its bytes, deletes what every other writer has staged, checks the version, and
+    /// renames. Of two writers that pass the check with the same version, the one that staged later
+    /// has deleted the other's file, so at most one rename succeeds.
+    async fn compare_and_swap(
+        &self,
+        location: &Path,
+        payload: PutPayload,
+        expected: String,
+    ) -> Result<PutResult> {
+        let target = self.0.path_to_filesystem(location)?;
+        loop {
+            self.check_version(location, &expected).await?;
+            let (path, bytes) = (target.clone(), payload.clone());
+            let staged = blocking(move || Staged::write(path, &bytes)).await?;
+            self.check_version(location, &expected).await?;
+            if let Some(e_tag) = blocking(move || staged.publish()).await? {
+                return Ok(PutResult { e_tag: Some(e_tag), version: None, extensions: Default::default() });
+            }
+            tokio::time::sleep(Duration::from_micros(rand::random_range(0..4000))).await;
+        }
+    }
+
+    async fn check_version(&self, location: &Path, expected: &str) -> Result<()> {
+        match self.0.head(location).await {
+            Ok(meta) if meta.e_tag.as_deref() == Some(expected) => Ok(()),
+            Ok(_) | Err(Error::NotFound { .. }) => Err(Error::Precondition {
+                path: location.to_string(),
+                source: "it has another version".into(),
+            }),
+            Err(error) => Err(error),
+        }
+    }
+}
+
+async fn blocking<T: Send + 'static>(work: impl FnOnce() -> io::Result<T> + Send + 'static) -> Result<T> {
+    let done = tokio::task::spawn_blocking(work).await?;
+    done.map_err(|cause| Error::Generic { store: "directory", source: cause.into() })
+}
+
+/// A durable file beside its target, named `target#digits` so that listings pass over it.
+struct Staged {
+    path: PathBuf,
+    target: PathBuf,
+    e_tag: String,
+}
+
+impl Staged {
+    fn write(target: PathBuf, payload: &PutPayload) -> io::Result<Self> {
+        let stem = format!("{}#0", target.display());
+        let path = PathBuf::from(format!("{stem}{}", rand::random::<u64>()));
+        let mut file = File::create_new(&path)?;
+        let mut staged = Self { path, target, e_tag: String::new() };
+        payload.iter().try_for_each(|bytes| file.write_all(bytes))?;
+        // A version is inode, time and size. Inodes are reused and file times are coarse, so the
+        // time is made to rise with every write.
+        let after_previous = fs::metadata(&staged.target)?.modified()? + Duration::from_micros(1);
+        file.set_modified(SystemTime::now().max(after_previous))?;
+        file.sync_all()?;
+        staged.e_tag = e_tag(&file.metadata()?)?;
+        for entry in fs::read_dir(staged.folder())? {
+            let rival = entry?.path();
+            if rival != staged.path && rival.to_string_lossy().starts_with(&stem) {
+                unless_missing(fs::remove_file(rival))?;
+            }
+        }
+        Ok(staged)
+    }
+
+    /// The new version, or `None` if a rival deleted the staged file first.
+    fn publish(self) -> io::Result<Option<String>> {
+        if !unless_missing(fs::rename(&self.path, &self.target))? {
+            return Ok(None);
+        }
+        File::open(self.folder())?.sync_all()?;
+        Ok(Some(self.e_tag.clone()))
+    }
+
+    fn folder(&self) -> &std::path::Path {
+        self.target.parent().expect("an object lies inside the store's directory")
+    }
+}
+
+impl Drop for Staged {
+    fn drop(&mut self) {
+        let _ = fs::remove_file(&self.path);
+    }
+}
+
+fn unless_missing(result: io::Result<()>) -> io::Result<bool> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+        other => other.map(|()| true),
+    }
+}
+
+/// The version that `LocalFileSystem` reports. Asking it after the rename could give a later writer's.
+fn e_tag(metadata: &fs::Metadata) -> io::Result<String> {
+    let inode = std::os::unix::fs::MetadataExt::ino(metadata);
+    let modified = metadata.modified()?.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+    Ok(format!("\"{inode:x}-{:x}-{:x}\"", modified.as_micros(), metadata.len()))
+}
+
+impl fmt::Display for Directory {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+#[async_trait]
+impl ObjectStore for Directory {
+    async fn put_opts(&self, location: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
+        match options.mode {
+            PutMode::Update(version) => {
+                self.compare_and_swap(location, payload, version.e_tag.unwrap_or_default()).await
+            }
+            _ => self.0.put_opts(location, payload, options).await,
+        }
+    }
+
+    async fn put_multipart_opts(
+        &self,
+        to: &Path,
+        options: PutMultipartOptions,
+    ) -> Result<Box<dyn MultipartUpload>> {
+        self.0.put_multipart_opts(to, options).await
+    }
+
+    async fn get_opts(&self, location: &Path, options: GetOptions) -> Result<GetResult> {
+        self.0.get_opts(location, options).await
+    }
+
+    fn delete_stream(&self, locations: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
+        self.0.delete_stream(locations)
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        self.0.list(prefix)
+    }
+
+    fn list_with_offset(
+        &self,
+        prefix: Option<&Path>,
+        offset: &Path,
+    ) -> BoxStream<'static, Result<ObjectMeta>> {
+        self.0.list_with_offset(prefix, offset)
+    }
+
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+        self.0.list_with_delimiter(prefix).await
+    }
+
+    async fn copy_opts(&self, from: &Path, to: &Path, options: CopyOptions) -> Result<()> {
+        self.0.copy_opts(from, to, options).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::UpdateVersion;
+
+    use super::*;
+
+    async fn increment(store: &Directory, path: &Path) {
+        loop {
+            let read = store.get(path).await.unwrap();
+            let version = UpdateVersion { e_tag: read.meta.e_tag.clone(), version: None };
+            let count = u64::from_le_bytes(read.bytes().await.unwrap()[..].try_into().unwrap());
+            let next = (count + 1).to_le_bytes().to_vec();
+            match store.put_opts(path, next.into(), PutMode::Update(version).into()).await {
+                Ok(_) => return,
+                Err(error) => assert!(matches!(error, Error::Precondition { .. }), "{error}"),
+            }
+        }
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn racing_writers_lose_no_update() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = Directory::open(folder.path().into()).unwrap();
+        let path = Path::from("counter");
+        store.put(&path, vec![0; 8].into()).await.unwrap();
+        let writers = (0..6).map(|_| {
+            let (store, path) = (store.clone(), path.clone());
+            tokio::spawn(async move {
+                for _ in 0..25 {
+                    increment(&store, &path).await;
+                }
+            })
+        });
+        futures::future::try_join_all(writers).await.unwrap();
+        assert_eq!(store.get(&path).await.unwrap().bytes().await.unwrap()[..], 150u64.to_le_bytes());
+    }
+
+    #[tokio::test]
+    async fn a_writer_paused_before_its_rename_blocks_nobody_and_cannot_win() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = Directory::open(folder.path().into()).unwrap();
+        let path = Path::from("counter");
+        store.put(&path, vec![0; 8].into()).await.unwrap();
+        let paused = Staged::write(store.0.path_to_filesystem(&path).unwrap(), &vec![9; 8].into()).unwrap();
+        increment(&store, &path).await;
+        assert_eq!(paused.publish().unwrap(), None);
+    }
+}

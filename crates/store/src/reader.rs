@@ -1,0 +1,176 @@
+//! Reads that are retried, hedged and counted.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use object_store::path::Path;
+use object_store::{Error, GetOptions};
+use serde::{Deserialize, Serialize};
+
+use crate::{Hedger, Store};
+
+/// The pauses before each further try.
+pub(crate) const RETRY_PAUSES: [Duration; 5] = [
+    Duration::ZERO,
+    Duration::from_millis(20),
+    Duration::from_millis(100),
+    Duration::from_millis(400),
+    Duration::from_millis(1500),
+];
+
+/// What an object of unknown size is taken to weigh when deciding that it is late.
+const WHOLE_OBJECT_BYTES_GUESS: u64 = 4 << 20;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum ReadError {
+    #[error("deleted")]
+    Missing,
+    #[error("changed")]
+    Changed,
+    #[error("archived")]
+    Archived,
+    #[error("access denied: {0}")]
+    Denied(String),
+    /// The only kind that may pass by itself.
+    #[error("store unavailable: {0}")]
+    Unavailable(String),
+}
+
+impl From<Error> for ReadError {
+    fn from(error: Error) -> Self {
+        let message = error.to_string();
+        match error {
+            Error::NotFound { .. } => Self::Missing,
+            Error::Precondition { .. } => Self::Changed,
+            Error::PermissionDenied { .. } if message.contains("InvalidObjectState") => Self::Archived,
+            Error::PermissionDenied { .. } | Error::Unauthenticated { .. } => Self::Denied(message),
+            _ => Self::Unavailable(message),
+        }
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct ReadCounters {
+    requests: AtomicU64,
+    hedges: AtomicU64,
+    bytes: AtomicU64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadTotals {
+    /// Hedges and retries included.
+    pub requests: u64,
+    pub hedges: u64,
+    pub bytes: u64,
+}
+
+impl ReadCounters {
+    pub fn totals(&self) -> ReadTotals {
+        ReadTotals {
+            requests: self.requests.load(Relaxed),
+            hedges: self.hedges.load(Relaxed),
+            bytes: self.bytes.load(Relaxed),
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct Reader {
+    store: Store,
+    hedger: Arc<Hedger>,
+    counters: Arc<ReadCounters>,
+}
+
+/// A reader with a hedger and counters of its own.
+impl From<Store> for Reader {
+    fn from(store: Store) -> Self {
+        Self::new(store, Arc::default(), Arc::default())
+    }
+}
+
+impl Reader {
+    pub fn new(store: Store, hedger: Arc<Hedger>, counters: Arc<ReadCounters>) -> Self {
+        Self { store, hedger, counters }
+    }
+
+    pub fn store(&self) -> &Store {
+        &self.store
+    }
+
+    pub fn totals(&self) -> ReadTotals {
+        self.counters.totals()
+    }
+
+    /// The bytes in `range`; fewer only if the object ends sooner. An empty range makes no request.
+    pub async fn range(
+        &self,
+        path: &Path,
+        range: Range<u64>,
+        if_match: Option<&str>,
+    ) -> Result<Bytes, ReadError> {
+        if range.is_empty() {
+            return Ok(Bytes::new());
+        }
+        let bytes = range.end - range.start;
+        let options = GetOptions {
+            range: Some(range.into()),
+            if_match: if_match.map(str::to_owned),
+            ..Default::default()
+        };
+        self.read(path, options, bytes).await
+    }
+
+    pub async fn whole(&self, path: &Path) -> Result<Bytes, ReadError> {
+        self.read(path, GetOptions::default(), WHOLE_OBJECT_BYTES_GUESS).await
+    }
+
+    async fn read(&self, path: &Path, options: GetOptions, bytes: u64) -> Result<Bytes, ReadError> {
+        let mut pauses = RETRY_PAUSES.into_iter();
+        loop {
+            let result = self.hedger.run(bytes, |hedge| self.attempt(path, options.clone(), hedge)).await;
+            match (result, pauses.next()) {
+                (Err(ReadError::Unavailable(_)), Some(pause)) => tokio::time::sleep(pause).await,
+                (result, _) => return result,
+            }
+        }
+    }
+
+    async fn attempt(&self, path: &Path, options: GetOptions, hedge: bool) -> Result<Bytes, ReadError> {
+        self.counters.requests.fetch_add(1, Relaxed);
+        self.counters.hedges.fetch_add(hedge.into(), Relaxed);
+        let reply = self.store.get_opts(path, options).await?;
+        let promised = reply.range.end - reply.range.start;
+        let body = reply.bytes().await?;
+        self.counters.bytes.fetch_add(body.len() as u64, Relaxed);
+        if body.len() as u64 != promised {
+            return Err(ReadError::Unavailable(format!("got {} of {promised} bytes", body.len())));
+        }
+        Ok(body)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::ObjectStoreExt;
+    use object_store::memory::InMemory;
+
+    use super::*;
+    use crate::testing::{Faults, FaultyStore};
+
+    #[tokio::test(start_paused = true)]
+    async fn errors_are_retried_and_lasting_causes_are_named() {
+        let (inner, path) = (Arc::new(InMemory::new()), Path::from("a"));
+        let e_tag = inner.put(&path, "0123456789".into()).await.unwrap().e_tag;
+        let store: Store = Arc::new(FaultyStore::new(inner, 1, Faults { error_rate: 0.2, ..Faults::s3() }));
+        let reader = Reader::from(store);
+        for _ in 0..100 {
+            assert_eq!(reader.range(&path, 2..5, e_tag.as_deref()).await.unwrap(), "234");
+        }
+        assert!(reader.totals().requests > 100);
+        assert_eq!(reader.range(&path, 2..5, Some("other")).await, Err(ReadError::Changed));
+        assert_eq!(reader.whole(&Path::from("b")).await, Err(ReadError::Missing));
+    }
+}

@@ -1,0 +1,157 @@
+//! A store that misbehaves from a seed, on `tokio::time`, for tests and simulations.
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use object_store::path::Path;
+use object_store::{
+    CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore, PutMode,
+    PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+};
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use crate::Store;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Faults {
+    /// Medians of a log-normal distribution whose p99 is 3.2 times as long.
+    pub read_latency: Duration,
+    pub write_latency: Duration,
+    /// The share of requests that fail. Half of the failed writes are applied all the same.
+    pub error_rate: f64,
+    /// The share of requests that take `stall` longer.
+    pub stall_rate: f64,
+    pub stall: Duration,
+    /// Every request fails, and none is applied.
+    pub cut_off: bool,
+    pub ignores_conditions: bool,
+}
+
+impl Faults {
+    pub fn s3() -> Self {
+        Self {
+            read_latency: Duration::from_millis(26),
+            write_latency: Duration::from_millis(62),
+            ..Self::default()
+        }
+    }
+}
+
+/// Clones share their faults. A write that has been sent is applied even if its caller is dropped.
+#[derive(Clone, Debug)]
+pub struct FaultyStore {
+    inner: Store,
+    state: Arc<Mutex<(Faults, StdRng)>>,
+}
+
+struct Fate {
+    /// The request takes effect between these two waits.
+    outward: Duration,
+    back: Duration,
+    applied: bool,
+    answered: bool,
+}
+
+impl FaultyStore {
+    pub fn new(inner: Store, seed: u64, faults: Faults) -> Self {
+        Self { inner, state: Arc::new(Mutex::new((faults, StdRng::seed_from_u64(seed)))) }
+    }
+
+    pub fn set_faults(&self, faults: Faults) {
+        self.state.lock().0 = faults;
+    }
+
+    fn draw(&self, write: bool) -> Fate {
+        let (faults, random) = &mut *self.state.lock();
+        let normal = (0..12).map(|_| random.random::<f64>()).sum::<f64>() - 6.0;
+        let median = if write { faults.write_latency } else { faults.read_latency };
+        let stall = if random.random_bool(faults.stall_rate) { faults.stall } else { Duration::ZERO };
+        let total = median.mul_f64((0.5 * normal).exp()) + stall;
+        let outward = total.mul_f64(random.random());
+        let answered = !faults.cut_off && !random.random_bool(faults.error_rate);
+        let applied = answered || (!faults.cut_off && random.random());
+        Fate { outward, back: total.saturating_sub(outward), applied, answered }
+    }
+
+    async fn read<T>(&self, request: impl Future<Output = Result<T>>) -> Result<T> {
+        self.draw(false).befall(request).await
+    }
+
+    async fn write<T: Send + 'static>(
+        &self,
+        request: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        tokio::spawn(self.draw(true).befall(request)).await?
+    }
+}
+
+impl Fate {
+    async fn befall<T>(self, request: impl Future<Output = Result<T>>) -> Result<T> {
+        tokio::time::sleep(self.outward).await;
+        let result = if self.applied { Some(request.await) } else { None };
+        tokio::time::sleep(self.back).await;
+        let injected = || Err(Error::Generic { store: "faulty", source: "injected error".into() });
+        result.filter(|_| self.answered).unwrap_or_else(injected)
+    }
+}
+
+impl fmt::Display for FaultyStore {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "faulty {}", self.inner)
+    }
+}
+
+#[async_trait]
+impl ObjectStore for FaultyStore {
+    async fn put_opts(
+        &self,
+        location: &Path,
+        payload: PutPayload,
+        mut options: PutOptions,
+    ) -> Result<PutResult> {
+        if self.state.lock().0.ignores_conditions {
+            options.mode = PutMode::Overwrite;
+        }
+        let (inner, location) = (self.inner.clone(), location.clone());
+        self.write(async move { inner.put_opts(&location, payload, options).await }).await
+    }
+
+    async fn put_multipart_opts(
+        &self,
+        to: &Path,
+        options: PutMultipartOptions,
+    ) -> Result<Box<dyn MultipartUpload>> {
+        self.read(self.inner.put_multipart_opts(to, options)).await
+    }
+
+    async fn get_opts(&self, location: &Path, options: GetOptions) -> Result<GetResult> {
+        self.read(self.inner.get_opts(location, options)).await
+    }
+
+    fn delete_stream(&self, locations: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
+        let (store, inner) = (self.clone(), self.inner.clone());
+        let batch = async move { Ok(inner.delete_stream(locations).collect::<Vec<_>>().await) };
+        stream::once(async move { store.write(batch).await.map(stream::iter) }).try_flatten().boxed()
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        let (store, prefix) = (self.clone(), prefix.cloned());
+        stream::once(async move { store.read(async { Ok(store.inner.list(prefix.as_ref())) }).await })
+            .try_flatten()
+            .boxed()
+    }
+
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+        self.read(self.inner.list_with_delimiter(prefix)).await
+    }
+
+    async fn copy_opts(&self, from: &Path, to: &Path, options: CopyOptions) -> Result<()> {
+        self.read(self.inner.copy_opts(from, to, options)).await
+    }
+}
