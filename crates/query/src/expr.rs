@@ -1,0 +1,168 @@
+//! The expression tree that queries and Sigma rules both compile to.
+
+use std::cmp::Ordering;
+
+use serde::{Deserialize, Serialize};
+use spoor_records::FieldPath;
+
+use crate::Pattern;
+use crate::text::{Network, Number};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Expr {
+    /// True when empty.
+    And(Vec<Expr>),
+    /// False when empty.
+    Or(Vec<Expr>),
+    Not(Box<Expr>),
+    Leaf(Leaf),
+}
+
+impl Expr {
+    pub const TRUE: Self = Self::And(Vec::new());
+    pub const FALSE: Self = Self::Or(Vec::new());
+
+    pub fn anywhere(test: Test) -> Self {
+        Self::Leaf(Leaf { field: None, test })
+    }
+
+    pub fn field(field: FieldPath, test: Test) -> Self {
+        Self::Leaf(Leaf { field: Some(field), test })
+    }
+
+    /// The conjunction, with nested conjunctions flattened and a lone term unwrapped.
+    pub fn all(terms: impl IntoIterator<Item = Self>) -> Self {
+        let mut flat = Vec::new();
+        for term in terms {
+            match term {
+                Self::And(inner) => flat.extend(inner),
+                other => flat.push(other),
+            }
+        }
+        if flat.len() == 1 { flat.remove(0) } else { Self::And(flat) }
+    }
+
+    /// The disjunction, with nested disjunctions flattened and a lone term unwrapped.
+    pub fn any(terms: impl IntoIterator<Item = Self>) -> Self {
+        let mut flat = Vec::new();
+        for term in terms {
+            match term {
+                Self::Or(inner) => flat.extend(inner),
+                other => flat.push(other),
+            }
+        }
+        if flat.len() == 1 { flat.remove(0) } else { Self::Or(flat) }
+    }
+
+    pub fn negated(self) -> Self {
+        match self {
+            Self::Not(inner) => *inner,
+            other => Self::Not(Box::new(other)),
+        }
+    }
+
+    pub fn for_each_leaf<'a>(&'a self, visit: &mut impl FnMut(&'a Leaf)) {
+        match self {
+            Self::And(terms) | Self::Or(terms) => terms.iter().for_each(|term| term.for_each_leaf(visit)),
+            Self::Not(inner) => inner.for_each_leaf(visit),
+            Self::Leaf(leaf) => visit(leaf),
+        }
+    }
+}
+
+/// Holds if any one value of the field passes the test; with no field, if any one piece of the record does.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Leaf {
+    pub field: Option<FieldPath>,
+    pub test: Test,
+}
+
+/// A test that is tied to neither end of the value also looks at the keys and values inside an object.
+/// The only text test that a null passes is the word or whole value `null`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Test {
+    Pattern(Pattern),
+    /// Found anywhere in the value unless it anchors itself. Flags are inline, as in `(?i)`.
+    Regex(String),
+    /// An address of the network is the whole value, or stands anywhere in it.
+    Network {
+        network: Network,
+        whole: bool,
+    },
+    /// This name or a subdomain stands in the value. Case folded, with no dot at either end.
+    Domain(String),
+    /// The value is a number, or a string that holds just one, and compares so with this one.
+    Compare(Comparison, Number),
+    /// The field is there, even if null.
+    Exists,
+    /// The field is missing, or holds nothing but null.
+    Null,
+    /// The value relates so to some value of another field of the same record.
+    FieldRef {
+        other: FieldPath,
+        relation: Relation,
+        case_sensitive: bool,
+    },
+    /// The value is a time, and this part of it compares so with the number.
+    TimePart {
+        unit: TimeUnit,
+        comparison: Comparison,
+        value: i64,
+    },
+    /// The record was read as this format, by `Record::format`. The field plays no part.
+    Format(String),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Comparison {
+    Less,
+    LessOrEqual,
+    Equal,
+    NotEqual,
+    GreaterOrEqual,
+    Greater,
+}
+
+impl Comparison {
+    /// `ordering` is that of the record's value against the query's.
+    pub fn holds(self, ordering: Ordering) -> bool {
+        match self {
+            Self::Less => ordering.is_lt(),
+            Self::LessOrEqual => ordering.is_le(),
+            Self::Equal => ordering.is_eq(),
+            Self::NotEqual => ordering.is_ne(),
+            Self::GreaterOrEqual => ordering.is_ge(),
+            Self::Greater => ordering.is_gt(),
+        }
+    }
+
+    pub fn symbol(self) -> &'static str {
+        match self {
+            Self::Less => "<",
+            Self::LessOrEqual => "<=",
+            Self::Equal => "=",
+            Self::NotEqual => "!=",
+            Self::GreaterOrEqual => ">=",
+            Self::Greater => ">",
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Relation {
+    Equals,
+    Contains,
+    StartsWith,
+    EndsWith,
+}
+
+/// A part of a time, as it is written in the record. `Week` is the ISO week; `Day` is the day of the month.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum TimeUnit {
+    Minute,
+    Hour,
+    Day,
+    Week,
+    Month,
+    Year,
+}

@@ -1,0 +1,103 @@
+//! Letters, digits and case, over bytes that need not be valid UTF-8.
+
+/// A letter or digit of any script.
+#[inline]
+pub fn is_word_char(c: char) -> bool {
+    c.is_alphanumeric()
+}
+
+/// The character that starts at `at`. None at the end, or where the bytes are not valid UTF-8.
+#[inline]
+pub fn char_at(bytes: &[u8], at: usize) -> Option<char> {
+    let width = match *bytes.get(at)? {
+        byte @ ..0x80 => return Some(byte.into()),
+        0xc2..=0xdf => 2,
+        0xe0..=0xef => 3,
+        _ => 4,
+    };
+    str::from_utf8(bytes.get(at..at + width)?).ok()?.chars().next()
+}
+
+/// The character that ends at `at`. None at the start, or where the bytes are not valid UTF-8.
+#[inline]
+pub fn char_before(bytes: &[u8], at: usize) -> Option<char> {
+    let last = *bytes.get(at.checked_sub(1)?)?;
+    if last.is_ascii() {
+        return Some(last.into());
+    }
+    (2..=at.min(4)).find_map(|width| char_at(bytes, at - width).filter(|c| c.len_utf8() == width))
+}
+
+/// Whether a letter or digit starts at `at`.
+#[inline]
+pub fn word_at(bytes: &[u8], at: usize) -> bool {
+    char_at(bytes, at).is_some_and(is_word_char)
+}
+
+/// Whether a letter or digit ends at `at`.
+#[inline]
+pub fn word_before(bytes: &[u8], at: usize) -> bool {
+    char_before(bytes, at).is_some_and(is_word_char)
+}
+
+/// The one character that stands for all cases of `c`.
+///
+/// ASCII and the rest never mix (the Kelvin sign is not a `k`), so a search that ignores ASCII case alone
+/// finds every spelling of ASCII text. A letter stays a letter.
+#[inline]
+pub fn fold_char(c: char) -> char {
+    if c.is_ascii() { c.to_ascii_lowercase() } else { fold_beyond_ascii(c) }
+}
+
+fn fold_beyond_ascii(c: char) -> char {
+    fn single(mut mapped: impl ExactSizeIterator<Item = char>) -> Option<char> {
+        if mapped.len() == 1 { mapped.next().filter(|c| !c.is_ascii()) } else { None }
+    }
+    // Going through the capital joins letters with two small forms, such as σ and ς.
+    let upper = single(c.to_uppercase()).unwrap_or(c);
+    single(upper.to_lowercase()).unwrap_or(c)
+}
+
+pub fn fold(text: &str) -> String {
+    text.chars().map(fold_char).collect()
+}
+
+/// Appends the folded text, whose length may differ. Invalid UTF-8 is copied as it is.
+#[inline]
+pub fn fold_into(bytes: &[u8], out: &mut Vec<u8>) {
+    if bytes.is_ascii() {
+        out.extend(bytes.iter().map(u8::to_ascii_lowercase));
+        return;
+    }
+    for chunk in bytes.utf8_chunks() {
+        for c in chunk.valid().chars() {
+            match c.is_ascii() {
+                true => out.push(c.to_ascii_lowercase() as u8),
+                false => out.extend_from_slice(fold_beyond_ascii(c).encode_utf8(&mut [0; 4]).as_bytes()),
+            }
+        }
+        out.extend_from_slice(chunk.invalid());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn folding_keeps_what_the_index_and_prefilters_rely_on() {
+        for c in '\0'..=char::MAX {
+            let folded = fold_char(c);
+            assert_eq!(folded.is_ascii(), c.is_ascii(), "{c:?}");
+            assert_eq!(is_word_char(folded), is_word_char(c), "{c:?}");
+            assert_eq!(fold_char(folded), folded, "{c:?}");
+        }
+        assert_eq!(fold("ΟΔΥΣΣΕΥΣ Ärger ẞ"), fold("οδυσσευς äRGER ß"));
+    }
+
+    #[test]
+    fn invalid_utf8_is_not_a_letter() {
+        assert!(word_before("é".as_bytes(), 2) && word_at("é".as_bytes(), 0));
+        assert!(!word_before(b"a\xe9", 2) && !word_at(b"\xe9a", 0) && !word_before(b"\xc3\xa9\xa9", 3));
+    }
+}
