@@ -1,0 +1,27 @@
+//! Why the catalog could not answer.
+
+use crate::Refusal;
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum CatalogError {
+    /// Trying again later may work.
+    #[error("the catalog is unavailable: {0}")]
+    Unavailable(String),
+    #[error("the catalog is damaged: {0}")]
+    Corrupt(String),
+    /// An object that an older head named is gone. A newer head may no longer need it.
+    #[error("the catalog object {0} is missing")]
+    Missing(String),
+    #[error("the index already has a catalog")]
+    AlreadyExists,
+}
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum CommitError {
+    /// The command had no effect.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// The command may have had its effect, or may yet. Leave its uploads to the collector.
+    #[error("the catalog did not confirm the change: {0}")]
+    Unknown(String),
+}

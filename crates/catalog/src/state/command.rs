@@ -1,0 +1,156 @@
+//! What can be asked of the catalog, and how it answers.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use spoor_model::{
+    AlertBatchMeta, FileId, FileRef, ObjectId, SegmentId, SegmentMeta, Seq, SourceId, SourceSettings,
+    TimeRange, Timestamp,
+};
+
+use super::as_json;
+
+/// Each takes effect whole or not at all. Upload the objects that it names first.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    /// Find its ID afterwards with [`Snapshot::source_named`](super::Snapshot::source_named).
+    AddSource {
+        name: String,
+        url: String,
+        #[serde(with = "as_json")]
+        settings: SourceSettings,
+    },
+    UpdateSource {
+        id: SourceId,
+        #[serde(with = "as_json")]
+        settings: SourceSettings,
+    },
+    /// Its blocks stay in segments until merges drop them; readers skip sources that a snapshot lacks.
+    RemoveSource {
+        id: SourceId,
+    },
+    /// Succeeds without effect if the ledger already holds exactly these file IDs.
+    Publish {
+        files: Vec<PublishedFile>,
+        segments: Vec<SegmentMeta>,
+        alerts: Vec<AlertBatchMeta>,
+    },
+    /// Takes a file out of the ledger and hides its lines, if the ledger still holds it under `id`.
+    ForgetFile {
+        source: SourceId,
+        key: String,
+        id: FileId,
+    },
+    /// `dropped` are the hidden files that the output leaves out. It inherits the rest, so a file that
+    /// was hidden during the merge stays hidden. With no output, the inputs are simply retired.
+    Merge {
+        inputs: Vec<SegmentId>,
+        output: Option<SegmentMeta>,
+        dropped: Vec<FileId>,
+    },
+    MarkDamaged {
+        segment: SegmentId,
+        cause: String,
+    },
+    /// Gives up the source's lines before `from`. The bound never moves back.
+    Retain {
+        source: SourceId,
+        from: Timestamp,
+    },
+    /// From now on, refuses commits that bring objects born before this. The fence never moves back.
+    FenceUploads {
+        born_before: Seq,
+    },
+    /// Forgets what was retired at or before `through`, after which its objects may be deleted.
+    Forget {
+        through: Seq,
+    },
+    /// Changes registers and records alerts, if every register is at its expected version.
+    Transact {
+        registers: Vec<RegisterUpdate>,
+        alerts: Vec<AlertBatchMeta>,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PublishedFile {
+    pub file: FileRef,
+    /// The ID that the ledger must hold for this key; `None` if it must hold none.
+    pub replaces: Option<FileId>,
+    pub outcome: FileOutcome,
+    /// Those of the commit's alert batches that hold matches of this file.
+    pub alerts: Vec<ObjectId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FileOutcome {
+    /// `log_bytes` is the uncompressed size.
+    Indexed {
+        records: u64,
+        log_bytes: u64,
+        time: TimeRange,
+    },
+    Failed {
+        cause: String,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RegisterUpdate {
+    pub name: String,
+    /// The version that the register must have; `None` if it must not exist.
+    pub expected: Option<Seq>,
+    pub change: RegisterChange,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RegisterChange {
+    /// Only checks the version.
+    Keep,
+    /// Blobs that the register no longer names are retired. A blob belongs to one register.
+    Set {
+        value: Bytes,
+        blobs: Vec<ObjectId>,
+    },
+    Delete,
+}
+
+impl RegisterUpdate {
+    /// Every node holds every register, so anything larger belongs in a blob.
+    pub const MAX_VALUE_BYTES: usize = 1 << 20;
+
+    /// Sets a value that names no blobs.
+    pub fn set(name: impl Into<String>, expected: Option<Seq>, value: impl Into<Bytes>) -> Self {
+        let change = RegisterChange::Set { value: value.into(), blobs: Vec::new() };
+        Self { name: name.into(), expected, change }
+    }
+
+    pub fn delete(name: impl Into<String>, expected: Seq) -> Self {
+        Self { name: name.into(), expected: Some(expected), change: RegisterChange::Delete }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Committed {
+    /// Snapshots from here on hold the command's effect. It is the new version of each register set.
+    pub seq: Seq,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("there is already a source named `{0}`")]
+    SourceExists(String),
+    #[error("source {} does not exist", .0.0)]
+    UnknownSource(SourceId),
+    /// The IDs of the offered files whose ledger entry is not what they expected to replace.
+    #[error("{} of the files were recorded by someone else meanwhile", .0.len())]
+    FilesChanged(Vec<FileId>),
+    #[error("segment {0} is not live")]
+    SegmentGone(SegmentId),
+    /// The collector may have deleted it. Upload it again under a new ID.
+    #[error("object {0} was begun too long ago")]
+    Fenced(ObjectId),
+    #[error("`{0}` was changed by someone else meanwhile")]
+    RegisterChanged(String),
+    #[error("{0}")]
+    Invalid(String),
+}

@@ -1,0 +1,23 @@
+//! The state machine. Nothing here does I/O or reads a clock.
+
+mod command;
+mod rows;
+mod snapshot;
+
+pub use command::{Command, Committed, FileOutcome, PublishedFile, Refusal, RegisterChange, RegisterUpdate};
+pub use rows::{AlertPosition, FileEntry, RecordedBatch};
+pub use snapshot::{Register, Retired, Segment, Snapshot, SourceState, SourceTotals};
+
+/// Stores a value as JSON inside a binary format, so that it can gain fields.
+mod as_json {
+    use serde::de::DeserializeOwned;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    pub fn serialize<T: Serialize, S: Serializer>(value: &T, serializer: S) -> Result<S::Ok, S::Error> {
+        serde_json::to_string(value).map_err(serde::ser::Error::custom)?.serialize(serializer)
+    }
+
+    pub fn deserialize<'de, T: DeserializeOwned, D: Deserializer<'de>>(input: D) -> Result<T, D::Error> {
+        serde_json::from_str(&String::deserialize(input)?).map_err(serde::de::Error::custom)
+    }
+}

@@ -1,0 +1,179 @@
+//! The part of the catalog that every node holds in memory, as of one commit.
+
+use std::ops::Bound;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rpds::RedBlackTreeMapSync as Map;
+use serde::{Deserialize, Serialize};
+use spoor_model::{FileId, ObjectId, ObjectKind, SegmentId, SegmentMeta, Seq, Source, SourceId, Timestamp};
+
+use super::{AlertPosition, as_json};
+
+/// Immutable. Successive snapshots share all that did not change, so they are cheap to derive and keep.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub(super) seq: Seq,
+    pub(super) sources: Map<SourceId, SourceState>,
+    pub(super) sources_added: u32,
+    pub(super) segments: Map<SegmentId, Segment>,
+    /// By the commit that retired them.
+    pub(super) retired: Map<Seq, Vec<Retired>>,
+    pub(super) registers: Map<String, Register>,
+    pub(super) alert_batches: AlertPosition,
+    pub(super) alerts: u64,
+    pub(super) upload_fence: Seq,
+    pub(super) forgotten_through: Seq,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourceState {
+    #[serde(with = "as_json")]
+    pub source: Arc<Source>,
+    pub totals: SourceTotals,
+    /// Earlier lines were given up. `Timestamp::MIN` if none were.
+    pub retained_from: Timestamp,
+}
+
+/// Sums over the current version of every file in the ledger. Retention does not lower them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourceTotals {
+    pub files_indexed: u64,
+    pub files_failed: u64,
+    pub records: u64,
+    /// Uncompressed size of the indexed files.
+    pub log_bytes: u64,
+    /// Their size in the bucket.
+    pub stored_bytes: u64,
+    /// When a file was last published, by the leader's clock.
+    pub last_published: Option<Timestamp>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Segment {
+    pub meta: Arc<SegmentMeta>,
+    /// Files whose blocks must be skipped, in the order they were hidden. Some may have no block here.
+    pub hidden: Vec<FileId>,
+    /// Why it cannot be read, if it was found damaged.
+    pub damaged: Option<String>,
+    /// The commit that made it live.
+    pub added: Seq,
+    /// When that was, by the leader's clock.
+    pub added_at: Timestamp,
+    /// The commit that hid each of `hidden`.
+    pub(super) hidden_since: Vec<Seq>,
+}
+
+/// Objects that only snapshots before `seq` name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retired {
+    pub seq: Seq,
+    /// By the leader's clock.
+    pub at: Timestamp,
+    pub kind: ObjectKind,
+    pub objects: Vec<ObjectId>,
+    /// The segment as it last was, unless these are blobs.
+    pub segment: Option<Segment>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Register {
+    /// The commit that last set it.
+    pub version: Seq,
+    pub value: Bytes,
+    pub blobs: Vec<ObjectId>,
+}
+
+impl Snapshot {
+    pub fn seq(&self) -> Seq {
+        self.seq
+    }
+
+    /// In order of ID.
+    pub fn sources(&self) -> impl Iterator<Item = &SourceState> {
+        self.sources.values()
+    }
+
+    pub fn source(&self, id: SourceId) -> Option<&SourceState> {
+        self.sources.get(&id)
+    }
+
+    pub fn source_named(&self, name: &str) -> Option<&SourceState> {
+        self.sources().find(|state| state.source.name == name)
+    }
+
+    /// The live segments, in order of ID.
+    pub fn segments(&self) -> impl Iterator<Item = &Segment> {
+        self.segments.values()
+    }
+
+    pub fn segment(&self, id: SegmentId) -> Option<&Segment> {
+        self.segments.get(&id)
+    }
+
+    pub fn segment_count(&self) -> usize {
+        self.segments.size()
+    }
+
+    /// What is retired but not yet forgotten, oldest first.
+    pub fn retired(&self) -> impl Iterator<Item = &Retired> {
+        self.retired.values().flatten()
+    }
+
+    pub fn register(&self, name: &str) -> Option<&Register> {
+        self.registers.get(name)
+    }
+
+    /// The registers whose names start with `prefix`, in order of name.
+    pub fn registers<'a>(&'a self, prefix: &'a str) -> impl Iterator<Item = (&'a str, &'a Register)> {
+        self.registers
+            .range::<str, _>((Bound::Included(prefix), Bound::Unbounded))
+            .map(|(name, register)| (name.as_str(), register))
+            .take_while(move |(name, _)| name.starts_with(prefix))
+    }
+
+    /// The position of the newest alert batch.
+    pub fn alert_position(&self) -> AlertPosition {
+        self.alert_batches
+    }
+
+    /// How many alerts all batches hold.
+    pub fn alert_count(&self) -> u64 {
+        self.alerts
+    }
+
+    /// No commit can bring an object born before this.
+    pub fn upload_fence(&self) -> Seq {
+        self.upload_fence
+    }
+
+    /// Snapshots before this may name objects that have been deleted.
+    pub fn forgotten_through(&self) -> Seq {
+        self.forgotten_through
+    }
+
+    /// The segments and hidden files as they were at `seq`, with everything else as it is now.
+    pub(crate) fn rewind(&self, seq: Seq) -> Option<Self> {
+        if !(self.forgotten_through..=self.seq).contains(&seq) {
+            return None;
+        }
+        let retired_since = self.retired().filter(|retired| retired.seq > seq);
+        let segments = self
+            .segments()
+            .chain(retired_since.filter_map(|retired| retired.segment.as_ref()))
+            .filter(|segment| segment.added <= seq)
+            .map(|segment| (segment.meta.id, segment.as_of(seq)))
+            .collect();
+        Some(Self { seq, segments, ..self.clone() })
+    }
+}
+
+impl Segment {
+    fn as_of(&self, seq: Seq) -> Self {
+        let hidden = self.hidden_since.partition_point(|&since| since <= seq);
+        let mut segment = self.clone();
+        segment.hidden.truncate(hidden);
+        segment.hidden_since.truncate(hidden);
+        segment
+    }
+}
