@@ -1,0 +1,92 @@
+//! What the indexer reports about itself.
+
+use serde::{Deserialize, Serialize};
+use spoor_model::{SourceId, Timestamp};
+
+/// The backlog of the whole cluster. Ages keep growing while nothing newer is heard.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    /// One for each source in the catalog.
+    pub sources: Vec<SourceStatus>,
+    /// Stored bytes finished per second, over about the last minute of work.
+    pub bytes_per_second: f64,
+    pub files_per_second: f64,
+    /// False when the dispatcher did not answer, so the counts are the last that were heard.
+    pub current: bool,
+}
+
+impl Status {
+    pub fn lag_seconds(&self) -> f64 {
+        self.sources.iter().map(SourceStatus::lag_seconds).fold(0.0, f64::max)
+    }
+
+    pub fn files_pending(&self) -> u64 {
+        self.sources.iter().map(|source| source.files_pending).sum()
+    }
+
+    pub fn bytes_pending(&self) -> u64 {
+        self.sources.iter().map(|source| source.bytes_pending).sum()
+    }
+
+    /// How long the backlog would take at the recent pace.
+    pub fn estimated_seconds(&self) -> Option<f64> {
+        (self.files_pending() > 0 && self.bytes_per_second > 0.0)
+            .then(|| self.bytes_pending() as f64 / self.bytes_per_second)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SourceStatus {
+    pub source: SourceId,
+    pub files_pending: u64,
+    /// As stored, so mostly compressed.
+    pub bytes_pending: u64,
+    /// The age of the oldest file that is known but not indexed.
+    pub oldest_pending_seconds: Option<f64>,
+    /// The age of the last finished listing of the places where files are landing.
+    pub listing_age_seconds: f64,
+    /// The age of the least recent listing of any part. None until every part was listed once.
+    pub full_listing_age_seconds: Option<f64>,
+    /// When the newest file was written, by the store's clock.
+    pub last_file_at: Option<Timestamp>,
+    pub listing_error: Option<String>,
+    /// Why files that are still pending had to be put back, such as an unreachable store.
+    pub indexing_error: Option<String>,
+    pub queue_error: Option<String>,
+    /// Messages in the source's queue that had no known shape, since its discovery last started.
+    pub unknown_notifications: u64,
+}
+
+impl SourceStatus {
+    pub fn lag_seconds(&self) -> f64 {
+        self.listing_age_seconds.max(self.oldest_pending_seconds.unwrap_or(0.0))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PendingFile {
+    pub source: SourceId,
+    pub key: String,
+    pub size: u64,
+}
+
+/// This node's own work since it started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Totals {
+    pub files: u64,
+    pub records: u64,
+    /// Uncompressed.
+    pub log_bytes: u64,
+    pub segments: u64,
+    pub alerts: u64,
+    /// Posted messages that had no known shape.
+    pub unknown_notifications: u64,
+}
+
+/// What became of a posted notification.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Notified {
+    pub files: u64,
+    /// Objects that lie in no source.
+    pub ignored: u64,
+}
