@@ -58,13 +58,19 @@ impl Authority {
 
     pub(crate) fn accepting_nodes(&self) -> Result<ServerConfig, TlsError> {
         let (chain, key) = self.issue(vec![NODE_NAME.to_owned()])?;
-        let verifier = WebPkiClientVerifier::builder(self.roots()?).build()?;
-        Ok(ServerConfig::builder().with_client_cert_verifier(verifier).with_single_cert(chain, key)?)
+        let verifier = WebPkiClientVerifier::builder_with_provider(self.roots()?, crypto()).build()?;
+        Ok(ServerConfig::builder_with_provider(crypto())
+            .with_safe_default_protocol_versions()?
+            .with_client_cert_verifier(verifier)
+            .with_single_cert(chain, key)?)
     }
 
     pub(crate) fn dialling_nodes(&self) -> Result<ClientConfig, TlsError> {
         let (chain, key) = self.issue(vec![NODE_NAME.to_owned()])?;
-        Ok(ClientConfig::builder().with_root_certificates(self.roots()?).with_client_auth_cert(chain, key)?)
+        Ok(ClientConfig::builder_with_provider(crypto())
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(self.roots()?)
+            .with_client_auth_cert(chain, key)?)
     }
 
     fn roots(&self) -> Result<Arc<RootCertStore>, TlsError> {
@@ -90,7 +96,14 @@ pub fn client_facing_tls(certificate: &Path, key: &Path) -> Result<ServerConfig,
 }
 
 fn for_clients((chain, key): Identity) -> Result<ServerConfig, TlsError> {
-    let mut config = ServerConfig::builder().with_no_client_auth().with_single_cert(chain, key)?;
+    let mut config = ServerConfig::builder_with_provider(crypto())
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(chain, key)?;
     config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
     Ok(config)
+}
+
+fn crypto() -> Arc<rustls::crypto::CryptoProvider> {
+    Arc::new(rustls::crypto::aws_lc_rs::default_provider())
 }

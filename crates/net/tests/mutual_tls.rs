@@ -27,7 +27,8 @@ async fn only_holders_of_the_key_are_answered() {
     services.register("count", serve_stream(|to: u32| stream::iter(0..to)));
     let node = start_node(&key, services).await;
 
-    let replies: Vec<u32> = call_stream(&dialer(&key), &node, "count", &3u32).try_collect().await.unwrap();
+    let replies: Vec<u32> =
+        call_stream::<_, u32>(&dialer(&key), &node, "count", &3u32).try_collect().await.unwrap();
     assert_eq!(replies, [0, 1, 2]);
     let unknown = call::<_, u32>(&dialer(&key), &node, "other", &3u32).await.unwrap_err();
     assert!(unknown.0.contains("does not serve"), "{unknown}");
