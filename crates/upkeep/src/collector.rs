@@ -1,0 +1,95 @@
+//! Deletes objects that nothing can name any more.
+//!
+//! Each deletion follows a commit that makes it safe: `Forget` for retired objects, `FenceUploads` for
+//! abandoned ones. Clocks decide only when those commits are made.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::{StreamExt, TryStreamExt, stream};
+use spoor_catalog::{Command, RegisterUpdate};
+use spoor_model::{ObjectId, ObjectKind, Timestamp};
+use spoor_store::{Path, object_path};
+
+use crate::Context;
+
+const DUTY: &str = "collector";
+/// Its version and value pair a catalog position with the time of the last sweep.
+const MARK: &str = "collector/mark";
+const ROUNDS_PER_PERIOD: u32 = 8;
+const ORPHANS_PER_LOOKUP: usize = 1000;
+
+pub(crate) async fn run(context: Arc<Context>) {
+    let interval = |period: Duration| (period / ROUNDS_PER_PERIOD).max(Duration::from_millis(100));
+    tokio::join!(
+        context.every(interval(context.config.retired_grace), DUTY, || collect_retired(&context)),
+        context.every(interval(context.config.orphan_age), DUTY, || collect_orphans(&context)),
+    );
+}
+
+async fn collect_retired(context: &Context) -> Result<()> {
+    let snapshot = context.catalog.latest();
+    let ripe_before = context.environment.now().minus(context.config.retired_grace);
+    let Some(ripe) = snapshot.retired().take_while(|retired| retired.at <= ripe_before).last() else {
+        return Ok(());
+    };
+    let Some(oldest_pin) = context.catalog.oldest_pin().await else { return Ok(()) };
+    let through = ripe.seq.min(oldest_pin);
+    let forgotten = snapshot.retired().take_while(|retired| retired.seq <= through);
+    let paths: Vec<_> = forgotten
+        .flat_map(|retired| retired.objects.iter().map(|id| object_path(&id.key(retired.kind))))
+        .collect();
+    if paths.is_empty() {
+        return Ok(());
+    }
+    context.catalog.commit(Command::Forget { through }).await?;
+    // Whatever a failure leaves behind here is an orphan, and the sweep finds it.
+    delete(context, paths).await
+}
+
+async fn collect_orphans(context: &Context) -> Result<()> {
+    let (snapshot, now) = (context.catalog.latest(), context.environment.now());
+    let mark = snapshot.register(MARK);
+    if let Some(mark) = mark {
+        let marked_at: Timestamp = postcard::from_bytes(&mark.value)?;
+        // A mark from the future was set by a wrong clock, and is only replaced.
+        if marked_at <= now.plus(context.config.orphan_age) {
+            if now.since(marked_at) < context.config.orphan_age {
+                return Ok(());
+            }
+            context.catalog.commit(Command::FenceUploads { born_before: mark.version }).await?;
+            for kind in ObjectKind::ALL {
+                sweep(context, kind).await?;
+            }
+        }
+    }
+    let value = postcard::to_stdvec(&context.environment.now())?;
+    let registers = vec![RegisterUpdate::set(MARK, mark.map(|mark| mark.version), value)];
+    context.catalog.commit(Command::Transact { registers, alerts: Vec::new() }).await?;
+    Ok(())
+}
+
+async fn sweep(context: &Context, kind: ObjectKind) -> Result<()> {
+    let mut pages = context.store.list(Some(&object_path(kind.folder()))).chunks(ORPHANS_PER_LOOKUP);
+    while let Some(page) = pages.next().await {
+        let page = page.into_iter().collect::<Result<Vec<_>, _>>()?;
+        let candidates: Vec<_> =
+            page.iter().filter_map(|object| ObjectId::from_key(object.location.as_ref())).collect();
+        let orphans = context.catalog.ledger().orphans(kind, &candidates).await?;
+        delete(context, orphans.into_iter().map(|id| object_path(&id.key(kind))).collect()).await?;
+    }
+    Ok(())
+}
+
+async fn delete(context: &Context, paths: Vec<Path>) -> Result<()> {
+    if paths.is_empty() {
+        return Ok(());
+    }
+    let deletions = context.store.delete_stream(stream::iter(paths).map(Ok).boxed());
+    let gone = deletions.map(|result| match result {
+        Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(()),
+        Err(error) => Err(error),
+    });
+    Ok(gone.try_collect().await?)
+}

@@ -1,0 +1,174 @@
+//! Carries out the policy's merges, spreading each one's tasks over the cluster.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use futures::StreamExt;
+use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
+use object_store::ObjectStoreExt;
+use spoor_catalog::{Command, Snapshot};
+use spoor_model::{ObjectKind, SegmentId, Timestamp};
+use spoor_segment::{MergeInput, MergeOutput, MergePlan, SegmentError};
+use spoor_store::{ReadError, Reader, object_path};
+
+use crate::Context;
+use crate::merge_task::{self, Failure};
+use crate::policy::{Merge, retained_from};
+use crate::slots::{self, Lane, Slots};
+
+const DUTY: &str = "merger";
+const PLAN_INTERVAL: Duration = Duration::from_millis(500);
+const TASK_ATTEMPTS: u32 = 6;
+const PAUSE_AFTER_NODE_FAILURE: Duration = Duration::from_secs(1);
+/// The inputs of a failed merge are left alone this long, so a lasting fault costs little.
+const PAUSE_AFTER_FAILED_MERGE: Duration = Duration::from_secs(10);
+
+pub(crate) async fn run(context: Arc<Context>) {
+    let slots = Slots::default();
+    let (mut running, mut busy) = (FuturesUnordered::new(), BTreeSet::<SegmentId>::new());
+    let mut running_in_lane = [0; 2];
+    let mut ticks = tokio::time::interval(PLAN_INTERVAL);
+    ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    loop {
+        tokio::select! {
+            biased;
+            Some((merge, lane)) = running.next() => {
+                let (Merge { inputs, .. }, lane): (Merge, Lane) = (merge, lane);
+                running_in_lane[lane as usize] -= 1;
+                inputs.iter().for_each(|input| _ = busy.remove(input));
+                if running_in_lane[lane as usize] > 0 {
+                    continue;
+                }
+            }
+            _ = ticks.tick() => {}
+        }
+        if !context.catalog.owns(DUTY) {
+            continue;
+        }
+        let snapshot = context.catalog.latest();
+        let merges = context.config.policy.plan_snapshot(
+            &snapshot,
+            |id| busy.contains(&id),
+            context.environment.now(),
+        );
+        let capacity = slots::capacity(&context.catalog);
+        for merge in merges {
+            let lane =
+                if merge.index_bytes > context.config.merge_task_bytes { Lane::Large } else { Lane::Small };
+            // What does not start now is planned again later, in larger and so cheaper groups.
+            if running_in_lane[lane as usize] < capacity {
+                running_in_lane[lane as usize] += 1;
+                busy.extend(&merge.inputs);
+                let job = Job { context: &context, slots: &slots, snapshot: snapshot.clone(), merge, lane };
+                running.push(job.run());
+            }
+        }
+    }
+}
+
+struct Job<'a> {
+    context: &'a Context,
+    slots: &'a Slots,
+    snapshot: Arc<Snapshot>,
+    merge: Merge,
+    lane: Lane,
+}
+
+impl Job<'_> {
+    async fn run(self) -> (Merge, Lane) {
+        if let Err(error) = self.merge_and_commit().await {
+            tracing::warn!(inputs = self.merge.inputs.len(), error = format!("{error:#}"), "a merge failed");
+            if let Some((segment, cause)) = self.damaged_input(&error).await {
+                let _ = self.context.catalog.commit(Command::MarkDamaged { segment, cause }).await;
+            }
+            tokio::time::sleep(PAUSE_AFTER_FAILED_MERGE).await;
+        }
+        (self.merge, self.lane)
+    }
+
+    fn inputs(&self) -> impl Iterator<Item = &spoor_catalog::Segment> {
+        self.merge.inputs.iter().filter_map(|id| self.snapshot.segment(*id))
+    }
+
+    /// Needs no pin: the inputs stay live until this commit, or else the commit is refused.
+    async fn merge_and_commit(&self) -> Result<()> {
+        let inputs: Vec<_> = self
+            .inputs()
+            .map(|input| MergeInput { meta: (*input.meta).clone(), hidden: input.hidden.clone() })
+            .collect();
+        let dropped: BTreeSet<_> = self.inputs().flat_map(|input| input.hidden.iter().copied()).collect();
+        let sources: BTreeSet<_> =
+            self.inputs().flat_map(|input| input.meta.sources.iter().copied()).collect();
+        let expired: Vec<_> = sources
+            .into_iter()
+            .map(|source| (source, retained_from(&self.snapshot, source)))
+            .filter(|(_, bound)| *bound > Timestamp::MIN)
+            .collect();
+        let reader = Reader::from(self.context.store.clone());
+        let plan = MergePlan::new(
+            &reader,
+            inputs,
+            &expired.iter().filter(|e| e.1 == Timestamp::MAX).map(|e| e.0).collect::<Vec<_>>(),
+            self.context.config.merge_task_bytes,
+            self.snapshot.seq(),
+        )
+        .await?;
+        let outputs = try_join_all((0..plan.tasks()).map(|task| self.run_task(&plan, task))).await?;
+        let output =
+            plan.finish(outputs).map(|meta| spoor_model::SegmentMeta { level: self.merge.level, ..meta });
+        let command = Command::Merge {
+            inputs: self.merge.inputs.clone(),
+            output,
+            dropped: dropped.into_iter().collect(),
+        };
+        self.context.catalog.commit(command).await?;
+        tracing::debug!(
+            inputs = self.merge.inputs.len(),
+            level = self.merge.level,
+            bytes = self.merge.index_bytes,
+            "merged"
+        );
+        Ok(())
+    }
+
+    async fn run_task(&self, plan: &MergePlan, task: usize) -> Result<MergeOutput> {
+        for _ in 0..TASK_ATTEMPTS {
+            let slot =
+                self.slots.take(&self.context.catalog, self.lane, self.context.environment.random()).await;
+            match merge_task::run_on(self.context, slot.node(), plan, task).await {
+                Ok(output) => return Ok(output),
+                Err(Failure::Segment(
+                    SegmentError::Read(ReadError::Unavailable(cause)) | SegmentError::Write(cause),
+                ))
+                | Err(Failure::Node(cause)) => {
+                    tracing::debug!(node = slot.node(), cause, "a merge task moves on")
+                }
+                Err(Failure::Segment(error)) => return Err(error.into()),
+            }
+            tokio::time::sleep(PAUSE_AFTER_NODE_FAILURE).await;
+        }
+        bail!("one of its tasks failed {TASK_ATTEMPTS} times")
+    }
+
+    async fn damaged_input(&self, error: &anyhow::Error) -> Option<(SegmentId, String)> {
+        match error.downcast_ref()? {
+            SegmentError::Corrupt { segment, cause } => Some((*segment, cause.clone())),
+            SegmentError::Read(ReadError::Missing) => {
+                for meta in self.inputs().map(|input| input.meta.clone()).collect::<Vec<_>>() {
+                    for object in &meta.objects {
+                        let found =
+                            self.context.store.head(&object_path(&object.key(ObjectKind::Segment))).await;
+                        if matches!(found, Err(object_store::Error::NotFound { .. })) {
+                            return Some((meta.id, format!("object {object} is missing")));
+                        }
+                    }
+                }
+                None
+            }
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,235 @@
+//! Which segments to merge: a pure function of catalog records and the time.
+//!
+//! A segment's *tier* is its level, or the tier that its size has reached if that is higher. A merge
+//! takes neighbours in time from one tier and lifts them at least one. The fifth tier is final, so
+//! merging rewrites a byte at most four times.
+
+use std::time::Duration;
+
+use spoor_catalog::Snapshot;
+use spoor_model::{SegmentId, SegmentMeta, SourceId, TimeRange, Timestamp};
+
+const TIERS: usize = 4;
+const HOUR: Duration = Duration::from_secs(3600);
+
+#[derive(Clone, Debug)]
+pub struct Policy {
+    /// The size of logs at which a segment leaves each tier.
+    pub tier_bytes: [u64; TIERS],
+    /// Within each tier, segments further apart than this are merged only when the tier is crowded.
+    pub tier_span: [Duration; TIERS],
+    /// This many segments are merged even if they stay small.
+    pub fan_in: usize,
+    pub fan_in_max: usize,
+    /// How long nothing new must have been indexed before a small index is consolidated.
+    pub quiet: Duration,
+}
+
+impl Default for Policy {
+    fn default() -> Self {
+        Self {
+            tier_bytes: [256 << 20, 8 << 30, 192 << 30, 2800 << 30],
+            tier_span: [HOUR, 6 * HOUR, 24 * HOUR, 72 * HOUR],
+            fan_in: 32,
+            fan_in_max: 128,
+            quiet: Duration::from_secs(4),
+        }
+    }
+}
+
+/// A segment is rewritten alone once about this share of it can no longer be found.
+const WASTE_MAX: f64 = 0.25;
+/// A tier that holds this many times `fan_in` is merged however far apart its segments lie.
+const CROWDING: usize = 3;
+/// The fewest segments that are worth a merge.
+const FAN_IN_MIN: usize = 3;
+
+/// A live segment that is neither damaged nor being merged.
+#[derive(Clone, Copy, Debug)]
+pub struct Candidate<'a> {
+    pub meta: &'a SegmentMeta,
+    pub hidden_files: usize,
+    pub added_at: Timestamp,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Merge {
+    pub inputs: Vec<SegmentId>,
+    /// Of the output.
+    pub level: u8,
+    pub index_bytes: u64,
+}
+
+/// What the policy would merge now, were there machines enough.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
+pub struct Debt {
+    pub segments: usize,
+    pub index_bytes: u64,
+}
+
+/// The first line of a source that is still kept. A source that was removed keeps none.
+pub fn retained_from(snapshot: &Snapshot, source: SourceId) -> Timestamp {
+    snapshot.source(source).map_or(Timestamp::MAX, |state| state.retained_from)
+}
+
+impl Policy {
+    /// Merges under way count too, since their inputs are still live.
+    pub fn debt(&self, snapshot: &Snapshot, now: Timestamp) -> Debt {
+        let merges = self.plan_snapshot(snapshot, |_| false, now);
+        Debt {
+            segments: merges.iter().map(|merge| merge.inputs.len()).sum(),
+            index_bytes: merges.iter().map(|merge| merge.index_bytes).sum(),
+        }
+    }
+
+    pub(crate) fn plan_snapshot(
+        &self,
+        snapshot: &Snapshot,
+        busy: impl Fn(SegmentId) -> bool,
+        now: Timestamp,
+    ) -> Vec<Merge> {
+        let free = snapshot.segments().filter(|segment| segment.damaged.is_none() && !busy(segment.meta.id));
+        let candidates: Vec<_> = free
+            .map(|segment| Candidate {
+                meta: &segment.meta,
+                hidden_files: segment.hidden.len(),
+                added_at: segment.added_at,
+            })
+            .collect();
+        let idle = !snapshot.segments().any(|segment| busy(segment.meta.id));
+        self.plan(&candidates, idle, |source| retained_from(snapshot, source), now)
+    }
+
+    /// Merges with no input in common, the lowest tier first. `idle` says that none is under way.
+    pub fn plan(
+        &self,
+        candidates: &[Candidate],
+        idle: bool,
+        retained_from: impl Fn(SourceId) -> Timestamp,
+        now: Timestamp,
+    ) -> Vec<Merge> {
+        let mut tiers: [Vec<Candidate>; TIERS + 1] = Default::default();
+        let mut cleanups = Vec::new();
+        for candidate in candidates {
+            if candidate.waste(&retained_from, now) >= WASTE_MAX {
+                cleanups.push(Merge::of(&[*candidate], candidate.meta.level));
+            } else {
+                tiers[self.tier(candidate.meta)].push(*candidate);
+            }
+        }
+        let young = tiers[TIERS].is_empty();
+        let mut merges: Vec<_> = tiers
+            .into_iter()
+            .take(TIERS)
+            .enumerate()
+            .flat_map(|(tier, members)| self.plan_tier(tier, members))
+            .collect();
+        merges.extend(cleanups);
+        if merges.is_empty() && idle && young {
+            merges.extend(self.consolidate(candidates, now));
+        }
+        merges
+    }
+
+    fn tier(&self, meta: &SegmentMeta) -> usize {
+        let by_size = self.tier_bytes.partition_point(|&bound| bound <= meta.log_bytes);
+        by_size.max(meta.level.into()).min(TIERS)
+    }
+
+    fn plan_tier(&self, tier: usize, mut members: Vec<Candidate>) -> Vec<Merge> {
+        members.sort_by_key(|member| (member.position(), member.meta.id));
+        let (mut merges, mut left_over, mut rest) = (Vec::new(), Vec::new(), &members[..]);
+        let level = tier as u8 + 1;
+        while let Some(first) = rest.first() {
+            let horizon = first.position().plus(self.tier_span[tier]);
+            let near = &rest[..rest.partition_point(|member| member.position() <= horizon)];
+            if let Some(group) = self.full_group(tier, near) {
+                merges.push(Merge::of(group, level));
+                rest = &rest[group.len()..];
+            } else {
+                left_over.push(*first);
+                rest = &rest[1..];
+            }
+        }
+        while left_over.len() >= CROWDING * self.fan_in {
+            let groups = (0..left_over.len())
+                .filter_map(|start| Some((start, self.full_group(tier, &left_over[start..])?)));
+            let spread = |group: &[Candidate]| {
+                group[group.len().min(self.fan_in) - 1].position().since(group[0].position())
+            };
+            let Some((start, group)) = groups.min_by_key(|(_, group)| spread(group)) else { break };
+            let end = start + group.len().min(self.fan_in);
+            merges.push(Merge::of(&left_over[start..end], level));
+            left_over.drain(start..end);
+        }
+        merges
+    }
+
+    /// The leading members, if they are large or many enough to leave the tier.
+    fn full_group<'a, 'b>(&self, tier: usize, members: &'a [Candidate<'b>]) -> Option<&'a [Candidate<'b>]> {
+        // Taking all that has piled up saves a later rewrite, as far as a final segment's size.
+        let mut bytes = 0;
+        let room = |member: &&Candidate| {
+            let fits = bytes < self.tier_bytes[(tier + 1).min(TIERS - 1)];
+            bytes += if fits { member.meta.log_bytes } else { 0 };
+            fits
+        };
+        let count = members.iter().take(self.fan_in_max).take_while(room).count();
+        let large = bytes >= self.tier_bytes[tier] && count >= FAN_IN_MIN;
+        (large || count >= self.fan_in).then(|| &members[..count])
+    }
+
+    /// A small index that has gone quiet is folded into a few segments, since each costs every hunt a
+    /// request. A segment joins only if it grows by half, which keeps the extra rewrites logarithmic.
+    fn consolidate(&self, candidates: &[Candidate], now: Timestamp) -> Option<Merge> {
+        if candidates
+            .iter()
+            .any(|candidate| candidate.meta.level == 0 && now.since(candidate.added_at) < self.quiet)
+        {
+            return None;
+        }
+        let mut by_size = candidates.to_vec();
+        by_size.sort_by_key(|candidate| (candidate.meta.log_bytes, candidate.meta.id));
+        let (mut smaller_bytes, mut count) = (0, 0);
+        for (index, candidate) in by_size.iter().enumerate().take(self.fan_in_max) {
+            if candidate.meta.log_bytes <= 2 * smaller_bytes {
+                count = index + 1;
+            }
+            smaller_bytes += candidate.meta.log_bytes;
+        }
+        let group = &by_size[..count];
+        let level = group.iter().map(|candidate| candidate.meta.level).max()?.max(1);
+        (count >= FAN_IN_MIN).then(|| Merge::of(group, level))
+    }
+}
+
+impl Merge {
+    fn of(group: &[Candidate], level: u8) -> Self {
+        Self {
+            inputs: group.iter().map(|member| member.meta.id).collect(),
+            level,
+            index_bytes: group.iter().map(|member| member.meta.index_bytes).sum(),
+        }
+    }
+}
+
+impl Candidate<'_> {
+    /// Where it lies in time. Late lines move only a segment's start, and a line from a wrong clock
+    /// cannot move it past its arrival.
+    fn position(&self) -> Timestamp {
+        self.meta.time.to.min(self.added_at)
+    }
+
+    /// An estimate of the share that no query can return any more.
+    fn waste(&self, retained_from: impl Fn(SourceId) -> Timestamp, now: Timestamp) -> f64 {
+        let TimeRange { from, to } = self.meta.time;
+        let expired = |source: &SourceId| match retained_from(*source) {
+            bound if bound >= to => 1.0,
+            // What had expired when the segment was written is not in it, whatever its time range says.
+            bound => bound.since(from).min(now.since(self.added_at)).div_duration_f64(to.since(from)),
+        };
+        let sources =
+            self.meta.sources.iter().map(expired).sum::<f64>() / self.meta.sources.len().max(1) as f64;
+        sources + self.hidden_files as f64 / self.meta.files.max(1) as f64
+    }
+}

@@ -1,0 +1,221 @@
+//! The merge policy, on records alone: properties, and a year at 30 TB and 2 million files a day.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use proptest::prelude::*;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use spoor_model::{ObjectId, SegmentId, SegmentMeta, SourceId, TimeRange, Timestamp};
+use spoor_upkeep::policy::{Candidate, Merge, Policy};
+
+const DAY: i64 = 86_400;
+const NOW: Timestamp = Timestamp::from_seconds(1000 * DAY);
+
+fn segment(id: u64, from: i64, to: i64, log_bytes: u64, level: u8) -> SegmentMeta {
+    let id = ObjectId { born: id, random: id.wrapping_mul(0x9e37_79b9_7f4a_7c15) };
+    SegmentMeta {
+        id,
+        objects: Vec::new(),
+        time: TimeRange { from: Timestamp::from_seconds(from), to: Timestamp::from_seconds(to) },
+        sources: vec![SourceId(0)],
+        files: 8,
+        blocks: 1,
+        records: 1,
+        log_bytes,
+        compressed_bytes: log_bytes / 8,
+        index_bytes: log_bytes * 3 / 100,
+        level,
+        layout: Vec::new(),
+    }
+}
+
+fn plan(segments: &[SegmentMeta], hidden_files: usize, retained_from: Timestamp) -> Vec<Merge> {
+    let added_at = NOW.minus(Duration::from_secs(60));
+    let candidates: Vec<_> = segments.iter().map(|meta| Candidate { meta, hidden_files, added_at }).collect();
+    Policy::default().plan(&candidates, true, |_| retained_from, NOW)
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 64, rng_seed: prop::test_runner::RngSeed::Fixed(1), failure_persistence: None, ..Default::default() })]
+
+    #[test]
+    fn merges_share_no_input_and_ignore_the_order_of_records(
+        shapes in prop::collection::vec((0..400 * DAY, 10..42u32, 0..5u8), 0..400),
+    ) {
+        let mut segments: Vec<_> =
+            shapes.iter().zip(0..).map(|(&(time, bits, level), id)| segment(id, time, time + 60, 1 << bits, level)).collect();
+        let merges = plan(&segments, 0, Timestamp::MIN);
+        let inputs: Vec<_> = merges.iter().flat_map(|merge| &merge.inputs).collect();
+        prop_assert_eq!(inputs.len(), inputs.iter().collect::<BTreeSet<_>>().len());
+        prop_assert!(merges.iter().all(|merge| (3..=128).contains(&merge.inputs.len())));
+        segments.reverse();
+        prop_assert_eq!(merges, plan(&segments, 0, Timestamp::MIN));
+    }
+}
+
+#[test]
+fn a_backfill_is_not_merged_with_today() {
+    let start = |id: u64| if id.is_multiple_of(2) { 100 * DAY } else { 999 * DAY };
+    let segments: Vec<_> = (0..80).map(|id| segment(id, start(id), start(id) + 60, 1000, 0)).collect();
+    let merges = plan(&segments, 0, Timestamp::MIN);
+    assert_eq!(merges.len(), 2);
+    assert!(merges.iter().all(|merge| merge.inputs.iter().all(|id| id.born % 2 == merge.inputs[0].born % 2)));
+}
+
+#[test]
+fn a_quiet_small_index_is_folded_but_a_large_segment_is_not_rewritten_for_crumbs() {
+    let sizes = [20 << 30, 1 << 20, 1 << 20, 2 << 20];
+    let segments: Vec<_> = sizes.iter().zip(0..).map(|(&bytes, id)| segment(id, 0, DAY, bytes, 1)).collect();
+    let merges = plan(&segments, 0, Timestamp::MIN);
+    assert_eq!(merges[0].inputs, [segments[1].id, segments[2].id, segments[3].id]);
+}
+
+#[test]
+fn waste_is_reclaimed_once() {
+    let segments = [segment(1, 0, 999 * DAY, 1 << 30, 2)];
+    assert_eq!(plan(&segments, 1, Timestamp::MIN), []);
+    assert_eq!(plan(&segments, 2, Timestamp::MIN).len(), 1);
+    assert_eq!(plan(&segments, 0, Timestamp::MAX).len(), 1);
+    // It was just written, so rewriting it again would drop nothing.
+    assert_eq!(plan(&segments, 0, Timestamp::from_seconds(600 * DAY)), []);
+}
+
+const STEP_SECONDS: i64 = 20;
+const FILE_BYTES: u64 = 15_000_000;
+const FILES_PER_SECOND: f64 = 2e6 / DAY as f64;
+/// Index bytes that the cluster's merge tasks get through; four cores' worth in each lane.
+const MERGE_BYTES_PER_SECOND: u64 = 200_000_000;
+
+struct Simulated {
+    meta: SegmentMeta,
+    added_at: Timestamp,
+    rewrites: u8,
+}
+
+#[derive(Default)]
+struct Year {
+    open: BTreeMap<SegmentId, Simulated>,
+    /// Kept apart only because showing them to the policy at every step would make the test slow.
+    finished: Vec<Simulated>,
+    ids: u64,
+    bytes_landed: u64,
+    bytes_rewritten: u64,
+}
+
+impl Year {
+    fn add(&mut self, from: i64, to: i64, log_bytes: u64, level: u8, rewrites: u8, now: i64) {
+        self.ids += 1;
+        let segment = Simulated {
+            meta: segment(self.ids, from, to, log_bytes, level),
+            added_at: Timestamp::from_seconds(now),
+            rewrites,
+        };
+        if level == 4 || log_bytes >= Policy::default().tier_bytes[3] {
+            self.finished.push(segment);
+        } else {
+            self.open.insert(segment.meta.id, segment);
+        }
+    }
+
+    /// Files of uneven size land, a few to a segment, some of them hours late.
+    fn land(&mut self, random: &mut StdRng, files: f64, file_bytes: u64, event_time: i64, now: i64) {
+        let mut files = files as u64;
+        while files > 0 {
+            let taken = random.random_range(1..=46).min(files);
+            let bytes =
+                (taken as f64 * file_bytes as f64 * 3.0 * random.random::<f64>().powi(2)) as u64 + 1000;
+            let late = if random.random_ratio(1, 200) { random.random_range(0..6 * 3600) } else { 0 };
+            self.add(event_time - late - 300, event_time - late, bytes, 0, 0, now);
+            self.bytes_landed += bytes;
+            files -= taken;
+        }
+    }
+
+    /// Spends each lane's credit on the policy's merges, in its order. Returns the segments left waiting.
+    fn merge(&mut self, credit: &mut [u64; 2], now: i64) -> usize {
+        let candidates: Vec<_> = self
+            .open
+            .values()
+            .map(|open| Candidate { meta: &open.meta, hidden_files: 0, added_at: open.added_at })
+            .collect();
+        let merges =
+            Policy::default().plan(&candidates, false, |_| Timestamp::MIN, Timestamp::from_seconds(now));
+        let mut waiting = [0, 0];
+        for merge in merges {
+            let lane = usize::from(merge.level > 2);
+            if waiting[lane] > 0 || credit[lane] < merge.index_bytes {
+                waiting[lane] += merge.inputs.len();
+                continue;
+            }
+            credit[lane] -= merge.index_bytes;
+            let inputs: Vec<_> = merge.inputs.iter().map(|id| self.open.remove(id).unwrap()).collect();
+            let time = inputs.iter().fold(TimeRange::EMPTY, |time, input| time.hull(input.meta.time));
+            let bytes = inputs.iter().map(|input| input.meta.log_bytes).sum();
+            let rewrites = inputs.iter().map(|input| input.rewrites).max().unwrap() + 1;
+            self.bytes_rewritten += bytes;
+            self.add(time.from.seconds(), time.to.seconds(), bytes, merge.level, rewrites, now);
+        }
+        for lane in 0..2 {
+            credit[lane] =
+                credit[lane] * u64::from(waiting[lane] > 0) + MERGE_BYTES_PER_SECOND * STEP_SECONDS as u64;
+        }
+        waiting.iter().sum()
+    }
+}
+
+#[test]
+fn a_year_with_bursts_an_outage_and_a_backfill_stays_within_bounds() {
+    let (mut year, mut random, mut credit) = (Year::default(), StdRng::seed_from_u64(1), [0; 2]);
+    let (outage, backfill) = (100 * DAY..101 * DAY, 200 * DAY..210 * DAY);
+    let (mut drained_at, mut live_max, mut live_after_outage) = (None, 0, 0);
+    for now in (0..365 * DAY).step_by(STEP_SECONDS as usize) {
+        let files = FILES_PER_SECOND * STEP_SECONDS as f64;
+        // For an hour each week, ten times the files and three times the bytes.
+        let (files_now, file_bytes) =
+            if now % (7 * DAY) < 3600 { (files * 10.0, FILE_BYTES * 3 / 10) } else { (files, FILE_BYTES) };
+        year.land(&mut random, files_now, file_bytes, now, now);
+        if backfill.contains(&now) {
+            year.land(&mut random, files, FILE_BYTES, now - 300 * DAY, now);
+        }
+        if outage.contains(&now) {
+            live_after_outage = year.open.len() + year.finished.len();
+            continue;
+        }
+        let waiting = year.merge(&mut credit, now);
+        if now >= outage.end && waiting == 0 {
+            drained_at.get_or_insert(now);
+        }
+        if now < outage.start || drained_at.is_some() {
+            live_max = live_max.max(year.open.len() + year.finished.len());
+        }
+    }
+
+    // A final segment as the catalog holds it: all 200 sources, its objects, and its layout.
+    let full = |segment: &Simulated| SegmentMeta {
+        sources: (0..200).map(SourceId).collect(),
+        objects: vec![segment.meta.id; 1 + (segment.meta.index_bytes >> 29) as usize],
+        layout: vec![0; 1024],
+        ..segment.meta.clone()
+    };
+    let live = || year.finished.iter().chain(year.open.values());
+    let map_bytes: usize = live().map(|segment| postcard::to_stdvec(&full(segment)).unwrap().len()).sum();
+    let rewrites_max = live().map(|segment| segment.rewrites).max().unwrap();
+    let drain_hours = (drained_at.unwrap() - outage.end) as f64 / 3600.0;
+    let week = TimeRange { from: Timestamp::from_seconds(203 * DAY), to: Timestamp::from_seconds(210 * DAY) };
+    let in_week = live().filter(|segment| segment.meta.time.overlaps(week)).count();
+    println!(
+        "{:.1} PB; at most {live_max} live segments ({live_after_outage} as the outage ends, drained in {drain_hours:.1} h); \
+         map {:.1} MB; rewrites {:.2} on average, {rewrites_max} at most; a week touches {in_week}",
+        year.bytes_landed as f64 / 1e15,
+        map_bytes as f64 / 1e6,
+        year.bytes_rewritten as f64 / year.bytes_landed as f64,
+    );
+    assert!(year.bytes_landed >= 11_000_000_000_000_000);
+    assert_eq!(live().map(|segment| segment.meta.log_bytes).sum::<u64>(), year.bytes_landed);
+    assert!(live_max <= 5000);
+    assert!(map_bytes < 20_000_000);
+    assert!(rewrites_max <= 4);
+    assert!(drain_hours < 24.0);
+    assert!(in_week < 120);
+}
