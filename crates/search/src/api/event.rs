@@ -1,0 +1,169 @@
+//! The events of an answer.
+
+use std::ops::AddAssign;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
+use spoor_model::Timestamp;
+
+/// An answer ends with exactly one `Summary` or `Error`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "type", rename_all = "lowercase")]
+pub enum Event {
+    /// Comes first, and only if the index cannot narrow the search.
+    Scan(Cost),
+    Line(Line),
+    Row { values: Map<String, Value> },
+    Indicator(IndicatorReport),
+    Progress(Progress),
+    Summary(Summary),
+    Error { error: String },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Line {
+    pub source: Arc<str>,
+    pub file: Arc<str>,
+    pub record: u64,
+    pub time: Timestamp,
+    /// The line holds no time that could be read, so `time` is its file's.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub time_guessed: bool,
+    pub raw: String,
+    /// The exact bytes, if they are not UTF-8 and `raw` therefore shows replacement characters.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub raw_base64: Option<String>,
+    /// From dotted path to value, or to a list if the path has several.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fields: Option<Map<String, Value>>,
+}
+
+/// What a sweep found of one indicator. Each indicator gets one, in the order given.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct IndicatorReport {
+    /// As it was given.
+    pub indicator: String,
+    pub count: u64,
+    pub first_seen: Option<Timestamp>,
+    pub last_seen: Option<Timestamp>,
+    pub sources: Vec<String>,
+}
+
+/// The size of the segments that a query's time range and sources leave.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Cost {
+    pub segments: u64,
+    pub blocks: u64,
+    /// Uncompressed. A scan reads at most this much.
+    pub log_bytes: u64,
+    /// A scan fetches at most this much.
+    pub compressed_bytes: u64,
+    /// An estimate for a scan, if it had every core of the cluster.
+    pub scan_seconds: f64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Progress {
+    pub segments_done: u64,
+    pub segments: u64,
+    pub blocks_done: u64,
+    /// Grows while segments are still being probed.
+    pub blocks: u64,
+    pub lines: u64,
+    pub raw_bytes: u64,
+    pub elapsed_seconds: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Status {
+    Complete,
+    Partial,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Summary {
+    pub status: Status,
+    /// Lines or rows sent. For a sweep, the indicators that were seen.
+    pub lines: u64,
+    pub uncovered: Vec<Uncovered>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cursor: Option<String>,
+    /// Left at zero for the node to fill in.
+    pub lag_seconds: f64,
+    pub stats: Stats,
+}
+
+/// Lines of this source in this range may be missing from the answer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Uncovered {
+    pub source: String,
+    pub from: Timestamp,
+    pub to: Timestamp,
+    pub reason: String,
+}
+
+impl Uncovered {
+    /// The reason given when the caller's own limit cut the answer.
+    pub const LIMIT: &str = "limit";
+}
+
+/// Includes the work of attempts that lost to a hedge or died, as far as they reported it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Stats {
+    /// Segments probed.
+    pub segments: u64,
+    /// Blocks read.
+    pub blocks: u64,
+    /// Distinct worker processes that answered.
+    pub workers: u64,
+    pub slices: u64,
+    /// Slices sent again because they were slow.
+    pub hedges: u64,
+    /// Slices sent again because their worker or node was lost.
+    pub retries: u64,
+    /// Index and log reads, with their retries and hedges. Confirming the snapshot is one more.
+    pub store_requests: u64,
+    pub index_bytes: u64,
+    /// Fetched of the log files.
+    pub raw_bytes: u64,
+    /// Uncompressed size of the blocks read.
+    pub scanned_bytes: u64,
+    pub worker_cpu_seconds: f64,
+    pub elapsed_seconds: f64,
+}
+
+impl AddAssign for Stats {
+    fn add_assign(&mut self, other: Self) {
+        self.segments += other.segments;
+        self.blocks += other.blocks;
+        self.workers += other.workers;
+        self.slices += other.slices;
+        self.hedges += other.hedges;
+        self.retries += other.retries;
+        self.store_requests += other.store_requests;
+        self.index_bytes += other.index_bytes;
+        self.raw_bytes += other.raw_bytes;
+        self.scanned_bytes += other.scanned_bytes;
+        self.worker_cpu_seconds += other.worker_cpu_seconds;
+        self.elapsed_seconds += other.elapsed_seconds;
+    }
+}
+
+/// How a query would run. Making one reads neither index nor logs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Explanation {
+    /// The query as it was understood.
+    pub query: String,
+    /// What is looked up in the index.
+    pub index: String,
+    pub must_scan: bool,
+    /// The answer comes from the index's own counts.
+    pub counted_from_index: bool,
+    pub sources: Vec<String>,
+    /// Live segments that the time range and sources rule out.
+    pub segments_pruned: u64,
+    pub cost: Cost,
+}

@@ -1,0 +1,130 @@
+//! Requests, and why one may be refused.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use spoor_model::{SourceId, TimeRange, Timestamp};
+use spoor_query::Expr;
+type ParseError = std::fmt::Error;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct SearchRequest {
+    pub query: String,
+    pub from: Option<Timestamp>,
+    pub to: Option<Timestamp>,
+    /// Names. None means every source, and an empty list means no source.
+    pub sources: Option<Vec<String>>,
+    pub limit: Option<u64>,
+    /// From the summary of the page before, with the same query.
+    pub cursor: Option<String>,
+    /// Adds each line's parsed fields.
+    pub fields: bool,
+    pub tuning: Tuning,
+    /// Replaces the query's filter, for a rule's backtest. Sources that have no entry are not searched.
+    /// `query` is then empty, or holds a pipeline such as `* | count`.
+    #[serde(skip)]
+    pub filters: Option<BTreeMap<SourceId, Expr>>,
+    /// Who asks. Overload is shared fairly between principals.
+    #[serde(skip)]
+    pub principal: String,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct SweepRequest {
+    /// Addresses, networks, domains, hashes or other words. Defanged ones are restored.
+    pub indicators: Vec<String>,
+    pub from: Option<Timestamp>,
+    pub to: Option<Timestamp>,
+    pub sources: Option<Vec<String>>,
+    pub tuning: Tuning,
+    #[serde(skip)]
+    pub principal: String,
+}
+
+/// Asks for the lines around one line of a file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ContextRequest {
+    pub source: String,
+    pub file: String,
+    pub record: u64,
+    /// The line's time, which narrows the search for it in a long file.
+    #[serde(default)]
+    pub time: Option<Timestamp>,
+    #[serde(default = "default_context_lines")]
+    pub before: u64,
+    #[serde(default = "default_context_lines")]
+    pub after: u64,
+    #[serde(default)]
+    pub fields: bool,
+    #[serde(skip)]
+    pub principal: String,
+}
+
+fn default_context_lines() -> u64 {
+    10
+}
+
+/// Overrides for measurements. They never change an answer.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Tuning {
+    /// Spreads the work over this many workers, however little there is.
+    pub workers: Option<usize>,
+    /// Whether slow slices and slow store requests are sent a second time.
+    pub hedging: bool,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self { workers: None, hedging: true }
+    }
+}
+
+/// The part of the logs that a request asks about.
+#[derive(Clone, Debug)]
+pub struct Scope {
+    pub time: TimeRange,
+    pub sources: Option<Vec<String>>,
+}
+
+impl Scope {
+    pub(crate) fn new(
+        from: Option<Timestamp>,
+        to: Option<Timestamp>,
+        sources: Option<Vec<String>>,
+    ) -> Result<Self, SearchError> {
+        let time = TimeRange { from: from.unwrap_or(Timestamp::MIN), to: to.unwrap_or(Timestamp::MAX) };
+        if time.from > time.to {
+            return Err(SearchError::Invalid(format!("`from` ({}) is after `to` ({})", time.from, time.to)));
+        }
+        Ok(Self { time, sources })
+    }
+}
+
+/// Why there is no answer at all. Trouble with part of the data gives a partial answer instead.
+#[derive(Debug, thiserror::Error)]
+pub enum SearchError {
+    #[error(transparent)]
+    Parse(#[from] ParseError),
+    /// The caller's mistake: 400.
+    #[error("{0}")]
+    Invalid(String),
+    /// 404.
+    #[error("{0}")]
+    NotFound(String),
+    /// 410.
+    #[error("the cursor's snapshot is no longer kept; run the search again")]
+    CursorExpired,
+    /// The answer does not fit the stated memory bounds: 422.
+    #[error("{0}")]
+    TooLarge(String),
+    /// 429.
+    #[error("too many searches are waiting; try again shortly")]
+    Overloaded,
+    /// 503.
+    #[error("{0}")]
+    Unavailable(String),
+}

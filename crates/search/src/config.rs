@@ -1,0 +1,43 @@
+//! Limits and timings. None of them can make an answer wrong.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+#[derive(Clone)]
+pub struct Config {
+    /// The most workers that one query uses at once.
+    pub most_workers: usize,
+    /// Hunts mostly wait for the store, so a core serves many.
+    pub hunt_workers_per_core: usize,
+    pub background_workers_per_core: usize,
+    /// How long a worker is kept for another slice. Zero starts a process for each.
+    pub worker_idle_for: Duration,
+    /// A slice that makes no progress for this long is given up, and the answer is partial.
+    pub patience: Duration,
+    /// How many hunts this node coordinates at once. The rest wait their turn.
+    pub hunts_at_once: usize,
+    pub scans_at_once: usize,
+    /// Beyond this a principal's queries are refused.
+    pub waiting_per_principal: usize,
+    /// Lines that wait to be put in order go to a temporary file beyond this.
+    pub merge_memory_bytes: usize,
+    /// While this holds, searches leave part of the node's processor time alone.
+    pub indexing_has_work: Arc<dyn Fn() -> bool + Send + Sync>,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            most_workers: 5_000,
+            hunt_workers_per_core: 32,
+            background_workers_per_core: 3,
+            worker_idle_for: Duration::from_secs(10),
+            patience: Duration::from_secs(30),
+            hunts_at_once: 128,
+            scans_at_once: 16,
+            waiting_per_principal: 256,
+            merge_memory_bytes: 128 << 20,
+            indexing_has_work: Arc::new(|| false),
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! Matching lines on their way from a worker to the client.
+
+use std::sync::Arc;
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
+use spoor_model::{FileRef, SourceId, Timestamp};
+use spoor_records::{Kind, Record};
+
+use crate::Line;
+use crate::position::Position;
+
+/// The matches of one block, packed so that no line costs an allocation.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct BlockLines {
+    source: SourceId,
+    file: Arc<str>,
+    heads: Vec<Head>,
+    text: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Head {
+    time: Timestamp,
+    record: u64,
+    time_guessed: bool,
+    /// The raw line starts here in the text, and its fields follow it.
+    start: usize,
+    raw_bytes: usize,
+    field_bytes: usize,
+}
+
+#[derive(Default)]
+pub struct BlockLinesBuilder {
+    heads: Vec<Head>,
+    text: Vec<u8>,
+}
+
+impl BlockLinesBuilder {
+    pub fn push(&mut self, record: &Record<'_>, fields: Option<&Map<String, Value>>) {
+        let (start, raw_bytes) = (self.text.len(), record.raw().len());
+        self.text.extend_from_slice(record.raw());
+        if let Some(fields) = fields {
+            serde_json::to_writer(&mut self.text, fields).expect("a JSON map always encodes");
+        }
+        self.heads.push(Head {
+            time: record.time(),
+            record: record.number(),
+            time_guessed: record.time_is_guessed(),
+            start,
+            raw_bytes,
+            field_bytes: self.text.len() - start - raw_bytes,
+        });
+    }
+
+    /// The newest `most` lines, or None if there is none.
+    pub fn finish(mut self, file: &FileRef, most: usize) -> Option<BlockLines> {
+        self.heads.sort_unstable_by_key(|head| std::cmp::Reverse((head.time, head.record)));
+        if self.heads.len() > most {
+            self.heads.truncate(most);
+            let all = std::mem::take(&mut self.text);
+            for head in &mut self.heads {
+                let start = std::mem::replace(&mut head.start, self.text.len());
+                self.text.extend_from_slice(&all[start..][..head.raw_bytes + head.field_bytes]);
+            }
+        }
+        let Self { heads, text } = self;
+        let file_key = || file.key.as_str().into();
+        (!heads.is_empty()).then(|| BlockLines { source: file.source, file: file_key(), heads, text: text.into() })
+    }
+}
+
+impl BlockLines {
+    pub fn bytes(&self) -> usize {
+        self.text.len() + self.heads.len() * size_of::<Head>()
+    }
+
+    /// Newest first.
+    pub fn into_hits(self) -> Vec<Hit> {
+        let hit = |head: &Head| {
+            let fields_start = head.start + head.raw_bytes;
+            let (source, file) = (self.source, self.file.clone());
+            Hit {
+                position: Position { time: head.time, source, file, record: head.record },
+                time_guessed: head.time_guessed,
+                raw: self.text.slice(head.start..fields_start),
+                fields: self.text.slice(fields_start..fields_start + head.field_bytes),
+            }
+        };
+        self.heads.iter().map(hit).collect()
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Hit {
+    pub position: Position,
+    pub time_guessed: bool,
+    pub raw: Bytes,
+    /// A JSON object, or nothing.
+    pub fields: Bytes,
+}
+
+impl Hit {
+    /// A copy that does not keep the rest of its block's text alive.
+    pub fn detached(self) -> Self {
+        Self { raw: Bytes::copy_from_slice(&self.raw), fields: Bytes::copy_from_slice(&self.fields), ..self }
+    }
+
+    pub fn field_values(&self) -> Option<Map<String, Value>> {
+        (!self.fields.is_empty()).then(|| serde_json::from_slice(&self.fields).ok())?
+    }
+
+    pub fn to_line(&self, source: Arc<str>) -> Line {
+        let (raw, raw_base64) = match str::from_utf8(&self.raw) {
+            Ok(text) => (text.to_owned(), None),
+            Err(_) => (String::from_utf8_lossy(&self.raw).into_owned(), Some(STANDARD.encode(&self.raw))),
+        };
+        let Position { time, record, ref file, .. } = self.position;
+        let (file, fields) = (file.clone(), self.field_values());
+        Line { source, file, record, time, time_guessed: self.time_guessed, raw, raw_base64, fields }
+    }
+}
+
+/// Every field of the record by dotted path. A path with several values gets a list.
+pub fn all_fields(record: &Record<'_>) -> Map<String, Value> {
+    let (mut fields, mut path) = (Map::new(), Vec::new());
+    for field in record.fields() {
+        path.clear();
+        field.write_path(&mut path);
+        let value = json_value(field.value);
+        match fields.get_mut(String::from_utf8_lossy(&path).as_ref()) {
+            Some(Value::Array(values)) => values.push(value),
+            Some(first) => *first = Value::Array(vec![first.take(), value]),
+            None => _ = fields.insert(String::from_utf8_lossy(&path).into_owned(), value),
+        }
+    }
+    fields
+}
+
+fn json_value(value: spoor_records::Value<'_>) -> Value {
+    let text = String::from_utf8_lossy(value.bytes);
+    match value.kind {
+        Kind::Null => Value::Null,
+        Kind::Bool => Value::Bool(text == "true"),
+        // A number that JSON's own types would round or respell stays text.
+        Kind::Number => match text.parse::<serde_json::Number>() {
+            Ok(number) if number.to_string() == text => Value::Number(number),
+            _ => text.into(),
+        },
+        Kind::String | Kind::Object => text.into(),
+    }
+}

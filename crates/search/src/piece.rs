@@ -1,0 +1,123 @@
+//! The units of a search's work. Doing a piece gives findings, and may give further pieces.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use spoor_model::{FileId, SegmentId, SegmentMeta, SourceId, TimeRange};
+use spoor_segment::{BlockSet, Candidate};
+
+use crate::position::Position;
+
+/// A small block still costs a request, which is worth about this many bytes of reading.
+const LEAST_BLOCK_WEIGHT: u64 = 128 << 10;
+/// Makes 32 lookups a fair share for a worker, as 12 MiB of blocks are.
+pub const LOOKUP_WEIGHT: u64 = 384 << 10;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Piece {
+    pub segment: SegmentId,
+    /// Holds every line that can come of it.
+    pub time: TimeRange,
+    /// The work in it, as uncompressed bytes to read or their equivalent.
+    pub weight: u64,
+    /// How often the store has failed it.
+    pub failures: u8,
+    /// It was in a slice that crashed workers, so it gets one to itself.
+    pub suspect: bool,
+    pub step: Step,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Step {
+    /// Find the segment's blocks that may hold a match.
+    Probe(SegmentView),
+    /// Look these blocks up in the block table, so that they can be read in order of time.
+    List(SegmentView, BlockSet),
+    /// Look these blocks up and read them at once. For answers that have no order.
+    Scan(SegmentView, BlockSet),
+    Read(Box<BlockRead>),
+}
+
+/// A segment as the query's snapshot has it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SegmentView {
+    /// Left out between nodes, since each has it in its own catalog. A piece that lacks it comes back undone.
+    pub meta: Option<Arc<SegmentMeta>>,
+    pub hidden: Vec<FileId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BlockRead {
+    pub block: Candidate,
+    /// In a sweep, the addresses for which the index has not counted this block. Sorted.
+    pub addresses: Vec<u32>,
+}
+
+impl Piece {
+    pub fn new(segment: SegmentId, time: TimeRange, weight: u64, step: Step) -> Self {
+        Self { segment, time, weight, failures: 0, suspect: false, step }
+    }
+
+    pub fn read(segment: SegmentId, block: Candidate, addresses: Vec<u32>) -> Self {
+        let weight = u64::from(block.info.bytes).max(LEAST_BLOCK_WEIGHT);
+        Self::new(segment, block.info.time, weight, Step::Read(Box::new(BlockRead { block, addresses })))
+    }
+
+    pub fn scan(segment: SegmentId, time: TimeRange, view: SegmentView, blocks: BlockSet, bytes: u64) -> Self {
+        let weight = bytes.max(blocks.len() as u64 * LEAST_BLOCK_WEIGHT);
+        Self::new(segment, time, weight, Step::Scan(view, blocks))
+    }
+
+    /// Whether it reads only the index.
+    pub fn is_lookup(&self) -> bool {
+        matches!(self.step, Step::Probe(_) | Step::List(..))
+    }
+
+    /// How many blocks it stands for, as far as that is known.
+    pub fn blocks(&self) -> u64 {
+        match &self.step {
+            Step::Probe(_) => 0,
+            Step::List(_, blocks) | Step::Scan(_, blocks) => blocks.len() as u64,
+            Step::Read(_) => 1,
+        }
+    }
+
+    pub fn block(&self) -> Option<&Candidate> {
+        match &self.step {
+            Step::Read(read) => Some(&read.block),
+            _ => None,
+        }
+    }
+
+    pub fn source(&self) -> Option<SourceId> {
+        self.block().map(|block| block.info.file.source)
+    }
+
+    pub fn view_mut(&mut self) -> Option<&mut SegmentView> {
+        match &mut self.step {
+            Step::Probe(view) | Step::List(view, _) | Step::Scan(view, _) => Some(view),
+            Step::Read(_) => None,
+        }
+    }
+
+    /// No line that comes of it is greater.
+    pub fn bound(&self) -> Position {
+        self.block().map_or_else(|| Position::above(self.time), |block| Position::above_block(&block.info))
+    }
+}
+
+/// Cuts pieces into at most `parts` slices of about equal weight. Neighbouring blocks of a file stay
+/// together, so that they can share a request.
+pub fn cut(mut pieces: Vec<Piece>, parts: usize) -> Vec<Vec<Piece>> {
+    pieces.sort_by_key(|piece| piece.block().map(|block| (block.info.file.id, block.info.first_record)));
+    let total = pieces.iter().map(|piece| u128::from(piece.weight)).sum::<u128>().max(1);
+    let mut slices = vec![Vec::new(); parts];
+    let mut before = 0;
+    for piece in pieces {
+        let middle = before + u128::from(piece.weight) / 2;
+        before += u128::from(piece.weight);
+        slices[((middle * parts as u128 / total) as usize).min(parts - 1)].push(piece);
+    }
+    slices.retain(|slice| !slice.is_empty());
+    slices
+}

@@ -1,0 +1,75 @@
+//! The one order of lines, and the cursor that resumes it.
+
+use std::sync::Arc;
+
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use serde::{Deserialize, Serialize};
+use spoor_model::{BlockInfo, Seq, SourceId, TimeRange, Timestamp};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::SearchError;
+
+/// Names a line. Answers come greatest first, and no two lines are equal, whatever their text.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Position {
+    pub time: Timestamp,
+    pub source: SourceId,
+    pub file: Arc<str>,
+    pub record: u64,
+}
+
+impl Position {
+    /// No line in the range is greater.
+    pub fn above(time: TimeRange) -> Self {
+        Self { time: last_instant(time), source: SourceId(u32::MAX), file: Arc::default(), record: u64::MAX }
+    }
+
+    /// No line of the block is greater. Naming the file and record lets a long file whose lines all share
+    /// one time stream out block by block.
+    pub fn above_block(block: &BlockInfo) -> Self {
+        let record = (block.first_record + u64::from(block.records)).saturating_sub(1);
+        Self { time: last_instant(block.time), record, ..Self::below_block(block) }
+    }
+
+    /// No line of the block is less.
+    pub fn below_block(block: &BlockInfo) -> Self {
+        let (source, file) = (block.file.source, block.file.key.as_str().into());
+        Self { time: block.time.from, source, file, record: block.first_record }
+    }
+}
+
+fn last_instant(time: TimeRange) -> Timestamp {
+    Timestamp(time.to.0.saturating_sub(1))
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Cursor {
+    pub snapshot: Seq,
+    /// The last line sent.
+    pub last: Position,
+}
+
+impl Cursor {
+    const VERSION: u64 = 1;
+
+    /// The checksum covers the query, so a cursor cannot continue another one by mistake.
+    pub fn encode(&self, query: &str) -> String {
+        let mut bytes = postcard::to_stdvec(self).expect("a cursor always encodes");
+        bytes.extend(Self::checksum(&bytes, query));
+        URL_SAFE_NO_PAD.encode(bytes)
+    }
+
+    pub fn decode(text: &str, query: &str) -> Result<Self, SearchError> {
+        let decode = || {
+            let bytes = URL_SAFE_NO_PAD.decode(text).ok()?;
+            let (body, checksum) = bytes.split_last_chunk()?;
+            (*checksum == Self::checksum(body, query)).then(|| postcard::from_bytes(body).ok())?
+        };
+        decode().ok_or_else(|| SearchError::Invalid("the cursor does not come from this query".into()))
+    }
+
+    fn checksum(body: &[u8], query: &str) -> [u8; 8] {
+        xxh3_64_with_seed(body, xxh3_64_with_seed(query.as_bytes(), Self::VERSION)).to_le_bytes()
+    }
+}

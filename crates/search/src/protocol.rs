@@ -1,0 +1,109 @@
+//! The messages between a parent and a node, and between a node and its workers.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::Stats;
+use crate::piece::Piece;
+
+/// What a worker may always send back for one slice.
+pub const WORKER_OUTPUT_BYTES: usize = 4 << 20;
+
+/// Each lane has its own workers and queue, so a hunt never waits for a scan.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Lane {
+    Hunt,
+    /// Runs at low priority.
+    Background,
+}
+
+/// What all slices of a query share.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Terms {
+    /// An encoded `Job`, which only workers need to read.
+    pub job: Bytes,
+    pub principal: Arc<str>,
+    pub lane: Lane,
+    pub hedging: bool,
+}
+
+/// One slice. An attempt at it gives a whole outcome or nothing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Task {
+    pub terms: Terms,
+    pub pieces: Vec<Piece>,
+    /// More than one makes the receiving node a relay.
+    pub workers: usize,
+    /// Once the outcome is this large, the remaining pieces are handed back undone.
+    pub output_bytes: usize,
+}
+
+impl Task {
+    pub fn new(terms: Terms, pieces: Vec<Piece>, workers: usize, output_bytes: usize) -> Self {
+        let workers = workers.min(pieces.len()).max(1);
+        Self { terms, pieces, workers, output_bytes: output_bytes.max(WORKER_OUTPUT_BYTES) }
+    }
+
+    pub fn weight(&self) -> u64 {
+        self.pieces.iter().map(|piece| piece.weight).sum()
+    }
+}
+
+/// From a node to its parent. `spent` is the attempt's total so far.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Reply {
+    Pulse { spent: Stats, progressed: bool },
+    Done { outcome: Bytes, spent: Stats, workers: Vec<u64> },
+    Crashed,
+    Refused(String),
+}
+
+/// From a node to a worker.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Order {
+    Run(Task),
+    /// Always answered by `Cancelled`, even if the slice was already done.
+    Cancel,
+}
+
+/// From a worker to its node. A worker that makes no progress says nothing.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Report {
+    Spent { spent: Stats, outcome: Option<Bytes> },
+    Cancelled,
+}
+
+/// What a running attempt's next pulse will say.
+#[derive(Clone, Default)]
+pub struct Vitals(Arc<Mutex<Signs>>);
+
+#[derive(Default)]
+struct Signs {
+    spent: Stats,
+    progressed: bool,
+    queued: bool,
+}
+
+impl Vitals {
+    pub fn report(&self, spent: Stats, progressed: bool) {
+        self.0.lock().spent = spent;
+        self.note_progress(progressed);
+    }
+
+    pub fn note_progress(&self, progressed: bool) {
+        self.0.lock().progressed |= progressed;
+    }
+
+    /// Waiting for a turn counts as progress: the queue is fair, so the turn will come.
+    pub fn set_queued(&self, queued: bool) {
+        self.0.lock().queued = queued;
+    }
+
+    pub fn pulse(&self) -> Reply {
+        let mut signs = self.0.lock();
+        Reply::Pulse { spent: signs.spent, progressed: std::mem::take(&mut signs.progressed) || signs.queued }
+    }
+}

@@ -1,0 +1,257 @@
+//! Runs slices on other nodes until each has exactly one outcome. Coordinators and relays both use it.
+
+use std::collections::{BTreeMap, HashSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use spoor_net::NodeAddress;
+use tokio::sync::mpsc;
+use tokio::time::{Interval, MissedTickBehavior, interval_at, sleep};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::Stats;
+use crate::outcome::{Cause, Outcome};
+use crate::protocol::{Reply, Task, Vitals};
+use crate::schedule::hedging::{Action, AttemptId, Kind, SliceId, Watch};
+use crate::schedule::placement::{Assignment, Neighbours};
+use crate::site::Site;
+
+const TICK: Duration = Duration::from_millis(10);
+/// Workers die for many reasons. A slice that kills this many is taken to be the cause.
+const MOST_CRASHES: u32 = 3;
+const MOST_REFUSALS: u32 = 12;
+const RETRIES_AT_ONCE: usize = 3;
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+pub struct Scatter {
+    site: Arc<Site>,
+    neighbours: Arc<Neighbours>,
+    watch: Watch,
+    slices: BTreeMap<SliceId, Slice>,
+    settled: VecDeque<Settled>,
+    next_id: u64,
+    sender: mpsc::UnboundedSender<(SliceId, AttemptId, News)>,
+    receiver: mpsc::UnboundedReceiver<(SliceId, AttemptId, News)>,
+    ticks: Interval,
+    vitals: Vitals,
+    /// Of attempts that have ended.
+    spent: Stats,
+    workers: HashSet<u64>,
+}
+
+pub struct Settled {
+    pub id: SliceId,
+    pub task: Arc<Task>,
+    pub outcome: Outcome,
+}
+
+struct Slice {
+    task: Arc<Task>,
+    attempts: Vec<Attempt>,
+    tried: Vec<NodeAddress>,
+    crashes: u32,
+    refusals: u32,
+}
+
+struct Attempt {
+    id: AttemptId,
+    assignment: Assignment,
+    spent: Stats,
+    _call: AbortOnDropHandle<()>,
+}
+
+enum News {
+    Pulse { spent: Stats, progressed: bool },
+    Done { outcome: Box<Outcome>, spent: Stats, workers: Vec<u64> },
+    Crashed,
+    /// The node cannot be reached, or cannot take the slice.
+    Refused(String),
+}
+
+impl Scatter {
+    /// `vitals` is kept up to date for this scatter's own parent.
+    pub fn new(site: Arc<Site>, hedging: bool, vitals: Vitals) -> Self {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        let mut ticks = interval_at(tokio::time::Instant::now() + TICK, TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        Self {
+            neighbours: site.neighbours(),
+            watch: Watch::new(hedging, site.config.patience),
+            site,
+            slices: BTreeMap::new(),
+            settled: VecDeque::new(),
+            next_id: 0,
+            sender,
+            receiver,
+            ticks,
+            vitals,
+            spent: Stats::default(),
+            workers: HashSet::new(),
+        }
+    }
+
+    pub fn neighbours(&self) -> &Neighbours {
+        &self.neighbours
+    }
+
+    pub fn launch(&mut self, task: Task) -> SliceId {
+        let id = self.fresh_id();
+        let kind = Kind { probes: task.pieces.iter().all(|piece| piece.is_lookup()), relayed: task.workers > 1 };
+        self.watch.add(id, kind, task.weight() / task.workers as u64);
+        self.spent.slices += u64::from(task.workers == 1);
+        let slice = Slice { task: Arc::new(task), attempts: Vec::new(), tried: Vec::new(), crashes: 0, refusals: 0 };
+        self.slices.insert(id, slice);
+        self.attempt(id);
+        id
+    }
+
+    /// Cancels every slice that `unwanted` picks, whatever it may already have found.
+    pub fn withdraw(&mut self, unwanted: impl Fn(&Task) -> bool) -> Vec<(SliceId, Arc<Task>)> {
+        let ids: Vec<_> = self.slices.iter().filter(|(_, slice)| unwanted(&slice.task)).map(|(id, _)| *id).collect();
+        let mut withdrawn: Vec<_> = ids.into_iter().filter_map(|id| Some((id, self.end(id)?))).collect();
+        self.settled.retain(|settled| {
+            let keep = !unwanted(&settled.task);
+            withdrawn.extend((!keep).then(|| (settled.id, settled.task.clone())));
+            keep
+        });
+        withdrawn
+    }
+
+    /// The next slice to get its outcome, or None if none is running. Safe to drop midway.
+    pub async fn next(&mut self) -> Option<Settled> {
+        while self.settled.is_empty() && !self.slices.is_empty() {
+            tokio::select! {
+                biased;
+                _ = self.ticks.tick() => self.tick(),
+                Some((slice, attempt, news)) = self.receiver.recv() => self.hear(slice, attempt, news),
+            }
+        }
+        self.settled.pop_front()
+    }
+
+    pub fn spent(&self) -> Stats {
+        let mut total = self.spent;
+        self.slices.values().flat_map(|slice| &slice.attempts).for_each(|attempt| total += attempt.spent);
+        total
+    }
+
+    pub fn workers(&self) -> &HashSet<u64> {
+        &self.workers
+    }
+
+    fn fresh_id(&mut self) -> u64 {
+        self.next_id += 1;
+        self.next_id
+    }
+
+    fn attempt(&mut self, slice_id: SliceId) {
+        let id = self.fresh_id();
+        let Some(slice) = self.slices.get_mut(&slice_id) else { return };
+        let assignment = self.site.placement.assign(&self.neighbours, slice.task.workers, &slice.tried);
+        let hurry = slice.tried.len() <= RETRIES_AT_ONCE || !slice.attempts.is_empty();
+        slice.tried.push(assignment.node.clone());
+        let (site, node, task) = (self.site.clone(), assignment.node.clone(), slice.task.clone());
+        let sender = self.sender.clone();
+        let call = tokio::spawn(async move {
+            if !hurry {
+                sleep(RETRY_PAUSE).await;
+            }
+            follow(&site, &node, &task, |news| _ = sender.send((slice_id, id, news))).await;
+        });
+        slice.attempts.push(Attempt { id, assignment, spent: Stats::default(), _call: AbortOnDropHandle::new(call) });
+        self.watch.started(slice_id, id);
+    }
+
+    fn tick(&mut self) {
+        for action in self.watch.tick(TICK) {
+            match action {
+                Action::Hedge(slice) => {
+                    self.spent.hedges += 1;
+                    self.attempt(slice);
+                }
+                Action::Replace(slice, attempt) => {
+                    let attempts = self.slices.get(&slice).into_iter().flat_map(|slice| &slice.attempts);
+                    for quiet in attempts.filter(|known| known.id == attempt) {
+                        self.site.placement.avoid(&quiet.assignment.node);
+                    }
+                    self.spent.retries += 1;
+                    self.attempt(slice);
+                }
+                Action::GiveUp(slice) => self.settle(slice, |task| Outcome::unread(&task.pieces, &Cause::Stalled)),
+            }
+        }
+        self.vitals.report(self.spent(), false);
+    }
+
+    fn hear(&mut self, slice_id: SliceId, attempt_id: AttemptId, news: News) {
+        // News of a slice that is already settled ends here: this is what accepts only one attempt.
+        let Some(slice) = self.slices.get_mut(&slice_id) else { return };
+        let Some(index) = slice.attempts.iter().position(|attempt| attempt.id == attempt_id) else { return };
+        let cause = match news {
+            News::Pulse { spent, progressed } => {
+                slice.attempts[index].spent = spent;
+                self.watch.pulsed(slice_id, attempt_id, progressed);
+                return self.vitals.note_progress(progressed);
+            }
+            News::Done { outcome, spent, workers } => {
+                slice.attempts[index].spent = spent;
+                self.workers.extend(workers);
+                self.watch.finished(slice_id, attempt_id);
+                self.vitals.note_progress(true);
+                return self.settle(slice_id, |_| *outcome);
+            }
+            News::Crashed => {
+                slice.crashes += 1;
+                (slice.crashes >= MOST_CRASHES).then_some(Cause::Crashed)
+            }
+            News::Refused(reason) => {
+                self.site.placement.avoid(&slice.attempts[index].assignment.node);
+                slice.refusals += 1;
+                (slice.refusals >= MOST_REFUSALS).then_some(Cause::Other(reason))
+            }
+        };
+        self.spent += slice.attempts.remove(index).spent;
+        self.watch.failed(slice_id, attempt_id);
+        match cause {
+            Some(Cause::Crashed) => self.settle(slice_id, |task| Outcome::after_crashes(&task.pieces)),
+            Some(cause) => self.settle(slice_id, |task| Outcome::unread(&task.pieces, &cause)),
+            None => {
+                self.spent.retries += 1;
+                self.attempt(slice_id);
+            }
+        }
+    }
+
+    fn settle(&mut self, id: SliceId, outcome: impl FnOnce(&Task) -> Outcome) {
+        if let Some(task) = self.end(id) {
+            self.settled.push_back(Settled { id, outcome: outcome(&task), task });
+        }
+    }
+
+    fn end(&mut self, id: SliceId) -> Option<Arc<Task>> {
+        let slice = self.slices.remove(&id)?;
+        self.watch.remove(id);
+        slice.attempts.iter().for_each(|attempt| self.spent += attempt.spent);
+        Some(slice.task)
+    }
+}
+
+/// Makes one attempt. The last news is never a pulse.
+async fn follow(site: &Arc<Site>, node: &NodeAddress, task: &Task, tell: impl Fn(News)) {
+    let mut replies = site.call(node, task);
+    let last = loop {
+        match replies.next().await {
+            Some(Ok(Reply::Pulse { spent, progressed })) => tell(News::Pulse { spent, progressed }),
+            Some(Ok(Reply::Done { outcome, spent, workers })) => match postcard::from_bytes(&outcome) {
+                Ok(outcome) => break News::Done { outcome, spent, workers },
+                Err(error) => break News::Refused(format!("{node} sent a bad answer: {error}")),
+            },
+            Some(Ok(Reply::Crashed)) => break News::Crashed,
+            Some(Ok(Reply::Refused(reason))) => break News::Refused(reason),
+            Some(Err(error)) => break News::Refused(error.to_string()),
+            None => break News::Refused(format!("{node} sent no answer")),
+        }
+    };
+    tell(last);
+}

@@ -1,0 +1,282 @@
+//! When to send a slice again. Pure: the caller reports what happened and how much time has passed.
+//!
+//! Time is counted in the caller's ticks, not read from a clock. A parent that was itself paused, starved or
+//! held up by a slow reader therefore never blames its children for the time it did not watch them.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+/// How often a running attempt reports to its parent.
+pub const PULSE: Duration = Duration::from_millis(100);
+const LEAST_SILENCE: Duration = PULSE.saturating_mul(4);
+const LEAST_STALL: Duration = PULSE.saturating_mul(3);
+/// Below this a hedge cannot win, since it has to make the same store requests.
+const LEAST_AGE: Duration = Duration::from_millis(80);
+const HEDGES_AT_ONCE: f64 = 2.0;
+const HEDGED_SHARE: f64 = 0.08;
+/// The budget also grows with time, so that it delays a needed hedge but never forbids it.
+const HEDGES_PER_SECOND: f64 = 2.0;
+
+pub type SliceId = u64;
+pub type AttemptId = u64;
+
+/// Slices are compared only with others of their kind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Kind {
+    pub probes: bool,
+    pub relayed: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Start another attempt. The first to finish wins.
+    Hedge(SliceId),
+    /// This attempt's node has gone quiet. Start another attempt, and avoid that node.
+    Replace(SliceId, AttemptId),
+    /// No attempt has made progress for the whole patience.
+    GiveUp(SliceId),
+}
+
+pub struct Watch {
+    hedging: bool,
+    patience: Duration,
+    now: Duration,
+    slices: BTreeMap<SliceId, Slice>,
+    launched: u64,
+    hedged: u64,
+    latencies: BTreeMap<Kind, Samples<(Duration, u64)>>,
+    pulse_gaps: Samples<Duration>,
+    progress_gaps: Samples<Duration>,
+}
+
+struct Slice {
+    kind: Kind,
+    /// The work of each of its workers, in any unit.
+    weight: u64,
+    progressed: Duration,
+    attempts: Vec<Attempt>,
+}
+
+struct Attempt {
+    id: AttemptId,
+    started: Duration,
+    heard: Duration,
+    progressed: Duration,
+}
+
+impl Watch {
+    pub fn new(hedging: bool, patience: Duration) -> Self {
+        Self {
+            hedging,
+            patience,
+            now: Duration::ZERO,
+            slices: BTreeMap::new(),
+            launched: 0,
+            hedged: 0,
+            latencies: BTreeMap::new(),
+            pulse_gaps: Samples::default(),
+            progress_gaps: Samples::default(),
+        }
+    }
+
+    pub fn add(&mut self, slice: SliceId, kind: Kind, weight: u64) {
+        self.launched += 1;
+        self.slices.insert(slice, Slice { kind, weight, progressed: self.now, attempts: Vec::new() });
+    }
+
+    pub fn started(&mut self, slice: SliceId, id: AttemptId) {
+        let now = self.now;
+        if let Some(slice) = self.slices.get_mut(&slice) {
+            slice.attempts.push(Attempt { id, started: now, heard: now, progressed: now });
+        }
+    }
+
+    pub fn pulsed(&mut self, slice: SliceId, attempt: AttemptId, progressed: bool) {
+        let Some(slice) = self.slices.get_mut(&slice) else { return };
+        let Some(attempt) = slice.attempts.iter_mut().find(|known| known.id == attempt) else { return };
+        self.pulse_gaps.push(self.now - attempt.heard);
+        attempt.heard = self.now;
+        if progressed {
+            self.progress_gaps.push(self.now - attempt.progressed);
+            attempt.progressed = self.now;
+            slice.progressed = self.now;
+        }
+    }
+
+    pub fn failed(&mut self, slice: SliceId, attempt: AttemptId) {
+        if let Some(slice) = self.slices.get_mut(&slice) {
+            slice.attempts.retain(|known| known.id != attempt);
+        }
+    }
+
+    pub fn finished(&mut self, slice: SliceId, attempt: AttemptId) {
+        self.pulsed(slice, attempt, true);
+        let Some(slice) = self.slices.remove(&slice) else { return };
+        if let Some(winner) = slice.attempts.iter().find(|known| known.id == attempt) {
+            self.latencies.entry(slice.kind).or_default().push((self.now - winner.started, slice.weight));
+        }
+    }
+
+    pub fn remove(&mut self, slice: SliceId) {
+        self.slices.remove(&slice);
+    }
+
+    /// The caller must start an attempt for each `Hedge` and `Replace`, and remove each slice given up.
+    pub fn tick(&mut self, elapsed: Duration) -> Vec<Action> {
+        self.now += elapsed;
+        // What is usual right now sets the bar, so a slow store or a busy cluster causes no storm.
+        let silence = LEAST_SILENCE.max(self.pulse_gaps.quantile(0.9).unwrap_or_default() * 3);
+        let stall = LEAST_STALL.max(self.progress_gaps.quantile(0.9).unwrap_or_default() * 2);
+        let usual = self.usual_latencies();
+
+        let mut actions = Vec::new();
+        let mut stragglers = Vec::new();
+        for (&id, slice) in &self.slices {
+            if self.now - slice.progressed >= self.patience {
+                actions.push(Action::GiveUp(id));
+                continue;
+            }
+            let Some(last) = slice.attempts.last().filter(|_| self.hedging) else { continue };
+            let backoff = 1 << (slice.attempts.len() - 1).min(16);
+            let stalled_for = self.now - slice.progressed.max(last.started);
+            if self.now - last.heard > silence * backoff && stalled_for > silence {
+                actions.push(Action::Replace(id, last.id));
+            } else if stalled_for > stall * backoff {
+                stragglers.push((true, stalled_for, id));
+            } else if let Some(&(latency, weight)) = usual.get(&slice.kind) {
+                // A relay hedges its own workers, which makes it late for a good reason.
+                let slack = if slice.kind.relayed { 4.0 } else { 1.5 };
+                let size = (slice.weight as f64 / weight.max(1) as f64).max(1.0);
+                if self.now - last.started > LEAST_AGE.max(latency.mul_f64(slack * size)) * backoff {
+                    stragglers.push((false, stalled_for, id));
+                }
+            }
+        }
+
+        stragglers.sort_unstable_by(|a, b| b.cmp(a));
+        let budget =
+            HEDGES_AT_ONCE + HEDGED_SHARE * self.launched as f64 + HEDGES_PER_SECOND * self.now.as_secs_f64();
+        for (stalled, _, id) in stragglers {
+            // Half is kept for attempts that have stopped, since those may never finish.
+            if (self.hedged + 1) as f64 <= if stalled { budget } else { budget / 2.0 } {
+                self.hedged += 1;
+                actions.push(Action::Hedge(id));
+            }
+        }
+        actions
+    }
+
+    /// Latency and weight, for each kind of which most slices have finished. Until then the finished ones
+    /// are only the lucky ones.
+    fn usual_latencies(&self) -> BTreeMap<Kind, (Duration, u64)> {
+        (self.latencies.iter())
+            .filter(|(kind, samples)| {
+                let running = self.slices.values().filter(|slice| slice.kind == **kind).count();
+                samples.0.len() >= (2 * running).max(3)
+            })
+            .filter_map(|(kind, samples)| {
+                let weight = samples.0.iter().map(|(_, weight)| weight).sum::<u64>() / samples.0.len() as u64;
+                Some((*kind, (samples.quantile(0.75)?.0, weight)))
+            })
+            .collect()
+    }
+}
+
+/// The most recent observations.
+struct Samples<T>(VecDeque<T>);
+
+impl<T> Default for Samples<T> {
+    fn default() -> Self {
+        Self(VecDeque::new())
+    }
+}
+
+impl<T: Ord + Copy> Samples<T> {
+    const KEPT: usize = 256;
+
+    fn push(&mut self, sample: T) {
+        if self.0.len() == Self::KEPT {
+            self.0.pop_front();
+        }
+        self.0.push_back(sample);
+    }
+
+    fn quantile(&self, share: f64) -> Option<T> {
+        let rank = (self.0.len().checked_sub(1)? as f64 * share) as usize;
+        Some(*Vec::from(self.0.clone()).select_nth_unstable(rank).1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const KIND: Kind = Kind { probes: true, relayed: false };
+    const PATIENCE: Duration = Duration::from_secs(30);
+
+    fn watching(slices: u64, hedging: bool) -> Watch {
+        let mut watch = Watch::new(hedging, PATIENCE);
+        for slice in 0..slices {
+            watch.add(slice, KIND, 1);
+            watch.started(slice, slice);
+        }
+        watch
+    }
+
+    /// Lets pulses pass. `pulse` says whether a slice's attempts are heard, and whether they progress.
+    fn run(watch: &mut Watch, pulses: u32, pulse: impl Fn(SliceId) -> Option<bool>) -> Vec<Action> {
+        let mut all = Vec::new();
+        for _ in 0..pulses {
+            for action in watch.tick(PULSE) {
+                match action {
+                    Action::Hedge(slice) | Action::Replace(slice, _) => watch.started(slice, 1000 + all.len() as u64),
+                    Action::GiveUp(slice) => watch.remove(slice),
+                }
+                all.push(action);
+            }
+            let attempts: Vec<_> = (watch.slices.iter())
+                .flat_map(|(id, slice)| slice.attempts.iter().map(|attempt| (*id, attempt.id)))
+                .collect();
+            for (slice, attempt) in attempts {
+                if let Some(progressed) = pulse(slice) {
+                    watch.pulsed(slice, attempt, progressed);
+                }
+            }
+        }
+        all
+    }
+
+    #[test]
+    fn long_work_that_progresses_is_neither_hedged_nor_cut() {
+        assert_eq!(run(&mut watching(10, true), 1000, |_| Some(true)), []);
+    }
+
+    #[test]
+    fn a_stalled_worker_is_hedged_and_a_quiet_node_replaced() {
+        let pulse = |slice| [Some(false), None, Some(true)][slice as usize];
+        assert_eq!(run(&mut watching(3, true), 4, |slice| pulse(slice).or(Some(true))), [Action::Hedge(0)]);
+        let mut watch = watching(3, true);
+        watch.hedged = 100;
+        assert_eq!(run(&mut watch, 5, pulse), [Action::Replace(1, 1)]);
+    }
+
+    #[test]
+    fn a_slow_slice_is_hedged_once_most_have_finished() {
+        let mut watch = watching(10, true);
+        run(&mut watch, 2, |_| Some(true));
+        (1..10).for_each(|slice| watch.finished(slice, slice));
+        assert_eq!(run(&mut watch, 1, |_| Some(true)), []);
+        assert_eq!(run(&mut watch, 1, |_| Some(true)), [Action::Hedge(0)]);
+    }
+
+    #[test]
+    fn a_slow_store_causes_no_storm() {
+        let hedges = run(&mut watching(100, true), 20, |_| Some(false)).len();
+        assert!((1..=14).contains(&hedges), "{hedges} hedges");
+    }
+
+    #[test]
+    fn without_hedging_a_stalled_slice_is_only_given_up() {
+        assert_eq!(run(&mut watching(1, false), 400, |_| None), [Action::GiveUp(0)]);
+    }
+}

@@ -1,0 +1,159 @@
+//! Which node runs a slice. One `Placement` serves all of a node's queries, so what one query learns about
+//! load and failures helps the next.
+//!
+//! A large cluster is cut into about √N groups of √N nodes. A node talks only to its own group and to one
+//! relay in each other group, so its connections grow with √N.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use spoor_net::NodeAddress;
+use tokio::time::Instant;
+
+/// The most slices that one coordinator or relay has running for one query.
+pub const FAN_OUT: usize = 100;
+/// Up to this size a cluster is one group.
+const LARGEST_SINGLE_GROUP: usize = 64;
+const AVOIDED_FOR: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Peer {
+    pub address: NodeAddress,
+    pub cores: usize,
+}
+
+/// The cluster as one node sees it.
+#[derive(Debug)]
+pub struct Neighbours {
+    /// This node's group, starting with itself.
+    group: Vec<Peer>,
+    /// Every group, each in this node's order of preference. Empty if there is only one.
+    groups: Vec<Vec<Peer>>,
+    pub cores: usize,
+}
+
+impl Neighbours {
+    pub fn new(me: &Peer, mut members: Vec<Peer>) -> Self {
+        if !members.iter().any(|peer| peer.address == me.address) {
+            members.push(me.clone());
+        }
+        members.sort_by(|a, b| a.address.cmp(&b.address));
+        let cores = members.iter().map(|peer| peer.cores.max(1)).sum();
+        let count = if members.len() <= LARGEST_SINGLE_GROUP { 1 } else { members.len().isqrt() };
+        let rank = members.iter().position(|peer| peer.address == me.address).unwrap_or(0);
+        let mut groups = vec![Vec::new(); count];
+        for (index, peer) in members.into_iter().enumerate() {
+            groups[index % count].push(peer);
+        }
+        for group in &mut groups {
+            let first = rank / count % group.len();
+            group.rotate_left(first);
+        }
+        groups.rotate_left(rank % count);
+        Self { group: groups[0].clone(), groups: if count > 1 { groups } else { Vec::new() }, cores }
+    }
+
+    /// The most workers that a query uses without relays.
+    pub fn direct_workers(&self) -> usize {
+        if self.groups.is_empty() { FAN_OUT } else { self.group.len() }
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct Placement(Arc<Mutex<HashMap<NodeAddress, Record>>>);
+
+#[derive(Default)]
+struct Record {
+    workers: usize,
+    avoided_until: Option<Instant>,
+}
+
+/// Counts towards its node's load until dropped.
+pub struct Assignment {
+    pub node: NodeAddress,
+    workers: usize,
+    placement: Placement,
+}
+
+impl Placement {
+    /// The least loaded node that is healthy and not in `tried`, as far as there is one. Ties go to the same
+    /// few nodes every time, whose workers are warm. More than one worker means a relay.
+    pub fn assign(&self, neighbours: &Neighbours, workers: usize, tried: &[NodeAddress]) -> Assignment {
+        let now = Instant::now();
+        let mut records = self.0.lock();
+        let fault = |peer: &Peer| {
+            let avoided = records.get(&peer.address).and_then(|record| record.avoided_until);
+            let tries = tried.iter().filter(|node| **node == peer.address).count();
+            tries + if avoided.is_some_and(|until| now < until) { 2 } else { 0 }
+        };
+        let rank = |peer: &&Peer| {
+            let load = records.get(&peer.address).map_or(0, |record| record.workers);
+            (fault(peer), load / peer.cores.max(1))
+        };
+        let relays = (neighbours.groups.iter()).filter_map(|group| group.iter().min_by_key(|peer| fault(peer)));
+        let direct = neighbours.group.iter().min_by_key(rank).expect("a group holds this node");
+        // One worker leaves the group only when the whole group has failed it.
+        let leaves_group = workers > 1 || fault(direct) > 0;
+        let relay = leaves_group.then(|| relays.min_by_key(rank)).flatten();
+        let node = relay.unwrap_or(direct).address.clone();
+        records.entry(node.clone()).or_default().workers += workers;
+        Assignment { node, workers, placement: self.clone() }
+    }
+
+    pub fn avoid(&self, node: &NodeAddress) {
+        self.0.lock().entry(node.clone()).or_default().avoided_until = Some(Instant::now() + AVOIDED_FOR);
+    }
+
+    pub fn avoided(&self) -> usize {
+        let now = Instant::now();
+        let mut records = self.0.lock();
+        let is_avoided = |record: &Record| record.avoided_until.is_some_and(|until| now < until);
+        records.retain(|_, record| record.workers > 0 || is_avoided(record));
+        records.values().filter(|record| is_avoided(record)).count()
+    }
+}
+
+impl Drop for Assignment {
+    fn drop(&mut self) {
+        if let Some(record) = self.placement.0.lock().get_mut(&self.node) {
+            record.workers -= self.workers;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    fn cluster(nodes: usize, me: usize) -> Neighbours {
+        let peers: Vec<_> = (0..nodes).map(|n| Peer { address: format!("n{n:04}"), cores: 1 }).collect();
+        Neighbours::new(&peers[me].clone(), peers)
+    }
+
+    #[test]
+    fn a_node_of_a_thousand_talks_to_few_and_reaches_all() {
+        let nodes_used = |me, workers| {
+            let (neighbours, placement) = (cluster(1000, me), Placement::default());
+            let held: Vec<_> = (0..200).map(|_| placement.assign(&neighbours, workers, &[])).collect();
+            held.iter().map(|assignment| assignment.node.clone()).collect::<BTreeSet<_>>()
+        };
+        let relays = nodes_used(417, 30);
+        assert!(relays.len() + nodes_used(417, 1).len() < FAN_OUT);
+        let reached: BTreeSet<_> = relays.iter().flat_map(|relay| nodes_used(relay[1..].parse().unwrap(), 1)).collect();
+        assert_eq!(reached.len(), 1000);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_failed_node_is_avoided_for_a_while() {
+        let (neighbours, placement) = (cluster(3, 1), Placement::default());
+        assert_eq!(placement.assign(&neighbours, 1, &[]).node, "n0001");
+        placement.avoid(&"n0001".into());
+        assert_eq!(placement.assign(&neighbours, 1, &["n0002".into()]).node, "n0000");
+        tokio::time::advance(AVOIDED_FOR).await;
+        assert_eq!(placement.assign(&neighbours, 1, &[]).node, "n0001");
+    }
+}

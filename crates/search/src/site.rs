@@ -1,0 +1,108 @@
+//! One node's part in every query: it runs a slice on a worker, or relays it to several.
+
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
+use spoor_catalog::{Catalog, Member};
+use spoor_net::{NetError, NodeAddress, Transport, call_stream};
+
+use crate::Config;
+use crate::outcome::Outcome;
+use crate::piece::cut;
+use crate::protocol::{Reply, Task, Vitals};
+use crate::scatter::Scatter;
+use crate::schedule::hedging::PULSE;
+use crate::schedule::placement::{Neighbours, Peer, Placement};
+use crate::worker::Pool;
+
+pub const SERVICE: &str = "search.slice";
+
+pub struct Site {
+    pub catalog: Catalog,
+    pub config: Config,
+    pub placement: Placement,
+    pub pool: Arc<Pool>,
+    transport: Arc<dyn Transport>,
+    neighbours: Mutex<(Arc<[Member]>, Arc<Neighbours>)>,
+}
+
+impl Site {
+    pub fn new(catalog: Catalog, transport: Arc<dyn Transport>, pool: Arc<Pool>, config: Config) -> Self {
+        let neighbours = Mutex::new(survey(&catalog));
+        Self { catalog, config, placement: Placement::default(), pool, transport, neighbours }
+    }
+
+    pub fn neighbours(&self) -> Arc<Neighbours> {
+        let mut known = self.neighbours.lock();
+        if !Arc::ptr_eq(&known.0, &self.catalog.members()) {
+            *known = survey(&self.catalog);
+        }
+        known.1.clone()
+    }
+
+    pub fn call(self: &Arc<Self>, node: &NodeAddress, task: &Task) -> BoxStream<'static, Result<Reply, NetError>> {
+        if *node == self.catalog.me().address {
+            self.clone().run(task.clone()).map(Ok).boxed()
+        } else {
+            call_stream(&*self.transport, node, SERVICE, task)
+        }
+    }
+
+    /// Pulses, and then the one answer. Dropping the stream cancels the work.
+    pub fn run(self: Arc<Self>, mut task: Task) -> BoxStream<'static, Reply> {
+        let vitals = Vitals::default();
+        let work: BoxFuture<'static, Reply> = if task.workers > 1 {
+            self.relay(task, vitals.clone()).boxed()
+        } else {
+            self.attach_segments(&mut task);
+            self.pool.clone().run(task, vitals.clone()).boxed()
+        };
+        let replies = stream::unfold(Some((work, vitals)), |running| async move {
+            let (mut work, vitals) = running?;
+            Some(match tokio::time::timeout(PULSE, &mut work).await {
+                Ok(answer) => (answer, None),
+                Err(_) => (vitals.pulse(), Some((work, vitals))),
+            })
+        });
+        replies.boxed()
+    }
+
+    /// A segment's record never changes, so this node's catalog will do even if it is older or newer.
+    fn attach_segments(&self, task: &mut Task) {
+        let snapshot = self.catalog.latest();
+        for piece in &mut task.pieces {
+            let id = piece.segment;
+            if let Some(view) = piece.view_mut().filter(|view| view.meta.is_none()) {
+                view.meta = snapshot.segment(id).map(|segment| segment.meta.clone());
+            }
+        }
+    }
+
+    async fn relay(self: Arc<Self>, task: Task, vitals: Vitals) -> Reply {
+        let Task { terms, pieces, workers, output_bytes } = task;
+        let mut scatter = Scatter::new(self, terms.hedging, vitals);
+        for pieces in cut(pieces, workers) {
+            scatter.launch(Task::new(terms.clone(), pieces, 1, output_bytes / workers));
+        }
+        let mut merged = Outcome::default();
+        while let Some(settled) = scatter.next().await {
+            if merged.bytes() < output_bytes {
+                merged.absorb(settled.outcome);
+            } else {
+                merged.next.extend_from_slice(&settled.task.pieces);
+            }
+        }
+        let workers = scatter.workers().iter().copied().collect();
+        Reply::Done { outcome: merged.encode(), spent: scatter.spent(), workers }
+    }
+}
+
+fn survey(catalog: &Catalog) -> (Arc<[Member]>, Arc<Neighbours>) {
+    let peer = |member: &Member| Peer { address: member.address.clone(), cores: member.cores as usize };
+    let members = catalog.members();
+    let neighbours = Neighbours::new(&peer(catalog.me()), members.iter().map(peer).collect());
+    (members, Arc::new(neighbours))
+}

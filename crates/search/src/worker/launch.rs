@@ -1,0 +1,95 @@
+//! Starting a worker, and the framed link to it.
+
+use std::any::Any;
+use std::io;
+use std::os::fd::OwnedFd;
+use std::path::PathBuf;
+use std::process::Stdio;
+
+use futures::future::BoxFuture;
+use futures::{FutureExt, SinkExt, StreamExt};
+use rustix::process::{Pid, Resource, Rlimit, getrlimit, setpriority_process, setrlimit};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::process::Command;
+use tokio_util::codec::{Framed, LengthDelimitedCodec};
+
+use crate::protocol::Lane;
+
+const BACKGROUND_NICENESS: i32 = 10;
+const LARGEST_FRAME_BYTES: usize = 1 << 30;
+
+pub trait Duplex: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Duplex for T {}
+
+/// Something that runs [`serve_worker`](crate::serve_worker) on the far end of `stream`.
+pub struct Launched {
+    pub stream: Box<dyn Duplex>,
+    /// Dropping it ends the worker, even one that is paused or stuck.
+    pub handle: Box<dyn Any + Send>,
+}
+
+pub trait Launcher: Send + Sync {
+    fn launch(&self, lane: Lane) -> BoxFuture<'static, io::Result<Launched>>;
+}
+
+/// Starts processes that call [`worker_main`](crate::worker_main), with a socket as their standard input.
+pub struct WorkerCommand {
+    program: PathBuf,
+    arguments: Vec<String>,
+}
+
+impl WorkerCommand {
+    /// Also raises this process's limit on open files, since each worker takes two.
+    pub fn new(program: PathBuf, arguments: Vec<String>) -> Self {
+        let maximum = getrlimit(Resource::Nofile).maximum;
+        if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+            tracing::warn!(%error, "cannot raise the limit on open files");
+        }
+        Self { program, arguments }
+    }
+}
+
+impl Launcher for WorkerCommand {
+    fn launch(&self, lane: Lane) -> BoxFuture<'static, io::Result<Launched>> {
+        let mut command = Command::new(&self.program);
+        // Its own group, so that Ctrl-C reaches only the node, which may still need it to drain.
+        command.args(&self.arguments).stdout(Stdio::null()).process_group(0).kill_on_drop(true);
+        // Spawning waits for the child to be scheduled, which on a busy machine would stall other queries.
+        let spawned = tokio::task::spawn_blocking(move || {
+            let (ours, theirs) = std::os::unix::net::UnixStream::pair()?;
+            let child = command.stdin(OwnedFd::from(theirs)).spawn()?;
+            if lane == Lane::Background
+                && let Some(pid) = child.id().and_then(|id| Pid::from_raw(id as i32))
+            {
+                // Refused only if the node is nicer still, which serves the purpose.
+                _ = setpriority_process(Some(pid), BACKGROUND_NICENESS);
+            }
+            ours.set_nonblocking(true)?;
+            Ok(Launched { stream: Box::new(tokio::net::UnixStream::from_std(ours)?), handle: Box::new(child) })
+        });
+        spawned.map(|joined| joined?).boxed()
+    }
+}
+
+pub struct Link(Framed<Box<dyn Duplex>, LengthDelimitedCodec>);
+
+impl Link {
+    pub fn new(stream: Box<dyn Duplex>) -> Self {
+        Self(LengthDelimitedCodec::builder().max_frame_length(LARGEST_FRAME_BYTES).new_framed(stream))
+    }
+
+    /// If this is dropped midway, the rest goes out with the next message.
+    pub async fn send(&mut self, message: &impl Serialize) -> io::Result<()> {
+        let frame = postcard::to_stdvec(message).map_err(io::Error::other)?;
+        self.0.send(bytes::Bytes::from(frame)).await
+    }
+
+    /// Safe to drop midway.
+    pub async fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        let frame = self.0.next().await.ok_or(io::ErrorKind::UnexpectedEof)??;
+        postcard::from_bytes(&frame).map_err(io::Error::other)
+    }
+}

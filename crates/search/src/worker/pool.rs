@@ -1,0 +1,192 @@
+//! A node's workers: started on demand, one slice at a time each, and kept briefly for the next.
+
+use std::any::Any;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::launch::{Launcher, Link};
+use crate::Config;
+use crate::metrics::Counters;
+use crate::protocol::{Lane, Order, Reply, Report, Task, Vitals};
+use crate::schedule::cpu_share::CpuShare;
+use crate::schedule::fair::{FairQueue, Limits};
+
+/// A worker that takes longer than this to drop its slice is paused or stuck, and is killed.
+const CANCEL_WITHIN: Duration = Duration::from_millis(500);
+const WAITING_SLICES_PER_PRINCIPAL: usize = 10_000;
+
+pub struct Pool {
+    launcher: Arc<dyn Launcher>,
+    hunts: Workers,
+    background: Workers,
+    idle_for: Duration,
+    cpu_share: CpuShare,
+    /// Makes this node's worker IDs differ from other nodes'.
+    first_id: u64,
+    counters: Arc<Counters>,
+}
+
+struct Workers {
+    slots: FairQueue,
+    /// The most recently used is last and is taken first, so that a surplus ages out.
+    idle: Mutex<Vec<(Instant, Worker)>>,
+}
+
+struct Worker {
+    id: u64,
+    link: Link,
+    _handle: Box<dyn Any + Send>,
+}
+
+impl Pool {
+    pub fn start(
+        launcher: Arc<dyn Launcher>,
+        config: &Config,
+        cores: usize,
+        first_id: u64,
+        counters: Arc<Counters>,
+    ) -> Arc<Self> {
+        let workers = |per_core: usize| {
+            let slots = per_core * cores;
+            let limits =
+                Limits { slots, slots_per_principal: slots, waiting_per_principal: WAITING_SLICES_PER_PRINCIPAL };
+            Workers { slots: FairQueue::new(limits), idle: Mutex::default() }
+        };
+        let pool = Arc::new(Self {
+            launcher,
+            hunts: workers(config.hunt_workers_per_core),
+            background: workers(config.background_workers_per_core),
+            idle_for: config.worker_idle_for,
+            cpu_share: CpuShare::new(cores, config.indexing_has_work.clone()),
+            first_id,
+            counters,
+        });
+        tokio::spawn(Self::end_idle_workers(Arc::downgrade(&pool)));
+        pool
+    }
+
+    pub async fn run(self: Arc<Self>, task: Task, vitals: Vitals) -> Reply {
+        let lane = task.terms.lane;
+        vitals.set_queued(true);
+        let Ok(_slot) = self.lane(lane).slots.enter(&task.terms.principal).await else {
+            return Reply::Refused("too many slices are waiting".into());
+        };
+        self.cpu_share.wait_for_turn().await;
+        let idle = self.lane(lane).idle.lock().pop();
+        let mut worker = match idle {
+            Some((_, worker)) => worker,
+            None => match self.launch(lane).await {
+                Ok(worker) => worker,
+                Err(error) => return Reply::Refused(format!("cannot start a worker: {error}")),
+            },
+        };
+        vitals.set_queued(false);
+
+        let mut reply = Reply::Crashed;
+        if worker.link.send(&Order::Run(task)).await.is_ok() {
+            let mut busy = Busy { pool: self.clone(), lane, worker: Some(worker) };
+            reply = busy.finish(&vitals).await;
+        }
+        if matches!(reply, Reply::Crashed) {
+            self.counters.worker_crashes.fetch_add(1, Relaxed);
+        }
+        reply
+    }
+
+    pub fn busy_workers(&self) -> usize {
+        self.hunts.slots.held() + self.background.slots.held()
+    }
+
+    pub fn idle_workers(&self) -> usize {
+        self.hunts.idle.lock().len() + self.background.idle.lock().len()
+    }
+
+    pub fn waiting_slices(&self) -> usize {
+        self.hunts.slots.waiting() + self.background.slots.waiting()
+    }
+
+    fn lane(&self, lane: Lane) -> &Workers {
+        match lane {
+            Lane::Hunt => &self.hunts,
+            Lane::Background => &self.background,
+        }
+    }
+
+    async fn launch(&self, lane: Lane) -> std::io::Result<Worker> {
+        let launched = self.launcher.launch(lane).await?;
+        let id = self.first_id.wrapping_add(self.counters.workers_started.fetch_add(1, Relaxed));
+        Ok(Worker { id, link: Link::new(launched.stream), _handle: launched.handle })
+    }
+
+    fn keep(&self, lane: Lane, worker: Worker) {
+        if !self.idle_for.is_zero() {
+            self.lane(lane).idle.lock().push((Instant::now(), worker));
+        }
+    }
+
+    async fn end_idle_workers(pool: Weak<Self>) {
+        loop {
+            sleep(Duration::from_secs(1)).await;
+            let Some(pool) = pool.upgrade() else { return };
+            for workers in [&pool.hunts, &pool.background] {
+                let mut idle = workers.idle.lock();
+                let expired = idle.partition_point(|(since, _)| since.elapsed() >= pool.idle_for);
+                let ended: Vec<_> = idle.drain(..expired).collect();
+                drop(idle);
+                drop(ended);
+            }
+        }
+    }
+}
+
+/// A worker with a slice. Dropping this cancels the slice.
+struct Busy {
+    pool: Arc<Pool>,
+    lane: Lane,
+    worker: Option<Worker>,
+}
+
+impl Busy {
+    async fn finish(&mut self, vitals: &Vitals) -> Reply {
+        let mut charged_seconds = 0.0;
+        while let Some(worker) = &mut self.worker {
+            let Ok(Report::Spent { spent, outcome }) = worker.link.receive().await else { break };
+            self.pool.cpu_share.charge(spent.worker_cpu_seconds - charged_seconds);
+            charged_seconds = spent.worker_cpu_seconds;
+            vitals.report(spent, true);
+            if let Some(outcome) = outcome
+                && let Some(worker) = self.worker.take()
+            {
+                let workers = vec![worker.id];
+                self.pool.keep(self.lane, worker);
+                return Reply::Done { outcome, spent, workers };
+            }
+        }
+        self.worker = None;
+        Reply::Crashed
+    }
+}
+
+impl Drop for Busy {
+    fn drop(&mut self) {
+        let (Some(mut worker), Ok(runtime)) = (self.worker.take(), tokio::runtime::Handle::try_current()) else {
+            return;
+        };
+        let (pool, lane) = (self.pool.clone(), self.lane);
+        runtime.spawn(async move {
+            let cancel = async {
+                worker.link.send(&Order::Cancel).await?;
+                while !matches!(worker.link.receive().await?, Report::Cancelled) {}
+                std::io::Result::Ok(())
+            };
+            match timeout(CANCEL_WITHIN, cancel).await {
+                Ok(Ok(())) => pool.keep(lane, worker),
+                _ => _ = pool.counters.workers_killed.fetch_add(1, Relaxed),
+            }
+        });
+    }
+}
