@@ -16,6 +16,7 @@ pub enum Command {
     AddSource {
         name: String,
         url: String,
+        added_at: Timestamp,
         #[serde(with = "as_json")]
         settings: SourceSettings,
     },
@@ -88,9 +89,13 @@ pub enum FileOutcome {
         records: u64,
         log_bytes: u64,
         time: TimeRange,
+        /// Something about how the file was read that its owner should know.
+        warning: Option<String>,
     },
     Failed {
         cause: String,
+        /// The indexer's fingerprint of the settings that it failed under.
+        tag: u64,
     },
 }
 
