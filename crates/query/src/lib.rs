@@ -1,8 +1,26 @@
 //! The query language, the one matcher that search and rules share, and exact aggregates. No I/O.
 
+mod aggregate;
+mod display;
 mod expr;
+mod matcher;
+mod parse;
 mod pattern;
+mod pipeline;
+mod prefilter;
+mod required;
+mod sweep;
 pub mod text;
 
+pub use aggregate::{MEMORY_LIMIT, Origin, Partial, Row, TooLarge, project};
 pub use expr::{Comparison, Expr, Leaf, Relation, Test, TimeUnit};
+pub use matcher::{InvalidRegex, Matcher};
+pub use parse::{MAX_NESTING, MAX_QUERY_BYTES, ParseError, parse, parse_duration};
 pub use pattern::{Edge, Part, Pattern};
+pub use pipeline::{Aggregate, Function, Input, Key, Measure, Pipeline, Query, SortKey, Step};
+pub use prefilter::{Prefilter, PrefilterBuffers};
+pub use required::{Literal, Required};
+pub use sweep::{
+    Indicator, IndicatorList, IndicatorMatcher, ListError, MAX_INDICATORS, Rejected, SweepBuffers, Target,
+    refang,
+};

@@ -1,0 +1,178 @@
+//! The values in a table, and their order.
+
+use std::cmp::Ordering;
+
+use serde::{Deserialize, Serialize};
+use serde_json::Value as Json;
+use spoor_model::Timestamp;
+use spoor_records::{Kind, Record};
+
+use super::Origin;
+use crate::Input;
+use crate::text::Number;
+
+/// Ordered by value: numbers (numeric strings too), then times, then text, then lists, and null last.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Cell {
+    /// Text from a record. It is `bare` if it stood without quotes in JSON, and so is shown that way.
+    Text {
+        text: Box<str>,
+        bare: bool,
+    },
+    Time(Timestamp),
+    List(Box<[Cell]>),
+    Null,
+}
+
+/// One value of an input, borrowed from the record.
+#[derive(Clone, Copy)]
+pub(super) enum Scalar<'a> {
+    Text { bytes: &'a [u8], bare: bool },
+    Time(Timestamp),
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Rank<'a> {
+    Number(Number, &'a [u8], bool),
+    Time(Timestamp),
+    Text(&'a [u8], bool),
+    List(&'a [Cell]),
+    Null,
+}
+
+impl Input {
+    /// Visits every value but null.
+    #[inline]
+    pub(super) fn for_each(
+        &self,
+        record: &Record<'_>,
+        origin: Origin<'_>,
+        mut visit: impl FnMut(Scalar<'_>),
+    ) {
+        match self {
+            Self::Field(path) => {
+                for value in record.get(path).filter(|value| value.kind != Kind::Null) {
+                    visit(Scalar::Text { bytes: value.bytes, bare: value.kind != Kind::String });
+                }
+            }
+            Self::Time => visit(Scalar::Time(record.time())),
+            Self::Source => visit(Scalar::string(origin.source.as_bytes())),
+            Self::File => visit(Scalar::string(origin.file.as_bytes())),
+            Self::Record => visit(Scalar::Text { bytes: record.number().to_string().as_bytes(), bare: true }),
+            Self::Raw => visit(Scalar::string(record.raw())),
+        }
+    }
+}
+
+impl<'a> Scalar<'a> {
+    pub fn string(bytes: &'a [u8]) -> Self {
+        Self::Text { bytes, bare: false }
+    }
+
+    pub fn number(self) -> Option<Number> {
+        match self {
+            Self::Text { bytes, .. } => Number::parse(bytes.trim_ascii()),
+            Self::Time(_) => None,
+        }
+    }
+
+    fn rank(self) -> Rank<'a> {
+        match (self, self.number()) {
+            (Self::Text { bytes, bare }, Some(number)) => Rank::Number(number, bytes, bare),
+            (Self::Text { bytes, bare }, None) => Rank::Text(bytes, bare),
+            (Self::Time(time), _) => Rank::Time(time),
+        }
+    }
+
+    pub fn compare(self, other: Scalar<'_>) -> Ordering {
+        self.rank().cmp(&other.rank())
+    }
+
+    pub fn to_cell(self) -> Cell {
+        match self {
+            Self::Text { bytes, bare } => Cell::Text { text: String::from_utf8_lossy(bytes).into(), bare },
+            Self::Time(time) => Cell::Time(time),
+        }
+    }
+}
+
+impl Cell {
+    pub fn number(number: impl ToString) -> Self {
+        Self::Text { text: number.to_string().into(), bare: true }
+    }
+
+    /// All the input's values: null if it has none, and a list if several.
+    pub fn read(input: &Input, record: &Record<'_>, origin: Origin<'_>) -> Self {
+        let mut cells = Vec::new();
+        input.for_each(record, origin, |value| cells.push(value.to_cell()));
+        if cells.len() > 1 { Self::List(cells.into()) } else { cells.pop().unwrap_or(Self::Null) }
+    }
+
+    pub fn as_scalar(&self) -> Option<Scalar<'_>> {
+        match self {
+            Self::Text { text, bare } => Some(Scalar::Text { bytes: text.as_bytes(), bare: *bare }),
+            Self::Time(time) => Some(Scalar::Time(*time)),
+            Self::List(_) | Self::Null => None,
+        }
+    }
+
+    fn rank(&self) -> Rank<'_> {
+        match self {
+            Self::List(cells) => Rank::List(cells),
+            _ => self.as_scalar().map_or(Rank::Null, Scalar::rank),
+        }
+    }
+
+    /// A key that sorts as the cell does, with its number already read. Null is last in either direction.
+    pub fn sort_key(&self, descending: bool) -> impl Ord + use<'_> {
+        match (self.rank(), descending) {
+            (rank @ Rank::Null, _) | (rank, false) => Directed::Rising(rank),
+            (rank, true) => Directed::Falling(std::cmp::Reverse(rank)),
+        }
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        size_of::<Self>()
+            + match self {
+                Self::Text { text, .. } => super::groups::allocation(text.len()),
+                Self::List(cells) => cells.iter().map(Self::memory_bytes).sum(),
+                Self::Time(_) | Self::Null => 0,
+            }
+    }
+
+    pub fn to_json(&self) -> Json {
+        match self {
+            Self::Text { text, bare } => {
+                bare.then(|| unquoted(text)).flatten().unwrap_or_else(|| (**text).into())
+            }
+            Self::Time(time) => time.to_string().into(),
+            Self::List(cells) => cells.iter().map(Self::to_json).collect(),
+            Self::Null => Json::Null,
+        }
+    }
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Directed<T> {
+    Falling(std::cmp::Reverse<T>),
+    Rising(T),
+}
+
+/// None for a number that 64 bits would round, which is then shown as a string, exactly.
+fn unquoted(text: &str) -> Option<Json> {
+    serde_json::from_str(text).ok().filter(|json: &Json| {
+        !json.is_f64() || Number::parse(json.to_string().as_bytes()) == Number::parse(text.as_bytes())
+    })
+}
+
+impl Ord for Cell {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.rank().cmp(&other.rank())
+    }
+}
+
+impl PartialOrd for Cell {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}

@@ -1,0 +1,239 @@
+//! Lines gathered into groups by their keys.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use indexmap::IndexMap;
+use serde::{Deserialize, Serialize};
+use spoor_model::{TimeRange, Timestamp};
+use spoor_records::Record;
+
+use super::cell::{Cell, Scalar};
+use super::measures::Column;
+use super::{Origin, Table, TooLarge};
+use crate::{Aggregate, Function, Input, Key};
+
+/// Grouping by several arrays multiplies, and one line must not be able to stall a worker.
+const MAX_GROUPS_PER_LINE: usize = 1 << 20;
+/// A growing table may be half empty.
+pub(super) const SLACK: usize = 2;
+
+const NULL: u8 = 0;
+const TEXT: u8 = 1;
+const TIME: u8 = 2;
+
+/// What the allocator takes for this many bytes.
+pub(super) fn allocation(bytes: usize) -> usize {
+    bytes.next_multiple_of(16)
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Groups {
+    aggregate: Aggregate,
+    /// From the encoded keys to one bit for each that was ever quoted: `5` and `"5"` are one group.
+    index: IndexMap<Box<[u8]>, u64, foldhash::fast::RandomState>,
+    columns: Vec<Column>,
+    bytes: usize,
+    #[serde(skip)]
+    scratch: Scratch,
+}
+
+/// The distinct values of each key in the current line.
+#[derive(Clone, Debug, Default)]
+struct Scratch {
+    encoded: Vec<u8>,
+    values: Vec<(Range<usize>, bool)>,
+    /// For each key, its part of `values`.
+    choices: Vec<Range<usize>>,
+    key: Vec<u8>,
+}
+
+impl Groups {
+    pub fn new(aggregate: Aggregate) -> Self {
+        let columns = aggregate.measures.iter().map(|measure| Column::new(&measure.function)).collect();
+        let mut groups =
+            Self { aggregate, index: IndexMap::default(), columns, bytes: 0, scratch: Scratch::default() };
+        if groups.aggregate.by.is_empty() {
+            // A count of nothing is still a row.
+            groups.group(&[], 0);
+        }
+        groups
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.bytes
+    }
+
+    #[inline]
+    fn group(&mut self, key: &[u8], quoted: u64) -> usize {
+        if let Some((group, _, ever_quoted)) = self.index.get_full_mut(key) {
+            *ever_quoted |= quoted;
+            return group;
+        }
+        const ENTRY: usize = size_of::<(u64, Box<[u8]>, u64, usize)>();
+        self.bytes += allocation(key.len()) + SLACK * ENTRY;
+        self.columns.iter_mut().for_each(|column| column.push(&mut self.bytes));
+        self.index.insert_full(key.into(), quoted).0
+    }
+
+    /// The line counts once under each combination of its keys' values.
+    pub fn add(&mut self, record: &Record<'_>, origin: Origin<'_>) -> Result<(), TooLarge> {
+        let mut scratch = std::mem::take(&mut self.scratch);
+        scratch.read(&self.aggregate.by, record, origin);
+        let combinations =
+            scratch.choices.iter().fold(1usize, |product, it| product.saturating_mul(it.len()));
+        if combinations > MAX_GROUPS_PER_LINE {
+            return Err(TooLarge::Combinations { limit: MAX_GROUPS_PER_LINE });
+        }
+        for combination in 0..combinations {
+            if self.bytes > super::MEMORY_LIMIT {
+                return Err(TooLarge::Memory { limit: super::MEMORY_LIMIT });
+            }
+            let quoted = scratch.build_key(combination);
+            let group = self.group(&scratch.key, quoted);
+            for (column, measure) in self.columns.iter_mut().zip(&self.aggregate.measures) {
+                column.add(group, &measure.function, (record, origin), &mut self.bytes);
+            }
+        }
+        self.scratch = scratch;
+        Ok(())
+    }
+
+    pub fn only_counts(&self) -> bool {
+        let known_unread =
+            |key: &Key| matches!(key, Key::Bucket(_) | Key::Value(Input::Source | Input::File));
+        self.aggregate.by.iter().all(known_unread)
+            && self.aggregate.measures.iter().all(|measure| measure.function == Function::Count)
+    }
+
+    pub fn add_unread(&mut self, lines: u64, time: TimeRange, origin: Origin<'_>) -> bool {
+        if !self.only_counts() {
+            return false;
+        }
+        if lines == 0 {
+            return true;
+        }
+        let mut key = Vec::new();
+        for by in &self.aggregate.by {
+            let value = match by {
+                Key::Bucket(span) if bucket(time.from, *span) == bucket(Timestamp(time.to.0 - 1), *span) => {
+                    Scalar::Time(bucket(time.from, *span))
+                }
+                Key::Value(Input::Source) => Scalar::string(origin.source.as_bytes()),
+                Key::Value(Input::File) => Scalar::string(origin.file.as_bytes()),
+                _ => return false,
+            };
+            encode(value, &mut key);
+        }
+        let group = self.group(&key, u64::MAX);
+        self.columns.iter_mut().for_each(|column| column.count(group, lines));
+        true
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        let groups: Vec<usize> =
+            other.index.into_iter().map(|(key, quoted)| self.group(&key, quoted)).collect();
+        for (ours, theirs) in self.columns.iter_mut().zip(other.columns) {
+            ours.merge(theirs, &groups, &mut self.bytes);
+        }
+    }
+
+    /// In the order of the keys.
+    pub fn into_table(self) -> Table {
+        let Self { aggregate, index, columns, .. } = self;
+        let row = |(group, (key, quoted)): (usize, (Box<[u8]>, u64))| {
+            let mut rest = &key[..];
+            let keys = (0..aggregate.by.len()).map(|position| decode(&mut rest, quoted >> position & 1 == 0));
+            let measures = columns.iter().zip(&aggregate.measures);
+            keys.chain(measures.map(|(column, measure)| column.cell(group, &measure.function))).collect()
+        };
+        let mut table =
+            Table { columns: aggregate.columns(), rows: index.into_iter().enumerate().map(row).collect() };
+        table.sort((0..aggregate.by.len()).map(|column| (column, false)));
+        table
+    }
+}
+
+impl Scratch {
+    #[inline]
+    fn read(&mut self, keys: &[Key], record: &Record<'_>, origin: Origin<'_>) {
+        let Self { encoded, values, choices, .. } = self;
+        encoded.clear();
+        values.clear();
+        choices.clear();
+        for key in keys {
+            let first = values.len();
+            let mut push = |value: Scalar<'_>| {
+                let start = encoded.len();
+                encode(value, encoded);
+                values.push((start..encoded.len(), matches!(value, Scalar::Text { bare: false, .. })));
+            };
+            match key {
+                Key::Value(input) => input.for_each(record, origin, push),
+                Key::Bucket(span) => push(Scalar::Time(bucket(record.time(), *span))),
+            }
+            if values.len() == first {
+                values.push((encoded.len()..encoded.len() + 1, false));
+                encoded.push(NULL);
+            } else if values.len() > first + 1 {
+                let mut elements = values.split_off(first);
+                elements.sort_unstable_by_key(|(range, quoted)| (&encoded[range.clone()], !quoted));
+                elements.dedup_by_key(|(range, _)| &encoded[range.clone()]);
+                values.append(&mut elements);
+            }
+            choices.push(first..values.len());
+        }
+    }
+
+    /// Sets `key` to this combination of values, and returns which of them were quoted.
+    #[inline]
+    fn build_key(&mut self, mut combination: usize) -> u64 {
+        self.key.clear();
+        let mut quoted = 0;
+        for (position, choices) in self.choices.iter().enumerate() {
+            let (range, is_quoted) = &self.values[choices.start + combination % choices.len()];
+            combination /= choices.len();
+            self.key.extend_from_slice(&self.encoded[range.clone()]);
+            quoted |= u64::from(*is_quoted) << position;
+        }
+        quoted
+    }
+}
+
+fn bucket(time: Timestamp, span: Duration) -> Timestamp {
+    let span = i64::try_from(span.as_nanos()).unwrap_or(i64::MAX).max(1);
+    Timestamp(time.0.saturating_sub(time.0.rem_euclid(span)))
+}
+
+#[inline]
+fn encode(value: Scalar<'_>, out: &mut Vec<u8>) {
+    match value {
+        Scalar::Text { bytes, .. } => {
+            out.push(TEXT);
+            out.extend_from_slice(&(bytes.len() as u32).to_le_bytes());
+            out.extend_from_slice(bytes);
+        }
+        Scalar::Time(time) => {
+            out.push(TIME);
+            out.extend_from_slice(&time.0.to_le_bytes());
+        }
+    }
+}
+
+fn decode(key: &mut &[u8], bare: bool) -> Cell {
+    fn take<const N: usize>(key: &mut &[u8]) -> [u8; N] {
+        let (head, rest) = key.split_first_chunk().expect("`encode` wrote this key");
+        *key = rest;
+        *head
+    }
+    match take(key) {
+        [TEXT] => {
+            let length = u32::from_le_bytes(take(key)) as usize;
+            let bytes;
+            (bytes, *key) = key.split_at(length);
+            Scalar::Text { bytes, bare }.to_cell()
+        }
+        [TIME] => Cell::Time(Timestamp(i64::from_le_bytes(take(key)))),
+        _ => Cell::Null,
+    }
+}

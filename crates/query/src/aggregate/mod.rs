@@ -1,0 +1,145 @@
+//! Exact aggregates. Each worker fills a [`Partial`]; partials merge in any order to the same rows.
+
+mod cell;
+mod groups;
+mod measures;
+mod sorted;
+mod steps;
+mod sum;
+
+use serde::{Deserialize, Serialize};
+use spoor_model::TimeRange;
+use spoor_records::Record;
+
+use self::cell::Cell;
+use self::groups::Groups;
+use self::sorted::SortedLines;
+use crate::{Input, Pipeline};
+
+/// What one partial may take, unless [`Partial::with_limit`] says otherwise.
+pub const MEMORY_LIMIT: usize = 512 << 20;
+
+/// From column name to value, in the order of the columns.
+pub type Row = serde_json::Map<String, serde_json::Value>;
+
+/// Where a record came from, for `@source` and `@file`.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Origin<'a> {
+    pub source: &'a str,
+    pub file: &'a str,
+}
+
+/// The partial that gave this is incomplete, and must be thrown away.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum TooLarge {
+    #[error(
+        "an exact answer needs more than {} MiB; narrow the search, group by fewer values, or put a `limit` after `sort`",
+        .limit >> 20
+    )]
+    Memory { limit: usize },
+    #[error("one line falls in more than {limit} groups; group by fewer fields that hold arrays")]
+    Combinations { limit: usize },
+}
+
+/// What some of the matching lines contribute to a table.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Partial {
+    state: State,
+    limit: usize,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum State {
+    Groups(Groups, Vec<crate::Step>),
+    Sorted(SortedLines),
+}
+
+impl Partial {
+    /// None if the pipeline gives lines.
+    pub fn new(pipeline: &Pipeline) -> Option<Self> {
+        let state = match pipeline.clone() {
+            Pipeline::Lines { .. } => return None,
+            Pipeline::Sorted { order, limit, fields } => {
+                State::Sorted(SortedLines::new(order, limit, fields))
+            }
+            Pipeline::Aggregate { aggregate, steps } => State::Groups(Groups::new(aggregate), steps),
+        };
+        Some(Self { state, limit: MEMORY_LIMIT })
+    }
+
+    pub fn with_limit(self, bytes: usize) -> Self {
+        Self { limit: bytes, ..self }
+    }
+
+    /// An estimate that errs high.
+    pub fn memory_bytes(&self) -> usize {
+        match &self.state {
+            State::Groups(groups, _) => groups.memory_bytes(),
+            State::Sorted(lines) => lines.memory_bytes(),
+        }
+    }
+
+    pub fn add(&mut self, record: &Record<'_>, origin: Origin<'_>) -> Result<(), TooLarge> {
+        match &mut self.state {
+            State::Groups(groups, _) => groups.add(record, origin)?,
+            State::Sorted(lines) => lines.add(record, origin),
+        }
+        self.check_size()
+    }
+
+    /// Adds lines that were counted but not read, all with times in `time`. Returns false, having added
+    /// nothing, if the table depends on more than that: a count or a histogram often does not.
+    pub fn add_unread(&mut self, lines: u64, time: TimeRange, origin: Origin<'_>) -> Result<bool, TooLarge> {
+        let added = match &mut self.state {
+            State::Groups(groups, _) => groups.add_unread(lines, time, origin),
+            State::Sorted(_) => false,
+        };
+        self.check_size().map(|()| added)
+    }
+
+    /// Whether [`Self::add_unread`] can ever succeed.
+    pub fn only_counts(&self) -> bool {
+        matches!(&self.state, State::Groups(groups, _) if groups.only_counts())
+    }
+
+    /// `other` must come from the same pipeline.
+    pub fn merge(&mut self, other: Self) -> Result<(), TooLarge> {
+        match (&mut self.state, other.state) {
+            (State::Groups(groups, _), State::Groups(other, _)) => groups.merge(other),
+            (State::Sorted(lines), State::Sorted(other)) => lines.merge(other),
+            _ => unreachable!("partials of one pipeline are of one kind"),
+        }
+        self.check_size()
+    }
+
+    /// The table, once every partial has been merged into this one.
+    pub fn finish(self) -> Result<impl ExactSizeIterator<Item = Row> + Send + use<>, TooLarge> {
+        let table = match self.state {
+            State::Groups(groups, steps) => steps.into_iter().try_fold(groups.into_table(), steps::apply)?,
+            State::Sorted(lines) => lines.into_table(),
+        };
+        let Table { columns, rows } = table;
+        Ok(rows.into_iter().map(move |cells| to_row(&columns, &cells)))
+    }
+
+    fn check_size(&self) -> Result<(), TooLarge> {
+        if self.memory_bytes() > self.limit { Err(TooLarge::Memory { limit: self.limit }) } else { Ok(()) }
+    }
+}
+
+/// The row that `| fields` makes of one line.
+pub fn project(fields: &[Input], record: &Record<'_>, origin: Origin<'_>) -> Row {
+    fields
+        .iter()
+        .map(|input| (input.name().to_owned(), Cell::read(input, record, origin).to_json()))
+        .collect()
+}
+
+struct Table {
+    columns: Vec<String>,
+    rows: Vec<Vec<Cell>>,
+}
+
+fn to_row(columns: &[String], cells: &[Cell]) -> Row {
+    columns.iter().cloned().zip(cells.iter().map(Cell::to_json)).collect()
+}

@@ -1,0 +1,178 @@
+//! Shows how a query was read: every operator spelled out, all text in quotes, addresses in one form.
+//!
+//! Whatever the parser can produce reads back as itself. What only Sigma can say is shown in a like manner.
+
+use std::fmt::{self, Display, Formatter};
+
+use crate::parse::{DURATION_UNITS, is_bare_field};
+use crate::{
+    Aggregate, Edge, Expr, Input, Key, Leaf, Measure, Part, Pattern, Pipeline, Query, SortKey, Step, Test,
+};
+
+pub(crate) fn quote(text: &str) -> String {
+    format!("\"{}\"", text.replace('"', "\"\""))
+}
+
+/// Quoted wherever the bare name could be read as something else.
+fn name(name: &str) -> String {
+    const RESERVED: [&str; 6] = ["and", "or", "not", "by", "arn", "urn"];
+    let is_plain = is_bare_field(name)
+        && !RESERVED.iter().any(|word| word.eq_ignore_ascii_case(name))
+        && !(name.len() > 1 && name.len() <= 4 && name.chars().all(|c| c.is_ascii_hexdigit()))
+        && Input::BUILT_IN.iter().all(|input| input.name() != name);
+    if is_plain { name.to_owned() } else { quote(name) }
+}
+
+fn joined<T>(items: &[T], separator: &str, show: impl Fn(&T) -> String) -> String {
+    items.iter().map(show).collect::<Vec<_>>().join(separator)
+}
+
+impl Display for Expr {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let operand = |term: &Self| match term {
+            Self::And(terms) | Self::Or(terms) if !terms.is_empty() => format!("({term})"),
+            _ => term.to_string(),
+        };
+        match self {
+            Self::And(terms) if terms.is_empty() => f.write_str("*"),
+            Self::Or(terms) if terms.is_empty() => f.write_str("NOT *"),
+            Self::And(terms) => f.write_str(&joined(terms, " AND ", operand)),
+            Self::Or(terms) => f.write_str(&joined(terms, " OR ", operand)),
+            Self::Not(inner) => match &**inner {
+                Self::Leaf(Leaf { field: Some(field), test: Test::Null }) => {
+                    write!(f, "{}!=null", name(field.as_str()))
+                }
+                inner => write!(f, "NOT {}", operand(inner)),
+            },
+            Self::Leaf(leaf) => leaf.fmt(f),
+        }
+    }
+}
+
+impl Display for Leaf {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let field = self.field.as_ref().map(|field| name(field.as_str()));
+        let head =
+            |operator: &str| field.as_ref().map_or(String::new(), |field| format!("{field}{operator}"));
+        match &self.test {
+            Test::Pattern(pattern) => {
+                let whole = pattern.start == Edge::Value || pattern.end == Edge::Value;
+                write!(f, "{}{pattern}", head(if whole { "=" } else { ":" }))
+            }
+            Test::Regex(regex) => write!(f, "{}/{regex}/", head(":")),
+            Test::Network { network, whole } => {
+                write!(f, "{}{network}", head(if *whole { "=" } else { ":" }))
+            }
+            Test::Domain(domain) => write!(f, "{}domain({domain})", head(":")),
+            Test::Compare(comparison, number) => write!(f, "{}{number}", head(comparison.symbol())),
+            Test::Exists => write!(f, "{}*", head("=")),
+            Test::Null => write!(f, "NOT {}null", head("!=")),
+            Test::FieldRef { other, relation, case_sensitive } => {
+                let cased = if *case_sensitive { ", cased" } else { "" };
+                write!(f, "{}{relation:?}(field {}{cased})", head(":"), name(other.as_str()))
+            }
+            Test::TimePart { unit, comparison, value } => {
+                write!(f, "{unit:?}({}){}{value}", head(""), comparison.symbol())
+            }
+            Test::Format(format) => write!(f, "format({format})"),
+        }
+    }
+}
+
+impl Display for Pattern {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let star = |edge| if edge == Edge::Open { "*" } else { "" };
+        let body = joined(&self.parts, "", |part| match part {
+            Part::Literal(text) => quote(text),
+            Part::AnyRun => "*".to_owned(),
+            Part::AnyChar => "?".to_owned(),
+            Part::OneOf(chars) => format!("[{}]", chars.iter().collect::<String>()),
+        });
+        let text =
+            format!("{}{}{}", star(self.start), if body.is_empty() { "\"\"" } else { &body }, star(self.end));
+        if self.case_sensitive { write!(f, "cased({text})") } else { f.write_str(&text) }
+    }
+}
+
+impl Display for Input {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Field(path) => f.write_str(&name(path.as_str())),
+            built_in => f.write_str(built_in.name()),
+        }
+    }
+}
+
+impl Display for Key {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Value(input) => input.fmt(f),
+            Self::Bucket(span) => {
+                let millis = span.as_millis() as u64;
+                let unit = DURATION_UNITS.into_iter().find(|(_, size)| millis.is_multiple_of(*size));
+                unit.into_iter().try_for_each(|(unit, size)| write!(f, "@time({}{unit})", millis / size))
+            }
+        }
+    }
+}
+
+impl Display for Measure {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        f.write_str(self.function.keyword())?;
+        if let Some(input) = self.function.input() {
+            write!(f, "({input})")?;
+        }
+        if *self != Self::from(self.function.clone()) {
+            write!(f, " as {}", name(&self.name))?;
+        }
+        Ok(())
+    }
+}
+
+impl Display for Aggregate {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        write!(f, "stats {}", joined(&self.measures, ", ", Measure::to_string))?;
+        if !self.by.is_empty() {
+            write!(f, " by {}", joined(&self.by, ", ", Key::to_string))?;
+        }
+        Ok(())
+    }
+}
+
+fn sort_keys<T>(order: &[SortKey<T>], show: impl Fn(&T) -> String) -> String {
+    joined(order, ", ", |key| format!("{}{}", if key.descending { "-" } else { "" }, show(&key.by)))
+}
+
+impl Display for Step {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Where(filter) => write!(f, "where {filter}"),
+            Self::Sort(order) => write!(f, "sort {}", sort_keys(order, |column| name(column))),
+            Self::Limit(most) => write!(f, "limit {most}"),
+            Self::Fields(columns) => write!(f, "fields {}", joined(columns, ", ", |column| name(column))),
+            Self::Aggregate(aggregate) => aggregate.fmt(f),
+        }
+    }
+}
+
+impl Display for Query {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        self.filter.fmt(f)?;
+        if let Pipeline::Sorted { order, .. } = &self.pipeline {
+            write!(f, " | sort {}", sort_keys(order, Input::to_string))?;
+        }
+        match &self.pipeline {
+            Pipeline::Lines { limit, fields } | Pipeline::Sorted { limit, fields, .. } => {
+                limit.iter().try_for_each(|most| write!(f, " | limit {most}"))?;
+                if !fields.is_empty() {
+                    write!(f, " | fields {}", joined(fields, ", ", Input::to_string))?;
+                }
+                Ok(())
+            }
+            Pipeline::Aggregate { aggregate, steps } => {
+                write!(f, " | {aggregate}")?;
+                steps.iter().try_for_each(|step| write!(f, " | {step}"))
+            }
+        }
+    }
+}

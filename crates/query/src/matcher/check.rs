@@ -1,0 +1,185 @@
+//! Tests on one piece of text.
+
+use memchr::memmem::Finder;
+use regex::bytes::{Regex, RegexBuilder};
+
+use super::InvalidRegex;
+use super::glob::Glob;
+use super::sets::{LiteralSet, NetworkSet};
+use crate::text::{Number, find_addresses, fold_into, parse_address, word_at, word_before};
+use crate::{Comparison, Edge, Pattern, Test, TimeUnit};
+
+/// Below this many literals, trying each beats a set, and costs nothing to build.
+const MIN_SET_SIZE: usize = 12;
+
+/// Some text, and its folded form once a check has asked for it.
+pub(super) struct Subject<'a> {
+    text: &'a [u8],
+    buffer: &'a mut Vec<u8>,
+    is_folded: bool,
+}
+
+impl<'a> Subject<'a> {
+    pub fn new(text: &'a [u8], buffer: &'a mut Vec<u8>) -> Self {
+        Self { text, buffer, is_folded: false }
+    }
+
+    #[inline]
+    fn folded(&mut self) -> &[u8] {
+        if !self.is_folded {
+            self.buffer.clear();
+            fold_into(self.text, self.buffer);
+            self.is_folded = true;
+        }
+        self.buffer
+    }
+}
+
+#[derive(Debug)]
+pub(super) enum Check {
+    /// ASCII text at a fixed place needs no folding. Most of what rules test is of these three kinds.
+    Equals(Box<[u8]>),
+    StartsWith(Box<[u8]>),
+    EndsWith(Box<[u8]>),
+    Glob(Glob),
+    CasedGlob(Glob),
+    Literals(Box<LiteralSet>),
+    Regex(Regex),
+    Networks {
+        networks: NetworkSet,
+        whole: bool,
+    },
+    Domain(Box<Finder<'static>>),
+    Compare(Comparison, Number),
+    TimePart(TimeUnit, Comparison, i64),
+}
+
+/// Checks of which one passes exactly when one of the tests holds.
+pub(super) fn compile(tests: &[&Test]) -> Result<Vec<Check>, InvalidRegex> {
+    let (mut checks, mut literals, mut networks) = (Vec::new(), Vec::new(), [Vec::new(), Vec::new()]);
+    for test in tests {
+        match test {
+            Test::Pattern(pattern) if LiteralSet::takes(pattern) => literals.push(pattern),
+            Test::Pattern(pattern) => checks.push(of_pattern(pattern)),
+            Test::Regex(regex) => checks.push(Check::Regex(compile_regex(regex)?)),
+            Test::Network { network, whole } => networks[usize::from(*whole)].push(*network),
+            Test::Domain(name) => checks.push(Check::Domain(Box::new(Finder::new(name).into_owned()))),
+            Test::Compare(comparison, number) => checks.push(Check::Compare(*comparison, *number)),
+            Test::TimePart { unit, comparison, value } => {
+                checks.push(Check::TimePart(*unit, *comparison, *value))
+            }
+            Test::Exists | Test::Null | Test::FieldRef { .. } | Test::Format(_) => {
+                unreachable!("these read the record, not one text")
+            }
+        }
+    }
+    if literals.len() < MIN_SET_SIZE {
+        checks.extend(literals.into_iter().map(of_pattern));
+    } else {
+        checks.push(Check::Literals(Box::new(LiteralSet::new(&literals))));
+    }
+    for (networks, whole) in networks.into_iter().zip([false, true]).filter(|(all, _)| !all.is_empty()) {
+        checks.push(Check::Networks { networks: NetworkSet::new(networks), whole });
+    }
+    checks.sort_by_key(Check::cost);
+    Ok(checks)
+}
+
+pub(crate) fn compile_regex(regex: &str) -> Result<Regex, InvalidRegex> {
+    RegexBuilder::new(regex).build().map_err(|error| {
+        // A syntax error is a drawing of the pattern, with the reason on its last line.
+        let error = error.to_string();
+        let reason = error.lines().last().unwrap_or_default().trim_start_matches("error: ");
+        InvalidRegex { regex: regex.to_owned(), reason: reason.to_owned() }
+    })
+}
+
+fn of_pattern(pattern: &Pattern) -> Check {
+    if pattern.case_sensitive {
+        return Check::CasedGlob(Glob::new(pattern));
+    }
+    let ascii = pattern.as_literal().filter(|text| text.is_ascii()).map(|text| text.as_bytes().into());
+    match (pattern.start, ascii, pattern.end) {
+        (Edge::Value, Some(text), Edge::Value) => Check::Equals(text),
+        (Edge::Value, Some(text), Edge::Open) => Check::StartsWith(text),
+        (Edge::Open, Some(text), Edge::Value) => Check::EndsWith(text),
+        _ => Check::Glob(Glob::new(pattern)),
+    }
+}
+
+impl Check {
+    pub fn cost(&self) -> usize {
+        match self {
+            Self::Equals(_) | Self::StartsWith(_) | Self::EndsWith(_) => 1,
+            Self::Compare(..) | Self::Networks { .. } => 2,
+            Self::Glob(_) | Self::CasedGlob(_) | Self::Domain(_) => 3,
+            Self::Literals(_) | Self::TimePart(..) => 10,
+            Self::Regex(_) => 20,
+        }
+    }
+
+    #[inline]
+    pub fn passes(&self, subject: &mut Subject<'_>) -> bool {
+        let text = subject.text;
+        match self {
+            Self::Equals(wanted) => text.eq_ignore_ascii_case(wanted),
+            Self::StartsWith(wanted) => {
+                text.get(..wanted.len()).is_some_and(|it| it.eq_ignore_ascii_case(wanted))
+            }
+            Self::EndsWith(wanted) => {
+                text.len().checked_sub(wanted.len()).is_some_and(|at| text[at..].eq_ignore_ascii_case(wanted))
+            }
+            Self::Glob(glob) => glob.matches(subject.folded()),
+            Self::CasedGlob(glob) => glob.matches(text),
+            Self::Literals(literals) => literals.matches(subject.folded()),
+            Self::Regex(regex) => regex.is_match(text),
+            Self::Networks { networks, whole: true } => {
+                parse_address(text).is_some_and(|it| networks.contains(it))
+            }
+            Self::Networks { networks, whole: false } => {
+                let mut any = false;
+                find_addresses(text, |found| any |= networks.contains(found.address));
+                any
+            }
+            Self::Domain(name) => has_domain(subject.folded(), name),
+            Self::Compare(comparison, number) => {
+                Number::parse(text.trim_ascii()).is_some_and(|value| comparison.holds(value.cmp(number)))
+            }
+            Self::TimePart(unit, comparison, wanted) => {
+                time_part(text, *unit).is_some_and(|part| comparison.holds(part.cmp(wanted)))
+            }
+        }
+    }
+}
+
+fn has_domain(text: &[u8], name: &Finder<'_>) -> bool {
+    let mut from = 0;
+    while let Some(start) = text.get(from..).and_then(|rest| name.find(rest)).map(|at| from + at) {
+        if is_domain_at(text, start, start + name.needle().len()) {
+            return true;
+        }
+        from = start + 1;
+    }
+    false
+}
+
+/// Whether the text from `start` to `end` is whole labels, and the last ones of their name.
+pub(crate) fn is_domain_at(text: &[u8], start: usize, end: usize) -> bool {
+    let label_began_earlier = word_before(text, start) || matches!(text[..start], [.., b'-' | b'_']);
+    let name_goes_on =
+        word_at(text, end) || (matches!(text[end..], [b'.' | b'-' | b'_', ..]) && word_at(text, end + 1));
+    !label_began_earlier && !name_goes_on
+}
+
+fn time_part(text: &[u8], unit: TimeUnit) -> Option<i64> {
+    let written = jiff::fmt::temporal::Pieces::parse(text).ok()?;
+    let (date, time) = (written.date(), written.time().unwrap_or_default());
+    Some(match unit {
+        TimeUnit::Minute => time.minute().into(),
+        TimeUnit::Hour => time.hour().into(),
+        TimeUnit::Day => date.day().into(),
+        TimeUnit::Week => date.iso_week_date().week().into(),
+        TimeUnit::Month => date.month().into(),
+        TimeUnit::Year => date.year().into(),
+    })
+}

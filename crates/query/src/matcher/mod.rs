@@ -1,0 +1,245 @@
+//! Decides whether a record matches. Search, rules and `where` all come here.
+
+mod check;
+mod glob;
+mod sets;
+
+use std::cell::RefCell;
+
+use indexmap::IndexMap;
+use spoor_records::{Decoding, FieldPath, Kind, Record, Value};
+
+use self::check::{Check, Subject};
+pub(crate) use self::check::{compile_regex, is_domain_at};
+pub(crate) use self::sets::NetworkSet;
+use crate::text::fold_into;
+use crate::{Edge, Expr, Leaf, Relation, Test};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the regular expression /{regex}/ cannot be used: {reason}")]
+pub struct InvalidRegex {
+    pub regex: String,
+    pub reason: String,
+}
+
+/// A compiled [`Expr`]. Share it between threads freely.
+#[derive(Debug)]
+pub struct Matcher(Node);
+
+#[derive(Debug)]
+enum Node {
+    All(Vec<Node>),
+    Any(Vec<Node>),
+    Not(Box<Node>),
+    /// Alternatives that read the same text, so that it is fetched and folded once.
+    Text {
+        scope: Scope,
+        checks: Vec<Check>,
+        accepts_null: bool,
+    },
+    Exists(FieldPath),
+    Null(FieldPath),
+    FieldRef {
+        field: FieldPath,
+        other: FieldPath,
+        relation: Relation,
+        case_sensitive: bool,
+    },
+    Format(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+enum Scope {
+    Pieces,
+    /// Every piece, for tests that the raw bytes can settle when no decoding changes them.
+    PiecesOrRaw {
+        spans_json: bool,
+    },
+    Values(FieldPath),
+    /// The values, and the keys and values inside those that are objects.
+    Inside(FieldPath),
+}
+
+thread_local! {
+    static FOLDED: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+}
+
+impl Matcher {
+    pub fn new(expr: &Expr) -> Result<Self, InvalidRegex> {
+        compile(expr).map(Self)
+    }
+
+    pub fn matches(&self, record: &Record<'_>) -> bool {
+        FOLDED.with_borrow_mut(|buffer| self.0.holds(record, buffer))
+    }
+}
+
+fn compile(expr: &Expr) -> Result<Node, InvalidRegex> {
+    Ok(match expr {
+        Expr::And(terms) => Node::All(cheapest_first(terms.iter().map(compile).collect::<Result<_, _>>()?)),
+        Expr::Or(terms) => compile_alternatives(terms)?,
+        Expr::Not(inner) => Node::Not(Box::new(compile(inner)?)),
+        Expr::Leaf(_) => compile_alternatives(std::slice::from_ref(expr))?,
+    })
+}
+
+fn compile_alternatives(terms: &[Expr]) -> Result<Node, InvalidRegex> {
+    let mut nodes = Vec::new();
+    let mut by_scope: IndexMap<Scope, Vec<&Test>> = IndexMap::new();
+    for term in terms {
+        let Expr::Leaf(leaf @ Leaf { field, test }) = term else {
+            nodes.push(compile(term)?);
+            continue;
+        };
+        nodes.push(match (field.clone(), test) {
+            (_, Test::Format(format)) => Node::Format(format.clone()),
+            (Some(field), Test::Exists) => Node::Exists(field),
+            (Some(field), Test::Null) => Node::Null(field),
+            (Some(field), &Test::FieldRef { ref other, relation, case_sensitive }) => {
+                Node::FieldRef { field, other: other.clone(), relation, case_sensitive }
+            }
+            (None, Test::Exists) => Node::All(Vec::new()),
+            (None, Test::Null | Test::FieldRef { .. }) => continue,
+            _ => {
+                by_scope.entry(scope_of(leaf)).or_default().push(test);
+                continue;
+            }
+        });
+    }
+    for (scope, tests) in by_scope {
+        let accepts_null = tests.iter().any(|test| names_null(test));
+        nodes.push(Node::Text { scope, checks: check::compile(&tests)?, accepts_null });
+    }
+    Ok(if nodes.len() == 1 { nodes.remove(0) } else { Node::Any(cheapest_first(nodes)) })
+}
+
+fn scope_of(Leaf { field, test }: &Leaf) -> Scope {
+    let anchored = match test {
+        Test::Pattern(pattern) => pattern.start == Edge::Value || pattern.end == Edge::Value,
+        Test::Network { whole, .. } => *whole,
+        Test::Regex(_) | Test::Domain(_) => false,
+        _ => true,
+    };
+    let is_json_syntax = |c: char| "\"{}[]:,".contains(c) || c.is_whitespace();
+    match (field, test) {
+        (Some(field), _) if anchored => Scope::Values(field.clone()),
+        (Some(field), _) => Scope::Inside(field.clone()),
+        (None, _) if anchored => Scope::Pieces,
+        (None, Test::Pattern(pattern)) => Scope::PiecesOrRaw {
+            spans_json: pattern
+                .as_literal()
+                .is_none_or(|text| text.is_empty() || text.contains(is_json_syntax)),
+        },
+        (None, Test::Domain(name)) => Scope::PiecesOrRaw { spans_json: name.contains(is_json_syntax) },
+        (None, Test::Network { .. }) => Scope::PiecesOrRaw { spans_json: false },
+        (None, _) => Scope::Pieces,
+    }
+}
+
+fn names_null(test: &Test) -> bool {
+    matches!(test, Test::Pattern(pattern) if pattern.start != Edge::Open
+        && pattern.end != Edge::Open
+        && pattern.as_literal().is_some_and(|text| text.eq_ignore_ascii_case("null")))
+}
+
+fn cheapest_first(mut nodes: Vec<Node>) -> Vec<Node> {
+    nodes.sort_by_cached_key(Node::cost);
+    nodes
+}
+
+fn has_text(value: &Value<'_>) -> bool {
+    !matches!(value.kind, Kind::Null | Kind::Object)
+}
+
+impl Node {
+    /// Rough, and only for ordering.
+    fn cost(&self) -> usize {
+        match self {
+            Self::All(nodes) | Self::Any(nodes) => nodes.iter().map(Self::cost).sum(),
+            Self::Not(node) => node.cost(),
+            Self::Text { scope, checks, .. } => {
+                let texts = if *scope == Scope::Pieces { 20 } else { 1 };
+                texts * checks.iter().map(Check::cost).sum::<usize>()
+            }
+            Self::Exists(_) | Self::Null(_) | Self::Format(_) => 1,
+            Self::FieldRef { .. } => 4,
+        }
+    }
+
+    fn holds(&self, record: &Record<'_>, buffer: &mut Vec<u8>) -> bool {
+        match self {
+            Self::All(nodes) => nodes.iter().all(|node| node.holds(record, buffer)),
+            Self::Any(nodes) => nodes.iter().any(|node| node.holds(record, buffer)),
+            Self::Not(node) => !node.holds(record, buffer),
+            Self::Text { scope, checks, accepts_null } => scope.any_text(record, *accepts_null, |text| {
+                let mut subject = Subject::new(text, buffer);
+                checks.iter().any(|check| check.passes(&mut subject))
+            }),
+            Self::Exists(field) => record.get(field).next().is_some(),
+            Self::Null(field) => record.get(field).all(|value| value.kind == Kind::Null),
+            Self::FieldRef { field, other, relation, case_sensitive } => {
+                record.get(field).filter(has_text).any(|value| {
+                    let mut others = record.get(other).filter(has_text);
+                    others.any(|other| relates(value.bytes, *relation, other.bytes, *case_sensitive, buffer))
+                })
+            }
+            Self::Format(format) => record.format() == format,
+        }
+    }
+}
+
+impl Scope {
+    #[inline]
+    fn any_text(
+        &self,
+        record: &Record<'_>,
+        accepts_null: bool,
+        mut passes: impl FnMut(&[u8]) -> bool,
+    ) -> bool {
+        match self {
+            Self::PiecesOrRaw { spans_json } if record.decoding() == Decoding::None => {
+                passes(record.raw()) && (!spans_json || record.pieces().any(passes))
+            }
+            Self::Pieces | Self::PiecesOrRaw { .. } => record.pieces().any(passes),
+            Self::Values(field) | Self::Inside(field) => {
+                let mut holds_object = false;
+                let found = record.get(field).any(|value| match value.kind {
+                    Kind::Null => accepts_null,
+                    Kind::Object => {
+                        holds_object = true;
+                        false
+                    }
+                    _ => passes(value.bytes),
+                });
+                found
+                    || (holds_object
+                        && matches!(self, Self::Inside(_))
+                        && record.pieces_of(field).any(passes))
+            }
+        }
+    }
+}
+
+fn relates(
+    value: &[u8],
+    relation: Relation,
+    other: &[u8],
+    case_sensitive: bool,
+    buffer: &mut Vec<u8>,
+) -> bool {
+    let (value, other) = if case_sensitive {
+        (value, other)
+    } else {
+        buffer.clear();
+        fold_into(value, buffer);
+        let length = buffer.len();
+        fold_into(other, buffer);
+        buffer.split_at(length)
+    };
+    match relation {
+        Relation::Equals => value == other,
+        Relation::Contains => memchr::memmem::find(value, other).is_some(),
+        Relation::StartsWith => value.starts_with(other),
+        Relation::EndsWith => value.ends_with(other),
+    }
+}

@@ -1,0 +1,115 @@
+//! A place in the text of a query, and the small things that can be read there.
+
+use std::ops::Range;
+
+use super::{ParseError, Parsed};
+use crate::Part;
+
+pub(super) struct Cursor<'a> {
+    pub text: &'a str,
+    pub at: usize,
+    pub regexes: usize,
+}
+
+/// Bare and quoted pieces with no space between them, joined as in a shell.
+pub(super) struct Word {
+    pub span: Range<usize>,
+    /// Each bare `*` is an `AnyRun`.
+    pub parts: Vec<Part>,
+    pub has_quotes: bool,
+}
+
+impl Word {
+    /// The text without its quotes, wildcards as `*`.
+    pub fn text(&self) -> String {
+        self.parts.iter().map(|part| if let Part::Literal(text) = part { text } else { "*" }).collect()
+    }
+}
+
+pub(super) fn ends_word(c: char) -> bool {
+    c.is_whitespace() || matches!(c, '(' | ')' | '|')
+}
+
+impl<'a> Cursor<'a> {
+    pub fn new(text: &'a str) -> Self {
+        Self { text, at: 0, regexes: 0 }
+    }
+
+    pub fn rest(&self) -> &'a str {
+        &self.text[self.at..]
+    }
+
+    pub fn skip_space(&mut self) {
+        self.at = self.text.len() - self.rest().trim_start().len();
+    }
+
+    /// The next character that is not a space.
+    pub fn peek(&mut self) -> Option<char> {
+        self.skip_space();
+        self.rest().chars().next()
+    }
+
+    pub fn eat(&mut self, symbol: char) -> bool {
+        let found = self.peek() == Some(symbol);
+        self.at += if found { symbol.len_utf8() } else { 0 };
+        found
+    }
+
+    /// The text from here up to a space, a parenthesis or a bar.
+    pub fn bare(&self) -> &'a str {
+        self.rest().split(ends_word).next().unwrap_or_default()
+    }
+
+    /// Takes this word, in any case, if it is next.
+    pub fn eat_keyword(&mut self, keyword: &str) -> bool {
+        self.skip_space();
+        let found = self.rest().split_at_checked(keyword.len()).is_some_and(|(head, tail)| {
+            head.eq_ignore_ascii_case(keyword) && tail.chars().next().is_none_or(|c| ends_word(c) || c == ',')
+        });
+        self.at += if found { keyword.len() } else { 0 };
+        found
+    }
+
+    /// An error that points at the next word or symbol.
+    pub fn error(&mut self, message: impl Into<String>) -> ParseError {
+        let symbol = self.peek().map_or(0, char::len_utf8);
+        ParseError::new(self.at..self.at + self.bare().len().max(symbol), message)
+    }
+
+    /// Reads the quoted text that starts here.
+    pub fn quoted(&mut self) -> Parsed<String> {
+        let (start, mut text) = (self.at, String::new());
+        loop {
+            let Some((piece, _)) = self.rest()[1..].split_once('"') else {
+                return Err(ParseError::new(start..self.text.len(), "this quote is never closed")
+                    .suggest("inside quotes a backslash is an ordinary character, and `\"\"` is one quote"));
+            };
+            text.push_str(piece);
+            self.at += piece.len() + 2;
+            if !self.rest().starts_with('"') {
+                return Ok(text);
+            }
+            text.push('"');
+        }
+    }
+
+    /// Reads the word that starts here, which is empty if none does.
+    pub fn word(&mut self, in_list: bool) -> Parsed<Word> {
+        let (start, mut parts, mut has_quotes) = (self.at, Vec::new(), false);
+        let ends = |c: char| ends_word(c) || (in_list && c == ',');
+        while let Some(c) = self.rest().chars().next().filter(|&c| !ends(c)) {
+            if c == '"' {
+                has_quotes = true;
+                parts.push(Part::Literal(self.quoted()?));
+            } else if c == '*' {
+                self.at += 1;
+                parts.push(Part::AnyRun);
+            } else {
+                let run = self.rest().split(|c| ends(c) || c == '"' || c == '*').next().unwrap_or_default();
+                self.at += run.len();
+                parts.push(Part::Literal(run.to_owned()));
+            }
+        }
+        Ok(Word { span: start..self.at, parts, has_quotes })
+    }
+}

@@ -1,0 +1,89 @@
+//! From the text of a query to a [`Query`], or to an error that shows the place and the fix.
+
+mod cursor;
+mod filter;
+mod stages;
+mod term;
+
+use std::fmt;
+use std::ops::Range;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use self::cursor::Cursor;
+pub(crate) use self::term::{domain_name, is_bare_field};
+use crate::Query;
+
+pub const MAX_QUERY_BYTES: usize = 256 << 10;
+/// Of parentheses and `NOT`.
+pub const MAX_NESTING: usize = 64;
+const MAX_REGEXES: usize = 100;
+/// Of stages in a pipeline, and of the items that one lists.
+const MAX_LISTED: usize = 64;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ParseError {
+    /// Bytes of the query, on character boundaries.
+    pub span: Range<usize>,
+    pub message: String,
+    pub suggestion: Option<String>,
+}
+
+type Parsed<T> = Result<T, ParseError>;
+
+pub fn parse(text: &str) -> Result<Query, ParseError> {
+    if text.len() > MAX_QUERY_BYTES {
+        let message = format!("the query has {} bytes, and the limit is {MAX_QUERY_BYTES}", text.len());
+        return Err(ParseError::new(0..0, message).suggest("for a long list of indicators use `spoor sweep`"));
+    }
+    let mut cursor = Cursor::new(text);
+    let filter = filter::whole_filter(&mut cursor)?;
+    stages::pipeline(&mut cursor, filter)
+}
+
+/// Reads a whole number of `ms`, `s`, `m`, `h`, `d` or `w`, above zero and under 200 years.
+pub fn parse_duration(text: &str) -> Option<Duration> {
+    const LONGEST: Duration = Duration::from_secs(200 * 365 * 86_400);
+    let (count, unit) = text.split_at(text.find(|c: char| !c.is_ascii_digit())?);
+    let (_, millis) = DURATION_UNITS.iter().find(|(name, _)| *name == unit)?;
+    let span = Duration::from_millis(count.parse::<u64>().ok()?.checked_mul(*millis)?);
+    (!span.is_zero() && span < LONGEST).then_some(span)
+}
+
+pub(crate) const DURATION_UNITS: [(&str, u64); 6] =
+    [("w", 604_800_000), ("d", 86_400_000), ("h", 3_600_000), ("m", 60_000), ("s", 1_000), ("ms", 1)];
+
+impl ParseError {
+    fn new(span: Range<usize>, message: impl Into<String>) -> Self {
+        Self { span, message: message.into(), suggestion: None }
+    }
+
+    fn suggest(self, suggestion: impl Into<String>) -> Self {
+        Self { suggestion: Some(suggestion.into()), ..self }
+    }
+
+    /// The message, the part of the query around the place with the place underlined, and the suggestion.
+    pub fn render(&self, query: &str) -> String {
+        const CONTEXT: usize = 50;
+        let shown = |c: char| if c.is_control() { ' ' } else { c };
+        let part = |range: Range<usize>| query.get(range).unwrap_or_default().chars().map(shown);
+        let mut before: Vec<char> = part(0..self.span.start).rev().take(CONTEXT).collect();
+        before.reverse();
+        let width = part(self.span.clone()).take(CONTEXT).count();
+        let line: String =
+            before.iter().copied().chain(part(self.span.start..query.len()).take(2 * CONTEXT)).collect();
+        let underline = " ".repeat(before.len()) + &"^".repeat(width.max(1));
+        let suggestion = self.suggestion.as_ref().map_or(String::new(), |text| format!("\n{text}"));
+        format!("{}\n  {line}\n  {underline}{suggestion}", self.message)
+    }
+}
+
+impl fmt::Display for ParseError {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.message)?;
+        self.suggestion.iter().try_for_each(|suggestion| write!(f, "; {suggestion}"))
+    }
+}
+
+impl std::error::Error for ParseError {}

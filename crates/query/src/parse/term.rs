@@ -1,0 +1,320 @@
+//! One term: a word, an address, a regular expression, or a test of a field.
+
+use spoor_records::FieldPath;
+
+use super::cursor::{Cursor, Word, ends_word};
+use super::filter::{Context, group};
+use super::{MAX_REGEXES, ParseError, Parsed};
+use crate::display::quote;
+use crate::matcher::compile_regex;
+use crate::text::{Network, Number, fold, is_word_char, parse_address};
+use crate::{Comparison, Edge, Expr, Input, Leaf, Part, Pattern, Test, refang};
+
+#[derive(Clone, Copy, PartialEq)]
+enum Operator {
+    Contains,
+    Compare(Comparison),
+    In,
+    NotIn,
+}
+
+const SYMBOLS: [(&str, Operator); 8] = [
+    ("!=", Operator::Compare(Comparison::NotEqual)),
+    ("<=", Operator::Compare(Comparison::LessOrEqual)),
+    (">=", Operator::Compare(Comparison::GreaterOrEqual)),
+    ("==", Operator::Compare(Comparison::Equal)),
+    ("=", Operator::Compare(Comparison::Equal)),
+    ("<", Operator::Compare(Comparison::Less)),
+    (">", Operator::Compare(Comparison::Greater)),
+    (":", Operator::Contains),
+];
+
+pub(super) fn term(cursor: &mut Cursor<'_>, context: Context<'_>) -> Parsed<Expr> {
+    let start = cursor.at;
+    if context.field.is_none() && !is_text_with_colons(cursor.bare()) {
+        if let Some(field) = field_name(cursor)?
+            && let Some(operator) = operator(cursor)
+        {
+            return field_test(cursor, start, &field, operator, context);
+        }
+        cursor.at = start;
+    }
+    contains(cursor, context.field)
+}
+
+/// Addresses, URLs, Windows paths and the like look like `field:value` but never are.
+fn is_text_with_colons(word: &str) -> bool {
+    let Some((head, tail)) = word.split_once(':') else { return false };
+    // `f:2001:db8::1` is an address too, but one in space that nobody uses.
+    if Network::parse(tail).is_some() && (head.len() < 4 || Network::parse(word).is_none()) {
+        return false;
+    }
+    let is_hex_groups = word.chars().all(|c| c.is_ascii_hexdigit() || matches!(c, ':' | '*'))
+        && tail.contains(':')
+        && (2..=4).contains(&head.len());
+    is_bare_field(head)
+        && (Network::parse(word).is_some()
+            || is_hex_groups
+            || tail.starts_with(':')
+            || tail.starts_with("//")
+            || (head.len() == 1 && tail.starts_with('\\'))
+            || (matches!(head, "arn" | "urn") && tail.starts_with(char::is_alphabetic) && tail.contains(':')))
+}
+
+fn is_field_char(c: char) -> bool {
+    is_word_char(c) || matches!(c, '_' | '.' | '-' | '@' | '$' | '#')
+}
+
+/// Whether the name can be written without quotes. One that starts with a digit cannot: `10:00` is text.
+pub(crate) fn is_bare_field(name: &str) -> bool {
+    name.starts_with(|c: char| c.is_alphabetic() || matches!(c, '_' | '@' | '$' | '#'))
+        && name.chars().all(is_field_char)
+}
+
+/// Reads a name, quoted or bare. A bare one may end in parentheses, as `cs(Referer)` and `sum(bytes)` do.
+pub(super) fn field_name(cursor: &mut Cursor<'_>) -> Parsed<Option<FieldPath>> {
+    let rest = cursor.rest();
+    if rest.starts_with('"') {
+        return Ok(Some(FieldPath::new(cursor.quoted()?)));
+    }
+    let name_length = |text: &str| text.find(|c| !is_field_char(c)).unwrap_or(text.len());
+    let mut length = name_length(rest);
+    if !is_bare_field(&rest[..length]) {
+        return Ok(None);
+    }
+    if let Some(inside) = rest[length..].strip_prefix('(')
+        && inside[name_length(inside)..].starts_with(')')
+    {
+        length += name_length(inside) + 2;
+    }
+    cursor.at += length;
+    Ok(Some(FieldPath::new(&rest[..length])))
+}
+
+fn operator(cursor: &mut Cursor<'_>) -> Option<Operator> {
+    let name_end = cursor.at;
+    cursor.skip_space();
+    let spaced = cursor.at > name_end;
+    if let Some(&(symbol, operator)) = SYMBOLS.iter().find(|(symbol, _)| cursor.rest().starts_with(symbol)) {
+        cursor.at += symbol.len();
+        // `aGk= x` is two words with a mistake in the first, not `aGk = x`.
+        let spaced_after = cursor.rest().starts_with(char::is_whitespace);
+        if spaced {
+            cursor.skip_space();
+        }
+        // `peer ::1` and `see <b>` are two words.
+        let starts_next_word =
+            spaced && !spaced_after && (operator == Operator::Contains || cursor.bare().contains('>'));
+        return (!starts_next_word).then_some(operator);
+    }
+    let negated = cursor.eat_keyword("not");
+    (spaced && cursor.eat_keyword("in") && cursor.eat('(')).then_some(if negated {
+        Operator::NotIn
+    } else {
+        Operator::In
+    })
+}
+
+fn field_test(
+    cursor: &mut Cursor<'_>,
+    start: usize,
+    field: &FieldPath,
+    operator: Operator,
+    context: Context<'_>,
+) -> Parsed<Expr> {
+    let head = &cursor.text[start..cursor.at];
+    let head_error = |message: String| ParseError::new(start..start + head.len(), message);
+    if !head.starts_with('"') && Input::BUILT_IN.iter().any(|input| input.name() == field.as_str()) {
+        return Err(head_error(format!("`{field}` can be shown, sorted and grouped by, but not searched"))
+            .suggest(format!("use --from, --to or --source; for a field of that name write `\"{field}\"`")));
+    }
+    let next = cursor.rest().chars().next();
+    let has_value = || Expr::field(field.clone(), Test::Null).negated();
+    let other_than = |equal: Expr| Expr::all([equal.negated(), has_value()]);
+    match operator {
+        Operator::In => list(cursor, field),
+        Operator::NotIn => list(cursor, field).map(other_than),
+        Operator::Contains if next == Some('(') => group(cursor, Context { field: Some(field), ..context }),
+        _ if next == Some('(') => Err(head_error(format!("`{head}` takes one value"))
+            .suggest(format!("for several, write `{field} in (a, b)`"))),
+        _ if next.is_none_or(ends_word) => Err(head_error(format!("no value follows `{head}`"))
+            .suggest(format!("put the value right after it, or search for the text with `{}`", quote(head)))),
+        Operator::Contains => {
+            if let Some(fix) = other_dialect(field, cursor.rest()) {
+                return Err(cursor.error("`:` looks for text, and does not compare").suggest(fix));
+            }
+            contains(cursor, Some(field))
+        }
+        Operator::Compare(Comparison::Equal) => equals(cursor, field, false),
+        Operator::Compare(Comparison::NotEqual) if cursor.eat_keyword("null") => Ok(has_value()),
+        Operator::Compare(Comparison::NotEqual) => equals(cursor, field, false).map(other_than),
+        Operator::Compare(comparison) => {
+            let word = cursor.word(false)?;
+            let number = Number::parse(word.text().as_bytes()).ok_or_else(|| {
+                ParseError::new(
+                    word.span,
+                    format!("`{}` compares numbers, and this is not one", comparison.symbol()),
+                )
+                .suggest("to bound time use --from and --to; to search for the text put all of it in quotes")
+            })?;
+            Ok(Expr::field(field.clone(), Test::Compare(comparison, number)))
+        }
+    }
+}
+
+/// The fix for Lucene's `f:>5` and `f:[1 TO 5]`, and for LogsQL's `f:=x`.
+fn other_dialect(field: &FieldPath, rest: &str) -> Option<String> {
+    let mut words = rest.split_whitespace();
+    let first = words.next()?;
+    if let Some(low) = first.strip_prefix('[').filter(|_| words.next() == Some("TO")) {
+        return Some(format!("write `{field}>={low} {field}<={}`", words.next()?.split(']').next()?));
+    }
+    let compares = first.trim_start_matches(['<', '>', '=']).starts_with(|c: char| c.is_ascii_digit());
+    (first.starts_with('=') || (first.starts_with(['<', '>']) && compares))
+        .then(|| format!("write `{field}{first}`, or put the text in quotes"))
+}
+
+/// Reads the values after `in (`.
+fn list(cursor: &mut Cursor<'_>, field: &FieldPath) -> Parsed<Expr> {
+    let mut values = Vec::new();
+    loop {
+        if cursor.peek().is_none_or(|c| ends_word(c) || c == ',') {
+            return Err(cursor
+                .error("a value is missing here")
+                .suggest(format!("write `{field} in (a, b)`")));
+        }
+        values.push(equals(cursor, field, true)?);
+        let has_comma = cursor.eat(',');
+        if cursor.eat(')') {
+            return Ok(Expr::any(values));
+        }
+        if !has_comma {
+            return Err(cursor.error("expected `,` or `)`").suggest("a value with spaces needs quotes"));
+        }
+    }
+}
+
+fn equals(cursor: &mut Cursor<'_>, field: &FieldPath, in_list: bool) -> Parsed<Expr> {
+    if let Some((regex, length)) = regex_at(cursor.rest()).filter(|(regex, _)| looks_like_regex(regex)) {
+        return Err(ParseError::new(cursor.at..cursor.at + length, "`=` does not take a regular expression")
+            .suggest(format!("write `{field}:/^(?:{regex})$/`, or put the text in quotes")));
+    }
+    let word = cursor.word(in_list)?;
+    Ok(Expr::field(field.clone(), word_test(word, Edge::Value)?))
+}
+
+/// What `word` means alone and in `field:word`.
+fn contains(cursor: &mut Cursor<'_>, field: Option<&FieldPath>) -> Parsed<Expr> {
+    let test = if let Some((regex, length)) = regex_at(cursor.rest()) {
+        let span = cursor.at..cursor.at + length;
+        cursor.at = span.end;
+        cursor.regexes += 1;
+        if cursor.regexes > MAX_REGEXES {
+            return Err(ParseError::new(span, format!("a query may hold {MAX_REGEXES} regular expressions")));
+        }
+        compile_regex(&regex).map_err(|error| {
+            ParseError::new(span, format!("this regular expression cannot be used: {}", error.reason))
+                .suggest("to search for the text itself, put it in quotes")
+        })?;
+        Test::Regex(regex)
+    } else if cursor.bare().eq_ignore_ascii_case("domain") && cursor.rest()["domain".len()..].starts_with('(')
+    {
+        domain(cursor)?
+    } else {
+        let word = cursor.word(false)?;
+        let text = word.text();
+        if text.is_empty() {
+            return Err(ParseError::new(word.span, "there is nothing to search for in these quotes")
+                .suggest("`f=\"\"` finds an empty field, and `\"\"\"\"` a quote"));
+        }
+        if !word.has_quotes
+            && text.strip_prefix('/').is_some_and(|it| !it.contains('/') && looks_like_regex(it))
+        {
+            return Err(ParseError::new(word.span, "this regular expression is never closed")
+                .suggest("end it with `/` and write each `/` inside as `\\/`, or put the text in quotes"));
+        }
+        word_test(word, Edge::Word)?
+    };
+    Ok(match (field, test) {
+        (None, Test::Exists) => Expr::TRUE,
+        (field, test) => Expr::Leaf(Leaf { field: field.cloned(), test }),
+    })
+}
+
+fn word_test(word: Word, edge: Edge) -> Parsed<Test> {
+    let text = word.text();
+    if word.parts.iter().all(|part| *part == Part::AnyRun) {
+        return Ok(Test::Exists);
+    }
+    if !word.has_quotes {
+        if let Some(network) = Network::parse(&text) {
+            return Ok(Test::Network { network, whole: edge == Edge::Value });
+        }
+        if let Some((message, fix)) = likely_mistake(&text) {
+            return Err(ParseError::new(word.span, message)
+                .suggest(format!("{fix}, or `{}` for this very text", quote(&text))));
+        }
+    }
+    Ok(Test::Pattern(Pattern::new(edge, word.parts, edge)))
+}
+
+/// Bare text that would be searched for as it is, find nothing, and pass for a clean result.
+fn likely_mistake(text: &str) -> Option<(&'static str, String)> {
+    let restored = refang(text);
+    if restored != text {
+        return Some(("this indicator is defanged", format!("write `{restored}`")));
+    }
+    if text.starts_with(['\'', '‘', '“', '„', '`']) {
+        return Some(("only straight double quotes make a phrase", "write `\"two words\"`".to_owned()));
+    }
+    let (address, length) = text.split_once('/')?;
+    (parse_address(address.as_bytes()).is_some() && length.parse::<u8>().is_ok()).then(|| {
+        ("this network's prefix is too long", "write at most /32 for IPv4 and /128 for IPv6".to_owned())
+    })
+}
+
+fn domain(cursor: &mut Cursor<'_>) -> Parsed<Test> {
+    cursor.at += "domain(".len();
+    cursor.skip_space();
+    let word = cursor.word(false)?;
+    let name = domain_name(&refang(&word.text())).filter(|_| cursor.eat(')'));
+    name.map(Test::Domain).ok_or_else(|| {
+        ParseError::new(word.span, "`domain` takes one host name")
+            .suggest("write it like `domain(evil.com)`, with no scheme, port or path")
+    })
+}
+
+/// The folded name, without a leading `*.` or a dot at either end.
+pub(crate) fn domain_name(text: &str) -> Option<String> {
+    let name = text.strip_prefix("*.").unwrap_or(text).trim_matches('.');
+    let is_label = |label: &str| {
+        label.contains(is_word_char) && label.chars().all(|c| is_word_char(c) || "-_".contains(c))
+    };
+    name.split('.').all(is_label).then(|| fold(name))
+}
+
+/// The expression and length of the `/regex/` or `/regex/i` that starts the text. `/etc/passwd` is not one.
+fn regex_at(text: &str) -> Option<(String, usize)> {
+    let body = text.strip_prefix('/')?;
+    let (mut escaped, mut in_class) = (false, false);
+    let close = body.find(|c| {
+        match (std::mem::take(&mut escaped), c) {
+            (false, '\\') => escaped = true,
+            (false, '[' | ']') => in_class = c == '[',
+            (false, '/') => return !in_class,
+            _ => {}
+        }
+        false
+    })?;
+    let (regex, after) = (&body[..close], &body[close + 1..]);
+    let ends = |text: &str| text.chars().next().is_none_or(|c| c.is_whitespace() || matches!(c, ')' | '|'));
+    match after.strip_prefix('i') {
+        _ if regex.is_empty() => None,
+        Some(after) if ends(after) => Some((format!("(?i){regex}"), close + 3)),
+        _ => ends(after).then(|| (regex.to_owned(), close + 2)),
+    }
+}
+
+fn looks_like_regex(text: &str) -> bool {
+    text.contains(['+', '[', '^', '$', '\\', '{']) || text.contains(".*")
+}

@@ -1,0 +1,180 @@
+//! A parsed query: which records, and what to do with them.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use spoor_records::FieldPath;
+
+use crate::Expr;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Query {
+    /// Includes every `where` that comes before an aggregate.
+    pub filter: Expr,
+    pub pipeline: Pipeline,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Pipeline {
+    /// The matching lines, newest first. With `fields`, one row for each, made by [`crate::project`].
+    Lines { limit: Option<u64>, fields: Vec<Input> },
+    /// One row for each of the first lines in this order. Gathered by a [`crate::Partial`].
+    Sorted { order: Vec<SortKey<Input>>, limit: Option<u64>, fields: Vec<Input> },
+    /// One row for each group, which the steps then work on. Gathered by a [`crate::Partial`].
+    Aggregate { aggregate: Aggregate, steps: Vec<Step> },
+}
+
+/// Something that a pipeline reads from a line.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Input {
+    Field(FieldPath),
+    Time,
+    Source,
+    File,
+    Record,
+    Raw,
+}
+
+/// `count by`, `top` and `histogram` are all short for `stats`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Aggregate {
+    pub by: Vec<Key>,
+    pub measures: Vec<Measure>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Key {
+    Value(Input),
+    /// The start of the span of this length, counted from 1970, that the line's time falls in.
+    Bucket(Duration),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Measure {
+    /// Its column: `count`, `sum(bytes)`, or what follows `as`.
+    pub name: String,
+    pub function: Function,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Function {
+    Count,
+    /// The lines in which it has a value.
+    CountOf(Input),
+    Sum(Input),
+    Min(Input),
+    Max(Input),
+    Avg(Input),
+    Distinct(Input),
+}
+
+/// Works on rows, whose columns it names.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Step {
+    Where(Expr),
+    Sort(Vec<SortKey<String>>),
+    Limit(u64),
+    Fields(Vec<String>),
+    Aggregate(Aggregate),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SortKey<T> {
+    pub by: T,
+    pub descending: bool,
+}
+
+impl Input {
+    pub(crate) const BUILT_IN: [Self; 5] = [Self::Time, Self::Source, Self::File, Self::Record, Self::Raw];
+
+    /// Its column.
+    pub fn name(&self) -> &str {
+        match self {
+            Self::Field(path) => path.as_str(),
+            Self::Time => "@time",
+            Self::Source => "@source",
+            Self::File => "@file",
+            Self::Record => "@record",
+            Self::Raw => "@raw",
+        }
+    }
+}
+
+impl Key {
+    /// Its column.
+    pub fn name(&self) -> &str {
+        match self {
+            Self::Value(input) => input.name(),
+            Self::Bucket(_) => "time",
+        }
+    }
+}
+
+impl Function {
+    pub fn input(&self) -> Option<&Input> {
+        match self {
+            Self::Count => None,
+            Self::CountOf(input)
+            | Self::Sum(input)
+            | Self::Min(input)
+            | Self::Max(input)
+            | Self::Avg(input)
+            | Self::Distinct(input) => Some(input),
+        }
+    }
+
+    pub(crate) fn input_mut(&mut self) -> Option<&mut Input> {
+        match self {
+            Self::Count => None,
+            Self::CountOf(it) | Self::Sum(it) | Self::Min(it) | Self::Max(it) | Self::Avg(it) => Some(it),
+            Self::Distinct(it) => Some(it),
+        }
+    }
+
+    pub fn keyword(&self) -> &'static str {
+        match self {
+            Self::Count | Self::CountOf(_) => "count",
+            Self::Sum(_) => "sum",
+            Self::Min(_) => "min",
+            Self::Max(_) => "max",
+            Self::Avg(_) => "avg",
+            Self::Distinct(_) => "distinct",
+        }
+    }
+}
+
+impl From<Function> for Measure {
+    fn from(function: Function) -> Self {
+        let name = match function.input() {
+            Some(input) => format!("{}({})", function.keyword(), input.name()),
+            None => function.keyword().to_owned(),
+        };
+        Self { name, function }
+    }
+}
+
+impl Aggregate {
+    pub fn columns(&self) -> Vec<String> {
+        let names = self.by.iter().map(Key::name).chain(self.measures.iter().map(|measure| &*measure.name));
+        names.map(str::to_owned).collect()
+    }
+}
+
+impl Pipeline {
+    /// The columns of its rows, in order. Empty when it gives lines.
+    pub fn columns(&self) -> Vec<String> {
+        match self {
+            Self::Lines { fields, .. } | Self::Sorted { fields, .. } => {
+                fields.iter().map(|input| input.name().to_owned()).collect()
+            }
+            Self::Aggregate { aggregate, steps } => {
+                let last = steps.iter().rev().find_map(|step| match step {
+                    Step::Fields(columns) => Some(columns.clone()),
+                    Step::Aggregate(aggregate) => Some(aggregate.columns()),
+                    _ => None,
+                });
+                last.unwrap_or_else(|| aggregate.columns())
+            }
+        }
+    }
+}
