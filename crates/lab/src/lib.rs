@@ -1,1 +1,4 @@
-//! Stand-in store, log generator, oracle, benchmarks and promise checker.
+//! Spoor's test bench: everything needed to judge the product from outside.
+
+pub mod generate;
+pub mod truth;

@@ -1,1 +1,20 @@
-fn main() {}
+use clap::Parser;
+use spoor_lab::generate;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Tools for testing and measuring Spoor.
+#[derive(Parser)]
+#[command(name = "spoor-lab", version)]
+enum Command {
+    /// Write a seeded corpus of security logs with planted indicators
+    Generate(generate::Args),
+}
+
+#[tokio::main]
+async fn main() -> anyhow::Result<()> {
+    match Command::parse() {
+        Command::Generate(args) => generate::run(args).await,
+    }
+}

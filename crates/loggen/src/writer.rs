@@ -1,0 +1,182 @@
+//! Writes one file of a corpus.
+
+use std::io::{self, Write};
+
+use serde::{Deserialize, Serialize};
+
+use crate::random::Random;
+use crate::template::{Scene, Scope};
+use crate::{Compression, Corpus, Source};
+
+/// What a file turned out to hold.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WrittenFile {
+    pub source: Source,
+    /// Relative to the source's folder.
+    pub key: String,
+    pub records: u64,
+    pub raw_bytes: u64,
+    pub stored_bytes: u64,
+    pub planted: Vec<PlantedLine>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PlantedLine {
+    /// Position in [`Corpus::indicators`].
+    pub indicator: usize,
+    /// Counts from 1.
+    pub record: u64,
+}
+
+const FLUSH_BYTES: usize = 256 << 10;
+const ACTORS: u64 = 20_000;
+const PROGRAMS: u64 = 200_000;
+
+pub fn write(corpus: &Corpus, index: usize, out: impl Write) -> io::Result<WrittenFile> {
+    let mut out = Counted { inner: out, bytes: 0 };
+    let mut written;
+    match corpus.spec().compression {
+        Compression::None => written = write_records(corpus, index, &mut out)?,
+        Compression::Gzip { level } => {
+            let mut encoder = flate2::write::GzEncoder::new(&mut out, flate2::Compression::new(level));
+            written = write_records(corpus, index, &mut encoder)?;
+            encoder.finish()?;
+        }
+        Compression::Zstd { level } => {
+            let mut encoder = zstd::Encoder::new(&mut out, level)?;
+            written = write_records(corpus, index, &mut encoder)?;
+            encoder.finish()?;
+        }
+    }
+    written.stored_bytes = out.bytes;
+    Ok(written)
+}
+
+fn write_records(corpus: &Corpus, index: usize, out: &mut dyn Write) -> io::Result<WrittenFile> {
+    let file = &corpus.files()[index];
+    let (framing, templates) = (file.source.framing(), file.source.templates());
+    let mut random = Random::new(corpus.spec().seed, index as u64);
+    let mut traffic = Traffic::new(&mut random);
+    let mut plants = file.plants.iter().peekable();
+    let mut buffer = framing.head.as_bytes().to_vec();
+    let (mut flushed, mut records, mut planted) = (0, 0, Vec::new());
+    // Where in the buffer the previous record starts, if it may be repeated.
+    let mut repeatable = None;
+    loop {
+        let position = flushed + buffer.len() as u64;
+        if position >= file.bytes && plants.peek().is_none() {
+            break;
+        }
+        let previous = repeatable.take().map(|start| start..buffer.len());
+        if records > 0 {
+            buffer.extend_from_slice(framing.between.as_bytes());
+        }
+        records += 1;
+        let elapsed = file.duration_micros as f64 * (position as f64 / file.bytes as f64).min(1.0);
+        let scene = traffic.next(&mut random, file.start_micros + elapsed as i64);
+        if let Some(plant) = plants.next_if(|plant| plant.offset <= position) {
+            let indicator = &corpus.indicators()[plant.indicator];
+            let text = if plant.near_miss {
+                indicator.near_miss(&mut random)
+            } else {
+                planted.push(PlantedLine { indicator: plant.indicator, record: records });
+                indicator.spelling(&mut random)
+            };
+            let (template, slot) = templates.pick_carrier(&mut random, indicator.kind);
+            template.write(&mut buffer, scene, &mut random, Some((slot, &text)));
+        } else if let Some(previous) = previous.filter(|_| random.one_in(500)) {
+            buffer.extend_from_within(previous);
+        } else {
+            repeatable = Some(buffer.len());
+            templates.pick(&mut random).write(&mut buffer, scene, &mut random, None);
+        }
+        if buffer.len() >= FLUSH_BYTES {
+            out.write_all(&buffer)?;
+            flushed += buffer.len() as u64;
+            buffer.clear();
+            repeatable = None;
+        }
+    }
+    buffer.extend_from_slice(framing.tail.as_bytes());
+    out.write_all(&buffer)?;
+    let raw_bytes = flushed + buffer.len() as u64;
+    Ok(WrittenFile {
+        source: file.source,
+        key: file.key.clone(),
+        records,
+        raw_bytes,
+        stored_bytes: 0,
+        planted,
+    })
+}
+
+/// A few sessions whose records interleave, each replaced by a new one now and then.
+struct Traffic {
+    sessions: [Session; 6],
+    scene: Scene,
+}
+
+struct Session {
+    identity: u64,
+    actor: u64,
+    peer: u64,
+    program: u64,
+}
+
+impl Session {
+    fn new(random: &mut Random) -> Session {
+        let (actor, program) = (random.skewed(ACTORS), random.skewed(PROGRAMS));
+        Session { identity: random.next(), actor, peer: random.next(), program }
+    }
+}
+
+impl Traffic {
+    fn new(random: &mut Random) -> Traffic {
+        let mut scene = Scene::default();
+        scene.identities[Scope::File as usize] = random.next();
+        Traffic { sessions: std::array::from_fn(|_| Session::new(random)), scene }
+    }
+
+    fn next(&mut self, random: &mut Random, micros: i64) -> &mut Scene {
+        let session = &mut self.sessions[random.below(self.sessions.len() as u64) as usize];
+        if random.one_in(12) {
+            *session = Session::new(random);
+        } else if random.one_in(5) {
+            session.peer = random.next();
+        } else if random.one_in(6) {
+            session.program = random.skewed(PROGRAMS);
+        }
+        for (scope, identity) in [
+            (Scope::Record, random.next()),
+            (Scope::Session, session.identity),
+            (Scope::Actor, session.actor),
+            (Scope::Peer, session.peer),
+            (Scope::Program, session.program),
+        ] {
+            self.scene.identities[scope as usize] = identity;
+        }
+        // Most lines are a little out of order, some are minutes late and a few days.
+        let most_late = match random.below(20_000) {
+            0 => 3 * 86_400_000_000,
+            1..100 => 600_000_000,
+            _ => 50_000,
+        };
+        self.scene.micros = micros - random.below(most_late) as i64;
+        &mut self.scene
+    }
+}
+
+struct Counted<W> {
+    inner: W,
+    bytes: u64,
+}
+
+impl<W: Write> Write for Counted<W> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.inner.write(bytes).inspect(|&count| self.bytes += count as u64)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.inner.flush()
+    }
+}
