@@ -1,0 +1,132 @@
+//! Rules that judge many matches together, over a window of event time.
+
+mod correlator;
+mod group;
+mod parse;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+pub use correlator::{Correlator, CountedAlert, Window};
+pub use parse::{from_pipeline, from_sigma};
+use serde::{Deserialize, Serialize};
+use spoor_query::Comparison;
+use spoor_query::text::Number;
+use xxhash_rust::xxh3::Xxh3;
+
+/// What a counting rule asks, as written.
+#[derive(Debug)]
+pub struct Counting {
+    /// IDs or names. A native rule counts its own matches and has none.
+    pub inputs: Vec<String>,
+    pub group_by: Vec<String>,
+    /// From an alias, then an input, to that input's field.
+    pub aliases: BTreeMap<String, BTreeMap<String, String>>,
+    pub span: Duration,
+    pub measure: Measure,
+    /// What `measure` reads.
+    pub fields: Vec<String>,
+    /// All must hold.
+    pub bounds: Vec<(Comparison, f64)>,
+    /// The inputs alert by themselves too.
+    pub generate: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub enum Measure {
+    Count,
+    Distinct,
+    Sum,
+    Average,
+    Min,
+    Max,
+    Percentile(f64),
+    /// Any one value's percentage of the window's matches.
+    Share,
+    /// How many of the inputs matched.
+    Inputs,
+    InputsInOrder,
+}
+
+impl Counting {
+    fn holds(&self, value: f64) -> bool {
+        let holds = |(comparison, bound): &(Comparison, f64)| {
+            value.partial_cmp(bound).is_some_and(|ordering| comparison.holds(ordering))
+        };
+        self.bounds.iter().all(holds)
+    }
+
+    /// Whether the condition can be declared met before the window is over.
+    fn is_threshold(&self) -> bool {
+        use Measure::{Count, Distinct, Inputs, InputsInOrder, Sum};
+        let is_floor =
+            |(comparison, _): &_| matches!(comparison, Comparison::Greater | Comparison::GreaterOrEqual);
+        matches!(self.measure, Count | Distinct | Sum | Inputs | InputsInOrder)
+            && self.bounds.iter().all(is_floor)
+    }
+
+    /// Changes when old tallies would be misread, but not with a new threshold or title.
+    pub fn shape(&self) -> u64 {
+        let closes_after = (!self.is_threshold()).then_some(self.span);
+        let parts = (&self.inputs, &self.group_by, &self.aliases, self.measure, &self.fields, closes_after);
+        xxhash_rust::xxh3::xxh3_64(&postcard::to_stdvec(&parts).expect("plain data always encodes"))
+    }
+}
+
+/// What one match adds to one counting rule.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Tally {
+    rule: String,
+    shape: u64,
+    input: u16,
+    group: Vec<String>,
+    /// A number's bits or a text's hash, as the measure needs.
+    value: u64,
+}
+
+/// The link from a rule to a counting rule that reads its matches.
+#[derive(Clone, Debug)]
+pub struct Feed {
+    pub rule: String,
+    pub shape: u64,
+    pub input: u16,
+    pub measure: Measure,
+    /// Under the names that the feeding rule uses.
+    pub group_by: Vec<String>,
+    pub fields: Vec<String>,
+}
+
+impl Feed {
+    /// None when the match lacks what is measured. A missing `group-by` field groups as the empty text.
+    pub fn tally(&self, mut read: impl FnMut(&str) -> Option<String>) -> Option<Tally> {
+        let value = match self.measure {
+            Measure::Count => 0,
+            Measure::Inputs | Measure::InputsInOrder => self.input.into(),
+            Measure::Distinct | Measure::Share => {
+                let mut hash = Xxh3::new();
+                for field in &self.fields {
+                    let text = read(field)?;
+                    hash.update(&(text.len() as u64).to_le_bytes());
+                    hash.update(text.as_bytes());
+                }
+                hash.digest()
+            }
+            _ => {
+                let number = Number::parse(read(self.fields.first()?)?.as_bytes())?.to_f64();
+                number.is_finite().then_some(number.to_bits())?
+            }
+        };
+        let group = self.group_by.iter().map(|field| shorten(read(field).unwrap_or_default())).collect();
+        Some(Tally { rule: self.rule.clone(), shape: self.shape, input: self.input, group, value })
+    }
+}
+
+/// Keeps a huge value from filling the state, while unequal values stay unequal.
+fn shorten(text: String) -> String {
+    const KEPT: usize = 512;
+    if text.len() <= KEPT + 20 {
+        return text;
+    }
+    let hash = xxhash_rust::xxh3::xxh3_64(text.as_bytes());
+    format!("{}…{hash:016x}", &text[..text.floor_char_boundary(KEPT)])
+}

@@ -1,0 +1,116 @@
+//! Runs a rule set over records as they are indexed.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use spoor_model::{LogSource, RuleInfo, Source};
+use spoor_records::{FieldPath, Kind, Record};
+
+use crate::engine::Scratch;
+use crate::routing::Names;
+use crate::set::Tables;
+use crate::{RuleSet, Tally};
+
+/// One thread's matcher for one source.
+pub struct Detector {
+    rules: RuleSet,
+    tables: Arc<Tables>,
+    scratch: Scratch,
+    /// The last record's format, and the families that such a record can be of.
+    format: &'static str,
+    families: Vec<usize>,
+    /// By family, then route.
+    seen: Vec<Vec<bool>>,
+    routes: Vec<usize>,
+    matched: Vec<usize>,
+}
+
+/// A rule that matched a record. Reported once for each rule and record.
+pub struct Match<'a> {
+    pub rule: &'a Arc<RuleInfo>,
+    /// False for a rule that only feeds counting rules.
+    pub alerts: bool,
+    /// Record these with the match, and give them to [`crate::Correlator::observe`] once it is committed.
+    pub tallies: Vec<Tally>,
+}
+
+impl Detector {
+    pub fn new(rules: &RuleSet, source: &Source) -> Self {
+        let tables = rules.tables(source);
+        Self {
+            rules: rules.clone(),
+            seen: tables.families.iter().map(|tables| vec![false; tables.family.routes.len()]).collect(),
+            tables,
+            scratch: Scratch::default(),
+            format: "",
+            families: Vec::new(),
+            routes: Vec::new(),
+            matched: Vec::new(),
+        }
+    }
+
+    /// Allocates nothing unless a match feeds a counting rule.
+    pub fn detect(&mut self, record: &Record<'_>, mut found: impl FnMut(Match<'_>)) {
+        self.expect_format(record.format());
+        let Self { rules, tables, scratch, families, seen, routes, matched, .. } = self;
+        matched.clear();
+        let mut report = |index: usize, names: &Names| {
+            if !matched.contains(&index) {
+                matched.push(index);
+                let read = |name: &str| field_text(record, &names.places(name));
+                if let Some(matched) = rules.match_of(index, read) {
+                    found(matched);
+                }
+            }
+        };
+        rules.plain_engine(tables).matches(record, scratch, |index| report(index, &tables.plain_names));
+        for &family in families.iter().filter(|&&family| tables.families[family].claim.matches(record)) {
+            tables.families[family].router().matches(record, scratch, |route| routes.push(route));
+            for route in routes.drain(..) {
+                seen[family][route] = true;
+                let names = &tables.families[family].family.routes[route].names;
+                rules
+                    .route_engine(tables, family, route)
+                    .matches(record, scratch, |index| report(index, names));
+            }
+        }
+    }
+
+    fn expect_format(&mut self, format: &'static str) {
+        if format != self.format {
+            let takes = |&family: &usize| {
+                let formats = self.tables.families[family].family.formats;
+                formats.is_empty() || formats.contains(&format)
+            };
+            self.format = format;
+            self.families.clear();
+            self.families.extend((0..self.tables.families.len()).filter(takes));
+        }
+    }
+
+    /// The log sources of the records seen so far, sorted.
+    pub fn recognised(&self) -> Vec<LogSource> {
+        let routes = self.tables.families.iter().flat_map(|tables| &tables.family.routes);
+        let seen = routes.zip(self.seen.iter().flatten()).filter(|(_, seen)| **seen);
+        seen.flat_map(|(route, _)| &route.kinds).collect::<BTreeSet<_>>().into_iter().cloned().collect()
+    }
+}
+
+impl RuleSet {
+    /// None if nothing would come of the match.
+    pub(crate) fn match_of(&self, index: usize, read: impl Fn(&str) -> Option<String>) -> Option<Match<'_>> {
+        let output = &self.linked.links[index].matches;
+        let tallies: Vec<_> = output.feeds.iter().filter_map(|feed| feed.tally(&read)).collect();
+        let rule = self.rules()[index].info();
+        (output.alerts || !tallies.is_empty()).then_some(Match { rule, alerts: output.alerts, tallies })
+    }
+}
+
+/// What counting rules read of a field: the first of these places that has a value, an array's joined.
+pub fn field_text(record: &Record<'_>, places: &[FieldPath]) -> Option<String> {
+    places.iter().find_map(|place| {
+        let values = record.get(place).filter(|value| value.kind != Kind::Null);
+        let texts: Vec<_> = values.map(|value| String::from_utf8_lossy(value.bytes)).collect();
+        (!texts.is_empty()).then(|| texts.join(", "))
+    })
+}

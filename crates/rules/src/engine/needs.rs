@@ -1,0 +1,138 @@
+//! What a record must contain for an expression to hold. Always necessary, never taken as sufficient.
+
+use spoor_query::text::Number;
+use spoor_query::{Comparison, Edge, Expr, Leaf, Part, Pattern, Required, Test};
+use spoor_records::FieldPath;
+
+use super::grams::{Anchors, Literal};
+
+const MAX_SPELLINGS: usize = 25;
+const UNANCHORED: Anchors = Anchors { start: false, end: false };
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub enum Clue {
+    Literal(Literal),
+    Number(Number),
+    Present,
+}
+
+pub enum Need<'a> {
+    /// In a field, or anywhere in the record's text.
+    Clue(Option<&'a FieldPath>, Clue),
+    /// No need at all when empty.
+    All(Vec<Need<'a>>),
+    Any(Vec<Need<'a>>),
+}
+
+impl<'a> Need<'a> {
+    const NOTHING: Self = Self::All(Vec::new());
+
+    pub fn of(expr: &'a Expr) -> Self {
+        Self::for_outcome(expr, true)
+    }
+
+    pub fn is_nothing(&self) -> bool {
+        matches!(self, Self::All(needs) if needs.is_empty())
+    }
+
+    fn for_outcome(expr: &'a Expr, outcome: bool) -> Self {
+        let each = |terms: &'a [Expr]| terms.iter().map(move |term| Self::for_outcome(term, outcome));
+        match (expr, outcome) {
+            (Expr::And(terms), true) | (Expr::Or(terms), false) => Self::all(each(terms)),
+            (Expr::Or(terms), true) | (Expr::And(terms), false) => Self::any(each(terms)),
+            (Expr::Not(inner), _) => Self::for_outcome(inner, !outcome),
+            (Expr::Leaf(leaf), true) => Self::of_leaf(leaf),
+            (Expr::Leaf(_), false) => Self::NOTHING,
+        }
+    }
+
+    fn all(needs: impl Iterator<Item = Self>) -> Self {
+        let mut needs: Vec<_> = needs.filter(|need| !need.is_nothing()).collect();
+        if needs.len() == 1 { needs.remove(0) } else { Self::All(needs) }
+    }
+
+    fn any(needs: impl Iterator<Item = Self>) -> Self {
+        match needs.map(|need| (!need.is_nothing()).then_some(need)).collect::<Option<Vec<_>>>() {
+            None => Self::NOTHING,
+            Some(mut needs) if needs.len() == 1 => needs.remove(0),
+            Some(needs) => Self::Any(needs),
+        }
+    }
+
+    fn of_leaf(Leaf { field, test }: &'a Leaf) -> Self {
+        let field = field.as_ref();
+        let need = match test {
+            Test::Null | Test::Format(_) => return Self::NOTHING,
+            Test::Pattern(pattern) => Self::of_pattern(field, pattern),
+            Test::Compare(Comparison::Equal, number) if field.is_some() => {
+                Self::Clue(field, Clue::Number(*number))
+            }
+            _ => Self::of_required(field, test.required()),
+        };
+        if need.is_nothing() && field.is_some() { Self::Clue(field, Clue::Present) } else { need }
+    }
+
+    fn of_required(field: Option<&'a FieldPath>, required: Required) -> Self {
+        let each = |terms: Vec<Required>| terms.into_iter().map(move |term| Self::of_required(field, term));
+        match required {
+            Required::All(terms) => Self::all(each(terms)),
+            Required::Any(terms) => Self::any(each(terms)),
+            Required::Literal(literal) => Self::of_pattern(field, &Pattern::substring(&literal.text)),
+            Required::Network(_) => Self::NOTHING,
+        }
+    }
+
+    /// Every stretch between wildcards must be there, in one of its spellings.
+    fn of_pattern(field: Option<&'a FieldPath>, pattern: &Pattern) -> Self {
+        let mut stretches = Vec::new();
+        let mut spellings = vec![String::new()];
+        let mut cut =
+            |spellings: &mut Vec<String>| stretches.push(std::mem::replace(spellings, vec![String::new()]));
+        for part in &pattern.parts {
+            match part {
+                Part::Literal(text) => {
+                    for (at, piece) in text.split(has_other_case).enumerate() {
+                        if at > 0 {
+                            cut(&mut spellings);
+                        }
+                        spellings.iter_mut().for_each(|spelling| spelling.push_str(piece));
+                    }
+                }
+                Part::OneOf(chars)
+                    if spellings.len() * chars.len() <= MAX_SPELLINGS
+                        && !chars.iter().copied().any(has_other_case) =>
+                {
+                    let longer =
+                        spellings.iter().flat_map(|text| chars.iter().map(move |c| format!("{text}{c}")));
+                    spellings = longer.collect();
+                }
+                _ => cut(&mut spellings),
+            }
+        }
+        cut(&mut spellings);
+        let last = stretches.len() - 1;
+        Self::all(stretches.iter().enumerate().map(|(at, spellings)| {
+            let start = at == 0 && pattern.start == Edge::Value;
+            let end = at == last && pattern.end == Edge::Value;
+            let anchors = if field.is_some() { Anchors { start, end } } else { UNANCHORED };
+            Self::any(spellings.iter().map(|text| Self::literal(field, text.as_bytes(), anchors)))
+        }))
+    }
+
+    /// Very short literals turn up everywhere, and cost more to report than they save.
+    fn literal(field: Option<&'a FieldPath>, bytes: &[u8], anchors: Anchors) -> Self {
+        let least = match anchors {
+            Anchors { start: true, end: true } => 1,
+            _ => 2,
+        };
+        if bytes.len() < least {
+            return Self::NOTHING;
+        }
+        Self::Clue(field, Clue::Literal(Literal { bytes: bytes.to_ascii_lowercase().into(), anchors }))
+    }
+}
+
+/// The scan folds only ASCII, so other letters must be stepped over.
+fn has_other_case(c: char) -> bool {
+    !c.is_ascii() && (c.is_lowercase() || c.to_lowercase().ne([c]) || c.to_uppercase().ne([c]))
+}

@@ -1,0 +1,178 @@
+//! Picks the few of many expressions that a record may satisfy, reading each field once.
+//!
+//! The needs of all expressions form one circuit of counters. A clue that is found raises its parents, and a
+//! counter that reaches its threshold raises its own, so the work follows the clues found, not the rules.
+
+use foldhash::HashMap;
+use spoor_query::Expr;
+use spoor_query::text::Number;
+use spoor_records::{FieldPath, Kind, Record};
+
+use super::grams::{Literal, Scanner};
+use super::needs::{Clue, Need};
+
+pub struct Prefilter {
+    fields: Vec<(FieldPath, FieldClues)>,
+    text: Option<Scanner>,
+    /// The first `expressions` of them stand for whole expressions.
+    counters: Vec<Counter>,
+    parents: Vec<u32>,
+    expressions: u32,
+    /// Expressions that need nothing.
+    always: Vec<u32>,
+}
+
+struct Counter {
+    threshold: u32,
+    parents: std::ops::Range<u32>,
+}
+
+struct FieldClues {
+    literals: Scanner,
+    numbers: HashMap<Number, u32>,
+    present: Option<u32>,
+}
+
+/// The buffers of one thread, for any number of prefilters.
+#[derive(Default)]
+pub struct Scratch {
+    /// All zero between records.
+    counts: Vec<u32>,
+    touched: Vec<u32>,
+    candidates: Vec<u32>,
+}
+
+impl Prefilter {
+    pub fn new<'a>(expressions: impl ExactSizeIterator<Item = &'a Expr>) -> Self {
+        let count = expressions.len();
+        let mut wiring = Wiring { counters: vec![(1, Vec::new()); count], ..Wiring::default() };
+        let mut always = Vec::new();
+        for (index, expr) in (0..).zip(expressions) {
+            match Need::of(expr) {
+                need if need.is_nothing() => always.push(index),
+                need => wiring.connect(need, index, true),
+            }
+        }
+        let (mut fields, mut text) = (Vec::new(), None);
+        for (field, clues) in wiring.clues {
+            let clues = FieldClues::new(clues);
+            match field {
+                Some(path) => fields.push((path.clone(), clues)),
+                None => text = Some(clues.literals),
+            }
+        }
+        let (mut counters, mut parents) = (Vec::new(), Vec::new());
+        for (threshold, own) in wiring.counters {
+            let start = parents.len() as u32;
+            parents.extend(own);
+            counters.push(Counter { threshold, parents: start..parents.len() as u32 });
+        }
+        Self { fields, text, counters, parents, expressions: count as u32, always }
+    }
+
+    /// The positions of the expressions that may hold, each once, in order.
+    pub fn candidates<'s>(&self, record: &Record<'_>, scratch: &'s mut Scratch) -> &'s [u32] {
+        if scratch.counts.len() < self.counters.len() {
+            scratch.counts.resize(self.counters.len(), 0);
+        }
+        scratch.candidates.clone_from(&self.always);
+        for (path, clues) in &self.fields {
+            let mut holds_object = false;
+            for value in record.get(path) {
+                if let Some(counter) = clues.present {
+                    self.raise(counter, scratch);
+                }
+                match value.kind {
+                    Kind::Object => holds_object = true,
+                    _ => self.scan(clues, value.bytes, scratch),
+                }
+            }
+            // Tests tied to neither end of the value look inside objects too.
+            if holds_object {
+                record.pieces_of(path).for_each(|piece| self.scan(clues, piece, scratch));
+            }
+        }
+        if let Some(scanner) = &self.text {
+            scanner.scan(record.text(), |counter| self.raise(counter, scratch));
+        }
+        scratch.touched.drain(..).for_each(|counter| scratch.counts[counter as usize] = 0);
+        scratch.candidates.sort_unstable();
+        &scratch.candidates
+    }
+
+    fn scan(&self, clues: &FieldClues, value: &[u8], scratch: &mut Scratch) {
+        clues.literals.scan(value, |counter| self.raise(counter, scratch));
+        if !clues.numbers.is_empty()
+            && let Some(&counter) =
+                Number::parse(value.trim_ascii()).and_then(|number| clues.numbers.get(&number))
+        {
+            self.raise(counter, scratch);
+        }
+    }
+
+    fn raise(&self, index: u32, scratch: &mut Scratch) {
+        let (counter, count) = (&self.counters[index as usize], &mut scratch.counts[index as usize]);
+        if *count == 0 {
+            scratch.touched.push(index);
+        }
+        *count += 1;
+        if *count != counter.threshold {
+            return;
+        }
+        if index < self.expressions {
+            scratch.candidates.push(index);
+        }
+        for &parent in &self.parents[counter.parents.start as usize..counter.parents.end as usize] {
+            self.raise(parent, scratch);
+        }
+    }
+}
+
+impl FieldClues {
+    fn new(clues: HashMap<Clue, u32>) -> Self {
+        let mut literals: Vec<(Literal, u32)> = Vec::new();
+        let (mut numbers, mut present) = (HashMap::default(), None);
+        for (clue, counter) in clues {
+            match clue {
+                Clue::Literal(literal) => literals.push((literal, counter)),
+                Clue::Number(number) => numbers.extend([(number, counter)]),
+                Clue::Present => present = Some(counter),
+            }
+        }
+        Self { literals: Scanner::new(literals), numbers, present }
+    }
+}
+
+#[derive(Default)]
+struct Wiring<'a> {
+    /// Each with its threshold and parents.
+    counters: Vec<(u32, Vec<u32>)>,
+    clues: HashMap<Option<&'a FieldPath>, HashMap<Clue, u32>>,
+}
+
+impl<'a> Wiring<'a> {
+    /// Makes the need, once met, raise `parent`. An alternative of an alternative needs no counter.
+    fn connect(&mut self, need: Need<'a>, parent: u32, parent_is_any: bool) {
+        let new = self.counters.len() as u32;
+        match need {
+            Need::Clue(field, clue) => {
+                let counter = *self.clues.entry(field).or_default().entry(clue).or_insert(new);
+                if counter == new {
+                    self.counters.push((1, Vec::new()));
+                }
+                self.counters[counter as usize].1.push(parent);
+            }
+            Need::Any(needs) if parent_is_any => {
+                needs.into_iter().for_each(|need| self.connect(need, parent, true))
+            }
+            Need::Any(needs) => {
+                self.counters.push((1, vec![parent]));
+                needs.into_iter().for_each(|need| self.connect(need, new, true));
+            }
+            Need::All(needs) => {
+                self.counters.push((needs.len() as u32, vec![parent]));
+                needs.into_iter().for_each(|need| self.connect(need, new, false));
+            }
+        }
+    }
+}

@@ -1,0 +1,25 @@
+//! Alert IDs. They are stored and sent to others, so how they are made must never change.
+
+use sha2::{Digest, Sha256};
+use spoor_model::{AlertId, SourceId};
+
+/// The same for every attempt at, and every version of, a file that has this line in this place.
+pub fn alert_id(rule: &str, source: SourceId, key: &str, record: u64, raw: &[u8]) -> AlertId {
+    digest([b"match", rule.as_bytes(), &source.0.to_le_bytes(), key.as_bytes(), &record.to_le_bytes(), raw])
+}
+
+/// For a counting rule. A match completes at most one window of a group.
+pub fn window_id(rule: &str, group: &[String], last_match: AlertId) -> AlertId {
+    digest([b"window", rule.as_bytes(), &last_match.0].into_iter().chain(group.iter().map(String::as_bytes)))
+}
+
+/// Whoever writes a log line must not be able to choose its ID, since equal IDs are dropped as repeats.
+fn digest<'a>(parts: impl IntoIterator<Item = &'a [u8]>) -> AlertId {
+    let mut hash = Sha256::new();
+    for part in parts {
+        hash.update((part.len() as u64).to_le_bytes());
+        hash.update(part);
+    }
+    let digest = hash.finalize();
+    AlertId(std::array::from_fn(|at| digest[at]))
+}

@@ -1,0 +1,200 @@
+//! Resolves the references between rules: filters to their targets, counting rules to their inputs.
+
+use std::collections::{HashMap, HashSet};
+
+use crate::counting::{Counting, Feed};
+use crate::routing::is_part_of;
+use crate::{Refusal, Rule, RuleKind};
+
+/// What becomes of a rule's matches. For a counting rule, of its findings.
+#[derive(Clone, Default)]
+pub struct Output {
+    pub alerts: bool,
+    pub feeds: Vec<Feed>,
+}
+
+/// Rules are named by their position in `Linked::rules`.
+#[derive(Clone, Default)]
+pub struct Links {
+    pub filters: Vec<usize>,
+    /// A counting rule's inputs (a native one is its own), or a filter's targets.
+    pub inputs: Vec<usize>,
+    /// Of the records that match the rule's expression.
+    pub matches: Output,
+    /// Of a counting rule's windows.
+    pub findings: Output,
+    pub shape: Option<u64>,
+}
+
+#[derive(Default)]
+pub struct Linked {
+    pub rules: Vec<Rule>,
+    pub links: Vec<Links>,
+    pub by_id: HashMap<String, usize>,
+    /// Counting rules, each after those it reads.
+    pub counting_order: Vec<usize>,
+    /// The sources that any rule is limited to.
+    pub named_sources: HashSet<String>,
+    pub refusals: Vec<Refusal>,
+}
+
+const MAX_CHAIN: usize = 8;
+
+pub fn link(rules: impl IntoIterator<Item = Rule>) -> Linked {
+    let mut seen = HashSet::new();
+    let (mut rules, twins): (Vec<_>, Vec<_>) =
+        rules.into_iter().partition(|rule| seen.insert(rule.info().id.clone()));
+    let mut refusals: Vec<_> =
+        twins.iter().map(|rule| rule.refusal("another rule has this ID".into())).collect();
+    // Leaving a rule out may break those that name it, so go round until all that remain fit.
+    loop {
+        let mut linked = Linked::unlinked(rules);
+        let broken = linked.resolve();
+        if broken.is_empty() {
+            return Linked { refusals, ..linked };
+        }
+        rules = linked.rules;
+        rules.retain(|rule| broken.iter().all(|refusal| refusal.rule.as_ref() != Some(&rule.info().id)));
+        refusals.extend(broken);
+    }
+}
+
+impl Linked {
+    fn unlinked(rules: Vec<Rule>) -> Self {
+        let alone = Output { alerts: true, feeds: Vec::new() };
+        let links = Links { matches: alone.clone(), findings: alone, ..Links::default() };
+        let by_id = rules.iter().enumerate().map(|(index, rule)| (rule.info().id.clone(), index)).collect();
+        let named_sources = rules.iter().flat_map(Rule::sources).cloned().collect();
+        Self { links: vec![links; rules.len()], by_id, named_sources, rules, ..Self::default() }
+    }
+
+    fn resolve(&mut self) -> Vec<Refusal> {
+        let mut broken = Vec::new();
+        let mut generated = Vec::new();
+        for (index, rule) in self.rules.clone().iter().enumerate() {
+            let outcome = match &rule.body.counting {
+                Some(counting) => self.link_counting(index, counting, &mut generated),
+                None if rule.kind() == RuleKind::Filter => self.link_filter(index, rule),
+                None => Ok(()),
+            };
+            broken.extend(outcome.err().map(|reason| rule.refusal(reason)));
+        }
+        generated.into_iter().for_each(|input| self.output(input).alerts = true);
+        if broken.is_empty() { self.order_counting() } else { broken }
+    }
+
+    fn find(&self, reference: &str) -> Result<usize, String> {
+        if let Some(&index) = self.by_id.get(reference) {
+            return Ok(index);
+        }
+        let mut named =
+            (0..self.rules.len()).filter(|&at| self.rules[at].body.name.as_deref() == Some(reference));
+        match (named.next(), named.next()) {
+            (Some(index), None) => Ok(index),
+            (None, _) => {
+                Err(format!("it names the rule `{reference}`, and there is none with that ID or name"))
+            }
+            _ => Err(format!("several rules have the name `{reference}`")),
+        }
+    }
+
+    /// What another rule reads of this one.
+    fn output(&mut self, index: usize) -> &mut Output {
+        let links = &mut self.links[index];
+        if self.rules[index].body.counting.is_some() { &mut links.findings } else { &mut links.matches }
+    }
+
+    pub fn matches_records(&self, index: usize) -> bool {
+        self.rules[index].body.expr.is_some() && self.rules[index].kind() != RuleKind::Filter
+    }
+
+    fn link_filter(&mut self, index: usize, filter: &Rule) -> Result<(), String> {
+        let mut targets = Vec::new();
+        for reference in &filter.body.targets {
+            let target = Some(self.find(reference)?).filter(|&target| self.matches_records(target));
+            targets.push(target.ok_or_else(|| format!("`{reference}` has no detection to filter"))?);
+        }
+        if targets.is_empty() {
+            let is_alike = |at: usize| is_part_of(filter.logsource(), self.rules[at].logsource());
+            targets.extend((0..self.rules.len()).filter(|&at| self.matches_records(at) && is_alike(at)));
+        }
+        targets.iter().for_each(|&target| self.links[target].filters.push(index));
+        self.links[index].inputs = targets;
+        Ok(())
+    }
+
+    fn link_counting(
+        &mut self,
+        index: usize,
+        counting: &Counting,
+        generated: &mut Vec<usize>,
+    ) -> Result<(), String> {
+        let shape = counting.shape();
+        let feed = Feed {
+            rule: self.rules[index].info().id.clone(),
+            shape,
+            input: 0,
+            measure: counting.measure,
+            group_by: counting.group_by.clone(),
+            fields: counting.fields.clone(),
+        };
+        self.links[index].shape = Some(shape);
+        if counting.inputs.is_empty() {
+            self.links[index].matches = Output { alerts: false, feeds: vec![feed] };
+            self.links[index].inputs = vec![index];
+            return Ok(());
+        }
+        let inputs =
+            counting.inputs.iter().map(|reference| self.find(reference)).collect::<Result<Vec<_>, _>>()?;
+        if inputs.contains(&index) || inputs.iter().collect::<HashSet<_>>().len() < inputs.len() {
+            return Err("`rules` names a rule twice, or this rule itself".into());
+        }
+        if inputs.iter().any(|&input| self.rules[input].kind() == RuleKind::Filter) {
+            return Err("`rules` names a filter, which has no matches to count".into());
+        }
+        for (position, &input) in (0..).zip(&inputs) {
+            let own_names = |names: &[String]| -> Result<Vec<_>, String> {
+                names.iter().map(|name| self.name_in(input, name, counting)).collect()
+            };
+            let (group_by, fields) = (own_names(&counting.group_by)?, own_names(&counting.fields)?);
+            let output = self.output(input);
+            output.feeds.push(Feed { input: position, group_by, fields, ..feed.clone() });
+            output.alerts = false;
+            generated.extend(counting.generate.then_some(input));
+        }
+        self.links[index].inputs = inputs;
+        Ok(())
+    }
+
+    /// The field of an input that a counting rule means by `name`.
+    fn name_in(&self, input: usize, name: &str, counting: &Counting) -> Result<String, String> {
+        let rule = &self.rules[input];
+        let id = &rule.info().id;
+        let mut field = name;
+        for (reference, own) in counting.aliases.get(name).into_iter().flatten() {
+            if self.find(reference)? == input {
+                field = own;
+            }
+        }
+        match &rule.body.counting {
+            Some(inner) if !inner.group_by.iter().any(|key| key == field) => {
+                Err(format!("`{id}` passes on only the fields that it groups by, and `{field}` is not one"))
+            }
+            _ => Ok(field.to_owned()),
+        }
+    }
+
+    fn order_counting(&mut self) -> Vec<Refusal> {
+        let mut waiting: Vec<_> =
+            (0..self.rules.len()).filter(|&at| self.links[at].shape.is_some()).collect();
+        for _ in 0..MAX_CHAIN {
+            let unordered: HashSet<_> = waiting.iter().copied().collect();
+            let is_ready = |at: &mut usize| {
+                self.links[*at].inputs.iter().all(|input| input == at || !unordered.contains(input))
+            };
+            self.counting_order.extend(waiting.extract_if(.., is_ready));
+        }
+        let reason = format!("its correlations form a circle, or a chain of more than {MAX_CHAIN}");
+        waiting.into_iter().map(|at| self.rules[at].refusal(reason.clone())).collect()
+    }
+}

@@ -1,0 +1,157 @@
+//! Cloud, network, web and Linux logs, recognised by their format and fields.
+
+use spoor_query::{Edge, Expr, Pattern, Test};
+use spoor_records::FieldPath;
+
+use super::names::{Naming, Renames};
+use super::{Family, Route, has_any, is, kind};
+
+/// Public rules look for whole paths in `cs-uri-query`, so it stands for all of the URL.
+const ACCESS_LOG: Renames = &[
+    ("c-ip", &["client_ip"]),
+    ("c-uri", &["uri"]),
+    ("cs-uri", &["uri"]),
+    ("c-uri-query", &["uri"]),
+    ("cs-uri-query", &["uri"]),
+    ("cs-uri-stem", &["uri?"]),
+    ("cs-method", &["method"]),
+    ("cs-version", &["protocol"]),
+    ("cs-host", &["vhost"]),
+    ("cs-username", &["user"]),
+    ("cs-referer", &["referer"]),
+    ("cs-user-agent", &["user_agent"]),
+    ("c-useragent", &["user_agent"]),
+    ("sc-status", &["status"]),
+    ("sc-bytes", &["bytes"]),
+];
+
+const W3C: Renames = &[
+    ("c-uri", &["c-uri", "cs-uri-stem", "cs-uri-query"]),
+    ("cs-uri", &["cs-uri", "cs-uri-stem", "cs-uri-query"]),
+    ("cs-uri-query", &["cs-uri-query", "cs-uri-stem"]),
+    ("cs-host", &["cs-host", "cs(Host)"]),
+    ("cs-cookie", &["cs(Cookie)"]),
+    ("cs-referer", &["cs(Referer)"]),
+    ("cs-user-agent", &["cs(User-Agent)"]),
+    ("c-useragent", &["cs(User-Agent)"]),
+];
+
+const LOAD_BALANCER: Renames = &[
+    ("c-ip", &["client_ip"]),
+    ("c-uri", &["request_url"]),
+    ("cs-uri", &["request_url"]),
+    ("cs-uri-query", &["request_url"]),
+    ("cs-uri-stem", &["request_url?"]),
+    ("cs-method", &["request_verb"]),
+    ("cs-host", &["domain_name"]),
+    ("cs-user-agent", &["user_agent"]),
+    ("c-useragent", &["user_agent"]),
+    ("sc-status", &["elb_status_code"]),
+    ("sc-bytes", &["sent_bytes"]),
+];
+
+const ZEEK_HTTP: Renames = &[
+    ("src_ip", &["id.orig_h"]),
+    ("dst_ip", &["id.resp_h"]),
+    ("c-uri", &["uri"]),
+    ("cs-uri", &["uri"]),
+    ("c-uri-query", &["uri"]),
+    ("cs-uri-query", &["uri"]),
+    ("cs-uri-stem", &["uri?"]),
+    ("cs-method", &["method"]),
+    ("cs-host", &["host"]),
+    ("cs-referer", &["referrer"]),
+    ("c-useragent", &["user_agent"]),
+    ("sc-status", &["status_code"]),
+];
+
+const ZEEK_DNS: Renames = &[("record_type", &["qtype_name"]), ("answer", &["answers"])];
+
+/// Zeek names a log's type only in a header or an optional field, so fields that no other log has count too.
+const ZEEK_LOGS: &[(&str, &[&str])] = &[
+    ("conn", &["conn_state"]),
+    ("dce_rpc", &["named_pipe", "endpoint"]),
+    ("dns", &["trans_id"]),
+    ("files", &["seen_bytes"]),
+    ("http", &["request_body_len", "uri"]),
+    ("kerberos", &["request_type"]),
+    ("notice", &["note"]),
+    ("rdp", &["security_protocol", "cert_count"]),
+    ("smb_files", &["times.modified", "prev_name"]),
+    ("smb_mapping", &["share_type"]),
+    ("smtp", &["helo", "mailfrom"]),
+    ("ssh", &["auth_attempts"]),
+    ("ssl", &["established"]),
+    ("x509", &["certificate.serial"]),
+];
+
+const LINUX_SERVICES: &[(&str, &[&str])] = &[
+    ("sshd", &["sshd", "sshd-session"]),
+    ("sudo", &["sudo"]),
+    ("cron", &["cron", "crond", "crontab", "anacron"]),
+    ("clamav", &["clamd", "clamav", "clamscan", "clamonacc", "freshclam"]),
+    ("guacamole", &["guacd"]),
+    ("vsftpd", &["vsftpd"]),
+];
+
+/// The programs that write to `auth.log` or `secure`.
+const AUTH_PROGRAMS: &str = "sshd sshd-session sudo su login pkexec polkitd systemd-logind cron crond passwd \
+    chpasswd chage useradd usermod userdel groupadd groupmod groupdel gpasswd unix_chkpwd";
+
+fn route(kinds: &[&str], when: Expr, renames: Renames) -> Route {
+    Route::new(kinds.iter().copied().map(kind).collect(), when, Naming::renaming(renames))
+}
+
+/// A family that has one of each group of fields and is all of one kind.
+fn family(formats: &'static [&str], fields: &[&[&str]], kinds: &[&str], renames: Renames) -> Family {
+    let claim = Expr::all(fields.iter().copied().map(has_any));
+    Family { formats, claim, routes: vec![route(kinds, Expr::TRUE, renames)] }
+}
+
+pub fn families() -> Vec<Family> {
+    let cloudtrail: &[&[&str]] =
+        &[&["eventSource"], &["eventName"], &["eventVersion", "eventTime", "awsRegion", "userIdentity"]];
+    let okta: &[&[&str]] = &[&["eventType"], &["published", "legacyEventType", "actor.alternateId"]];
+    let github: &[&[&str]] = &[
+        &["actor"],
+        &["action"],
+        &["org", "repo", "business", "_document_id", "actor_location", "created_at"],
+    ];
+    let mut syslog = family(&["syslog"], &[], &["linux", "linux//syslog"], &[]);
+    let auth_programs: Vec<_> = AUTH_PROGRAMS.split_whitespace().collect();
+    for (service, programs) in LINUX_SERVICES.iter().chain([&("auth", &auth_programs[..])]) {
+        syslog.routes.push(route(&[&format!("linux//{service}")], is("program", programs), &[]));
+    }
+    vec![
+        family(&["json"], cloudtrail, &["aws", "aws//cloudtrail"], &[]),
+        family(&["json"], okta, &["okta", "okta//okta"], &[]),
+        family(&["json"], github, &["github", "github//audit"], &[]),
+        zeek(),
+        family(&["web-access"], &[], &["/webserver"], ACCESS_LOG),
+        family(&["w3c", "cloudfront"], &[&["cs-uri-stem", "cs-uri"]], &["/webserver"], W3C),
+        family(&["alb", "elb"], &[], &["/webserver"], LOAD_BALANCER),
+        family(&["web-error"], &[], &["//apache", "//nginx"], &[]),
+        family(&["auditd"], &[], &["linux", "linux//auditd"], &[]),
+        syslog,
+    ]
+}
+
+fn zeek() -> Family {
+    let mut routes = vec![route(&["zeek"], Expr::TRUE, &[])];
+    for &(log, own_fields) in ZEEK_LOGS {
+        let file_action = Test::Pattern(Pattern::literal(Edge::Value, "SMB::", Edge::Open));
+        let by_value =
+            if log == "smb_files" { Expr::field(FieldPath::new("action"), file_action) } else { Expr::FALSE };
+        let by_fields =
+            Expr::all([has_any(&["_path"]).negated(), Expr::any([has_any(own_fields), by_value])]);
+        let when = Expr::any([is("_path", &[log]), by_fields]);
+        let service = format!("zeek//{log}");
+        routes.push(match log {
+            "http" => route(&[&service, "zeek/proxy"], when, ZEEK_HTTP),
+            "dns" => route(&[&service, "zeek/dns"], when, ZEEK_DNS),
+            _ => route(&[&service], when, &[]),
+        });
+    }
+    let claim = has_any(&["id.orig_h", "certificate.serial", "_write_ts"]);
+    Family { formats: &["json", "zeek"], claim, routes }
+}

@@ -1,0 +1,266 @@
+//! Windows events, recognised by channel and event ID as the Sigma taxonomy lays down.
+
+use spoor_query::Expr;
+
+use super::names::{Naming, Renames};
+use super::{Family, Names, Route, has_any, is, kind};
+
+/// How a shipper writes an event as JSON.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Layout {
+    /// Every field at the top, as from NXLog and most exports.
+    Flat,
+    /// The event's XML turned into objects, as from `evtx_dump`.
+    Nested,
+    Winlogbeat,
+}
+
+/// The fields of an event's `System` section: Sigma's name, then those of each layout.
+const SYSTEM_FIELDS: &[(&str, [&[&str]; 3])] = &[
+    ("Channel", [&["Channel"], &["Channel"], &["channel"]]),
+    ("EventID", [&["EventID"], &["EventID", "EventID.#text"], &["event_id"]]),
+    ("Computer", [&["Computer", "Hostname"], &["Computer"], &["computer_name"]]),
+    ("Level", [&["Level"], &["Level"], &["level"]]),
+    ("Keywords", [&["Keywords"], &["Keywords"], &["keywords"]]),
+    ("Task", [&["Task"], &["Task"], &["task"]]),
+    ("Opcode", [&["Opcode"], &["Opcode"], &["opcode"]]),
+    ("EventRecordID", [&["EventRecordID", "RecordNumber"], &["EventRecordID"], &["record_id"]]),
+    (
+        "Provider_Name",
+        [
+            &["Provider_Name", "ProviderName", "SourceName"],
+            &["Provider.#attributes.Name", "Provider_attributes.Name", "Provider.Name"],
+            &["provider_name"],
+        ],
+    ),
+];
+
+impl Layout {
+    pub fn places(self, name: &str, user_data_elements: &[&str]) -> Vec<String> {
+        if let Some((_, names)) = SYSTEM_FIELDS.iter().find(|(sigma, _)| sigma.eq_ignore_ascii_case(name)) {
+            let section = ["", "Event.System.", "winlog."][self as usize];
+            return names[self as usize].iter().map(|name| format!("{section}{name}")).collect();
+        }
+        match self {
+            Self::Flat => vec![name.to_owned()],
+            // A rule written for this very layout.
+            Self::Nested if name.starts_with("Event.") => vec![name.to_owned()],
+            Self::Winlogbeat if name.starts_with("winlog.") || name == "Message" => vec![name.to_owned()],
+            Self::Nested => {
+                let user_data =
+                    user_data_elements.iter().map(|element| format!("Event.UserData.{element}.{name}"));
+                let unnamed = (name == "Data").then(|| "Event.EventData.Data.#text".to_owned());
+                [format!("Event.EventData.{name}")].into_iter().chain(unnamed).chain(user_data).collect()
+            }
+            Self::Winlogbeat => {
+                let user_data = (!user_data_elements.is_empty()).then(|| format!("winlog.user_data.{name}"));
+                [format!("winlog.event_data.{name}")].into_iter().chain(user_data).collect()
+            }
+        }
+    }
+}
+
+const SYSMON: &str = "Microsoft-Windows-Sysmon/Operational";
+const LINUX_SYSMON: &str = "Linux-Sysmon/Operational";
+const POWERSHELL: &[&str] = &["Microsoft-Windows-PowerShell/Operational", "PowerShellCore/Operational"];
+
+const SYSMON_CATEGORIES: &[(&str, &[&str])] = &[
+    ("process_creation", &["1"]),
+    ("file_change", &["2"]),
+    ("network_connection", &["3"]),
+    ("sysmon_status", &["4", "16"]),
+    ("process_termination", &["5"]),
+    ("driver_load", &["6"]),
+    ("image_load", &["7"]),
+    ("create_remote_thread", &["8"]),
+    ("raw_access_thread", &["9"]),
+    ("process_access", &["10"]),
+    ("file_event", &["11"]),
+    ("registry_event", &["12", "13", "14"]),
+    ("registry_add", &["12"]),
+    ("registry_delete", &["12"]),
+    ("registry_set", &["13"]),
+    ("registry_rename", &["14"]),
+    ("create_stream_hash", &["15"]),
+    ("pipe_created", &["17", "18"]),
+    ("wmi_event", &["19", "20", "21"]),
+    ("dns_query", &["22"]),
+    ("file_delete", &["23", "26"]),
+    ("clipboard_capture", &["24"]),
+    ("process_tampering", &["25"]),
+    ("file_delete_detected", &["26"]),
+    ("file_block_executable", &["27"]),
+    ("file_block_shredding", &["28"]),
+    ("file_executable_detected", &["29"]),
+    ("sysmon_error", &["255"]),
+];
+
+/// A channel that starts with `~` starts with `Microsoft-Windows-`.
+const SERVICES: &[(&str, &[&str])] = &[
+    ("application", &["Application"]),
+    ("application-experience", &["~Application-Experience/Program-Telemetry"]),
+    ("application-experience", &["~Application-Experience/Program-Compatibility-Assistant"]),
+    ("applocker", &["~AppLocker/MSI and Script", "~AppLocker/EXE and DLL"]),
+    ("applocker", &["~AppLocker/Packaged app-Deployment", "~AppLocker/Packaged app-Execution"]),
+    ("appmodel-runtime", &["~AppModel-Runtime/Admin"]),
+    ("appxdeployment-server", &["~AppXDeploymentServer/Operational"]),
+    ("appxpackaging-om", &["~AppxPackaging/Operational"]),
+    ("bitlocker", &["~BitLocker/BitLocker Management"]),
+    ("bits-client", &["~Bits-Client/Operational"]),
+    ("capi2", &["~CAPI2/Operational"]),
+    (
+        "certificateservicesclient-lifecycle-system",
+        &["~CertificateServicesClient-Lifecycle-System/Operational"],
+    ),
+    ("codeintegrity-operational", &["~CodeIntegrity/Operational"]),
+    ("dhcp", &["~DHCP-Server/Operational"]),
+    ("diagnosis-scripted", &["~Diagnosis-Scripted/Operational"]),
+    ("dns-client", &["~DNS Client Events/Operational", "~DNS-Client/Operational"]),
+    ("dns-server", &["DNS Server"]),
+    ("dns-server-analytic", &["~DNS-Server/Analytical", "~DNSServer/Analytical"]),
+    ("dns-server-audit", &["~DNS-Server/Audit", "~DNSServer/Audit"]),
+    ("driver-framework", &["~DriverFrameworks-UserMode/Operational"]),
+    ("firewall-as", &["~Windows Firewall With Advanced Security/Firewall"]),
+    ("hyper-v-worker", &["~Hyper-V-Worker", "~Hyper-V-Worker-Admin"]),
+    ("iis-configuration", &["Microsoft-IIS-Configuration/Operational"]),
+    ("kernel-event-tracing", &["~Kernel-EventTracing", "~Kernel-EventTracing/Admin"]),
+    ("kernel-shimengine", &["~Kernel-ShimEngine/Operational", "~Kernel-ShimEngine/Diagnostic"]),
+    ("ldap", &["~LDAP-Client/Debug"]),
+    ("lsa-server", &["~LSA/Operational"]),
+    ("microsoft-servicebus-client", &["Microsoft-ServiceBus-Client"]),
+    ("microsoft-servicebus-client", &["Microsoft-ServiceBus-Client/Operational"]),
+    ("microsoft-servicebus-client", &["Microsoft-ServiceBus-Client/Admin"]),
+    ("msexchange-management", &["MSExchange Management"]),
+    ("ntfs", &["~Ntfs/Operational"]),
+    ("ntlm", &["~NTLM/Operational"]),
+    ("openssh", &["OpenSSH/Operational"]),
+    ("powershell", POWERSHELL),
+    ("powershell-classic", &["Windows PowerShell"]),
+    ("printservice-admin", &["~PrintService/Admin"]),
+    ("printservice-operational", &["~PrintService/Operational"]),
+    ("security", &["Security"]),
+    ("security-mitigations", &["~Security-Mitigations/Kernel Mode", "~Security-Mitigations/User Mode"]),
+    ("security-mitigations", &["~Security-Mitigations/KernelMode", "~Security-Mitigations/UserMode"]),
+    ("sense", &["~SENSE/Operational"]),
+    ("servicebus-client", &["Microsoft-ServiceBus-Client/Operational", "Microsoft-ServiceBus-Client/Admin"]),
+    ("shell-core", &["~Shell-Core/Operational"]),
+    ("smbclient-connectivity", &["~SmbClient/Connectivity"]),
+    ("smbclient-security", &["~SmbClient/Security"]),
+    ("smbserver-connectivity", &["~SMBServer/Connectivity"]),
+    ("sysmon", &[SYSMON]),
+    ("system", &["System"]),
+    ("taskscheduler", &["~TaskScheduler/Operational"]),
+    ("terminalservices-localsessionmanager", &["~TerminalServices-LocalSessionManager/Operational"]),
+    ("vhdmp", &["~VHDMP/Operational", "~VHDMP-Operational"]),
+    ("windefend", &["~Windows Defender/Operational"]),
+    ("wmi", &["~WMI-Activity/Operational"]),
+];
+
+/// Security's process events under Sysmon's names.
+const EVENT_4688: Renames = &[
+    ("Image", &["NewProcessName"]),
+    ("ParentImage", &["ParentProcessName"]),
+    ("ProcessId", &["NewProcessId"]),
+    ("ParentProcessId", &["ProcessId"]),
+    ("IntegrityLevel", &["MandatoryLabel"]),
+    ("User", &["SubjectUserName"]),
+    ("LogonId", &["SubjectLogonId"]),
+];
+
+/// Shippers that drop an event's unnamed values keep them in the rendered message.
+const UNNAMED_DATA: Renames = &[("Data", &["Data", "Message"])];
+
+/// Rules leave the spaces out of these names.
+const DEFENDER: Renames = &[
+    ("NewValue", &["NewValue", "New Value"]),
+    ("OldValue", &["OldValue", "Old Value"]),
+    ("ProcessName", &["ProcessName", "Process Name"]),
+    ("SourceName", &["SourceName", "Source Name"]),
+    ("ThreatName", &["ThreatName", "Threat Name"]),
+    ("Feature_Name", &["Feature_Name", "FeatureName", "Feature Name"]),
+];
+
+fn naming(layout: Layout, service: &str) -> Naming {
+    let renames = match service {
+        "application" | "powershell-classic" | "msexchange-management" => UNNAMED_DATA,
+        "windefend" => DEFENDER,
+        _ => &[],
+    };
+    let elements: &[&str] = match service {
+        "applocker" => &["RuleAndFileData"],
+        "printservice-admin" => &["LoadPluginFailed"],
+        "security" | "system" => &["LogFileCleared"],
+        "smbserver-connectivity" => &["EventData"],
+        "terminalservices-localsessionmanager" => &["EventXML"],
+        "wmi" => &[
+            "Operation_ClientFailure",
+            "Operation_ESStoConsumerBinding",
+            "Operation_EssStarted",
+            "Operation_StartedOperational",
+            "Operation_TemporaryEssStarted",
+        ],
+        _ => &[],
+    };
+    Naming { renames, layout: Some((layout, elements)) }
+}
+
+pub fn families() -> [Family; 3] {
+    [Layout::Flat, Layout::Nested, Layout::Winlogbeat].map(|layout| {
+        let names = Names::from(naming(layout, ""));
+        let claim = Expr::all([has_any(&["EventID"]), has_any(&["Channel", "Provider_Name"])]);
+        let routes =
+            routes(layout).into_iter().map(|route| Route { when: names.apply(&route.when), ..route });
+        let formats: &[&str] = if layout == Layout::Flat { &["json", "csv", "key-value"] } else { &["json"] };
+        Family { formats, claim: names.apply(&claim), routes: routes.collect() }
+    })
+}
+
+/// Exports of one log often leave out the channel, but the two commonest are known by their provider.
+fn channel_of(service: &str) -> Expr {
+    let channels = SERVICES.iter().filter(|(name, _)| *name == service).flat_map(|(_, channels)| *channels);
+    let providers: &[&str] = match service {
+        "sysmon" => &["Microsoft-Windows-Sysmon"],
+        "security" => &["Microsoft-Windows-Security-Auditing"],
+        _ => &[],
+    };
+    let channels = channels.map(|channel| is("Channel", &[&channel.replace('~', "Microsoft-Windows-")]));
+    Expr::any(channels.chain([is("Provider_Name", providers)]))
+}
+
+fn routes(layout: Layout) -> Vec<Route> {
+    let category = |category: &str, service: &str, events: &[&str], extra: Expr| {
+        let when = Expr::all([channel_of(service), is("EventID", events), extra]);
+        Route::new(vec![kind(&format!("windows/{category}/{service}"))], when, naming(layout, service))
+    };
+    let not_linux = is("Channel", &[LINUX_SYSMON]).negated();
+    let mut audited_process = category("process_creation", "security", &["4688"], Expr::TRUE);
+    audited_process.names = Names::from(Naming { renames: EVENT_4688, ..naming(layout, "") });
+    let mut routes = vec![
+        Route::new(vec![kind("windows")], not_linux, naming(layout, "")),
+        audited_process,
+        category("ps_module", "powershell", &["4103"], Expr::TRUE),
+        category("ps_script", "powershell", &["4104"], Expr::TRUE),
+        category("ps_classic_start", "powershell-classic", &["400"], Expr::TRUE),
+        category("ps_classic_provider_start", "powershell-classic", &["600"], Expr::TRUE),
+        category("ps_classic_script", "powershell-classic", &["800"], Expr::TRUE),
+    ];
+    for &(name, events) in SYSMON_CATEGORIES {
+        // Stated as what the event is not, because NXLog overwrites `EventType` with a severity.
+        let extra = match name {
+            "registry_add" => is("EventType", &["DeleteKey", "DeleteValue"]).negated(),
+            "registry_delete" => is("EventType", &["CreateKey"]).negated(),
+            _ => Expr::TRUE,
+        };
+        routes.push(category(name, "sysmon", events, extra));
+        if matches!(name, "process_creation" | "network_connection" | "file_event" | "file_delete") {
+            let when = Expr::all([is("Channel", &[LINUX_SYSMON]), is("EventID", events)]);
+            routes.push(Route::new(vec![kind(&format!("linux/{name}/sysmon"))], when, naming(layout, "")));
+        }
+    }
+    for rows in SERVICES.chunk_by(|a, b| a.0 == b.0) {
+        let service = rows[0].0;
+        let kinds = vec![kind(&format!("windows//{service}"))];
+        routes.push(Route::new(kinds, channel_of(service), naming(layout, service)));
+    }
+    routes
+}

@@ -1,0 +1,237 @@
+//! One rule document, read and checked by itself.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use spoor_model::{Level, LogSource, RuleInfo};
+use spoor_query::Expr;
+
+use crate::counting::{self, Counting};
+use crate::yaml::{self, Node};
+use crate::{routing, sigma};
+
+const MAX_DOCUMENT_BYTES: usize = 8 << 20;
+const MAX_ID_BYTES: usize = 200;
+
+/// One result for each document of a YAML file, in order.
+pub fn load(yaml: &[u8]) -> Vec<Result<Rule, Refusal>> {
+    let refuse = |reason| vec![Err(Refusal { rule: None, reason })];
+    let text = match yaml::decode(yaml) {
+        Ok(text) => text,
+        Err(reason) => return refuse(reason),
+    };
+    let documents = yaml::documents(&text);
+    if documents.is_empty() {
+        return refuse("the file holds no rule".into());
+    }
+    documents.into_iter().map(|(lines_before, document)| Rule::parse(document, lines_before)).collect()
+}
+
+/// Why a rule cannot be saved or run.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{reason}")]
+pub struct Refusal {
+    /// The rule's ID, if it could be read.
+    pub rule: Option<String>,
+    pub reason: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum RuleKind {
+    Sigma,
+    Native,
+    /// A Sigma correlation, or a native rule with a window.
+    Counting,
+    Filter,
+}
+
+/// Cheap to clone. To keep one, store its `text()` and version and call [`Rule::restore`].
+#[derive(Clone, Debug)]
+pub struct Rule {
+    info: Arc<RuleInfo>,
+    pub(crate) body: Arc<Body>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Body {
+    text: String,
+    kind: RuleKind,
+    pub name: Option<String>,
+    pub logsource: LogSource,
+    /// Source names; empty for all.
+    pub sources: Vec<String>,
+    /// What a record must satisfy. For a filter, what it adds to its targets.
+    pub expr: Option<Expr>,
+    pub counting: Option<Counting>,
+    /// A filter's rules; empty for all of its log source.
+    pub targets: Vec<String>,
+}
+
+impl Rule {
+    pub fn restore(text: &str, version: u32) -> Result<Self, Refusal> {
+        Ok(Self::parse(text, 0)?.with_version(version))
+    }
+
+    fn parse(text: &str, lines_before: usize) -> Result<Self, Refusal> {
+        let nameless = |reason| Refusal { rule: None, reason };
+        if text.len() > MAX_DOCUMENT_BYTES {
+            return Err(nameless(format!("a rule may be at most {} MiB", MAX_DOCUMENT_BYTES >> 20)));
+        }
+        let document = yaml::parse(text, lines_before).map_err(nameless)?;
+        let id = id(&document).map_err(nameless)?;
+        let read =
+            || Ok(Self { info: Arc::new(info(&id, &document)?), body: Arc::new(body(text, &document)?) });
+        read().map_err(|reason| Refusal { rule: Some(id.clone()), reason })
+    }
+
+    /// Its version is 1 after `load`.
+    pub fn info(&self) -> &Arc<RuleInfo> {
+        &self.info
+    }
+
+    pub fn with_version(&self, version: u32) -> Self {
+        Self { info: Arc::new(RuleInfo { version, ..RuleInfo::clone(&self.info) }), body: self.body.clone() }
+    }
+
+    /// The YAML document that holds this rule alone.
+    pub fn text(&self) -> &str {
+        &self.body.text
+    }
+
+    pub fn kind(&self) -> RuleKind {
+        self.body.kind
+    }
+
+    /// In lower case. A rule with none runs on every record.
+    pub fn logsource(&self) -> &LogSource {
+        &self.body.logsource
+    }
+
+    /// The names of the sources that the rule is limited to, if any.
+    pub fn sources(&self) -> &[String] {
+        &self.body.sources
+    }
+
+    pub(crate) fn refusal(&self, reason: String) -> Refusal {
+        Refusal { rule: Some(self.info.id.clone()), reason }
+    }
+
+    /// Spoor's own logs, whose names start with `_`, are read only by rules that name them.
+    pub(crate) fn reads(&self, source: &str) -> bool {
+        (self.sources().is_empty() && !source.starts_with('_'))
+            || self.sources().iter().any(|name| name == source)
+    }
+}
+
+/// Sigma makes `id` optional, so the name or else the title stands in.
+fn id(document: &Node) -> Result<String, String> {
+    if !matches!(document, Node::Map(_)) {
+        return Err("a rule is a YAML map with a `title`, and a `detection` or a `query`".into());
+    }
+    if document.get("action").is_some() {
+        return Err("collections with `action` are Sigma 1; write each rule out in full".into());
+    }
+    let id = match document.text("id")?.or(document.text("name")?) {
+        Some(id) => id.trim().to_owned(),
+        None => {
+            let title = document.text("title")?.ok_or("a rule needs an `id` or a `title`")?.to_lowercase();
+            let words: Vec<_> =
+                title.split(|c: char| !c.is_alphanumeric()).filter(|word| !word.is_empty()).collect();
+            words.join("-")
+        }
+    };
+    if id.is_empty() || id.len() > MAX_ID_BYTES || id.contains(char::is_control) {
+        return Err(format!("an `id` is 1 to {MAX_ID_BYTES} bytes with no control characters"));
+    }
+    Ok(id)
+}
+
+fn info(id: &str, document: &Node) -> Result<RuleInfo, String> {
+    let level = match document.text("level")?.map(str::to_ascii_lowercase).as_deref() {
+        Some("informational") => Level::Informational,
+        Some("low") => Level::Low,
+        Some("medium") | None => Level::Medium,
+        Some("high") => Level::High,
+        Some("critical") => Level::Critical,
+        Some(other) => {
+            return Err(format!("`level` is informational, low, medium, high or critical, not `{other}`"));
+        }
+    };
+    Ok(RuleInfo {
+        id: id.to_owned(),
+        title: document.text("title")?.unwrap_or(id).trim().to_owned(),
+        level,
+        tags: document.texts("tags")?,
+        author: Some(document.texts("author")?.join(", ")).filter(|author| !author.is_empty()),
+        version: 1,
+    })
+}
+
+fn body(text: &str, document: &Node) -> Result<Body, String> {
+    let sections = ["detection", "query", "correlation", "filter"];
+    let mut present = sections.into_iter().filter(|section| document.get(section).is_some());
+    let (Some(section), None) = (present.next(), present.next()) else {
+        return Err("a rule has exactly one of `detection`, `query`, `correlation` and `filter`".into());
+    };
+    check_envelope(document, section)?;
+    let mut body = Body {
+        text: format!("{}\n", text.trim_end_matches('\n')),
+        kind: RuleKind::Sigma,
+        name: document.text("name")?.map(str::to_owned),
+        logsource: logsource(document)?,
+        sources: document.texts("sources")?,
+        expr: None,
+        counting: None,
+        targets: Vec::new(),
+    };
+    match section {
+        "detection" => body.expr = Some(sigma::detection(document.entries(section)?.iter())?),
+        "correlation" => body.counting = Some(counting::from_sigma(document)?),
+        "filter" => {
+            let entries = document.entries(section)?.iter().filter(|(key, _)| key != "rules");
+            (body.kind, body.expr) = (RuleKind::Filter, Some(sigma::detection(entries)?));
+            let filter = document.require(section)?;
+            filter.require("rules")?;
+            body.targets = filter.texts("rules")?;
+            body.targets.retain(|target| target != "any");
+        }
+        _ => {
+            let query = spoor_query::parse(document.required_text(section)?);
+            let query = query.map_err(|error| format!("`query`: {error}"))?;
+            spoor_query::Matcher::new(&query.filter).map_err(|error| format!("`query`: {error}"))?;
+            body.counting = counting::from_pipeline(&query.pipeline, document)?;
+            (body.kind, body.expr) = (RuleKind::Native, Some(query.filter));
+        }
+    }
+    if body.counting.is_some() {
+        body.kind = RuleKind::Counting;
+    }
+    Ok(body)
+}
+
+/// Sigma allows keys of one's own, so only those are refused that would be ignored to the author's surprise.
+fn check_envelope(document: &Node, section: &str) -> Result<(), String> {
+    let has = |key| document.get(key).is_some();
+    let problem = if has("source") && section == "query" {
+        "write `sources: [name]`, not `source`"
+    } else if has("sources") && matches!(section, "correlation" | "filter") {
+        "`sources` belongs on the rules that this one names"
+    } else if has("window") && section != "query" {
+        "`window` goes with `query`; Sigma counts with a correlation rule"
+    } else if document.text("taxonomy")?.is_some_and(|taxonomy| taxonomy != "sigma") {
+        "only the `sigma` taxonomy is supported"
+    } else {
+        return Ok(());
+    };
+    Err(problem.into())
+}
+
+fn logsource(document: &Node) -> Result<LogSource, String> {
+    document.entries("logsource")?;
+    let Some(node) = document.get("logsource") else { return Ok(LogSource::default()) };
+    let part = |key| node.text(key).map(|text| text.map(str::to_owned));
+    let written =
+        LogSource { product: part("product")?, category: part("category")?, service: part("service")? };
+    Ok(routing::lowercase(&written))
+}

@@ -1,0 +1,175 @@
+//! All the rules that run together, and their matching tables.
+
+use std::collections::HashMap;
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+use spoor_model::{LogSource, Source};
+use spoor_query::{Expr, Matcher};
+
+use crate::counting::Counting;
+use crate::engine::{self, Engine};
+use crate::link::{Linked, Output, link};
+use crate::routing::{Family, Names, Route, Routing};
+use crate::{Refusal, Rule, RuleKind};
+
+/// Cheap to clone and to share between threads. Matching tables are built on first use.
+#[derive(Clone, Default)]
+pub struct RuleSet {
+    pub(crate) linked: Arc<Linked>,
+    /// By routing, and by the source's name if that decides which rules read it.
+    tables: Arc<Mutex<HashMap<TablesKey, Arc<Tables>>>>,
+}
+
+type TablesKey = (Routing, Option<String>);
+
+/// The rules as they apply to one source.
+pub(crate) struct Tables {
+    source: String,
+    pub families: Vec<FamilyTables>,
+    /// For the rules with no log source.
+    pub plain_names: Names,
+    plain_rules: OnceLock<Engine>,
+}
+
+pub(crate) struct FamilyTables {
+    pub family: Family,
+    pub claim: Matcher,
+    router: OnceLock<Engine>,
+    /// One for each route.
+    rules: Vec<OnceLock<Engine>>,
+}
+
+impl FamilyTables {
+    /// Reports positions in `family.routes`.
+    pub fn router(&self) -> &Engine {
+        self.router.get_or_init(|| {
+            Engine::new(self.family.routes.iter().map(|route| route.when.clone()).enumerate())
+        })
+    }
+}
+
+impl RuleSet {
+    pub fn compile(rules: impl IntoIterator<Item = Rule>) -> Self {
+        Self { linked: Arc::new(link(rules)), tables: Arc::default() }
+    }
+
+    /// The rules that run.
+    pub fn rules(&self) -> &[Rule] {
+        &self.linked.rules
+    }
+
+    pub fn get(&self, id: &str) -> Option<&Rule> {
+        self.linked.by_id.get(id).map(|&index| &self.linked.rules[index])
+    }
+
+    /// Rules left out because of how they fit with the rest, such as a correlation of an unknown rule.
+    /// Before saving or removing rules, compile the outcome and refuse what is new here.
+    pub fn refusals(&self) -> &[Refusal] {
+        &self.linked.refusals
+    }
+
+    /// False for a filter, and for a rule that only feeds correlations.
+    pub fn alerts_by_itself(&self, rule: &Rule) -> bool {
+        self.position(rule).is_some_and(|index| match rule.kind() {
+            RuleKind::Filter => false,
+            RuleKind::Counting => self.linked.links[index].findings.alerts,
+            RuleKind::Sigma | RuleKind::Native => self.linked.links[index].matches.alerts,
+        })
+    }
+
+    /// Whether records of this source can reach the rule, given the log sources recognised in it.
+    /// A counting rule or a filter is fed if any rule that it names is.
+    pub fn is_fed(&self, rule: &Rule, source: &Source, recognised: &[LogSource]) -> bool {
+        let tables = self.tables(source);
+        let is_fed = |index: usize| {
+            let rule = &self.linked.rules[index];
+            let mut routes = tables.families.iter().flat_map(|tables| &tables.family.routes);
+            rule.reads(&source.name)
+                && (*rule.logsource() == LogSource::default()
+                    || routes.any(|route| route.is_known_to_serve(rule.logsource(), recognised)))
+        };
+        self.position(rule).is_some_and(|index| self.base_rules(index).into_iter().any(is_fed))
+    }
+
+    pub(crate) fn position(&self, rule: &Rule) -> Option<usize> {
+        self.linked.by_id.get(&rule.info().id).copied()
+    }
+
+    /// The rules that match records on behalf of this one; itself, if it does so.
+    pub(crate) fn base_rules(&self, index: usize) -> Vec<usize> {
+        if self.linked.matches_records(index) {
+            return vec![index];
+        }
+        let mut bases: Vec<_> =
+            self.linked.links[index].inputs.iter().flat_map(|&at| self.base_rules(at)).collect();
+        bases.sort_unstable();
+        bases.dedup();
+        bases
+    }
+
+    /// A rule's expression with its filters, under the names of the records.
+    pub(crate) fn expr(&self, index: usize, names: &Names) -> Expr {
+        let parts = [index].into_iter().chain(self.linked.links[index].filters.iter().copied());
+        Expr::all(
+            parts.filter_map(|at| self.linked.rules[at].body.expr.as_ref()).map(|expr| names.apply(expr)),
+        )
+    }
+
+    pub(crate) fn shape_of(&self, id: &str) -> Option<u64> {
+        self.linked.links[*self.linked.by_id.get(id)?].shape
+    }
+
+    pub(crate) fn counting_in_order(&self) -> impl Iterator<Item = (&Rule, &Counting, &Output)> {
+        self.linked.counting_order.iter().filter_map(|&index| {
+            let rule = &self.linked.rules[index];
+            Some((rule, rule.body.counting.as_ref()?, &self.linked.links[index].findings))
+        })
+    }
+
+    pub(crate) fn tables(&self, source: &Source) -> Arc<Tables> {
+        let is_named = self.linked.named_sources.contains(&source.name) || source.name.starts_with('_');
+        let routing = Routing::new(&source.settings);
+        let mut tables = self.tables.lock();
+        let entry = tables.entry((routing, is_named.then(|| source.name.clone())));
+        let build = |(routing, _): &TablesKey| {
+            let families = routing.families().into_iter().map(|family| FamilyTables {
+                claim: engine::matcher(&family.claim),
+                router: OnceLock::new(),
+                rules: family.routes.iter().map(|_| OnceLock::new()).collect(),
+                family,
+            });
+            Arc::new(Tables {
+                source: source.name.clone(),
+                families: families.collect(),
+                plain_names: routing.plain_names(),
+                plain_rules: OnceLock::new(),
+            })
+        };
+        entry.or_insert_with_key(build).clone()
+    }
+
+    /// Reports positions in `rules()`.
+    pub(crate) fn plain_engine<'a>(&self, tables: &'a Tables) -> &'a Engine {
+        let is_plain = |logsource: &LogSource| *logsource == LogSource::default();
+        tables.plain_rules.get_or_init(|| self.engine(tables, &tables.plain_names, is_plain))
+    }
+
+    /// Reports positions in `rules()`.
+    pub(crate) fn route_engine<'a>(&self, tables: &'a Tables, family: usize, route: usize) -> &'a Engine {
+        let family = &tables.families[family];
+        family.rules[route].get_or_init(|| {
+            let route: &Route = &family.family.routes[route];
+            self.engine(tables, &route.names, |logsource| route.serves(logsource))
+        })
+    }
+
+    fn engine(&self, tables: &Tables, names: &Names, serves: impl Fn(&LogSource) -> bool) -> Engine {
+        let runs = |&(index, rule): &(usize, &Rule)| {
+            self.linked.matches_records(index) && rule.reads(&tables.source) && serves(rule.logsource())
+        };
+        Engine::new(
+            self.rules().iter().enumerate().filter(runs).map(|(index, _)| (index, self.expr(index, names))),
+        )
+    }
+}

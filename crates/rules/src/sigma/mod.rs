@@ -1,0 +1,42 @@
+//! Sigma's `detection` section as an expression.
+
+mod condition;
+mod encoding;
+mod item;
+
+pub use item::comparison;
+use spoor_query::Expr;
+
+use crate::yaml::Node;
+
+/// Reads named selections and their `condition`, from a `detection` or a `filter` section.
+pub fn detection<'a>(entries: impl Iterator<Item = &'a (String, Node)>) -> Result<Expr, String> {
+    let mut selections = Vec::new();
+    let mut conditions = None;
+    for (name, node) in entries {
+        match name.as_str() {
+            "condition" => conditions = Some(node.items()),
+            "timeframe" => return Err("`timeframe` is Sigma 1; write a correlation rule instead".into()),
+            _ => selections.push((name.as_str(), selection(node).map_err(|why| format!("`{name}`: {why}"))?)),
+        }
+    }
+    let conditions = conditions.filter(|list| !list.is_empty()).ok_or("`condition` is missing")?;
+    let texts: Option<Vec<_>> = conditions.iter().map(Node::as_text).collect();
+    condition::parse(&texts.ok_or("`condition` must be text")?, &selections)
+}
+
+fn selection(node: &Node) -> Result<Expr, String> {
+    match node {
+        Node::Map(entries) if !entries.is_empty() => {
+            let items = entries.iter().map(|(key, values)| {
+                item::parse(key, values.items()).map_err(|why| format!("`{key}`: {why}"))
+            });
+            Ok(Expr::all(items.collect::<Result<Vec<_>, _>>()?))
+        }
+        Node::List(items) if !items.is_empty() => {
+            Ok(Expr::any(items.iter().map(selection).collect::<Result<Vec<_>, _>>()?))
+        }
+        Node::Scalar { .. } => item::parse("", node.items()),
+        _ => Err("a selection cannot be empty".into()),
+    }
+}

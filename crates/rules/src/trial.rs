@@ -1,0 +1,212 @@
+//! Rules tried on logs with nothing recorded: `rule test` and `rule backtest`.
+
+use std::collections::HashSet;
+use std::io::Read;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use spoor_model::{Alert, AlertId, FileRef, LogSource, Source, SourceId, Timestamp};
+use spoor_query::Expr;
+use spoor_records::{FieldPath, FileSummary, Parser, ReadError, ReadOptions, read_file};
+
+use crate::routing::Names;
+use crate::{Correlator, CountedAlert, Detector, Match, Rule, RuleKind, RuleSet, Window, alert_id};
+
+/// An alert that would have been raised.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Finding {
+    pub alert: Alert,
+    /// For a counting rule.
+    pub window: Option<Window>,
+}
+
+impl From<CountedAlert> for Finding {
+    fn from(CountedAlert { alert, window }: CountedAlert) -> Self {
+        Self { alert, window: Some(window) }
+    }
+}
+
+/// A record and where it is.
+#[derive(Clone, Copy)]
+pub struct FoundLine<'a> {
+    pub file: &'a str,
+    pub record: u64,
+    pub time: Timestamp,
+    pub raw: &'a [u8],
+}
+
+fn alert(matched: &Match<'_>, source: SourceId, line: FoundLine<'_>) -> Alert {
+    let FoundLine { file, record, time, raw } = line;
+    let id = alert_id(&matched.rule.id, source, file, record, raw);
+    let raw = String::from_utf8_lossy(raw).into_owned();
+    Alert {
+        id,
+        rule: matched.rule.clone(),
+        source,
+        file: file.to_owned(),
+        record,
+        time,
+        historical: false,
+        raw,
+    }
+}
+
+/// Closes every window, as if all logs had arrived together long ago.
+fn conclude(mut correlator: Correlator, rules: &RuleSet) -> Vec<Finding> {
+    let mut findings: Vec<_> =
+        correlator.advance(rules, Timestamp::MAX).into_iter().map(Finding::from).collect();
+    findings.sort_by_key(|finding| finding.alert.time);
+    findings
+}
+
+/// Runs rules over local files exactly as indexing would.
+pub struct Trial {
+    rules: RuleSet,
+    source: Source,
+    detector: Detector,
+    correlator: Correlator,
+}
+
+impl Trial {
+    /// `source` gives the settings, and the name that a rule's `sources` are held against.
+    pub fn new(rules: &RuleSet, source: &Source) -> Self {
+        let detector = Detector::new(rules, source);
+        Self { rules: rules.clone(), source: source.clone(), detector, correlator: Correlator::default() }
+    }
+
+    /// Reports plain matches as they are found. Make `file` with `spoor_records::loose_file`.
+    pub fn read(
+        &mut self,
+        input: impl Read,
+        file: Arc<FileRef>,
+        mut found: impl FnMut(Finding),
+    ) -> Result<FileSummary, ReadError> {
+        let mut parser = Parser::default();
+        read_file(input, file.clone(), &self.source.settings.read, ReadOptions::default(), |block| {
+            for raw in block.records() {
+                let record = parser.parse(block, raw);
+                self.detector.detect(&record, |matched| {
+                    let line = FoundLine {
+                        file: &file.key,
+                        record: raw.number,
+                        time: record.time(),
+                        raw: raw.bytes,
+                    };
+                    let alert = alert(&matched, self.source.id, line);
+                    self.correlator.observe(&self.rules, &alert, &matched.tallies, Timestamp::default());
+                    if matched.alerts {
+                        found(Finding { alert, window: None });
+                    }
+                });
+            }
+            ControlFlow::Continue(())
+        })
+    }
+
+    /// For [`RuleSet::is_fed`]: a rule that no record reached has not been tested.
+    pub fn recognised(&self) -> Vec<LogSource> {
+        self.detector.recognised()
+    }
+
+    /// What the counting rules find in all the files together, oldest first.
+    pub fn finish(self) -> Vec<Finding> {
+        conclude(self.correlator, &self.rules)
+    }
+}
+
+impl RuleSet {
+    /// The search that finds exactly the records of this source that the rule matches live, routing, field
+    /// names and filters included. For a counting rule, the records that it counts; for a filter, those that
+    /// its targets still match. None if the rule is not of this set or can match nothing in the source.
+    pub fn backtest_filter(&self, rule: &Rule, source: &Source) -> Option<Expr> {
+        let bases = self.base_rules(self.position(rule)?).into_iter();
+        let filters: Vec<_> =
+            bases.flat_map(|base| self.ways(base, source)).map(|(_, filter)| filter).collect();
+        (!filters.is_empty()).then(|| Expr::any(filters))
+    }
+
+    /// One filter for each naming of fields under which the source's records can meet the rule.
+    fn ways(&self, index: usize, source: &Source) -> Vec<(Names, Expr)> {
+        let (rule, tables) = (&self.rules()[index], self.tables(source));
+        let mut ways = Vec::new();
+        if !rule.reads(&source.name) {
+            return ways;
+        }
+        if *rule.logsource() == LogSource::default() {
+            ways.push((tables.plain_names.clone(), self.expr(index, &tables.plain_names)));
+        }
+        for family in tables.families.iter().map(|tables| &tables.family) {
+            for route in family.routes.iter().filter(|route| route.serves(rule.logsource())) {
+                ways.push((
+                    route.names.clone(),
+                    Expr::all([family.filter(route), self.expr(index, &route.names)]),
+                ));
+            }
+        }
+        ways
+    }
+}
+
+/// Applies a counting rule to the results of indexed searches.
+pub struct CountingBacktest {
+    rules: RuleSet,
+    id: String,
+    searches: Vec<BacktestSearch>,
+    /// A record may be found by several searches for one rule.
+    counted: HashSet<AlertId>,
+    correlator: Correlator,
+}
+
+pub struct BacktestSearch {
+    pub source: SourceId,
+    pub filter: Expr,
+    /// Needed of each line, as [`crate::field_text`] gives them.
+    pub fields: Vec<FieldPath>,
+    base_rule: usize,
+    names: Names,
+}
+
+impl CountingBacktest {
+    /// None unless `rule` is a counting rule of the set.
+    pub fn new(rules: &RuleSet, rule: &Rule, sources: &[Source]) -> Option<Self> {
+        let index = rules.position(rule).filter(|_| rule.kind() == RuleKind::Counting)?;
+        let mut searches = Vec::new();
+        for base_rule in rules.base_rules(index) {
+            let feeds = &rules.linked.links[base_rule].matches.feeds;
+            for source in sources {
+                for (names, filter) in rules.ways(base_rule, source) {
+                    let wanted = feeds.iter().flat_map(|feed| feed.group_by.iter().chain(&feed.fields));
+                    let mut fields: Vec<_> = wanted.flat_map(|name| names.places(name)).collect();
+                    fields.sort();
+                    fields.dedup();
+                    searches.push(BacktestSearch { source: source.id, filter, fields, base_rule, names });
+                }
+            }
+        }
+        let (id, rules) = (rule.info().id.clone(), rules.clone());
+        Some(Self { rules, id, searches, counted: HashSet::new(), correlator: Correlator::default() })
+    }
+
+    /// Run each, and give every line of it to `feed`, in any order.
+    pub fn searches(&self) -> &[BacktestSearch] {
+        &self.searches
+    }
+
+    /// `search` is a position in `searches()`, and `value` reads one of its `fields` from this line.
+    pub fn feed(&mut self, search: usize, line: FoundLine<'_>, value: impl Fn(&FieldPath) -> Option<String>) {
+        let search = &self.searches[search];
+        let read = |name: &str| search.names.places(name).iter().find_map(&value);
+        let Some(matched) = self.rules.match_of(search.base_rule, read) else { return };
+        let alert = alert(&matched, search.source, line);
+        if self.counted.insert(alert.id) {
+            self.correlator.observe(&self.rules, &alert, &matched.tallies, Timestamp::default());
+        }
+    }
+
+    /// Oldest first.
+    pub fn finish(self) -> Vec<Finding> {
+        let mut findings = conclude(self.correlator, &self.rules);
+        findings.retain(|finding| finding.alert.rule.id == self.id);
+        findings
+    }
+}
