@@ -1,0 +1,184 @@
+//! A run of whole records, and what is stored to find it again.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use spoor_model::{BlockInfo, FileRef, TimeRange};
+
+use crate::codec::Entry;
+use crate::fields::Span;
+use crate::formats::{self, Layout};
+use crate::framing::Framer;
+use crate::time::{TimeRules, TimeSettings};
+use crate::{Decoding, ReadError};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RawRecord<'a> {
+    /// In the file, from 1.
+    pub number: u64,
+    /// Where `bytes` starts in [`Block::bytes`].
+    pub offset: usize,
+    pub bytes: &'a [u8],
+}
+
+/// All that parsing needs beside a record's bytes. It is the same for every record of a block.
+#[derive(Clone, Default)]
+pub(crate) struct Context {
+    pub layout: Layout,
+    pub time: TimeRules,
+}
+
+/// The contents of `BlockInfo::resume`. Because the settings are in here, changing a source's settings
+/// never changes a record that is already indexed.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Resume {
+    pub entry: Entry,
+    /// CRC-32 of the block's bytes.
+    pub checksum: [u8; 4],
+    /// As it stood at the start of the block.
+    pub framer: Framer,
+    /// Splitting at line ends gives the same records as `framer`, and is quicker.
+    pub plain_lines: bool,
+    pub time: TimeSettings,
+}
+
+impl Resume {
+    const VERSION: u8 = 1;
+
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_extend(self, vec![Self::VERSION]).expect("writing to a vector cannot fail")
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, ReadError> {
+        let damaged = || ReadError::Damaged("the block's resume point is unreadable".into());
+        match bytes.split_first().ok_or_else(damaged)? {
+            (&Self::VERSION, rest) => postcard::from_bytes(rest).map_err(|_| damaged()),
+            (version, _) => {
+                Err(ReadError::Refused(format!("block format {version} is not known to this version")))
+            }
+        }
+    }
+
+    pub fn checksum(bytes: &[u8]) -> [u8; 4] {
+        crc32fast::hash(bytes).to_le_bytes()
+    }
+}
+
+/// A run of whole records. Never empty.
+pub struct Block<'a> {
+    pub(crate) file: Arc<FileRef>,
+    pub(crate) first_record: u64,
+    pub(crate) bytes: &'a [u8],
+    pub(crate) spans: &'a [Span],
+    pub(crate) context: &'a Context,
+    pub(crate) raw: Range<u64>,
+    pub(crate) resume: &'a [u8],
+    pub(crate) sidecar: &'a [u8],
+}
+
+impl<'a> Block<'a> {
+    /// The records and whatever lies between them (line ends, headers, commas).
+    #[inline]
+    pub fn bytes(&self) -> &'a [u8] {
+        self.bytes
+    }
+
+    /// To be stored and handed back to [`crate::BlockReader::open`]. Often empty; always so on a reopened
+    /// block.
+    pub fn sidecar(&self) -> &'a [u8] {
+        self.sidecar
+    }
+
+    pub fn file(&self) -> &Arc<FileRef> {
+        &self.file
+    }
+
+    #[inline]
+    pub fn record_count(&self) -> usize {
+        self.spans.len()
+    }
+
+    /// `index` counts from 0 within the block.
+    #[inline]
+    pub fn record(&self, index: usize) -> RawRecord<'a> {
+        let span = self.spans[index];
+        let number = self.first_record.wrapping_add(index as u64);
+        RawRecord { number, offset: span.start as usize, bytes: span.of(self.bytes) }
+    }
+
+    #[inline]
+    pub fn records(&self) -> impl DoubleEndedIterator<Item = RawRecord<'a>> + ExactSizeIterator + '_ {
+        (0..self.record_count()).map(|index| self.record(index))
+    }
+
+    /// The index of the first record that ends after this offset in [`Self::bytes`].
+    pub fn index_at(&self, offset: usize) -> Option<usize> {
+        let index = self.spans.partition_point(|span| span.end as usize <= offset);
+        (index < self.spans.len()).then_some(index)
+    }
+
+    /// Conservative, and needs no parse.
+    #[inline]
+    pub fn decoding_of(&self, record: RawRecord<'_>) -> Decoding {
+        Decoding::of(&self.context.layout, record.bytes)
+    }
+
+    /// The greatest of any record's. One quick pass over the block.
+    pub fn decoding(&self) -> Decoding {
+        let layout = &self.context.layout;
+        if formats::has_coded_characters(self.bytes) {
+            Decoding::Any
+        } else if self.records().any(|record| formats::may_decode(layout, record.bytes)) {
+            Decoding::Punctuation
+        } else {
+            Decoding::None
+        }
+    }
+
+    /// A copy that can be handed to another thread.
+    pub fn to_owned(&self) -> OwnedBlock {
+        OwnedBlock {
+            info: self.info(TimeRange::EMPTY),
+            bytes: self.bytes.to_vec(),
+            spans: self.spans.to_vec(),
+            context: self.context.clone(),
+            sidecar: self.sidecar.to_vec(),
+        }
+    }
+
+    pub fn info(&self, time: TimeRange) -> BlockInfo {
+        BlockInfo {
+            file: self.file.clone(),
+            first_record: self.first_record,
+            records: self.spans.len() as u32,
+            bytes: self.bytes.len() as u32,
+            time,
+            raw: self.raw.clone(),
+            resume: self.resume.to_vec(),
+        }
+    }
+}
+
+pub struct OwnedBlock {
+    info: BlockInfo,
+    bytes: Vec<u8>,
+    spans: Vec<Span>,
+    context: Context,
+    sidecar: Vec<u8>,
+}
+
+impl OwnedBlock {
+    pub fn as_block(&self) -> Block<'_> {
+        Block {
+            file: self.info.file.clone(),
+            first_record: self.info.first_record,
+            bytes: &self.bytes,
+            spans: &self.spans,
+            context: &self.context,
+            raw: self.info.raw.clone(),
+            resume: &self.info.resume,
+            sidecar: &self.sidecar,
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! Peels compression and UTF-16 off a file until text is left.
+
+use std::cell::Cell;
+use std::io::{self, BufRead, BufReader, Cursor, ErrorKind, Read};
+use std::rc::Rc;
+
+use encoding_rs_io::DecodeReaderBytesBuilder;
+
+use super::seek::SeekMap;
+use super::sniff::{self, Sniffed, sniff};
+use super::{gzip, zstandard};
+use crate::{ReadError, limits};
+
+pub(super) type Input<'a> = BufReader<Box<dyn Read + 'a>>;
+
+pub(super) fn fill<'b>(input: &'b mut Input<'_>) -> Result<&'b [u8], ReadError> {
+    uninterrupted(|| input.fill_buf().map(drop))?;
+    Ok(input.buffer())
+}
+
+fn uninterrupted<T>(mut call: impl FnMut() -> io::Result<T>) -> Result<T, ReadError> {
+    loop {
+        match call() {
+            Err(error) if error.kind() == ErrorKind::Interrupted => {}
+            outcome => return Ok(outcome?),
+        }
+    }
+}
+
+pub(super) trait Decode {
+    /// Gives 0 only at the end. `output` is not empty.
+    fn decode(&mut self, output: &mut [u8], map: &mut SeekMap) -> Result<usize, ReadError>;
+}
+
+/// A reader that has no seek points to offer.
+struct Opaque<R>(R);
+
+impl<R: Read> Decode for Opaque<R> {
+    fn decode(&mut self, output: &mut [u8], _: &mut SeekMap) -> Result<usize, ReadError> {
+        uninterrupted(|| self.0.read(output))
+    }
+}
+
+/// The file itself, which counts the bytes that every layer's expansion is measured against.
+struct File<'a>(&'a mut dyn Read, Rc<Cell<u64>>);
+
+impl Decode for File<'_> {
+    fn decode(&mut self, output: &mut [u8], _: &mut SeekMap) -> Result<usize, ReadError> {
+        let length = uninterrupted(|| self.0.read(output))?;
+        self.1.update(|total| total + length as u64);
+        Ok(length)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Encoding {
+    Gzip,
+    Zstd,
+    Utf16,
+}
+
+impl Encoding {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Gzip => "gzip",
+            Self::Zstd => "zstd",
+            Self::Utf16 => "utf-16",
+        }
+    }
+}
+
+/// The output of one decoder, whose beginning has been looked at.
+pub(super) struct Layer<'a> {
+    head: Cursor<Vec<u8>>,
+    decoder: Box<dyn Decode + 'a>,
+    written: u64,
+    file_bytes: Rc<Cell<u64>>,
+    pub map: SeekMap,
+}
+
+impl<'a> Layer<'a> {
+    /// Gives the text, and the encodings around it from the outside in.
+    pub fn open(input: &'a mut dyn Read) -> Result<(Self, Vec<Encoding>), ReadError> {
+        let file_bytes = Rc::new(Cell::new(0));
+        let mut layer = Self::new(Box::new(File(input, file_bytes.clone())), file_bytes.clone())?;
+        let mut encodings = Vec::new();
+        loop {
+            let buffered = |layer| BufReader::with_capacity(64 << 10, Box::new(layer) as Box<dyn Read>);
+            let (encoding, decoder): (_, Box<dyn Decode>) = match sniff(layer.head.get_ref()) {
+                Sniffed::Text => return Ok((layer, encodings)),
+                Sniffed::Binary(name) => {
+                    return Err(ReadError::Refused(format!("{name} is not a format that Spoor reads")));
+                }
+                Sniffed::Gzip => (Encoding::Gzip, Box::new(gzip::Decoder::new(buffered(layer)))),
+                Sniffed::Zstd => (Encoding::Zstd, Box::new(zstandard::Decoder::new(buffered(layer)))),
+                Sniffed::Utf16(encoding) => {
+                    let text = DecodeReaderBytesBuilder::new().encoding(Some(encoding)).build(layer);
+                    (Encoding::Utf16, Box::new(Opaque(text)))
+                }
+            };
+            encodings.push(encoding);
+            if encodings.len() > limits::LAYERS {
+                return Err(ReadError::Refused(format!(
+                    "more than {} layers of compression",
+                    limits::LAYERS
+                )));
+            }
+            layer = Self::new(decoder, file_bytes.clone())?;
+        }
+    }
+
+    fn new(mut decoder: Box<dyn Decode + 'a>, file_bytes: Rc<Cell<u64>>) -> Result<Self, ReadError> {
+        let (mut head, mut length, mut map) = (vec![0; sniff::HEAD_BYTES], 0, SeekMap::default());
+        while length < head.len() {
+            match decoder.decode(&mut head[length..], &mut map)? {
+                0 => head.truncate(length),
+                more => length += more,
+            }
+        }
+        Ok(Self { head: Cursor::new(head), decoder, written: 0, file_bytes, map })
+    }
+
+    /// Gives 0 only at the end.
+    pub fn next(&mut self, output: &mut [u8]) -> Result<usize, ReadError> {
+        let length = match self.head.read(output)? {
+            0 if !output.is_empty() => self.decoder.decode(output, &mut self.map)?,
+            length => length,
+        };
+        self.written += length as u64;
+        let ratio = limits::EXPANSION_RATIO;
+        if self.written > limits::EXPANSION_FREE_BYTES.max(self.file_bytes.get().saturating_mul(ratio)) {
+            return Err(ReadError::Refused(format!(
+                "it expands more than {ratio} times, which is the limit"
+            )));
+        }
+        Ok(length)
+    }
+}
+
+/// For a layer that another one decodes further, which makes its seek points useless.
+impl Read for Layer<'_> {
+    fn read(&mut self, output: &mut [u8]) -> io::Result<usize> {
+        self.map.forget_before(u64::MAX);
+        self.next(output).map_err(io::Error::other)
+    }
+}

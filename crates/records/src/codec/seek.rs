@@ -1,0 +1,54 @@
+//! Where decoding can start, and how much of the file it then needs.
+
+use std::collections::VecDeque;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct SeekPoint {
+    /// Position in the decoded bytes.
+    pub output: u64,
+    pub input_bit: u64,
+    /// How many of the decoded bytes before it may be referred to after it.
+    pub window: usize,
+}
+
+/// Filled in by a decoder as it goes.
+#[derive(Default)]
+pub(super) struct SeekMap {
+    points: VecDeque<SeekPoint>,
+    /// So many decoded bytes took so many bytes of input.
+    marks: VecDeque<(u64, u64)>,
+}
+
+impl SeekMap {
+    pub fn add_point(&mut self, point: SeekPoint) {
+        self.points.pop_back_if(|last| last.output == point.output);
+        self.points.push_back(point);
+    }
+
+    pub fn add_mark(&mut self, output: u64, input: u64) {
+        if self.marks.back().is_none_or(|&(last, _)| last < output) {
+            self.marks.push_back((output, input));
+        }
+    }
+
+    pub fn point_at_or_before(&self, output: u64) -> Option<SeekPoint> {
+        let after = self.points.partition_point(|point| point.output <= output);
+        self.points.get(after.checked_sub(1)?).copied()
+    }
+
+    pub fn point_at_or_after(&self, output: u64) -> Option<SeekPoint> {
+        self.points.get(self.points.partition_point(|point| point.output < output)).copied()
+    }
+
+    pub fn input_needed_for(&self, output: u64) -> Option<u64> {
+        self.marks.get(self.marks.partition_point(|&(mark, _)| mark < output)).map(|&(_, input)| input)
+    }
+
+    /// Keeps what blocks from `output` on can use.
+    pub fn forget_before(&mut self, output: u64) {
+        while self.points.get(1).is_some_and(|next| next.output <= output) {
+            self.points.pop_front();
+        }
+        while self.marks.pop_front_if(|&mut (mark, _)| mark < output).is_some() {}
+    }
+}

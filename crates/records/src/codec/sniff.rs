@@ -1,0 +1,80 @@
+//! Tells what bytes are from how they begin. A file's name says nothing reliable.
+
+use encoding_rs::{Encoding, UTF_16BE, UTF_16LE};
+
+pub(super) const HEAD_BYTES: usize = 1024;
+
+pub(super) enum Sniffed {
+    Text,
+    Gzip,
+    Zstd,
+    Utf16(&'static Encoding),
+    Binary(&'static str),
+}
+
+/// Name, offset and leading bytes.
+const BINARY_FORMATS: &[(&str, usize, &[u8])] = &[
+    ("Parquet", 0, b"PAR1\x15"),
+    ("Parquet", 0, b"PAR1\x19"),
+    ("ORC", 0, b"ORC\n\x06"),
+    ("Avro", 0, b"Obj\x01"),
+    ("Arrow", 0, b"ARROW1\0"),
+    ("Windows event log (EVTX)", 0, b"ElfFile\0"),
+    ("systemd journal", 0, b"LPKSHHRH"),
+    ("pcap", 0, b"\xd4\xc3\xb2\xa1"),
+    ("pcap", 0, b"\xa1\xb2\xc3\xd4"),
+    ("pcap", 0, b"\x4d\x3c\xb2\xa1"),
+    ("pcapng", 8, b"\x4d\x3c\x2b\x1a"),
+    ("zip (or an Excel workbook)", 0, b"PK\x03\x04"),
+    ("zip", 0, b"PK\x05\x06"),
+    ("tar", 257, b"ustar\0"),
+    ("tar", 257, b"ustar  \0"),
+    ("bzip2", 4, b"1AY&SY"),
+    ("xz", 0, b"\xfd7zXZ\0"),
+    ("lz4", 0, b"\x04\x22\x4d\x18"),
+    ("Snappy", 0, b"\xff\x06\0\0sNaPpY"),
+    ("7z", 0, b"7z\xbc\xaf\x27\x1c"),
+    ("RAR", 0, b"Rar!\x1a\x07"),
+    ("SQLite", 0, b"SQLite format 3\0"),
+    ("Microsoft Office (OLE)", 0, b"\xd0\xcf\x11\xe0"),
+    ("PDF", 0, b"%PDF-"),
+    ("PNG", 0, b"\x89PNG"),
+    ("JPEG", 0, b"\xff\xd8\xff"),
+    ("ELF", 0, b"\x7fELF"),
+    ("UTF-32", 0, b"\xff\xfe\0\0"),
+    ("UTF-32", 0, b"\0\0\xfe\xff"),
+];
+
+pub(super) fn sniff(head: &[u8]) -> Sniffed {
+    let is_at = |offset: usize, magic: &[u8]| head.get(offset..).is_some_and(|rest| rest.starts_with(magic));
+    match head {
+        [0x1f, 0x8b, ..] => return Sniffed::Gzip,
+        [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => return Sniffed::Zstd,
+        _ => {}
+    }
+    if let Some((name, ..)) = BINARY_FORMATS.iter().find(|(_, offset, magic)| is_at(*offset, magic)) {
+        return Sniffed::Binary(name);
+    }
+    if is_at(0, b"\xff\xfe") || is_mostly_ascii_utf16(head, 0) {
+        Sniffed::Utf16(UTF_16LE)
+    } else if is_at(0, b"\xfe\xff") || is_mostly_ascii_utf16(head, 1) {
+        Sniffed::Utf16(UTF_16BE)
+    } else if is_binary(head) {
+        Sniffed::Binary("unknown binary")
+    } else {
+        Sniffed::Text
+    }
+}
+
+fn is_mostly_ascii_utf16(head: &[u8], low_byte: usize) -> bool {
+    let is_ascii = |unit: &&[u8]| unit[1 - low_byte] == 0 && matches!(unit[low_byte], b'\t'..=b'~');
+    head.len() >= 4 && head.chunks_exact(2).filter(is_ascii).count() * 8 >= head.len() * 3
+}
+
+/// Random bytes are a tenth control characters, and are not UTF-8. Logs may be either, but seldom both.
+/// Zeros do not count: a crash or a rotation leaves runs of them in real logs.
+fn is_binary(head: &[u8]) -> bool {
+    let controls = head.iter().filter(|byte| matches!(byte, 1..=8 | 14..=26 | 28..=31)).count();
+    let is_text_apart_from_them = !head.contains(&0) && head.utf8_chunks().count() <= 2;
+    controls >= 16 && controls * 20 >= head.len() && !is_text_apart_from_them
+}

@@ -1,0 +1,58 @@
+//! Backslash escapes outside JSON, and the test for escapes that hide letters.
+
+use memchr::{memchr, memchr_iter};
+
+use crate::fields::Fields;
+
+pub(super) fn hex(digits: &[u8]) -> Option<u32> {
+    digits.iter().try_fold(0, |sum, &digit| Some(sum * 16 + char::from(digit).to_digit(16)?))
+}
+
+/// Whether any escape in these bytes could stand for more than `"`, `\`, `/` or a control character.
+pub(crate) fn has_coded_characters(bytes: &[u8]) -> bool {
+    memchr_iter(b'\\', bytes).any(|position| {
+        let is_hex = |length: usize| bytes.get(position + 2..position + 2 + length).and_then(hex).is_some();
+        match bytes.get(position + 1) {
+            Some(b'u') => is_hex(4),
+            Some(b'x') => is_hex(2),
+            Some(b'=' | b'|') => true,
+            _ => false,
+        }
+    })
+}
+
+/// Given what follows a backslash, gives the byte it stands for and how many bytes that took.
+pub(super) type Escape = fn(&[u8]) -> Option<(u8, usize)>;
+
+/// `\xHH`, `\\` and `\"`, as Apache, nginx and Zeek write them.
+pub(super) fn byte_escape(after: &[u8]) -> Option<(u8, usize)> {
+    match *after {
+        [byte @ (b'\\' | b'"'), ..] => Some((byte, 1)),
+        [b'x', high, low, ..] => Some((hex(&[high, low])? as u8, 3)),
+        _ => None,
+    }
+}
+
+/// Adds a value with its escapes decoded. A value with any other backslash was not escaped by its writer,
+/// as with a Windows path, and stays as it is.
+#[inline]
+pub(super) fn add_unescaped(fields: &mut Fields<'_>, name: impl AsRef<[u8]>, value: &[u8], escape: Escape) {
+    if memchr(b'\\', value).is_some() && unescape(value, escape, |_| {}).is_some() {
+        fields.add_decoded(name, |out| {
+            unescape(value, escape, |part| out.extend_from_slice(part));
+        });
+    } else {
+        fields.add(name, value);
+    }
+}
+
+fn unescape(mut rest: &[u8], escape: Escape, mut write: impl FnMut(&[u8])) -> Option<()> {
+    while let Some(position) = memchr(b'\\', rest) {
+        let (byte, length) = escape(&rest[position + 1..])?;
+        write(&rest[..position]);
+        write(&[byte]);
+        rest = &rest[position + 1 + length..];
+    }
+    write(rest);
+    Some(())
+}

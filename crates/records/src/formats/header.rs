@@ -1,0 +1,91 @@
+//! What formats with a header have in common.
+
+use serde::{Deserialize, Serialize};
+
+use super::HEADER_FORMATS;
+use crate::fields::{Fields, Span};
+use crate::limits;
+
+/// The start of a file.
+pub(crate) struct Head<'a> {
+    pub bytes: &'a [u8],
+    /// Those that are not blank. The last may be cut short.
+    pub lines: &'a [Span],
+    pub key: &'a str,
+}
+
+impl<'a> Head<'a> {
+    pub fn line(&self, index: usize) -> Option<&'a [u8]> {
+        self.lines.get(index).map(|span| span.of(self.bytes))
+    }
+
+    /// The lines at the top that start with `#`.
+    pub fn directives(&self) -> impl Iterator<Item = &'a [u8]> {
+        (0..).map_while(|index| self.line(index)).take_while(|line| line.starts_with(b"#"))
+    }
+}
+
+pub(super) struct HeaderFormat {
+    pub name: &'static str,
+    /// Gives the header and how many bytes to pass over. The flag says that the user chose this format.
+    pub detect: fn(&Head<'_>, bool) -> Option<(Header, usize)>,
+    pub classify: fn(&Header, &[u8]) -> HeaderLine,
+    pub parse: fn(&Header, &[u8], &mut Fields<'_>),
+    /// A quoted value may hold line ends.
+    pub has_quotes: bool,
+}
+
+pub(crate) enum HeaderLine {
+    Record,
+    Ignored,
+    Changes(Header),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Header {
+    /// A position in `HEADER_FORMATS`.
+    pub format: u8,
+    pub delimiter: u8,
+    pub columns: Vec<String>,
+    /// The positions of the columns that hold several values.
+    pub lists: Vec<u16>,
+    pub log_type: Option<String>,
+}
+
+impl Header {
+    pub fn new<'a>(delimiter: u8, names: impl Iterator<Item = &'a [u8]>) -> Self {
+        Self { delimiter, columns: column_names(names), ..Self::default() }
+    }
+
+    /// What to make of a line that names the columns.
+    pub fn with_columns<'a>(&self, names: impl Iterator<Item = &'a [u8]>) -> HeaderLine {
+        HeaderLine::Changes(Self { columns: column_names(names), ..self.clone() })
+    }
+
+    fn format(&self) -> Option<&'static HeaderFormat> {
+        HEADER_FORMATS.get(usize::from(self.format))
+    }
+
+    #[inline]
+    pub fn has_quotes(&self) -> bool {
+        self.format().is_some_and(|format| format.has_quotes)
+    }
+
+    #[inline]
+    pub fn classify(&self, line: &[u8]) -> HeaderLine {
+        self.format().map_or(HeaderLine::Record, |format| (format.classify)(self, line))
+    }
+
+    pub fn parse(&self, line: &[u8], fields: &mut Fields<'_>) -> Option<&'static str> {
+        let format = self.format()?;
+        (format.parse)(self, line, fields);
+        Some(format.name)
+    }
+}
+
+/// Every block stores these, so their size is bounded.
+fn column_names<'a>(names: impl Iterator<Item = &'a [u8]>) -> Vec<String> {
+    const NAME_BYTES_MAX: usize = 256;
+    let name = |name: &[u8]| String::from_utf8_lossy(&name[..name.len().min(NAME_BYTES_MAX)]).into_owned();
+    names.take(limits::COLUMNS).map(|bytes| name(bytes.trim_ascii())).collect()
+}

@@ -1,0 +1,162 @@
+//! Access logs of AWS's application, network and classic load balancers.
+
+use super::LineFormat;
+use super::split::{Words, is_number, request_parts, split_once, with_name};
+use crate::fields::Fields;
+use crate::time::{self, Written};
+
+pub(super) const APPLICATION: LineFormat = LineFormat { name: "alb", parse: parse_application };
+pub(super) const NETWORK: LineFormat = LineFormat { name: "nlb", parse: parse_network };
+pub(super) const CLASSIC: LineFormat = LineFormat { name: "elb", parse: parse_classic };
+
+const APPLICATION_COLUMNS: &[&str] = &[
+    "type",
+    "time",
+    "elb",
+    "client",
+    "target",
+    "request_processing_time",
+    "target_processing_time",
+    "response_processing_time",
+    "elb_status_code",
+    "target_status_code",
+    "received_bytes",
+    "sent_bytes",
+    "request",
+    "user_agent",
+    "ssl_cipher",
+    "ssl_protocol",
+    "target_group_arn",
+    "trace_id",
+    "domain_name",
+    "chosen_cert_arn",
+    "matched_rule_priority",
+    "request_creation_time",
+    "actions_executed",
+    "redirect_url",
+    "error_reason",
+    "target_port_list",
+    "target_status_code_list",
+    "classification",
+    "classification_reason",
+    "conn_trace_id",
+];
+const NETWORK_COLUMNS: &[&str] = &[
+    "type",
+    "version",
+    "time",
+    "elb",
+    "listener",
+    "client",
+    "destination",
+    "connection_time",
+    "tls_handshake_time",
+    "received_bytes",
+    "sent_bytes",
+    "incoming_tls_alert",
+    "chosen_cert_arn",
+    "chosen_cert_serial",
+    "tls_cipher",
+    "tls_protocol_version",
+    "tls_named_group",
+    "domain_name",
+    "alpn_fe_protocol",
+    "alpn_be_protocol",
+    "alpn_client_preference_list",
+    "tls_connection_creation_time",
+];
+const CLASSIC_COLUMNS: &[&str] = &[
+    "time",
+    "elb",
+    "client",
+    "target",
+    "request_processing_time",
+    "target_processing_time",
+    "response_processing_time",
+    "elb_status_code",
+    "target_status_code",
+    "received_bytes",
+    "sent_bytes",
+    "request",
+    "user_agent",
+    "ssl_cipher",
+    "ssl_protocol",
+];
+
+#[inline]
+fn is_application(line: &[u8]) -> bool {
+    matches!(line.first(), Some(b'h' | b'g' | b'w'))
+        && matches!(split_once(line, b' '), Some((b"http" | b"https" | b"h2" | b"grpcs" | b"ws" | b"wss", _)))
+}
+
+#[inline]
+fn is_network(line: &[u8]) -> bool {
+    line.starts_with(b"tls 2.0 ") || line.starts_with(b"tls 1.0 ")
+}
+
+fn has_bare_ipv6(endpoint: &[u8]) -> bool {
+    endpoint.first().is_some_and(|&byte| byte.is_ascii_hexdigit() || byte == b':')
+        && endpoint.iter().all(|&byte| byte.is_ascii_hexdigit() || byte == b':')
+        && endpoint.iter().filter(|&&byte| byte == b':').count() > 2
+}
+
+/// `2001:db8::1:443` reads as another address, so the one that is meant must be added to the text.
+#[inline]
+pub(super) fn may_split_ipv6(line: &[u8]) -> bool {
+    (is_application(line) || is_network(line)) && Words(line).take(7).any(has_bare_ipv6)
+}
+
+fn parse_application(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
+    is_application(line).then(|| add(APPLICATION_COLUMNS, line, fields))?
+}
+
+fn parse_network(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
+    is_network(line).then(|| add(NETWORK_COLUMNS, line, fields))?
+}
+
+fn parse_classic(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
+    line.get(26..28).filter(|end_of_time| end_of_time == b"Z ")?;
+    let mut words = Words(line);
+    let has_port = words.nth(2)?.rsplit(|&byte| byte == b':').next().is_some_and(is_number);
+    let has_duration = str::from_utf8(words.nth(1)?).is_ok_and(|word| word.parse::<f32>().is_ok());
+    (has_port && has_duration && words.count() >= 7).then(|| add(CLASSIC_COLUMNS, line, fields))?
+}
+
+fn add(names: &[&str], line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
+    let mut time = None;
+    for (index, value) in Words(line).enumerate() {
+        with_name(names, index, |name| fields.add(name, value));
+        match names.get(index).copied() {
+            Some("time") => time = Some(time::whole(value)?),
+            Some("client") => add_endpoint(fields, line, ["client_ip", "client_port"], value),
+            Some("target") => add_endpoint(fields, line, ["target_ip", "target_port"], value),
+            Some("destination") => add_endpoint(fields, line, ["destination_ip", "destination_port"], value),
+            Some("request") => add_request(fields, value),
+            _ => {}
+        }
+    }
+    fields.set_time(Some(Written::in_utc(time?)));
+    Some(())
+}
+
+fn add_endpoint(fields: &mut Fields<'_>, line: &[u8], [address_name, port_name]: [&str; 2], endpoint: &[u8]) {
+    let Some(colon) = endpoint.iter().rposition(|&byte| byte == b':') else { return };
+    match &endpoint[..colon] {
+        [b'[', address @ .., b']'] => fields.add(address_name, address),
+        address if !address.contains(&b':') => fields.add(address_name, address),
+        address if has_bare_ipv6(endpoint) && fields.is_whole_record() && may_split_ipv6(line) => {
+            fields.add_decoded(address_name, |out| out.extend_from_slice(address));
+        }
+        _ => return,
+    }
+    fields.add(port_name, &endpoint[colon + 1..]);
+}
+
+fn add_request(fields: &mut Fields<'_>, request: &[u8]) {
+    let Some((verb, url, protocol)) = request_parts(request) else { return };
+    fields.add("request_verb", verb);
+    fields.add("request_url", url);
+    if let Some(protocol) = protocol {
+        fields.add("request_proto", protocol);
+    }
+}

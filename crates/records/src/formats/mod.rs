@@ -1,0 +1,213 @@
+//! Log formats. To add one, write a file like its neighbours and name it in one of the two lists here.
+//!
+//! A format whose lines explain themselves is recognised line by line, so files may mix them. A format
+//! with a header is recognised once, from the start of the file.
+
+mod auditd;
+mod cef;
+mod csv;
+mod escapes;
+mod header;
+mod json;
+mod key_value;
+mod load_balancer;
+mod panos;
+mod s3_access;
+mod split;
+mod syslog;
+mod vpc_flow;
+mod w3c;
+mod web_access;
+mod web_error;
+mod zeek;
+
+use std::cell::Cell;
+use std::sync::LazyLock;
+
+use memchr::{memchr, memmem};
+use serde::{Deserialize, Serialize};
+
+pub(crate) use escapes::has_coded_characters;
+pub(crate) use header::{Head, Header, HeaderLine};
+
+use crate::block::Context;
+use crate::fields::{Fields, Node, Table};
+use crate::{Kind, ReadError};
+use header::HeaderFormat;
+
+/// `parse` gives None for a line of another format. It should find that out quickly.
+struct LineFormat {
+    name: &'static str,
+    parse: fn(&[u8], &mut Fields<'_>) -> Option<()>,
+}
+
+/// Tried in order, so the more particular come first.
+const LINE_FORMATS: &[LineFormat] = &[
+    load_balancer::APPLICATION,
+    load_balancer::NETWORK,
+    vpc_flow::DEFAULT_LINE,
+    s3_access::FORMAT,
+    auditd::FORMAT,
+    cef::FORMAT,
+    panos::FORMAT,
+    syslog::FORMAT,
+    load_balancer::CLASSIC,
+    web_error::FORMAT,
+    web_access::FORMAT,
+    key_value::FORMAT,
+];
+
+/// Blocks store positions in this list, so add only at the end.
+const HEADER_FORMATS: &[HeaderFormat] =
+    &[zeek::FORMAT, w3c::CLOUDFRONT, w3c::FORMAT, vpc_flow::FORMAT, csv::FORMAT];
+
+const JSON: &str = "json";
+const TEXT: &str = "text";
+
+/// How a file's records are laid out.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Layout {
+    /// A record a line. `only` is the format that the source's settings insist on.
+    Lines {
+        only: Option<String>,
+    },
+    Json,
+    /// JSON whose records are CloudWatch Logs events.
+    CloudWatch,
+    Columns(Header),
+}
+
+impl Default for Layout {
+    fn default() -> Self {
+        Self::Lines { only: None }
+    }
+}
+
+impl Layout {
+    pub fn header(&self) -> Option<&Header> {
+        match self {
+            Self::Columns(header) => Some(header),
+            _ => None,
+        }
+    }
+}
+
+pub(crate) fn check_name(format: Option<&str>) -> Result<(), ReadError> {
+    let mut names = vec![JSON, TEXT];
+    names.extend(
+        HEADER_FORMATS.iter().map(|format| format.name).chain(LINE_FORMATS.iter().map(|format| format.name)),
+    );
+    let Some(unknown) = format.filter(|name| !names.contains(name)) else { return Ok(()) };
+    names.sort_unstable();
+    names.dedup();
+    Err(ReadError::Refused(format!("`{unknown}` is not a format; choose from {}", names.join(", "))))
+}
+
+/// Gives the layout, and how many bytes come before the first record.
+pub(crate) fn detect(head: &Head<'_>, only: Option<&str>) -> (Layout, usize) {
+    if only == Some(JSON) || only.is_none() && json::starts_file(head) {
+        return (Layout::Json, 0);
+    }
+    for (index, format) in HEADER_FORMATS.iter().enumerate() {
+        if only.is_none_or(|name| name == format.name)
+            && let Some((header, preamble)) = (format.detect)(head, only.is_some())
+        {
+            return (Layout::Columns(Header { format: index as u8, ..header }), preamble);
+        }
+    }
+    (Layout::Lines { only: only.map(String::from) }, 0)
+}
+
+/// `scratch` is only there to be reused.
+#[inline]
+pub(crate) fn parse(context: &Context, raw: &[u8], table: &mut Table, scratch: &Cell<Vec<u8>>) {
+    let mut fields = Fields::new(table, raw, raw, 0);
+    table.format = match &context.layout {
+        Layout::Columns(header) => header.parse(raw, &mut fields).unwrap_or(TEXT),
+        Layout::Lines { only: Some(name) } if !json::starts_record(raw) => {
+            let format = LINE_FORMATS.iter().find(|format| format.name == name);
+            format.and_then(|format| attempt(format, raw, &mut fields)).unwrap_or(TEXT)
+        }
+        Layout::Lines { only: Some(_) } => TEXT,
+        layout if json::parse_record(raw, &mut fields).is_some() => {
+            if *layout == Layout::CloudWatch {
+                parse_message(raw, table, scratch).unwrap_or(JSON)
+            } else {
+                JSON
+            }
+        }
+        _ if json::starts_record(raw) => TEXT,
+        _ => parse_line(raw, &mut fields),
+    };
+}
+
+#[inline]
+fn attempt(format: &LineFormat, line: &[u8], fields: &mut Fields<'_>) -> Option<&'static str> {
+    fields.attempt(|fields| (format.parse)(line, fields)).map(|()| format.name)
+}
+
+fn parse_line(line: &[u8], fields: &mut Fields<'_>) -> &'static str {
+    LINE_FORMATS.iter().find_map(|format| attempt(format, line, fields)).unwrap_or_else(|| {
+        key_value::add_pairs(line, fields);
+        TEXT
+    })
+}
+
+/// The message of a CloudWatch event is another program's record.
+fn parse_message(raw: &[u8], table: &mut Table, scratch: &Cell<Vec<u8>>) -> Option<&'static str> {
+    let view = table.view(raw);
+    let is_message = |node: &&Node| node.parent == 0 && view.key(node) == b"message";
+    let span = table.nodes.iter().find(is_message).filter(|node| node.kind == Kind::String)?.value;
+    let mut message = scratch.take();
+    message.clear();
+    message.extend_from_slice(span.of(view.text).trim_ascii_end());
+    table.has_inner_record = true;
+    let mut fields = Fields::new(table, raw, &message, span.start as usize);
+    let format = match json::parse_embedded(&message, &mut fields) {
+        Some(()) => JSON,
+        None => parse_line(&message, &mut fields),
+    };
+    scratch.set(message);
+    (format != TEXT).then_some(format)
+}
+
+/// Whether a line has a time or a known format, and so is no title or row of column names.
+fn is_log_line(line: &[u8]) -> bool {
+    crate::Parser::default().parse_line(line).format() != TEXT
+        || crate::time::scan(line.strip_prefix(b"[").unwrap_or(line))
+            .is_some_and(|(civil, _)| civil.has_clock)
+}
+
+/// How far a record's searchable text may differ from its raw bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Decoding {
+    /// `text()` is the raw bytes.
+    None,
+    /// Any part of a piece or value that is free of `"`, `\`, `/` and ASCII control characters also occurs
+    /// in the raw bytes, though perhaps next to other characters (`\nword`).
+    Punctuation,
+    /// Anything may differ (`\u0041`).
+    Any,
+}
+
+impl Decoding {
+    #[inline]
+    pub(crate) fn of(layout: &Layout, record: &[u8]) -> Self {
+        match may_decode(layout, record) {
+            false => Self::None,
+            true if has_coded_characters(record) => Self::Any,
+            true => Self::Punctuation,
+        }
+    }
+}
+
+/// Whether any format could add to this record's text.
+#[inline]
+pub(crate) fn may_decode(layout: &Layout, record: &[u8]) -> bool {
+    static DOUBLED_QUOTE: LazyLock<memmem::Finder<'static>> = LazyLock::new(|| memmem::Finder::new(b"\"\""));
+    if memchr(b'\\', record).is_some() {
+        return true;
+    }
+    let is_json = layout.header().is_none() && json::starts_record(record);
+    !is_json && (DOUBLED_QUOTE.find(record).is_some() || load_balancer::may_split_ipv6(record))
+}

@@ -1,0 +1,48 @@
+//! Amazon S3 server access logs.
+
+use super::LineFormat;
+use super::split::{Words, add_columns};
+use crate::fields::Fields;
+use crate::time;
+
+pub(super) const FORMAT: LineFormat = LineFormat { name: "s3-access", parse };
+
+const COLUMNS: &[&str] = &[
+    "bucket_owner",
+    "bucket",
+    "time",
+    "remote_ip",
+    "requester",
+    "request_id",
+    "operation",
+    "key",
+    "request_uri",
+    "http_status",
+    "error_code",
+    "bytes_sent",
+    "object_size",
+    "total_time",
+    "turn_around_time",
+    "referer",
+    "user_agent",
+    "version_id",
+    "host_id",
+    "signature_version",
+    "cipher_suite",
+    "authentication_type",
+    "host_header",
+    "tls_version",
+    "access_point_arn",
+    "acl_required",
+];
+
+/// A line starts with the owner's ID.
+const OWNER_DIGITS: usize = 64;
+
+fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
+    (line.get(OWNER_DIGITS) == Some(&b' ') && line[..OWNER_DIGITS].iter().all(u8::is_ascii_hexdigit))
+        .then_some(())?;
+    fields.set_time(Some(time::whole(Words(line).nth(2)?)?));
+    add_columns(fields, COLUMNS, Words(line));
+    Some(())
+}

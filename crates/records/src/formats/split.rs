@@ -1,0 +1,187 @@
+//! Cutting a line into columns and naming them.
+
+use std::io::Write;
+
+use memchr::{memchr, memchr2};
+use wide::u8x16;
+
+use crate::fields::Fields;
+
+/// Calls `add` with a column's name, or with `column7` and so on if it has none.
+#[inline]
+pub(super) fn with_name(names: &[impl AsRef<str>], index: usize, add: impl FnOnce(&[u8])) {
+    let mut numbered = [0; 32];
+    add(match names.get(index).map(AsRef::as_ref) {
+        Some(name) if !name.is_empty() => name.as_bytes(),
+        _ => {
+            let mut unused = &mut numbered[..];
+            write!(unused, "column{}", index + 1).expect("any number fits");
+            let unused = unused.len();
+            &numbered[..numbered.len() - unused]
+        }
+    });
+}
+
+pub(super) fn add_columns<'a>(
+    fields: &mut Fields<'_>,
+    names: &[impl AsRef<str>],
+    values: impl Iterator<Item = &'a [u8]>,
+) {
+    for (index, value) in values.enumerate() {
+        with_name(names, index, |name| fields.add(name, value));
+    }
+}
+
+/// Like `memchr`, but inlined, which matters when the answer is a few bytes away.
+#[inline]
+pub(super) fn find_near(byte: u8, bytes: &[u8]) -> Option<usize> {
+    let (chunks, tail) = bytes.as_chunks::<16>();
+    for (index, chunk) in chunks.iter().enumerate() {
+        let hits = u8x16::from_array(*chunk).simd_eq(u8x16::splat(byte)).to_bitmask();
+        if hits != 0 {
+            return Some(index * 16 + hits.trailing_zeros() as usize);
+        }
+    }
+    tail.iter().position(|&other| other == byte).map(|position| chunks.len() * 16 + position)
+}
+
+#[inline]
+pub(super) fn split_once(bytes: &[u8], delimiter: u8) -> Option<(&[u8], &[u8])> {
+    find_near(delimiter, bytes).map(|position| (&bytes[..position], &bytes[position + 1..]))
+}
+
+/// Columns with no quoting.
+#[inline]
+pub(super) fn plain(line: &[u8], delimiter: u8) -> impl Iterator<Item = &[u8]> + Clone {
+    let mut rest = Some(line);
+    std::iter::from_fn(move || {
+        let text = rest.take()?;
+        Some(split_once(text, delimiter).map_or(text, |(value, after)| {
+            rest = Some(after);
+            value
+        }))
+    })
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Cell<'a> {
+    /// Without the quotes around it.
+    pub bytes: &'a [u8],
+    has_doubled_quotes: bool,
+}
+
+impl Cell<'_> {
+    #[inline]
+    pub fn add_to(self, fields: &mut Fields<'_>, name: &[u8]) {
+        if !self.has_doubled_quotes {
+            return fields.add(name, self.bytes);
+        }
+        fields.add_decoded(name, |out| {
+            let mut rest = self.bytes;
+            while let Some(quote) = memchr(b'"', rest) {
+                out.extend_from_slice(&rest[..=quote]);
+                rest = rest.get(quote + 2..).unwrap_or_default();
+            }
+            out.extend_from_slice(rest);
+        });
+    }
+}
+
+/// The cells of a CSV row. Quotes that do not enclose a whole cell are ordinary characters.
+#[inline]
+pub(super) fn cells(row: &[u8], delimiter: u8) -> impl Iterator<Item = Cell<'_>> + Clone {
+    let mut rest = Some(row);
+    std::iter::from_fn(move || {
+        let text = rest?;
+        let (cell, length) = quoted_cell(text, delimiter).unwrap_or_else(|| {
+            let length = find_near(delimiter, text).unwrap_or(text.len());
+            (Cell { bytes: text[..length].trim_ascii(), has_doubled_quotes: false }, length)
+        });
+        rest = text.get(length + 1..);
+        Some(cell)
+    })
+}
+
+#[inline]
+fn quoted_cell(text: &[u8], delimiter: u8) -> Option<(Cell<'_>, usize)> {
+    let start = match text {
+        [b'"', ..] => 1,
+        [b' ', b'"', ..] => 2,
+        _ => return None,
+    };
+    let (mut position, mut has_doubled_quotes) = (start, false);
+    loop {
+        position += find_near(b'"', &text[position..])? + 1;
+        match text.get(position) {
+            Some(b'"') => (position, has_doubled_quotes) = (position + 1, true),
+            Some(&byte) if byte != delimiter => return None,
+            _ => return Some((Cell { bytes: &text[start..position - 1], has_doubled_quotes }, position)),
+        }
+    }
+}
+
+/// Words parted by spaces, where `"..."` and `[...]` make one word and are taken off it.
+#[derive(Clone)]
+pub(super) struct Words<'a>(pub &'a [u8]);
+
+impl<'a> Iterator for Words<'a> {
+    type Item = &'a [u8];
+
+    #[inline]
+    fn next(&mut self) -> Option<&'a [u8]> {
+        let text = self.0.trim_ascii_start();
+        let closing = match text.first()? {
+            b'"' => closing_quote(text),
+            b'[' => memchr2(b']', b'[', &text[1..])
+                .map(|at| at + 1)
+                .filter(|&at| text[at] == b']' && ends_word(text, at)),
+            _ => None,
+        };
+        let (word, rest) = match closing {
+            Some(closing) => (&text[1..closing], &text[closing + 1..]),
+            None => text.split_at(find_near(b' ', text).unwrap_or(text.len())),
+        };
+        self.0 = rest;
+        Some(word)
+    }
+}
+
+#[inline]
+fn ends_word(text: &[u8], position: usize) -> bool {
+    text.get(position + 1).is_none_or(|&byte| byte == b' ')
+}
+
+/// Some servers leave quotes inside a value unescaped, so only one before a space closes it.
+#[inline]
+fn closing_quote(text: &[u8]) -> Option<usize> {
+    let mut position = 0;
+    loop {
+        position += 1 + find_near(b'"', &text[position + 1..])?;
+        if ends_word(text, position) && !is_escaped(text, position) {
+            return Some(position);
+        }
+    }
+}
+
+#[inline]
+pub(super) fn is_escaped(text: &[u8], position: usize) -> bool {
+    text[..position].iter().rev().take_while(|&&byte| byte == b'\\').count() % 2 == 1
+}
+
+#[inline]
+pub(super) fn is_number(text: &[u8]) -> bool {
+    !text.is_empty() && text.iter().all(u8::is_ascii_digit)
+}
+
+/// The three parts of `GET /path HTTP/1.1`. The protocol may be missing.
+#[inline]
+pub(super) fn request_parts(request: &[u8]) -> Option<(&[u8], &[u8], Option<&[u8]>)> {
+    let (method, rest) =
+        split_once(request, b' ').filter(|(method, _)| method.iter().all(u8::is_ascii_uppercase))?;
+    Some(match rest.iter().rposition(|&byte| byte == b' ') {
+        Some(space) if rest[space + 1..].starts_with(b"HTTP/") => {
+            (method, &rest[..space], Some(&rest[space + 1..]))
+        }
+        _ => (method, rest, None),
+    })
+}

@@ -1,0 +1,67 @@
+//! The common and combined access logs of Apache and nginx, with what is often put before and after them.
+
+use memchr::memchr;
+
+use super::LineFormat;
+use super::escapes::{add_unescaped, byte_escape};
+use super::split::{Words, is_number, request_parts, split_once, with_name};
+use crate::fields::Fields;
+use crate::time::{self, Written};
+
+pub(super) const FORMAT: LineFormat = LineFormat { name: "web-access", parse };
+
+const AFTER_REQUEST: &[&str] = &["status", "bytes", "referer", "user_agent", "forwarded_for"];
+/// Apache's `ssl_request_log` has these between the time and the request.
+const SSL_COLUMNS: [&str; 3] = ["client_ip", "ssl_protocol", "ssl_cipher"];
+
+fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
+    let (before, rest) = split_once(line, b'[')?;
+    let (civil, length) = time::scan(rest).filter(|(civil, _)| civil.has_clock)?;
+    let after = rest[length..].strip_prefix(b"] ")?;
+    let mut words = Words(after);
+    let is_ssl_log = before.is_empty();
+    if is_ssl_log {
+        for name in SSL_COLUMNS {
+            fields.add(name, words.next()?);
+        }
+    } else {
+        add_client(before.strip_suffix(b" ")?, fields)?;
+    }
+    fields.add("time", &rest[..length]);
+    fields.set_time(Some(Written::Civil(civil)));
+
+    words.0.trim_ascii_start().starts_with(b"\"").then_some(())?;
+    let request = words.next()?;
+    let has_escapes = memchr(b'\\', after).is_some();
+    let mut add = |name: &[u8], value| {
+        if has_escapes { add_unescaped(fields, name, value, byte_escape) } else { fields.add(name, value) }
+    };
+    add(b"request", request);
+    if let Some((method, uri, protocol)) = request_parts(request) {
+        add(b"method", method);
+        add(b"uri", uri);
+        protocol.into_iter().for_each(|protocol| add(b"protocol", protocol));
+    }
+    let names = if is_ssl_log { &AFTER_REQUEST[1..2] } else { AFTER_REQUEST };
+    for (index, value) in words.enumerate() {
+        (index > 0 || is_number(value) || value == b"-").then_some(())?;
+        with_name(names, index, |name| add(name, value));
+    }
+    Some(())
+}
+
+/// `[vhost] [forwarded, ...] client ident user`
+fn add_client(text: &[u8], fields: &mut Fields<'_>) -> Option<()> {
+    let mut words = text.rsplit(|&byte| byte == b' ');
+    let (user, ident, client) = (words.next()?, words.next()?, words.next()?);
+    fields.add("client_ip", client);
+    fields.add("ident", ident);
+    fields.add("user", user);
+    for word in words.filter(|word| !word.is_empty()) {
+        let is_listed = word.ends_with(b",") || word.ends_with(b"\"");
+        let is_first = word.as_ptr() == text.as_ptr();
+        let bare = word.split(|byte| b"\",".contains(byte)).find(|part| !part.is_empty()).unwrap_or(word);
+        fields.add(if is_first && !is_listed { "vhost" } else { "forwarded_for" }, bare);
+    }
+    Some(())
+}

@@ -1,0 +1,68 @@
+//! Zeek's tab-separated logs.
+
+use memchr::memchr;
+
+use super::escapes::{add_unescaped, byte_escape};
+use super::header::{Head, Header, HeaderFormat, HeaderLine};
+use super::split::{plain, split_once, with_name};
+use crate::fields::Fields;
+use crate::{limits, time};
+
+pub(super) const FORMAT: HeaderFormat =
+    HeaderFormat { name: "zeek", detect, classify, parse, has_quotes: false };
+
+fn detect(head: &Head<'_>, _: bool) -> Option<(Header, usize)> {
+    let delimiter = head.directives().find_map(|line| match line.strip_prefix(b"#separator ") {
+        Some([b'\\', escape @ ..]) => byte_escape(escape).map(|(byte, _)| byte),
+        Some(&[byte]) => Some(byte),
+        _ => line.starts_with(b"#fields\t").then_some(b'\t'),
+    });
+    let delimiter =
+        delimiter.filter(|byte| byte.is_ascii() && !byte.is_ascii_alphanumeric() && !b":.".contains(byte))?;
+    Some((Header { delimiter, ..Header::default() }, 0))
+}
+
+fn classify(header: &Header, line: &[u8]) -> HeaderLine {
+    let Some(directive) = line.strip_prefix(b"#") else { return HeaderLine::Record };
+    match split_once(directive, header.delimiter) {
+        Some((b"fields", names)) => header.with_columns(plain(names, header.delimiter)),
+        Some((b"types", types)) => {
+            let is_list =
+                |name: &[u8]| [&b"set["[..], b"vector[", b"table["].iter().any(|kind| name.starts_with(kind));
+            let types = (0..).zip(plain(types, header.delimiter).take(limits::COLUMNS));
+            let lists = types.filter(|(_, name)| is_list(name)).map(|(index, _)| index).collect();
+            HeaderLine::Changes(Header { lists, ..header.clone() })
+        }
+        Some((b"path", path)) if path.len() <= 256 => HeaderLine::Changes(Header {
+            log_type: Some(String::from_utf8_lossy(path).into()),
+            ..header.clone()
+        }),
+        _ => HeaderLine::Ignored,
+    }
+}
+
+fn parse(header: &Header, line: &[u8], fields: &mut Fields<'_>) {
+    let has_escapes = memchr(b'\\', line).is_some();
+    let mut lists = header.lists.iter().peekable();
+    for (index, value) in plain(line, header.delimiter).enumerate() {
+        let is_list = lists.next_if(|&&list| usize::from(list) == index).is_some();
+        with_name(&header.columns, index, |name| {
+            if name == b"ts" {
+                fields.set_time(time::whole(value));
+            }
+            let mut add = |value| {
+                if has_escapes {
+                    add_unescaped(fields, name, value, byte_escape)
+                } else {
+                    fields.add(name, value)
+                }
+            };
+            match value {
+                b"-" => {}
+                b"(empty)" => add(&value[..0]),
+                _ if is_list => plain(value, b',').for_each(add),
+                _ => add(value),
+            }
+        });
+    }
+}

@@ -1,0 +1,43 @@
+//! CSV rows that go on past a line end inside quotes.
+
+use memchr::memchr;
+
+use super::{NeedMore, Step, Window};
+use crate::fields::Span;
+use crate::limits;
+
+/// Extends `line` to the whole row. A quote that is not closed properly joins nothing, so that one stray
+/// quote cannot swallow the rows after it.
+#[inline]
+pub(super) fn extend(window: Window<'_>, line: Step, span: Span, delimiter: u8) -> Result<Step, NeedMore> {
+    let (bytes, start) = (window.bytes, span.start as usize);
+    let limit = bytes.len().min(start + limits::QUOTED_ROW_BYTES);
+    let (mut position, mut end, mut next) = (start, span.end as usize, line.next);
+    while let Some(offset) = memchr(b'"', &bytes[position..end]) {
+        let opening = position + offset;
+        position = opening + 1;
+        if opening != start && bytes[opening - 1] != delimiter {
+            continue;
+        }
+        loop {
+            let Some(offset) = bytes.get(position..limit).and_then(|rest| memchr(b'"', rest)) else {
+                if limit < start + limits::QUOTED_ROW_BYTES {
+                    window.require_whole()?;
+                }
+                return Ok(line);
+            };
+            position += offset + 1;
+            match bytes.get(position) {
+                Some(b'"') => position += 1,
+                Some(&byte) if byte == delimiter || byte == b'\r' || byte == b'\n' => break,
+                Some(_) => return Ok(line),
+                None => break window.require_whole()?,
+            }
+        }
+        if position > end {
+            let last_line = window.line(position - 1)?;
+            (end, next) = (last_line.record.map_or(position, |span| span.end as usize), last_line.next);
+        }
+    }
+    Ok(Step { record: Some(Span::new(start, end)), next, is_plain_line: next == line.next, layout: None })
+}

@@ -1,0 +1,19 @@
+//! What no real log comes near. They keep time and memory bounded on hostile input.
+
+/// A file with a longer record is refused.
+pub const RECORD_BYTES: usize = 32 << 20;
+/// JSON that nests deeper is searchable as text, without fields.
+pub const NESTING: usize = 256;
+/// JSON with more values is searchable as text, without fields. Other formats keep this many.
+pub const FIELDS: usize = 1 << 20;
+/// A file that expands by more than this is refused, once it has passed [`EXPANSION_FREE_BYTES`].
+pub const EXPANSION_RATIO: u64 = 1000;
+pub const EXPANSION_FREE_BYTES: u64 = 256 << 20;
+/// Compression inside compression, with UTF-16 counting as a layer.
+pub const LAYERS: usize = 4;
+/// The base-2 logarithm of the largest zstd window, which is also zstd's own default limit.
+pub const ZSTD_WINDOW_LOG: u32 = 27;
+/// A header names at most this many columns; later ones are numbered.
+pub const COLUMNS: usize = 4096;
+/// A quote in a CSV row that stays open for longer is taken as a stray character.
+pub const QUOTED_ROW_BYTES: usize = 1 << 20;

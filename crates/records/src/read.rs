@@ -1,0 +1,160 @@
+//! Streaming a whole file as blocks at indexing time.
+
+use std::io::Read;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use spoor_model::{FileId, FileRef, FileVersion, ReadSettings, SourceId, Timestamp};
+
+use crate::block::{Context, Resume};
+use crate::codec::Content;
+use crate::fields::Span;
+use crate::formats::{self, Layout};
+use crate::framing::{Framer, Progress};
+use crate::time::{self, TimeRules, TimeSettings};
+use crate::{Block, ReadError, limits};
+
+/// How much of a file decides its layout.
+const HEAD_BYTES: usize = 64 << 10;
+/// What is first decoded past a cut to finish the record there. Searches fetch whatever this overshoots.
+const FIRST_EXTRA_BYTES: usize = 2 << 10;
+
+#[derive(Clone, Copy, Debug)]
+pub struct ReadOptions {
+    /// The uncompressed size to aim for. Any value from 1 works; at most 16 MiB is used.
+    pub block_bytes: usize,
+}
+
+impl Default for ReadOptions {
+    fn default() -> Self {
+        Self { block_bytes: 1 << 20 }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileSummary {
+    pub records: u64,
+    pub blocks: u64,
+    /// Uncompressed size.
+    pub bytes: u64,
+    /// Outermost first, such as `["gzip", "utf-16"]`.
+    pub encodings: Vec<String>,
+    /// Something the user must be told although every line was read, such as ambiguous dates.
+    pub warning: Option<String>,
+}
+
+/// Refuses an unknown format, time zone or time layout. Call it when a source is saved.
+pub fn check_settings(settings: &ReadSettings) -> Result<(), ReadError> {
+    formats::check_name(settings.format.as_deref())?;
+    TimeRules::new(settings.into(), Timestamp::default()).map(drop)
+}
+
+/// A `FileRef` for bytes that are in no source, as in `rule test` and tests.
+pub fn loose_file(key: &str, modified: Timestamp) -> Arc<FileRef> {
+    let version = FileVersion { etag: String::new(), size: 0, modified };
+    Arc::new(FileRef { id: FileId(0), source: SourceId(0), key: key.into(), version })
+}
+
+/// Streams a file as blocks of whole records. `Break` stops early and still gives `Ok`.
+///
+/// Damage may show only after blocks have been given out. On an error, drop them all.
+pub fn read_file(
+    mut input: impl Read,
+    file: Arc<FileRef>,
+    settings: &ReadSettings,
+    options: ReadOptions,
+    mut sink: impl FnMut(&Block<'_>) -> ControlFlow<()>,
+) -> Result<FileSummary, ReadError> {
+    read_blocks(&mut input, file, settings, options, &mut sink)
+}
+
+fn read_blocks(
+    input: &mut dyn Read,
+    file: Arc<FileRef>,
+    settings: &ReadSettings,
+    options: ReadOptions,
+    sink: &mut dyn FnMut(&Block<'_>) -> ControlFlow<()>,
+) -> Result<FileSummary, ReadError> {
+    formats::check_name(settings.format.as_deref())?;
+    let time = TimeRules::new(TimeSettings::from(settings), file.version.modified)?;
+    let mut context = Context { layout: Layout::default(), time };
+    let mut content = Content::open(input, options.block_bytes.clamp(1, 16 << 20), settings.copy)?;
+    let mut summary = FileSummary { encodings: content.encodings(), ..FileSummary::default() };
+
+    content.fill(HEAD_BYTES)?;
+    let head = &content.bytes()[..content.bytes().len().min(HEAD_BYTES)];
+    let (mut framer, preamble) = Framer::detect(head, &file.key, settings.format.as_deref());
+    content.advance(preamble);
+
+    let mut spans = Vec::new();
+    while !content.is_finished() {
+        let framer_at_start = framer.clone();
+        let progress = frame_next(&mut content, &mut framer, &mut spans, summary.records)?;
+        if let Some(last) = spans.last() {
+            // Trailing blank space stays out, but the last line's end is needed to frame it again.
+            let length = progress.position.min(last.end as usize + FIRST_EXTRA_BYTES);
+            context.layout.clone_from(&framer.layout);
+            time::learn_date_order(&mut context, content.bytes(), &spans);
+            let (entry, raw) = content.locate(length);
+            let bytes = &content.bytes()[..length];
+            let resume = Resume {
+                entry,
+                checksum: Resume::checksum(bytes),
+                framer: framer_at_start,
+                plain_lines: progress.plain_lines,
+                time: context.time.settings.clone(),
+            };
+            let flow = sink(&Block {
+                file: file.clone(),
+                first_record: summary.records + 1,
+                bytes,
+                spans: &spans,
+                context: &context,
+                raw,
+                resume: &resume.encode(),
+                sidecar: content.sidecar(),
+            });
+            summary.records += spans.len() as u64;
+            summary.blocks += 1;
+            if flow.is_break() {
+                content.advance(progress.position);
+                break;
+            }
+        }
+        content.advance(progress.position);
+    }
+    summary.bytes = content.position();
+    summary.warning = context.time.warning();
+    Ok(summary)
+}
+
+/// Finds the records of the next block, decoding as little beyond them as it can.
+fn frame_next(
+    content: &mut Content<'_>,
+    framer: &mut Framer,
+    spans: &mut Vec<Span>,
+    records_before: u64,
+) -> Result<Progress, ReadError> {
+    let too_long = |index: usize| {
+        let (number, mebibytes) = (records_before + index as u64 + 1, limits::RECORD_BYTES >> 20);
+        ReadError::Refused(format!("record {number} is longer than the limit of {mebibytes} MiB"))
+    };
+    spans.clear();
+    let cut = content.next_cut()?;
+    let mut progress = Progress::default();
+    while !framer.frame(content.bytes(), cut, content.has_all(), &mut progress, spans) {
+        let unfinished = content.bytes().len() - progress.position;
+        if unfinished > limits::RECORD_BYTES + HEAD_BYTES {
+            return Err(too_long(spans.len()));
+        }
+        content
+            .fill(content.bytes().len() + unfinished.clamp(FIRST_EXTRA_BYTES, limits::RECORD_BYTES / 4))?;
+    }
+    match spans.last() {
+        Some(last) if (last.end - last.start) as usize > limits::RECORD_BYTES => {
+            Err(too_long(spans.len() - 1))
+        }
+        _ => Ok(progress),
+    }
+}

@@ -1,0 +1,169 @@
+//! A record that parses itself the first time it is asked something.
+
+use std::cell::{Cell, OnceCell};
+use std::sync::LazyLock;
+
+use spoor_model::Timestamp;
+
+use crate::block::Context;
+use crate::fields::{Matches, Span, Table, View};
+use crate::{Block, Decoding, Field, FieldPath, Kind, RawRecord, Value, formats, time};
+
+/// Holds the buffers that parsing reuses. Keep one per thread.
+#[derive(Default)]
+pub struct Parser {
+    parsed: OnceCell<Box<Table>>,
+    spare: Cell<Option<Box<Table>>>,
+    inner_line: Cell<Vec<u8>>,
+    time: OnceCell<Option<Timestamp>>,
+}
+
+impl Parser {
+    /// Does no work until the record is asked something.
+    #[inline]
+    pub fn parse<'a>(&'a mut self, block: &'a Block<'_>, raw: RawRecord<'a>) -> Record<'a> {
+        self.begin(block.context, raw.number, raw.bytes)
+    }
+
+    /// Parses one line that is in no file, with default settings. For tests and stored alerts.
+    pub fn parse_line<'a>(&'a mut self, line: &'a [u8]) -> Record<'a> {
+        static LOOSE: LazyLock<Context> = LazyLock::new(Context::default);
+        self.begin(&LOOSE, 1, line)
+    }
+
+    #[inline]
+    pub(crate) fn begin<'a>(&'a mut self, context: &'a Context, number: u64, raw: &'a [u8]) -> Record<'a> {
+        if let Some(table) = self.parsed.take() {
+            self.spare.set(Some(table));
+        }
+        self.time.take();
+        Record { parser: self, context, number, raw }
+    }
+}
+
+pub struct Record<'a> {
+    parser: &'a Parser,
+    context: &'a Context,
+    number: u64,
+    raw: &'a [u8],
+}
+
+impl<'a> Record<'a> {
+    #[inline]
+    pub fn raw(&self) -> &'a [u8] {
+        self.raw
+    }
+
+    #[inline]
+    pub fn number(&self) -> u64 {
+        self.number
+    }
+
+    #[inline]
+    pub fn time(&self) -> Timestamp {
+        self.own_time().unwrap_or(self.context.time.file_time)
+    }
+
+    /// The record has no usable time, so `time` is the file's.
+    pub fn time_is_guessed(&self) -> bool {
+        self.own_time().is_none()
+    }
+
+    /// One of `json`, `csv`, `zeek`, `w3c`, `cloudfront`, `vpc-flow`, `alb`, `nlb`, `elb`, `s3-access`,
+    /// `web-access`, `web-error`, `syslog`, `cef`, `panos`, `auditd`, `key-value` and `text`.
+    ///
+    /// A CloudWatch event is `json` unless its message has a format of its own.
+    #[inline]
+    pub fn format(&self) -> &'static str {
+        self.view().table.format
+    }
+
+    /// The kind of log that the file's header names: Zeek's `#path`.
+    pub fn log_type(&self) -> Option<&'a str> {
+        self.context.layout.header()?.log_type.as_deref()
+    }
+
+    /// Every value at the path; arrays give their elements. A few nanoseconds when the field is absent.
+    #[inline]
+    pub fn get<'p>(&self, path: &'p FieldPath) -> impl Iterator<Item = Value<'a>> + use<'a, 'p> {
+        let view = self.view();
+        find(view, path).map(move |index| view.value(index))
+    }
+
+    /// Like `get`, but an object gives every key and scalar inside it. For `field:word`.
+    pub fn pieces_of<'p>(&self, path: &'p FieldPath) -> impl Iterator<Item = &'a [u8]> + use<'a, 'p> {
+        let view = self.view();
+        find(view, path).flat_map(move |index| {
+            let value = view.value(index);
+            let inside = View::spans(view.descendants(index)).map(move |span| span.of(view.text));
+            (value.kind != Kind::Object).then_some(value.bytes).into_iter().chain(inside)
+        })
+    }
+
+    /// Every scalar, in order.
+    #[inline]
+    pub fn fields(&self) -> impl Iterator<Item = Field<'a>> + use<'a> {
+        self.view().fields()
+    }
+
+    /// For JSON every decoded key and scalar; otherwise the line, and any value that decoding changed.
+    #[inline]
+    pub fn pieces(&self) -> impl Iterator<Item = &'a [u8]> + use<'a> {
+        let view = self.view();
+        let line = view.table.json_nodes.is_none().then_some(self.raw);
+        let has_more = line.is_none() || !view.table.text.is_empty();
+        let is_outside_line = move |span: &Span| line.is_none_or(|line| span.start as usize > line.len());
+        let spans = View::spans(if has_more { &view.table.nodes } else { &[] }).filter(is_outside_line);
+        line.into_iter().chain(spans.map(move |span| span.of(view.text)))
+    }
+
+    /// One string that holds every piece and scalar, each adjoined by no letter or digit.
+    #[inline]
+    pub fn text(&self) -> &'a [u8] {
+        if self.parser.parsed.get().is_none() && !formats::may_decode(&self.context.layout, self.raw) {
+            return self.raw;
+        }
+        self.view().text
+    }
+
+    pub fn decoding(&self) -> Decoding {
+        Decoding::of(&self.context.layout, self.raw)
+    }
+
+    pub(crate) fn written_time(&self) -> Option<time::Written> {
+        time::locate(self.view(), self.raw, self.context)
+    }
+
+    #[inline]
+    fn own_time(&self) -> Option<Timestamp> {
+        *self.parser.time.get_or_init(|| self.context.time.resolve(self.written_time()?))
+    }
+
+    #[inline]
+    fn view(&self) -> View<'a> {
+        self.parser.parsed.get_or_init(|| self.parse()).view(self.raw)
+    }
+
+    fn parse(&self) -> Box<Table> {
+        let mut table = self.parser.spare.take().unwrap_or_default();
+        table.clear();
+        formats::parse(self.context, self.raw, &mut table, &self.parser.inner_line);
+        table.seal();
+        table
+    }
+}
+
+/// The fields of a CloudWatch event's message stand at the top, where rules look for them, and also answer
+/// to `message.`, where people do.
+#[inline]
+fn find<'a, 'p>(view: View<'a>, path: &'p FieldPath) -> Matches<'a, 'p> {
+    let path = path.as_str().as_bytes();
+    let matches = view.find(path);
+    if view.table.has_inner_record
+        && matches.is_empty()
+        && let Some(inner) = path.strip_prefix(b"message.")
+    {
+        return view.find(inner);
+    }
+    matches
+}

@@ -1,0 +1,58 @@
+//! Reading one block back at search time.
+
+use spoor_model::BlockInfo;
+
+use crate::block::{Context, Resume};
+use crate::codec::Reopener;
+use crate::fields::Span;
+use crate::time::TimeRules;
+use crate::{Block, ReadError, framing};
+
+/// Reopens blocks at search time. Keep one per thread.
+#[derive(Default)]
+pub struct BlockReader {
+    reopener: Reopener,
+    spans: Vec<Span>,
+    resume: Vec<u8>,
+    context: Context,
+}
+
+impl BlockReader {
+    /// `raw` is `info.raw` of the log file. Fails with `Damaged` unless the checksum holds.
+    pub fn open<'a>(
+        &'a mut self,
+        info: &BlockInfo,
+        raw: &'a [u8],
+        sidecar: &[u8],
+    ) -> Result<Block<'a>, ReadError> {
+        let Resume { entry, checksum, mut framer, plain_lines, time } = Resume::decode(&info.resume)?;
+        let bytes = self.reopener.decode(entry, raw, sidecar, info.bytes as usize)?;
+        if Resume::checksum(bytes) != checksum {
+            return Err(ReadError::Damaged("the block's bytes are not those that were indexed".into()));
+        }
+
+        self.spans.clear();
+        if plain_lines {
+            framing::split_lines(bytes, framer.line_end, &mut self.spans);
+        } else {
+            framer.frame_block(bytes, info.records as usize, &mut self.spans);
+        }
+        if self.spans.len() != info.records as usize {
+            return Err(ReadError::Damaged("the block's records are not those that were indexed".into()));
+        }
+
+        self.resume.clone_from(&info.resume);
+        self.context =
+            Context { layout: framer.layout, time: TimeRules::new(time, info.file.version.modified)? };
+        Ok(Block {
+            file: info.file.clone(),
+            first_record: info.first_record,
+            bytes,
+            spans: &self.spans,
+            context: &self.context,
+            raw: info.raw.clone(),
+            resume: &self.resume,
+            sidecar: &[],
+        })
+    }
+}

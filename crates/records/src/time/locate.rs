@@ -1,0 +1,153 @@
+//! Which part of a record is its time.
+
+use memchr::memmem;
+
+use super::epoch::spreadsheet_serial;
+use super::{TimeRules, Written, epoch_millis, scan, scan_date_and_clock, whole};
+use crate::block::Context;
+use crate::fields::View;
+use crate::formats::Layout;
+
+/// Best first. Case does not matter. Sysmon's `UtcTime` comes before `EventTime`, which shippers write in
+/// local time.
+const USUAL_FIELDS: &[&str] = &[
+    "@timestamp",
+    "ts",
+    "timestamp",
+    "UtcTime",
+    "eventTime",
+    "time",
+    "published",
+    "_time",
+    "event_time",
+    "event_timestamp",
+    "eventTimestamp",
+    "datetime",
+    "date_time",
+    "date",
+    "TimeCreated",
+    "TimeGenerated",
+    "time_generated",
+    "Event.System.TimeCreated.#attributes.SystemTime",
+    "Event.System.TimeCreated.@SystemTime",
+    "Event.System.TimeCreated.SystemTime",
+    "Event.System.TimeCreated_attributes.SystemTime",
+    "System.TimeCreated.SystemTime",
+    "time_iso8601",
+    "time_local",
+    "timeUnixNano",
+    "unixTime",
+    "__REALTIME_TIMESTAMP",
+    "requestReceivedTimestamp",
+    "EdgeStartTimestamp",
+    "query_timestamp",
+    "activityDateTime",
+    "createdDateTime",
+    "CreationTime",
+    "id.time",
+    "at_sign_timestamp",
+    "created_at",
+    "updatedAt",
+    "createdAt",
+    "start_time",
+    "startTime",
+    "start",
+    "digestEndTime",
+    "@t",
+];
+
+/// How far into a line of text its time may start.
+const TEXT_REACH: usize = 100;
+
+#[inline]
+pub(crate) fn locate(view: View<'_>, raw: &[u8], context: &Context) -> Option<Written> {
+    let rules = &context.time;
+    if let Some(found) = rules.settings.field.as_ref().and_then(|name| in_field(view, name, rules)) {
+        return Some(found);
+    }
+    if context.layout == Layout::CloudWatch
+        && let Some(found) = first_value(view, "timestamp").and_then(epoch_millis)
+    {
+        return Some(found);
+    }
+    if let Some(found) = rules.by_layout(raw).or(view.table.time) {
+        return Some(found);
+    }
+    if view.table.json_nodes.is_some() {
+        in_usual_field(view, rules)
+    } else if view.table.format == "csv" {
+        in_usual_field(view, rules).or_else(|| in_any_column(view, rules))
+    } else {
+        // In a line like `<time> job done start=<time>`, the first is the line's own.
+        let leading = raw.strip_prefix(b"[").unwrap_or(raw);
+        with_clock(leading).or_else(|| in_usual_field(view, rules)).or_else(|| in_text(raw, rules))
+    }
+}
+
+#[inline]
+fn first_value<'a>(view: View<'a>, name: &str) -> Option<&'a [u8]> {
+    view.find(name.as_bytes()).next().map(|index| view.value(index).bytes)
+}
+
+fn with_clock(text: &[u8]) -> Option<Written> {
+    scan(text).filter(|(civil, _)| civil.has_clock).map(|(civil, _)| Written::Civil(civil))
+}
+
+#[inline]
+fn in_usual_field(view: View<'_>, rules: &TimeRules) -> Option<Written> {
+    USUAL_FIELDS.iter().find_map(|name| in_field(view, name, rules))
+}
+
+#[inline]
+fn in_field(view: View<'_>, name: &str, rules: &TimeRules) -> Option<Written> {
+    let value = first_value(view, name)?;
+    let found = rules.by_layout(value).or_else(|| whole(value));
+    let found = found
+        .or_else(|| (view.table.format == "csv" && name != "start").then(|| spreadsheet_serial(value))?)?;
+    Some(if name == "UtcTime" { found.in_utc() } else { with_separate_clock(view, found) })
+}
+
+#[inline]
+fn with_separate_clock(view: View<'_>, found: Written) -> Written {
+    match found {
+        Written::Civil(date) if !date.has_clock => {
+            first_value(view, "time").and_then(|clock| scan_date_and_clock(date, clock)).unwrap_or(found)
+        }
+        _ => found,
+    }
+}
+
+/// People name their columns freely, and in any language.
+fn in_any_column(view: View<'_>, rules: &TimeRules) -> Option<Written> {
+    let mut date_alone = None;
+    for (index, node) in view.table.nodes.iter().enumerate() {
+        let value = view.value(index).bytes;
+        let is_named_so = || {
+            let name = view.key(node);
+            ["time", "Time", "TIME", "date", "Date", "DATE"]
+                .iter()
+                .any(|word| memmem::find(name, word.as_bytes()).is_some())
+        };
+        match rules.by_layout(value).or_else(|| whole(value)) {
+            Some(found @ Written::Civil(civil)) if civil.has_clock || rules.settings.format.is_some() => {
+                return Some(found);
+            }
+            Some(found @ Written::Civil(_)) => date_alone = date_alone.or(Some(found)),
+            Some(found) if is_named_so() => return Some(found),
+            _ => {}
+        }
+    }
+    date_alone.map(|date| with_separate_clock(view, date))
+}
+
+fn in_text(line: &[u8], rules: &TimeRules) -> Option<Written> {
+    let starts_word = |&index: &usize| {
+        line[index].is_ascii_alphanumeric() && (index == 0 || !line[index - 1].is_ascii_alphanumeric())
+    };
+    let mut starts = (0..line.len().min(TEXT_REACH)).filter(starts_word);
+    let leading_number =
+        || super::epoch(line.split(u8::is_ascii_whitespace).next().filter(|word| word.contains(&b'.'))?);
+    leading_number().or_else(|| {
+        starts.find_map(|index| rules.by_layout(&line[index..]).or_else(|| with_clock(&line[index..])))
+    })
+}

@@ -1,0 +1,181 @@
+//! Event time: finding it in a record, reading it as written, and placing it in UTC.
+
+mod epoch;
+mod locate;
+mod written;
+
+use std::sync::{Arc, LazyLock, OnceLock};
+
+use jiff::civil::DateTime;
+use jiff::fmt::strtime::{self, BrokenDownTime};
+use jiff::fmt::temporal::DateTimeParser;
+use jiff::tz::{TimeZone, TimeZoneDatabase};
+use serde::{Deserialize, Serialize};
+use spoor_model::{DateOrder, ReadSettings, Timestamp};
+
+pub(crate) use epoch::{epoch, epoch_millis};
+pub(crate) use locate::locate;
+pub(crate) use written::{Civil, Written, scan, scan_date_and_clock, whole};
+
+use crate::block::Context;
+use crate::fields::Span;
+use crate::{Parser, ReadError};
+
+const SECONDS_PER_DAY: i64 = 86_400;
+const NANOS_PER_SECOND: i64 = 1_000_000_000;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct TimeSettings {
+    field: Option<String>,
+    format: Option<String>,
+    zone: Option<String>,
+    /// From the source's settings, or else learnt from the file.
+    date_order: Option<DateOrder>,
+}
+
+impl From<&ReadSettings> for TimeSettings {
+    fn from(settings: &ReadSettings) -> Self {
+        Self {
+            field: settings.time_field.clone(),
+            format: settings.time_format.clone(),
+            zone: settings.timezone.clone(),
+            date_order: settings.date_order,
+        }
+    }
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct TimeRules {
+    pub settings: TimeSettings,
+    pub file_time: Timestamp,
+    zone: Option<TimeZone>,
+    /// The first date that could be read two ways.
+    ambiguous: Arc<OnceLock<Civil>>,
+}
+
+impl TimeRules {
+    pub fn new(settings: TimeSettings, file_time: Timestamp) -> Result<Self, ReadError> {
+        // The bundled database, so that every node reads a local time alike.
+        static ZONES: LazyLock<TimeZoneDatabase> = LazyLock::new(TimeZoneDatabase::bundled);
+        let zone = settings.zone.as_deref().map(|name| {
+            DateTimeParser::new().parse_time_zone_with(&ZONES, name).map_err(|_| {
+                ReadError::Refused(format!(
+                    "`{name}` is not a time zone; write it like Europe/Paris or +05:30"
+                ))
+            })
+        });
+        if let Some(layout) = &settings.format {
+            let sample =
+                strtime::format(layout, &jiff::Timestamp::UNIX_EPOCH.to_zoned_datetime(TimeZone::UTC));
+            if !layout.contains('%') || sample.is_err() {
+                let advice = "write it like %Y-%m-%d %H:%M:%S";
+                return Err(ReadError::Refused(format!("`{layout}` is not a time layout; {advice}")));
+            }
+        }
+        Ok(Self { zone: zone.transpose()?, settings, file_time, ambiguous: Arc::default() })
+    }
+
+    pub fn warning(&self) -> Option<String> {
+        let Civil { month, day, year, .. } = self.ambiguous.get()?;
+        Some(format!(
+            "dates such as {month:02}/{day:02}/{} are ambiguous, so their records have the file's time; \
+             set the source's date_order to day-first or month-first",
+            year.unwrap_or_default()
+        ))
+    }
+
+    #[inline]
+    pub fn resolve(&self, written: Written) -> Option<Timestamp> {
+        let mut civil = match written {
+            Written::Instant(time) => return Some(time),
+            Written::Civil(civil) => civil,
+        };
+        if civil.may_be_day_first {
+            match civil.evident_order().or(self.settings.date_order) {
+                Some(DateOrder::DayFirst) => (civil.month, civil.day) = (civil.day, civil.month),
+                None if civil.month != civil.day => {
+                    self.ambiguous.get_or_init(|| civil);
+                    return None;
+                }
+                _ => {}
+            }
+        }
+        match civil.year {
+            Some(year) => self.in_year(civil, year),
+            None => self.in_latest_year(civil),
+        }
+    }
+
+    /// A line is not newer than its file, give or take a wrong zone or clock. Eight years reach a leap day.
+    fn in_latest_year(&self, civil: Civil) -> Option<Timestamp> {
+        let latest = Timestamp(self.file_time.0.saturating_add(2 * SECONDS_PER_DAY * NANOS_PER_SECOND));
+        let year = TimeZone::UTC.to_datetime(latest.to_jiff()).year();
+        (year - 8..=year).rev().filter_map(|year| self.in_year(civil, year)).find(|&time| time <= latest)
+    }
+
+    #[inline]
+    fn in_year(&self, civil: Civil, year: i16) -> Option<Timestamp> {
+        let date = jiff::civil::Date::new(year, civil.month as i8, civil.day as i8).ok()?;
+        let (hour, minute, second) = (civil.second / 3600, civil.second / 60 % 60, civil.second % 60);
+        let local = DateTime::from_parts(
+            date,
+            jiff::civil::Time::new(hour as i8, minute as i8, second as i8, 0).ok()?,
+        );
+        let seconds = match (civil.offset, &self.zone) {
+            (None, Some(zone)) => zone.to_timestamp(local).ok()?.as_second(),
+            (offset, _) => {
+                jiff::tz::Offset::UTC.to_timestamp(local).ok()?.as_second() - i64::from(offset.unwrap_or(0))
+            }
+        };
+        seconds.checked_mul(NANOS_PER_SECOND)?.checked_add(civil.nanosecond.into()).map(Timestamp)
+    }
+
+    /// Reads the start of `text` by the source's own layout, if it has one.
+    fn by_layout(&self, text: &[u8]) -> Option<Written> {
+        let (parts, _) = BrokenDownTime::parse_prefix(self.settings.format.as_ref()?, text).ok()?;
+        if let Ok(instant) = parts.to_timestamp() {
+            return Some(Written::Instant(instant.into()));
+        }
+        let (date, clock) = (parts.to_date().ok(), parts.to_time().unwrap_or_default());
+        Some(Written::Civil(Civil {
+            year: date.map(|date| date.year()),
+            month: date.map(|date| date.month()).or(parts.month())? as u8,
+            day: date.map(|date| date.day()).or(parts.day())? as u8,
+            second: clock.hour() as u32 * 3600 + clock.minute() as u32 * 60 + clock.second() as u32,
+            nanosecond: clock.subsec_nanosecond() as u32,
+            offset: parts.offset().map(|offset| offset.seconds()),
+            ..Civil::default()
+        }))
+    }
+}
+
+/// Settles the order of day and month from the block's own dates, if they need it and one of them shows it.
+pub(crate) fn learn_date_order(context: &mut Context, bytes: &[u8], spans: &[Span]) {
+    /// Records that may go by with a time of another kind before the block is taken to have no such dates.
+    const PATIENCE: usize = 2;
+    /// Likewise for records with no time at all.
+    const UNTIMED_PATIENCE: usize = 20;
+    if context.time.settings.date_order.is_some() {
+        return;
+    }
+    let mut parser = Parser::default();
+    let mut ambiguous = None;
+    let (mut needs_order, mut other_times, mut order) = (false, 0, None);
+    for (index, span) in spans.iter().enumerate() {
+        match parser.begin(context, 0, span.of(bytes)).written_time() {
+            Some(Written::Civil(civil)) if civil.may_be_day_first => {
+                (needs_order, order) = (true, civil.evident_order());
+                ambiguous = ambiguous.or((civil.month != civil.day).then_some(civil));
+            }
+            Some(_) => other_times += 1,
+            None => {}
+        }
+        if order.is_some() || !needs_order && (other_times >= PATIENCE || index >= UNTIMED_PATIENCE) {
+            break;
+        }
+    }
+    context.time.settings.date_order = order;
+    if let (None, Some(civil)) = (order, ambiguous) {
+        context.time.ambiguous.get_or_init(|| civil);
+    }
+}

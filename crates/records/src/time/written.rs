@@ -1,0 +1,359 @@
+//! The usual spellings of a date and time, read in one pass with no layout given.
+
+use spoor_model::{DateOrder, Timestamp};
+
+use super::epoch;
+
+/// A time as a record gives it, before settings and the file's own time fill in what is missing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Written {
+    Instant(Timestamp),
+    Civil(Civil),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Civil {
+    pub year: Option<i16>,
+    pub month: u8,
+    pub day: u8,
+    /// `month` and `day` are only the first and second number of a date like 01/02/2026.
+    pub may_be_day_first: bool,
+    pub has_clock: bool,
+    /// Since midnight.
+    pub second: u32,
+    pub nanosecond: u32,
+    /// Seconds east of UTC.
+    pub offset: Option<i32>,
+}
+
+impl Civil {
+    pub fn evident_order(self) -> Option<DateOrder> {
+        (self.month > 12).then_some(DateOrder::DayFirst).or((self.day > 12).then_some(DateOrder::MonthFirst))
+    }
+}
+
+impl Written {
+    /// For formats whose times are UTC without saying so.
+    pub fn in_utc(self) -> Self {
+        match self {
+            Self::Civil(civil) => Self::Civil(Civil { offset: civil.offset.or(Some(0)), ..civil }),
+            instant => instant,
+        }
+    }
+}
+
+/// Reads a value that is nothing but a time.
+#[inline]
+pub(crate) fn whole(text: &[u8]) -> Option<Written> {
+    let text = text.trim_ascii();
+    if let Some((civil, length)) = scan(text) {
+        // A zone that is not understood, or one repeated in brackets, may follow.
+        return (length == text.len() || civil.has_clock && matches!(text[length], b' ' | b'['))
+            .then_some(Written::Civil(civil));
+    }
+    // PowerShell's ConvertTo-Json writes /Date(1767225600000)/.
+    match text.strip_prefix(b"/Date(") {
+        Some(rest) => epoch::epoch_millis(rest.split(|byte| !byte.is_ascii_digit()).next()?),
+        None => epoch::epoch(text),
+    }
+}
+
+/// Reads a date, and the time of day if there is one, from the start of `text`. Also gives their length.
+#[inline]
+pub(crate) fn scan(text: &[u8]) -> Option<(Civil, usize)> {
+    let mut scanner = Scanner { rest: text, civil: Civil::default() };
+    scanner.date_and_clock()?;
+    let ends_cleanly = !scanner.rest.first().is_some_and(u8::is_ascii_alphanumeric);
+    ends_cleanly.then_some((scanner.civil, text.len() - scanner.rest.len()))
+}
+
+/// Joins a date with a time of day that stands in another field.
+pub(crate) fn scan_date_and_clock(date: Civil, clock: &[u8]) -> Option<Written> {
+    let mut scanner = Scanner { rest: clock.trim_ascii(), civil: date };
+    scanner.clock()?;
+    Some(Written::Civil(scanner.civil))
+}
+
+#[inline]
+pub(super) fn billionths(digits: &[u8]) -> u32 {
+    const SCALE: [u32; 10] = [0, 100_000_000, 10_000_000, 1_000_000, 100_000, 10_000, 1000, 100, 10, 1];
+    let digits = &digits[..digits.len().min(9)];
+    value(digits) * SCALE[digits.len()]
+}
+
+#[inline]
+fn value(digits: &[u8]) -> u32 {
+    digits.iter().fold(0, |sum, digit| sum * 10 + u32::from(digit - b'0'))
+}
+
+const MONTHS: [&str; 12] = [
+    "january",
+    "february",
+    "march",
+    "april",
+    "may",
+    "june",
+    "july",
+    "august",
+    "september",
+    "october",
+    "november",
+    "december",
+];
+const WEEKDAYS: [&str; 7] = ["monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "sunday"];
+/// Only names that mean one thing. CST, IST and BST do not.
+const ZONES: [(&[u8], i32); 12] = [
+    (b"UTC", 0),
+    (b"GMT", 0),
+    (b"CET", 1),
+    (b"CEST", 2),
+    (b"JST", 9),
+    (b"EST", -5),
+    (b"EDT", -4),
+    (b"CDT", -5),
+    (b"MST", -7),
+    (b"MDT", -6),
+    (b"PST", -8),
+    (b"PDT", -7),
+];
+
+#[derive(Clone, Copy)]
+struct Scanner<'a> {
+    rest: &'a [u8],
+    civil: Civil,
+}
+
+impl<'a> Scanner<'a> {
+    #[inline]
+    fn date_and_clock(&mut self) -> Option<()> {
+        if self.rest.first()?.is_ascii_alphabetic() {
+            self.optional(|scanner| {
+                scanner.name(&WEEKDAYS)?;
+                scanner.one_of(b",");
+                scanner.spaces()
+            });
+            if !self.rest.first()?.is_ascii_digit() {
+                return self.month_name_first();
+            }
+        }
+        let first = self.run(u8::is_ascii_digit);
+        match first.len() {
+            4 => self.year_first(first)?,
+            1 | 2 => self.year_last(first)?,
+            8 | 14 => return self.compact(first),
+            _ => return None,
+        }
+        self.check_date()?;
+        self.optional(|scanner| {
+            scanner.one_of(b",");
+            scanner.one_of(b"T:_-t\t").map(drop).or_else(|| scanner.spaces())?;
+            scanner.clock()
+        });
+        Some(())
+    }
+
+    #[inline]
+    fn check_date(&self) -> Option<()> {
+        let Civil { month, day, may_be_day_first, .. } = self.civil;
+        let fits = |month, day| (1..=12).contains(&month) && (1..=31).contains(&day);
+        (fits(month, day) || may_be_day_first && fits(day, month)).then_some(())
+    }
+
+    /// `2026-03-01`, `2026/3/1`, `2026-Mar-01`
+    #[inline]
+    fn year_first(&mut self, year: &[u8]) -> Option<()> {
+        self.civil.year = Some(value(year) as i16);
+        let separator = self.one_of(b"-/. ")?;
+        let is_named = self.rest.first()?.is_ascii_alphabetic();
+        self.civil.month =
+            if is_named || separator == b' ' { self.name(&MONTHS)? } else { self.number(1, 2)? as u8 };
+        self.one_of(&[separator])?;
+        self.civil.day = self.number(1, 2)? as u8;
+        Some(())
+    }
+
+    /// `01/Mar/2026`, `1 March 2026`, `01.03.2026`, `3/1/26`
+    fn year_last(&mut self, first: &[u8]) -> Option<()> {
+        let first = value(first) as u8;
+        let separator = self.one_of(b"-/. ")?;
+        let is_named = self.rest.first()?.is_ascii_alphabetic();
+        (self.civil.day, self.civil.month) = match separator {
+            _ if is_named => (first, self.name(&MONTHS)?),
+            b' ' => return None,
+            // Those who write dots put the day first.
+            b'.' => (first, self.number(1, 2)? as u8),
+            _ => {
+                self.civil.may_be_day_first = true;
+                (self.number(1, 2)? as u8, first)
+            }
+        };
+        self.one_of(&[separator])?;
+        let year = self.run(u8::is_ascii_digit);
+        self.civil.year = Some(match year.len() {
+            4 => value(year) as i16,
+            // 10.1.22 is more likely a version, and 26-03-01 may have its year first.
+            2 if is_named || separator == b'/' => {
+                value(year) as i16 + if value(year) < 70 { 2000 } else { 1900 }
+            }
+            _ => return None,
+        });
+        Some(())
+    }
+
+    /// `Mar  1 10:00:00`, `Mar 1 10:00:00 UTC 2026`, `March 1, 2026 10:00 AM`
+    fn month_name_first(&mut self) -> Option<()> {
+        self.civil.month = self.name(&MONTHS)?;
+        self.spaces()?;
+        self.civil.day = self.number(1, 2)? as u8;
+        self.check_date()?;
+        self.optional(Self::spaced_year);
+        self.optional(|scanner| {
+            scanner.one_of(b",");
+            scanner.spaces()?;
+            scanner.optional(|scanner| scanner.one_of(b"@").and_then(|_| scanner.spaces()));
+            scanner.clock()
+        });
+        if self.civil.year.is_none() {
+            self.civil.has_clock.then_some(())?;
+            self.optional(Self::spaced_year);
+        }
+        Some(())
+    }
+
+    fn spaced_year(&mut self) -> Option<()> {
+        self.one_of(b",");
+        self.spaces()?;
+        self.civil.year = Some(self.number(4, 4).filter(|year| (1970..2100).contains(year))? as i16);
+        matches!(self.rest.first(), None | Some(b' ' | b']' | b',' | b':')).then_some(())
+    }
+
+    /// `20260301T100000Z`, `20260301100000`
+    fn compact(&mut self, digits: &'a [u8]) -> Option<()> {
+        let (date, mut clock) = digits.split_at(8);
+        if clock.is_empty() {
+            self.one_of(b"T")?;
+            clock = Some(self.run(u8::is_ascii_digit)).filter(|clock| clock.len() == 6)?;
+        }
+        self.civil.year = Some(value(&date[..4]) as i16).filter(|year| (1970..2100).contains(year));
+        (self.civil.month, self.civil.day) = (value(&date[4..6]) as u8, value(&date[6..]) as u8);
+        self.civil.year.and(self.check_date())?;
+        self.finish_clock(value(&clock[..2]), value(&clock[2..4]), value(&clock[4..]))
+    }
+
+    #[inline]
+    fn clock(&mut self) -> Option<()> {
+        let hour = self.number(1, 2)?;
+        self.one_of(b":")?;
+        let minute = self.number(2, 2)?;
+        let second = self.optional(|scanner| scanner.one_of(b":").and_then(|_| scanner.number(2, 2)));
+        self.finish_clock(hour, minute, second.unwrap_or(0))
+    }
+
+    #[inline]
+    fn finish_clock(&mut self, mut hour: u32, minute: u32, second: u32) -> Option<()> {
+        if let [separator @ (b'.' | b','), b'0'..=b'9', ..] = *self.rest {
+            self.optional(|scanner| {
+                scanner.rest = &scanner.rest[1..];
+                let digits = scanner.run(u8::is_ascii_digit);
+                scanner.civil.nanosecond = billionths(digits);
+                // A comma may just as well start the next column.
+                let is_column = digits.len() % 3 != 0 || matches!(scanner.rest.first(), Some(b',' | b'.'));
+                (separator == b'.' || !is_column).then_some(())
+            });
+        }
+        if self.one_of(b"Zz").is_some() {
+            self.civil.offset = Some(0);
+        } else if !self.rest.is_empty() {
+            if let Some(is_afternoon) = self.optional(Self::meridiem).filter(|_| hour <= 12) {
+                hour = hour % 12 + if is_afternoon { 12 } else { 0 };
+            }
+            self.civil.offset = self.optional(Self::zone);
+        }
+        self.civil.has_clock = true;
+        // A leap second is read as the second before it.
+        self.civil.second = hour * 3600 + minute * 60 + second.min(59);
+        (hour < 24 && minute < 60 && second <= 60).then_some(())
+    }
+
+    fn meridiem(&mut self) -> Option<bool> {
+        // Recent versions of Windows and Java put a narrow no-break space here.
+        self.rest = self.rest.strip_prefix("\u{202f}".as_bytes()).unwrap_or(self.rest);
+        self.one_of(b" ");
+        let letter = self.one_of(b"APap")?;
+        self.one_of(b"Mm")?;
+        self.at_word_end().then_some(letter | 0x20 == b'p')
+    }
+
+    fn zone(&mut self) -> Option<i32> {
+        let is_spaced = self.one_of(b" ").is_some();
+        if !self.rest.first()?.is_ascii_uppercase() {
+            return self.offset(!is_spaced);
+        }
+        let name = self.run(u8::is_ascii_uppercase);
+        let (_, hours) = ZONES.iter().find(|(known, _)| *known == name)?;
+        let offset = self.optional(|scanner| scanner.offset(true)).unwrap_or(hours * 3600);
+        self.at_word_end().then_some(offset)
+    }
+
+    fn offset(&mut self, allow_bare_hours: bool) -> Option<i32> {
+        let sign = if self.one_of(b"+-")? == b'-' { -1 } else { 1 };
+        let digits = self.run(u8::is_ascii_digit);
+        let (hours, minutes) = match digits.len() {
+            4 => (value(&digits[..2]), value(&digits[2..])),
+            1 | 2 if self.one_of(b":").is_some() => (value(digits), self.number(2, 2)?),
+            1 | 2 if allow_bare_hours => (value(digits), 0),
+            _ => return None,
+        };
+        (hours <= 18 && minutes < 60).then_some(sign * (hours * 3600 + minutes * 60) as i32)
+    }
+
+    fn at_word_end(&self) -> bool {
+        !self
+            .rest
+            .first()
+            .is_some_and(|&byte| byte.is_ascii_alphanumeric() || matches!(byte, b'-' | b'_' | b'.'))
+    }
+
+    /// A name or at least three letters of it, as a number from 1.
+    fn name(&mut self, names: &[&str]) -> Option<u8> {
+        let word = self.run(u8::is_ascii_alphabetic);
+        let start = word.first_chunk::<3>()?.map(|letter| letter | 0x20);
+        let index = names.iter().position(|name| name.as_bytes()[..3] == start)?;
+        names[index].as_bytes().get(..word.len())?.eq_ignore_ascii_case(word).then_some(index as u8 + 1)
+    }
+
+    #[inline]
+    fn number(&mut self, fewest_digits: usize, most_digits: usize) -> Option<u32> {
+        let digits = self.run(u8::is_ascii_digit);
+        (fewest_digits..=most_digits).contains(&digits.len()).then(|| value(digits))
+    }
+
+    #[inline]
+    fn spaces(&mut self) -> Option<()> {
+        (!self.run(|&byte| byte == b' ').is_empty()).then_some(())
+    }
+
+    #[inline]
+    fn one_of(&mut self, choices: &[u8]) -> Option<u8> {
+        let (&first, rest) =
+            self.rest.split_first().filter(|(first, _)| choices.iter().any(|c| c == *first))?;
+        self.rest = rest;
+        Some(first)
+    }
+
+    #[inline]
+    fn run(&mut self, belongs: impl Fn(&u8) -> bool) -> &'a [u8] {
+        let (run, rest) = self.rest.split_at(self.rest.iter().take_while(|byte| belongs(byte)).count());
+        self.rest = rest;
+        run
+    }
+
+    /// Leaves the scanner as it was if `part` is not there.
+    #[inline]
+    fn optional<T>(&mut self, part: impl FnOnce(&mut Self) -> Option<T>) -> Option<T> {
+        let mut trial = *self;
+        let found = part(&mut trial)?;
+        *self = trial;
+        Some(found)
+    }
+}
