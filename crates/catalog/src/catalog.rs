@@ -1,33 +1,28 @@
 //! One node's handle on the catalog.
-#![allow(unused_variables, clippy::todo)]
 
-use std::ops::Bound;
 use std::sync::Arc;
+use std::time::Duration;
 
-use futures::stream::BoxStream;
-use serde::{Deserialize, Serialize};
-use spoor_model::{Environment, ObjectId, ObjectKind, Seq, SourceId};
+use spoor_model::{Environment, Seq};
 use spoor_net::{NodeAddress, Services, Transport};
-use tokio::io::{AsyncRead, AsyncWrite};
+use spoor_store::Store;
 use tokio::sync::watch;
+use tokio::time::timeout;
+use tokio_util::sync::DropGuard;
 
-use crate::{
-    AlertPosition, CatalogError, Command, CommitError, Committed, Config, FileEntry, RecordedBatch, Snapshot,
-};
+use crate::cluster::{Node, owner};
+use crate::log::{Bucket, Replica};
+use crate::{CatalogError, Command, CommitError, Committed, Config, Ledger, Member, Pin, Snapshot};
 
-type Store = Arc<dyn object_store::ObjectStore>;
+const FIRST_CONTACT_LIMIT: Duration = Duration::from_secs(1);
+const RESIGNATION_LIMIT: Duration = Duration::from_secs(2);
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Member {
-    pub address: NodeAddress,
-    pub cores: u32,
-}
-
-/// Keeps the collector from the objects of a snapshot until it is dropped.
-pub struct Pin {}
-
+/// Clones share one replica. Its tasks stop when the last is dropped.
 #[derive(Clone)]
-pub struct Catalog {}
+pub struct Catalog {
+    node: Arc<Node>,
+    _stop_when_dropped: Arc<DropGuard>,
+}
 
 impl Catalog {
     /// Opens the catalog under `catalog/` in the index area, creating it if the area is empty.
@@ -40,175 +35,135 @@ impl Catalog {
         environment: Environment,
         config: Config,
     ) -> Result<Self, CatalogError> {
-        todo!()
+        let bucket = Bucket::new(store, config.read_timeout);
+        let replica = Replica::open_or_create(bucket, config.ledger_cache_bytes, &environment).await?;
+        let node = Node::start(replica, transport, services, me, environment, config);
+        let catalog = Self { _stop_when_dropped: Arc::new(node.stop.clone().drop_guard()), node };
+        // So that the member list is right from the start, if there is a leader to give it.
+        let _ =
+            timeout(FIRST_CONTACT_LIMIT, catalog.node.contact.subscribe().wait_for(Option::is_some)).await;
+        Ok(catalog)
     }
 
     /// No I/O, and so possibly stale. It holds every commit that `commit` returned on this node.
     pub fn latest(&self) -> Arc<Snapshot> {
-        todo!()
+        self.node.replica.view().state.snapshot.clone()
     }
 
     /// Holds every commit that was acknowledged, on any node, before this call. Needs no leader.
     pub async fn confirmed(&self) -> Result<Arc<Snapshot>, CatalogError> {
-        todo!()
+        Ok(self.node.replica.confirm().await?.state.snapshot.clone())
     }
 
     /// Follows [`Self::latest`].
     pub fn changes(&self) -> watch::Receiver<Arc<Snapshot>> {
-        todo!()
+        self.node.replica.snapshots.subscribe()
     }
 
     /// The segments and hidden files as of `seq`, which any node may have handed out; sources and
     /// registers are as they are now. `None` once the collector has moved past it.
     pub async fn at(&self, seq: Seq) -> Result<Option<Arc<Snapshot>>, CatalogError> {
-        todo!()
+        let latest = self.latest();
+        let now = if latest.seq() < seq { self.confirmed().await? } else { latest };
+        Ok(if now.seq() == seq { Some(now) } else { now.rewind(seq).map(Arc::new) })
     }
 
     /// Costs no round trip. It lapses if the leader hears nothing of this node for `Config::pin_lease`.
     pub fn pin(&self, snapshot: &Snapshot) -> Pin {
-        todo!()
+        self.node.pins.add(snapshot.seq())
     }
 
     /// No node uses a snapshot before this, so it is a safe `Command::Forget { through }`.
     /// `None` while the leader is out of reach, or too new to know.
     pub async fn oldest_pin(&self) -> Option<Seq> {
-        todo!()
+        self.node.oldest_pin().await
     }
 
     /// Takes effect at most once, however often it has to be sent. On success and on refusal alike,
     /// [`Self::latest`] has caught up with the answer.
     pub async fn commit(&self, command: Command) -> Result<Committed, CommitError> {
-        todo!()
+        self.node.commit(command).await
     }
 
     /// The ledger as of [`Self::latest`], with no I/O.
     pub fn ledger(&self) -> Ledger {
-        todo!()
+        Ledger::new(self.node.replica.clone(), self.node.replica.view())
     }
 
     /// The ledger as of [`Self::confirmed`].
     pub async fn confirmed_ledger(&self) -> Result<Ledger, CatalogError> {
-        todo!()
+        Ok(Ledger::new(self.node.replica.clone(), self.node.replica.confirm().await?))
     }
 
     pub fn me(&self) -> &Member {
-        todo!()
+        &self.node.me
     }
 
     /// In order of address. While there is no leader, the last list known.
     pub fn members(&self) -> Arc<[Member]> {
-        todo!()
+        self.node.members()
     }
 
     /// Follows [`Self::members`].
     pub fn member_changes(&self) -> watch::Receiver<Arc<[Member]>> {
-        todo!()
+        self.node.members.subscribe()
     }
 
     /// Whether this node has ever heard of another.
     pub fn has_peers(&self) -> bool {
-        todo!()
+        self.node.has_peers()
     }
 
     /// The node that the newest head known names. It may be dead.
     pub fn leader(&self) -> Option<NodeAddress> {
-        todo!()
+        self.node.replica.leaders.borrow().clone()
     }
 
     /// Follows [`Self::leader`].
     pub fn leader_changes(&self) -> watch::Receiver<Option<NodeAddress>> {
-        todo!()
+        self.node.replica.leaders.subscribe()
     }
 
     pub fn is_leader(&self) -> bool {
-        todo!()
+        self.node.office().holder.is_some_and(|holder| holder.incarnation == self.node.incarnation)
     }
 
     /// The member that should run a duty that one node is enough for.
     pub fn owner(&self, duty: &str) -> Option<NodeAddress> {
-        todo!()
+        owner(&self.members(), duty).map(|member| member.address.clone())
     }
 
     /// Whether this node should run the duty. For a moment two nodes may think so, or none, so this
     /// saves work and guarantees nothing.
     pub fn owns(&self, duty: &str) -> bool {
-        todo!()
+        self.owner(duty).is_some_and(|owner| owner == self.me().address)
     }
 
     /// Leaves the member list and hands on the leadership, if there is anyone to take it. The node can
     /// still read, pin and commit while it drains.
     pub async fn leave(&self) {
-        todo!()
+        self.node.report_leaving(self.latest().seq()).await;
+        if self.members().iter().any(|member| member != self.me()) {
+            self.resign().await;
+        }
     }
 
     /// Gives up the leadership, so that the next node need not wait, and stops.
     pub async fn shut_down(&self) {
-        todo!()
+        self.node.report_leaving(Seq::MAX).await;
+        self.resign().await;
+        self.abort();
     }
 
     /// Stops every task at once, as a crash would.
     pub fn abort(&self) {
-        todo!()
-    }
-}
-
-/// The files and alert batches that the catalog has recorded. Reads see at least [`Self::snapshot`]'s
-/// commits; one that outlasts a compaction moves on to a newer ledger.
-#[derive(Clone)]
-pub struct Ledger {}
-
-impl Ledger {
-    pub fn snapshot(&self) -> &Arc<Snapshot> {
-        todo!()
+        self.node.stop.cancel();
     }
 
-    pub async fn file(&self, source: SourceId, key: &str) -> Result<Option<FileEntry>, CatalogError> {
-        todo!()
+    async fn resign(&self) {
+        if let Some(leader) = self.node.leader() {
+            leader.resign();
+            self.node.pause(leader.epoch, RESIGNATION_LIMIT).await;
+        }
     }
-
-    /// In byte order of key, as S3 lists.
-    pub fn files(
-        &self,
-        source: SourceId,
-        keys: (Bound<&str>, Bound<&str>),
-    ) -> BoxStream<'static, Result<FileEntry, CatalogError>> {
-        todo!()
-    }
-
-    /// Reads only the failed files, however many others there are.
-    pub fn failed_files(&self, source: SourceId) -> BoxStream<'static, Result<FileEntry, CatalogError>> {
-        todo!()
-    }
-
-    /// In commit order, up to the snapshot's [`Snapshot::alert_position`].
-    pub fn alert_batches(
-        &self,
-        after: AlertPosition,
-    ) -> BoxStream<'static, Result<RecordedBatch, CatalogError>> {
-        todo!()
-    }
-
-    /// Those of `candidates` that the catalog does not name, live or retired, and never can, because
-    /// they were born before the upload fence. The answer is safe however stale this ledger is.
-    pub async fn orphans(
-        &self,
-        kind: ObjectKind,
-        candidates: &[ObjectId],
-    ) -> Result<Vec<ObjectId>, CatalogError> {
-        todo!()
-    }
-}
-
-/// Writes the whole catalog as one stream, and returns the commit that it holds. Needs no node.
-pub async fn export(store: Store, output: impl AsyncWrite + Unpin) -> Result<Seq, CatalogError> {
-    todo!()
-}
-
-/// Makes a catalog from an export, in an index area that has none.
-pub async fn import(
-    store: Store,
-    environment: &Environment,
-    input: impl AsyncRead + Unpin,
-) -> Result<Seq, CatalogError> {
-    todo!()
 }

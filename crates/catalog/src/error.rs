@@ -12,6 +12,8 @@ pub enum CatalogError {
     /// An object that an older head named is gone. A newer head may no longer need it.
     #[error("the catalog object {0} is missing")]
     Missing(String),
+    #[error("the index has no catalog/head; restore it, import an export, or start with an empty index")]
+    NoHead,
     #[error("the index already has a catalog")]
     AlreadyExists,
 }

@@ -4,14 +4,23 @@
 //! only fence: a leader merely saves the nodes from racing for it. Every node keeps a replica, and can
 //! confirm it with one conditional read of the head, whether or not there is a leader.
 
+mod archive;
 mod catalog;
+mod cluster;
+mod codec;
 mod config;
 mod error;
+mod leader;
+mod ledger;
+mod log;
 mod state;
 
-pub use catalog::{Catalog, Ledger, Member, Pin, export, import};
+pub use archive::{export, import};
+pub use catalog::Catalog;
+pub use cluster::{Member, Pin};
 pub use config::Config;
 pub use error::{CatalogError, CommitError};
+pub use ledger::Ledger;
 pub use state::{
     AlertPosition, Command, Committed, FileEntry, FileOutcome, PublishedFile, RecordedBatch, Refusal,
     Register, RegisterChange, RegisterUpdate, Retired, Segment, Snapshot, SourceState, SourceTotals,

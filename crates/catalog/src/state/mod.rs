@@ -1,10 +1,14 @@
 //! The state machine. Nothing here does I/O or reads a clock.
 
+mod change;
 mod command;
-mod rows;
+mod decide;
+pub mod rows;
 mod snapshot;
 
+pub use change::{Commit, State};
 pub use command::{Command, Committed, FileOutcome, PublishedFile, Refusal, RegisterChange, RegisterUpdate};
+pub use decide::{Decision, Facts, Request, RequestId, Verdict, decide};
 pub use rows::{AlertPosition, FileEntry, RecordedBatch};
 pub use snapshot::{Register, Retired, Segment, Snapshot, SourceState, SourceTotals};
 

@@ -1,9 +1,107 @@
 //! What the ledger holds, and under which keys.
 
-use serde::{Deserialize, Serialize};
-use spoor_model::{AlertBatchMeta, FileRef, ObjectId, SegmentId, Seq, Timestamp};
+use std::ops::{Bound, Range};
 
-use super::FileOutcome;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use spoor_model::{
+    AlertBatchMeta, FileId, FileRef, FileVersion, ObjectId, SegmentId, Seq, SourceId, Timestamp,
+};
+
+use super::{FileOutcome, RequestId, Snapshot};
+use crate::{CatalogError, codec};
+
+pub type Key = Bytes;
+
+/// A row with no value hides older rows of its key.
+pub type Row = (Key, Option<Bytes>);
+
+/// For how many commits the answer to a request is kept, in case it is sent again.
+const REQUEST_MEMORY: Seq = 1 << 20;
+
+/// The first byte of a key. Numbers in keys are big-endian, so that they sort.
+#[derive(Clone, Copy)]
+pub enum Table {
+    /// Source and key, to a [`FileEntry`].
+    Files = 1,
+    /// The same rows again, for the failed files only.
+    FailedFiles = 2,
+    /// Position, to a [`RecordedBatch`].
+    AlertBatches = 3,
+    /// Object, to nothing. Tells the collector which alert objects are named.
+    AlertObjects = 4,
+    /// Retired segment, to the segment that it was merged into, if any.
+    Forwards = 5,
+    /// Request, to the answer that it got.
+    Requests = 6,
+}
+
+const FILE_PREFIX_BYTES: usize = 5;
+
+impl Table {
+    fn key(self, first: &[u8], second: &[u8]) -> Key {
+        [&[self as u8], first, second].concat().into()
+    }
+
+    pub fn file_key(self, source: SourceId, key: &str) -> Key {
+        self.key(&source.0.to_be_bytes(), key.as_bytes())
+    }
+
+    pub fn file_range(self, source: SourceId, (from, to): (Bound<&str>, Bound<&str>)) -> Range<Key> {
+        let start = match from {
+            Bound::Included(key) => self.file_key(source, key),
+            Bound::Excluded(key) => successor(&self.file_key(source, key)),
+            Bound::Unbounded => self.file_key(source, ""),
+        };
+        let end = match to {
+            Bound::Included(key) => successor(&self.file_key(source, key)),
+            Bound::Excluded(key) => self.file_key(source, key),
+            Bound::Unbounded => self.key(&source.0.to_be_bytes(), &[AFTER_ANY_TEXT]),
+        };
+        start..end
+    }
+
+    pub fn object_key(self, object: ObjectId) -> Key {
+        self.key(&object.born.to_be_bytes(), &object.random.to_be_bytes())
+    }
+}
+
+/// No UTF-8 text holds this byte, and no table has this number.
+const AFTER_ANY_TEXT: u8 = 0xff;
+
+pub fn all_keys() -> Range<Key> {
+    Key::new()..Key::from_static(&[AFTER_ANY_TEXT])
+}
+
+/// The least key after this one.
+pub fn successor(key: &[u8]) -> Key {
+    [key, &[0]].concat().into()
+}
+
+pub fn alert_batch_key(position: AlertPosition) -> Key {
+    Table::AlertBatches.key(&position.to_be_bytes(), &[])
+}
+
+pub fn request_key(id: RequestId) -> Key {
+    Table::Requests.key(&id.since.to_be_bytes(), &id.random.to_be_bytes())
+}
+
+pub fn request_is_forgotten(since: Seq, snapshot: &Snapshot) -> bool {
+    since.saturating_add(REQUEST_MEMORY) < snapshot.seq
+}
+
+/// Whether no later commit or read can need the row, so that compaction may leave it out.
+pub fn is_obsolete(key: &[u8], snapshot: &Snapshot) -> bool {
+    match key.split_first() {
+        Some((&table, rest)) if table == Table::Files as u8 || table == Table::FailedFiles as u8 => {
+            rest.first_chunk().is_some_and(|id| snapshot.source(SourceId(u32::from_be_bytes(*id))).is_none())
+        }
+        Some((&table, rest)) if table == Table::Requests as u8 => {
+            rest.first_chunk().is_some_and(|since| request_is_forgotten(u64::from_be_bytes(*since), snapshot))
+        }
+        _ => false,
+    }
+}
 
 /// The current version of a log file.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -16,6 +114,23 @@ pub struct FileEntry {
     pub segments: Vec<SegmentId>,
     /// The alert batches that hold matches of this or any earlier version.
     pub alerts: Vec<ObjectId>,
+}
+
+/// A [`FileEntry`] without what its key says.
+type StoredFile = (FileId, FileVersion, FileOutcome, Seq, Vec<SegmentId>, Vec<ObjectId>);
+
+impl FileEntry {
+    pub(crate) fn encode(&self) -> Bytes {
+        let Self { file, outcome, seq, segments, alerts } = self;
+        codec::encode(&(file.id, &file.version, outcome, seq, segments, alerts))
+    }
+
+    pub(crate) fn decode(source: SourceId, row_key: &[u8], value: &[u8]) -> Result<Self, CatalogError> {
+        let key = str::from_utf8(row_key.get(FILE_PREFIX_BYTES..).unwrap_or_default());
+        let key = key.map_err(codec::corrupt)?.to_owned();
+        let (id, version, outcome, seq, segments, alerts): StoredFile = codec::decode(value)?;
+        Ok(Self { file: FileRef { id, source, key, version }, outcome, seq, segments, alerts })
+    }
 }
 
 /// Counts alert batches in commit order, from 1 and without gaps. 0 stands before the first.

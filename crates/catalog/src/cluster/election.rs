@@ -1,0 +1,234 @@
+//! When a node takes over. Losing touch with the leader only makes it watch the head in the bucket:
+//! a leader that still writes there is replaced only by a node that more of the cluster can reach.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::heartbeat;
+use super::members::rank;
+use super::node::{Node, Question};
+use crate::log::{Holder, Office, Swap, View};
+use crate::{CatalogError, leader};
+
+const HEARTBEAT_OVERDUE: Duration = heartbeat::INTERVAL.saturating_add(Duration::from_millis(250));
+/// Two of the leader's renewals.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// For a leader that says itself that it cannot reach the store.
+const PATIENCE_WITH_STORE_TROUBLE: Duration = Duration::from_secs(1);
+/// If the store is slow for us, it may be as slow for the leader, whose writes take longer than reads.
+const PATIENCE_PER_READ_TIME: u32 = 5;
+const READ_TIMES_KEPT: usize = 5;
+/// Candidates stand in waves of 1, 3, 12, 48..., this far apart.
+const WAVE_GAP: Duration = Duration::from_millis(250);
+const POLL_FIRST_WAVES: Duration = Duration::from_millis(150);
+const POLL_LATER_WAVES: Duration = Duration::from_millis(600);
+const FIRST_WAVES: u32 = 3;
+const CANVASS_LIMIT: Duration = Duration::from_millis(400);
+const CANVASS_PAUSE: Duration = Duration::from_secs(2);
+
+/// Asks a node whether it, too, has lost touch with the leader of this epoch.
+#[derive(Serialize, Deserialize)]
+pub struct Canvass {
+    epoch: u64,
+}
+
+impl Question for Canvass {
+    const SERVICE: &'static str = "catalog.canvass";
+    type Answer = ();
+
+    async fn answer(self, node: Arc<Node>) -> Option<()> {
+        (node.office().epoch == self.epoch && in_touch(&node, self.epoch) == Touch::Silent).then_some(())
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Touch {
+    Good,
+    StoreTrouble,
+    Silent,
+}
+
+fn in_touch(node: &Node, epoch: u64) -> Touch {
+    match *node.contact.borrow() {
+        Some(contact) if contact.epoch == epoch && contact.at.elapsed() < HEARTBEAT_OVERDUE => {
+            if contact.store_trouble { Touch::StoreTrouble } else { Touch::Good }
+        }
+        _ => Touch::Silent,
+    }
+}
+
+/// How long the head has stood still, as far as this node has been able to see.
+#[derive(Default)]
+struct Vigil {
+    write: u64,
+    still_for: Duration,
+    read_times: VecDeque<Duration>,
+}
+
+impl Vigil {
+    /// Time that this node spent paused or waiting on the store says nothing about the leader.
+    fn observe(&mut self, write: u64, pause: Duration, read_time: Duration) {
+        if self.read_times.len() == READ_TIMES_KEPT {
+            self.read_times.pop_front();
+        }
+        self.read_times.push_back(read_time);
+        let unchanged = std::mem::replace(&mut self.write, write) == write;
+        self.still_for =
+            if unchanged { self.still_for + pause + read_time.min(pause) } else { Duration::ZERO };
+    }
+
+    fn outlasts(&self, patience: Duration) -> bool {
+        let mut read_times = Vec::from(self.read_times.clone());
+        read_times.sort_unstable();
+        let usual = read_times.get(read_times.len() / 2).copied().unwrap_or_default();
+        self.still_for >= patience + usual * PATIENCE_PER_READ_TIME
+    }
+}
+
+pub async fn run(node: Arc<Node>) {
+    let mut starting = true;
+    loop {
+        let epoch = node.office().epoch;
+        let opening = tokio::select! {
+            biased;
+            () = node.epoch_ends(epoch) => None,
+            view = opening(&node, epoch, std::mem::take(&mut starting)) => Some(view),
+        };
+        let Some(view) = opening.filter(|view| view.head.office.epoch == epoch) else { continue };
+        if let Err(error) = stand(&node, &view).await {
+            tracing::warn!(%error, "cannot lead the catalog");
+            sleep(PATIENCE).await;
+        }
+    }
+}
+
+/// Waits until this node should try to lead, and gives the view whose head it should replace.
+async fn opening(node: &Arc<Node>, epoch: u64, starting: bool) -> Arc<View> {
+    let view = node.replica.view();
+    match &view.head.office.holder {
+        None => node.pause(epoch, wave_delay(node, None)).await,
+        Some(holder) if starting && is_gone(node, holder, epoch).await => return view,
+        Some(holder) => return wait_for_failure(node, epoch, holder).await,
+    }
+    node.replica.confirm().await.unwrap_or(view)
+}
+
+/// Spares a lone node, started again, the wait for its former self.
+async fn is_gone(node: &Arc<Node>, holder: &Holder, epoch: u64) -> bool {
+    let probe = timeout(CANVASS_LIMIT, node.ask(&holder.address, Canvass { epoch }));
+    holder.address == node.me.address || (!holder.renews && matches!(probe.await, Ok(Err(_))))
+}
+
+fn place(node: &Node, leader: Option<&Holder>) -> u32 {
+    rank(&node.members(), leader.map(|holder| &holder.address), &node.me.address) as u32
+}
+
+fn wave(place: u32) -> u32 {
+    place.checked_ilog(4).map_or(0, |power| power + 1)
+}
+
+fn wave_delay(node: &Node, leader: Option<&Holder>) -> Duration {
+    let wave = wave(place(node, leader));
+    let reluctance = if node.is_leaving() { PATIENCE } else { Duration::ZERO };
+    WAVE_GAP * wave + node.jitter(WAVE_GAP * wave.min(1)) + reluctance
+}
+
+async fn wait_for_failure(node: &Arc<Node>, epoch: u64, holder: &Holder) -> Arc<View> {
+    // The first heartbeat to a new leader is on its way.
+    sleep(POLL_FIRST_WAVES).await;
+    loop {
+        while in_touch(node, epoch) == Touch::Good {
+            sleep(POLL_FIRST_WAVES).await;
+        }
+        if let Some(view) = keep_vigil(node, epoch, holder).await {
+            return view;
+        }
+    }
+}
+
+/// `None` if the leader turns out to be well.
+async fn keep_vigil(node: &Arc<Node>, epoch: u64, holder: &Holder) -> Option<Arc<View>> {
+    let (place, delay) = (place(node, Some(holder)), wave_delay(node, Some(holder)));
+    let pause = if wave(place) < FIRST_WAVES { POLL_FIRST_WAVES } else { POLL_LATER_WAVES };
+    let (mut vigil, mut canvass_at) = (Vigil::default(), None);
+    loop {
+        let asked = Instant::now();
+        let read = node.replica.confirm().await;
+        let patience = match in_touch(node, epoch) {
+            Touch::Good => return None,
+            Touch::StoreTrouble => PATIENCE_WITH_STORE_TROUBLE,
+            Touch::Silent => PATIENCE,
+        };
+        let Ok(view) = read else {
+            vigil = Vigil::default();
+            sleep(POLL_LATER_WAVES).await;
+            continue;
+        };
+        vigil.observe(view.head.write, pause, asked.elapsed());
+        if vigil.outlasts(patience + delay) {
+            return Some(view);
+        }
+        let support = view.head.office.holder.as_ref().map_or(0, |holder| holder.support as usize);
+        if support * 2 >= node.members().len() {
+            canvass_at = None;
+        } else if Instant::now() >= *canvass_at.get_or_insert(Instant::now() + delay) {
+            if outnumbers(node, epoch, support).await {
+                return node.replica.confirm().await.ok();
+            }
+            canvass_at = Some(Instant::now() + CANVASS_PAUSE * (place + 1));
+        }
+        sleep(pause).await;
+    }
+}
+
+/// Support must strictly rise with each such takeover, so two parts of a cluster cannot take turns.
+async fn outnumbers(node: &Arc<Node>, epoch: u64, support: usize) -> bool {
+    let members = node.members();
+    let questions = members.iter().map(|member| async { node.ask(&member.address, Canvass { epoch }).await });
+    let mut answers = questions.collect::<FuturesUnordered<_>>();
+    let count = async {
+        let mut backers = 0;
+        while let Some(answer) = answers.next().await {
+            backers += usize::from(matches!(answer, Ok(Some(()))));
+            if backers > support {
+                return true;
+            }
+        }
+        false
+    };
+    timeout(CANVASS_LIMIT, count).await.unwrap_or(false)
+}
+
+async fn stand(node: &Arc<Node>, view: &View) -> Result<(), CatalogError> {
+    let ousted = view.head.office.holder.as_ref().map(|holder| &holder.address);
+    let mut inherited = node.members().to_vec();
+    inherited.retain(|member| Some(&member.address) != ousted || *member == node.me);
+    let holder = Holder {
+        address: node.me.address.clone(),
+        incarnation: node.incarnation,
+        support: inherited.len() as u32,
+        renews: node.has_peers(),
+    };
+    let mut head = view.head.successor(&node.environment);
+    head.office = Office { epoch: view.head.office.epoch + 1, holder: Some(holder) };
+    let swap = tokio::select! {
+        biased;
+        swap = node.replica.bucket.swap_head(Some(&view.etag), &head) => swap?,
+        // This node may be the one that cannot reach the store, and hear of the winner by the feed.
+        () = node.replica.wait_for(|now| now.head.write > view.head.write && now.head.nonce != head.nonce) => Swap::Lost,
+    };
+    if let Swap::Won(stored) = swap {
+        leader::lead(node, *stored, inherited).await?;
+    }
+    // Whoever came first may be out of reach, and must not find this node a lone, silent leader later.
+    if let Some(holder) = &node.replica.confirm().await?.head.office.holder {
+        node.note_peer(&holder.address);
+    }
+    Ok(())
+}

@@ -1,0 +1,178 @@
+//! What a node's catalog tasks share.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use futures::future::OptionFuture;
+use parking_lot::Mutex;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use spoor_model::Environment;
+use spoor_net::{NodeAddress, Services, Transport, call, serve};
+use tokio::sync::{Notify, watch};
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+use super::pins::Pins;
+use super::{Member, election, feed, heartbeat, submit};
+use crate::Config;
+use crate::leader::Leader;
+use crate::log::{Office, Replica};
+
+/// A call that one node makes of another. A node that cannot answer says `None`.
+pub trait Question: Serialize + DeserializeOwned + Send + Sync + 'static {
+    const SERVICE: &'static str;
+    type Answer: Serialize + DeserializeOwned + Send;
+
+    fn answer(self, node: Arc<Node>) -> impl Future<Output = Option<Self::Answer>> + Send;
+}
+
+/// What the last heartbeat to the leader of `epoch` showed.
+#[derive(Clone, Copy, Debug)]
+pub struct Contact {
+    pub epoch: u64,
+    pub at: Instant,
+    pub store_trouble: bool,
+}
+
+pub struct Node {
+    pub me: Member,
+    pub incarnation: u64,
+    pub environment: Environment,
+    pub config: Config,
+    pub transport: Arc<dyn Transport>,
+    pub replica: Arc<Replica>,
+    pub members: watch::Sender<Arc<[Member]>>,
+    pub pins: Pins,
+    pub contact: watch::Sender<Option<Contact>>,
+    pub leading: Mutex<Option<Arc<Leader>>>,
+    pub beat_now: Notify,
+    pub stop: CancellationToken,
+    has_peers: AtomicBool,
+    leaving: AtomicBool,
+}
+
+impl Node {
+    pub fn start(
+        replica: Arc<Replica>,
+        transport: Arc<dyn Transport>,
+        services: &Services,
+        me: Member,
+        environment: Environment,
+        config: Config,
+    ) -> Arc<Self> {
+        let node = Arc::new(Self {
+            members: watch::Sender::new([me.clone()].into()),
+            me,
+            incarnation: environment.random(),
+            environment,
+            config,
+            transport,
+            replica,
+            pins: Pins::default(),
+            contact: watch::Sender::new(None),
+            leading: Mutex::default(),
+            beat_now: Notify::new(),
+            stop: CancellationToken::new(),
+            has_peers: false.into(),
+            leaving: false.into(),
+        });
+        node.offer::<heartbeat::Heartbeat>(services);
+        node.offer::<heartbeat::OldestPin>(services);
+        node.offer::<election::Canvass>(services);
+        node.offer::<submit::Submission>(services);
+        feed::offer(&node, services);
+        node.spawn(heartbeat::run(node.clone()));
+        node.spawn(feed::follow(node.clone()));
+        node.spawn(election::run(node.clone()));
+        node
+    }
+
+    fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.stop.clone().run_until_cancelled_owned(task));
+    }
+
+    fn offer<Q: Question>(self: &Arc<Self>, services: &Services) {
+        let node = Arc::downgrade(self);
+        let handler = move |question: Q| {
+            let node = Weak::upgrade(&node);
+            async move {
+                let node = node.filter(|node| !node.stop.is_cancelled());
+                OptionFuture::from(node.map(|node| question.answer(node))).await.flatten()
+            }
+        };
+        services.register(Q::SERVICE, serve(handler));
+    }
+
+    /// `Err` if the node cannot be reached. It waits for a silent one for ever.
+    pub async fn ask<Q: Question>(
+        self: &Arc<Self>,
+        address: &NodeAddress,
+        question: Q,
+    ) -> Result<Option<Q::Answer>, spoor_net::NetError> {
+        if *address == self.me.address {
+            return Ok(question.answer(self.clone()).await);
+        }
+        call(&*self.transport, address, Q::SERVICE, &question).await
+    }
+
+    /// Gives up when the limit passes or the leader changes.
+    pub async fn ask_leader<Q: Question>(
+        self: &Arc<Self>,
+        question: Q,
+        limit: Duration,
+    ) -> Option<Q::Answer> {
+        let Office { epoch, holder } = self.office();
+        let holder = holder?;
+        tokio::select! {
+            biased;
+            answer = self.ask(&holder.address, question) => answer.ok().flatten(),
+            () = self.pause(epoch, limit) => None,
+        }
+    }
+
+    /// Sleeps, but not past the end of this epoch.
+    pub async fn pause(&self, epoch: u64, limit: Duration) {
+        let _ = tokio::time::timeout(limit, self.epoch_ends(epoch)).await;
+    }
+
+    pub async fn epoch_ends(&self, epoch: u64) {
+        self.replica.wait_for(|view| view.head.office.epoch != epoch).await;
+    }
+
+    pub fn office(&self) -> Office {
+        self.replica.view().head.office.clone()
+    }
+
+    pub fn leader(&self) -> Option<Arc<Leader>> {
+        self.leading.lock().clone()
+    }
+
+    pub fn members(&self) -> Arc<[Member]> {
+        self.members.borrow().clone()
+    }
+
+    pub fn has_peers(&self) -> bool {
+        self.has_peers.load(Relaxed)
+    }
+
+    pub fn note_peer(&self, address: &NodeAddress) {
+        if *address != self.me.address {
+            self.has_peers.store(true, Relaxed);
+        }
+    }
+
+    pub fn is_leaving(&self) -> bool {
+        self.leaving.load(Relaxed)
+    }
+
+    pub fn begin_leaving(&self) {
+        self.leaving.store(true, Relaxed);
+    }
+
+    /// A random part of `span`, to keep nodes out of step.
+    pub fn jitter(&self, span: Duration) -> Duration {
+        span * (self.environment.random() % 1_024) as u32 / 1_024
+    }
+}

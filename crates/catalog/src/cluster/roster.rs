@@ -1,0 +1,173 @@
+//! The leader's account of who is alive and what they pin. It lives only in memory.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use spoor_model::Seq;
+use spoor_net::NodeAddress;
+use tokio::time::Instant;
+
+use super::Member;
+
+/// A node that has been silent this long no longer counts as following the leader.
+const SUPPORT_LAPSE: Duration = Duration::from_millis(1_500);
+const MEMBERSHIP_LAPSE: Duration = Duration::from_secs(3);
+const CHANGES_KEPT: usize = 1_024;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    pub member: Member,
+    /// False once the node is draining.
+    pub listed: bool,
+    /// The node uses no snapshot before this.
+    pub floor: Seq,
+}
+
+/// An address with its cores, or with none if it has left.
+type Change = (NodeAddress, Option<u32>);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct News {
+    pub version: u64,
+    /// Whether the changes apply to an empty list rather than to the asker's.
+    from_nothing: bool,
+    changes: Vec<Change>,
+}
+
+impl News {
+    /// `None` if the list stays as it is.
+    pub fn applied_to(self, members: &[Member]) -> Option<Vec<Member>> {
+        if self.changes.is_empty() && !self.from_nothing {
+            return None;
+        }
+        let kept = members.iter().filter(|_| !self.from_nothing);
+        let mut list: BTreeMap<_, _> =
+            kept.map(|member| (member.address.clone(), Some(member.cores))).collect();
+        list.extend(self.changes);
+        Some(
+            list.into_iter().filter_map(|(address, cores)| Some(Member { address, cores: cores? })).collect(),
+        )
+    }
+}
+
+struct Presence {
+    listed_cores: Option<u32>,
+    floor: Seq,
+    heard: Instant,
+}
+
+pub struct Roster {
+    nodes: BTreeMap<NodeAddress, Presence>,
+    version: u64,
+    /// The last of these made `version`.
+    changes: VecDeque<Change>,
+    pin_lease: Duration,
+    /// Until then, a node may hold a pin that only an earlier leader heard of.
+    pins_known_from: Instant,
+}
+
+impl Roster {
+    /// `inherited` stay listed until they have had time to report, so that duties stay where they are.
+    pub fn new(inherited: Vec<Member>, first_leader: bool, pin_lease: Duration, now: Instant) -> Self {
+        let presence = |cores| Presence { listed_cores: Some(cores), floor: 0, heard: now };
+        Self {
+            nodes: inherited.into_iter().map(|member| (member.address, presence(member.cores))).collect(),
+            version: 0,
+            changes: VecDeque::new(),
+            pin_lease,
+            pins_known_from: if first_leader { now } else { now + pin_lease },
+        }
+    }
+
+    pub fn hear(&mut self, Report { member, listed, floor }: Report, now: Instant) {
+        let listed_cores = listed.then_some(member.cores);
+        let before = self.nodes.insert(member.address.clone(), Presence { listed_cores, floor, heard: now });
+        if before.and_then(|before| before.listed_cores) != listed_cores {
+            self.record((member.address, listed_cores));
+        }
+    }
+
+    pub fn expire(&mut self, now: Instant) {
+        let silent = self.nodes.iter_mut().filter(|(_, node)| now - node.heard > MEMBERSHIP_LAPSE);
+        let left = silent.filter_map(|(address, node)| node.listed_cores.take().map(|_| address.clone()));
+        for address in left.collect::<Vec<_>>() {
+            self.record((address, None));
+        }
+        self.nodes.retain(|_, node| node.listed_cores.is_some() || now - node.heard <= self.pin_lease);
+    }
+
+    fn record(&mut self, change: Change) {
+        self.version += 1;
+        if self.changes.len() == CHANGES_KEPT {
+            self.changes.pop_front();
+        }
+        self.changes.push_back(change);
+    }
+
+    pub fn news_since(&self, known: Option<u64>) -> News {
+        let missed = known.and_then(|known| self.version.checked_sub(known));
+        let first_missed = missed.and_then(|missed| self.changes.len().checked_sub(missed as usize));
+        let changes = match first_missed {
+            Some(first) => self.changes.range(first..).cloned().collect(),
+            None => self.nodes.iter().map(|(address, node)| (address.clone(), node.listed_cores)).collect(),
+        };
+        News { version: self.version, from_nothing: first_missed.is_none(), changes }
+    }
+
+    pub fn support(&self, now: Instant) -> u32 {
+        self.nodes.values().filter(|node| now - node.heard <= SUPPORT_LAPSE).count() as u32
+    }
+
+    pub fn oldest_pin(&self, now: Instant) -> Option<Seq> {
+        self.nodes.values().map(|node| node.floor).min().filter(|_| now >= self.pins_known_from)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LEASE: Duration = Duration::from_secs(30);
+
+    fn report(address: &str, floor: Seq) -> Report {
+        Report { member: Member { address: address.into(), cores: 2 }, listed: true, floor }
+    }
+
+    #[test]
+    fn a_silent_node_leaves_the_list_long_before_its_pins_lapse() {
+        let start = Instant::now();
+        let mut roster = Roster::new(Vec::new(), true, LEASE, start);
+        roster.hear(report("a", 9), start);
+        roster.hear(report("b", 4), start);
+        let news = roster.news_since(None);
+        let (version, both) = (news.version, news.applied_to(&[]).unwrap());
+        assert_eq!(roster.news_since(Some(version)).applied_to(&both), None);
+
+        for (seconds, pin) in [(4, 4), (31, 9)] {
+            let now = start + Duration::from_secs(seconds);
+            roster.hear(report("a", 9), now);
+            roster.expire(now);
+            assert_eq!(roster.news_since(Some(version)).applied_to(&both).unwrap(), both[..1]);
+            assert_eq!((roster.support(now), roster.oldest_pin(now)), (1, Some(pin)));
+        }
+    }
+
+    #[test]
+    fn a_new_leader_knows_the_pins_only_after_a_lease() {
+        let start = Instant::now();
+        let mut roster = Roster::new(Vec::new(), false, LEASE, start);
+        roster.hear(report("a", 9), start);
+        assert_eq!(roster.oldest_pin(start + LEASE / 2), None);
+        assert_eq!(roster.oldest_pin(start + LEASE), Some(9));
+    }
+
+    #[test]
+    fn a_node_that_missed_too_much_gets_the_whole_list() {
+        let now = Instant::now();
+        let mut roster = Roster::new(Vec::new(), true, LEASE, now);
+        (0..2_000).for_each(|number| roster.hear(report(&number.to_string(), 0), now));
+        let stale = [report("gone", 0).member];
+        assert_eq!(roster.news_since(Some(1)).applied_to(&stale).unwrap().len(), 2_000);
+    }
+}

@@ -1,0 +1,76 @@
+//! Getting a command to whichever node leads, until one answers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+use super::node::{Node, Question};
+use crate::leader::Answer;
+use crate::state::{Request, RequestId, Verdict};
+use crate::{Command, CommitError, Committed};
+
+const ATTEMPT_LIMIT: Duration = Duration::from_secs(10);
+const RETRY_PAUSE_FIRST: Duration = Duration::from_millis(20);
+const RETRY_PAUSE_MAX: Duration = Duration::from_secs(1);
+/// How long the feed gets to bring an acknowledged commit before the bucket is asked.
+const FEED_ALLOWANCE: Duration = Duration::from_millis(50);
+
+#[derive(Serialize, Deserialize)]
+pub struct Submission(Request);
+
+impl Question for Submission {
+    const SERVICE: &'static str = "catalog.commit";
+    type Answer = Result<Answer, String>;
+
+    async fn answer(self, node: Arc<Node>) -> Option<Self::Answer> {
+        node.leader()?.submit(&node, self.0).await.map_err(|error| error.to_string()).transpose()
+    }
+}
+
+impl Node {
+    pub async fn commit(self: &Arc<Self>, command: Command) -> Result<Committed, CommitError> {
+        let mut trouble = "no leader answered".to_owned();
+        let attempts = timeout(self.config.commit_timeout, self.submit(command, &mut trouble));
+        match self.stop.run_until_cancelled(attempts).await {
+            Some(Ok(verdict)) => Ok(verdict?),
+            Some(Err(_)) => Err(CommitError::Unknown(trouble)),
+            None => Err(CommitError::Unknown("this node is stopping".into())),
+        }
+    }
+
+    async fn submit(self: &Arc<Self>, command: Command, trouble: &mut String) -> Verdict {
+        let id = RequestId { since: self.replica.view().head.seq, random: self.environment.random() };
+        let mut request = Request { id, resent: false, command: Arc::new(command) };
+        let mut pause = RETRY_PAUSE_FIRST;
+        loop {
+            let epoch = self.office().epoch;
+            match self.ask_leader(Submission(request.clone()), ATTEMPT_LIMIT).await {
+                Some(Ok(Answer { verdict, write })) => {
+                    self.catch_up(write).await;
+                    return verdict;
+                }
+                Some(Err(cause)) => *trouble = cause,
+                None => {}
+            }
+            request.resent = true;
+            self.pause(epoch, pause).await;
+            pause = (pause * 2).min(RETRY_PAUSE_MAX);
+        }
+    }
+
+    async fn catch_up(&self, write: u64) {
+        let ask_bucket = async {
+            loop {
+                sleep(FEED_ALLOWANCE).await;
+                let _ = self.replica.confirm().await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = self.replica.wait_for(|view| view.head.write >= write) => {}
+            () = ask_bucket => {}
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! The envelope around everything that the catalog stores: version, checksum and compression.
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::CatalogError;
+
+const MAGIC: [u8; 3] = *b"SPC";
+const VERSION: u8 = 1;
+/// Magic, version, checksum of the rest, uncompressed length.
+const HEADER_BYTES: usize = 12;
+const ZSTD_LEVEL: i32 = 1;
+
+pub fn encode(value: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(value).expect("catalog types have no value that fails to encode").into()
+}
+
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, CatalogError> {
+    postcard::from_bytes(bytes).map_err(corrupt)
+}
+
+pub fn seal(value: &impl Serialize) -> Bytes {
+    let plain = encode(value);
+    let length = u32::try_from(plain.len()).expect("no catalog object comes near 4 GiB").to_le_bytes();
+    let packed = zstd::bulk::compress(&plain, ZSTD_LEVEL).expect("zstd compresses any input");
+    let mut checksum = crc32fast::Hasher::new();
+    checksum.update(&length);
+    checksum.update(&packed);
+    [&MAGIC[..], &[VERSION], &checksum.finalize().to_le_bytes(), &length, &packed].concat().into()
+}
+
+pub fn unseal<T: DeserializeOwned>(sealed: &[u8]) -> Result<T, CatalogError> {
+    decode(&unpack(sealed)?)
+}
+
+/// The encoded value, for callers that decode it without copying.
+pub fn unpack(sealed: &[u8]) -> Result<Bytes, CatalogError> {
+    if sealed.len() < HEADER_BYTES || sealed[..3] != MAGIC {
+        return Err(corrupt("an object is not in the catalog's format"));
+    }
+    if sealed[3] != VERSION {
+        return Err(corrupt(format!("an object has format {}; this Spoor reads {VERSION}", sealed[3])));
+    }
+    let word = |at: usize| u32::from_le_bytes([sealed[at], sealed[at + 1], sealed[at + 2], sealed[at + 3]]);
+    if word(4) != crc32fast::hash(&sealed[8..]) {
+        return Err(corrupt("an object fails its checksum"));
+    }
+    zstd::bulk::decompress(&sealed[HEADER_BYTES..], word(8) as usize).map(Bytes::from).map_err(corrupt)
+}
+
+pub fn corrupt(cause: impl ToString) -> CatalogError {
+    CatalogError::Corrupt(cause.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_flipped_bit_or_cut_is_an_error() {
+        let value = vec!["some text".to_owned(); 9];
+        let sealed = seal(&value);
+        assert_eq!(unseal::<Vec<String>>(&sealed).unwrap(), value);
+        for bit in 0..sealed.len() * 8 {
+            let mut damaged = sealed.to_vec();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            assert!(unseal::<Vec<String>>(&damaged).is_err(), "bit {bit}");
+            assert!(unseal::<Vec<String>>(&sealed[..bit / 8]).is_err());
+        }
+    }
+}

@@ -1,0 +1,214 @@
+//! The leader's background work: log chunks, checkpoints, compactions, and deleting what they replace.
+//! Each job only writes new objects. It takes effect when the next head names them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use spoor_model::Seq;
+use spoor_store::Path;
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+use crate::cluster::Node;
+use crate::ledger::{RunRef, RunWriter, choose_compaction, compact};
+use crate::log::{CheckpointRef, ChunkRef, Group, Head, Layout, Name, View};
+use crate::{CatalogError, Config, codec};
+
+const COMPACTIONS_AT_ONCE: usize = 3;
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(2);
+/// The newest groups stay in the head although a chunk has them, so that one read of it serves a
+/// replica that is a few writes behind.
+const SPARE_GROUPS: usize = 6;
+const TAIL_CHUNKS_MAX: usize = 8;
+/// A large snapshot is worth writing less often, but the head must not list chunks without end.
+const CHECKPOINT_DELAY_MAX: usize = 4;
+
+enum Job {
+    Chunk,
+    Checkpoint,
+    Compaction(Vec<RunRef>),
+    Sweep,
+}
+
+enum Product {
+    Chunk(ChunkRef),
+    Checkpoint(CheckpointRef, Option<RunRef>),
+    Compaction(Vec<RunRef>, Option<RunRef>),
+    Listing(Vec<(Name, Path)>),
+}
+
+pub struct Housekeeping {
+    node: Arc<Node>,
+    epoch: u64,
+    /// Dropping these stops them.
+    tasks: JoinSet<(Name, Option<Product>)>,
+    /// By the name of the objects that each may write.
+    jobs: BTreeMap<Name, Job>,
+    /// What the last sweep found unnamed. Waiting one round spares readers of older heads a retry.
+    condemned: Vec<(Name, Path)>,
+    last_sweep: Instant,
+}
+
+impl Housekeeping {
+    pub fn new(node: Arc<Node>, epoch: u64) -> Self {
+        let (tasks, jobs, condemned) = Default::default();
+        Self { node, epoch, tasks, jobs, condemned, last_sweep: Instant::now() }
+    }
+
+    /// The layout with the finished jobs' objects, if there are any. The caller must write it, or stop
+    /// leading, before it calls [`Self::start_work`].
+    pub fn finished_work(&mut self, current: &Layout) -> Option<Layout> {
+        let mut layout = current.clone();
+        while let Some(ended) = self.tasks.try_join_next() {
+            let (name, product) = ended.ok()?;
+            self.jobs.remove(&name);
+            match product {
+                Some(Product::Chunk(chunk)) => layout.chunks.push(chunk),
+                Some(Product::Checkpoint(checkpoint, run)) => {
+                    layout.checkpoint = Some(checkpoint);
+                    layout.runs.extend(run);
+                }
+                Some(Product::Compaction(inputs, output)) => {
+                    if let Some(start) = layout.runs.iter().position(|run| *run == inputs[0]) {
+                        layout.runs.splice(start..start + inputs.len(), output);
+                    }
+                }
+                Some(Product::Listing(unnamed)) => self.condemned = unnamed,
+                None => {}
+            }
+        }
+        let checkpointed = layout.checkpoint_seq();
+        layout.chunks.retain(|chunk| chunk.last > checkpointed);
+        Some(layout).filter(|layout| layout != current)
+    }
+
+    pub fn trim_tail(&self, head: &mut Head) {
+        let mut bytes = size(&head.tail);
+        let (stored, limit) = (head.layout.seq(), self.node.config.chunk_bytes * TAIL_CHUNKS_MAX);
+        while head.tail.first().is_some_and(|oldest| oldest.last <= stored)
+            && (head.tail.len() > SPARE_GROUPS || bytes > limit)
+        {
+            let oldest = head.tail.remove(0);
+            bytes -= oldest.sealed.len();
+            head.tail_after = oldest.last;
+        }
+    }
+
+    /// `view` is of the head that this leader last wrote.
+    pub fn start_work(&mut self, view: &Arc<View>) {
+        let (node, layout) = (self.node.clone(), &view.head.layout);
+        let unstored = view.head.groups_after(layout.seq());
+        if size(unstored) >= node.config.chunk_bytes && !self.is_running(|job| matches!(job, Job::Chunk)) {
+            let (groups, last) = (unstored.to_vec(), view.head.seq);
+            self.start(Job::Chunk, |node, name| write_chunk(node, name, groups, last));
+        }
+        if checkpoint_is_due(layout, &node.config) && !self.is_running(|job| matches!(job, Job::Checkpoint)) {
+            self.start(Job::Checkpoint, |node, name| write_checkpoint(node, name, view.clone()));
+        }
+        self.start_compaction(view);
+        if self.last_sweep.elapsed() >= node.config.sweep_interval
+            && !self.is_running(|job| matches!(job, Job::Sweep))
+        {
+            self.last_sweep = Instant::now();
+            let keep = layout.names().chain(self.jobs.keys().copied()).collect();
+            let condemned = std::mem::take(&mut self.condemned);
+            self.start(Job::Sweep, |node, name| sweep(node, name.epoch, keep, condemned));
+        }
+    }
+
+    fn start_compaction(&mut self, view: &Arc<View>) {
+        let busy = self
+            .jobs
+            .values()
+            .filter_map(|job| if let Job::Compaction(inputs) = job { Some(inputs) } else { None });
+        let busy: Vec<_> = busy.collect();
+        let runs = &view.head.layout.runs;
+        let idle_from = runs
+            .iter()
+            .rposition(|run| busy.iter().any(|inputs| inputs.contains(run)))
+            .map_or(0, |last| last + 1);
+        let rows: Vec<_> = runs[idle_from..].iter().map(|run| run.rows).collect();
+        let Some(chosen) = choose_compaction(&rows).filter(|_| busy.len() < COMPACTIONS_AT_ONCE) else {
+            return;
+        };
+        let chosen = idle_from + chosen.start..idle_from + chosen.end;
+        let (inputs, open) = (runs[chosen.clone()].to_vec(), view.runs[chosen.clone()].to_vec());
+        let snapshot = view.state.snapshot.clone();
+        self.start(Job::Compaction(inputs.clone()), |node, name| async move {
+            let writer = RunWriter::new(&node.replica.bucket, name, node.config.ledger_block_bytes);
+            Ok(Product::Compaction(inputs, compact(open, chosen.start == 0, &snapshot, writer).await?))
+        });
+    }
+
+    fn is_running(&self, kind: impl Fn(&Job) -> bool) -> bool {
+        self.jobs.values().any(kind)
+    }
+
+    fn start<F>(&mut self, job: Job, work: impl FnOnce(Arc<Node>, Name) -> F)
+    where
+        F: Future<Output = Result<Product, CatalogError>> + Send + 'static,
+    {
+        let name = Name::new(&self.node.environment, self.epoch);
+        self.jobs.insert(name, job);
+        self.tasks.spawn(work(self.node.clone(), name).then(move |outcome| async move {
+            if let Err(error) = &outcome {
+                tracing::warn!(%error, "the catalog's housekeeping failed, and will be tried again");
+                tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
+            }
+            (name, outcome.ok())
+        }));
+    }
+}
+
+fn size(groups: &[Group]) -> usize {
+    groups.iter().map(|group| group.sealed.len()).sum()
+}
+
+fn checkpoint_is_due(layout: &Layout, config: &Config) -> bool {
+    let logged: u64 = layout.chunks.iter().map(|chunk| chunk.bytes).sum();
+    let enough = (config.chunks_per_checkpoint * config.chunk_bytes) as u64;
+    logged >= enough.max(layout.checkpoint.map_or(0, |checkpoint| checkpoint.bytes))
+        || layout.chunks.len() >= config.chunks_per_checkpoint * CHECKPOINT_DELAY_MAX
+}
+
+async fn write_chunk(
+    node: Arc<Node>,
+    name: Name,
+    groups: Vec<Group>,
+    last: Seq,
+) -> Result<Product, CatalogError> {
+    let sealed = codec::seal(&groups);
+    let chunk = ChunkRef { name, last, bytes: sealed.len() as u64 };
+    node.replica.bucket.put(name, 0, sealed).await?;
+    Ok(Product::Chunk(chunk))
+}
+
+async fn write_checkpoint(node: Arc<Node>, name: Name, view: Arc<View>) -> Result<Product, CatalogError> {
+    let bucket = &node.replica.bucket;
+    let run = async {
+        let mut writer = RunWriter::new(bucket, name, node.config.ledger_block_bytes);
+        for (key, (_, value)) in &view.state.recent_rows {
+            writer.push((key.clone(), value.clone())).await?;
+        }
+        writer.finish().await
+    };
+    let (checkpoint, run) =
+        futures::future::try_join(bucket.put_checkpoint(name, &view.state.snapshot), run).await?;
+    Ok(Product::Checkpoint(checkpoint, run))
+}
+
+/// An object that was listed earlier, and is now neither named nor being written, can never be named:
+/// earlier leaders are fenced, and this one has given it up. That holds even if this one is fenced too.
+async fn sweep(
+    node: Arc<Node>,
+    epoch: u64,
+    keep: BTreeSet<Name>,
+    condemned: Vec<(Name, Path)>,
+) -> Result<Product, CatalogError> {
+    let unnamed = |(name, _): &(Name, Path)| name.epoch <= epoch && !keep.contains(name);
+    let bucket = &node.replica.bucket;
+    bucket.delete(condemned.into_iter().filter(unnamed).map(|(_, path)| path).collect()).await;
+    Ok(Product::Listing(bucket.list().await?.into_iter().filter(unnamed).collect()))
+}

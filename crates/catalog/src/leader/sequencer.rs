@@ -1,0 +1,202 @@
+//! The leader's loop. Each turn writes at most one head.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until};
+
+use super::housekeeping::Housekeeping;
+use super::{Answer, Leader, Proposal, Reply};
+use crate::CatalogError;
+use crate::cluster::Node;
+use crate::log::{Group, Head, Office, Swap, View};
+use crate::state::{Commit, Decision, Verdict, decide};
+
+const TICK: Duration = Duration::from_millis(100);
+/// How often an idle leader shows in the bucket that it is alive, or a lone one checks that it leads.
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
+/// Bounds the head, and the time that one turn takes.
+const CHANGES_PER_WRITE_MAX: usize = 8_192;
+const STALLED_WRITE_PROBE: Duration = Duration::from_millis(400);
+/// After this, reads that still work no longer excuse a write that does not.
+const STALLED_WRITE_LIMIT: Duration = Duration::from_secs(10);
+/// A leader that writes without a break wins every race for the head. One that has lost most of its
+/// followers therefore leaves gaps, for as long as they could need to replace it.
+const MINORITY_WRITE_GAP: Duration = Duration::from_millis(600);
+const MINORITY_COURTESY: Duration = Duration::from_secs(10);
+
+struct Sequencer<'a> {
+    node: &'a Arc<Node>,
+    leader: &'a Leader,
+    queue: mpsc::Receiver<Proposal>,
+    housekeeping: Housekeeping,
+    last_exchange: Instant,
+    peak_support: u32,
+    majority_seen: Instant,
+}
+
+pub async fn run(
+    node: &Arc<Node>,
+    leader: &Leader,
+    queue: mpsc::Receiver<Proposal>,
+) -> Result<(), CatalogError> {
+    let (housekeeping, now) = (Housekeeping::new(node.clone(), leader.epoch), Instant::now());
+    let mut sequencer = Sequencer {
+        node,
+        leader,
+        queue,
+        housekeeping,
+        last_exchange: now,
+        peak_support: 0,
+        majority_seen: now,
+    };
+    let mut ticks = interval(TICK);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        let first = tokio::select! {
+            biased;
+            _ = ticks.tick() => {
+                sequencer.take_attendance();
+                None
+            }
+            () = leader.resign.cancelled() => None,
+            proposal = sequencer.queue.recv() => proposal,
+        };
+        if !sequencer.turn(first).await? {
+            return Ok(());
+        }
+    }
+}
+
+impl Sequencer<'_> {
+    fn take_attendance(&self) {
+        self.leader.roster.lock().expire(Instant::now());
+    }
+
+    /// Whether this node still leads.
+    async fn turn(&mut self, first: Option<Proposal>) -> Result<bool, CatalogError> {
+        let support = self.leader.roster.lock().support(Instant::now());
+        if self.is_in_minority(support) {
+            sleep_until(self.last_exchange + MINORITY_WRITE_GAP).await;
+        }
+        let view = self.node.replica.view();
+        if view.head.office.epoch != self.leader.epoch {
+            return Ok(false);
+        }
+        let (commits, waiting) = self.decide_waiting(&view, first);
+        let resigning = self.leader.resign.is_cancelled();
+        let office = self.office(&view.head.office, support, resigning);
+        let layout = self.housekeeping.finished_work(&view.head.layout);
+        let overdue = self.last_exchange.elapsed() >= RENEWAL_INTERVAL;
+        let renewal = overdue && self.node.has_peers();
+
+        if !commits.is_empty() || layout.is_some() || renewal || is_news(&view.head.office, &office) {
+            let mut head = Head { office, ..view.head.successor(&self.node.environment) };
+            head.layout = layout.unwrap_or(head.layout);
+            head.seq += commits.len() as u64;
+            head.tail.extend(Group::of(&commits));
+            self.housekeeping.trim_tail(&mut head);
+            let Swap::Won(stored) = self.write(&view, &head).await? else { return Ok(false) };
+            self.node.replica.absorb(*stored).await?;
+            self.last_exchange = Instant::now();
+        } else if !waiting.is_empty() {
+            // A verdict that changes nothing must still not come from a leader that has been replaced.
+            if self.node.replica.confirm().await?.head.write != view.head.write {
+                return Ok(false);
+            }
+        } else if overdue {
+            self.node.replica.confirm_in_background();
+            self.last_exchange = Instant::now();
+        }
+
+        let view = self.node.replica.view();
+        for (reply, verdict) in waiting {
+            let _ = reply.send(Reply::Answered(Answer { verdict, write: view.head.write }));
+        }
+        let leading = view.head.office.epoch == self.leader.epoch;
+        if leading {
+            self.housekeeping.start_work(&view);
+        }
+        Ok(leading)
+    }
+
+    fn decide_waiting(
+        &mut self,
+        view: &View,
+        mut first: Option<Proposal>,
+    ) -> (Vec<Commit>, Vec<(oneshot::Sender<Reply>, Verdict)>) {
+        let (mut state, now) = (view.state.clone(), self.node.environment.now());
+        let (mut commits, mut waiting, mut changes) = (Vec::new(), Vec::new(), 0);
+        while changes < CHANGES_PER_WRITE_MAX
+            && let Some(Proposal { request, facts, reply }) =
+                first.take().or_else(|| self.queue.try_recv().ok())
+        {
+            changes += 1;
+            match decide(&state, &facts, &request, now) {
+                Decision::Need(_) => drop(reply.send(Reply::Outdated(request))),
+                Decision::Failed(error) => drop(reply.send(Reply::Failed(error))),
+                Decision::Decided(verdict, commit) => {
+                    if let Some(commit) = commit {
+                        state.apply(&commit).expect("a commit applies to the state it was decided on");
+                        changes += commit.changes.len();
+                        commits.push(commit);
+                    }
+                    waiting.push((reply, verdict));
+                }
+            }
+        }
+        (commits, waiting)
+    }
+
+    fn is_in_minority(&mut self, support: u32) -> bool {
+        if support * 2 >= self.peak_support {
+            (self.peak_support, self.majority_seen) = (self.peak_support.max(support), Instant::now());
+        } else if self.majority_seen.elapsed() > MINORITY_COURTESY {
+            self.peak_support = support;
+        }
+        support * 2 < self.peak_support
+    }
+
+    fn office(&self, current: &Office, support: u32, resigning: bool) -> Office {
+        if resigning {
+            return Office { epoch: current.epoch + 1, holder: None };
+        }
+        let mut office = current.clone();
+        if let Some(holder) = &mut office.holder {
+            (holder.support, holder.renews) = (support, self.node.has_peers());
+        }
+        office
+    }
+
+    /// While the write is slow, reads show whether the store is slow or out of this node's reach.
+    async fn write(&self, view: &View, head: &Head) -> Result<Swap, CatalogError> {
+        let (replica, started) = (&self.node.replica, Instant::now());
+        let silent_since = |since| *self.leader.store_silent_since.lock() = since;
+        let probe = async {
+            loop {
+                sleep(STALLED_WRITE_PROBE).await;
+                self.take_attendance();
+                if replica.confirm().await.is_ok() && started.elapsed() < STALLED_WRITE_LIMIT {
+                    silent_since(Some(Instant::now()));
+                }
+            }
+        };
+        silent_since(Some(started));
+        let swap = tokio::select! {
+            biased;
+            swap = replica.bucket.swap_head(Some(&view.etag), head) => swap,
+            never = probe => never,
+        };
+        silent_since(None);
+        swap
+    }
+}
+
+/// Whether followers should not have to wait for the next renewal to learn of it.
+fn is_news(old: &Office, new: &Office) -> bool {
+    match (&old.holder, &new.holder) {
+        (Some(old), Some(new)) => new.renews != old.renews || new.support * 2 < old.support,
+        _ => true,
+    }
+}

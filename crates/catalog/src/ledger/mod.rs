@@ -1,0 +1,16 @@
+//! The large part of the catalog: immutable sorted runs that any node can read.
+//!
+//! A run is blocks of rows. Each *partition* of blocks has a filter and a list of its blocks, and the
+//! run's index lists the partitions. So a node holds only the parts that its lookups touch.
+
+mod compaction;
+mod filter;
+mod reader;
+mod run;
+mod scan;
+mod writer;
+
+pub use compaction::{choose_compaction, compact};
+pub use reader::Ledger;
+pub use run::{Cache, Run, RunRef};
+pub use writer::RunWriter;

@@ -1,0 +1,197 @@
+//! Reading the ledger: recent rows in memory, over the runs.
+
+use std::collections::BTreeSet;
+use std::ops::{Bound, Range};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::stream::{self, BoxStream, FuturesUnordered};
+use futures::{StreamExt, TryStreamExt};
+use spoor_model::{ObjectId, ObjectKind, SourceId};
+
+use super::filter;
+use super::scan::{self, Blocks};
+use crate::log::{Replica, View};
+use crate::state::rows::{self, Key, Table};
+use crate::{AlertPosition, CatalogError, FileEntry, RecordedBatch, Snapshot, codec};
+
+const LOOKUPS_IN_FLIGHT: usize = 256;
+
+/// The files and alert batches that the catalog has recorded. Reads see at least [`Self::snapshot`]'s
+/// commits; one that outlasts a compaction moves on to a newer ledger.
+#[derive(Clone)]
+pub struct Ledger {
+    replica: Arc<Replica>,
+    view: Arc<View>,
+}
+
+impl Ledger {
+    pub(crate) fn new(replica: Arc<Replica>, view: Arc<View>) -> Self {
+        Self { replica, view }
+    }
+
+    pub fn snapshot(&self) -> &Arc<Snapshot> {
+        &self.view.state.snapshot
+    }
+
+    pub async fn file(&self, source: SourceId, key: &str) -> Result<Option<FileEntry>, CatalogError> {
+        let key = Table::Files.file_key(source, key);
+        self.get(&key).await?.map(|value| FileEntry::decode(source, &key, &value)).transpose()
+    }
+
+    /// In byte order of key, as S3 lists.
+    pub fn files(
+        &self,
+        source: SourceId,
+        keys: (Bound<&str>, Bound<&str>),
+    ) -> BoxStream<'static, Result<FileEntry, CatalogError>> {
+        self.values(Table::Files.file_range(source, keys), move |key, value| {
+            FileEntry::decode(source, key, value)
+        })
+    }
+
+    /// Reads only the failed files, however many others there are.
+    pub fn failed_files(&self, source: SourceId) -> BoxStream<'static, Result<FileEntry, CatalogError>> {
+        if self.snapshot().source(source).is_none_or(|state| state.totals.files_failed == 0) {
+            return stream::empty().boxed();
+        }
+        let keys = Table::FailedFiles.file_range(source, (Bound::Unbounded, Bound::Unbounded));
+        self.values(keys, move |key, value| FileEntry::decode(source, key, value))
+    }
+
+    /// In commit order, up to the snapshot's [`Snapshot::alert_position`].
+    pub fn alert_batches(
+        &self,
+        after: AlertPosition,
+    ) -> BoxStream<'static, Result<RecordedBatch, CatalogError>> {
+        let last = self.snapshot().alert_position();
+        let keys = rows::alert_batch_key(after.min(last) + 1)..rows::alert_batch_key(last + 1);
+        // Positions only rise, so a reader that keeps up never needs the runs.
+        if self.view.state.recent_rows.contains_key(&keys.start) {
+            let recent = recent_rows(&self.view, keys).into_iter().filter_map(|(_, value)| value);
+            return stream::iter(recent).map(|value| codec::decode(&value)).boxed();
+        }
+        self.values(keys, |_, value| codec::decode(value))
+    }
+
+    /// Those of `candidates` that the catalog does not name, live or retired, and never can, because
+    /// they were born before the upload fence. The answer is safe however stale this ledger is.
+    pub async fn orphans(
+        &self,
+        kind: ObjectKind,
+        candidates: &[ObjectId],
+    ) -> Result<Vec<ObjectId>, CatalogError> {
+        let snapshot = self.snapshot();
+        let mut orphans = candidates.to_vec();
+        orphans.retain(|object| object.born < snapshot.upload_fence());
+        let mut named: BTreeSet<ObjectId> = match kind {
+            ObjectKind::Segment => snapshot.segments().flat_map(|live| &live.meta.objects).copied().collect(),
+            ObjectKind::Blob => {
+                snapshot.registers("").flat_map(|(_, register)| &register.blobs).copied().collect()
+            }
+            ObjectKind::Alerts => {
+                // In key order, so that neighbours share a block.
+                let sorted = BTreeSet::from_iter(orphans.iter().copied());
+                let keys: Vec<_> =
+                    sorted.iter().map(|object| Table::AlertObjects.object_key(*object)).collect();
+                sorted
+                    .into_iter()
+                    .zip(self.get_all(keys).await?)
+                    .filter_map(|(object, row)| row.1.map(|_| object))
+                    .collect()
+            }
+        };
+        named.extend(
+            snapshot.retired().filter(|retired| retired.kind == kind).flat_map(|retired| &retired.objects),
+        );
+        orphans.retain(|object| !named.contains(object));
+        Ok(orphans)
+    }
+
+    /// In the order of `keys`.
+    pub(crate) async fn get_all(&self, keys: Vec<Key>) -> Result<Vec<rows::Row>, CatalogError> {
+        let lookups = stream::iter(keys).map(|key| async { self.get(&key).await.map(|value| (key, value)) });
+        lookups.buffered(LOOKUPS_IN_FLIGHT).try_collect().await
+    }
+
+    async fn get(&self, key: &Key) -> Result<Option<Bytes>, CatalogError> {
+        let mut view = self.view.clone();
+        loop {
+            match get(&view, key).await {
+                Err(error) => view = outlive(&self.replica, &view, error).await?,
+                found => return found,
+            }
+        }
+    }
+
+    /// The rows as of exactly this ledger's commit, or an error.
+    pub(crate) fn exact_rows(&self) -> Blocks {
+        scan(&self.view, rows::all_keys())
+    }
+
+    fn values<T: Send + 'static>(
+        &self,
+        keys: Range<Key>,
+        decode: impl Fn(&[u8], &[u8]) -> Result<T, CatalogError> + Copy + Send + 'static,
+    ) -> BoxStream<'static, Result<T, CatalogError>> {
+        let start = (scan(&self.view, keys.clone()), keys, self.clone());
+        let blocks = stream::try_unfold(start, |(mut blocks, mut keys, mut ledger)| async move {
+            tokio::task::coop::consume_budget().await;
+            loop {
+                match blocks.try_next().await {
+                    Ok(None) => return Ok::<_, CatalogError>(None),
+                    Ok(Some(block)) => {
+                        keys.start = block.last().map_or(keys.start, |row| rows::successor(&row.0));
+                        return Ok(Some((block, (blocks, keys, ledger))));
+                    }
+                    Err(error) => {
+                        ledger.view = outlive(&ledger.replica, &ledger.view, error).await?;
+                        blocks = scan(&ledger.view, keys.clone());
+                    }
+                }
+            }
+        });
+        let decode_all = move |block: Vec<rows::Row>| {
+            stream::iter(block.into_iter().filter_map(move |(key, value)| Some(decode(&key, &value?))))
+        };
+        blocks.map_ok(decode_all).try_flatten().boxed()
+    }
+}
+
+/// A view to carry on with, if the error only means that a run has been compacted away.
+async fn outlive(
+    replica: &Arc<Replica>,
+    view: &View,
+    error: CatalogError,
+) -> Result<Arc<View>, CatalogError> {
+    if !matches!(error, CatalogError::Missing(_)) {
+        return Err(error);
+    }
+    let newer = replica.confirm().await?;
+    if newer.head.layout.runs == view.head.layout.runs { Err(error) } else { Ok(newer) }
+}
+
+async fn get(view: &View, key: &Key) -> Result<Option<Bytes>, CatalogError> {
+    if let Some((_, value)) = view.state.recent_rows.get(key) {
+        return Ok(value.clone());
+    }
+    // Most keys are in no run, so all must be asked; asking together costs one wait.
+    let hash = filter::hash(key);
+    let lookups = view.runs.iter().enumerate().map(|(age, run)| async move {
+        run.get(key, hash).await.map(|row| row.map(|(_, value)| (age, value)))
+    });
+    let found: Vec<_> = lookups.collect::<FuturesUnordered<_>>().try_collect().await?;
+    Ok(found.into_iter().flatten().max_by_key(|(age, _)| *age).and_then(|(_, value)| value))
+}
+
+fn recent_rows(view: &View, keys: Range<Key>) -> Vec<rows::Row> {
+    view.state.recent_rows.range(keys).map(|(key, (_, value))| (key.clone(), value.clone())).collect()
+}
+
+fn scan(view: &View, keys: Range<Key>) -> Blocks {
+    if keys.is_empty() {
+        return stream::empty().boxed();
+    }
+    let recent = stream::iter([Ok(recent_rows(view, keys.clone()))]).boxed();
+    scan::merge(view.runs.iter().map(|run| run.clone().scan(keys.clone())).chain([recent]))
+}

@@ -1,0 +1,189 @@
+//! The format of a run, and reading one.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use quick_cache::{OptionsBuilder, Weighter};
+use serde::{Deserialize, Serialize};
+use tokio::sync::OnceCell;
+
+use super::filter::Filter;
+use crate::log::{Bucket, Name};
+use crate::state::rows::{Key, Row};
+use crate::{CatalogError, codec};
+
+/// A scan of more blocks of a partition than this reads them in one request, past the cache.
+const BLOCKS_WORTH_CACHING: usize = 2;
+const PARTITIONS_READ_AHEAD: usize = 8;
+const CACHE_SHARDS: usize = 4;
+const TYPICAL_CACHED_BYTES: usize = 32 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunRef {
+    pub name: Name,
+    pub rows: u64,
+    /// A [`Directory`] of partitions.
+    pub(super) index: Extent,
+}
+
+/// One sealed value within one of a run's objects.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct Extent {
+    pub part: u32,
+    pub start: u64,
+    pub length: u64,
+}
+
+/// Extents in key order, each with the first key that it holds.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Directory(pub Vec<(Key, Extent)>);
+
+/// Its blocks are adjacent in one object.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Partition {
+    pub filter: Filter,
+    pub blocks: Directory,
+}
+
+/// Rows in key order.
+pub type Block = Vec<Row>;
+
+impl Directory {
+    fn holder_of(&self, key: &[u8]) -> Option<Extent> {
+        let after = self.0.partition_point(|(first, _)| **first <= *key);
+        Some(self.0[after.checked_sub(1)?].1)
+    }
+
+    fn overlapping(&self, keys: &Range<Key>) -> Vec<Extent> {
+        let start = self.0.partition_point(|(first, _)| *first <= keys.start).saturating_sub(1);
+        self.0[start..].iter().take_while(|(first, _)| *first < keys.end).map(|(_, extent)| *extent).collect()
+    }
+}
+
+fn decode_block(sealed: &[u8]) -> Result<Block, CatalogError> {
+    let plain = codec::unpack(sealed)?;
+    let rows: Vec<(&[u8], Option<&[u8]>)> = postcard::from_bytes(&plain).map_err(codec::corrupt)?;
+    let share = |bytes| plain.slice_ref(bytes);
+    Ok(rows.into_iter().map(|(key, value)| (share(key), value.map(share))).collect())
+}
+
+#[derive(Clone)]
+struct BytesHeld;
+
+impl Weighter<(Name, Extent), Arc<Partition>> for BytesHeld {
+    fn weight(&self, _: &(Name, Extent), partition: &Arc<Partition>) -> u64 {
+        let blocks = partition.blocks.0.iter().map(|entry| size_of_val(entry) + entry.0.len());
+        (partition.filter.bytes() + blocks.sum::<usize>()) as u64
+    }
+}
+
+impl Weighter<(Name, Extent), Arc<Block>> for BytesHeld {
+    fn weight(&self, _: &(Name, Extent), block: &Arc<Block>) -> u64 {
+        let size = |row: &Row| size_of::<Row>() + row.0.len() + row.1.as_ref().map_or(0, Bytes::len);
+        block.iter().map(size).sum::<usize>() as u64
+    }
+}
+
+type Shelf<T> = quick_cache::sync::Cache<(Name, Extent), Arc<T>, BytesHeld>;
+
+/// Shared by a node's runs. Readers that want the same thing share one request.
+pub struct Cache {
+    partitions: Shelf<Partition>,
+    blocks: Shelf<Block>,
+}
+
+impl Cache {
+    pub fn new(bytes: usize) -> Self {
+        fn shelf<T>(bytes: usize) -> Shelf<T>
+        where
+            BytesHeld: Weighter<(Name, Extent), Arc<T>>,
+        {
+            let mut options = OptionsBuilder::new();
+            options.shards(CACHE_SHARDS).weight_capacity(bytes as u64);
+            options.estimated_items_capacity(bytes / TYPICAL_CACHED_BYTES + 1);
+            let options = options.build().expect("both capacities are set");
+            Shelf::with_options(options, BytesHeld, Default::default(), Default::default())
+        }
+        // A byte of filter saves far more requests than a byte of rows.
+        Self { partitions: shelf(bytes / 4 * 3), blocks: shelf(bytes / 4) }
+    }
+}
+
+pub struct Run {
+    pub reference: RunRef,
+    bucket: Arc<Bucket>,
+    cache: Arc<Cache>,
+    index: OnceCell<Directory>,
+}
+
+impl Run {
+    pub fn new(reference: RunRef, bucket: Arc<Bucket>, cache: Arc<Cache>) -> Self {
+        Self { reference, bucket, cache, index: OnceCell::new() }
+    }
+
+    async fn read(&self, extent: Extent) -> Result<Bytes, CatalogError> {
+        self.bucket.get(self.reference.name, extent.part, extent.start..extent.start + extent.length).await
+    }
+
+    async fn index(&self) -> Result<&Directory, CatalogError> {
+        self.index.get_or_try_init(|| async { codec::unseal(&self.read(self.reference.index).await?) }).await
+    }
+
+    async fn partition(&self, extent: Extent) -> Result<Arc<Partition>, CatalogError> {
+        let load = async { codec::unseal(&self.read(extent).await?).map(Arc::new) };
+        self.cache.partitions.get_or_insert_async(&(self.reference.name, extent), load).await
+    }
+
+    async fn block(&self, extent: Extent) -> Result<Arc<Block>, CatalogError> {
+        let load = async { decode_block(&self.read(extent).await?).map(Arc::new) };
+        self.cache.blocks.get_or_insert_async(&(self.reference.name, extent), load).await
+    }
+
+    /// The row of this key, whose filter hash is `hash`.
+    pub async fn get(&self, key: &[u8], hash: u64) -> Result<Option<Row>, CatalogError> {
+        let Some(extent) = self.index().await?.holder_of(key) else { return Ok(None) };
+        let partition = self.partition(extent).await?;
+        let holder = partition.filter.may_hold(hash).then(|| partition.blocks.holder_of(key));
+        let Some(extent) = holder.flatten() else { return Ok(None) };
+        let block = self.block(extent).await?;
+        Ok(block.binary_search_by(|row| row.0[..].cmp(key)).ok().map(|found| block[found].clone()))
+    }
+
+    pub fn scan(self: Arc<Self>, keys: Range<Key>) -> BoxStream<'static, Result<Block, CatalogError>> {
+        let blocks = async move {
+            let partitions = stream::iter(self.index().await?.overlapping(&keys));
+            let reads = partitions.map(move |extent| self.clone().scan_partition(extent, keys.clone()));
+            Ok::<_, CatalogError>(reads.buffered(PARTITIONS_READ_AHEAD).try_flatten())
+        };
+        stream::once(blocks).try_flatten().boxed()
+    }
+
+    async fn scan_partition(
+        self: Arc<Self>,
+        extent: Extent,
+        keys: Range<Key>,
+    ) -> Result<BoxStream<'static, Result<Block, CatalogError>>, CatalogError> {
+        let extents = self.partition(extent).await?.blocks.overlapping(&keys);
+        let blocks = if extents.len() <= BLOCKS_WORTH_CACHING {
+            let blocks = futures::future::try_join_all(extents.into_iter().map(|extent| self.block(extent)));
+            stream::iter(blocks.await?).map(|block| Ok(Arc::unwrap_or_clone(block))).boxed()
+        } else {
+            let whole = Extent { length: extents.iter().map(|extent| extent.length).sum(), ..extents[0] };
+            let mut sealed = self.read(whole).await?;
+            // Decoded only when wanted, so that reading ahead holds compressed bytes.
+            let next = move |extent: Extent| {
+                decode_block(&sealed.split_to(sealed.len().min(extent.length as usize)))
+            };
+            stream::iter(extents).map(next).boxed()
+        };
+        let trim = move |mut block: Block| {
+            block.truncate(block.partition_point(|row| row.0 < keys.end));
+            block.drain(..block.partition_point(|row| row.0 < keys.start));
+            block
+        };
+        Ok(blocks.map_ok(trim).boxed())
+    }
+}

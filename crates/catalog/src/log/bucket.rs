@@ -1,0 +1,225 @@
+//! Every request that the catalog makes of the store.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::{Error, GetOptions, PutMode, UpdateVersion};
+use spoor_model::ObjectKind;
+use spoor_store::{Hedger, Path, ReadError, Reader, Store, put_immutable};
+use tokio::time::{sleep, timeout};
+
+use super::{CheckpointRef, Head, Name, StoredHead};
+use crate::{CatalogError, Snapshot, codec};
+
+const HEAD: &str = "catalog/head";
+const OBJECTS: &str = "catalog/objects";
+/// A checkpoint shares its name with the run that was written with it, whose parts count from 0.
+const CHECKPOINT_PART: u32 = u32::MAX;
+const RETRY_PAUSE_FIRST: Duration = Duration::from_millis(10);
+const RETRY_PAUSE_MAX: Duration = Duration::from_millis(250);
+
+pub struct Bucket {
+    reader: Reader,
+    head_reads: Hedger,
+    head_writes: Hedger,
+    read_timeout: Duration,
+}
+
+pub enum Swap {
+    Won(Box<StoredHead>),
+    /// Another write came first, or has replaced ours already.
+    Lost,
+}
+
+enum HeadRead {
+    Absent,
+    Unchanged,
+    Found(Box<StoredHead>),
+}
+
+fn unavailable(cause: impl ToString) -> CatalogError {
+    CatalogError::Unavailable(cause.to_string())
+}
+
+fn pauses() -> impl FnMut() -> tokio::time::Sleep {
+    let mut pause = Duration::ZERO;
+    move || {
+        let this = pause;
+        pause = (pause * 2).clamp(RETRY_PAUSE_FIRST, RETRY_PAUSE_MAX);
+        sleep(this)
+    }
+}
+
+fn path(name: Name, part: u32) -> Path {
+    format!("{OBJECTS}/{:016x}-{}.{part}", name.random, name.epoch).into()
+}
+
+fn name_of(path: &Path) -> Option<Name> {
+    let (random, epoch) = path.filename()?.split_once('.')?.0.split_once('-')?;
+    Some(Name { epoch: epoch.parse().ok()?, random: u64::from_str_radix(random, 16).ok()? })
+}
+
+impl Bucket {
+    pub fn new(store: Store, read_timeout: Duration) -> Self {
+        let (head_reads, head_writes) = Default::default();
+        Self { reader: store.into(), head_reads, head_writes, read_timeout }
+    }
+
+    fn store(&self) -> &Store {
+        self.reader.store()
+    }
+
+    /// `None` if there is no catalog.
+    pub async fn head(&self) -> Result<Option<StoredHead>, CatalogError> {
+        Ok(match self.read_head(None).await? {
+            HeadRead::Found(stored) => Some(*stored),
+            HeadRead::Absent | HeadRead::Unchanged => None,
+        })
+    }
+
+    /// `None` if the head still has this tag.
+    pub async fn head_unless(&self, etag: &str) -> Result<Option<StoredHead>, CatalogError> {
+        match self.read_head(Some(etag)).await? {
+            HeadRead::Found(stored) => Ok(Some(*stored)),
+            HeadRead::Unchanged => Ok(None),
+            HeadRead::Absent => Err(codec::corrupt(format!("{HEAD} has been deleted"))),
+        }
+    }
+
+    async fn read_head(&self, unless: Option<&str>) -> Result<HeadRead, CatalogError> {
+        let mut last_error = unavailable("the store does not answer");
+        let mut pause = pauses();
+        let tries = async {
+            loop {
+                match self.head_reads.run(0, |_| self.read_head_once(unless)).await {
+                    Err(error @ CatalogError::Unavailable(_)) => last_error = error,
+                    outcome => return outcome,
+                }
+                pause().await;
+            }
+        };
+        timeout(self.read_timeout, tries).await.unwrap_or(Err(last_error))
+    }
+
+    async fn read_head_once(&self, unless: Option<&str>) -> Result<HeadRead, CatalogError> {
+        let options = GetOptions { if_none_match: unless.map(str::to_owned), ..Default::default() };
+        let reply = match self.store().get_opts(&HEAD.into(), options).await {
+            Ok(reply) => reply,
+            Err(Error::NotModified { .. }) => return Ok(HeadRead::Unchanged),
+            Err(Error::NotFound { .. }) => return Ok(HeadRead::Absent),
+            Err(error) => return Err(unavailable(error)),
+        };
+        let size = reply.meta.size;
+        let etag = reply.meta.e_tag.clone().ok_or_else(|| unavailable("the store gives no ETag"))?;
+        let body = reply.bytes().await.map_err(unavailable)?;
+        if body.len() as u64 != size {
+            return Err(unavailable("the store's reply was cut short"));
+        }
+        Ok(HeadRead::Found(Box::new(StoredHead { head: codec::unseal(&body)?, etag })))
+    }
+
+    /// Replaces the head that has the tag `replaces`, or creates the first. It tries until it knows the
+    /// outcome. Sending twice is safe: every head is unique, so a tag never comes back.
+    pub async fn swap_head(&self, replaces: Option<&str>, head: &Head) -> Result<Swap, CatalogError> {
+        let sealed = codec::seal(head);
+        let mut pause = pauses();
+        loop {
+            let attempt = |_| self.swap_head_once(replaces, head, sealed.clone());
+            match self.head_writes.run(sealed.len() as u64, attempt).await {
+                Err(CatalogError::Unavailable(cause)) => tracing::debug!(cause, "cannot write the catalog"),
+                outcome => return outcome,
+            }
+            pause().await;
+        }
+    }
+
+    async fn swap_head_once(
+        &self,
+        replaces: Option<&str>,
+        head: &Head,
+        sealed: Bytes,
+    ) -> Result<Swap, CatalogError> {
+        let update = |etag: &str| PutMode::Update(UpdateVersion { e_tag: Some(etag.into()), version: None });
+        let mode = replaces.map_or(PutMode::Create, update);
+        let failure = match self.store().put_opts(&HEAD.into(), sealed.into(), mode.into()).await {
+            Ok(reply) => match reply.e_tag {
+                Some(etag) => return Ok(Swap::Won(Box::new(StoredHead { head: head.clone(), etag }))),
+                None => unavailable("the store gives no ETag"),
+            },
+            Err(error) => unavailable(error),
+        };
+        // Even a failed precondition may have been caused by our own earlier attempt.
+        match self.read_head_once(replaces).await? {
+            HeadRead::Found(stored) if stored.head.nonce == head.nonce => Ok(Swap::Won(stored)),
+            HeadRead::Found(_) => Ok(Swap::Lost),
+            HeadRead::Absent if replaces.is_some() => Ok(Swap::Lost),
+            HeadRead::Absent | HeadRead::Unchanged => Err(failure),
+        }
+    }
+
+    /// Creates the first head, and gives up in time.
+    pub async fn create_head(&self, head: &Head) -> Result<Swap, CatalogError> {
+        let swap = timeout(self.read_timeout, self.swap_head(None, head)).await;
+        swap.unwrap_or_else(|_| Err(unavailable(format!("cannot write {HEAD}"))))
+    }
+
+    /// Whether the index area holds anything that only a catalog could have named.
+    pub async fn holds_objects(&self) -> Result<bool, CatalogError> {
+        let holds = |folder: &'static str| async move {
+            let mut pause = pauses();
+            loop {
+                match self.store().list(Some(&folder.into())).try_next().await {
+                    Ok(first) => return first.is_some(),
+                    Err(_) => pause().await,
+                }
+            }
+        };
+        let folders = ObjectKind::ALL.map(ObjectKind::folder).into_iter().chain([OBJECTS]);
+        let answers = timeout(self.read_timeout, futures::future::join_all(folders.map(holds))).await;
+        Ok(answers.map_err(|_| unavailable("cannot list the index area"))?.contains(&true))
+    }
+
+    pub async fn put_checkpoint(
+        &self,
+        name: Name,
+        snapshot: &Snapshot,
+    ) -> Result<CheckpointRef, CatalogError> {
+        let sealed = codec::seal(snapshot);
+        let checkpoint = CheckpointRef { name, seq: snapshot.seq(), bytes: sealed.len() as u64 };
+        self.put(name, CHECKPOINT_PART, sealed).await.map(|()| checkpoint)
+    }
+
+    pub async fn checkpoint(&self, checkpoint: CheckpointRef) -> Result<Snapshot, CatalogError> {
+        codec::unseal(&self.get(checkpoint.name, CHECKPOINT_PART, 0..checkpoint.bytes).await?)
+    }
+
+    pub async fn put(&self, name: Name, part: u32, bytes: Bytes) -> Result<(), CatalogError> {
+        put_immutable(self.store(), &path(name, part), bytes).await.map_err(unavailable)
+    }
+
+    pub async fn get(&self, name: Name, part: u32, range: Range<u64>) -> Result<Bytes, CatalogError> {
+        let path = path(name, part);
+        let read = timeout(self.read_timeout, self.reader.range(&path, range, None)).await;
+        read.map_err(|_| unavailable("the store does not answer"))?.map_err(|error| match error {
+            ReadError::Missing => CatalogError::Missing(path.to_string()),
+            other => unavailable(other),
+        })
+    }
+
+    pub async fn list(&self) -> Result<Vec<(Name, Path)>, CatalogError> {
+        let objects = self.store().list(Some(&OBJECTS.into()));
+        let named = objects.try_filter_map(|object| async {
+            Ok(name_of(&object.location).map(|name| (name, object.location)))
+        });
+        named.try_collect().await.map_err(unavailable)
+    }
+
+    /// What fails to go is found again by the next listing.
+    pub async fn delete(&self, paths: Vec<Path>) {
+        if !paths.is_empty() {
+            self.store().delete_stream(stream::iter(paths).map(Ok).boxed()).count().await;
+        }
+    }
+}

@@ -1,0 +1,138 @@
+//! The one object that is ever replaced, and the names of those that it points to.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use spoor_model::{Environment, Seq};
+use spoor_net::NodeAddress;
+
+use crate::ledger::RunRef;
+use crate::state::Commit;
+use crate::{CatalogError, codec};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Head {
+    /// Tells this catalog from one that was made in its place.
+    pub identity: u64,
+    /// Counts the versions of the head.
+    pub write: u64,
+    /// Lets a writer whose reply was lost recognise its own write.
+    pub nonce: u64,
+    pub office: Office,
+    pub layout: Layout,
+    pub seq: Seq,
+    /// `tail` holds the commits after this one. Some may be in `layout` too.
+    pub tail_after: Seq,
+    pub tail: Vec<Group>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoredHead {
+    pub head: Head,
+    pub etag: String,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Office {
+    /// Rises with every change of holder.
+    pub epoch: u64,
+    pub holder: Option<Holder>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holder {
+    pub address: NodeAddress,
+    /// Tells a process from an earlier one at its address.
+    pub incarnation: u64,
+    /// How many nodes the leader hears, itself included.
+    pub support: u32,
+    /// Whether the leader rewrites the head while idle. One that knows of no other node does not.
+    pub renews: bool,
+}
+
+/// The immutable objects that hold everything before the tail.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    pub checkpoint: Option<CheckpointRef>,
+    /// The commits after the checkpoint, in order.
+    pub chunks: Vec<ChunkRef>,
+    /// The ledger as of the checkpoint, oldest first.
+    pub runs: Vec<RunRef>,
+}
+
+/// A stored [`Snapshot`](crate::Snapshot).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckpointRef {
+    pub name: Name,
+    pub seq: Seq,
+    pub bytes: u64,
+}
+
+/// A stored list of [`Group`]s.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChunkRef {
+    pub name: Name,
+    pub last: Seq,
+    pub bytes: u64,
+}
+
+/// Names immutable objects. Only the leader of `epoch` can make the head point to them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Name {
+    pub epoch: u64,
+    pub random: u64,
+}
+
+/// The commits of one write of the head, compressed once and then passed on as they are.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Group {
+    pub last: Seq,
+    pub sealed: Bytes,
+}
+
+impl Head {
+    pub fn first(environment: &Environment) -> Self {
+        Self { identity: environment.random(), nonce: environment.random(), ..Self::default() }
+    }
+
+    /// A copy to change and swap in.
+    pub fn successor(&self, environment: &Environment) -> Self {
+        Self { write: self.write + 1, nonce: environment.random(), ..self.clone() }
+    }
+
+    pub fn groups_after(&self, seq: Seq) -> &[Group] {
+        &self.tail[self.tail.partition_point(|group| group.last <= seq)..]
+    }
+}
+
+impl Layout {
+    pub fn checkpoint_seq(&self) -> Seq {
+        self.checkpoint.map_or(0, |checkpoint| checkpoint.seq)
+    }
+
+    /// The last commit that the objects hold.
+    pub fn seq(&self) -> Seq {
+        self.chunks.last().map_or(self.checkpoint_seq(), |chunk| chunk.last)
+    }
+
+    pub fn names(&self) -> impl Iterator<Item = Name> {
+        let checkpoint = self.checkpoint.map(|checkpoint| checkpoint.name);
+        let chunks = self.chunks.iter().map(|chunk| chunk.name);
+        chunks.chain(checkpoint).chain(self.runs.iter().map(|run| run.name))
+    }
+}
+
+impl Name {
+    pub fn new(environment: &Environment, epoch: u64) -> Self {
+        Self { epoch, random: environment.random() }
+    }
+}
+
+impl Group {
+    pub fn of(commits: &[Commit]) -> Option<Self> {
+        Some(Self { last: commits.last()?.seq, sealed: codec::seal(&commits) })
+    }
+
+    pub fn commits(&self) -> Result<Vec<Commit>, CatalogError> {
+        codec::unseal(&self.sealed)
+    }
+}

@@ -1,0 +1,217 @@
+//! A node's copy of the catalog, and how it catches up.
+
+use std::sync::Arc;
+
+use futures::future::{BoxFuture, Shared};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use spoor_model::Environment;
+use spoor_net::NodeAddress;
+use tokio::sync::{Semaphore, watch};
+
+use super::{Bucket, Group, Head, StoredHead, Swap};
+use crate::ledger::{Cache, Run};
+use crate::state::State;
+use crate::{CatalogError, Snapshot, codec};
+
+/// Further callers share the next read, so a busy node's requests stay bounded.
+const CONFIRMATIONS_IN_FLIGHT: usize = 8;
+const CHUNK_READS_IN_FLIGHT: usize = 64;
+
+/// The catalog as of one version of the head.
+#[derive(Default)]
+pub struct View {
+    pub head: Head,
+    pub etag: String,
+    pub state: State,
+    /// Oldest first.
+    pub runs: Vec<Arc<Run>>,
+}
+
+type Confirmation = Shared<BoxFuture<'static, Result<(), CatalogError>>>;
+
+pub struct Replica {
+    pub bucket: Arc<Bucket>,
+    cache: Arc<Cache>,
+    pub views: watch::Sender<Arc<View>>,
+    /// These two follow `views`, and wake their readers only for what concerns them.
+    pub snapshots: watch::Sender<Arc<Snapshot>>,
+    pub leaders: watch::Sender<Option<NodeAddress>>,
+    advancing: tokio::sync::Mutex<()>,
+    /// A read of the head that has not been sent yet, and so is fresh for anyone who joins it.
+    unsent: Mutex<Option<Confirmation>>,
+    confirmations: Semaphore,
+}
+
+impl Replica {
+    pub async fn open_or_create(
+        bucket: Bucket,
+        cache_bytes: usize,
+        environment: &Environment,
+    ) -> Result<Arc<Self>, CatalogError> {
+        let mut stored = bucket.head().await?;
+        // An empty catalog beside existing objects would have the collector delete them all.
+        if stored.is_none()
+            && !bucket.holds_objects().await?
+            && let Swap::Won(created) = bucket.create_head(&Head::first(environment)).await?
+        {
+            stored = Some(*created);
+        }
+        Self::load(bucket, cache_bytes, stored).await
+    }
+
+    /// Starts from `stored`, or else from the head as it is now.
+    pub async fn load(
+        bucket: Bucket,
+        cache_bytes: usize,
+        stored: Option<StoredHead>,
+    ) -> Result<Arc<Self>, CatalogError> {
+        let stored = match stored {
+            Some(stored) => stored,
+            None => bucket.head().await?.ok_or(CatalogError::NoHead)?,
+        };
+        let replica = Self {
+            bucket: Arc::new(bucket),
+            cache: Arc::new(Cache::new(cache_bytes)),
+            views: Default::default(),
+            snapshots: Default::default(),
+            leaders: Default::default(),
+            advancing: Default::default(),
+            unsent: Mutex::default(),
+            confirmations: Semaphore::new(CONFIRMATIONS_IN_FLIGHT),
+        };
+        replica.absorb(stored).await?;
+        Ok(Arc::new(replica))
+    }
+
+    pub fn view(&self) -> Arc<View> {
+        self.views.borrow().clone()
+    }
+
+    pub async fn wait_for(&self, mut condition: impl FnMut(&View) -> bool) {
+        // The sender is ours, so waiting cannot fail.
+        let _ = self.views.subscribe().wait_for(|view| condition(view)).await;
+    }
+
+    /// A view that holds every write that was complete when this was called.
+    pub async fn confirm(self: &Arc<Self>) -> Result<Arc<View>, CatalogError> {
+        self.next_confirmation().await.map(|()| self.view())
+    }
+
+    pub fn confirm_in_background(self: &Arc<Self>) {
+        drop(self.next_confirmation());
+    }
+
+    fn next_confirmation(self: &Arc<Self>) -> Confirmation {
+        self.unsent.lock().get_or_insert_with(|| self.clone().schedule_confirmation()).clone()
+    }
+
+    fn schedule_confirmation(self: Arc<Self>) -> Confirmation {
+        let task = tokio::spawn(async move {
+            let _permit = self.confirmations.acquire().await;
+            self.unsent.lock().take();
+            let known = self.view();
+            match self.bucket.head_unless(&known.etag).await? {
+                Some(stored)
+                    if stored.head.identity == known.head.identity
+                        && stored.head.write < known.head.write =>
+                {
+                    Err(codec::corrupt("an older head was put in its place; restart every node"))
+                }
+                Some(stored) => self.absorb(stored).await,
+                None => Ok(()),
+            }
+        });
+        task.map(|ended| ended.unwrap_or_else(|error| Err(CatalogError::Unavailable(error.to_string()))))
+            .boxed()
+            .shared()
+    }
+
+    /// Moves up to this head, unless the replica is past it. Its tail may leave out what the replica has.
+    pub async fn absorb(&self, mut stored: StoredHead) -> Result<(), CatalogError> {
+        let _advancing = self.advancing.lock().await;
+        let known = self.view();
+        loop {
+            if !known.etag.is_empty() && stored.head.identity != known.head.identity {
+                return Err(codec::corrupt("another catalog was put in its place; restart every node"));
+            }
+            if !known.etag.is_empty() && stored.head.write <= known.head.write {
+                return Ok(());
+            }
+            match self.advance(&known, stored.clone()).await {
+                Ok(view) => {
+                    self.publish(view);
+                    return Ok(());
+                }
+                Err(missing @ CatalogError::Missing(_)) => {
+                    stored = self.bucket.head_unless(&stored.etag).await?.ok_or(missing)?;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    async fn advance(
+        &self,
+        known: &View,
+        StoredHead { mut head, etag }: StoredHead,
+    ) -> Result<View, CatalogError> {
+        let mut state = known.state.clone();
+        if state.seq() < head.tail_after {
+            state = self.read_layout(state, &head).await?;
+        }
+        apply(&mut state, &head.tail)?;
+        if state.seq() != head.seq {
+            return Err(codec::corrupt(format!("the log ends at {}, not at {}", state.seq(), head.seq)));
+        }
+        state.flush(head.layout.checkpoint_seq());
+        head.tail = [known.head.groups_after(head.tail_after), head.groups_after(known.head.seq)].concat();
+        let runs = head.layout.runs.iter().map(|reference| {
+            let open = known.runs.iter().find(|run| run.reference == *reference).cloned();
+            open.unwrap_or_else(|| Arc::new(Run::new(*reference, self.bucket.clone(), self.cache.clone())))
+        });
+        Ok(View { runs: runs.collect(), head, etag, state })
+    }
+
+    async fn read_layout(&self, mut state: State, head: &Head) -> Result<State, CatalogError> {
+        let from = state.seq();
+        let checkpoint = async {
+            match head.layout.checkpoint.filter(|checkpoint| checkpoint.seq > from) {
+                Some(checkpoint) => self.bucket.checkpoint(checkpoint).await.map(Some),
+                None => Ok(None),
+            }
+        };
+        let chunks: Vec<_> = head.layout.chunks.iter().filter(|chunk| chunk.last > from).copied().collect();
+        let chunks = stream::iter(chunks).map(|chunk| self.bucket.get(chunk.name, 0, 0..chunk.bytes));
+        let chunks = chunks.buffered(CHUNK_READS_IN_FLIGHT).try_collect::<Vec<_>>();
+        let (checkpoint, chunks) = futures::future::try_join(checkpoint, chunks).await?;
+        if let Some(snapshot) = checkpoint {
+            state = State::from_checkpoint(snapshot);
+        }
+        for chunk in chunks {
+            apply(&mut state, &codec::unseal::<Vec<Group>>(&chunk)?)?;
+            tokio::task::yield_now().await;
+        }
+        Ok(state)
+    }
+
+    fn publish(&self, view: View) {
+        let snapshot = view.state.snapshot.clone();
+        let leader = view.head.office.holder.as_ref().map(|holder| holder.address.clone());
+        // Readers of `views` may rely on `snapshots` being as new.
+        self.views.send_modify(|current| {
+            *current = Arc::new(view);
+            self.snapshots.send_if_modified(|old| std::mem::replace(old, snapshot).seq() != old.seq());
+        });
+        self.leaders.send_if_modified(|old| std::mem::replace(old, leader) != *old);
+    }
+}
+
+fn apply(state: &mut State, groups: &[Group]) -> Result<(), CatalogError> {
+    for group in groups {
+        if group.last > state.seq() {
+            group.commits()?.iter().try_for_each(|commit| state.apply(commit))?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,416 @@
+//! From a command to its effects, or to the reason that it has none.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use spoor_model::{
+    AlertBatchMeta, FileId, ObjectId, SegmentId, SegmentMeta, Seq, Source, SourceId, SourceSettings,
+    Timestamp,
+};
+
+use super::change::Change;
+use super::rows::{self, Key, Table};
+use super::{
+    Command, Commit, Committed, FileEntry, FileOutcome, PublishedFile, RecordedBatch, Refusal,
+    RegisterChange, RegisterUpdate, Segment, Snapshot, SourceState, SourceTotals, State,
+};
+use crate::{CatalogError, codec};
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RequestId {
+    /// A commit that came before the request was first sent.
+    pub since: Seq,
+    pub random: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Request {
+    pub id: RequestId,
+    /// An earlier copy may still be on its way.
+    pub resent: bool,
+    pub command: Arc<Command>,
+}
+
+pub type Verdict = Result<Committed, Refusal>;
+
+/// Ledger rows that were read ahead, so that deciding never waits for the store.
+#[derive(Debug, Default)]
+pub struct Facts {
+    /// None of the rows is older than this commit.
+    pub as_of: Seq,
+    pub rows: HashMap<Key, Option<Bytes>>,
+}
+
+#[derive(Debug)]
+pub enum Decision {
+    /// The verdict holds once the commit, if any, is durable and the state is known to be current.
+    Decided(Verdict, Option<Commit>),
+    /// Read these rows and ask again.
+    Need(Vec<Key>),
+    Failed(CatalogError),
+}
+
+pub fn decide(state: &State, facts: &Facts, request: &Request, now: Timestamp) -> Decision {
+    let seq = state.seq() + 1;
+    let mut draft = Draft { state, snapshot: &state.snapshot, facts, seq, now, changes: Vec::new() };
+    let outcome = match draft.earlier_verdict(request.id) {
+        Ok(Some(verdict)) => return Decision::Decided(verdict, None),
+        Ok(None) => draft.command(&request.command),
+        Err(stop) => Err(stop),
+    };
+    let (verdict, mut changes) = match outcome {
+        Ok(()) if draft.changes.is_empty() && !request.resent => {
+            (Ok(Committed { seq: state.seq() }), Vec::new())
+        }
+        Ok(()) => (Ok(Committed { seq }), draft.changes),
+        Err(Stop::Refused(refusal)) => (Err(refusal), Vec::new()),
+        Err(Stop::Need(keys)) => return Decision::Need(keys),
+        Err(Stop::Failed(error)) => return Decision::Failed(error),
+    };
+    // Even a refusal is recorded if another copy is about, or that copy might succeed afterwards.
+    if changes.is_empty() && !request.resent {
+        return Decision::Decided(verdict, None);
+    }
+    changes.push(Change::PutRow((rows::request_key(request.id), Some(codec::encode(&verdict)))));
+    Decision::Decided(verdict, Some(Commit { seq, at: now, changes }))
+}
+
+enum Stop {
+    Refused(Refusal),
+    Need(Vec<Key>),
+    Failed(CatalogError),
+}
+
+impl From<Refusal> for Stop {
+    fn from(refusal: Refusal) -> Self {
+        Self::Refused(refusal)
+    }
+}
+
+impl From<CatalogError> for Stop {
+    fn from(error: CatalogError) -> Self {
+        Self::Failed(error)
+    }
+}
+
+fn require(condition: bool, complaint: &str) -> Result<(), Refusal> {
+    if condition { Ok(()) } else { Err(Refusal::Invalid(complaint.to_owned())) }
+}
+
+fn distinct<T: Ord>(mut items: impl Iterator<Item = T>) -> bool {
+    let mut seen = BTreeSet::new();
+    items.all(|item| seen.insert(item))
+}
+
+/// A commit in the making. It reads the state as it was before the commit.
+struct Draft<'a> {
+    state: &'a State,
+    snapshot: &'a Snapshot,
+    facts: &'a Facts,
+    seq: Seq,
+    now: Timestamp,
+    changes: Vec<Change>,
+}
+
+impl<'a> Draft<'a> {
+    fn read(&self, keys: &[Key]) -> Result<Vec<Option<&'a Bytes>>, Stop> {
+        // Facts from before a flush may lack rows that are no longer among the recent ones.
+        let facts = Some(&self.facts.rows).filter(|_| self.facts.as_of >= self.state.flushed);
+        let (mut values, mut unknown) = (Vec::with_capacity(keys.len()), Vec::new());
+        for key in keys {
+            let recent = self.state.recent_rows.get(key).map(|(_, value)| value);
+            match recent.or_else(|| facts?.get(key)) {
+                Some(value) => values.push(value.as_ref()),
+                None => unknown.push(key.clone()),
+            }
+        }
+        if unknown.is_empty() { Ok(values) } else { Err(Stop::Need(unknown)) }
+    }
+
+    fn write(&mut self, key: Key, value: Option<Bytes>) {
+        self.changes.push(Change::PutRow((key, value)));
+    }
+
+    fn earlier_verdict(&self, id: RequestId) -> Result<Option<Verdict>, Stop> {
+        if rows::request_is_forgotten(id.since, self.snapshot) {
+            return Err(CatalogError::Unavailable("the request is too old to be answered".into()).into());
+        }
+        let key = rows::request_key(id);
+        if id.since >= self.state.flushed && !self.state.recent_rows.contains_key(&key) {
+            return Ok(None);
+        }
+        Ok(self.read(&[key])?[0].map(|verdict| codec::decode(verdict)).transpose()?)
+    }
+
+    fn command(&mut self, command: &Command) -> Result<(), Stop> {
+        let change = match command {
+            Command::Publish { files, segments, alerts } => return self.publish(files, segments, alerts),
+            Command::ForgetFile { source, key, id } => return self.forget_file(*source, key, *id),
+            Command::Merge { inputs, output, dropped } => {
+                return self.merge(inputs, output.as_ref(), dropped);
+            }
+            Command::Transact { registers, alerts } => return self.transact(registers, alerts),
+            Command::AddSource { name, url, added_at, settings } => {
+                Some(self.add_source(name, url, *added_at, settings)?)
+            }
+            Command::UpdateSource { id, settings } => {
+                let mut state = self.source(*id)?.clone();
+                Arc::make_mut(&mut state.source).settings = settings.clone();
+                Some(Change::PutSource(state))
+            }
+            Command::RemoveSource { id } => Some(Change::RemoveSource(self.source(*id)?.source.id)),
+            Command::MarkDamaged { segment, cause } => {
+                let unmarked = self.segment(*segment)?.damaged.is_none();
+                unmarked.then(|| Change::MarkDamaged(*segment, cause.clone()))
+            }
+            &Command::Retain { source, from } => {
+                let state = self.source(source)?;
+                let retained = || Change::PutSource(SourceState { retained_from: from, ..state.clone() });
+                (from > state.retained_from).then(retained)
+            }
+            &Command::FenceUploads { born_before } => {
+                // Uploads that begin after this commit must stay possible.
+                let fence = born_before.min(self.seq);
+                (fence > self.snapshot.upload_fence).then_some(Change::FenceUploads(fence))
+            }
+            &Command::Forget { through } => {
+                let through = through.min(self.snapshot.seq);
+                (through > self.snapshot.forgotten_through).then_some(Change::Forget(through))
+            }
+        };
+        self.changes.extend(change);
+        Ok(())
+    }
+
+    fn source(&self, id: SourceId) -> Result<&'a SourceState, Refusal> {
+        self.snapshot.source(id).ok_or(Refusal::UnknownSource(id))
+    }
+
+    fn segment(&self, id: SegmentId) -> Result<&'a Segment, Refusal> {
+        self.snapshot.segment(id).ok_or(Refusal::SegmentGone(id))
+    }
+
+    /// Lets an object be named for the first time, unless the collector may have taken it.
+    fn admit(&self, object: ObjectId) -> Result<(), Refusal> {
+        if object.born < self.snapshot.upload_fence { Err(Refusal::Fenced(object)) } else { Ok(()) }
+    }
+
+    fn add_source(
+        &self,
+        name: &str,
+        url: &str,
+        added_at: Timestamp,
+        settings: &SourceSettings,
+    ) -> Result<Change, Refusal> {
+        require(!name.is_empty(), "a source needs a name")?;
+        if self.snapshot.source_named(name).is_some() {
+            return Err(Refusal::SourceExists(name.to_owned()));
+        }
+        let id = SourceId(self.snapshot.sources_added + 1);
+        let source = Source { id, name: name.into(), url: url.into(), added_at, settings: settings.clone() };
+        let totals = SourceTotals::default();
+        Ok(Change::PutSource(SourceState { source: source.into(), totals, retained_from: Timestamp::MIN }))
+    }
+
+    fn add_segment(&mut self, meta: &SegmentMeta, hidden: Vec<FileId>) -> Result<(), Refusal> {
+        require(self.snapshot.segment(meta.id).is_none(), "the segment is live already")?;
+        self.changes.push(Change::AddSegment { meta: Arc::new(meta.clone()), hidden });
+        Ok(())
+    }
+
+    fn entries<'k>(
+        &self,
+        files: impl Iterator<Item = (SourceId, &'k str)>,
+    ) -> Result<Vec<Option<FileEntry>>, Stop> {
+        let (mut sources, mut keys) = (Vec::new(), Vec::new());
+        for (source, key) in files {
+            sources.push(self.source(source)?.source.id);
+            keys.push(Table::Files.file_key(source, key));
+        }
+        require(distinct(keys.iter()), "a file is named twice")?;
+        let rows = sources.into_iter().zip(&keys).zip(self.read(&keys)?);
+        let entries =
+            rows.map(|((source, key), row)| row.map(|row| FileEntry::decode(source, key, row)).transpose());
+        Ok(entries.collect::<Result<_, _>>()?)
+    }
+
+    fn publish(
+        &mut self,
+        files: &[PublishedFile],
+        segments: &[SegmentMeta],
+        alerts: &[AlertBatchMeta],
+    ) -> Result<(), Stop> {
+        require(!files.is_empty(), "there is no file to publish")?;
+        require(distinct(segments.iter().map(|meta| meta.id)), "a segment is named twice")?;
+        let entries = self.entries(files.iter().map(|new| (new.file.source, new.file.key.as_str())))?;
+        let held = || files.iter().zip(entries.iter().map(|entry| Some(entry.as_ref()?.file.id)));
+        if held().all(|(new, held)| held == Some(new.file.id)) {
+            return Ok(());
+        }
+        let changed = held().filter(|(new, held)| *held != new.replaces || *held == Some(new.file.id));
+        let changed: Vec<_> = changed.map(|(new, _)| new.file.id).collect();
+        if !changed.is_empty() {
+            return Err(Refusal::FilesChanged(changed).into());
+        }
+        self.hide(entries.iter().flatten())?;
+        for meta in segments {
+            meta.objects.iter().try_for_each(|object| self.admit(*object))?;
+            self.add_segment(meta, Vec::new())?;
+        }
+        self.record_alerts(alerts)?;
+
+        let mut totals = BTreeMap::new();
+        for (new, old) in files.iter().zip(entries) {
+            let (source, key) = (new.file.source, &new.file.key);
+            let in_commit = |object: &ObjectId| alerts.iter().any(|batch| batch.object == *object);
+            require(new.alerts.iter().all(in_commit), "a file names an alert batch of another commit")?;
+            let holders = segments.iter().filter(|meta| meta.sources.contains(&source));
+            let entry = FileEntry {
+                file: new.file.clone(),
+                outcome: new.outcome.clone(),
+                seq: self.seq,
+                segments: holders.map(|meta| meta.id).collect(),
+                alerts: old.iter().flat_map(|old| &old.alerts).chain(&new.alerts).copied().collect(),
+            };
+            let totals = totals.entry(source).or_insert(self.source(source)?.totals);
+            totals.replace(old.as_ref(), Some(&entry));
+            totals.last_published = Some(self.now);
+            self.write_entry(source, key, old.as_ref(), Some(&entry));
+        }
+        self.changes.extend(totals.into_iter().map(|(source, totals)| Change::PutTotals(source, totals)));
+        Ok(())
+    }
+
+    fn forget_file(&mut self, source: SourceId, key: &str, id: FileId) -> Result<(), Stop> {
+        let Some(entry) = self.entries([(source, key)].into_iter())?.remove(0) else { return Ok(()) };
+        if entry.file.id != id {
+            return Err(Refusal::FilesChanged(vec![id]).into());
+        }
+        self.hide([&entry].into_iter())?;
+        self.write_entry(source, key, Some(&entry), None);
+        let mut totals = self.source(source)?.totals;
+        totals.replace(Some(&entry), None);
+        self.changes.push(Change::PutTotals(source, totals));
+        Ok(())
+    }
+
+    fn write_entry(&mut self, source: SourceId, key: &str, old: Option<&FileEntry>, new: Option<&FileEntry>) {
+        let failed = |entry: Option<&FileEntry>| {
+            entry.is_some_and(|entry| matches!(entry.outcome, FileOutcome::Failed { .. }))
+        };
+        let value = new.map(FileEntry::encode);
+        if failed(old) || failed(new) {
+            self.write(Table::FailedFiles.file_key(source, key), value.clone().filter(|_| failed(new)));
+        }
+        self.write(Table::Files.file_key(source, key), value);
+    }
+
+    /// Hides the files wherever merges have taken them.
+    fn hide<'e>(&mut self, entries: impl Iterator<Item = &'e FileEntry>) -> Result<(), Stop> {
+        let places = entries.flat_map(|entry| entry.segments.iter().map(|segment| (*segment, entry.file.id)));
+        let mut places: Vec<_> = places.collect();
+        let mut hidden = BTreeMap::<SegmentId, BTreeSet<FileId>>::new();
+        while !places.is_empty() {
+            for (segment, file) in places.extract_if(.., |(id, _)| self.snapshot.segment(*id).is_some()) {
+                hidden.entry(segment).or_default().insert(file);
+            }
+            let keys: Vec<_> =
+                places.iter().map(|(segment, _)| Table::Forwards.object_key(*segment)).collect();
+            let mut onward = Vec::new();
+            for ((segment, file), row) in places.into_iter().zip(self.read(&keys)?) {
+                let row = row.ok_or_else(|| codec::corrupt(format!("segment {segment} left no trace")))?;
+                onward.extend(codec::decode::<Option<SegmentId>>(row)?.map(|successor| (successor, file)));
+            }
+            places = onward;
+        }
+        self.changes.extend(hidden.into_iter().map(|(id, files)| Change::Hide(id, Vec::from_iter(files))));
+        Ok(())
+    }
+
+    fn record_alerts(&mut self, batches: &[AlertBatchMeta]) -> Result<(), Refusal> {
+        require(distinct(batches.iter().map(|meta| meta.object)), "an alert batch is named twice")?;
+        for (meta, position) in batches.iter().zip(self.snapshot.alert_batches + 1..) {
+            self.admit(meta.object)?;
+            let batch = RecordedBatch { position, seq: self.seq, recorded_at: self.now, meta: meta.clone() };
+            self.write(rows::alert_batch_key(position), Some(codec::encode(&batch)));
+            self.write(Table::AlertObjects.object_key(meta.object), Some(Bytes::new()));
+            self.changes.push(Change::CountAlertBatch { alerts: meta.alerts });
+        }
+        Ok(())
+    }
+
+    fn merge(
+        &mut self,
+        inputs: &[SegmentId],
+        output: Option<&SegmentMeta>,
+        dropped: &[FileId],
+    ) -> Result<(), Stop> {
+        require(!inputs.is_empty() && distinct(inputs.iter()), "a merge needs distinct inputs")?;
+        let inputs: Vec<_> = inputs.iter().map(|id| self.segment(*id)).collect::<Result<_, _>>()?;
+        let kept: BTreeSet<_> = output.iter().flat_map(|meta| &meta.objects).collect();
+        if let Some(output) = output {
+            let named: BTreeSet<_> = inputs.iter().flat_map(|input| &input.meta.objects).collect();
+            kept.difference(&named).try_for_each(|object| self.admit(**object))?;
+            let hidden: BTreeSet<_> = inputs.iter().flat_map(|input| &input.hidden).collect();
+            let dropped = BTreeSet::from_iter(dropped);
+            self.add_segment(output, hidden.difference(&dropped).map(|file| **file).collect())?;
+        }
+        let successor = codec::encode(&output.map(|meta| meta.id));
+        for input in inputs {
+            let objects = input.meta.objects.iter().filter(|object| !kept.contains(object));
+            self.changes.push(Change::RetireSegment(input.meta.id, objects.copied().collect()));
+            self.write(Table::Forwards.object_key(input.meta.id), Some(successor.clone()));
+        }
+        Ok(())
+    }
+
+    fn transact(&mut self, updates: &[RegisterUpdate], alerts: &[AlertBatchMeta]) -> Result<(), Stop> {
+        require(distinct(updates.iter().map(|update| &update.name)), "a register is named twice")?;
+        for RegisterUpdate { name, expected, change } in updates {
+            let old = self.snapshot.register(name);
+            if old.map(|register| register.version) != *expected {
+                return Err(Refusal::RegisterChanged(name.clone()).into());
+            }
+            let mut released: BTreeSet<_> =
+                old.iter().flat_map(|register| &register.blobs).copied().collect();
+            match change.clone() {
+                RegisterChange::Keep => continue,
+                RegisterChange::Delete => self.changes.push(Change::RemoveRegister(name.clone())),
+                RegisterChange::Set { value, blobs } => {
+                    require(
+                        value.len() <= RegisterUpdate::MAX_VALUE_BYTES,
+                        "a register holds at most 1 MiB",
+                    )?;
+                    blobs
+                        .iter()
+                        .filter(|blob| !released.remove(blob))
+                        .try_for_each(|new| self.admit(*new))?;
+                    self.changes.push(Change::PutRegister { name: name.clone(), value, blobs });
+                }
+            }
+            if !released.is_empty() {
+                self.changes.push(Change::RetireBlobs(Vec::from_iter(released)));
+            }
+        }
+        Ok(self.record_alerts(alerts)?)
+    }
+}
+
+impl SourceTotals {
+    fn replace(&mut self, old: Option<&FileEntry>, new: Option<&FileEntry>) {
+        let mut count = |entry: Option<&FileEntry>, step: fn(u64, u64) -> u64| match entry {
+            Some(FileEntry { file, outcome: FileOutcome::Indexed { records, log_bytes, .. }, .. }) => {
+                self.files_indexed = step(self.files_indexed, 1);
+                self.records = step(self.records, *records);
+                self.log_bytes = step(self.log_bytes, *log_bytes);
+                self.stored_bytes = step(self.stored_bytes, file.version.size);
+            }
+            Some(_) => self.files_failed = step(self.files_failed, 1),
+            None => {}
+        };
+        count(old, u64::saturating_sub);
+        count(new, u64::saturating_add);
+    }
+}

@@ -1,0 +1,166 @@
+//! What each command does, and when it is refused.
+
+use futures::TryStreamExt;
+use spoor_catalog::{
+    Catalog, Command, CommitError, FileOutcome, PublishedFile, Refusal, RegisterChange, RegisterUpdate,
+};
+use spoor_model::{FileId, ObjectId, ObjectKind, SourceId, SourceSettings, Timestamp};
+
+use crate::fixture::*;
+
+async fn follower() -> (Vec<Node>, Catalog) {
+    let nodes = Cluster::new().start_all(2).await;
+    let follower = nodes[1].catalog.clone();
+    (nodes, follower)
+}
+
+async fn refusal(catalog: &Catalog, command: Command) -> Refusal {
+    match catalog.commit(command).await {
+        Err(CommitError::Refused(refusal)) => refusal,
+        other => panic!("not refused: {other:?}"),
+    }
+}
+
+fn hidden(catalog: &Catalog, segment: u64) -> Vec<u64> {
+    catalog.latest().segment(object(segment)).unwrap().hidden.iter().map(|file| file.0).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn sources_have_unique_names_and_ids_that_never_return() {
+    let (_nodes, catalog) = follower().await;
+    assert_eq!(refusal(&catalog, add_source("logs")).await, Refusal::SourceExists("logs".into()));
+    let settings = SourceSettings { retention_days: Some(7), ..Default::default() };
+    catalog.commit(Command::UpdateSource { id: SOURCE, settings: settings.clone() }).await.unwrap();
+    for from in [9, 5] {
+        catalog.commit(Command::Retain { source: SOURCE, from: Timestamp(from) }).await.unwrap();
+    }
+    let state = catalog.latest().source(SOURCE).unwrap().clone();
+    assert_eq!((&state.source.settings, state.retained_from), (&settings, Timestamp(9)));
+
+    catalog.commit(Command::RemoveSource { id: SOURCE }).await.unwrap();
+    catalog.commit(add_source("logs")).await.unwrap();
+    assert_eq!(catalog.latest().source_named("logs").unwrap().source.id, SourceId(2));
+    assert_eq!(refusal(&catalog, publish("a", 1, None)).await, Refusal::UnknownSource(SOURCE));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_is_published_once_and_a_refused_commit_leaves_nothing() {
+    let (_nodes, catalog) = follower().await;
+    catalog.commit(publish("a", 1, None)).await.unwrap();
+    let before = catalog.latest();
+    catalog.commit(publish("a", 1, None)).await.unwrap();
+    let (files, segments) = (vec![file("b", 2, None), file("a", 3, None)], vec![segment(2)]);
+    let rival = Command::Publish { files, segments, alerts: vec![alert_batch(2)] };
+    assert_eq!(refusal(&catalog, rival).await, Refusal::FilesChanged(vec![FileId(3)]));
+    let files = vec![file("b", 2, None), file("b", 3, None)];
+    let twice = Command::Publish { files, segments: vec![], alerts: vec![] };
+    assert!(matches!(refusal(&catalog, twice).await, Refusal::Invalid(_)));
+    assert_eq!(catalog.confirmed().await.unwrap(), before);
+    assert_eq!((before.segment_count(), before.alert_count(), all_files(&catalog).await.len()), (1, 2, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replaced_file_is_hidden_wherever_merges_take_it() {
+    let (_nodes, catalog) = follower().await;
+    for command in
+        [publish("a", 1, None), publish("b", 2, None), merge(&[1, 2], 10, &[]), merge(&[10], 11, &[])]
+    {
+        catalog.commit(command).await.unwrap();
+    }
+    let before = catalog.latest();
+    catalog.commit(publish("a", 3, Some(1))).await.unwrap();
+    assert_eq!(hidden(&catalog, 11), [1]);
+    // A merge that began here drops file 1, and must inherit file 2.
+    catalog.commit(publish("b", 4, Some(2))).await.unwrap();
+    catalog.commit(merge(&[11], 12, &[1])).await.unwrap();
+    assert_eq!(hidden(&catalog, 12), [2]);
+    assert_eq!(refusal(&catalog, merge(&[3, 11], 13, &[])).await, Refusal::SegmentGone(object(11)));
+
+    let entry = catalog.ledger().file(SOURCE, "a").await.unwrap().unwrap();
+    assert_eq!((entry.file.id, entry.alerts), (FileId(3), vec![object(1), object(3)]));
+    assert_eq!(catalog.latest().source(SOURCE).unwrap().totals.records, 20);
+
+    let rewound = catalog.at(before.seq()).await.unwrap().unwrap();
+    assert!(rewound.segments().eq(before.segments()));
+    catalog.commit(Command::Forget { through: before.seq() + 1 }).await.unwrap();
+    assert_eq!(catalog.at(before.seq()).await.unwrap(), None);
+    assert_eq!(catalog.at(1_000).await.unwrap(), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_files_are_counted_and_listed_until_replaced_or_forgotten() {
+    let (_nodes, catalog) = follower().await;
+    let outcome = FileOutcome::Failed { cause: "cut short".into(), tag: 4 };
+    let files = [("a", 1), ("b", 2), ("c", 3)]
+        .map(|(key, id)| PublishedFile { outcome: outcome.clone(), ..file(key, id, None) });
+    catalog.commit(Command::Publish { files: files.into(), segments: vec![], alerts: vec![] }).await.unwrap();
+    catalog.commit(publish("a", 4, Some(1))).await.unwrap();
+    let forget = |key: &str, id| Command::ForgetFile { source: SOURCE, key: key.into(), id: FileId(id) };
+    catalog.commit(forget("b", 2)).await.unwrap();
+    assert_eq!(refusal(&catalog, forget("a", 1)).await, Refusal::FilesChanged(vec![FileId(1)]));
+
+    let failed: Vec<_> = catalog.ledger().failed_files(SOURCE).try_collect().await.unwrap();
+    assert_eq!(
+        Vec::from_iter(failed.iter().map(|entry| (&*entry.file.key, &entry.outcome))),
+        [("c", &outcome)]
+    );
+    let totals = catalog.latest().source(SOURCE).unwrap().totals;
+    assert_eq!((totals.files_indexed, totals.files_failed), (1, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_object_is_an_orphan_only_once_nothing_names_it_or_can() {
+    let (_nodes, catalog) = follower().await;
+    for command in [publish("a", 1, None), merge(&[1], 2, &[])] {
+        catalog.commit(command).await.unwrap();
+    }
+    let young = ObjectId { born: 2, random: 4 };
+    let orphans =
+        async |kind| catalog.ledger().orphans(kind, &[object(1), object(2), object(3), young]).await.unwrap();
+    assert_eq!(orphans(ObjectKind::Segment).await, []);
+    catalog.commit(Command::FenceUploads { born_before: 2 }).await.unwrap();
+    assert_eq!(orphans(ObjectKind::Segment).await, [object(3)]);
+    assert_eq!(orphans(ObjectKind::Alerts).await, [object(2), object(3)]);
+    assert_eq!(refusal(&catalog, publish("b", 3, None)).await, Refusal::Fenced(object(3)));
+    assert_eq!(refusal(&catalog, merge(&[2], 3, &[])).await, Refusal::Fenced(object(3)));
+    catalog.commit(Command::Forget { through: catalog.latest().seq() }).await.unwrap();
+    assert_eq!(orphans(ObjectKind::Segment).await, [object(1), object(3)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_transaction_changes_all_its_registers_or_none() {
+    let (_nodes, catalog) = follower().await;
+    let set = |name: &str, expected, blobs: &[u64]| {
+        let change =
+            RegisterChange::Set { value: "v".into(), blobs: blobs.iter().copied().map(object).collect() };
+        RegisterUpdate { name: name.into(), expected, change }
+    };
+    let transact = |registers, batch| Command::Transact { registers, alerts: vec![alert_batch(batch)] };
+    let first =
+        catalog.commit(transact(vec![set("x/a", None, &[1, 2]), set("y", None, &[])], 1)).await.unwrap();
+    let stale = transact(vec![set("x/b", None, &[]), set("x/a", None, &[])], 2);
+    assert_eq!(refusal(&catalog, stale).await, Refusal::RegisterChanged("x/a".into()));
+    let huge = RegisterUpdate::set("z", None, vec![0; RegisterUpdate::MAX_VALUE_BYTES + 1]);
+    assert!(matches!(refusal(&catalog, transact(vec![huge], 2)).await, Refusal::Invalid(_)));
+    catalog.commit(transact(vec![set("x/a", Some(first.seq), &[2, 3])], 3)).await.unwrap();
+
+    let snapshot = catalog.latest();
+    assert_eq!(Vec::from_iter(snapshot.registers("x/").map(|(name, _)| name)), ["x/a"]);
+    assert_eq!(Vec::from_iter(snapshot.retired().map(|retired| retired.objects.clone())), [[object(1)]]);
+    let batches: Vec<_> = catalog.ledger().alert_batches(0).try_collect().await.unwrap();
+    let batches = Vec::from_iter(batches.iter().map(|batch| (batch.position, batch.meta.object)));
+    assert_eq!(batches, [(1, object(1)), (2, object(3))]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_followers_pin_holds_the_collector_back_until_it_is_dropped() {
+    let (nodes, catalog) = follower().await;
+    let snapshot = catalog.confirmed().await.unwrap();
+    let pin = catalog.pin(&snapshot);
+    let later = nodes[0].commit(publish("a", 1, None)).await.unwrap();
+    seconds(60.0).await;
+    assert_eq!(nodes[0].oldest_pin().await, Some(snapshot.seq()));
+    drop(pin);
+    seconds(1.0).await;
+    assert_eq!(catalog.oldest_pin().await, Some(later.seq));
+}

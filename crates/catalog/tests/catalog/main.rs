@@ -1,0 +1,6 @@
+//! The catalog through its public interface, on paused time.
+
+mod commands;
+mod failover;
+mod fixture;
+mod storage;

@@ -1,0 +1,173 @@
+//! Chunks, checkpoints, runs and exports.
+
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Included, Unbounded};
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt};
+use object_store::{ObjectMeta, ObjectStoreExt};
+use spoor_catalog::{Catalog, CatalogError, Command, RegisterUpdate, export, import};
+use spoor_model::{Environment, FileId, SystemClock};
+use spoor_store::testing::Faults;
+
+use crate::fixture::*;
+
+type Model = BTreeMap<String, u64>;
+
+/// Random publishes, replacements and removals over a few thousand keys.
+async fn churn(catalog: &Catalog, model: &mut Model, seed: u64, commits: u64) {
+    let random = Environment::seeded(seed, Arc::new(SystemClock));
+    let key = || format!("{}/é{}", random.random() % 50, random.random() % 100);
+    for _ in 0..commits {
+        let batch: Model = (0..20).map(|_| (key(), random.random())).collect();
+        let files = batch.iter().map(|(key, id)| file(key, *id, model.get(key).copied())).collect();
+        let alerts = vec![alert_batch(random.random())];
+        catalog.commit(Command::Publish { files, segments: vec![], alerts }).await.unwrap();
+        model.extend(batch);
+        if let Some((key, id)) = model.remove_entry(&key()) {
+            catalog.commit(Command::ForgetFile { source: SOURCE, key, id: FileId(id) }).await.unwrap();
+        }
+    }
+}
+
+async fn assert_holds(catalog: &Catalog, model: &Model) {
+    let listed = all_files(catalog).await.into_iter().map(|entry| (entry.file.key, entry.file.id.0));
+    assert!(listed.eq(model.clone()));
+    assert_eq!(catalog.latest().source(SOURCE).unwrap().totals.files_indexed, model.len() as u64);
+}
+
+async fn objects(cluster: &Cluster) -> Vec<ObjectMeta> {
+    cluster.bucket.list(Some(&"catalog/objects".into())).try_collect().await.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_ledger_equals_a_map_through_compactions_and_the_loss_of_every_node() {
+    let (cluster, mut model) = (Cluster::tiny(), Model::new());
+    let mut node = cluster.start_all(1).await.remove(0);
+    for round in 0..4 {
+        churn(&node, &mut model, round, 100).await;
+        cluster.kill(&node);
+        node = cluster.start(&format!("fresh{round}")).await;
+        assert_holds(&node, &model).await;
+    }
+    let ledger = node.ledger();
+    for key in (0..300).map(|number| format!("{}/é{}", number % 60, number / 3)) {
+        let found = ledger.file(SOURCE, &key).await.unwrap();
+        assert_eq!(found.map(|entry| entry.file.id.0), model.get(&key).copied());
+    }
+    let keys: Vec<&str> = model.keys().map(String::as_str).step_by(701).collect();
+    for pair in keys.windows(2) {
+        for range in [
+            (Included(pair[0]), Excluded(pair[1])),
+            (Excluded(pair[0]), Included(pair[1])),
+            (Excluded(pair[1]), Unbounded),
+        ] {
+            let listed: Vec<_> =
+                ledger.files(SOURCE, range).map_ok(|entry| entry.file.key).try_collect().await.unwrap();
+            assert!(listed.iter().eq(model.range::<str, _>(range).map(|(key, _)| key)));
+        }
+        assert_eq!(ledger.files(SOURCE, (Included(pair[1]), Included(pair[0]))).count().await, 0);
+    }
+    for after in [0, 250, 399, 400, u64::MAX] {
+        let positions: Vec<_> =
+            ledger.alert_batches(after).map_ok(|batch| batch.position).try_collect().await.unwrap();
+        assert!(positions.into_iter().eq(after.saturating_add(1)..=400));
+    }
+    seconds(60.0).await;
+    assert!(objects(&cluster).await.len() < 40, "old objects are deleted");
+    assert!(cluster.bucket.head(&"catalog/head".into()).await.unwrap().size < 4_000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_and_a_scan_that_fall_far_behind_carry_on() {
+    let (cluster, mut model) = (Cluster::tiny(), Model::new());
+    let nodes = cluster.start_all(2).await;
+    churn(&nodes[0], &mut model, 1, 100).await;
+    let (old_ledger, old_keys) = (nodes[1].ledger(), Vec::from_iter(model.keys().cloned()));
+    let mut scan = old_ledger.files(SOURCE, (Unbounded, Unbounded)).map_ok(|entry| entry.file.key);
+    let first = scan.try_next().await.unwrap();
+
+    cluster.network.isolate(&nodes[1].me().address);
+    nodes[1].store.set_faults(Faults { cut_off: true, ..Faults::s3() });
+    churn(&nodes[0], &mut model, 2, 400).await;
+    nodes[1].store.set_faults(Faults::s3());
+    let scanned = [Vec::from_iter(first), scan.try_collect().await.unwrap()].concat();
+    assert!(scanned.is_sorted_by(|a, b| a < b));
+    assert!(old_keys.iter().all(|key| scanned.contains(key) || !model.contains_key(key)));
+    assert_holds(&nodes[1], &model).await;
+    assert_eq!(nodes[1].latest(), nodes[0].latest());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_or_missing_object_is_an_error() {
+    let (cluster, mut model) = (Cluster::tiny(), Model::new());
+    let node = cluster.start_all(1).await.remove(0);
+    churn(&node, &mut model, 1, 30).await;
+    seconds(20.0).await;
+    cluster.kill(&node);
+    let head = cluster.bucket.head(&"catalog/head".into()).await.unwrap();
+    for path in objects(&cluster).await.into_iter().chain([head]).map(|object| object.location) {
+        let intact = cluster.bucket.get(&path).await.unwrap().bytes().await.unwrap();
+        let mut damaged = intact.to_vec();
+        damaged[intact.len() / 2] ^= 1;
+        cluster.bucket.put(&path, damaged.into()).await.unwrap();
+        let outcome = export(cluster.bucket.clone(), Vec::new()).await;
+        assert!(matches!(outcome, Err(CatalogError::Corrupt(_))), "{path}: {outcome:?}");
+        cluster.bucket.delete(&path).await.unwrap();
+        let outcome = export(cluster.bucket.clone(), Vec::new()).await;
+        assert!(
+            matches!(outcome, Err(CatalogError::Missing(_) | CatalogError::NoHead)),
+            "{path}: {outcome:?}"
+        );
+        cluster.bucket.put(&path, intact.into()).await.unwrap();
+    }
+    cluster.bucket.delete(&"catalog/head".into()).await.unwrap();
+    assert!(matches!(cluster.try_start("new").await, Err(CatalogError::NoHead)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_export_restores_the_same_catalog_and_only_when_whole() {
+    let (cluster, mut model) = (Cluster::tiny(), Model::new());
+    let node = cluster.start_all(1).await.remove(0);
+    churn(&node, &mut model, 1, 50).await;
+    let mut exported = Vec::new();
+    assert_eq!(export(cluster.bucket.clone(), &mut exported).await.unwrap(), node.latest().seq());
+
+    let (other, environment) = (Cluster::new(), Environment::system());
+    for broken in [&exported[..exported.len() - 1], &exported[..exported.len() / 2], b"", b"not an export"] {
+        assert!(matches!(
+            import(other.bucket.clone(), &environment, broken).await,
+            Err(CatalogError::Corrupt(_))
+        ));
+    }
+    import(other.bucket.clone(), &environment, &exported[..]).await.unwrap();
+    assert!(matches!(
+        import(other.bucket.clone(), &environment, &exported[..]).await,
+        Err(CatalogError::AlreadyExists)
+    ));
+    let restored = other.start("restored").await;
+    assert_eq!(restored.latest(), node.latest());
+    churn(&restored, &mut model, 2, 10).await;
+    assert_holds(&restored, &model).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn racing_nodes_on_a_directory_lose_no_update() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut cluster = Cluster::tiny();
+    cluster.bucket = spoor_store::open(folder.path().to_str().unwrap()).unwrap();
+    let count_to_ten = async |address| {
+        let node = cluster.start(address).await;
+        node.store.set_faults(Faults::default());
+        let mut counted = 0;
+        while counted < 10 {
+            let old = node.confirmed().await.unwrap().register("count").cloned();
+            let value = vec![old.as_ref().map_or(1, |old| old.value[0] + 1)];
+            let registers = vec![RegisterUpdate::set("count", old.map(|old| old.version), value)];
+            counted += u32::from(node.commit(Command::Transact { registers, alerts: vec![] }).await.is_ok());
+        }
+        node
+    };
+    let nodes = futures::future::join_all(["a", "b", "c"].map(count_to_ten)).await;
+    assert_eq!(nodes[0].confirmed().await.unwrap().register("count").unwrap().value[..], [30]);
+}
