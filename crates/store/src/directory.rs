@@ -88,7 +88,8 @@ impl Staged {
         let after_previous = fs::metadata(&staged.target)?.modified()? + Duration::from_micros(1);
         file.set_modified(SystemTime::now().max(after_previous))?;
         file.sync_all()?;
-        staged.e_tag = e_tag(&file.metadata()?)?;
+        // Asking the store after the rename could give a later writer's version.
+        staged.e_tag = directory_e_tag(&file.metadata()?)?;
         for entry in fs::read_dir(staged.folder())? {
             let rival = entry?.path();
             if rival != staged.path && rival.to_string_lossy().starts_with(&stem) {
@@ -125,8 +126,8 @@ fn unless_missing(result: io::Result<()>) -> io::Result<bool> {
     }
 }
 
-/// The version that `LocalFileSystem` reports. Asking it after the rename could give a later writer's.
-fn e_tag(metadata: &fs::Metadata) -> io::Result<String> {
+/// The version that a directory store reports for a file.
+pub fn directory_e_tag(metadata: &fs::Metadata) -> io::Result<String> {
     let inode = std::os::unix::fs::MetadataExt::ino(metadata);
     let modified = metadata.modified()?.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
     Ok(format!("\"{inode:x}-{:x}-{:x}\"", modified.as_micros(), metadata.len()))

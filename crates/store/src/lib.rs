@@ -10,6 +10,7 @@ mod writer;
 
 use std::sync::Arc;
 
+pub use directory::directory_e_tag;
 pub use hedge::Hedger;
 pub use object_store::path::Path;
 pub use open::{Location, OpenError, open, s3_settings};

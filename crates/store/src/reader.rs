@@ -47,9 +47,19 @@ impl From<Error> for ReadError {
             Error::Precondition { .. } => Self::Changed,
             Error::PermissionDenied { .. } if message.contains("InvalidObjectState") => Self::Archived,
             Error::PermissionDenied { .. } | Error::Unauthenticated { .. } => Self::Denied(message),
+            _ if is_forbidden_file(&error) => Self::Denied(message),
             _ => Self::Unavailable(message),
         }
     }
+}
+
+fn is_forbidden_file(error: &(dyn std::error::Error + 'static)) -> bool {
+    let mut causes = std::iter::successors(Some(error), |error| error.source());
+    causes.any(|cause| {
+        cause
+            .downcast_ref()
+            .is_some_and(|io: &std::io::Error| io.kind() == std::io::ErrorKind::PermissionDenied)
+    })
 }
 
 #[derive(Debug, Default)]
