@@ -10,6 +10,7 @@ use spoor_loggen::{Compression, Corpus, Source, Spec, WrittenFile};
 use spoor_store::Store;
 use tokio_util::io::SyncIoBridge;
 
+use crate::store::shard_of;
 use crate::truth::Truth;
 
 #[derive(clap::Args)]
@@ -74,7 +75,7 @@ impl CorpusArgs {
     }
 }
 
-/// One of `of` interleaved parts of a corpus's files.
+/// The files of a corpus that shard `index` of a store with `of` shards holds.
 #[derive(Clone, Copy)]
 pub struct Share {
     pub index: usize,
@@ -142,7 +143,9 @@ pub enum Destination {
 /// Writes a share of the corpus on all cores.
 pub async fn generate(spec: Spec, share: Share, destination: Destination) -> anyhow::Result<Truth> {
     let corpus = Arc::new(Corpus::new(spec));
-    let mut indexes: Vec<usize> = (share.index..corpus.files().len()).step_by(share.of).collect();
+    let mut indexes: Vec<usize> = (0..corpus.files().len())
+        .filter(|&index| shard_of(&corpus.files()[index].path(), share.of) == share.index)
+        .collect();
     // Largest first, so that no core is left alone with a large file at the end.
     indexes.sort_by_key(|&index| std::cmp::Reverse(corpus.files()[index].bytes));
     // An upload spends much of its time waiting.

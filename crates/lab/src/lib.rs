@@ -1,4 +1,10 @@
 //! Spoor's test bench: everything needed to judge the product from outside.
 
 pub mod generate;
+pub mod store;
 pub mod truth;
+
+/// For plain HTTP to servers of our own, so it needs no proxy and no certificates.
+fn http_client() -> reqwest::Client {
+    reqwest::Client::builder().no_proxy().tls_certs_only([]).build().expect("these settings are valid")
+}

@@ -1,5 +1,5 @@
 use clap::Parser;
-use spoor_lab::generate;
+use spoor_lab::{generate, store};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -10,11 +10,14 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     /// Write a seeded corpus of security logs with planted indicators
     Generate(generate::Args),
+    /// Run a stand-in for S3, with its latency, limits and faults
+    Store(store::Args),
 }
 
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::Generate(args) => generate::run(args).await,
+        Command::Store(args) => store::run(args).await,
     }
 }

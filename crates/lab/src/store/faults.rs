@@ -1,0 +1,166 @@
+//! How the store misbehaves: a pure function of the settings and a request's number.
+
+use std::str::FromStr;
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use serde::{Deserialize, Serialize};
+
+use super::request::{Kind, Target};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, clap::Args)]
+#[serde(default, deny_unknown_fields)]
+pub struct Faults {
+    /// s3 (its latency, far tail, bandwidth and rate limits), none, or a fixed time such as 30ms
+    #[arg(long, default_value = "s3")]
+    pub latency: Latency,
+    /// Share of requests that fail with no effect: 500, 503, or 409 for a conditional write
+    #[arg(long, default_value_t = 0.0, value_name = "P", value_parser = parse_share)]
+    pub error_rate: f64,
+    /// Share of reads whose body is cut short
+    #[arg(long, default_value_t = 0.0, value_name = "P", value_parser = parse_share)]
+    pub truncate_rate: f64,
+    /// Share of writes that take effect but get a 500 or a closed connection
+    #[arg(long, default_value_t = 0.0, value_name = "P", value_parser = parse_share)]
+    pub lost_reply_rate: f64,
+    /// Share of requests that stall for 1 to 5 seconds
+    #[arg(long, default_value_t = 0.0, value_name = "P", value_parser = parse_share)]
+    pub stall_rate: f64,
+    /// Requests a second that one prefix takes before 503s [default: S3's with --latency s3, else no limit]
+    #[arg(long, value_name = "N")]
+    pub prefix_limit: Option<u32>,
+    /// Apply all of this only to names that start so
+    #[arg(long, value_name = "BUCKET/PREFIX")]
+    pub only: Option<String>,
+    #[arg(long, default_value_t = 0)]
+    pub seed: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Latency {
+    #[default]
+    None,
+    S3,
+    FixedMs(u32),
+}
+
+impl FromStr for Latency {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Latency, Self::Err> {
+        match text {
+            "none" => Ok(Latency::None),
+            "s3" => Ok(Latency::S3),
+            _ => text
+                .trim_end_matches("ms")
+                .parse()
+                .map(Latency::FixedMs)
+                .or(Err("use s3, none or, say, 30ms")),
+        }
+    }
+}
+
+fn parse_share(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|share| (0.0..=1.0).contains(share)).ok_or("use a number from 0 to 1")
+}
+
+/// What happens to one request.
+#[derive(Debug, Default, PartialEq)]
+pub struct Fate {
+    /// Until the first byte of the reply. The request takes effect halfway.
+    pub delay: Duration,
+    pub bytes_per_second: Option<f64>,
+    pub failure: Option<Failure>,
+    /// Requests a second that its partition may take.
+    pub limit: Option<u32>,
+    /// It is throttled if its partition admits no more than this share of requests.
+    pub throttle_draw: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Failure {
+    Internal,
+    SlowDown,
+    Conflict,
+    /// Only this share of the body arrives.
+    Truncated(f64),
+    InternalAfterEffect,
+    ClosedAfterEffect,
+}
+
+impl Faults {
+    pub fn fate(&self, number: u64, target: &Target, body_bytes: usize) -> Fate {
+        if self.only.as_ref().is_some_and(|prefix| !target.name.starts_with(prefix)) {
+            return Fate::default();
+        }
+        let random = &mut SmallRng::seed_from_u64(self.seed.rotate_left(32) ^ number);
+        let mut milliseconds = match self.latency {
+            Latency::None => 0.0,
+            Latency::FixedMs(fixed) => fixed.into(),
+            Latency::S3 => s3_milliseconds(random, target.kind, body_bytes),
+        };
+        if happens(random, self.stall_rate) {
+            milliseconds += random.random_range(1_000.0..5_000.0);
+        }
+        let like_s3 = self.latency == Latency::S3;
+        Fate {
+            delay: Duration::from_secs_f64(milliseconds / 1e3),
+            bytes_per_second: like_s3.then_some(85e6),
+            failure: self.failure(random, target),
+            limit: self.prefix_limit.or(like_s3.then_some(if target.kind.writes() { 3_500 } else { 5_500 })),
+            throttle_draw: random.random(),
+        }
+    }
+
+    fn failure(&self, random: &mut SmallRng, target: &Target) -> Option<Failure> {
+        if happens(random, self.error_rate) {
+            let errors = [Failure::Internal, Failure::SlowDown, Failure::Conflict];
+            Some(errors[random.random_range(0..2 + usize::from(target.is_conditional_put))])
+        } else if target.kind.writes() && happens(random, self.lost_reply_rate) {
+            Some(if random.random() { Failure::InternalAfterEffect } else { Failure::ClosedAfterEffect })
+        } else if target.kind == Kind::Get && happens(random, self.truncate_rate) {
+            Some(Failure::Truncated(random.random()))
+        } else {
+            None
+        }
+    }
+}
+
+fn happens(random: &mut SmallRng, share: f64) -> bool {
+    random.random::<f64>() < share
+}
+
+/// Log-normal fits to published measurements, and a far tail that puts the 99.9th percentile near 1 s.
+fn s3_milliseconds(random: &mut SmallRng, kind: Kind, body_bytes: usize) -> f64 {
+    let usual = match kind {
+        Kind::Get | Kind::Head => log_normal(random, 27.0, 0.62),
+        Kind::List => log_normal(random, 40.0, 0.57),
+        Kind::Put | Kind::Delete => log_normal(random, 60.0, 0.29) + 20.0 * body_bytes as f64 / 1_048_576.0,
+    };
+    usual + if happens(random, 0.002) { log_normal(random, 1_000.0, 0.8) } else { 0.0 }
+}
+
+fn log_normal(random: &mut SmallRng, median: f64, sigma: f64) -> f64 {
+    let radius = (-2.0 * (1.0 - random.random::<f64>()).ln()).sqrt();
+    median * (sigma * radius * (std::f64::consts::TAU * random.random::<f64>()).cos()).exp()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reads_have_the_published_percentiles() {
+        let faults = Faults { latency: Latency::S3, ..Faults::default() };
+        let read = Target { kind: Kind::Get, name: "b/k".into(), is_object: true, is_conditional_put: false };
+        let mut delays: Vec<_> = (0..200_000).map(|n| faults.fate(n, &read, 0).delay.as_millis()).collect();
+        delays.sort();
+        for (rank, expected) in
+            [(100_000, 25..29), (180_000, 56..64), (198_000, 105..130), (199_800, 800..1_300)]
+        {
+            assert!(expected.contains(&delays[rank]), "rank {rank} is {} ms", delays[rank]);
+        }
+    }
+}

@@ -1,0 +1,194 @@
+//! The front of a store process: counts each request, applies its fate and routes it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use anyhow::{anyhow, bail, ensure};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
+use http_body_util::{BodyExt, StreamBody};
+use hyper::body::{Frame, Incoming};
+use hyper::{Method, Request, Response, StatusCode};
+use parking_lot::RwLock;
+use s3s::Body;
+use s3s::service::{S3Service, S3ServiceBuilder};
+use tokio::time::{Instant, sleep_until};
+
+use super::admin::{FAULTS_PATH, STATS_PATH};
+use super::api::Api;
+use super::counters::{Counters, SharedTally};
+use super::disk::Disk;
+use super::faults::{Failure, Fate, Faults};
+use super::meter::{self, Meter, Shares};
+use super::request::{self, Target, key_of};
+use super::shards::{CALL_PATH, FORWARDED, Shards};
+
+pub struct Gateway {
+    shards: Arc<Shards>,
+    s3: S3Service,
+    faults: RwLock<Faults>,
+    requests: AtomicU64,
+    counters: Counters,
+    meter: Meter,
+}
+
+impl Gateway {
+    pub fn open(args: super::Args) -> anyhow::Result<Gateway> {
+        let shards = Arc::new(Shards::new(args.shards, args.shard, Disk::open(&args.dir)?));
+        for (bucket, directory) in &args.preload {
+            shards.disk.preload(bucket, directory, |key| shards.owns(key))?;
+        }
+        Ok(Gateway {
+            s3: S3ServiceBuilder::new(Api::new(shards.clone())).build(),
+            shards,
+            faults: RwLock::new(args.faults),
+            requests: AtomicU64::new(0),
+            counters: Counters::default(),
+            meter: Meter::default(),
+        })
+    }
+
+    pub async fn share_rates(&self) {
+        let mut ticks = tokio::time::interval(meter::REPORT_INTERVAL);
+        loop {
+            ticks.tick().await;
+            let used = self.meter.take_report();
+            let verdict = if used.is_empty() { Ok(Shares::new()) } else { self.shards.report(used).await };
+            self.meter.set_admitted(verdict.unwrap_or_default());
+        }
+    }
+
+    /// An error closes the connection.
+    pub async fn handle(self: Arc<Self>, request: Request<Incoming>) -> anyhow::Result<Response<Body>> {
+        let (mut head, body) = request.into_parts();
+        let body = body.collect().await?.to_bytes();
+        if head.uri.path().starts_with("/_") {
+            let answer = self.administer(&head.method, head.uri.path(), body).await;
+            return answer.map_or_else(refusal, |answer| Ok(Response::new(answer.into())));
+        }
+        let target = Target::of(&head);
+        let request = match request::unsign(&mut head, body) {
+            Ok(body) => Request::from_parts(head, body),
+            Err(error) => return refusal(error),
+        };
+        if request.headers().contains_key(FORWARDED) {
+            ensure!(self.shards.owns(key_of(&target.name)), "the processes disagree about --shards");
+            self.route(&target, request).await
+        } else if target.kind.writes() {
+            // As on S3, a write that has been sent may land after its client has given up.
+            tokio::spawn(async move { self.serve_client(target, request).await }).await?
+        } else {
+            self.serve_client(target, request).await
+        }
+    }
+
+    async fn administer(&self, method: &Method, path: &str, body: Bytes) -> anyhow::Result<Bytes> {
+        match (method, path) {
+            (&Method::POST, CALL_PATH) => self.shards.answer(postcard::from_bytes(&body)?).await,
+            (&Method::GET, STATS_PATH) => Ok(serde_json::to_vec(&self.counters.stats())?.into()),
+            (&Method::GET, FAULTS_PATH) => Ok(serde_json::to_vec(&*self.faults.read())?.into()),
+            (&Method::PUT, FAULTS_PATH) => {
+                *self.faults.write() = serde_json::from_slice(&body)?;
+                Ok(Bytes::new())
+            }
+            _ => bail!("use GET {STATS_PATH}, or GET or PUT {FAULTS_PATH}"),
+        }
+    }
+
+    async fn serve_client(&self, target: Target, request: Request<Bytes>) -> anyhow::Result<Response<Body>> {
+        let arrived = Instant::now();
+        let fate = self.decide(&target, request.body().len());
+        let tally = self.counters.tally(&target);
+        {
+            let mut tally = tally.lock();
+            tally.requests += 1;
+            tally.faults += u64::from(fate.failure.is_some());
+            tally.bytes_in += request.body().len() as u64;
+        }
+        pause_until(arrived + fate.delay / 2).await;
+        let response = match fate.failure {
+            Some(Failure::Internal) => s3_error(StatusCode::INTERNAL_SERVER_ERROR, "InternalError"),
+            Some(Failure::SlowDown) => s3_error(StatusCode::SERVICE_UNAVAILABLE, "SlowDown"),
+            Some(Failure::Conflict) => s3_error(StatusCode::CONFLICT, "ConditionalRequestConflict"),
+            _ => self.route(&target, request).await,
+        };
+        pause_until(arrived + fate.delay).await;
+        match fate.failure {
+            Some(Failure::InternalAfterEffect) => {
+                s3_error(StatusCode::INTERNAL_SERVER_ERROR, "InternalError")
+            }
+            Some(Failure::ClosedAfterEffect) => bail!("the reply is lost"),
+            _ => Ok(deliver(response?, &fate, tally)),
+        }
+    }
+
+    fn decide(&self, target: &Target, body_bytes: usize) -> Fate {
+        let mut fate =
+            self.faults.read().fate(self.requests.fetch_add(1, Ordering::Relaxed), target, body_bytes);
+        let admitted =
+            fate.limit.map(|limit| self.meter.count(target.partition(), target.kind.writes(), limit));
+        if admitted.is_some_and(|admitted| fate.throttle_draw >= admitted) {
+            fate.failure = Some(Failure::SlowDown);
+        }
+        fate
+    }
+
+    async fn route(&self, target: &Target, request: Request<Bytes>) -> anyhow::Result<Response<Body>> {
+        let key = key_of(&target.name);
+        if !target.is_object || self.shards.owns(key) {
+            return self.s3.call(request.map(Body::from)).await.map_err(|error| anyhow!("{error:?}"));
+        }
+        match self.shards.forward(key, request).await {
+            Ok(response) => Ok(response.map(Body::from)),
+            Err(_) => s3_error(StatusCode::SERVICE_UNAVAILABLE, "ServiceUnavailable"),
+        }
+    }
+}
+
+/// Even a timer that is already due would cost up to a millisecond.
+async fn pause_until(deadline: Instant) {
+    if deadline > Instant::now() {
+        sleep_until(deadline).await;
+    }
+}
+
+/// Counts the body as it leaves, at the fate's speed, and breaks it off if the fate says so.
+fn deliver(response: Response<Body>, fate: &Fate, tally: SharedTally) -> Response<Body> {
+    let length =
+        response.headers().get("content-length").and_then(|value| value.to_str().ok()?.parse::<u64>().ok());
+    let Some(length) = length else {
+        tally.lock().bytes_out += hyper::body::Body::size_hint(response.body()).lower();
+        return response;
+    };
+    let cut_at = match fate.failure {
+        Some(Failure::Truncated(share)) => (length as f64 * share) as u64,
+        _ => length,
+    };
+    let (started, bytes_per_second, mut sent) = (Instant::now(), fate.bytes_per_second, 0);
+    let chunks = |body: Body| {
+        let delivered = body.and_then(move |mut chunk| {
+            chunk.truncate((cut_at - sent) as usize);
+            sent += chunk.len() as u64;
+            tally.lock().bytes_out += chunk.len() as u64;
+            let due =
+                started + Duration::from_secs_f64(bytes_per_second.map_or(0.0, |speed| sent as f64 / speed));
+            async move {
+                pause_until(due - Duration::from_millis(1)).await;
+                Ok(chunk)
+            }
+        });
+        // A body that ends before its stated length makes the HTTP layer close the connection.
+        delivered.try_take_while(|chunk| std::future::ready(Ok(!chunk.is_empty())))
+    };
+    response.map(|body| Body::http_body_unsync(StreamBody::new(chunks(body).map_ok(Frame::data).boxed())))
+}
+
+fn s3_error(status: StatusCode, code: &str) -> anyhow::Result<Response<Body>> {
+    let xml = format!(r#"<?xml version="1.0" encoding="UTF-8"?><Error><Code>{code}</Code></Error>"#);
+    Ok(Response::builder().status(status).header("content-type", "application/xml").body(xml.into())?)
+}
+
+fn refusal(error: anyhow::Error) -> anyhow::Result<Response<Body>> {
+    Ok(Response::builder().status(StatusCode::BAD_REQUEST).body(format!("{error}\n").into())?)
+}

@@ -1,0 +1,134 @@
+//! `spoor-lab store`: a stand-in for S3, with its latency, limits and faults.
+//!
+//! A request passes `gateway` (counters and faults, in the process that the client reached), `shards`
+//! (to the process that owns the key), `api` (the S3 operations) and `disk`.
+
+mod admin;
+mod api;
+mod counters;
+mod disk;
+mod faults;
+mod gateway;
+mod listing;
+mod meter;
+mod request;
+mod shards;
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use hyper_util::rt::TokioIo;
+use tokio::task::JoinSet;
+use tokio_util::task::AbortOnDropHandle;
+
+pub use admin::Admin;
+pub use counters::{Stats, Tally};
+pub use faults::{Faults, Latency};
+pub use request::Kind;
+pub use shards::shard_of;
+
+use gateway::Gateway;
+
+#[derive(Clone, clap::Args)]
+pub struct Args {
+    /// Where this process keeps its objects
+    #[arg(long)]
+    pub dir: PathBuf,
+    /// It checks no credentials, so listen only where every client is trusted
+    #[arg(long)]
+    pub listen: SocketAddr,
+    /// Serve a directory's files as a bucket, without copying them
+    #[arg(long, value_name = "BUCKET=DIR", value_parser = parse_preload)]
+    pub preload: Vec<(String, PathBuf)>,
+    /// The processes that hold the objects, in the same order everywhere
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
+    pub shards: Vec<String>,
+    /// This process's position in --shards, from 0; without it, it holds nothing and only forwards
+    #[arg(long, requires = "shards")]
+    pub shard: Option<usize>,
+    #[command(flatten)]
+    pub faults: Faults,
+}
+
+impl Args {
+    /// One process on a free loopback port, with no latency and no faults.
+    pub fn local(dir: PathBuf) -> Args {
+        let listen = ([127, 0, 0, 1], 0).into();
+        Args { dir, listen, preload: Vec::new(), shards: Vec::new(), shard: None, faults: Faults::default() }
+    }
+}
+
+fn parse_preload(text: &str) -> Result<(String, PathBuf), &'static str> {
+    text.split_once('=').map(|(bucket, directory)| (bucket.into(), directory.into())).ok_or("use BUCKET=DIR")
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let server = Server::start(args).await?;
+    println!("listening on {}", server.endpoint());
+    Ok(server.task.await?)
+}
+
+/// A running store. Dropping it closes its connections.
+pub struct Server {
+    address: SocketAddr,
+    task: AbortOnDropHandle<()>,
+}
+
+impl Server {
+    pub async fn start(args: Args) -> anyhow::Result<Server> {
+        let socket = if args.listen.is_ipv4() {
+            tokio::net::TcpSocket::new_v4()
+        } else {
+            tokio::net::TcpSocket::new_v6()
+        }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(args.listen).with_context(|| format!("listening on {}", args.listen))?;
+        // Thousands of workers connect at once, and a full backlog would cost them a second each.
+        Server::start_on(socket.listen(65_535)?, args).await
+    }
+
+    /// For shards on free ports, whose addresses must be known before any of them starts.
+    pub async fn start_on(listener: tokio::net::TcpListener, mut args: Args) -> anyhow::Result<Server> {
+        rlimit::increase_nofile_limit(1 << 20)?;
+        let address = listener.local_addr()?;
+        if args.shards.is_empty() {
+            (args.shards, args.shard) = (vec![address.to_string()], Some(0));
+        }
+        ensure!(args.shard.is_none_or(|shard| shard < args.shards.len()), "--shard is beyond --shards");
+        let gateway = Arc::new(tokio::task::spawn_blocking(move || Gateway::open(args)).await??);
+        let task = tokio::spawn(async move {
+            tokio::join!(accept(listener, &gateway), gateway.share_rates());
+        });
+        Ok(Server { address, task: AbortOnDropHandle::new(task) })
+    }
+
+    /// The value for `AWS_ENDPOINT_URL`.
+    pub fn endpoint(&self) -> String {
+        format!("http://{}", self.address)
+    }
+
+    pub fn admin(&self) -> Admin {
+        Admin::new(vec![self.endpoint()])
+    }
+}
+
+async fn accept(listener: tokio::net::TcpListener, gateway: &Arc<Gateway>) {
+    let mut connections = JoinSet::new();
+    loop {
+        while connections.try_join_next().is_some() {}
+        match listener.accept().await.and_then(|(stream, _)| stream.set_nodelay(true).map(|()| stream)) {
+            Ok(stream) => {
+                let gateway = gateway.clone();
+                let service = hyper::service::service_fn(move |request| gateway.clone().handle(request));
+                let http = hyper::server::conn::http1::Builder::new();
+                connections.spawn(http.serve_connection(TokioIo::new(stream), service));
+            }
+            Err(error) => {
+                eprintln!("cannot accept a connection: {error}");
+                tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+            }
+        }
+    }
+}
