@@ -67,8 +67,7 @@ pub async fn import(
         async || codec::unseal::<Frame>(&frames.next().await.and_then(Result::ok).ok_or_else(not_an_export)?);
     let Frame::Snapshot(snapshot) = read().await? else { return Err(not_an_export()) };
 
-    let name = Name::new(environment, 0);
-    let mut writer = RunWriter::new(&bucket, name, config.ledger_block_bytes);
+    let mut writer = RunWriter::new(&bucket, Name::new(environment, 0), config.ledger_block_bytes);
     let (mut seen, mut last) = (0, Key::new());
     loop {
         match read().await? {
@@ -86,8 +85,8 @@ pub async fn import(
         }
     }
     let runs = Vec::from_iter(writer.finish().await?);
-    let checkpoint = Some(bucket.put_checkpoint(name, &snapshot).await?);
-    let (seq, layout) = (snapshot.seq(), Layout { checkpoint, chunks: Vec::new(), runs });
+    let checkpoint = bucket.put_checkpoint(Name::new(environment, 0), snapshot.into()).await?;
+    let (seq, layout) = (checkpoint.seq, Layout { checkpoint: Some(checkpoint), chunks: Vec::new(), runs });
     match bucket.create_head(&Head { seq, tail_after: seq, layout, ..Head::first(environment) }).await? {
         Swap::Won(_) => Ok(seq),
         Swap::Lost => Err(CatalogError::AlreadyExists),

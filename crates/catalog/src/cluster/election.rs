@@ -1,7 +1,6 @@
 //! When a node takes over. Losing touch with the leader only makes it watch the head in the bucket:
 //! a leader that still writes there is replaced only by a node that more of the cluster can reach.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,9 +9,9 @@ use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::heartbeat;
 use super::members::rank;
 use super::node::{Node, Question};
+use super::{feed, heartbeat};
 use crate::log::{Holder, Office, Swap, View};
 use crate::{CatalogError, leader};
 
@@ -23,7 +22,6 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const PATIENCE_WITH_STORE_TROUBLE: Duration = Duration::from_secs(1);
 /// If the store is slow for us, it may be as slow for the leader, whose writes take longer than reads.
 const PATIENCE_PER_READ_TIME: u32 = 5;
-const READ_TIMES_KEPT: usize = 5;
 /// Candidates stand in waves of 1, 3, 12, 48..., this far apart.
 const WAVE_GAP: Duration = Duration::from_millis(250);
 const POLL_FIRST_WAVES: Duration = Duration::from_millis(150);
@@ -63,31 +61,21 @@ fn in_touch(node: &Node, epoch: u64) -> Touch {
     }
 }
 
-/// How long the head has stood still, as far as this node has been able to see.
+/// How much of its patience this node has spent on one version of the head.
 #[derive(Default)]
 struct Vigil {
     write: u64,
-    still_for: Duration,
-    read_times: VecDeque<Duration>,
+    spent: f64,
 }
 
 impl Vigil {
-    /// Time that this node spent paused or waiting on the store says nothing about the leader.
-    fn observe(&mut self, write: u64, pause: Duration, read_time: Duration) {
-        if self.read_times.len() == READ_TIMES_KEPT {
-            self.read_times.pop_front();
-        }
-        self.read_times.push_back(read_time);
+    /// Whether patience has run out. A read that took long, be it that the store was slow or this node
+    /// paused, spends only a little of it.
+    fn observe(&mut self, write: u64, pause: Duration, read_time: Duration, patience: Duration) -> bool {
         let unchanged = std::mem::replace(&mut self.write, write) == write;
-        self.still_for =
-            if unchanged { self.still_for + pause + read_time.min(pause) } else { Duration::ZERO };
-    }
-
-    fn outlasts(&self, patience: Duration) -> bool {
-        let mut read_times = Vec::from(self.read_times.clone());
-        read_times.sort_unstable();
-        let usual = read_times.get(read_times.len() / 2).copied().unwrap_or_default();
-        self.still_for >= patience + usual * PATIENCE_PER_READ_TIME
+        let share = (pause + read_time).div_duration_f64(patience + read_time * PATIENCE_PER_READ_TIME);
+        self.spent = if unchanged { self.spent + share } else { 0.0 };
+        self.spent >= 1.0
     }
 }
 
@@ -112,7 +100,7 @@ pub async fn run(node: Arc<Node>) {
 async fn opening(node: &Arc<Node>, epoch: u64, starting: bool) -> Arc<View> {
     let view = node.replica.view();
     match &view.head.office.holder {
-        None => node.pause(epoch, wave_delay(node, None)).await,
+        None => sleep(wave_delay(node, None)).await,
         Some(holder) if starting && is_gone(node, holder, epoch).await => return view,
         Some(holder) => return wait_for_failure(node, epoch, holder).await,
     }
@@ -170,8 +158,7 @@ async fn keep_vigil(node: &Arc<Node>, epoch: u64, holder: &Holder) -> Option<Arc
             sleep(POLL_LATER_WAVES).await;
             continue;
         };
-        vigil.observe(view.head.write, pause, asked.elapsed());
-        if vigil.outlasts(patience + delay) {
+        if vigil.observe(view.head.write, pause, asked.elapsed(), patience + delay) {
             return Some(view);
         }
         let support = view.head.office.holder.as_ref().map_or(0, |holder| holder.support as usize);
@@ -224,6 +211,7 @@ async fn stand(node: &Arc<Node>, view: &View) -> Result<(), CatalogError> {
         () = node.replica.wait_for(|now| now.head.write > view.head.write && now.head.nonce != head.nonce) => Swap::Lost,
     };
     if let Swap::Won(stored) = swap {
+        node.spawn(feed::announce(node.clone(), head.office.epoch));
         leader::lead(node, *stored, inherited).await?;
     }
     // Whoever came first may be out of reach, and must not find this node a lone, silent leader later.

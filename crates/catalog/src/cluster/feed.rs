@@ -3,12 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::{self, BoxStream};
+use serde::{Deserialize, Serialize};
 use spoor_model::Seq;
-use spoor_net::{NodeAddress, Services, call_stream, serve_stream};
+use spoor_net::{NetError, NodeAddress, Services, call_stream, serve_stream};
+use tokio::time::timeout;
 
 use super::members::feed_parent;
-use super::node::Node;
+use super::node::{Node, Question};
 use crate::log::StoredHead;
 
 const SERVICE: &str = "catalog.feed";
@@ -31,6 +35,38 @@ pub fn offer(node: &Arc<Node>, services: &Services) {
         heads.take_until(stop.clone().cancelled_owned())
     };
     services.register(SERVICE, serve_stream(handler));
+}
+
+/// A new leader's word that it has a head worth fetching. It saves a node the wait for its next read of
+/// the bucket, and reaches one that cannot read the bucket at all.
+#[derive(Serialize, Deserialize)]
+pub struct Announcement {
+    leader: NodeAddress,
+    epoch: u64,
+}
+
+impl Question for Announcement {
+    const SERVICE: &'static str = "catalog.announce";
+    type Answer = ();
+
+    async fn answer(self, node: Arc<Node>) -> Option<()> {
+        let mut heads = subscribe(&node, &self.leader);
+        while node.office().epoch < self.epoch {
+            node.replica.absorb(heads.next().await?.ok()?).await.ok()?;
+        }
+        Some(())
+    }
+}
+
+pub async fn announce(node: Arc<Node>, epoch: u64) {
+    let members = node.members();
+    let tell = |member| node.ask(member, Announcement { leader: node.me.address.clone(), epoch });
+    let others = members.iter().map(|member| &member.address).filter(|address| **address != node.me.address);
+    let _ = timeout(SILENCE_LIMIT, join_all(others.map(tell).collect::<Vec<_>>())).await;
+}
+
+fn subscribe(node: &Node, to: &NodeAddress) -> BoxStream<'static, Result<StoredHead, NetError>> {
+    call_stream(&*node.transport, to, SERVICE, &node.replica.view().head.seq)
 }
 
 pub async fn follow(node: Arc<Node>) {
@@ -62,8 +98,8 @@ async fn parent_changes(node: &Node, current: &Option<NodeAddress>) {
 
 async fn listen(node: &Node, parent: Option<&NodeAddress>) {
     let Some(parent) = parent else { return std::future::pending().await };
-    let mut heads = call_stream(&*node.transport, parent, SERVICE, &node.replica.view().head.seq);
-    while let Ok(Some(Ok(head))) = tokio::time::timeout(SILENCE_LIMIT, heads.next()).await {
+    let mut heads = subscribe(node, parent);
+    while let Ok(Some(Ok(head))) = timeout(SILENCE_LIMIT, heads.next()).await {
         if let Err(error) = node.replica.absorb(head).await {
             tracing::warn!(%error, "cannot follow the catalog");
             break;

@@ -82,6 +82,7 @@ impl Node {
         node.offer::<heartbeat::OldestPin>(services);
         node.offer::<election::Canvass>(services);
         node.offer::<submit::Submission>(services);
+        node.offer::<feed::Announcement>(services);
         feed::offer(&node, services);
         node.spawn(heartbeat::run(node.clone()));
         node.spawn(feed::follow(node.clone()));
@@ -89,7 +90,7 @@ impl Node {
         node
     }
 
-    fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
         tokio::spawn(self.stop.clone().run_until_cancelled_owned(task));
     }
 

@@ -27,7 +27,8 @@ const CHECKPOINT_DELAY_MAX: usize = 4;
 
 enum Job {
     Chunk,
-    Checkpoint,
+    /// It writes a run too, of this name.
+    Checkpoint(Name),
     Compaction(Vec<RunRef>),
     Sweep,
 }
@@ -104,15 +105,22 @@ impl Housekeeping {
             let (groups, last) = (unstored.to_vec(), view.head.seq);
             self.start(Job::Chunk, |node, name| write_chunk(node, name, groups, last));
         }
-        if checkpoint_is_due(layout, &node.config) && !self.is_running(|job| matches!(job, Job::Checkpoint)) {
-            self.start(Job::Checkpoint, |node, name| write_checkpoint(node, name, view.clone()));
+        if checkpoint_is_due(layout, &node.config)
+            && !self.is_running(|job| matches!(job, Job::Checkpoint(_)))
+        {
+            let run = Name::new(&node.environment, self.epoch);
+            self.start(Job::Checkpoint(run), |node, name| write_checkpoint(node, name, run, view.clone()));
         }
         self.start_compaction(view);
         if self.last_sweep.elapsed() >= node.config.sweep_interval
             && !self.is_running(|job| matches!(job, Job::Sweep))
         {
             self.last_sweep = Instant::now();
-            let keep = layout.names().chain(self.jobs.keys().copied()).collect();
+            let runs = self
+                .jobs
+                .values()
+                .filter_map(|job| if let Job::Checkpoint(run) = job { Some(run) } else { None });
+            let keep = layout.names().chain(self.jobs.keys().chain(runs).copied()).collect();
             let condemned = std::mem::take(&mut self.condemned);
             self.start(Job::Sweep, |node, name| sweep(node, name.epoch, keep, condemned));
         }
@@ -185,17 +193,22 @@ async fn write_chunk(
     Ok(Product::Chunk(chunk))
 }
 
-async fn write_checkpoint(node: Arc<Node>, name: Name, view: Arc<View>) -> Result<Product, CatalogError> {
+async fn write_checkpoint(
+    node: Arc<Node>,
+    name: Name,
+    run: Name,
+    view: Arc<View>,
+) -> Result<Product, CatalogError> {
     let bucket = &node.replica.bucket;
     let run = async {
-        let mut writer = RunWriter::new(bucket, name, node.config.ledger_block_bytes);
+        let mut writer = RunWriter::new(bucket, run, node.config.ledger_block_bytes);
         for (key, (_, value)) in &view.state.recent_rows {
             writer.push((key.clone(), value.clone())).await?;
         }
         writer.finish().await
     };
     let (checkpoint, run) =
-        futures::future::try_join(bucket.put_checkpoint(name, &view.state.snapshot), run).await?;
+        futures::future::try_join(bucket.put_checkpoint(name, view.state.snapshot.clone()), run).await?;
     Ok(Product::Checkpoint(checkpoint, run))
 }
 

@@ -1,8 +1,10 @@
 //! The leader's loop. Each turn writes at most one head.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::{StreamExt, stream};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until};
 
@@ -19,6 +21,7 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 /// Bounds the head, and the time that one turn takes.
 const CHANGES_PER_WRITE_MAX: usize = 8_192;
 const STALLED_WRITE_PROBE: Duration = Duration::from_millis(400);
+const PROBES_IN_FLIGHT: usize = 8;
 /// After this, reads that still work no longer excuse a write that does not.
 const STALLED_WRITE_LIMIT: Duration = Duration::from_secs(10);
 /// A leader that writes without a break wins every race for the head. One that has lost most of its
@@ -173,11 +176,15 @@ impl Sequencer<'_> {
     async fn write(&self, view: &View, head: &Head) -> Result<Swap, CatalogError> {
         let (replica, started) = (&self.node.replica, Instant::now());
         let silent_since = |since| *self.leader.store_silent_since.lock() = since;
-        let probe = async {
+        let moments = stream::repeat(()).then(|()| sleep(STALLED_WRITE_PROBE));
+        let probes = moments.map(|()| {
+            self.take_attendance();
+            replica.confirm()
+        });
+        let mut probes = pin!(probes.buffer_unordered(PROBES_IN_FLIGHT));
+        let watch_probes = async {
             loop {
-                sleep(STALLED_WRITE_PROBE).await;
-                self.take_attendance();
-                if replica.confirm().await.is_ok() && started.elapsed() < STALLED_WRITE_LIMIT {
+                if matches!(probes.next().await, Some(Ok(_))) && started.elapsed() < STALLED_WRITE_LIMIT {
                     silent_since(Some(Instant::now()));
                 }
             }
@@ -186,7 +193,7 @@ impl Sequencer<'_> {
         let swap = tokio::select! {
             biased;
             swap = replica.bucket.swap_head(Some(&view.etag), head) => swap,
-            never = probe => never,
+            never = watch_probes => never,
         };
         silent_since(None);
         swap

@@ -1,6 +1,7 @@
 //! Every request that the catalog makes of the store.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,8 +16,8 @@ use crate::{CatalogError, Snapshot, codec};
 
 const HEAD: &str = "catalog/head";
 const OBJECTS: &str = "catalog/objects";
-/// A checkpoint shares its name with the run that was written with it, whose parts count from 0.
-const CHECKPOINT_PART: u32 = u32::MAX;
+/// Encoding a snapshot of more segments than this can take long enough to delay heartbeats.
+const SMALL_SNAPSHOT_SEGMENTS: usize = 1_000;
 const RETRY_PAUSE_FIRST: Duration = Duration::from_millis(10);
 const RETRY_PAUSE_MAX: Duration = Duration::from_millis(250);
 
@@ -184,15 +185,20 @@ impl Bucket {
     pub async fn put_checkpoint(
         &self,
         name: Name,
-        snapshot: &Snapshot,
+        snapshot: Arc<Snapshot>,
     ) -> Result<CheckpointRef, CatalogError> {
-        let sealed = codec::seal(snapshot);
-        let checkpoint = CheckpointRef { name, seq: snapshot.seq(), bytes: sealed.len() as u64 };
-        self.put(name, CHECKPOINT_PART, sealed).await.map(|()| checkpoint)
+        let seq = snapshot.seq();
+        let sealed = if snapshot.segment_count() + snapshot.retired().count() <= SMALL_SNAPSHOT_SEGMENTS {
+            codec::seal(&snapshot)
+        } else {
+            tokio::task::spawn_blocking(move || codec::seal(&snapshot)).await.map_err(unavailable)?
+        };
+        let checkpoint = CheckpointRef { name, seq, bytes: sealed.len() as u64 };
+        self.put(name, 0, sealed).await.map(|()| checkpoint)
     }
 
     pub async fn checkpoint(&self, checkpoint: CheckpointRef) -> Result<Snapshot, CatalogError> {
-        codec::unseal(&self.get(checkpoint.name, CHECKPOINT_PART, 0..checkpoint.bytes).await?)
+        codec::unseal(&self.get(checkpoint.name, 0, 0..checkpoint.bytes).await?)
     }
 
     pub async fn put(&self, name: Name, part: u32, bytes: Bytes) -> Result<(), CatalogError> {

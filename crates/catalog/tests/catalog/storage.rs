@@ -83,7 +83,8 @@ async fn a_node_and_a_scan_that_fall_far_behind_carry_on() {
     let (cluster, mut model) = (Cluster::tiny(), Model::new());
     let nodes = cluster.start_all(2).await;
     churn(&nodes[0], &mut model, 1, 100).await;
-    let (old_ledger, old_keys) = (nodes[1].ledger(), Vec::from_iter(model.keys().cloned()));
+    let (old_ledger, old_keys) =
+        (nodes[1].confirmed_ledger().await.unwrap(), Vec::from_iter(model.keys().cloned()));
     let mut scan = old_ledger.files(SOURCE, (Unbounded, Unbounded)).map_ok(|entry| entry.file.key);
     let first = scan.try_next().await.unwrap();
 
