@@ -1,0 +1,134 @@
+//! Turns matches into a batch.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use spoor_model::{AlertBatchMeta, FileId, FileRef, ObjectId, RuleInfo, Source, Timestamp};
+use spoor_rules::{CountedAlert, Match, alert_id};
+
+use super::{Entry, Label, RecordedIds, RuleKey, Section, SummaryEntry};
+use crate::stored::{encode, pack};
+
+/// A section is the unit of reading and of delivery, so neither may grow with a storm.
+const SECTION_MATCHES: usize = 4_000;
+/// Beyond this, all open sections are compressed.
+const OPEN_BYTES: usize = 8 << 20;
+
+/// The line that a rule matched.
+#[derive(Clone, Copy)]
+pub struct MatchedLine<'a> {
+    pub source: &'a Source,
+    pub file: &'a FileRef,
+    pub record: u64,
+    pub time: Timestamp,
+    /// The file was already there when its source was added.
+    pub historical: bool,
+    pub raw: &'a [u8],
+}
+
+/// Takes the matches of any number of files. It compresses as it goes.
+#[derive(Default)]
+pub struct BatchWriter {
+    /// By label and rule version.
+    open: BTreeMap<(Label, u32), Section>,
+    open_bytes: usize,
+    frames: Vec<u8>,
+    summary: Vec<SummaryEntry>,
+    files: BTreeSet<FileId>,
+}
+
+/// Upload `bytes` as `meta.object`, of kind `Alerts`, then commit `meta`. The bytes do not depend on the ID.
+#[derive(Clone, Debug)]
+pub struct Batch {
+    pub meta: AlertBatchMeta,
+    pub bytes: Bytes,
+    /// The files that have a match here, sorted.
+    pub files: Vec<FileId>,
+}
+
+impl BatchWriter {
+    /// Does nothing if an earlier version of the file had this match.
+    pub fn push(&mut self, matched: Match<'_>, line: MatchedLine<'_>, earlier: &RecordedIds) {
+        let MatchedLine { source, file, record, time, historical, raw } = line;
+        let Match { rule, alerts, tallies } = matched;
+        let id = alert_id(&rule.id, source.id, &file.key, record, raw);
+        if earlier.contains(id) || (!alerts && tallies.is_empty()) {
+            return;
+        }
+        self.files.insert(file.id);
+        let label = Label {
+            rule: RuleKey::of(&rule.id),
+            level: rule.level,
+            source: source.id,
+            historical,
+            alerts,
+            has_tallies: !tallies.is_empty(),
+        };
+        let raw = String::from_utf8_lossy(raw).into_owned();
+        self.add(
+            label,
+            rule,
+            &source.name,
+            Entry { id, file: file.key.clone(), record, time, raw, tallies, window: None },
+        );
+    }
+
+    pub(crate) fn push_counted(&mut self, CountedAlert { alert, window }: CountedAlert, source_name: &str) {
+        let spoor_model::Alert { id, rule, source, file, record, time, historical, raw } = alert;
+        let label = Label {
+            rule: RuleKey::of(&rule.id),
+            level: rule.level,
+            source,
+            historical,
+            alerts: true,
+            has_tallies: false,
+        };
+        let entry = Entry { id, file, record, time, raw, tallies: Vec::new(), window: Some(window) };
+        self.add(label, &rule, source_name, entry);
+    }
+
+    fn add(&mut self, label: Label, rule: &Arc<RuleInfo>, source: &str, entry: Entry) {
+        self.open_bytes += size_of::<Entry>() + entry.file.len() + entry.raw.len();
+        let section = self.open.entry((label, rule.version)).or_insert_with(|| Section {
+            rule: rule.clone(),
+            source: source.to_owned(),
+            entries: Vec::new(),
+        });
+        section.entries.push(entry);
+        if section.entries.len() == SECTION_MATCHES || self.open_bytes > OPEN_BYTES {
+            self.close_sections();
+        }
+    }
+
+    fn close_sections(&mut self) {
+        for ((label, _), section) in std::mem::take(&mut self.open) {
+            let frame = pack(&section);
+            self.summary.push(SummaryEntry {
+                label,
+                matches: section.entries.len() as u32,
+                bytes: frame.len() as u64,
+            });
+            self.frames.extend_from_slice(&frame);
+        }
+        self.open_bytes = 0;
+    }
+
+    /// Call [`Self::finish`] whenever this is more than you can spare.
+    pub fn memory_bytes(&self) -> usize {
+        self.open_bytes + self.frames.capacity()
+    }
+
+    /// None if there were no matches. The writer is then empty, and can be used again.
+    pub fn finish(&mut self, object: ObjectId) -> Option<Batch> {
+        self.close_sections();
+        let Self { frames, summary, files, .. } = std::mem::take(self);
+        let alerts = summary.iter().filter(|it| it.label.alerts).map(|it| u64::from(it.matches)).sum();
+        let meta = AlertBatchMeta { object, alerts, summary: encode(&summary) };
+        (!summary.is_empty()).then(|| Batch {
+            meta,
+            bytes: frames.into(),
+            files: files.into_iter().collect(),
+        })
+    }
+}

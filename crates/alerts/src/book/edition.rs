@@ -1,0 +1,152 @@
+//! One version of the whole rule book, and how saving or removing rules gives the next. No I/O.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+use spoor_model::Timestamp;
+use spoor_rules::{Refusal, Rule, RuleSet};
+
+use crate::error::{AlertsError, Result};
+use crate::stored::{pack, unpack};
+
+/// A removed rule keeps its entry, without text, so that its version numbers are never used again.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Page {
+    pub version: u32,
+    pub saved_at: Timestamp,
+    pub text: Option<String>,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Edition {
+    pub pages: BTreeMap<String, Page>,
+    /// A saved rule fails to load only if a later release reads rules more strictly.
+    pub loaded: BTreeMap<String, std::result::Result<Rule, Refusal>>,
+    pub set: RuleSet,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "status", rename_all = "lowercase")]
+pub enum SaveOutcome {
+    Added { version: u32 },
+    Updated { version: u32 },
+    Unchanged { version: u32 },
+    Refused { reason: String },
+}
+
+impl Edition {
+    /// Reuses the rules that `earlier` has already loaded.
+    pub fn read(bytes: &[u8], earlier: &Self) -> Result<Self> {
+        let pages: BTreeMap<String, Page> = unpack(bytes)?;
+        let load = |(id, page): (&String, &Page)| {
+            let known = earlier.loaded.get(id).filter(|_| earlier.pages[id].version == page.version);
+            let text = page.text.as_ref()?;
+            Some((id.clone(), known.cloned().unwrap_or_else(|| Rule::restore(text, page.version))))
+        };
+        let loaded = pages.par_iter().filter_map(load).collect();
+        Ok(Self { pages, loaded, set: RuleSet::default() }.compiled())
+    }
+
+    pub fn to_bytes(&self) -> Vec<u8> {
+        pack(&self.pages)
+    }
+
+    fn compiled(self) -> Self {
+        Self { set: RuleSet::compile(self.loaded.values().flatten().cloned()), ..self }
+    }
+
+    /// Why a saved rule does not run.
+    pub fn problem(&self, id: &str) -> Option<&Refusal> {
+        let misfit = || self.set.refusals().iter().find(|refusal| refusal.rule.as_deref() == Some(id));
+        self.loaded.get(id)?.as_ref().err().or_else(misfit)
+    }
+
+    /// The edition with every rule that can be saved, and what became of each. Their IDs must differ.
+    pub fn with_rules(&self, rules: &[Rule], now: Timestamp) -> (Self, Vec<SaveOutcome>) {
+        let mut outcomes: Vec<SaveOutcome> = rules.iter().map(|rule| self.outcome_of(rule)).collect();
+        // Each round refuses at least one more rule, and a refusal can leave another without its input.
+        loop {
+            let mut next = self.clone();
+            let mut changed = BTreeMap::new();
+            for (index, (rule, outcome)) in rules.iter().zip(&outcomes).enumerate() {
+                if let SaveOutcome::Added { version } | SaveOutcome::Updated { version } = *outcome {
+                    let id = &rule.info().id;
+                    next.pages.insert(
+                        id.clone(),
+                        Page { version, saved_at: now, text: Some(rule.text().to_owned()) },
+                    );
+                    next.loaded.insert(id.clone(), Ok(rule.with_version(version)));
+                    changed.insert(id.as_str(), index);
+                }
+            }
+            if changed.is_empty() {
+                return (next, outcomes);
+            }
+            let next = next.compiled();
+            let blamed = self.blame(&next, &changed);
+            if blamed.is_empty() {
+                return (next, outcomes);
+            }
+            blamed.into_iter().for_each(|(index, reason)| outcomes[index] = SaveOutcome::Refused { reason });
+        }
+    }
+
+    fn outcome_of(&self, rule: &Rule) -> SaveOutcome {
+        match self.pages.get(&rule.info().id) {
+            None => SaveOutcome::Added { version: 1 },
+            Some(Page { version, text: None, .. }) => SaveOutcome::Added { version: version + 1 },
+            Some(Page { version, text: Some(text), .. }) if text == rule.text() => {
+                SaveOutcome::Unchanged { version: *version }
+            }
+            Some(Page { version, .. }) => SaveOutcome::Updated { version: version + 1 },
+        }
+    }
+
+    /// Which of the changed rules to refuse, so that `next` has no misfit that this edition lacks.
+    fn blame(&self, next: &Self, changed: &BTreeMap<&str, usize>) -> Vec<(usize, String)> {
+        let own = |refusal: &Refusal| Some((*changed.get(refusal.rule.as_deref()?)?, refusal.reason.clone()));
+        let misfits: Vec<_> = next.set.refusals().iter().filter_map(own).collect();
+        let Some((victim, reason)) = self.broken_by(next).filter(|_| misfits.is_empty()) else {
+            return misfits;
+        };
+        // A rule that worked no longer does. Find the change that did it by halving.
+        let mut suspects: Vec<(&str, usize)> = changed.iter().map(|(id, index)| (*id, *index)).collect();
+        let mut cleared = self.clone();
+        while suspects.len() > 1 {
+            let rest = suspects.split_off(suspects.len() / 2);
+            let mut trial = cleared.clone();
+            trial.loaded.extend(suspects.iter().map(|(id, _)| ((*id).to_owned(), next.loaded[*id].clone())));
+            let trial = trial.compiled();
+            if trial.problem(victim).is_none() {
+                (cleared, suspects) = (trial, rest);
+            }
+        }
+        vec![(suspects[0].1, format!("it would stop the saved rule {victim} from running: {reason}"))]
+    }
+
+    /// A rule that runs in this edition and is left out of `next`, with the reason.
+    fn broken_by<'a>(&self, next: &'a Self) -> Option<(&'a str, &'a str)> {
+        let refused =
+            next.set.refusals().iter().filter_map(|it| Some((it.rule.as_deref()?, it.reason.as_str())));
+        refused.into_iter().find(|(id, _)| self.loaded.contains_key(*id) && self.problem(id).is_none())
+    }
+
+    pub fn without(&self, ids: &BTreeSet<String>) -> Result<Self> {
+        let mut next = self.clone();
+        for id in ids {
+            next.loaded
+                .remove(id)
+                .ok_or_else(|| AlertsError::NotFound(format!("there is no rule `{id}`")))
+                .map(drop)?;
+            next.pages.entry(id.clone()).and_modify(|page| page.text = None);
+        }
+        let next = next.compiled();
+        match self.broken_by(&next) {
+            Some((user, _)) => {
+                Err(AlertsError::Invalid(format!("the rule {user} depends on it; remove that one first")))
+            }
+            None => Ok(next),
+        }
+    }
+}

@@ -1,0 +1,265 @@
+//! The saved rules: one blob, named by one register, replaced by compare-and-swap.
+
+mod edition;
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+use spoor_catalog::{Catalog, FileEntry, RegisterChange, RegisterUpdate, Snapshot};
+use spoor_model::{Environment, LogSource, ObjectKind, RuleInfo, Seq, SourceId, Timestamp};
+use spoor_rules::{Refusal, Rule, RuleKind, RuleSet};
+use spoor_store::Store;
+use tokio::sync::Mutex;
+
+use self::edition::Edition;
+pub use self::edition::SaveOutcome;
+use crate::RecordedIds;
+use crate::error::{AlertsError, Result};
+use crate::stored::{Backend, compute, decode, encode};
+
+const REGISTER: &str = "rules";
+
+/// The text of a YAML file, which may hold several rules.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RuleFile {
+    /// Only for reporting.
+    #[serde(default)]
+    pub name: String,
+    pub text: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedRule {
+    pub file: String,
+    /// None if the rule was refused before its ID could be read.
+    pub id: Option<String>,
+    #[serde(flatten)]
+    pub outcome: SaveOutcome,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListedRule {
+    #[serde(flatten)]
+    pub info: RuleInfo,
+    pub kind: Option<RuleKind>,
+    pub logsource: LogSource,
+    pub saved_at: Timestamp,
+    /// The sources whose records can reach it. If there are none it cannot fire.
+    pub fed_by: Vec<String>,
+    /// Why it does not run.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub error: Option<String>,
+}
+
+/// One node's view of the rules. Clones share their cache.
+#[derive(Clone)]
+pub struct RuleBook(Arc<Shared>);
+
+struct Shared {
+    backend: Backend,
+    /// The newest edition read, and the register's version then. Held while reading, so that one read serves all.
+    newest: Mutex<(Option<Seq>, Arc<Edition>)>,
+    /// Saves this node's own changes from racing each other.
+    changing: Mutex<()>,
+}
+
+impl RuleBook {
+    pub fn new(catalog: Catalog, store: Store, environment: Environment) -> Self {
+        Self::over(Backend::new(catalog, store, environment))
+    }
+
+    pub(crate) fn over(backend: Backend) -> Self {
+        Self(Arc::new(Shared { backend, newest: Mutex::default(), changing: Mutex::default() }))
+    }
+
+    /// The rules as of this snapshot or later. No I/O unless they have changed.
+    pub async fn for_snapshot(&self, snapshot: &Snapshot) -> Result<RuleSet> {
+        Ok(self.edition(snapshot).await?.1.set.clone())
+    }
+
+    /// The same rules, for [`Self::decode`] in another process.
+    pub async fn encoded(&self, snapshot: &Snapshot) -> Result<Bytes> {
+        let (_, edition) = self.edition(snapshot).await?;
+        compute(move || edition.to_bytes().into()).await
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<RuleSet> {
+        Ok(Edition::read(bytes, &Edition::default())?.set)
+    }
+
+    /// What the file's versions so far have had recorded, for [`crate::BatchWriter::push`].
+    pub async fn recorded_ids(&self, entry: &FileEntry) -> Result<RecordedIds> {
+        RecordedIds::read(&self.0.backend, entry).await
+    }
+
+    async fn edition(&self, snapshot: &Snapshot) -> Result<(Option<Seq>, Arc<Edition>)> {
+        let mut newest = self.0.newest.lock().await;
+        if let Some(register) = snapshot.register(REGISTER).filter(|it| Some(it.version) > newest.0) {
+            let blob = register
+                .blobs
+                .first()
+                .ok_or_else(|| AlertsError::Damaged("the rule book has no text".to_owned()))?;
+            let (bytes, earlier) =
+                (self.0.backend.read(ObjectKind::Blob, *blob, None).await?, newest.1.clone());
+            *newest =
+                (Some(register.version), Arc::new(compute(move || Edition::read(&bytes, &earlier)).await??));
+        }
+        Ok(newest.clone())
+    }
+
+    async fn confirmed(&self) -> Result<(Option<Seq>, Arc<Edition>)> {
+        self.edition(&*self.0.backend.catalog.confirmed().await?).await
+    }
+
+    /// Applies `change` to the newest edition, again if someone else got there first. None means no change.
+    async fn change<T: Send + 'static>(
+        &self,
+        change: impl Fn(&Edition) -> Result<(Option<Edition>, T)> + Send + Sync + 'static,
+    ) -> Result<T> {
+        let (_turn, backend, change) = (self.0.changing.lock().await, &self.0.backend, Arc::new(change));
+        loop {
+            let ((expected, edition), change) = (self.confirmed().await?, change.clone());
+            let (next, answer) = compute(move || change(&edition)).await??;
+            let Some(next) = next.map(Arc::new) else { return Ok(answer) };
+            let (blob, to_encode) = (backend.new_object(), next.clone());
+            backend
+                .upload(ObjectKind::Blob, blob, compute(move || to_encode.to_bytes().into()).await?)
+                .await?;
+            let set = RegisterChange::Set { value: Bytes::new(), blobs: vec![blob] };
+            let update = RegisterUpdate { name: REGISTER.to_owned(), expected, change: set };
+            if let version @ Some(_) = backend.transact(vec![update], Vec::new()).await? {
+                let mut newest = self.0.newest.lock().await;
+                if version > newest.0 {
+                    *newest = (version, next);
+                }
+                return Ok(answer);
+            }
+        }
+    }
+
+    /// Saves every rule that can be saved, in one commit, and says what became of each, in order.
+    pub async fn add(&self, files: Vec<RuleFile>) -> Result<Vec<SavedRule>> {
+        let documents = compute(move || load_files(&files)).await?;
+        let rules: Vec<Rule> = documents.iter().filter_map(|(_, rule)| rule.as_ref().ok().cloned()).collect();
+        let now = self.0.backend.environment.now();
+        let outcomes = self.change(move |edition| {
+            let (next, outcomes) = edition.with_rules(&rules, now);
+            let is_change =
+                |it: &SaveOutcome| matches!(it, SaveOutcome::Added { .. } | SaveOutcome::Updated { .. });
+            Ok((outcomes.iter().any(is_change).then_some(next), outcomes))
+        });
+        let mut outcomes = outcomes.await?.into_iter();
+        let report = |(file, document): (String, std::result::Result<Rule, Refusal>)| match document {
+            Ok(rule) => Some(SavedRule { file, id: Some(rule.info().id.clone()), outcome: outcomes.next()? }),
+            Err(Refusal { rule, reason }) => {
+                Some(SavedRule { file, id: rule, outcome: SaveOutcome::Refused { reason } })
+            }
+        };
+        Ok(documents.into_iter().filter_map(report).collect())
+    }
+
+    /// Removes all of them or none. Their alerts stay.
+    pub async fn remove(&self, ids: impl IntoIterator<Item = String>) -> Result<()> {
+        let ids: BTreeSet<String> = ids.into_iter().collect();
+        self.change(move |edition| Ok((Some(edition.without(&ids)?), ()))).await
+    }
+
+    /// The saved YAML of one rule.
+    pub async fn text(&self, id: &str) -> Result<String> {
+        let text = self.confirmed().await?.1.pages.get(id).and_then(|page| page.text.clone());
+        text.ok_or_else(|| AlertsError::NotFound(format!("there is no rule `{id}`")))
+    }
+
+    /// In order of ID.
+    pub async fn list(&self) -> Result<Vec<ListedRule>> {
+        let snapshot = self.0.backend.catalog.confirmed().await?;
+        let (_, edition) = self.edition(&snapshot).await?;
+        let sources =
+            snapshot.sources().map(|it| Ok((it.source.clone(), recognised(&snapshot, it.source.id)?.1)));
+        let sources: Vec<_> = sources.collect::<Result<_>>()?;
+        compute(move || {
+            let describe = |(id, loaded): (&String, &std::result::Result<Rule, Refusal>)| {
+                let (page, rule) = (&edition.pages[id], loaded.as_ref().ok());
+                let feeds = |(source, seen): &&(Arc<_>, Vec<_>)| {
+                    rule.is_some_and(|it| edition.set.is_fed(it, source, seen))
+                };
+                ListedRule {
+                    info: rule
+                        .map_or_else(|| unreadable(id, page.version), |rule| RuleInfo::clone(rule.info())),
+                    kind: rule.map(Rule::kind),
+                    logsource: rule.map(|rule| rule.logsource().clone()).unwrap_or_default(),
+                    saved_at: page.saved_at,
+                    fed_by: sources.iter().filter(feeds).map(|(source, _)| source.name.clone()).collect(),
+                    error: edition.problem(id).map(|refusal| refusal.reason.clone()),
+                }
+            };
+            edition.loaded.iter().map(describe).collect()
+        })
+        .await
+    }
+
+    /// Remembers the kinds of log that a source has held, for [`ListedRule::fed_by`]. No I/O unless one is new.
+    pub async fn note_recognised(&self, source: SourceId, seen: &[LogSource]) -> Result<()> {
+        // Records choose these names, so a hostile file must not be able to grow the catalog.
+        const MAX_KINDS: usize = 500;
+        loop {
+            let (expected, known) = recognised(&self.0.backend.catalog.latest(), source)?;
+            let new = seen.iter().filter(|kind| !known.contains(kind) && encode(kind).len() < 256);
+            let all: Vec<&LogSource> = known.iter().chain(new).take(MAX_KINDS).collect();
+            if all.len() == known.len() {
+                return Ok(());
+            }
+            let update = RegisterUpdate::set(recognised_register(source), expected, encode(&all));
+            if self.0.backend.transact(vec![update], Vec::new()).await?.is_some() {
+                return Ok(());
+            }
+        }
+    }
+}
+
+fn recognised_register(source: SourceId) -> String {
+    format!("recognised/{}", source.0)
+}
+
+fn recognised(snapshot: &Snapshot, source: SourceId) -> Result<(Option<Seq>, Vec<LogSource>)> {
+    match snapshot.register(&recognised_register(source)) {
+        Some(register) => Ok((Some(register.version), decode(&register.value)?)),
+        None => Ok((None, Vec::new())),
+    }
+}
+
+fn unreadable(id: &str, version: u32) -> RuleInfo {
+    RuleInfo {
+        id: id.to_owned(),
+        title: String::new(),
+        level: Default::default(),
+        tags: Vec::new(),
+        author: None,
+        version,
+    }
+}
+
+/// Every document with the name of its file. Of two rules with one ID, the later is refused.
+fn load_files(files: &[RuleFile]) -> Vec<(String, std::result::Result<Rule, Refusal>)> {
+    let load = |file: &RuleFile| {
+        let mut documents = spoor_rules::load(file.text.as_bytes());
+        if documents.is_empty() {
+            documents.push(Err(Refusal { rule: None, reason: "the file holds no rule".to_owned() }));
+        }
+        documents.into_iter().map(|document| (file.name.clone(), document)).collect::<Vec<_>>()
+    };
+    let mut documents: Vec<_> = files.par_iter().flat_map_iter(load).collect();
+    let mut first_seen: HashMap<String, String> = HashMap::new();
+    for (file, document) in &mut documents {
+        let Ok(id) = document.as_ref().map(|rule| rule.info().id.clone()) else { continue };
+        if let Some(first) = first_seen.get(&id) {
+            *document = Err(Refusal { reason: format!("a rule in {first} has the same ID"), rule: Some(id) });
+        } else {
+            first_seen.insert(id, file.clone());
+        }
+    }
+    documents
+}

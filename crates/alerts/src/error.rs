@@ -1,0 +1,33 @@
+//! Why a call failed.
+
+use spoor_catalog::{CatalogError, CommitError};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AlertsError {
+    /// The caller's mistake.
+    #[error("{0}")]
+    Invalid(String),
+    #[error("{0}")]
+    NotFound(String),
+    #[error("{0}")]
+    Exists(String),
+    /// Trying again later may work. A change may or may not have been made.
+    #[error("{0}")]
+    Unavailable(String),
+    #[error("stored alert data is damaged: {0}")]
+    Damaged(String),
+}
+
+pub(crate) type Result<T> = std::result::Result<T, AlertsError>;
+
+impl From<CatalogError> for AlertsError {
+    fn from(error: CatalogError) -> Self {
+        Self::Unavailable(error.to_string())
+    }
+}
+
+impl From<CommitError> for AlertsError {
+    fn from(error: CommitError) -> Self {
+        Self::Unavailable(error.to_string())
+    }
+}

@@ -1,0 +1,94 @@
+//! How this crate's values are encoded, and its way to the catalog and the bucket.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use spoor_catalog::{Catalog, Command, CommitError, Refusal, RegisterUpdate};
+use spoor_model::{AlertBatchMeta, Environment, ObjectId, ObjectKind, Seq};
+use spoor_store::{Reader, Store, object_path, put_immutable};
+
+use crate::error::{AlertsError, Result};
+
+const FORMAT: u8 = 1;
+const ZSTD_LEVEL: i32 = 1;
+
+/// For values kept in the catalog, which has checksums of its own.
+pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(value, vec![FORMAT]).expect("plain data always encodes")
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    match bytes {
+        [FORMAT, body @ ..] => {
+            postcard::from_bytes(body).map_err(|error| AlertsError::Damaged(error.to_string()))
+        }
+        _ => Err(AlertsError::Damaged("it is not in a format that this version reads".to_owned())),
+    }
+}
+
+/// For objects: one zstd frame, with a checksum.
+pub(crate) fn pack(value: &impl Serialize) -> Vec<u8> {
+    let compress = || {
+        let mut compressor = zstd::bulk::Compressor::new(ZSTD_LEVEL)?;
+        compressor.include_checksum(true)?;
+        compressor.compress(&encode(value))
+    };
+    compress().expect("compressing in memory cannot fail")
+}
+
+pub(crate) fn unpack<T: DeserializeOwned>(frame: &[u8]) -> Result<T> {
+    decode(&zstd::decode_all(frame).map_err(|error| AlertsError::Damaged(error.to_string()))?)
+}
+
+/// Keeps long computations off the threads that serve requests.
+pub(crate) async fn compute<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<T> {
+    tokio::task::spawn_blocking(work).await.map_err(|error| AlertsError::Unavailable(error.to_string()))
+}
+
+#[derive(Clone)]
+pub(crate) struct Backend {
+    pub catalog: Catalog,
+    pub environment: Environment,
+    reader: Reader,
+}
+
+impl Backend {
+    pub fn new(catalog: Catalog, store: Store, environment: Environment) -> Self {
+        Self { catalog, environment, reader: Reader::new(store, Arc::default(), Arc::default()) }
+    }
+
+    pub fn new_object(&self) -> ObjectId {
+        ObjectId::new(&self.environment, self.catalog.latest().seq())
+    }
+
+    pub async fn read(&self, kind: ObjectKind, id: ObjectId, range: Option<Range<u64>>) -> Result<Bytes> {
+        let path = object_path(&id.key(kind));
+        let bytes = match range {
+            Some(range) => self.reader.range(&path, range, None).await,
+            None => self.reader.whole(&path).await,
+        };
+        bytes.map_err(|error| AlertsError::Unavailable(format!("cannot read {path}: {error}")))
+    }
+
+    pub async fn upload(&self, kind: ObjectKind, id: ObjectId, bytes: Bytes) -> Result<()> {
+        let path = object_path(&id.key(kind));
+        let outcome = put_immutable(self.reader.store(), &path, bytes).await;
+        outcome.map_err(|error| AlertsError::Unavailable(format!("cannot write {path}: {error}")))
+    }
+
+    /// The registers' new version. None if nothing was changed, and the caller should read afresh and try again.
+    pub async fn transact(
+        &self,
+        registers: Vec<RegisterUpdate>,
+        alerts: Vec<AlertBatchMeta>,
+    ) -> Result<Option<Seq>> {
+        match self.catalog.commit(Command::Transact { registers, alerts }).await {
+            Ok(committed) => Ok(Some(committed.seq)),
+            Err(CommitError::Refused(Refusal::RegisterChanged(_) | Refusal::Fenced(_))) => Ok(None),
+            Err(error) => Err(error.into()),
+        }
+    }
+}
