@@ -119,7 +119,8 @@ pub fn documents(text: &str) -> Vec<(usize, &str)> {
     let (mut start, mut lines_before, mut at) = (0, 0, 0);
     for (number, line) in text.split_inclusive('\n').enumerate() {
         let rest = line.strip_prefix("---").or_else(|| line.strip_prefix("..."));
-        let marker = rest.is_some_and(|rest| rest.chars().next().is_none_or(char::is_whitespace));
+        let marker =
+            rest.is_some_and(|rest| rest.bytes().next().is_none_or(|byte| byte.is_ascii_whitespace()));
         if marker || (line.starts_with('%') && at == start) {
             found.push((lines_before, &text[start..at]));
             let bare = !marker || line[3..].trim().is_empty();
@@ -127,7 +128,7 @@ pub fn documents(text: &str) -> Vec<(usize, &str)> {
         }
         at += line.len();
     }
-    found.push((lines_before, text.get(start..).unwrap_or_default()));
+    found.push((lines_before, &text[start..]));
     found.retain(|(_, text)| {
         text.lines().map(str::trim).any(|line| !line.is_empty() && !line.starts_with('#'))
     });

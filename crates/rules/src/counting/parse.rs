@@ -201,8 +201,8 @@ fn add_bounds(condition: &Expr, column: &str, bounds: &mut Vec<(Comparison, f64)
     };
     match condition {
         Expr::And(terms) => return terms.iter().try_for_each(|term| add_bounds(term, column, bounds)),
-        // `count != 3` is read as "is there, and is not 3".
-        Expr::Leaf(Leaf { field: Some(field), test: Test::Exists }) if field.as_str() == column => {}
+        // `count != 3` is read as "is not null, and is not 3".
+        Expr::Not(inner) if **inner == Expr::field(column.into(), Test::Null) => {}
         Expr::Not(inner) => match bound(inner) {
             Some((Comparison::Equal, number)) => bounds.push((Comparison::NotEqual, number)),
             _ => return Err(unfit()),

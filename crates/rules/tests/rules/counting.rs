@@ -1,0 +1,296 @@
+//! Correlations and native counting rules: windows in event time, whatever the order of arrival.
+
+use std::collections::BTreeSet;
+
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
+use spoor_model::{Alert, Timestamp};
+use spoor_query::Matcher;
+use spoor_records::{Parser, loose_file};
+use spoor_rules::{
+    Correlator, CountedAlert, CountingBacktest, Detector, FoundLine, RuleSet, Trial, alert_id, field_text,
+};
+
+use crate::{for_each_record, rule_set, source};
+
+const EPOCH: i64 = 1_772_359_200;
+
+/// Seconds after `EPOCH`, the kind (which base rule it matches), the user and a value.
+type Event<'a> = (i64, &'a str, &'a str, &'a str);
+
+fn line((second, kind, user, value): Event<'_>) -> String {
+    let time = Timestamp::from_seconds(EPOCH + second);
+    format!(r#"{{"time":"{time}","kind":"{kind}","user":"{user}","v":"{value}"}}"#)
+}
+
+fn correlation(section: &str) -> RuleSet {
+    let base = |kind| format!("id: {kind}\ndetection: {{s: {{kind: {kind}}}, condition: s}}\n---\n");
+    let bases = ["a", "b", "c"].map(base).concat();
+    rule_set(&format!("{bases}id: r\ncorrelation: {{group-by: [user], timespan: 5m, {section}}}\n"))
+}
+
+/// The user and value of each window of the rule `r`, from `rule test`. A backtest must give the same.
+fn windows(set: &RuleSet, events: &[Event<'_>]) -> Vec<(String, f64)> {
+    let (source, log) = (source("s"), events.iter().map(|&event| line(event) + "\n").collect::<String>());
+    let mut trial = Trial::new(set, &source);
+    trial.read(log.as_bytes(), loose_file("f", Timestamp::default()), |_| {}).unwrap();
+    let mut found = trial.finish();
+    found.retain(|finding| finding.alert.rule.id == "r");
+
+    let mut backtest =
+        CountingBacktest::new(set, set.get("r").unwrap(), std::slice::from_ref(&source)).unwrap();
+    for search in 0..backtest.searches().len() {
+        let matcher = Matcher::new(&backtest.searches()[search].filter).unwrap();
+        let fields = backtest.searches()[search].fields.clone();
+        for_each_record(log.as_bytes(), &source, |record| {
+            if matcher.matches(record) {
+                let line =
+                    FoundLine { file: "f", record: record.number(), time: record.time(), raw: record.raw() };
+                let asked = |field: &_| {
+                    fields.contains(field).then(|| field_text(record, std::slice::from_ref(field)))
+                };
+                backtest.feed(search, line, |field| asked(field)?);
+            }
+        });
+    }
+    assert_eq!(backtest.finish(), found);
+    found.into_iter().flat_map(|finding| finding.window).map(|it| (it.group[0].1.clone(), it.value)).collect()
+}
+
+fn assert_windows(set: &RuleSet, events: &[Event<'_>], expected: &[(&str, f64)]) {
+    let expected: Vec<_> = expected.iter().map(|&(user, value)| (user.to_owned(), value)).collect();
+    assert_eq!(windows(set, events), expected);
+    assert_eq!(windows(set, &events.iter().rev().copied().collect::<Vec<_>>()), expected);
+}
+
+/// A live correlator that is stored and restored after every step, as across restarts.
+struct Live {
+    set: RuleSet,
+    state: Vec<u8>,
+    records: u64,
+}
+
+impl Live {
+    fn new(set: RuleSet) -> Self {
+        Self { set, state: postcard::to_stdvec(&Correlator::default()).unwrap(), records: 0 }
+    }
+
+    fn correlator(&self) -> Correlator {
+        postcard::from_bytes(&self.state).unwrap()
+    }
+
+    fn land(&mut self, events: &[Event<'_>], second: i64) -> Vec<CountedAlert> {
+        let (mut correlator, source, now) =
+            (self.correlator(), source("s"), Timestamp::from_seconds(EPOCH + second));
+        let (mut detector, mut parser) = (Detector::new(&self.set, &source), Parser::default());
+        for &event in events {
+            let (raw, time) = (line(event), Timestamp::from_seconds(EPOCH + event.0));
+            self.records += 1;
+            detector.detect(&parser.parse_line(raw.as_bytes()), |matched| {
+                let (source, record, rule) = (source.id, self.records, matched.rule.clone());
+                let id = alert_id(&rule.id, source, "f", record, raw.as_bytes());
+                let alert = Alert {
+                    id,
+                    rule,
+                    source,
+                    file: "f".into(),
+                    record,
+                    time,
+                    historical: false,
+                    raw: raw.clone(),
+                };
+                correlator.observe(&self.set, &alert, &matched.tallies, now);
+            });
+        }
+        let alerts = correlator.advance(&self.set, now);
+        self.state = postcard::to_stdvec(&correlator).unwrap();
+        alerts
+    }
+}
+
+const THREE: &str = "type: event_count, rules: [a], condition: {gte: 3}";
+
+fn at<'a>(seconds: &[i64], user: &'a str) -> Vec<Event<'a>> {
+    seconds.iter().map(|&second| (second, "a", user, "")).collect()
+}
+
+#[test]
+fn windows_slide_and_a_burst_alerts_once() {
+    let events =
+        [at(&[290, 310, 590], "edge"), at(&[0, 200, 301], "slow"), at(&[1, 1, 1, 2, 3, 4, 5], "burst")]
+            .concat();
+    let native = rule_set("id: r\nwindow: 5m\nquery: kind=a | count by user | where count > 2");
+    for set in [correlation(THREE), native] {
+        assert_windows(&set, &events, &[("burst", 3.0), ("edge", 3.0)]);
+    }
+}
+
+#[test]
+fn each_measure_is_taken_over_its_window() {
+    let values = |user, values: &[&'static str]| -> Vec<Event<'_>> {
+        (0..).zip(values).map(|(second, value)| (second, "a", user, *value)).collect()
+    };
+    let events = [values("x", &["10", "10", "10", "50"]), values("y", &["1", "2", "3", "none"])].concat();
+    let cases = [
+        ("value_count", "gte: 3", ("y", 3.0)),
+        ("value_count", "lt: 3", ("x", 2.0)),
+        ("value_sum", "gt: 30", ("x", 80.0)),
+        ("value_sum", "eq: 6", ("y", 6.0)),
+        ("value_avg", "gt: 2", ("x", 20.0)),
+        ("value_median", "neq: 10", ("y", 2.0)),
+        ("value_percentile", "percentile: 75, gt: 2, lte: 3", ("y", 2.5)),
+        ("value_percentile", "gt: 50", ("x", 75.0)),
+    ];
+    for (kind, bounds, expected) in cases {
+        let set = correlation(&format!("type: {kind}, rules: [a], condition: {{field: v, {bounds}}}"));
+        assert_windows(&set, &events, &[expected]);
+    }
+    let pipelines = [
+        ("stats distinct(v) as n by user | where n >= 3", ("y", 3.0)),
+        ("stats max(v) by user | where max(v) = 50", ("x", 50.0)),
+        ("stats min(v) by user | where min(v) != 10", ("y", 1.0)),
+    ];
+    for (pipeline, expected) in pipelines {
+        assert_windows(
+            &rule_set(&format!("id: r\nwindow: 5m\nquery: kind=a | {pipeline}")),
+            &events,
+            &[expected],
+        );
+    }
+}
+
+#[test]
+fn temporal_rules_need_every_input_and_perhaps_their_order() {
+    let kinds = |user, kinds: &[(i64, &'static str)]| -> Vec<Event<'_>> {
+        kinds.iter().map(|&(second, kind)| (second, kind, user, "")).collect()
+    };
+    let events = [
+        kinds("mixed", &[(0, "b"), (1, "a"), (2, "c")]),
+        kinds("ordered", &[(10, "c"), (11, "a"), (12, "b"), (13, "a"), (14, "c")]),
+        kinds("slow", &[(20, "a"), (200, "b"), (400, "c")]),
+    ];
+    let of = |kind: &str| correlation(&format!("rules: [a, b, c], type: {kind}"));
+    assert_windows(&of("temporal"), &events.concat(), &[("mixed", 3.0), ("ordered", 3.0)]);
+    assert_windows(&of("temporal_ordered"), &events.concat(), &[("ordered", 3.0)]);
+    assert_windows(&of("temporal, condition: {gte: 2}"), &events[2], &[("slow", 2.0)]);
+}
+
+#[test]
+fn correlations_chain_through_aliases_and_silence_their_inputs() {
+    let chained = |generate| {
+        correlation(&format!(
+            "type: temporal_ordered, rules: [many, b], aliases: {{user: {{b: v}}}}, generate: {generate}}}\n---\n\
+             id: many\ncorrelation: {{group-by: [user], timespan: 1m, {THREE}"
+        ))
+    };
+    let events = [at(&[0, 1, 2], "x"), at(&[0, 1], "y"), vec![(9, "b", "", "x"), (9, "b", "", "y")]].concat();
+    assert_windows(&chained(false), &events, &[("x", 2.0)]);
+    for (generate, expected) in [(false, &["c", "r"][..]), (true, &["b", "c", "r", "many"])] {
+        let set = chained(generate);
+        let alerting = set.rules().iter().filter(|rule| set.alerts_by_itself(rule));
+        assert_eq!(alerting.map(|rule| &rule.info().id).collect::<Vec<_>>(), expected);
+        assert_eq!(Live::new(set).land(&events, 10).len(), 1 + usize::from(generate));
+    }
+}
+
+#[test]
+fn a_late_match_completes_a_window_across_restarts() {
+    let mut live = Live::new(correlation(THREE));
+    assert_eq!(live.land(&at(&[0, 200], "x"), 210), []);
+    assert_eq!(live.land(&at(&[7000], "x"), 7000), []);
+    let alerts = live.land(&at(&[100], "x"), 7200);
+    assert_eq!(alerts.iter().map(|it| (it.alert.record, it.window.value)).collect::<Vec<_>>(), [(4, 3.0)]);
+    assert_eq!(live.land(&at(&[50, 60, 70], "x"), 7300), []);
+}
+
+#[test]
+fn a_ceiling_waits_until_its_window_is_over() {
+    let mut live = Live::new(correlation("type: event_count, rules: [a], condition: {lt: 3}"));
+    assert_eq!(live.land(&[at(&[10], "few"), at(&[10, 20], "many")].concat(), 30), []);
+    assert_eq!(live.land(&at(&[300], "many"), 310), []);
+    assert_eq!(live.correlator().next_due(), Some(Timestamp::from_seconds(EPOCH + 430)));
+    assert_eq!(live.land(&[], 429), []);
+    assert_eq!(live.land(&[], 430).iter().map(|it| &*it.window.group[0].1).collect::<Vec<_>>(), ["few"]);
+    assert_eq!(live.land(&at(&[15], "many"), 500), []);
+    assert_eq!((live.land(&[], 9000), live.correlator().next_due()), (vec![], None));
+}
+
+#[test]
+fn state_is_bounded_and_says_when_it_overflowed() {
+    let users: Vec<_> = (0..40_000).map(|user| format!("{user:0500}")).collect();
+    let mut live = Live::new(correlation(THREE));
+    live.land(&(0..).zip(&users).map(|(second, user)| (second, "a", &**user, "")).collect::<Vec<_>>(), 0);
+    assert!(live.state.len() < 16 << 20);
+    assert!(matches!(&live.correlator().overflow()[..], [(rule, 1..20_000)] if rule == "r"));
+    assert_eq!(live.land(&at(&[39_999, 39_999], &users[39_999]), 1).len(), 1);
+    live.land(&[], 2 * 24 * 3600);
+    assert!(live.state.len() < 100);
+
+    let mut live = Live::new(correlation("type: value_count, rules: [a], condition: {field: v, gte: 2}"));
+    live.land(&at(&Vec::from_iter(0..3000), "x"), 0);
+    assert!(live.state.len() < 1000);
+}
+
+#[test]
+fn a_new_threshold_keeps_the_count_and_a_new_grouping_does_not() {
+    for (changed, expected) in [("{gte: 4}", 1), ("{gte: 4}, aliases: {user: {a: kind}}", 0)] {
+        let mut live = Live::new(correlation(THREE));
+        live.land(&at(&[0, 1], "a"), 0);
+        live.set = correlation(&THREE.replace("{gte: 3}", changed));
+        assert_eq!(live.land(&at(&[2, 3], "a"), 0).len(), expected);
+    }
+}
+
+/// Against brute force: every alert is true, and every true window is alerted or overlaps one that is.
+#[test]
+fn any_order_of_arrival_finds_every_window() {
+    type Holds = fn(&[Event<'_>]) -> bool;
+    let rules: [(&str, Holds); 4] = [
+        ("type: event_count, rules: [a, b, c], condition: {gte: 5}", |window| window.len() >= 5),
+        ("type: value_count, rules: [a, b, c], condition: {field: v, gte: 3}", |window| {
+            window.iter().map(|event| event.3).collect::<BTreeSet<_>>().len() >= 3
+        }),
+        ("type: value_sum, rules: [a, b, c], condition: {field: v, gte: 8}", |window| {
+            window.iter().flat_map(|event| event.3.parse::<u32>()).sum::<u32>() >= 8
+        }),
+        ("type: temporal_ordered, rules: [a, b, c]", |window| {
+            let mut kinds = window.iter().map(|event| event.1);
+            ["a", "b", "c"].iter().all(|wanted| kinds.any(|kind| kind == *wanted))
+        }),
+    ];
+    for (section, holds) in rules {
+        let (set, mut alerted) = (correlation(section), 0);
+        for seed in 0..150 {
+            let mut random = StdRng::seed_from_u64(seed);
+            let mut event = |_| {
+                let (kind, value) = (random.random_range(0..3), random.random_range(0..5));
+                (
+                    random.random_range(0..200) * 10,
+                    ["a", "b", "c"][kind],
+                    "x",
+                    ["1", "1", "1", "2", "3"][value],
+                )
+            };
+            let mut events: Vec<Event<'_>> = (0..20).map(&mut event).collect();
+            events.shuffle(&mut random);
+            let mut live = Live::new(set.clone());
+            let batches = events.chunks(random.random_range(1..6));
+            let alerts: Vec<_> = batches.flat_map(|batch| live.land(batch, 3000)).collect();
+            events.sort_unstable();
+            let between =
+                |from, to| Vec::from_iter(events.iter().copied().filter(|it| (from..=to).contains(&it.0)));
+            let spans = alerts
+                .iter()
+                .map(|it| (it.window.time.from.seconds() - EPOCH, it.window.time.to.seconds() - EPOCH));
+            let spans: Vec<_> = spans.collect();
+            assert!(spans.iter().all(|&(from, to)| to - from <= 300 && holds(&between(from, to))), "{seed}");
+            for &(start, ..) in events.iter().filter(|it| holds(&between(it.0, it.0 + 300))) {
+                assert!(spans.iter().any(|(from, _)| (from - start).abs() <= 300), "{section} {seed}");
+            }
+            assert_eq!(alerts.iter().map(|it| it.alert.id).collect::<BTreeSet<_>>().len(), alerts.len());
+            alerted += alerts.len();
+        }
+        assert!(alerted > 50, "{section}");
+    }
+}

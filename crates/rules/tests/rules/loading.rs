@@ -1,0 +1,166 @@
+//! Reading files of rules, linking them, and what is refused.
+
+use spoor_model::{Level, SourceId};
+use spoor_rules::{Rule, RuleKind, RuleSet, alert_id, load};
+
+use crate::{matched_ids, refusal, rule_set, source};
+
+const RULE: &str =
+    "title: Odd Login!\nlevel: high\nauthor: Ann\ntags: [a.b]\ndetection:\n  s:\n    f: x\n  condition: s\n";
+
+#[test]
+fn files_load_as_editors_save_them() {
+    let windows = format!("\u{feff}---\n{RULE}").replace('\n', "\r\n");
+    let utf16: Vec<u8> = windows.encode_utf16().flat_map(u16::to_le_bytes).collect();
+    let framed = format!("%YAML 1.2\n---\n{RULE}...\n# the end\n---\n");
+    for bytes in [RULE.as_bytes(), windows.as_bytes(), &utf16, framed.as_bytes()] {
+        let [Ok(rule)] = &load(bytes)[..] else { panic!("{:?}", load(bytes)) };
+        assert_eq!(rule.text(), RULE);
+        let info = Rule::restore(rule.text(), 3).unwrap().info().clone();
+        assert_eq!((&*info.id, info.level, info.author.as_deref()), ("odd-login", Level::High, Some("Ann")));
+        assert_eq!((&info.tags[..], info.version), (&["a.b".to_owned()][..], 3));
+    }
+}
+
+#[test]
+fn a_broken_document_spoils_no_other() {
+    let loaded = load(
+        format!("id: a\nquery: x\n---\nid: b\nlevel: [\n---\nid: c\nquery: '('\n---\n{RULE}").as_bytes(),
+    );
+    let [Ok(_), Err(syntax), Err(query), Ok(_)] = &loaded[..] else { panic!("{loaded:?}") };
+    assert!(syntax.reason.contains("line 6"), "{syntax}");
+    assert_eq!(query.rule.as_deref(), Some("c"));
+}
+
+#[test]
+fn anchors_and_merges_are_expanded() {
+    let set = rule_set("id: r\ndetection:\n  a: &a {f: x}\n  b: {<<: *a, g: y}\n  condition: b");
+    assert_eq!(matched_ids(&set, &source("s"), "{\"g\":\"y\"}\n{\"f\":\"x\",\"g\":\"y\"}"), ["r"]);
+}
+
+#[test]
+fn what_cannot_be_supported_is_refused_with_the_reason() {
+    let selections = [
+        ("f|bogus: a", "not a Sigma modifier"),
+        ("f|expand: '%admins%'", "%admins%"),
+        ("f|re: '(?=a)'", "look-around"),
+        ("f|cidr: 10.0.0.0/33", "not a network"),
+        ("f|base64: 'a*'", "wildcard"),
+        ("f|gt: many", "not a number"),
+        ("f|contains|endswith: a", "cannot follow"),
+        ("f|i: a", "go with `re`"),
+        ("f|exists: maybe", "true or false"),
+        ("f: {g: a}", "list or a map"),
+        ("f: []", "empty"),
+        ("f: a, f: b", "twice"),
+    ];
+    let conditions = [
+        ("t", "names no selection"),
+        ("1 of t*", "names no selection"),
+        ("s and", "ends too soon"),
+        ("(s", "not closed"),
+        ("s s", "unexpected"),
+        ("2 of them", "not Sigma"),
+        ("s | count() > 5", "correlation"),
+    ];
+    let correlations = [
+        ("type: event_count, rules: [gone], timespan: 1m, condition: {gte: 2}", "`gone`"),
+        ("type: event_count, rules: [c], timespan: 1m, condition: {gte: 2}", "itself"),
+        ("type: event_count, rules: [a], timespan: 1M, condition: {gte: 2}", "`timespan`"),
+        ("type: event_count, rules: [a], timespan: 1m, condition: {lt: 1}", "lack of matches"),
+        ("type: event_count, rules: [a], timespan: 1m, group_by: [f], condition: {gte: 2}", "group_by"),
+        ("type: event_count, rules: [a], timespan: 1m", "`condition` needs"),
+        ("type: value_count, rules: [a], timespan: 1m, condition: {gte: 2}", "`field`"),
+        ("type: magic, rules: [a], timespan: 1m", "not a type"),
+    ];
+    let bomb = (1..12).fold("id: r\na0: &a0 [x, x]\n".to_owned(), |yaml, n| {
+        format!("{yaml}a{n}: &a{n} [{}]\n", format!("*a{}, ", n - 1).repeat(9))
+    });
+    let circle =
+        |id, other| format!("id: {id}\ncorrelation: {{type: temporal, rules: [{other}], timespan: 1m}}\n");
+    let documents = [
+        ("# nothing".to_owned(), "no rule"),
+        ("- a".to_owned(), "YAML map"),
+        ("id: r".to_owned(), "exactly one of"),
+        ("id: r\nlevel: dire\nquery: x".to_owned(), "`level`"),
+        ("id: r\nquery: x | count by f | where count > 1".to_owned(), "`window`"),
+        ("id: r\nwindow: 1m\nquery: x | count by f".to_owned(), "where"),
+        ("id: r\nquery: x\n---\nid: r\nquery: y".to_owned(), "another rule"),
+        ("id: r\nfilter: {rules: [gone], s: {f: a}, condition: not s}".to_owned(), "`gone`"),
+        (format!("{}---\n{}", circle("a", "b"), circle("b", "a")), "circle"),
+        (format!("id: r\nx: {}{}", "[".repeat(100), "]".repeat(100)), "too deeply"),
+        (bomb, "expand too far"),
+    ];
+    let cases = selections
+        .map(|(it, why)| (format!("id: r\ndetection: {{s: {{{it}}}, condition: s}}"), why))
+        .into_iter()
+        .chain(
+            conditions
+                .map(|(it, why)| (format!("id: r\ndetection: {{s: {{f: a}}, condition: '{it}'}}"), why)),
+        )
+        .chain(
+            correlations
+                .map(|(it, why)| (format!("id: a\nquery: x\n---\nid: c\ncorrelation: {{{it}}}"), why)),
+        )
+        .chain(documents);
+    for (yaml, why) in cases {
+        assert!(refusal(&yaml).contains(why), "{yaml}\n{}", refusal(&yaml));
+    }
+}
+
+#[test]
+fn no_cut_or_spliced_file_panics() {
+    let text = format!(
+        "%YAML 1.2\n--- é\n{RULE}--- \n...\nid: é\nwindow: 1m\nquery: é | count | where count > 1\n---"
+    );
+    for at in 0..text.len() {
+        let (head, tail) = text.as_bytes().split_at(at);
+        for bytes in [
+            head.to_vec(),
+            tail.to_vec(),
+            [tail, head].concat(),
+            [head, "\n---\u{a0}".as_bytes(), tail].concat(),
+        ] {
+            let loaded = load(&bytes);
+            assert!(!loaded.is_empty());
+            RuleSet::compile(loaded.into_iter().flatten());
+        }
+    }
+}
+
+#[test]
+fn a_filter_narrows_the_rules_it_names() {
+    let rule = |id| format!("id: {id}\nname: {id}_name\ndetection: {{s: {{f: x}}, condition: s}}\n---\n");
+    let filter = |id, rules, user| {
+        format!("id: {id}\nfilter: {{rules: {rules}, s: {{user: {user}}}, condition: not s}}\n---\n")
+    };
+    let set = rule_set(
+        &[rule("a"), rule("b"), filter("one", "[a_name]", "ann"), filter("every", "any", "bob")].concat(),
+    );
+    let of = |user| matched_ids(&set, &source("s"), &format!(r#"{{"f":"x","user":"{user}"}}"#));
+    assert_eq!([of("cy"), of("ann"), of("bob")], [&["a", "b"][..], &["b"], &[]]);
+    assert_eq!(set.get("one").unwrap().kind(), RuleKind::Filter);
+}
+
+#[test]
+fn native_rules_keep_to_their_sources() {
+    let set = rule_set(
+        "id: all\nquery: failed\n---\nid: some\nsources: [auth, _audit]\nquery: '\"Failed password\"'",
+    );
+    let of = |name| matched_ids(&set, &source(name), "Failed password for root\nunfailed");
+    assert_eq!([of("auth"), of("_audit"), of("web")], [&["all", "some"][..], &["some"], &["all"]]);
+}
+
+#[test]
+fn an_alert_id_follows_from_the_rule_and_the_line_and_never_changes() {
+    let id = alert_id("r", SourceId(1), "k", 1, b"x");
+    assert_eq!(id.to_string(), "817505921c0cf2801e1d819ddc372940");
+    let others = [
+        alert_id("q", SourceId(1), "k", 1, b"x"),
+        alert_id("r", SourceId(2), "k", 1, b"x"),
+        alert_id("r", SourceId(1), "l", 1, b"x"),
+        alert_id("r", SourceId(1), "k", 2, b"x"),
+        alert_id("r", SourceId(1), "k", 1, b"y"),
+    ];
+    assert!(!others.contains(&id));
+}
