@@ -1,6 +1,9 @@
 //! Spoor's test bench: everything needed to judge the product from outside.
 
 pub mod generate;
+pub mod harness;
+pub mod oracle;
+pub mod scan;
 pub mod store;
 pub mod truth;
 

@@ -1,5 +1,5 @@
 use clap::Parser;
-use spoor_lab::{generate, store};
+use spoor_lab::{generate, scan, store};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -12,6 +12,8 @@ enum Command {
     Generate(generate::Args),
     /// Run a stand-in for S3, with its latency, limits and faults
     Store(store::Args),
+    /// Answer a query by brute force, with none of Spoor's code
+    Scan(scan::Args),
 }
 
 #[tokio::main]
@@ -19,5 +21,6 @@ async fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::Generate(args) => generate::run(args).await,
         Command::Store(args) => store::run(args).await,
+        Command::Scan(args) => scan::run(args),
     }
 }

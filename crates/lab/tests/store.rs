@@ -1,23 +1,15 @@
 //! The stand-in store, through an ordinary S3 client.
 
 use std::path::Path;
-use std::sync::Arc;
 
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt};
-use object_store::aws::AmazonS3Builder;
-use object_store::{Error, GetOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, WriteMultipart};
+use object_store::{Error, GetOptions, ObjectStore, ObjectStoreExt, PutMode, WriteMultipart};
 use spoor_lab::store::{Args, Faults, Kind, Server};
 use spoor_store::{Store, object_path};
 
 fn client(server: &Server) -> Store {
-    let builder = AmazonS3Builder::new()
-        .with_endpoint(server.endpoint())
-        .with_allow_http(true)
-        .with_access_key_id("any")
-        .with_secret_access_key("any")
-        .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
-    Arc::new(builder.with_bucket_name("bucket").build().unwrap())
+    spoor_lab::harness::bucket(&server.endpoint(), "bucket").unwrap()
 }
 
 /// Three shards, and a fourth process that only forwards.

@@ -1,0 +1,147 @@
+//! Spoor's HTTP API.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use crate::truth::LineId;
+
+#[derive(Clone)]
+pub struct Client {
+    url: String,
+    http: reqwest::Client,
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+pub struct Line {
+    pub source: String,
+    pub file: String,
+    pub record: u64,
+    pub time: jiff::Timestamp,
+    pub raw: String,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Summary {
+    pub status: String,
+    pub lines: u64,
+    pub uncovered: Vec<Value>,
+    pub cursor: Option<String>,
+    pub stats: SearchStats,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+pub struct SearchStats {
+    pub segments: u64,
+    pub workers: u64,
+    pub hedges: u64,
+    pub store_requests: u64,
+    pub index_bytes: u64,
+    pub raw_bytes: u64,
+}
+
+#[derive(Debug)]
+pub struct Answer {
+    pub lines: Vec<Line>,
+    pub rows: Vec<Value>,
+    pub summary: Summary,
+    /// From sending the request to the last byte.
+    pub wait: Duration,
+}
+
+#[derive(Deserialize)]
+#[serde(tag = "type", rename_all = "lowercase")]
+enum Event {
+    Line(Line),
+    Row {
+        values: Value,
+    },
+    Summary(Summary),
+    #[serde(other)]
+    Other,
+}
+
+impl Answer {
+    /// Fails unless the answer is complete, newest first, and holds no line twice.
+    pub fn complete_lines(&self) -> anyhow::Result<BTreeSet<LineId>> {
+        ensure!(self.summary.status == "complete", "the answer is partial: {:?}", self.summary.uncovered);
+        self.distinct_lines()
+    }
+
+    /// Fails unless the lines are newest first, each there once, and as many as the summary says.
+    pub fn distinct_lines(&self) -> anyhow::Result<BTreeSet<LineId>> {
+        let ids: BTreeSet<_> =
+            self.lines.iter().map(|line| (line.source.clone(), line.file.clone(), line.record)).collect();
+        ensure!(ids.len() == self.lines.len(), "a line came twice");
+        ensure!(self.summary.lines == ids.len() as u64, "{} lines came, but {:?}", ids.len(), self.summary);
+        ensure!(self.lines.is_sorted_by(|a, b| a.time >= b.time), "the lines are not newest first");
+        Ok(ids)
+    }
+
+    /// The complete result of `| count`.
+    pub fn count(&self) -> anyhow::Result<u64> {
+        ensure!(self.summary.status == "complete", "the count is partial: {:?}", self.summary.uncovered);
+        match &self.rows[..] {
+            [row] => row["count"].as_u64().with_context(|| format!("no count in {row}")),
+            rows => bail!("a count gave {} rows", rows.len()),
+        }
+    }
+}
+
+impl Client {
+    /// `url` is what `--server` takes.
+    pub fn new(url: String) -> Client {
+        Client { url, http: crate::http_client() }
+    }
+
+    pub fn url(&self) -> &str {
+        &self.url
+    }
+
+    pub async fn search(&self, query: &str) -> anyhow::Result<Answer> {
+        self.search_with(&json!({ "query": query })).await
+    }
+
+    /// `request` is the body of `POST /search`.
+    pub async fn search_with(&self, request: &Value) -> anyhow::Result<Answer> {
+        let started = Instant::now();
+        let body = send(self.http.post(format!("{}/api/v1/search", self.url)).json(request)).await;
+        let (body, wait) = (body.with_context(|| format!("searching {request}"))?, started.elapsed());
+        let (mut lines, mut rows, mut summary) = (Vec::new(), Vec::new(), None);
+        for event in serde_json::Deserializer::from_slice(&body).into_iter() {
+            ensure!(summary.is_none(), "the summary is not last");
+            match event? {
+                Event::Line(line) => lines.push(line),
+                Event::Row { values } => rows.push(values),
+                Event::Summary(last) => summary = Some(last),
+                Event::Other => {}
+            }
+        }
+        Ok(Answer {
+            lines,
+            rows,
+            summary: summary.with_context(|| format!("no summary for {request}"))?,
+            wait,
+        })
+    }
+
+    pub async fn status(&self) -> anyhow::Result<Value> {
+        self.get("status").await?.pop().context("the status is empty")
+    }
+
+    /// The JSON lines of `GET /api/v1/{call}`.
+    pub async fn get(&self, call: &str) -> anyhow::Result<Vec<Value>> {
+        let body = send(self.http.get(format!("{}/api/v1/{call}", self.url))).await?;
+        Ok(serde_json::Deserializer::from_slice(&body).into_iter().collect::<Result<_, _>>()?)
+    }
+}
+
+async fn send(request: reqwest::RequestBuilder) -> anyhow::Result<bytes::Bytes> {
+    let response = request.send().await?;
+    let (status, body) = (response.status(), response.bytes().await?);
+    ensure!(status.is_success(), "{status}: {}", String::from_utf8_lossy(&body));
+    Ok(body)
+}

@@ -1,0 +1,79 @@
+//! Addresses in text. An IPv4 address is its `::ffff:a.b.c.d` form.
+
+use std::net::{Ipv4Addr, Ipv6Addr};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Network {
+    base: u128,
+    prefix_bits: u32,
+}
+
+impl Network {
+    /// An address, or one with a prefix length.
+    pub fn parse(text: &str) -> Option<Network> {
+        let (address, length) =
+            text.split_once('/').map_or((text, None), |(address, length)| (address, Some(length)));
+        let implied = if address.contains(':') { 0 } else { 96 };
+        let prefix_bits =
+            length.map_or(Some(128), |length| Some(implied + u32::from(length.parse::<u8>().ok()?)))?;
+        Some(Network { base: parse(address)?, prefix_bits }).filter(|_| prefix_bits <= 128)
+    }
+
+    pub fn contains(self, address: u128) -> bool {
+        (self.base ^ address).leading_zeros() >= self.prefix_bits
+    }
+}
+
+/// The whole text as an address.
+pub fn parse(text: &str) -> Option<u128> {
+    if text.contains(':') {
+        return text.parse::<Ipv6Addr>().ok().map(u128::from);
+    }
+    let octet = |part: &str| part.parse().ok().filter(|_| part.len() <= 3 && !part.starts_with('+'));
+    let octets: [u8; 4] = text.split('.').map(octet).collect::<Option<Vec<u8>>>()?.try_into().ok()?;
+    Some(Ipv4Addr::from(octets).to_ipv6_mapped().into())
+}
+
+pub fn find_all(text: &str) -> Vec<u128> {
+    let tokens = tokens(text);
+    let dotted = |at: usize| {
+        let window =
+            tokens.get(at..at + 7).filter(|window| window[1] == "." && window[3] == "." && window[5] == ".");
+        parse(&window?.concat()).filter(|_| !tokens[at..at + 7].contains(&":"))
+    };
+    let mut found: Vec<u128> = (0..tokens.len()).filter_map(dotted).collect();
+
+    let in_run =
+        |token: &str| token == ":" || token.len() <= 4 && token.chars().all(|c| c.is_ascii_hexdigit());
+    let mut start = 0;
+    while start < tokens.len() {
+        let end = start + tokens[start..].iter().take_while(|token| in_run(token)).count();
+        if end - start >= 2 {
+            let with_dotted_end =
+                dotted(end - 1).and_then(|_| run_as_address(&tokens[start..end + 6].concat()));
+            found.extend(with_dotted_end.or_else(|| run_as_address(&tokens[start..end].concat())));
+        }
+        start = end + 1;
+    }
+    found
+}
+
+/// Runs of letters and digits, and every other character by itself.
+fn tokens(mut text: &str) -> Vec<&str> {
+    let mut tokens = Vec::new();
+    while let Some(first) = text.chars().next() {
+        let word_end = text.find(|c: char| !c.is_alphanumeric()).unwrap_or(text.len());
+        let (token, rest) = text.split_at(word_end.max(first.len_utf8()));
+        tokens.push(token);
+        text = rest;
+    }
+    tokens
+}
+
+/// A lone colon at either end is punctuation, and a last group that spoils the address is a port.
+fn run_as_address(run: &str) -> Option<u128> {
+    let run = run.strip_prefix(':').filter(|rest| !rest.starts_with(':')).unwrap_or(run);
+    let run = run.strip_suffix(':').filter(|rest| !rest.ends_with(':')).unwrap_or(run);
+    let without_port = run.rsplit_once(':').filter(|(_, port)| port.parse::<u16>().is_ok());
+    run.parse::<Ipv6Addr>().ok().or_else(|| without_port?.0.parse().ok()).map(u128::from)
+}

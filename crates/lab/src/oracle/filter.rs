@@ -1,0 +1,130 @@
+//! What each form of query means.
+
+use std::cmp::Ordering;
+
+use super::address::{self, Network};
+use super::record::{Record, Text, Value};
+
+/// A parsed query: `"a b".parse::<Filter>()`.
+#[derive(Debug)]
+pub struct Filter(pub(super) Node);
+
+#[derive(Debug)]
+pub(super) enum Node {
+    All(Vec<Node>),
+    Any(Vec<Node>),
+    Not(Box<Node>),
+    Anywhere(Test),
+    InField(String, Test),
+    Differs(String, Test),
+    Exists(String),
+}
+
+#[derive(Debug)]
+pub(super) enum Test {
+    /// Folded literal parts, with any text between them. An empty first or last part leaves that end open.
+    Pattern {
+        parts: Vec<String>,
+        whole: bool,
+    },
+    Network {
+        network: Network,
+        whole: bool,
+    },
+    /// Folded.
+    Domain(String),
+    Regex(regex::Regex),
+    Compare {
+        bound: String,
+        accepted: &'static [Ordering],
+    },
+}
+
+impl Filter {
+    pub fn matches(&self, record: &Record) -> bool {
+        self.0.matches(record)
+    }
+}
+
+impl Node {
+    fn matches(&self, record: &Record) -> bool {
+        let scalars = |field: &str| {
+            record.values(field).into_iter().filter_map(|value| match value {
+                Value::Scalar(text) => Some(text),
+                Value::Null | Value::Container => None,
+            })
+        };
+        match self {
+            Node::All(nodes) => nodes.iter().all(|node| node.matches(record)),
+            Node::Any(nodes) => nodes.iter().any(|node| node.matches(record)),
+            Node::Not(node) => !node.matches(record),
+            Node::Anywhere(test) => record.pieces.iter().any(|piece| test.passes(piece)),
+            Node::InField(field, test) => scalars(field).any(|text| test.passes(text)),
+            Node::Differs(field, test) => {
+                scalars(field).next().is_some() && !scalars(field).any(|text| test.passes(text))
+            }
+            Node::Exists(field) => !record.values(field).is_empty(),
+        }
+    }
+}
+
+impl Test {
+    fn passes(&self, text: &Text) -> bool {
+        match self {
+            Test::Pattern { parts, whole } => has_pattern(text.folded(), parts, *whole),
+            Test::Network { network, whole: true } => {
+                address::parse(&text.exact).is_some_and(|a| network.contains(a))
+            }
+            Test::Network { network, whole: false } => {
+                text.exact.contains(['.', ':'])
+                    && address::find_all(&text.exact).iter().any(|&a| network.contains(a))
+            }
+            Test::Domain(domain) => has_domain(text.folded(), domain),
+            Test::Regex(regex) => regex.is_match(&text.exact),
+            Test::Compare { bound, accepted } => {
+                compare(&text.exact, bound).is_some_and(|way| accepted.contains(&way))
+            }
+        }
+    }
+}
+
+/// The text before and after each occurrence, overlapping ones included.
+fn occurrences<'a>(text: &'a str, part: &'a str) -> impl Iterator<Item = (&'a str, &'a str)> {
+    let starts = if text.contains(part) { 0..text.len() + 1 } else { 0..0 };
+    starts.filter_map(move |start| Some((text.get(..start)?, text[start..].strip_prefix(part)?)))
+}
+
+fn has_pattern(text: &str, parts: &[String], whole: bool) -> bool {
+    let is_edge = |neighbour: Option<char>| neighbour.is_none_or(|c| !whole && !c.is_alphanumeric());
+    let starts_well = |before: &str| is_edge(before.chars().next_back());
+    let ends_well = |after: &str| is_edge(after.chars().next());
+    match parts {
+        [] => false,
+        [only] => occurrences(text, only).any(|(before, after)| starts_well(before) && ends_well(after)),
+        // The earliest place for each part leaves the most room for the rest.
+        [first, middle @ .., last] => {
+            let start =
+                occurrences(text, first).find(|(before, _)| starts_well(before)).map(|(_, after)| after);
+            let rest = middle.iter().fold(start, |rest, part| Some(rest?.split_once(part.as_str())?.1));
+            rest.is_some_and(|rest| occurrences(rest, last).any(|(_, after)| ends_well(after)))
+        }
+    }
+}
+
+fn has_domain(text: &str, domain: &str) -> bool {
+    occurrences(text, domain).any(|(before, after)| {
+        let continues_left = before.ends_with(|c: char| c.is_alphanumeric() || c == '-' || c == '_');
+        let continues_right =
+            after.strip_prefix(['.', '-', '_']).unwrap_or(after).starts_with(char::is_alphanumeric);
+        !continues_left && !continues_right
+    })
+}
+
+/// None unless both are numbers. Integers are compared exactly.
+pub(super) fn compare(left: &str, right: &str) -> Option<Ordering> {
+    if let (Ok(left), Ok(right)) = (left.parse::<i128>(), right.parse::<i128>()) {
+        return Some(left.cmp(&right));
+    }
+    let number = |text: &str| text.parse::<f64>().ok().filter(|number| number.is_finite());
+    number(left)?.partial_cmp(&number(right)?)
+}

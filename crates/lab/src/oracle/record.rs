@@ -1,0 +1,183 @@
+//! Files into records, and records into text and fields.
+
+use std::cell::OnceCell;
+use std::io::Read;
+use std::path::Path;
+
+use serde::de::{Deserialize, Deserializer, MapAccess, Visitor};
+use serde_json::value::RawValue;
+
+pub struct Record {
+    pub raw: String,
+    /// A free-text match lies within one of these.
+    pub(super) pieces: Vec<Text>,
+    /// Dotted paths, with array elements under their array's path.
+    fields: Vec<(String, Value)>,
+}
+
+pub(super) enum Value {
+    Scalar(Text),
+    Null,
+    Container,
+}
+
+pub(super) struct Text {
+    pub exact: String,
+    folded: OnceCell<String>,
+}
+
+impl Text {
+    fn new(text: &str) -> Text {
+        Text { exact: text.into(), folded: OnceCell::new() }
+    }
+
+    pub fn folded(&self) -> &str {
+        self.folded.get_or_init(|| fold(&self.exact))
+    }
+}
+
+/// One character for one, and never from outside ASCII into it.
+pub(super) fn fold(text: &str) -> String {
+    fn single(mut mapped: impl ExactSizeIterator<Item = char>) -> Option<char> {
+        (mapped.len() == 1).then(|| mapped.next())?.filter(|mapped| !mapped.is_ascii())
+    }
+    let fold_one = |character: char| {
+        if character.is_ascii() {
+            return character.to_ascii_lowercase();
+        }
+        let upper = single(character.to_uppercase()).unwrap_or(character);
+        single(upper.to_lowercase()).unwrap_or(upper)
+    };
+    text.chars().map(fold_one).collect()
+}
+
+impl Record {
+    /// JSON if it is an object that parses, or else plain text.
+    pub fn from_line(line: &str) -> Record {
+        let mut record = Record { raw: line.into(), pieces: Vec::new(), fields: Vec::new() };
+        let json = serde_json::from_str::<&RawValue>(line).ok().filter(|json| json.get().starts_with('{'));
+        if json.is_none_or(|json| record.add_json(None, json).is_err()) {
+            (record.pieces, record.fields) = (vec![Text::new(line)], Vec::new());
+        }
+        record
+    }
+
+    fn add_json(&mut self, path: Option<&str>, json: &RawValue) -> serde_json::Result<()> {
+        let text = json.get();
+        let value = if text.starts_with('{') {
+            for (key, member) in serde_json::from_str::<Members>(text)?.0 {
+                self.pieces.push(Text::new(&key));
+                self.add_json(
+                    Some(&path.map_or_else(|| key.clone(), |path| format!("{path}.{key}"))),
+                    member,
+                )?;
+            }
+            Value::Container
+        } else if text.starts_with('[') {
+            for element in serde_json::from_str::<Vec<&RawValue>>(text)? {
+                self.add_json(path, element)?;
+            }
+            Value::Container
+        } else {
+            let decoded: String =
+                if text.starts_with('"') { serde_json::from_str(text)? } else { text.into() };
+            self.pieces.push(Text::new(&decoded));
+            if text == "null" { Value::Null } else { Value::Scalar(Text::new(&decoded)) }
+        };
+        self.fields.extend(path.map(|path| (path.into(), value)));
+        Ok(())
+    }
+
+    /// The values under this exact name, or if there are none, under it in any ASCII case.
+    pub(super) fn values(&self, name: &str) -> Vec<&Value> {
+        let named = |same: fn(&str, &str) -> bool| -> Vec<&Value> {
+            self.fields.iter().filter(|(path, _)| same(path, name)).map(|(_, value)| value).collect()
+        };
+        Some(named(str::eq))
+            .filter(|exact| !exact.is_empty())
+            .unwrap_or_else(|| named(str::eq_ignore_ascii_case))
+    }
+}
+
+/// An object's members in order, repeated keys included, with numbers as they were written.
+struct Members<'a>(Vec<(String, &'a RawValue)>);
+
+impl<'a> Deserialize<'a> for Members<'a> {
+    fn deserialize<D: Deserializer<'a>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_map(Members(Vec::new()))
+    }
+}
+
+impl<'a> Visitor<'a> for Members<'a> {
+    type Value = Self;
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("an object")
+    }
+
+    fn visit_map<M: MapAccess<'a>>(mut self, mut map: M) -> Result<Self, M::Error> {
+        while let Some(member) = map.next_entry()? {
+            self.0.push(member);
+        }
+        Ok(self)
+    }
+}
+
+/// Gives the file's records in order. The whole file is held in memory.
+pub fn read_records(path: &Path, mut each: impl FnMut(Record)) -> anyhow::Result<()> {
+    let bytes = decompress(std::fs::read(path)?)?;
+    let text = String::from_utf8_lossy(&bytes);
+    if path.file_name().is_some_and(|name| name.to_string_lossy().split('.').any(|part| part == "csv")) {
+        return read_csv(&text, each);
+    }
+    let documents: Result<Vec<&RawValue>, _> =
+        serde_json::Deserializer::from_str(&text).into_iter().collect();
+    match documents.ok().filter(|_| text.trim_start().starts_with(['{', '['])) {
+        Some(documents) => {
+            documents.into_iter().flat_map(unwrap).for_each(|json| each(Record::from_line(json.get())))
+        }
+        None => {
+            text.lines().filter(|line| !line.trim().is_empty()).for_each(|line| each(Record::from_line(line)))
+        }
+    }
+    Ok(())
+}
+
+fn decompress(bytes: Vec<u8>) -> std::io::Result<Vec<u8>> {
+    let mut plain = Vec::new();
+    match bytes[..] {
+        [0x1f, 0x8b, ..] => flate2::read::MultiGzDecoder::new(&bytes[..]).read_to_end(&mut plain)?,
+        [0x28, 0xb5, 0x2f, 0xfd, ..] => zstd::Decoder::new(&bytes[..])?.read_to_end(&mut plain)?,
+        _ => return Ok(bytes),
+    };
+    decompress(plain)
+}
+
+/// The records of an envelope or an array, or else the document itself.
+fn unwrap(document: &RawValue) -> Vec<&RawValue> {
+    let members = serde_json::from_str::<Members>(document.get()).map_or(Vec::new(), |members| members.0);
+    let list = members.iter().find(|(key, _)| key == "Records" || key == "logEvents");
+    serde_json::from_str(list.map_or(document, |(_, list)| list).get()).unwrap_or_else(|_| vec![document])
+}
+
+fn read_csv(text: &str, mut each: impl FnMut(Record)) -> anyhow::Result<()> {
+    let mut reader = csv::ReaderBuilder::new().flexible(true).from_reader(text.as_bytes());
+    let (header, mut row) = (reader.headers()?.clone(), csv::StringRecord::new());
+    let mut start = reader.position().byte() as usize;
+    while reader.read_record(&mut row)? {
+        let end = reader.position().byte() as usize;
+        let raw = text[start..end].trim_matches(['\r', '\n']);
+        let unquoted = row.iter().filter(|value| value.contains('"'));
+        each(Record {
+            raw: raw.into(),
+            pieces: unquoted.chain([raw]).map(Text::new).collect(),
+            fields: header
+                .iter()
+                .zip(&row)
+                .map(|(name, value)| (name.into(), Value::Scalar(Text::new(value))))
+                .collect(),
+        });
+        start = end;
+    }
+    Ok(())
+}

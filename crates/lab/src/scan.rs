@@ -1,0 +1,30 @@
+//! `spoor-lab scan`
+
+use std::io::Write;
+use std::path::PathBuf;
+
+use crate::oracle;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A directory of log files
+    directory: PathBuf,
+    /// A query with no `|` stages
+    query: String,
+    /// Print only the number of matching records
+    #[arg(long)]
+    count: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let hits = oracle::scan(&args.directory, &[args.query.parse()?])?.remove(0);
+    let mut out = std::io::BufWriter::new(std::io::stdout().lock());
+    if args.count {
+        writeln!(out, "{}", hits.len())?;
+    } else {
+        for hit in &hits {
+            writeln!(out, "{}", serde_json::to_string(hit)?)?;
+        }
+    }
+    Ok(out.flush()?)
+}
