@@ -1,11 +1,146 @@
 //! Stores rules and alerts, counts matches and delivers notifications.
-#![allow(dead_code)]
+//!
+//! Indexers record matches with a [`BatchWriter`], in the commit that publishes their file. Everything else
+//! follows those batches in commit order from a cursor in the catalog, so any node can take over at any time.
 
 mod batch;
 mod book;
+mod counting;
+mod delivery;
+mod destination;
+mod duties;
 mod error;
+mod listing;
 mod stored;
 
-pub use batch::{Batch, BatchWriter, MatchedLine, RecordedIds};
-pub use book::{ListedRule, RuleBook, RuleFile, SaveOutcome, SavedRule};
-pub use error::AlertsError;
+use std::time::Duration;
+
+use futures::stream::BoxStream;
+use serde::{Deserialize, Serialize};
+use spoor_catalog::Catalog;
+use spoor_model::Environment;
+use spoor_store::Store;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+pub use crate::batch::{Batch, BatchWriter, MatchedLine, RecordedIds};
+pub use crate::book::{ListedRule, RuleBook, RuleFile, SaveOutcome, SavedRule};
+pub use crate::counting::CountingStatus;
+pub use crate::delivery::{DeliveryState, Failure, HttpSender, Outcome, Request, Sender};
+pub use crate::destination::{AddedDestination, DestinationKind, DestinationStatus, NewDestination};
+pub use crate::error::AlertsError;
+use crate::error::Result;
+pub use crate::listing::{AlertFilter, ListedAlert};
+use crate::stored::Backend;
+
+/// Timings, none of which bears on safety, and the way out to destinations.
+#[derive(Clone)]
+pub struct Config {
+    pub sender: std::sync::Arc<dyn Sender>,
+    /// The wait after a first failure. It doubles with each further one.
+    pub first_retry: Duration,
+    pub longest_retry: Duration,
+    /// How often delivery saves its progress. A crash repeats at most this much.
+    pub save_interval: Duration,
+    /// The least time between two rounds of counting, each of which stores all open windows.
+    pub counting_interval: Duration,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            sender: std::sync::Arc::new(HttpSender::default()),
+            first_retry: Duration::from_millis(500),
+            longest_retry: Duration::from_secs(15),
+            save_interval: Duration::from_secs(1),
+            counting_interval: Duration::from_millis(500),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AlertsStatus {
+    pub alerts_recorded: u64,
+    pub destinations: Vec<DestinationStatus>,
+    pub counting: CountingStatus,
+}
+
+/// One node's part in alerting. Every call works on every node.
+#[derive(Clone)]
+pub struct Alerts {
+    backend: Backend,
+    rules: RuleBook,
+    stopping: CancellationToken,
+    aborting: CancellationToken,
+    tasks: TaskTracker,
+}
+
+impl Alerts {
+    /// From now on this node counts and delivers whenever the catalog gives it those duties.
+    pub fn start(catalog: Catalog, store: Store, environment: Environment, config: Config) -> Self {
+        let backend = Backend::new(catalog, store, environment);
+        let alerts = Self {
+            rules: RuleBook::over(backend.clone()),
+            backend,
+            stopping: CancellationToken::new(),
+            aborting: CancellationToken::new(),
+            tasks: TaskTracker::new(),
+        };
+        let duties =
+            duties::supervise(alerts.backend.clone(), alerts.rules.clone(), config, alerts.stopping.clone());
+        alerts.tasks.spawn(alerts.aborting.clone().run_until_cancelled_owned(duties));
+        alerts.tasks.close();
+        alerts
+    }
+
+    /// Saves how far delivery has come, so that the next node repeats little, and stops. Call it while the
+    /// catalog still runs.
+    pub async fn stop(&self) {
+        self.stopping.cancel();
+        self.tasks.wait().await;
+    }
+
+    /// Stops at once, as a crash would.
+    pub fn abort(&self) {
+        self.aborting.cancel();
+    }
+
+    pub fn rules(&self) -> &RuleBook {
+        &self.rules
+    }
+
+    /// Holds every alert recorded before the call. With `follow` the stream never ends.
+    pub async fn list(&self, filter: AlertFilter) -> Result<BoxStream<'static, Result<ListedAlert>>> {
+        listing::list(self.backend.clone(), filter).await
+    }
+
+    /// As this node last heard it, so it works while the catalog has no leader.
+    pub async fn status(&self) -> Result<AlertsStatus> {
+        let ledger = self.backend.catalog.ledger();
+        Ok(AlertsStatus {
+            alerts_recorded: ledger.snapshot().alert_count(),
+            destinations: destination::statuses(&self.backend, &ledger).await?,
+            counting: counting::status(ledger.snapshot())?,
+        })
+    }
+
+    /// In order of name.
+    pub async fn destinations(&self) -> Result<Vec<DestinationStatus>> {
+        destination::statuses(&self.backend, &self.backend.catalog.confirmed_ledger().await?).await
+    }
+
+    /// It is sent every alert recorded from now on.
+    pub async fn add_destination(&self, new: NewDestination) -> Result<AddedDestination> {
+        destination::add(&self.backend, new).await
+    }
+
+    /// Returns its last status, whose backlog will now never be sent.
+    pub async fn remove_destination(&self, name: &str) -> Result<DestinationStatus> {
+        destination::remove(&self.backend, name).await
+    }
+
+    /// Sends the historical alerts withheld from it so far, of one rule or of all. Returns how many.
+    pub async fn replay(&self, name: &str, rule: Option<&str>) -> Result<u64> {
+        destination::replay(&self.backend, name, rule).await
+    }
+}

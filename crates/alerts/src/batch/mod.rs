@@ -143,3 +143,9 @@ impl RecordedIds {
         Ok(Self(ids))
     }
 }
+
+impl std::fmt::Display for Place {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{}.{}", self.batch, self.section)
+    }
+}

@@ -89,29 +89,36 @@ impl BatchWriter {
     }
 
     fn add(&mut self, label: Label, rule: &Arc<RuleInfo>, source: &str, entry: Entry) {
-        self.open_bytes += size_of::<Entry>() + entry.file.len() + entry.raw.len();
+        self.open_bytes += entry_bytes(&entry);
         let section = self.open.entry((label, rule.version)).or_insert_with(|| Section {
             rule: rule.clone(),
             source: source.to_owned(),
             entries: Vec::new(),
         });
         section.entries.push(entry);
-        if section.entries.len() == SECTION_MATCHES || self.open_bytes > OPEN_BYTES {
-            self.close_sections();
+        if section.entries.len() == SECTION_MATCHES {
+            self.close((label, rule.version));
+        } else if self.open_bytes > OPEN_BYTES {
+            self.close_all();
         }
     }
 
-    fn close_sections(&mut self) {
-        for ((label, _), section) in std::mem::take(&mut self.open) {
-            let frame = pack(&section);
-            self.summary.push(SummaryEntry {
-                label,
-                matches: section.entries.len() as u32,
-                bytes: frame.len() as u64,
-            });
-            self.frames.extend_from_slice(&frame);
+    fn close_all(&mut self) {
+        while let Some(&key) = self.open.keys().next() {
+            self.close(key);
         }
-        self.open_bytes = 0;
+    }
+
+    fn close(&mut self, key @ (label, _): (Label, u32)) {
+        let Some(section) = self.open.remove(&key) else { return };
+        let frame = pack(&section);
+        self.open_bytes -= section.entries.iter().map(entry_bytes).sum::<usize>();
+        self.summary.push(SummaryEntry {
+            label,
+            matches: section.entries.len() as u32,
+            bytes: frame.len() as u64,
+        });
+        self.frames.extend_from_slice(&frame);
     }
 
     /// Call [`Self::finish`] whenever this is more than you can spare.
@@ -121,7 +128,7 @@ impl BatchWriter {
 
     /// None if there were no matches. The writer is then empty, and can be used again.
     pub fn finish(&mut self, object: ObjectId) -> Option<Batch> {
-        self.close_sections();
+        self.close_all();
         let Self { frames, summary, files, .. } = std::mem::take(self);
         let alerts = summary.iter().filter(|it| it.label.alerts).map(|it| u64::from(it.matches)).sum();
         let meta = AlertBatchMeta { object, alerts, summary: encode(&summary) };
@@ -131,4 +138,8 @@ impl BatchWriter {
             files: files.into_iter().collect(),
         })
     }
+}
+
+fn entry_bytes(entry: &Entry) -> usize {
+    size_of::<Entry>() + entry.file.len() + entry.raw.len()
 }

@@ -1,0 +1,210 @@
+//! Feeds recorded matches to the counting rules.
+//!
+//! The cursor, the open windows and the alerts that they gave are one commit, conditional on the version of
+//! the state that was read. So each match counts once, however many nodes try and wherever one dies.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use spoor_catalog::{AlertPosition, Ledger, RegisterChange, RegisterUpdate, Snapshot};
+use spoor_model::{Alert, ObjectKind, Seq, Timestamp};
+use spoor_rules::{Correlator, RuleSet};
+
+use crate::batch::{Entry, READ_AHEAD, Section, SectionRef, sections_of};
+use crate::error::Result;
+use crate::stored::{Backend, compute, decode, encode, pack, unpack};
+use crate::{BatchWriter, Config, Failure, RuleBook};
+
+pub(crate) const REGISTER: &str = "counting";
+/// Bounds the memory of a round, and how long a storm keeps other rules' alerts waiting.
+const MATCHES_PER_ROUND: u64 = 100_000;
+/// Batches with nothing to count are passed over in memory. This bounds how many a new owner passes again.
+const UNSAVED_BATCHES: u64 = 5_000;
+
+/// The register's value. Its one blob holds the windows.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Progress {
+    counted_through: AlertPosition,
+    overflow: Vec<(String, u64)>,
+    last_error: Option<Failure>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CountingStatus {
+    /// For each rule whose windows outgrew their memory, how many matches it forgot early.
+    pub forgotten_early: BTreeMap<String, u64>,
+    /// What is holding counting up. No match is skipped meanwhile.
+    pub last_error: Option<Failure>,
+}
+
+fn progress(snapshot: &Snapshot) -> Result<Progress> {
+    snapshot.register(REGISTER).map_or(Ok(Progress::default()), |register| decode(&register.value))
+}
+
+pub(crate) fn status(snapshot: &Snapshot) -> Result<CountingStatus> {
+    let Progress { overflow, last_error, .. } = progress(snapshot)?;
+    Ok(CountingStatus { forgotten_early: overflow.into_iter().collect(), last_error })
+}
+
+/// Returns when another node has changed the state.
+pub(crate) async fn run(backend: &Backend, rules: &RuleBook, config: &Config) -> Result<()> {
+    let outcome = count(backend, rules, config).await;
+    if let Err(error) = &outcome {
+        report(backend, error.to_string()).await?;
+    }
+    outcome
+}
+
+async fn report(backend: &Backend, message: String) -> Result<()> {
+    let snapshot = backend.catalog.latest();
+    let (mut progress, register) = (progress(&snapshot)?, snapshot.register(REGISTER));
+    if progress.last_error.as_ref().is_none_or(|known| known.message != message) {
+        progress.last_error = Some(Failure { at: backend.environment.now(), message });
+        let blobs = register.map(|it| it.blobs.clone()).unwrap_or_default();
+        let change = RegisterChange::Set { value: encode(&progress).into(), blobs };
+        let update =
+            RegisterUpdate { name: REGISTER.to_owned(), expected: register.map(|it| it.version), change };
+        backend.transact(vec![update], Vec::new()).await?;
+    }
+    Ok(())
+}
+
+async fn count(backend: &Backend, book: &RuleBook, config: &Config) -> Result<()> {
+    let mut changes = backend.catalog.changes();
+    let mut counter = Counter::load(backend).await?;
+    loop {
+        changes.mark_unchanged();
+        let now = backend.environment.now();
+        let due = counter.windows.next_due();
+        let is_due = due.is_some_and(|due| due <= now);
+        // A window that closes on too few matches must not be judged on a stale view.
+        let ledger =
+            if is_due { backend.catalog.confirmed_ledger().await? } else { backend.catalog.ledger() };
+        if ledger.snapshot().register(REGISTER).map(|register| register.version) != counter.version {
+            return Ok(());
+        }
+        let sections = counter.take_uncounted(&ledger).await?;
+        if !sections.is_empty()
+            || is_due
+            || counter.has_error
+            || counter.read_through > counter.saved_through + UNSAVED_BATCHES
+        {
+            let rules = book.for_snapshot(ledger.snapshot()).await?;
+            let Some(next) = counter.round(backend, ledger.snapshot(), rules, sections, now).await? else {
+                return Ok(());
+            };
+            counter = next;
+            tokio::time::sleep(config.counting_interval).await;
+        } else {
+            tokio::select! {
+                Ok(()) = changes.changed() => {}
+                // The wall clock may jump, so it is looked at again now and then.
+                () = tokio::time::sleep(due.map_or(Duration::MAX, |due| due.since(now)).min(Duration::from_secs(10))) => {}
+            }
+        }
+    }
+}
+
+struct Counter {
+    version: Option<Seq>,
+    windows: Correlator,
+    saved_through: AlertPosition,
+    read_through: AlertPosition,
+    has_error: bool,
+}
+
+impl Counter {
+    async fn load(backend: &Backend) -> Result<Self> {
+        let snapshot = backend.catalog.confirmed().await?;
+        let (progress, register) = (progress(&snapshot)?, snapshot.register(REGISTER));
+        let windows = match register.and_then(|register| register.blobs.first()) {
+            Some(blob) => unpack(&backend.read(ObjectKind::Blob, *blob, None).await?)?,
+            None => Correlator::default(),
+        };
+        Ok(Self {
+            version: register.map(|register| register.version),
+            windows,
+            saved_through: progress.counted_through,
+            read_through: progress.counted_through,
+            has_error: progress.last_error.is_some(),
+        })
+    }
+
+    /// Whole batches only, since the cursor cannot point inside one.
+    async fn take_uncounted(&mut self, ledger: &Ledger) -> Result<Vec<SectionRef>> {
+        let (mut sections, mut matches) = (Vec::new(), 0);
+        let mut batches = ledger.alert_batches(self.read_through);
+        while matches < MATCHES_PER_ROUND
+            && let Some(batch) = batches.try_next().await?
+        {
+            for section in sections_of(&batch)?.into_iter().filter(|section| section.label.has_tallies) {
+                matches += section.matches;
+                sections.push(section);
+            }
+            self.read_through = batch.position;
+        }
+        Ok(sections)
+    }
+
+    /// None if another node committed first, which makes this state worthless.
+    async fn round(
+        mut self,
+        backend: &Backend,
+        snapshot: &Snapshot,
+        rules: RuleSet,
+        sections: Vec<SectionRef>,
+        now: Timestamp,
+    ) -> Result<Option<Self>> {
+        // While behind, time stands at the last match read: later ones may still belong in an open window.
+        let is_behind = self.read_through < snapshot.alert_position();
+        let now = sections.last().filter(|_| is_behind).map_or(now, |last| last.recorded_at);
+        let mut reads =
+            stream::iter(sections).map(|section| section.read(backend.clone())).buffered(READ_AHEAD);
+        while let Some((place, section)) = reads.try_next().await? {
+            self.observe(&rules, &place, section);
+        }
+        let mut windows = self.windows;
+        let (windows, stored, alerts) = compute(move || {
+            let alerts = windows.advance(&rules, now);
+            let stored = pack(&windows);
+            (windows, stored, alerts)
+        })
+        .await?;
+
+        let mut writer = BatchWriter::default();
+        for counted in alerts {
+            let source = snapshot.source(counted.alert.source);
+            writer.push_counted(counted, source.map_or("(removed)", |state| &state.source.name));
+        }
+        let (blob, batch) = (backend.new_object(), writer.finish(backend.new_object()));
+        let uploads = batch.iter().map(|batch| (ObjectKind::Alerts, batch.meta.object, batch.bytes.clone()));
+        let uploads = uploads.chain([(ObjectKind::Blob, blob, stored.into())]);
+        futures::future::try_join_all(uploads.map(|(kind, id, bytes)| backend.upload(kind, id, bytes)))
+            .await?;
+
+        let progress =
+            Progress { counted_through: self.read_through, overflow: windows.overflow(), last_error: None };
+        let change = RegisterChange::Set { value: encode(&progress).into(), blobs: vec![blob] };
+        let update = RegisterUpdate { name: REGISTER.to_owned(), expected: self.version, change };
+        let version =
+            backend.transact(vec![update], batch.into_iter().map(|batch| batch.meta).collect()).await?;
+        Ok(version.map(|_| Self {
+            version,
+            windows,
+            saved_through: self.read_through,
+            has_error: false,
+            ..self
+        }))
+    }
+
+    fn observe(&mut self, rules: &RuleSet, place: &SectionRef, section: Section) {
+        let (source, historical) = (place.label.source, place.label.historical);
+        for Entry { id, file, record, time, raw, tallies, .. } in section.entries {
+            let matched =
+                Alert { id, rule: section.rule.clone(), source, file, record, time, historical, raw };
+            self.windows.observe(rules, &matched, &tallies, place.recorded_at);
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! How far delivery to one destination has come.
+//!
+//! A single position would make every rule wait behind the noisiest. So each rule that has something unsent
+//! has a *lane* with a position of its own, and every other rule is known to be up to date.
+
+use std::collections::BTreeMap;
+
+use futures::TryStreamExt;
+use serde::{Deserialize, Serialize};
+use spoor_catalog::{AlertPosition, Ledger};
+use spoor_model::{Level, Timestamp};
+
+use crate::batch::{Label, Place, RuleKey, SectionRef, sections_of};
+use crate::destination::Destination;
+use crate::error::Result;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Cursor {
+    /// Every alert up to this batch has been delivered, is counted in a lane, or is not for this destination.
+    pub scanned: AlertPosition,
+    pub lanes: BTreeMap<LaneKey, Lane>,
+    pub delivered: u64,
+    pub last_delivered_at: Option<Timestamp>,
+    pub last_error: Option<Failure>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Failure {
+    pub at: Timestamp,
+    pub message: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum DeliveryState {
+    Delivered,
+    Pending,
+    Withheld,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct LaneKey {
+    pub historical: bool,
+    pub rule: RuleKey,
+}
+
+/// From `next` on, the lane's first `pending` alerts are to be sent, and the `withheld` after them not yet.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Lane {
+    pub next: Place,
+    pub pending: u64,
+    withheld: u64,
+    /// The replay that `pending` already includes.
+    replayed_through: AlertPosition,
+    /// No pending alert was recorded before this.
+    since: Timestamp,
+    pub level: Level,
+    pub attempt: Option<Attempt>,
+}
+
+/// A delivery that failed part-way. Trying the very same alerts again gives the same message IDs.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Attempt {
+    pub alerts: u64,
+    pub messages_sent: usize,
+}
+
+impl LaneKey {
+    /// None if the section is not for this destination.
+    pub fn of(section: &SectionRef, destination: &Destination) -> Option<Self> {
+        let Label { rule, level, historical, alerts, .. } = section.label;
+        let is_wanted = alerts
+            && level >= destination.min_level
+            && (historical || section.place.batch > destination.added_after);
+        is_wanted.then_some(Self { historical, rule })
+    }
+}
+
+impl Cursor {
+    /// Takes in replays and new batches. Any node can do this to a copy, to learn the true backlog.
+    pub async fn catch_up(&mut self, ledger: &Ledger, destination: &Destination) -> Result<()> {
+        self.release(destination);
+        let mut batches = ledger.alert_batches(self.scanned);
+        while let Some(batch) = batches.try_next().await? {
+            sections_of(&batch)?.iter().for_each(|section| self.admit(section, destination));
+            self.scanned = batch.position;
+        }
+        Ok(())
+    }
+
+    pub fn release(&mut self, destination: &Destination) {
+        for (key, lane) in self.lanes.iter_mut().filter(|(key, _)| key.historical) {
+            let asked = destination.replayed_through(key.rule);
+            if asked > lane.replayed_through {
+                lane.pending += std::mem::take(&mut lane.withheld);
+                lane.replayed_through = asked.max(self.scanned);
+            }
+        }
+    }
+
+    fn admit(&mut self, section: &SectionRef, destination: &Destination) {
+        let Some(key) = LaneKey::of(section, destination) else { return };
+        let lane = self.lanes.entry(key).or_insert_with(|| Lane {
+            next: section.place,
+            pending: 0,
+            withheld: 0,
+            replayed_through: destination.replayed_through(key.rule),
+            since: section.recorded_at,
+            level: section.label.level,
+            attempt: None,
+        });
+        if key.historical && section.place.batch > lane.replayed_through {
+            lane.withheld += section.matches;
+        } else {
+            lane.pending += section.matches;
+        }
+    }
+
+    /// Notes that the lane's first `alerts` have been delivered, which ended with this section.
+    pub fn advance(&mut self, key: LaneKey, alerts: u64, last: &SectionRef, now: Timestamp) {
+        let Some(lane) = self.lanes.get_mut(&key) else { return };
+        lane.next = Place { section: last.place.section + 1, ..last.place };
+        (lane.pending, lane.since, lane.attempt) = (lane.pending - alerts, last.recorded_at, None);
+        if lane.pending + lane.withheld == 0 {
+            self.lanes.remove(&key);
+        }
+        self.delivered += alerts;
+        self.last_delivered_at = Some(now);
+    }
+
+    pub fn backlog(&self) -> u64 {
+        self.lanes.values().map(|lane| lane.pending).sum()
+    }
+
+    pub fn withheld(&self) -> u64 {
+        self.lanes.values().map(|lane| lane.withheld).sum()
+    }
+
+    pub fn waiting_since(&self) -> Option<Timestamp> {
+        self.lanes.values().filter(|lane| lane.pending > 0).map(|lane| lane.since).min()
+    }
+
+    pub fn state_of(&self, section: &SectionRef, destination: &Destination) -> Option<DeliveryState> {
+        let key = LaneKey::of(section, destination)?;
+        let lane = self.lanes.get(&key);
+        let replayed =
+            destination.replayed_through(key.rule).max(lane.map_or(0, |lane| lane.replayed_through));
+        Some(if section.place.batch <= self.scanned && lane.is_none_or(|lane| section.place < lane.next) {
+            DeliveryState::Delivered
+        } else if key.historical && section.place.batch > replayed {
+            DeliveryState::Withheld
+        } else {
+            DeliveryState::Pending
+        })
+    }
+}

@@ -1,0 +1,174 @@
+//! Messages for people, through Slack and PagerDuty.
+//!
+//! One message covers all of a rule's waiting alerts. It gives their number, the first few, and the command
+//! that lists exactly those alerts, so every ID is accounted for however many there are.
+
+use serde_json::{Value, json};
+use spoor_model::Level;
+
+use super::Request;
+use crate::ListedAlert;
+use crate::batch::Place;
+use crate::destination::Destination;
+
+pub(super) const SAMPLES: usize = 3;
+const LISTED_IDS: usize = 50;
+const SLACK_SECTION_CHARS: usize = 3_000;
+const PAGERDUTY_SUMMARY_CHARS: usize = 1_024;
+const LINE_CHARS: usize = 1_500;
+
+pub(super) struct Digest {
+    pub count: u64,
+    pub first: Place,
+    pub last: Place,
+    /// The first of the alerts. Never empty.
+    pub alerts: Vec<ListedAlert>,
+}
+
+impl Digest {
+    fn headline(&self) -> String {
+        let ListedAlert { level, title, historical, .. } = &self.alerts[0];
+        let (kind, plural) =
+            (if *historical { "historical " } else { "" }, if self.count == 1 { "" } else { "s" });
+        format!("{level:?}: {} ({} {kind}alert{plural})", inert(title, 500), self.count)
+    }
+
+    fn command(&self, destination: &Destination) -> String {
+        let ListedAlert { rule, historical, .. } = &self.alerts[0];
+        // The command is there to be pasted into a shell.
+        let rule = inert(rule, 300).replace('\'', r"'\''");
+        let level = match destination.min_level {
+            Level::Informational => String::new(),
+            level => format!(" --min-level {level:?}").to_lowercase(),
+        };
+        format!(
+            "spoor alerts --rule='{rule}' --historical {historical}{level} --range {}..{}",
+            self.first, self.last
+        )
+    }
+
+    fn ids(&self) -> Vec<&str> {
+        self.alerts.iter().take(LISTED_IDS).map(|alert| alert.id.as_str()).collect()
+    }
+
+    /// Plain-text blocks, in which Slack makes no link, mention or markup of anything.
+    pub fn for_slack(&self, destination: &Destination) -> Request {
+        let section = |text: String| json!({ "type": "section", "text": { "type": "plain_text", "text": escaped(&text), "emoji": false } });
+        let sample = |alert: &ListedAlert| {
+            let place = inert(&format!("{} {}", alert.source, alert.file), 300);
+            let finding = alert.window.as_ref().map_or(String::new(), |window| {
+                let group: String =
+                    window.group.iter().map(|(field, value)| format!(" {field}={value}")).collect();
+                inert(&format!(" (value {}{group})", window.value), 500)
+            });
+            section(format!(
+                "{} {place} record {}{finding}\n{}",
+                alert.time,
+                alert.record,
+                inert(&alert.raw, LINE_CHARS)
+            ))
+        };
+        let ListedAlert { rule, rule_version, author, .. } = &self.alerts[0];
+        let author = author.as_ref().map_or(String::new(), |author| format!(", by {}", inert(author, 300)));
+        let ids = self.ids();
+        let others = if self.count > ids.len() as u64 {
+            format!(" and {} more", self.count - ids.len() as u64)
+        } else {
+            String::new()
+        };
+        let mut blocks = vec![section(format!(
+            "{}\nRule {} version {rule_version}{author}",
+            self.headline(),
+            inert(rule, 300)
+        ))];
+        blocks.extend(self.alerts.iter().take(SAMPLES).map(sample));
+        blocks.push(section(format!("IDs: {}{others}", ids.join(" "))));
+        blocks.push(section(self.command(destination)));
+        let text = escaped(&self.headline());
+        let body = json!({ "text": text, "mrkdwn": false, "unfurl_links": false, "unfurl_media": false, "blocks": blocks });
+        request(destination, &body)
+    }
+
+    /// A rule's alerts of one hour share a key, so a storm or a repeated message is one incident.
+    pub fn for_pagerduty(&self, destination: &Destination) -> Request {
+        let first = &self.alerts[0];
+        let rule_hash = xxhash_rust::xxh3::xxh3_64(first.rule.as_bytes());
+        let kind = if first.historical { "historical" } else { "live" };
+        let sample = |alert: &ListedAlert| {
+            json!({
+                "id": alert.id, "source": alert.source, "file": inert(&alert.file, 1_024), "record": alert.record,
+                "time": alert.time, "window": alert.window, "raw": inert(&alert.raw, LINE_CHARS),
+            })
+        };
+        let body = json!({
+            "routing_key": String::from_utf8_lossy(&destination.key),
+            "event_action": "trigger",
+            "dedup_key": format!("spoor-{rule_hash:016x}-{kind}-{}", first.recorded_at.seconds() / 3600),
+            "client": "Spoor",
+            "payload": {
+                "summary": inert(&self.headline(), PAGERDUTY_SUMMARY_CHARS),
+                "source": first.source,
+                "severity": severity(first.level),
+                "timestamp": first.recorded_at,
+                "class": inert(&first.rule, 255),
+                "custom_details": {
+                    "rule": inert(&first.rule, 1_024),
+                    "rule_version": first.rule_version,
+                    "author": first.author.as_ref().map(|author| inert(author, 1_024)),
+                    "tags": inert(&first.tags.join(" "), 1_024),
+                    "count": self.count,
+                    "ids": self.ids(),
+                    "all_alerts": self.command(destination),
+                    "alerts": self.alerts.iter().take(SAMPLES).map(sample).collect::<Vec<_>>(),
+                },
+            },
+        });
+        request(destination, &body)
+    }
+}
+
+fn request(destination: &Destination, body: &Value) -> Request {
+    Request { url: destination.url.clone(), headers: Vec::new(), body: body.to_string().into_bytes() }
+}
+
+fn severity(level: Level) -> &'static str {
+    match level {
+        Level::Critical => "critical",
+        Level::High => "error",
+        Level::Medium => "warning",
+        Level::Low | Level::Informational => "info",
+    }
+}
+
+/// One line of at most `most` characters, with nothing that moves a cursor or turns the text round.
+fn inert(text: &str, most: usize) -> String {
+    let is_unsafe = |c: char| {
+        c.is_control()
+            || matches!(c, '\u{200e}' | '\u{200f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+    };
+    let mut chars: Vec<char> =
+        text.chars().take(most + 1).map(|c| if is_unsafe(c) { '\u{fffd}' } else { c }).collect();
+    if chars.len() > most {
+        chars.splice(most - 1.., ['…']);
+    }
+    chars.into_iter().collect()
+}
+
+/// Escapes Slack's three special characters, and cuts the result to what a section may hold.
+fn escaped(text: &str) -> String {
+    let mut out = String::new();
+    for c in text.chars() {
+        // Counting bytes is safe in whichever unit Slack counts.
+        if out.len() + "&amp;…".len() > SLACK_SECTION_CHARS {
+            out.push('…');
+            break;
+        }
+        match c {
+            '&' => out.push_str("&amp;"),
+            '<' => out.push_str("&lt;"),
+            '>' => out.push_str("&gt;"),
+            c => out.push(c),
+        }
+    }
+    out
+}

@@ -1,0 +1,124 @@
+//! The way out to destinations.
+
+use std::net::SocketAddr;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use reqwest::dns::{Addrs, Name, Resolve, Resolving};
+use reqwest::header::{CONTENT_TYPE, RETRY_AFTER};
+use reqwest::{Client, Response, redirect};
+
+use crate::destination::guard::{check_address, check_url};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
+const LONGEST_RETRY_AFTER: Duration = Duration::from_secs(3600);
+
+/// A POST of JSON. Has no `Debug`, since its URL and body may hold secrets.
+pub struct Request {
+    pub url: String,
+    pub headers: Vec<(&'static str, String)>,
+    pub body: Vec<u8>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    Accepted,
+    /// The reason is shown to users, so it holds nothing of the request.
+    Failed {
+        reason: String,
+        retry_after: Option<Duration>,
+    },
+}
+
+/// Lets a simulation stand in for the network.
+pub trait Sender: Send + Sync {
+    fn send(&self, request: Request) -> BoxFuture<'_, Outcome>;
+}
+
+#[derive(Default)]
+pub struct HttpSender {
+    /// Built on first use: loading the root certificates would slow every node's start.
+    client: OnceLock<Result<Client, String>>,
+}
+
+impl Sender for HttpSender {
+    fn send(&self, request: Request) -> BoxFuture<'_, Outcome> {
+        Box::pin(async move {
+            match self.post(request).await {
+                Ok(response) if response.status().is_success() => Outcome::Accepted,
+                Ok(response) => refusal(&response),
+                Err(reason) => Outcome::Failed { reason, retry_after: None },
+            }
+        })
+    }
+}
+
+impl HttpSender {
+    async fn post(&self, Request { url, headers, body }: Request) -> Result<Response, String> {
+        let client = self.client.get_or_init(|| client().map_err(describe)).as_ref()?;
+        let post = client.post(check_url(&url)?).header(CONTENT_TYPE, "application/json").body(body);
+        let post = headers.into_iter().fold(post, |post, (name, value)| post.header(name, value));
+        let mut response = post.send().await.map_err(describe)?;
+        // A connection is reused only once its body has been read, and a short one comes in one piece.
+        for _ in 0..2 {
+            let _ = tokio::time::timeout(Duration::from_millis(100), response.chunk()).await;
+        }
+        Ok(response)
+    }
+}
+
+/// A redirect or a proxy would reach an address that was never checked.
+fn client() -> reqwest::Result<Client> {
+    Client::builder()
+        .redirect(redirect::Policy::none())
+        .no_proxy()
+        .dns_resolver(Arc::new(GuardedResolver))
+        .connect_timeout(CONNECT_TIMEOUT)
+        .timeout(REQUEST_TIMEOUT)
+        .user_agent(concat!("spoor/", env!("CARGO_PKG_VERSION")))
+        .build()
+}
+
+/// The connection goes to the very addresses that were checked, so a name cannot change in between.
+struct GuardedResolver;
+
+impl Resolve for GuardedResolver {
+    fn resolve(&self, name: Name) -> Resolving {
+        Box::pin(async move {
+            let addresses: Vec<SocketAddr> = tokio::net::lookup_host((name.as_str(), 0)).await?.collect();
+            addresses.iter().try_for_each(|address| check_address(address.ip()))?;
+            Ok(Box::new(addresses.into_iter()) as Addrs)
+        })
+    }
+}
+
+fn describe(error: reqwest::Error) -> String {
+    let error = error.without_url();
+    let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());
+    causes.map(ToString::to_string).collect::<Vec<_>>().join(": ")
+}
+
+fn refusal(response: &Response) -> Outcome {
+    let status = response.status();
+    let advice =
+        if status.is_redirection() { "; redirects are not followed, so give the final URL" } else { "" };
+    let retry_after = response.headers().get(RETRY_AFTER).and_then(|value| wait_asked(value.to_str().ok()?));
+    Outcome::Failed { reason: format!("the destination answered {status}{advice}"), retry_after }
+}
+
+/// `Retry-After` is a number of seconds, or a date.
+fn wait_asked(value: &str) -> Option<Duration> {
+    let until_date = || {
+        let date = jiff::fmt::rfc2822::DateTimeParser::new().parse_timestamp(value).ok()?;
+        date.duration_since(jiff::Timestamp::now()).try_into().ok()
+    };
+    value
+        .trim()
+        .parse()
+        .ok()
+        .map(Duration::from_secs)
+        .or_else(until_date)
+        .map(|wait| wait.min(LONGEST_RETRY_AFTER))
+}

@@ -1,0 +1,180 @@
+//! Sends one destination its alerts, at least once.
+//!
+//! The cursor moves only after the receiver has accepted a message, and is saved by compare-and-swap. Two
+//! nodes that both believe they have the duty may send something twice, but neither can make the other skip.
+
+mod cursor;
+mod digest;
+mod http;
+mod job;
+mod schedule;
+mod webhook;
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, OptionFuture};
+use spoor_catalog::{Ledger, RegisterUpdate};
+use spoor_model::Seq;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
+use tokio_util::sync::CancellationToken;
+
+pub(crate) use self::cursor::Cursor;
+use self::cursor::LaneKey;
+pub use self::cursor::{DeliveryState, Failure};
+pub use self::http::{HttpSender, Outcome, Request, Sender};
+use self::job::{Job, Report};
+use self::schedule::{Next, Pace, Schedule};
+use crate::Config;
+use crate::destination::{Destination, Stored, cursor_register, settings_register};
+use crate::error::{AlertsError, Result};
+use crate::stored::{Backend, decode, encode};
+
+/// Returns when told to stop, or when someone else has changed the cursor.
+pub(crate) async fn run(
+    backend: &Backend,
+    name: &str,
+    config: &Config,
+    stop: &CancellationToken,
+) -> Result<()> {
+    let mut changes = backend.catalog.changes();
+    let Some(stored) = Stored::find(&*backend.catalog.confirmed().await?, name)? else { return Ok(()) };
+    let mut courier = Courier::new(backend, config, stored);
+    let (mut save_at, mut saving) = (Instant::now(), None);
+    changes.mark_changed();
+    loop {
+        let wake_at = courier.start_jobs();
+        let may_save = saving.is_none() && courier.is_unsaved;
+        tokio::select! {
+            biased;
+            () = stop.cancelled() => break,
+            // Saving runs beside sending, so that a catalog election holds up no alert that is already recorded.
+            Some(outcome) = OptionFuture::from(saving.as_mut()) => {
+                let Some(version) = outcome? else { return Ok(()) };
+                (courier.cursor_version, saving) = (version, None);
+            }
+            () = sleep_until(save_at), if may_save => {
+                (save_at, saving) = (Instant::now() + config.save_interval, Some(courier.save()));
+            }
+            Ok(()) = changes.changed() => {
+                if !courier.follow(&backend.catalog.ledger(), saving.is_some()).await? {
+                    return Ok(());
+                }
+            }
+            Some(finished) = courier.jobs.join_next() => {
+                let (key, report) = finished.map_err(|error| AlertsError::Unavailable(error.to_string()))?;
+                courier.record(key, report);
+            }
+            Some(()) = OptionFuture::from(wake_at.map(sleep_until)) => {}
+        }
+    }
+    if let Some(version) = OptionFuture::from(saving).await.transpose()?.flatten() {
+        courier.cursor_version = version;
+    }
+    OptionFuture::from(courier.is_unsaved.then(|| courier.save())).await.transpose().map(drop)
+}
+
+struct Courier<'a> {
+    backend: &'a Backend,
+    config: &'a Config,
+    destination: Arc<Destination>,
+    version: Seq,
+    cursor: Cursor,
+    cursor_version: Seq,
+    is_unsaved: bool,
+    schedule: Schedule,
+    jobs: JoinSet<(LaneKey, Report)>,
+}
+
+impl<'a> Courier<'a> {
+    fn new(backend: &'a Backend, config: &'a Config, stored: Stored) -> Self {
+        let Stored { destination, version, cursor, cursor_version } = stored;
+        let schedule = Schedule::new(
+            Pace::of(destination.kind),
+            config.first_retry,
+            config.longest_retry,
+            Instant::now(),
+        );
+        let destination = Arc::new(destination);
+        Self {
+            backend,
+            config,
+            destination,
+            version,
+            cursor,
+            cursor_version,
+            is_unsaved: false,
+            schedule,
+            jobs: JoinSet::new(),
+        }
+    }
+
+    /// Takes in what the catalog now holds. False if the destination is gone, or its cursor is someone else's.
+    async fn follow(&mut self, ledger: &Ledger, is_saving: bool) -> Result<bool> {
+        let (snapshot, name) = (ledger.snapshot(), &self.destination.name);
+        let registers =
+            snapshot.register(&settings_register(name)).zip(snapshot.register(&cursor_register(name)));
+        let Some((settings, cursor)) = registers else { return Ok(false) };
+        if !is_saving && cursor.version > self.cursor_version {
+            return Ok(false);
+        }
+        if settings.version > self.version {
+            let destination: Destination = decode(&settings.value)?;
+            if destination.identity != self.destination.identity {
+                return Ok(false);
+            }
+            (self.destination, self.version, self.is_unsaved) =
+                (Arc::new(destination), settings.version, true);
+            self.schedule.forgive(Instant::now());
+        }
+        self.is_unsaved |= snapshot.alert_position() > self.cursor.scanned;
+        self.cursor.catch_up(ledger, &self.destination).await?;
+        Ok(true)
+    }
+
+    /// Starts all that may start now, and says when another may.
+    fn start_jobs(&mut self) -> Option<Instant> {
+        loop {
+            let key = match self.schedule.next(&self.cursor, Instant::now()) {
+                Next::Send(key) => key,
+                Next::WaitUntil(instant) => return Some(instant),
+                Next::Idle => return None,
+            };
+            let (backend, sender, destination) =
+                (self.backend.clone(), self.config.sender.clone(), self.destination.clone());
+            self.jobs.spawn(
+                Job { backend, sender, destination, key, lane: self.cursor.lanes[&key].clone() }.run(),
+            );
+        }
+    }
+
+    fn record(&mut self, key: LaneKey, report: Report) {
+        let now = self.backend.environment.now();
+        self.is_unsaved = true;
+        match report {
+            Report::Delivered { alerts, last } => {
+                self.cursor.advance(key, alerts, &last, now);
+                self.schedule.succeeded(key, Instant::now());
+                self.cursor.last_error.take_if(|_| !self.schedule.is_failing());
+            }
+            Report::Failed { reason, retry_after, attempt } => {
+                tracing::warn!(
+                    destination = self.destination.name,
+                    reason,
+                    "a delivery failed, and will be tried again"
+                );
+                self.cursor.lanes.entry(key).and_modify(|lane| lane.attempt = attempt);
+                self.cursor.last_error = Some(Failure { at: now, message: reason });
+                self.schedule.failed(key, retry_after, Instant::now());
+            }
+        }
+    }
+
+    fn save(&mut self) -> BoxFuture<'a, Result<Option<Seq>>> {
+        self.is_unsaved = false;
+        let name = cursor_register(&self.destination.name);
+        let update = RegisterUpdate::set(name, Some(self.cursor_version), encode(&self.cursor));
+        self.backend.transact(vec![update], Vec::new()).boxed()
+    }
+}

@@ -1,0 +1,163 @@
+//! Which lane may send next, and when. No I/O.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::cursor::{Cursor, LaneKey};
+use crate::DestinationKind;
+
+/// The first of the growing pauses between one rule's messages.
+const FIRST_HUSH: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy)]
+pub(super) struct Pace {
+    in_flight: usize,
+    /// From the end of one request to the start of the next.
+    gap: Duration,
+    /// While a rule keeps firing, the pause between its messages doubles up to this.
+    longest_hush: Duration,
+}
+
+impl Pace {
+    pub fn of(kind: DestinationKind) -> Self {
+        let for_people = |gap| Self { in_flight: 1, gap, longest_hush: Duration::from_secs(60) };
+        match kind {
+            DestinationKind::Webhook => {
+                Self { in_flight: 8, gap: Duration::ZERO, longest_hush: Duration::ZERO }
+            }
+            // One message a second.
+            DestinationKind::Slack => for_people(Duration::from_secs(1)),
+            // 120 events a minute.
+            DestinationKind::Pagerduty => for_people(Duration::from_millis(500)),
+        }
+    }
+}
+
+pub(super) struct Schedule {
+    pace: Pace,
+    first_retry: Duration,
+    longest_retry: Duration,
+    turns: BTreeMap<LaneKey, Turn>,
+    in_flight: usize,
+    open_at: Instant,
+    /// Lanes that have failed share one wait, so that a thousand of them do not hammer a dead receiver.
+    /// A lane that has not failed ignores it, so that one rejected message holds up no other rule.
+    retry_at: Instant,
+    failures_in_a_row: u32,
+}
+
+#[derive(Clone, Copy)]
+struct Turn {
+    is_sending: bool,
+    last_started: Instant,
+    ready_at: Instant,
+    failures: u32,
+    hush: Duration,
+}
+
+pub(super) enum Next {
+    Send(LaneKey),
+    WaitUntil(Instant),
+    Idle,
+}
+
+impl Schedule {
+    pub fn new(pace: Pace, first_retry: Duration, longest_retry: Duration, now: Instant) -> Self {
+        let (turns, open_at) = (BTreeMap::new(), now);
+        Self {
+            pace,
+            first_retry,
+            longest_retry,
+            turns,
+            in_flight: 0,
+            open_at,
+            retry_at: now,
+            failures_in_a_row: 0,
+        }
+    }
+
+    /// Live alerts go before replayed ones; then the lane that has waited longest, the graver first.
+    pub fn next(&mut self, cursor: &Cursor, now: Instant) -> Next {
+        if self.in_flight >= self.pace.in_flight {
+            return Next::Idle;
+        }
+        let waiting = cursor.lanes.iter().filter(|(_, lane)| lane.pending > 0).filter_map(|(key, lane)| {
+            let turn = self.turns.get(key);
+            let retry_at = turn.filter(|turn| turn.failures > 0).map(|_| self.retry_at);
+            let ready_at = [turn.map(|turn| turn.ready_at), retry_at]
+                .into_iter()
+                .flatten()
+                .fold(self.open_at.max(now), Ord::max);
+            let order = (ready_at, key.historical, turn.map(|turn| turn.last_started), Reverse(lane.level));
+            turn.is_none_or(|turn| !turn.is_sending).then_some((order, *key))
+        });
+        match waiting.min() {
+            None => Next::Idle,
+            Some(((ready_at, ..), _)) if ready_at > now => Next::WaitUntil(ready_at),
+            Some((_, key)) => {
+                self.start(key, now);
+                Next::Send(key)
+            }
+        }
+    }
+
+    fn start(&mut self, key: LaneKey, now: Instant) {
+        let fresh =
+            Turn { is_sending: false, last_started: now, ready_at: now, failures: 0, hush: Duration::ZERO };
+        let turn = self.turns.entry(key).or_insert(fresh);
+        let was_quiet = now > turn.ready_at + self.pace.longest_hush;
+        *turn = Turn {
+            is_sending: true,
+            last_started: now,
+            hush: if was_quiet { fresh.hush } else { turn.hush },
+            ..*turn
+        };
+        self.in_flight += 1;
+        if turn.failures > 0 {
+            self.retry_at = now + self.backoff(self.failures_in_a_row);
+        }
+    }
+
+    pub fn succeeded(&mut self, key: LaneKey, now: Instant) {
+        (self.failures_in_a_row, self.retry_at) = (0, now);
+        let longest_hush = self.pace.longest_hush;
+        let turn = self.end(key, now);
+        turn.hush = (turn.hush * 2).max(FIRST_HUSH).min(longest_hush);
+        (turn.failures, turn.ready_at) = (0, now + turn.hush);
+    }
+
+    pub fn failed(&mut self, key: LaneKey, retry_after: Option<Duration>, now: Instant) {
+        self.failures_in_a_row = self.failures_in_a_row.saturating_add(1);
+        self.open_at = self.open_at.max(now + retry_after.unwrap_or_default());
+        let failures = self.turns[&key].failures.saturating_add(1);
+        let ready_at = now + self.backoff(failures);
+        let turn = self.end(key, now);
+        (turn.failures, turn.ready_at) = (failures, ready_at);
+    }
+
+    pub fn is_failing(&self) -> bool {
+        self.turns.values().any(|turn| turn.failures > 0)
+    }
+
+    /// New settings deserve a try at once.
+    pub fn forgive(&mut self, now: Instant) {
+        (self.failures_in_a_row, self.retry_at, self.open_at) = (0, now, now + self.pace.gap);
+        self.turns.values_mut().filter(|turn| turn.failures > 0).for_each(|turn| turn.ready_at = now);
+    }
+
+    fn end(&mut self, key: LaneKey, now: Instant) -> &mut Turn {
+        self.in_flight -= 1;
+        self.open_at = self.open_at.max(now + self.pace.gap);
+        let turn = self.turns.get_mut(&key).expect("only a lane that was started ends");
+        turn.is_sending = false;
+        turn
+    }
+
+    fn backoff(&self, failures: u32) -> Duration {
+        let Some(doublings) = failures.checked_sub(1) else { return Duration::ZERO };
+        self.first_retry.saturating_mul(2u32.saturating_pow(doublings)).min(self.longest_retry)
+    }
+}

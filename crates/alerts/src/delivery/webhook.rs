@@ -1,0 +1,79 @@
+//! Messages for programs, signed as the Standard Webhooks specification says. They list every alert's ID.
+
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use hmac::{Hmac, Mac};
+use serde_json::{Value, json};
+use sha2::Sha256;
+use spoor_model::Timestamp;
+use xxhash_rust::xxh3::Xxh3;
+
+use super::Request;
+use crate::ListedAlert;
+use crate::destination::Destination;
+
+/// The size that the specification advises staying under.
+const MAX_BODY_BYTES: usize = 20_000;
+/// Leaves room for at least one alert in full.
+const IDS_PER_MESSAGE: usize = 400;
+const SHORTENED_TEXT_BYTES: usize = 400;
+
+pub(super) struct Message {
+    id: String,
+    body: Vec<u8>,
+}
+
+/// The same alerts always give the same messages.
+pub(super) fn messages(alerts: &[ListedAlert]) -> impl Iterator<Item = Message> {
+    let same_rule = alerts.chunk_by(|a, b| (&a.rule, a.rule_version) == (&b.rule, b.rule_version));
+    same_rule.flat_map(|alerts| alerts.chunks(IDS_PER_MESSAGE)).map(message)
+}
+
+fn message(alerts: &[ListedAlert]) -> Message {
+    let first = &alerts[0];
+    let ids: Vec<&str> = alerts.iter().map(|alert| alert.id.as_str()).collect();
+    let mut body = json!({
+        "type": "alerts.recorded",
+        "timestamp": first.recorded_at,
+        "data": { "rule": first.rule, "historical": first.historical, "count": ids.len(), "ids": ids, "alerts": [] },
+    });
+    let mut room = MAX_BODY_BYTES.saturating_sub(body.to_string().len());
+    let mut fits =
+        |alert: &Value| room.checked_sub(alert.to_string().len() + 1).map(|left| room = left).is_some();
+    let mut details: Vec<Value> = alerts.iter().map(|alert| json!(alert)).take_while(&mut fits).collect();
+    if details.is_empty() {
+        details.extend(Some(shortened(first)).filter(fits));
+    }
+    body["data"]["alerts"] = details.into();
+    let mut hash = Xxh3::new();
+    ids.iter().for_each(|id| hash.update(id.as_bytes()));
+    Message { id: format!("msg_{:032x}", hash.digest128()), body: body.to_string().into_bytes() }
+}
+
+fn shortened(alert: &ListedAlert) -> Value {
+    let mut value = json!(alert);
+    value["raw"] = alert.raw[..alert.raw.floor_char_boundary(SHORTENED_TEXT_BYTES)].into();
+    value["raw_truncated"] = (alert.raw.len() > SHORTENED_TEXT_BYTES).into();
+    value
+}
+
+impl Message {
+    /// Each attempt is signed afresh, since receivers refuse an old timestamp.
+    pub fn signed(self, destination: &Destination, now: Timestamp) -> Request {
+        let old_key = destination.old_key.iter().filter(|(_, until)| now < *until).map(|(key, _)| key);
+        let sign = |key: &Vec<u8>| signature(key, &self.id, now.seconds(), &self.body);
+        let signatures: Vec<String> = [&destination.key].into_iter().chain(old_key).map(sign).collect();
+        let headers = vec![
+            ("webhook-id", self.id),
+            ("webhook-timestamp", now.seconds().to_string()),
+            ("webhook-signature", signatures.join(" ")),
+        ];
+        Request { url: destination.url.clone(), headers, body: self.body }
+    }
+}
+
+fn signature(key: &[u8], id: &str, seconds: i64, body: &[u8]) -> String {
+    let mac = Hmac::<Sha256>::new_from_slice(key).expect("HMAC takes a key of any length");
+    let tag = mac.chain_update(format!("{id}.{seconds}.")).chain_update(body).finalize();
+    format!("v1,{}", BASE64_STANDARD.encode(tag.into_bytes()))
+}

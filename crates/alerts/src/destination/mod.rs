@@ -1,0 +1,173 @@
+//! Adding, removing and inspecting destinations.
+//!
+//! Each has two registers: its settings, which users change, and its cursor, which delivery changes.
+
+pub(crate) mod guard;
+mod settings;
+
+use serde::{Deserialize, Serialize};
+use spoor_catalog::{Ledger, RegisterUpdate, Snapshot};
+use spoor_model::{Level, Seq, Timestamp};
+
+pub(crate) use self::settings::Destination;
+pub use self::settings::{AddedDestination, DestinationKind, NewDestination};
+use crate::Failure;
+use crate::batch::RuleKey;
+use crate::delivery::Cursor;
+use crate::error::{AlertsError, Result};
+use crate::stored::{Backend, decode, encode};
+
+pub(crate) const PREFIX: &str = "destinations/";
+
+/// Holds no secret.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DestinationStatus {
+    pub name: String,
+    pub kind: DestinationKind,
+    /// Without its path or query.
+    pub url: String,
+    pub min_level: Level,
+    pub delivered: u64,
+    /// Alerts waiting to be sent.
+    pub backlog: u64,
+    /// How long ago the oldest of them was recorded.
+    pub backlog_seconds: f64,
+    /// Historical alerts that only a replay will send.
+    pub withheld: u64,
+    pub last_delivered_at: Option<Timestamp>,
+    /// Cleared once everything that failed has been delivered.
+    pub last_error: Option<Failure>,
+}
+
+/// A destination as one snapshot has it.
+pub(crate) struct Stored {
+    pub destination: Destination,
+    pub version: Seq,
+    pub cursor: Cursor,
+    pub cursor_version: Seq,
+}
+
+pub(crate) fn settings_register(name: &str) -> String {
+    format!("{PREFIX}{name}")
+}
+
+pub(crate) fn cursor_register(name: &str) -> String {
+    format!("delivery/{name}")
+}
+
+impl Stored {
+    pub fn find(snapshot: &Snapshot, name: &str) -> Result<Option<Self>> {
+        let registers =
+            snapshot.register(&settings_register(name)).zip(snapshot.register(&cursor_register(name)));
+        let Some((settings, cursor)) = registers else { return Ok(None) };
+        Ok(Some(Self {
+            destination: decode(&settings.value)?,
+            version: settings.version,
+            cursor: decode(&cursor.value)?,
+            cursor_version: cursor.version,
+        }))
+    }
+
+    pub fn all(snapshot: &Snapshot) -> Result<Vec<Self>> {
+        snapshot
+            .registers(PREFIX)
+            .filter_map(|(name, _)| Self::find(snapshot, &name[PREFIX.len()..]).transpose())
+            .collect()
+    }
+
+    /// With its cursor brought up to the ledger's last batch.
+    async fn current(ledger: &Ledger, name: &str) -> Result<Self> {
+        let stored = Self::find(ledger.snapshot(), name)?;
+        let mut stored =
+            stored.ok_or_else(|| AlertsError::NotFound(format!("there is no destination `{name}`")))?;
+        stored.cursor.catch_up(ledger, &stored.destination).await?;
+        Ok(stored)
+    }
+
+    fn status(&self, now: Timestamp) -> DestinationStatus {
+        let Self { destination, cursor, .. } = self;
+        DestinationStatus {
+            name: destination.name.clone(),
+            kind: destination.kind,
+            url: destination.origin(),
+            min_level: destination.min_level,
+            delivered: cursor.delivered,
+            backlog: cursor.backlog(),
+            backlog_seconds: cursor.waiting_since().map_or(0.0, |since| now.since(since).as_secs_f64()),
+            withheld: cursor.withheld(),
+            last_delivered_at: cursor.last_delivered_at,
+            last_error: cursor.last_error.clone(),
+        }
+    }
+}
+
+pub(crate) async fn statuses(backend: &Backend, ledger: &Ledger) -> Result<Vec<DestinationStatus>> {
+    let mut statuses = Vec::new();
+    for (name, _) in ledger.snapshot().registers(PREFIX) {
+        statuses
+            .push(Stored::current(ledger, &name[PREFIX.len()..]).await?.status(backend.environment.now()));
+    }
+    Ok(statuses)
+}
+
+pub(crate) async fn add(backend: &Backend, new: NewDestination) -> Result<AddedDestination> {
+    let name = new.name.clone();
+    loop {
+        let ledger = backend.catalog.confirmed_ledger().await?;
+        let earlier = Stored::find(ledger.snapshot(), &name)?;
+        if earlier.is_some() && !new.replace {
+            return Err(AlertsError::Exists(format!(
+                "there is already a destination `{name}`; replace or remove it"
+            )));
+        }
+        let expected = earlier.as_ref().map(|stored| stored.version);
+        let (destination, secret) = new
+            .clone()
+            .settle(
+                earlier.map(|stored| stored.destination),
+                ledger.snapshot().alert_position(),
+                &backend.environment,
+            )
+            .map_err(AlertsError::Invalid)?;
+        let mut updates = vec![RegisterUpdate::set(settings_register(&name), expected, encode(&destination))];
+        if expected.is_none() {
+            // Finds the historical alerts that were recorded before it, for a replay to send.
+            let mut cursor = Cursor::default();
+            cursor.catch_up(&ledger, &destination).await?;
+            updates.push(RegisterUpdate::set(cursor_register(&name), None, encode(&cursor)));
+        }
+        if backend.transact(updates, Vec::new()).await?.is_some() {
+            return Ok(AddedDestination { name, secret });
+        }
+    }
+}
+
+pub(crate) async fn remove(backend: &Backend, name: &str) -> Result<DestinationStatus> {
+    loop {
+        let stored = Stored::current(&backend.catalog.confirmed_ledger().await?, name).await?;
+        let updates =
+            [(settings_register(name), stored.version), (cursor_register(name), stored.cursor_version)];
+        let updates = updates.map(|(name, version)| RegisterUpdate::delete(name, version));
+        if backend.transact(updates.into(), Vec::new()).await?.is_some() {
+            return Ok(stored.status(backend.environment.now()));
+        }
+    }
+}
+
+pub(crate) async fn replay(backend: &Backend, name: &str, rule: Option<&str>) -> Result<u64> {
+    loop {
+        let ledger = backend.catalog.confirmed_ledger().await?;
+        let Stored { mut destination, version, mut cursor, .. } = Stored::current(&ledger, name).await?;
+        let withheld = cursor.withheld();
+        if rule.is_none() {
+            destination.replays.clear();
+        }
+        destination.replays.insert(rule.map(RuleKey::of), ledger.snapshot().alert_position());
+        cursor.release(&destination);
+        let released = withheld - cursor.withheld();
+        let update = RegisterUpdate::set(settings_register(name), Some(version), encode(&destination));
+        if released == 0 || backend.transact(vec![update], Vec::new()).await?.is_some() {
+            return Ok(released);
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! What the user says about a destination, and what is kept of it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use serde::{Deserialize, Serialize};
+use spoor_catalog::AlertPosition;
+use spoor_model::{Environment, Level, Timestamp};
+
+use super::guard::check_url;
+use crate::batch::RuleKey;
+
+const PAGERDUTY_URL: &str = "https://events.pagerduty.com/v2/enqueue";
+const SECRET_PREFIX: &str = "whsec_";
+/// How long a replaced signing secret still signs, beside the new one.
+const ROTATION: Duration = Duration::from_secs(24 * 3600);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum DestinationKind {
+    #[default]
+    Webhook,
+    Slack,
+    Pagerduty,
+}
+
+/// Has no `Debug`, so that its secrets cannot reach a log.
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NewDestination {
+    pub name: String,
+    pub kind: DestinationKind,
+    /// PagerDuty needs none, except in another region.
+    pub url: Option<String>,
+    /// A webhook's signing secret, which is made up if not given, or PagerDuty's routing key.
+    pub secret: Option<String>,
+    /// Alerts below it are not sent here.
+    pub min_level: Option<Level>,
+    /// Changes the URL or secret of the destination of this name. Its backlog is kept.
+    pub replace: bool,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct AddedDestination {
+    pub name: String,
+    /// A signing secret that was made up. It is never shown again.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub secret: Option<String>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Destination {
+    pub name: String,
+    /// Tells it from an earlier destination of the same name.
+    pub identity: u64,
+    pub kind: DestinationKind,
+    pub url: String,
+    /// The signing key's bytes, or the routing key.
+    pub key: Vec<u8>,
+    /// The signing key before this one, and until when it signs.
+    pub old_key: Option<(Vec<u8>, Timestamp)>,
+    pub min_level: Level,
+    /// Live alerts up to this batch were recorded before it was added.
+    pub added_after: AlertPosition,
+    /// Historical alerts up to these batches have been asked for. The entry with no rule is for every rule.
+    pub replays: BTreeMap<Option<RuleKey>, AlertPosition>,
+}
+
+impl NewDestination {
+    /// The destination, and the signing secret if one had to be made up. No error repeats a secret.
+    pub(super) fn settle(
+        self,
+        earlier: Option<Destination>,
+        position: AlertPosition,
+        environment: &Environment,
+    ) -> Result<(Destination, Option<String>), String> {
+        let Self { name, kind, url, secret, min_level, .. } = self;
+        if !(1..=64).contains(&name.len())
+            || !name.bytes().all(|it| it.is_ascii_alphanumeric() || b"-_.".contains(&it))
+        {
+            return Err(
+                "a destination's name is 1 to 64 letters, digits, dots, dashes and underscores".to_owned()
+            );
+        }
+        let mut destination = earlier.unwrap_or_else(|| Destination {
+            name,
+            identity: environment.random(),
+            kind,
+            url: if kind == DestinationKind::Pagerduty { PAGERDUTY_URL.to_owned() } else { String::new() },
+            key: Vec::new(),
+            old_key: None,
+            min_level: min_level.unwrap_or(Level::Informational),
+            added_after: position,
+            replays: BTreeMap::new(),
+        });
+        if kind != destination.kind || min_level.is_some_and(|level| level != destination.min_level) {
+            return Err(
+                "only the URL and the secret can be replaced; add another destination instead".to_owned()
+            );
+        }
+        destination.url = url.unwrap_or(destination.url);
+        if destination.url.is_empty() || destination.url.len() > 4096 {
+            return Err("this kind of destination needs a URL, of up to 4096 bytes".to_owned());
+        }
+        check_url(&destination.url)?;
+        let made_up = destination.set_secret(secret.as_deref().map(str::trim), environment)?;
+        Ok((destination, made_up))
+    }
+}
+
+impl Destination {
+    fn set_secret(
+        &mut self,
+        secret: Option<&str>,
+        environment: &Environment,
+    ) -> Result<Option<String>, String> {
+        match (self.kind, secret) {
+            (DestinationKind::Slack, Some(_)) => {
+                return Err("a Slack destination's only secret is its URL".to_owned());
+            }
+            (DestinationKind::Pagerduty, Some(key)) if (1..=255).contains(&key.len()) => {
+                self.key = key.into()
+            }
+            (DestinationKind::Pagerduty, _) if secret.is_some() || self.key.is_empty() => {
+                return Err("give PagerDuty's routing key as the secret".to_owned());
+            }
+            (DestinationKind::Webhook, Some(secret)) => {
+                let key = BASE64_STANDARD.decode(secret.strip_prefix(SECRET_PREFIX).unwrap_or(secret)).ok();
+                let key = key.filter(|key| (24..=64).contains(&key.len())).ok_or(
+                    "a signing secret is `whsec_` and 24 to 64 bytes in base64; leave it out to have one made",
+                )?;
+                if !self.key.is_empty() && self.key != key {
+                    self.old_key = Some((self.key.clone(), environment.now().plus(ROTATION)));
+                }
+                self.key = key;
+            }
+            (DestinationKind::Webhook, None) if self.key.is_empty() => {
+                self.key = (0..4).flat_map(|_| environment.random().to_le_bytes()).collect();
+                return Ok(Some(format!("{SECRET_PREFIX}{}", BASE64_STANDARD.encode(&self.key))));
+            }
+            _ => {}
+        }
+        Ok(None)
+    }
+
+    /// The scheme, host and port. Any other part of a URL may be a secret.
+    pub fn origin(&self) -> String {
+        check_url(&self.url).map(|url| url.origin().ascii_serialization()).unwrap_or_default()
+    }
+
+    /// The batch up to which this rule's historical alerts are to be sent.
+    pub fn replayed_through(&self, rule: RuleKey) -> AlertPosition {
+        [None, Some(rule)].iter().filter_map(|key| self.replays.get(key).copied()).max().unwrap_or(0)
+    }
+}

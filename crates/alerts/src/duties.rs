@@ -1,0 +1,85 @@
+//! Starts and stops counting and delivery as the catalog hands those duties round.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::stored::Backend;
+use crate::{Config, RuleBook, counting, delivery, destination};
+
+/// How long a duty that is given up may take to save its progress.
+const HANDOVER: Duration = Duration::from_secs(3);
+const RESTART_PAUSE: Duration = Duration::from_secs(1);
+
+struct Duty {
+    stop: CancellationToken,
+    task: AbortOnDropHandle<()>,
+}
+
+impl Duty {
+    async fn finish(self) {
+        self.stop.cancel();
+        // Whatever it has not saved by then is done again by its next owner.
+        let _ = tokio::time::timeout(HANDOVER, self.task).await;
+    }
+}
+
+pub(crate) async fn supervise(
+    backend: Backend,
+    rules: RuleBook,
+    config: Config,
+    stopping: CancellationToken,
+) {
+    let catalog = backend.catalog.clone();
+    let (mut changes, mut members) = (catalog.changes(), catalog.member_changes());
+    let mut running: BTreeMap<String, Duty> = BTreeMap::new();
+    let mut leaving = tokio::task::JoinSet::new();
+    loop {
+        let snapshot = changes.borrow_and_update().clone();
+        let duties =
+            snapshot.registers(destination::PREFIX).map(|(name, _)| name).chain([counting::REGISTER]);
+        let ours: Vec<&str> = duties.filter(|duty| catalog.owns(duty)).collect();
+        for (_, duty) in
+            running.extract_if(.., |name, duty| !ours.contains(&name.as_str()) || duty.task.is_finished())
+        {
+            leaving.spawn(duty.finish());
+        }
+        for name in ours {
+            running.entry(name.to_owned()).or_insert_with(|| start(name, &backend, &rules, &config));
+        }
+        tokio::select! {
+            biased;
+            () = stopping.cancelled() => break,
+            Ok(()) = changes.changed() => {}
+            Ok(()) = members.changed() => {}
+            Some(_) = leaving.join_next() => {}
+        }
+    }
+    futures::future::join_all(running.into_values().map(Duty::finish)).await;
+    leaving.join_all().await;
+}
+
+/// A duty returns when its state in the catalog is no longer the one it knows, and then starts afresh from there.
+fn start(duty: &str, backend: &Backend, rules: &RuleBook, config: &Config) -> Duty {
+    let (duty, backend, rules, config) = (duty.to_owned(), backend.clone(), rules.clone(), config.clone());
+    let stop = CancellationToken::new();
+    let stopped = stop.clone();
+    let task = tokio::spawn(async move {
+        while !stopped.is_cancelled() {
+            let outcome = match duty.strip_prefix(destination::PREFIX) {
+                Some(name) => delivery::run(&backend, name, &config, &stopped).await,
+                None => stopped
+                    .run_until_cancelled(counting::run(&backend, &rules, &config))
+                    .await
+                    .unwrap_or(Ok(())),
+            };
+            if let Err(error) = outcome {
+                tracing::warn!(duty, %error, "an alerting duty failed, and will start again");
+            }
+            stopped.run_until_cancelled(tokio::time::sleep(RESTART_PAUSE)).await;
+        }
+    });
+    Duty { stop, task: AbortOnDropHandle::new(task) }
+}

@@ -1,0 +1,235 @@
+//! Reading recorded alerts.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt, future, stream};
+use serde::{Deserialize, Serialize};
+use spoor_catalog::{AlertPosition, Catalog, Ledger, RecordedBatch, Snapshot};
+use spoor_model::{Level, SourceId, Timestamp};
+use spoor_rules::Window;
+
+use crate::DeliveryState;
+use crate::batch::{Entry, Place, RuleKey, Section, SectionRef, sections_of};
+use crate::destination::Stored;
+use crate::error::{AlertsError, Result};
+use crate::stored::Backend;
+
+/// Going backwards, the ledger is read this many batches at a time.
+const PAGE_OF_BATCHES: u64 = 512;
+const SECTIONS_AHEAD: usize = 8;
+
+/// The default is every alert, in the order recorded.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct AlertFilter {
+    pub rule: Option<String>,
+    /// By name. An empty list allows none.
+    pub sources: Option<Vec<String>>,
+    pub min_level: Option<Level>,
+    pub historical: Option<bool>,
+    /// Recorded at this time or later.
+    pub since: Option<Timestamp>,
+    /// `FIRST..LAST`, two `cursor`s or places, both included. A notification names its alerts so.
+    pub range: Option<String>,
+    /// Go on after the alert that had this `cursor`.
+    pub cursor: Option<String>,
+    pub newest_first: bool,
+    pub limit: Option<u64>,
+    /// After the alerts recorded so far, wait for more.
+    pub follow: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ListedAlert {
+    pub id: String,
+    /// The rule's ID.
+    pub rule: String,
+    pub title: String,
+    pub level: Level,
+    pub tags: Vec<String>,
+    pub author: Option<String>,
+    pub rule_version: u32,
+    pub source: String,
+    pub file: String,
+    pub record: u64,
+    pub time: Timestamp,
+    pub recorded_at: Timestamp,
+    pub historical: bool,
+    pub raw: String,
+    /// What a counting rule found. The line is the one that completed it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub window: Option<Window>,
+    /// By destination, as last saved. One that this alert is not for is left out.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub delivery: BTreeMap<String, DeliveryState>,
+    pub cursor: String,
+}
+
+impl Section {
+    pub fn into_alerts(
+        self,
+        at: SectionRef,
+    ) -> impl DoubleEndedIterator<Item = ListedAlert> + ExactSizeIterator {
+        let Self { rule, source, entries } = self;
+        entries.into_iter().enumerate().map(
+            move |(index, Entry { id, file, record, time, raw, window, .. })| ListedAlert {
+                id: id.to_string(),
+                rule: rule.id.clone(),
+                title: rule.title.clone(),
+                level: rule.level,
+                tags: rule.tags.clone(),
+                author: rule.author.clone(),
+                rule_version: rule.version,
+                source: source.clone(),
+                file,
+                record,
+                time,
+                recorded_at: at.recorded_at,
+                historical: at.label.historical,
+                raw,
+                window,
+                delivery: BTreeMap::new(),
+                cursor: format!("{}.{index}", at.place),
+            },
+        )
+    }
+}
+
+/// An alert's place in the one order of all alerts.
+type Mark = (Place, usize);
+
+/// Reads `BATCH.SECTION.ENTRY`, or `BATCH.SECTION` for the entry `otherwise`.
+fn parse_mark(text: &str, otherwise: usize) -> Result<Mark> {
+    let parse = || match text.split('.').collect::<Vec<_>>()[..] {
+        [batch, section, ref entry @ ..] if entry.len() < 2 => Some((
+            Place { batch: batch.parse().ok()?, section: section.parse().ok()? },
+            entry.first().map_or(Some(otherwise), |entry| entry.parse().ok())?,
+        )),
+        _ => None,
+    };
+    parse().ok_or_else(|| AlertsError::Invalid(format!("`{text}` is not the cursor of an alert")))
+}
+
+struct Selection {
+    filter: AlertFilter,
+    rule: Option<RuleKey>,
+    sources: Option<Vec<SourceId>>,
+    /// Both included, but for `skipped`.
+    first: Mark,
+    last: Mark,
+    skipped: Option<Mark>,
+}
+
+impl Selection {
+    fn new(filter: AlertFilter, snapshot: &Snapshot) -> Result<Self> {
+        if filter.follow && filter.newest_first {
+            return Err(AlertsError::Invalid("alerts cannot be followed newest first".to_owned()));
+        }
+        let (mut first, mut last) = ((Place::default(), 0), (Place { batch: u64::MAX, section: 0 }, 0));
+        if let Some(range) = &filter.range {
+            let (from, to) = range.split_once("..").unwrap_or((range, range));
+            (first, last) = (parse_mark(from, 0)?, parse_mark(to, usize::MAX)?);
+        }
+        let skipped = filter.cursor.as_deref().map(|cursor| parse_mark(cursor, 0)).transpose()?;
+        match skipped {
+            Some(mark) if filter.newest_first => last = last.min(mark),
+            Some(mark) => first = first.max(mark),
+            None => {}
+        }
+        let id_of = |name: &String| {
+            let source = snapshot.source_named(name).map(|state| state.source.id);
+            source.ok_or_else(|| AlertsError::NotFound(format!("there is no source `{name}`")))
+        };
+        let sources = filter.sources.as_ref().map(|names| names.iter().map(id_of).collect()).transpose()?;
+        Ok(Self { rule: filter.rule.as_deref().map(RuleKey::of), sources, first, last, skipped, filter })
+    }
+
+    fn sections(&self, batch: &RecordedBatch) -> Result<Vec<SectionRef>> {
+        let mut sections = sections_of(batch)?;
+        sections.retain(|SectionRef { label, place, recorded_at, .. }| {
+            label.alerts
+                && (self.first.0..=self.last.0).contains(place)
+                && self.rule.is_none_or(|rule| rule == label.rule)
+                && self.sources.as_ref().is_none_or(|sources| sources.contains(&label.source))
+                && self.filter.min_level.is_none_or(|level| label.level >= level)
+                && self.filter.historical.is_none_or(|historical| historical == label.historical)
+                && self.filter.since.is_none_or(|since| *recorded_at >= since)
+        });
+        if self.filter.newest_first {
+            sections.reverse();
+        }
+        Ok(sections)
+    }
+
+    fn alerts(&self, at: SectionRef, section: Section, destinations: &[Stored]) -> Vec<ListedAlert> {
+        let state =
+            |it: &Stored| Some((it.destination.name.clone(), it.cursor.state_of(&at, &it.destination)?));
+        let (delivery, place): (BTreeMap<_, _>, _) =
+            (destinations.iter().filter_map(state).collect(), at.place);
+        let is_wanted = |mark| (self.first..=self.last).contains(&mark) && Some(mark) != self.skipped;
+        let alerts = section.into_alerts(at).enumerate().filter(|(index, _)| is_wanted((place, *index)));
+        let alerts = alerts.map(|(_, alert)| ListedAlert { delivery: delivery.clone(), ..alert });
+        if self.filter.newest_first { alerts.rev().collect() } else { alerts.collect() }
+    }
+}
+
+pub(crate) async fn list(
+    backend: Backend,
+    filter: AlertFilter,
+) -> Result<BoxStream<'static, Result<ListedAlert>>> {
+    let ledger = backend.catalog.confirmed_ledger().await?;
+    let selection = Arc::new(Selection::new(filter, ledger.snapshot())?);
+    let destinations = Stored::all(ledger.snapshot())?;
+    let limit = selection.filter.limit.and_then(|limit| limit.try_into().ok()).unwrap_or(usize::MAX);
+    let (after, through) = (selection.first.0.batch.saturating_sub(1), selection.last.0.batch);
+    let batches = match selection.filter {
+        AlertFilter { newest_first: true, .. } => backwards(ledger, after, through),
+        AlertFilter { follow: true, .. } => following(backend.catalog.clone(), after),
+        _ => ledger.alert_batches(after).err_into().boxed(),
+    };
+    let picker = selection.clone();
+    Ok(batches
+        .try_take_while(move |batch| future::ok(batch.position <= through))
+        .and_then(move |batch| future::ready(picker.sections(&batch)))
+        .map_ok(|sections| stream::iter(sections).map(Ok))
+        .try_flatten()
+        .map_ok(move |section: SectionRef| section.read(backend.clone()))
+        .try_buffered(SECTIONS_AHEAD)
+        .map_ok(move |(at, section)| stream::iter(selection.alerts(at, section, &destinations)).map(Ok))
+        .try_flatten()
+        .take(limit)
+        .boxed())
+}
+
+fn backwards(
+    ledger: Ledger,
+    after: AlertPosition,
+    through: AlertPosition,
+) -> BoxStream<'static, Result<RecordedBatch>> {
+    let newest = through.min(ledger.snapshot().alert_position());
+    let page = move |end: AlertPosition| {
+        let start = end.saturating_sub(PAGE_OF_BATCHES).max(after);
+        let batches = (start < end).then(|| ledger.alert_batches(start).take((end - start) as usize));
+        async move {
+            let Some(batches) = batches else { return Result::Ok(None) };
+            let batches: Vec<RecordedBatch> = batches.try_collect().await?;
+            Ok(Some((stream::iter(batches.into_iter().rev().map(Ok)), start)))
+        }
+    };
+    stream::try_unfold(newest, page).try_flatten().boxed()
+}
+
+fn following(catalog: Catalog, after: AlertPosition) -> BoxStream<'static, Result<RecordedBatch>> {
+    let stretch = move |after: AlertPosition| {
+        let catalog = catalog.clone();
+        async move {
+            catalog.changes().wait_for(|snapshot| snapshot.alert_position() > after).await.ok()?;
+            let ledger = catalog.ledger();
+            let through = ledger.snapshot().alert_position();
+            Some((ledger.alert_batches(after).take((through - after) as usize).err_into(), through))
+        }
+    };
+    stream::unfold(after, stretch).flatten().boxed()
+}
