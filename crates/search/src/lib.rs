@@ -1,45 +1,33 @@
 //! Runs a query across nodes and worker processes.
-#![allow(unused, clippy::todo)]
+//!
+//! A query's work is a set of *pieces*: a segment to probe, a block to read. The `coordinator` cuts them into
+//! *slices*; `scatter` sends each to a node, again if need be, and accepts one attempt; the node's `site`
+//! gives it to a `worker`, or relays it to several. An `outcome` comes back with findings and further pieces.
+//! The decisions of when, where and how much are in `schedule`, which does no I/O.
 
 mod api;
 mod config;
+mod coordinator;
+mod job;
+mod lines;
 mod metrics;
+mod outcome;
+mod piece;
+mod position;
+mod protocol;
+mod scatter;
+mod schedule;
+mod searcher;
+mod site;
+mod worker;
 
-use std::sync::Arc;
-
-pub use api::*;
+pub use api::{
+    ContextRequest, Cost, Event, Explanation, IndicatorReport, Line, Progress, SearchError, SearchRequest,
+    Stats, Status, Summary, SweepRequest, Tuning, Uncovered,
+};
 pub use config::Config;
+pub use coordinator::Events;
 pub use metrics::{Metrics, QueryTotals};
-
-/// Dropping it cancels the query. Not reading it holds the query back.
-pub type Events = futures::stream::BoxStream<'static, Event>;
-
-pub trait Launcher: Send + Sync {}
-pub struct WorkerCommand {}
-impl Launcher for WorkerCommand {}
-impl WorkerCommand {
-    pub fn new(program: std::path::PathBuf, arguments: Vec<String>) -> Self { todo!() }
-}
-
-/// What `spoor worker` runs. Call it before starting any runtime or thread.
-pub fn worker_main() -> std::io::Result<()> { todo!() }
-
-#[derive(Clone)]
-pub struct Searcher {}
-
-impl Searcher {
-    pub fn start(
-        catalog: spoor_catalog::Catalog,
-        transport: Arc<dyn spoor_net::Transport>,
-        services: &spoor_net::Services,
-        index_url: &str,
-        launcher: Arc<dyn Launcher>,
-        config: Config,
-    ) -> Self { todo!() }
-    pub async fn search(&self, request: SearchRequest) -> Result<Events, SearchError> { todo!() }
-    pub async fn sweep(&self, request: SweepRequest) -> Result<Events, SearchError> { todo!() }
-    /// Lines in file order, then a summary.
-    pub async fn context(&self, request: ContextRequest) -> Result<Events, SearchError> { todo!() }
-    pub async fn explain(&self, request: SearchRequest) -> Result<Explanation, SearchError> { todo!() }
-    pub fn metrics(&self) -> Metrics { todo!() }
-}
+pub use protocol::Lane;
+pub use searcher::Searcher;
+pub use worker::{Duplex, Launched, Launcher, Opener, WorkerCommand, serve_worker, worker_main};

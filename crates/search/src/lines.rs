@@ -69,11 +69,20 @@ impl BlockLinesBuilder {
         }
         let Self { heads, text } = self;
         let file_key = || file.key.as_str().into();
-        (!heads.is_empty()).then(|| BlockLines { source: file.source, file: file_key(), heads, text: text.into() })
+        (!heads.is_empty()).then(|| BlockLines {
+            source: file.source,
+            file: file_key(),
+            heads,
+            text: text.into(),
+        })
     }
 }
 
 impl BlockLines {
+    pub fn len(&self) -> usize {
+        self.heads.len()
+    }
+
     pub fn bytes(&self) -> usize {
         self.text.len() + self.heads.len() * size_of::<Head>()
     }

@@ -63,7 +63,13 @@ impl Piece {
         Self::new(segment, block.info.time, weight, Step::Read(Box::new(BlockRead { block, addresses })))
     }
 
-    pub fn scan(segment: SegmentId, time: TimeRange, view: SegmentView, blocks: BlockSet, bytes: u64) -> Self {
+    pub fn scan(
+        segment: SegmentId,
+        time: TimeRange,
+        view: SegmentView,
+        blocks: BlockSet,
+        bytes: u64,
+    ) -> Self {
         let weight = bytes.max(blocks.len() as u64 * LEAST_BLOCK_WEIGHT);
         Self::new(segment, time, weight, Step::Scan(view, blocks))
     }
@@ -98,6 +104,19 @@ impl Piece {
             Step::Probe(view) | Step::List(view, _) | Step::Scan(view, _) => Some(view),
             Step::Read(_) => None,
         }
+    }
+
+    pub fn can_split(&self) -> bool {
+        matches!(&self.step, Step::Scan(_, blocks) if blocks.len() > 1)
+    }
+
+    /// The same work, with no more than one block read by each piece.
+    pub fn split(self) -> Vec<Self> {
+        let Step::Scan(view, blocks) = &self.step else { return vec![self] };
+        let bytes = self.weight / blocks.len().max(1) as u64;
+        let single =
+            |block| Self::scan(self.segment, self.time, view.clone(), [block].into_iter().collect(), bytes);
+        blocks.iter().map(single).collect()
     }
 
     /// No line that comes of it is greater.

@@ -62,8 +62,15 @@ struct Attempt {
 }
 
 enum News {
-    Pulse { spent: Stats, progressed: bool },
-    Done { outcome: Box<Outcome>, spent: Stats, workers: Vec<u64> },
+    Pulse {
+        spent: Stats,
+        progressed: bool,
+    },
+    Done {
+        outcome: Box<Outcome>,
+        spent: Stats,
+        workers: Vec<u64>,
+    },
     Crashed,
     /// The node cannot be reached, or cannot take the slice.
     Refused(String),
@@ -97,10 +104,12 @@ impl Scatter {
 
     pub fn launch(&mut self, task: Task) -> SliceId {
         let id = self.fresh_id();
-        let kind = Kind { probes: task.pieces.iter().all(|piece| piece.is_lookup()), relayed: task.workers > 1 };
+        let kind =
+            Kind { probes: task.pieces.iter().all(|piece| piece.is_lookup()), relayed: task.workers > 1 };
         self.watch.add(id, kind, task.weight() / task.workers as u64);
         self.spent.slices += u64::from(task.workers == 1);
-        let slice = Slice { task: Arc::new(task), attempts: Vec::new(), tried: Vec::new(), crashes: 0, refusals: 0 };
+        let slice =
+            Slice { task: Arc::new(task), attempts: Vec::new(), tried: Vec::new(), crashes: 0, refusals: 0 };
         self.slices.insert(id, slice);
         self.attempt(id);
         id
@@ -108,7 +117,8 @@ impl Scatter {
 
     /// Cancels every slice that `unwanted` picks, whatever it may already have found.
     pub fn withdraw(&mut self, unwanted: impl Fn(&Task) -> bool) -> Vec<(SliceId, Arc<Task>)> {
-        let ids: Vec<_> = self.slices.iter().filter(|(_, slice)| unwanted(&slice.task)).map(|(id, _)| *id).collect();
+        let ids: Vec<_> =
+            self.slices.iter().filter(|(_, slice)| unwanted(&slice.task)).map(|(id, _)| *id).collect();
         let mut withdrawn: Vec<_> = ids.into_iter().filter_map(|id| Some((id, self.end(id)?))).collect();
         self.settled.retain(|settled| {
             let keep = !unwanted(&settled.task);
@@ -159,7 +169,12 @@ impl Scatter {
             }
             follow(&site, &node, &task, |news| _ = sender.send((slice_id, id, news))).await;
         });
-        slice.attempts.push(Attempt { id, assignment, spent: Stats::default(), _call: AbortOnDropHandle::new(call) });
+        slice.attempts.push(Attempt {
+            id,
+            assignment,
+            spent: Stats::default(),
+            _call: AbortOnDropHandle::new(call),
+        });
         self.watch.started(slice_id, id);
     }
 
@@ -178,7 +193,9 @@ impl Scatter {
                     self.spent.retries += 1;
                     self.attempt(slice);
                 }
-                Action::GiveUp(slice) => self.settle(slice, |task| Outcome::unread(&task.pieces, &Cause::Stalled)),
+                Action::GiveUp(slice) => {
+                    self.settle(slice, |task| Outcome::unread(&task.pieces, &Cause::Stalled))
+                }
             }
         }
         self.vitals.report(self.spent(), false);
@@ -197,6 +214,10 @@ impl Scatter {
             News::Done { outcome, spent, workers } => {
                 slice.attempts[index].spent = spent;
                 self.workers.extend(workers);
+                // The node may be the only one that cannot reach the store.
+                if outcome.done.store_failures > 0 && slice.task.workers == 1 {
+                    self.site.placement.avoid(&slice.attempts[index].assignment.node);
+                }
                 self.watch.finished(slice_id, attempt_id);
                 self.vitals.note_progress(true);
                 return self.settle(slice_id, |_| *outcome);
@@ -208,7 +229,7 @@ impl Scatter {
             News::Refused(reason) => {
                 self.site.placement.avoid(&slice.attempts[index].assignment.node);
                 slice.refusals += 1;
-                (slice.refusals >= MOST_REFUSALS).then_some(Cause::Other(reason))
+                (slice.refusals >= MOST_REFUSALS).then_some(Cause::Unavailable(reason))
             }
         };
         self.spent += slice.attempts.remove(index).spent;

@@ -43,7 +43,11 @@ impl Site {
         known.1.clone()
     }
 
-    pub fn call(self: &Arc<Self>, node: &NodeAddress, task: &Task) -> BoxStream<'static, Result<Reply, NetError>> {
+    pub fn call(
+        self: &Arc<Self>,
+        node: &NodeAddress,
+        task: &Task,
+    ) -> BoxStream<'static, Result<Reply, NetError>> {
         if *node == self.catalog.me().address {
             self.clone().run(task.clone()).map(Ok).boxed()
         } else {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 use spoor_model::Timestamp;
+use spoor_query::Rejected;
 
 /// An answer ends with exactly one `Summary` or `Error`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -14,11 +15,17 @@ pub enum Event {
     /// Comes first, and only if the index cannot narrow the search.
     Scan(Cost),
     Line(Line),
-    Row { values: Map<String, Value> },
+    Row {
+        values: Map<String, Value>,
+    },
     Indicator(IndicatorReport),
+    /// An item of a sweep's list that is no indicator, and was not searched for.
+    Rejected(Rejected),
     Progress(Progress),
     Summary(Summary),
-    Error { error: String },
+    Error {
+        error: String,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -39,7 +46,7 @@ pub struct Line {
     pub fields: Option<Map<String, Value>>,
 }
 
-/// What a sweep found of one indicator. Each indicator gets one, in the order given.
+/// What a sweep found of one indicator. Each distinct indicator gets one, in the order given.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct IndicatorReport {
     /// As it was given.

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use spoor_catalog::CatalogError;
 use spoor_model::{SourceId, TimeRange, Timestamp};
-use spoor_query::Expr;
-type ParseError = std::fmt::Error;
+use spoor_query::{Expr, ParseError};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -127,4 +127,10 @@ pub enum SearchError {
     /// 503.
     #[error("{0}")]
     Unavailable(String),
+}
+
+impl From<CatalogError> for SearchError {
+    fn from(error: CatalogError) -> Self {
+        Self::Unavailable(error.to_string())
+    }
 }

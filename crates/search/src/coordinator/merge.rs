@@ -65,8 +65,12 @@ impl Merge {
         }))
     }
 
-    /// Forgets all but the newest `count` lines, and gives the position of the oldest kept.
+    /// Forgets all but the newest `count` lines, and gives the position of the oldest kept. Does nothing
+    /// once lines are in files, where they must stay.
     pub fn keep_newest(&mut self, count: u64) -> io::Result<Option<Position>> {
+        if self.runs.iter().any(|run| matches!(run.rest, Rest::File { .. })) {
+            return Ok(None);
+        }
         let mut kept = Vec::new();
         while (kept.len() as u64) < count
             && let Some(hit) = self.pop(None)?

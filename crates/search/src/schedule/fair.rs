@@ -73,7 +73,9 @@ impl FairQueue {
         while state.held < state.limits.slots {
             let next = (state.principals.iter_mut())
                 .filter(|(_, principal)| principal.held < state.limits.slots_per_principal)
-                .filter_map(|(name, principal)| Some(((principal.held, principal.waiting.front()?.0), name, principal)))
+                .filter_map(|(name, principal)| {
+                    Some(((principal.held, principal.waiting.front()?.0), name, principal))
+                })
                 .min_by_key(|(turn, ..)| *turn);
             let Some((_, name, principal)) = next else { break };
             let Some((_, sender)) = principal.waiting.pop_front() else { break };

@@ -229,7 +229,9 @@ mod tests {
         for _ in 0..pulses {
             for action in watch.tick(PULSE) {
                 match action {
-                    Action::Hedge(slice) | Action::Replace(slice, _) => watch.started(slice, 1000 + all.len() as u64),
+                    Action::Hedge(slice) | Action::Replace(slice, _) => {
+                        watch.started(slice, 1000 + all.len() as u64)
+                    }
                     Action::GiveUp(slice) => watch.remove(slice),
                 }
                 all.push(action);

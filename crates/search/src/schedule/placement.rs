@@ -92,7 +92,8 @@ impl Placement {
             let load = records.get(&peer.address).map_or(0, |record| record.workers);
             (fault(peer), load / peer.cores.max(1))
         };
-        let relays = (neighbours.groups.iter()).filter_map(|group| group.iter().min_by_key(|peer| fault(peer)));
+        let relays =
+            (neighbours.groups.iter()).filter_map(|group| group.iter().min_by_key(|peer| fault(peer)));
         let direct = neighbours.group.iter().min_by_key(rank).expect("a group holds this node");
         // One worker leaves the group only when the whole group has failed it.
         let leaves_group = workers > 1 || fault(direct) > 0;
@@ -143,7 +144,8 @@ mod tests {
         };
         let relays = nodes_used(417, 30);
         assert!(relays.len() + nodes_used(417, 1).len() < FAN_OUT);
-        let reached: BTreeSet<_> = relays.iter().flat_map(|relay| nodes_used(relay[1..].parse().unwrap(), 1)).collect();
+        let reached: BTreeSet<_> =
+            relays.iter().flat_map(|relay| nodes_used(relay[1..].parse().unwrap(), 1)).collect();
         assert_eq!(reached.len(), 1000);
     }
 

@@ -68,7 +68,10 @@ impl Launcher for WorkerCommand {
                 _ = setpriority_process(Some(pid), BACKGROUND_NICENESS);
             }
             ours.set_nonblocking(true)?;
-            Ok(Launched { stream: Box::new(tokio::net::UnixStream::from_std(ours)?), handle: Box::new(child) })
+            Ok(Launched {
+                stream: Box::new(tokio::net::UnixStream::from_std(ours)?),
+                handle: Box::new(child),
+            })
         });
         spawned.map(|joined| joined?).boxed()
     }

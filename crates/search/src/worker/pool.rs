@@ -52,8 +52,11 @@ impl Pool {
     ) -> Arc<Self> {
         let workers = |per_core: usize| {
             let slots = per_core * cores;
-            let limits =
-                Limits { slots, slots_per_principal: slots, waiting_per_principal: WAITING_SLICES_PER_PRINCIPAL };
+            let limits = Limits {
+                slots,
+                slots_per_principal: slots,
+                waiting_per_principal: WAITING_SLICES_PER_PRINCIPAL,
+            };
             Workers { slots: FairQueue::new(limits), idle: Mutex::default() }
         };
         let pool = Arc::new(Self {
@@ -173,7 +176,8 @@ impl Busy {
 
 impl Drop for Busy {
     fn drop(&mut self) {
-        let (Some(mut worker), Ok(runtime)) = (self.worker.take(), tokio::runtime::Handle::try_current()) else {
+        let (Some(mut worker), Ok(runtime)) = (self.worker.take(), tokio::runtime::Handle::try_current())
+        else {
             return;
         };
         let (pool, lane) = (self.pool.clone(), self.lane);

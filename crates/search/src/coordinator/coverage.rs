@@ -1,0 +1,113 @@
+//! Names what an answer does not cover, by source, time range and reason.
+
+use std::collections::BTreeMap;
+
+use spoor_model::{SourceId, TimeRange, Timestamp};
+
+use super::question::Selection;
+use crate::Uncovered;
+use crate::outcome::{Cause, Unread};
+
+/// Beyond these, gaps are joined into wider ones. They are never dropped.
+const MOST_REASONS: usize = 200;
+const MOST_RANGES_PER_REASON: usize = 64;
+const FURTHER_REASONS: &str = "more could not be read than can be listed";
+
+#[derive(Default)]
+pub struct Coverage(BTreeMap<(SourceId, String), Vec<TimeRange>>);
+
+impl Coverage {
+    /// The gaps that the catalog already knows of.
+    pub fn new(selection: &Selection) -> Self {
+        let mut coverage = Self::default();
+        for (&id, source) in &selection.sources {
+            // Nothing is known of the times in a file that could not be read.
+            let failed = selection.snapshot.source(id).map_or(0, |state| state.totals.files_failed);
+            if failed > 0 {
+                let files = if failed == 1 { "file" } else { "files" };
+                coverage.add_gap(id, source.time, format!("{failed} {files} could not be indexed"));
+            }
+        }
+        for (meta, cause) in &selection.damaged {
+            let cause = Cause::IndexDamaged(cause.clone());
+            coverage.add(selection, &Unread { segment: meta.id, source: None, time: meta.time, cause });
+        }
+        coverage
+    }
+
+    pub fn add(&mut self, selection: &Selection, unread: &Unread) {
+        let of_segment = selection.snapshot.segment(unread.segment).map(|segment| &segment.meta.sources[..]);
+        let sources = unread.source.as_ref().map(std::slice::from_ref).or(of_segment).unwrap_or_default();
+        for id in sources {
+            if let Some(source) = selection.sources.get(id) {
+                self.add_gap(*id, unread.time.intersect(source.time), unread.cause.to_string());
+            }
+        }
+    }
+
+    /// A limit stopped the answer at a line of this time. Gaps in what comes after it no longer matter.
+    pub fn cut_at(&mut self, selection: &Selection, last: Timestamp) {
+        self.0.values_mut().for_each(|ranges| ranges.retain(|range| range.to > last));
+        self.note_limit(selection, last);
+    }
+
+    /// A limit left out lines or rows that may be as new as `last`.
+    pub fn note_limit(&mut self, selection: &Selection, last: Timestamp) {
+        let rest = TimeRange { from: Timestamp::MIN, to: TimeRange::at(last).to };
+        let mut held = BTreeMap::new();
+        for meta in selection.segments.iter().filter(|meta| meta.time.overlaps(rest)) {
+            for source in &meta.sources {
+                let time = held.entry(*source).or_insert(TimeRange::EMPTY);
+                *time = time.hull(meta.time);
+            }
+        }
+        for (id, source) in &selection.sources {
+            let time =
+                held.get(id).map_or(TimeRange::EMPTY, |time| time.intersect(source.time).intersect(rest));
+            self.0.insert((*id, Uncovered::LIMIT.into()), if time.is_empty() { vec![] } else { vec![time] });
+        }
+    }
+
+    pub fn list(self, selection: &Selection) -> Vec<Uncovered> {
+        let mut list = Vec::new();
+        for ((source, reason), mut ranges) in self.0 {
+            join_overlapping(&mut ranges);
+            let source = selection.name(source);
+            let gap = |time: TimeRange| {
+                let (source, reason) = (source.to_string(), reason.clone());
+                Uncovered { source, from: time.from, to: time.to, reason }
+            };
+            list.extend(ranges.into_iter().map(gap));
+        }
+        list
+    }
+
+    fn add_gap(&mut self, source: SourceId, time: TimeRange, reason: String) {
+        if time.is_empty() {
+            return;
+        }
+        let mut key = (source, reason);
+        if self.0.len() >= MOST_REASONS && !self.0.contains_key(&key) {
+            key.1 = FURTHER_REASONS.into();
+        }
+        let ranges = self.0.entry(key).or_default();
+        ranges.push(time);
+        if ranges.len() > 2 * MOST_RANGES_PER_REASON {
+            join_overlapping(ranges);
+            if ranges.len() > MOST_RANGES_PER_REASON {
+                *ranges = ranges.chunks(2).map(|pair| pair[0].hull(pair[pair.len() - 1])).collect();
+            }
+        }
+    }
+}
+
+fn join_overlapping(ranges: &mut Vec<TimeRange>) {
+    ranges.sort_unstable();
+    ranges.dedup_by(|later, earlier| {
+        let joins = later.from <= earlier.to;
+        if joins {
+            *earlier = earlier.hull(*later);
+        }
+        joins
+    });
+}

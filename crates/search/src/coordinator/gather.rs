@@ -1,0 +1,303 @@
+//! Drives a query's pieces until none is left, and knows how new a line still to come can be.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use spoor_catalog::{Pin, Segment, Snapshot};
+use spoor_model::SegmentId;
+
+use super::backlog::{Flight, Flights, Load, Queue};
+use super::question::{Question, Selection};
+use crate::outcome::{Cause, Done, Outcome, Unread};
+use crate::piece::{Piece, SegmentView, Step, cut};
+use crate::position::Position;
+use crate::protocol::{Lane, Task, Terms, Vitals};
+use crate::scatter::Scatter;
+use crate::schedule::pace::{Demand, Pace, slices_for};
+use crate::schedule::placement::FAN_OUT;
+use crate::site::Site;
+use crate::{SearchError, Stats};
+
+const HUNT_WORKERS_PER_CORE: usize = 4;
+const LEAST_HUNT_WORKERS: usize = 8;
+/// Twice the largest hunt that is promised a quick answer. What goes on after this is a scan in all but name.
+const MOST_HUNT_BYTES: u64 = 20 << 30;
+/// Up to this many segment records travel with their probes. Nodes look up the rest themselves.
+const SEGMENTS_SENT_WHOLE: usize = 64;
+const MOST_WAITING_READS: usize = 500_000;
+/// After this many, it is the query that crashes workers and not a record.
+const MOST_CRASHED_PIECES: usize = 64;
+const MOST_STALLED_IN_A_ROW: usize = 4;
+
+pub struct Gather {
+    site: Arc<Site>,
+    question: Arc<Question>,
+    pub selection: Selection,
+    _pin: Pin,
+    terms: Terms,
+    scatter: Scatter,
+    pace: Pace,
+    lookups: Queue,
+    reads: Queue,
+    flights: Flights,
+    /// The oldest bound of any read begun. Lookups newer than this hold those reads' lines back.
+    horizon: Option<Position>,
+    pub done: Done,
+    /// Set once there is no point in trying the remaining pieces.
+    hopeless: Option<Cause>,
+    stalled_in_a_row: usize,
+    crashed_pieces: usize,
+}
+
+impl Gather {
+    /// Starts on the snapshot at hand while the bucket confirms it, which saves a hunt one round trip.
+    /// Nothing is accepted before the two have been reconciled.
+    pub async fn confirmed(site: &Arc<Site>, question: &Arc<Question>) -> Result<Self, SearchError> {
+        let mut early = Self::new(site, question, site.catalog.latest()).ok();
+        if let Some(early) = early.as_mut().filter(|_| !question.must_scan) {
+            early.dispatch(question.first_demand(), false);
+        }
+        let snapshot = site.catalog.confirmed().await?;
+        match early {
+            Some(early) if early.selection.snapshot.seq() == snapshot.seq() => Ok(early),
+            Some(early) => early.reconcile(snapshot),
+            None => Self::new(site, question, snapshot),
+        }
+    }
+
+    pub fn new(
+        site: &Arc<Site>,
+        question: &Arc<Question>,
+        snapshot: Arc<Snapshot>,
+    ) -> Result<Self, SearchError> {
+        let (pin, selection) = (site.catalog.pin(&snapshot), question.select(snapshot)?);
+        let scatter = Scatter::new(site.clone(), question.tuning.hedging, Vitals::default());
+        let cores = scatter.neighbours().cores;
+        let workers = question.tuning.workers.unwrap_or(match question.lane {
+            Lane::Hunt => (cores * HUNT_WORKERS_PER_CORE).max(LEAST_HUNT_WORKERS),
+            Lane::Background => cores * site.config.background_workers_per_core,
+        });
+        let wary = question.must_scan || matches!(question.first_demand(), Demand::Lines(_));
+        let mut gather = Self {
+            site: site.clone(),
+            question: question.clone(),
+            _pin: pin,
+            terms: Terms {
+                job: selection.job.clone(),
+                principal: question.principal.as_str().into(),
+                lane: question.lane,
+                hedging: question.tuning.hedging,
+            },
+            selection,
+            scatter,
+            pace: Pace::new(
+                workers.clamp(1, site.config.most_workers),
+                question.tuning.workers.is_some(),
+                wary,
+            ),
+            lookups: Queue::new(question.goal.is_ordered()),
+            reads: Queue::new(question.goal.is_ordered()),
+            flights: Flights::default(),
+            horizon: None,
+            done: Done::default(),
+            hopeless: None,
+            stalled_in_a_row: 0,
+            crashed_pieces: 0,
+        };
+        gather.add_probes(|_| true);
+        Ok(gather)
+    }
+
+    fn reconcile(mut self, snapshot: Arc<Snapshot>) -> Result<Self, SearchError> {
+        let selection = self.question.select(snapshot.clone())?;
+        if selection.job != self.selection.job {
+            return Self::new(&self.site, &self.question, snapshot);
+        }
+        self._pin = self.site.catalog.pin(&snapshot);
+        let old = std::mem::replace(&mut self.selection, selection);
+        let unchanged = |id| match (old.snapshot.segment(id), snapshot.segment(id)) {
+            (Some(old), Some(new)) => old.hidden == new.hidden && old.damaged == new.damaged,
+            _ => false,
+        };
+        let stale: HashSet<SegmentId> =
+            old.segments.iter().map(|meta| meta.id).filter(|id| !unchanged(*id)).collect();
+        if !stale.is_empty() {
+            let touches_stale = |task: &Task| task.pieces.iter().any(|piece| stale.contains(&piece.segment));
+            for (id, task) in self.scatter.withdraw(touches_stale) {
+                self.flights.remove(id);
+                task.pieces.iter().for_each(|piece| self.lookups.push(piece.clone()));
+            }
+            self.lookups.retain(|piece| !stale.contains(&piece.segment));
+        }
+        self.add_probes(|segment| {
+            stale.contains(&segment.meta.id) || old.snapshot.segment(segment.meta.id).is_none()
+        });
+        Ok(self)
+    }
+
+    fn add_probes(&mut self, wanted: impl Fn(&Segment) -> bool) {
+        let Selection { snapshot, segments, .. } = &self.selection;
+        let recent = snapshot.seq().saturating_sub(SEGMENTS_SENT_WHOLE as u64);
+        for segment in
+            segments.iter().filter_map(|meta| snapshot.segment(meta.id)).filter(|segment| wanted(segment))
+        {
+            // Other nodes may not have heard of a recent segment yet.
+            let send_whole = segments.len() <= SEGMENTS_SENT_WHOLE || segment.added > recent;
+            let view = SegmentView {
+                meta: send_whole.then(|| segment.meta.clone()),
+                hidden: segment.hidden.clone(),
+            };
+            let (meta, weight) = (&segment.meta, self.question.probe_weight);
+            self.lookups.push(Piece::new(meta.id, meta.time, weight, Step::Probe(view)));
+        }
+    }
+
+    /// No line still to come is greater. None if none is to come.
+    pub fn frontier(&self) -> Option<&Position> {
+        self.lookups.bound().max(self.reads.bound()).max(self.flights.bound())
+    }
+
+    /// Forgets the waiting pieces that can give only lines less than `floor`.
+    pub fn ignore_below(&mut self, floor: &Position) {
+        self.lookups.drop_below(floor);
+        self.reads.drop_below(floor);
+    }
+
+    /// Starts what the pace allows. When `crowded`, lines are piling up behind a slice under way, and only
+    /// pieces that hold them back too are started.
+    pub fn dispatch(&mut self, demand: Demand, crowded: bool) {
+        let waiting = self.lookups.bound().max(self.reads.bound());
+        if self.hopeless.is_some() || crowded && self.flights.bound() > waiting {
+            return;
+        }
+        let window = self.pace.read_window(demand);
+        self.dispatch_lookups(window);
+        let load = self.flights.load();
+        let room = window.saturating_sub(load.read_weight).min(self.room(load, false));
+        // Trickling single pieces would cost a call each, so wait until there is room for a fair share.
+        if load.read_weight == 0 || room >= self.reads.weight().min(self.pace.share(false)).min(window / 2) {
+            let (mut batch, mut weight) = (Vec::new(), 0);
+            while weight < room
+                && let Some(piece) = self.reads.pop()
+            {
+                weight += piece.weight;
+                batch.push(piece);
+            }
+            let oldest = batch.last().filter(|_| self.question.goal.is_ordered()).map(Piece::bound);
+            self.horizon = self.horizon.take().into_iter().chain(oldest).min();
+            self.launch(batch, false);
+            self.dispatch_lookups(window);
+        }
+    }
+
+    fn dispatch_lookups(&mut self, read_window: u64) {
+        let mut load = self.flights.load();
+        let (room, mut batch, mut weight) = (self.room(load, true), Vec::new(), 0);
+        while weight < room && load.probes < self.pace.probe_window() && self.reads.len() < MOST_WAITING_READS
+        {
+            let expected = load.probes * self.pace.weight_per_probe() + (load.listed_blocks << 20);
+            let starving = self.reads.weight() + load.read_weight + expected < read_window;
+            let holds_back = self.horizon.is_some() && self.lookups.bound() >= self.horizon.as_ref();
+            let Some(piece) = (starving || holds_back).then(|| self.lookups.pop()).flatten() else { break };
+            load.add_piece(&piece);
+            weight += piece.weight;
+            batch.push(piece);
+        }
+        self.launch(batch, true);
+    }
+
+    fn free_workers(&self, load: Load) -> usize {
+        self.pace.workers().saturating_sub(load.workers).min(FAN_OUT.saturating_sub(load.slices) * FAN_OUT)
+    }
+
+    /// The weight that the free workers can take.
+    fn room(&self, load: Load, lookups: bool) -> u64 {
+        self.free_workers(load) as u64 * self.pace.share(lookups).max(1)
+    }
+
+    fn launch(&mut self, batch: Vec<Piece>, lookups: bool) {
+        let (suspects, batch): (Vec<_>, Vec<_>) = batch.into_iter().partition(|piece| piece.suspect);
+        let (load, weight) = (self.flights.load(), batch.iter().map(|piece| piece.weight).sum());
+        let workers = self.pace.workers_for(weight, batch.len(), lookups).min(self.free_workers(load));
+        if workers > 0 {
+            let free_direct = self.scatter.neighbours().direct_workers().saturating_sub(load.direct);
+            let slices = cut(batch, slices_for(workers, FAN_OUT - load.slices, free_direct));
+            let (each, extra) = (workers / slices.len(), workers % slices.len());
+            for (index, pieces) in slices.into_iter().enumerate() {
+                self.launch_slice(pieces, each + usize::from(index < extra), lookups);
+            }
+        }
+        for suspect in suspects {
+            if self.free_workers(self.flights.load()) > 0 {
+                self.launch_slice(vec![suspect], 1, lookups);
+            } else {
+                self.enqueue(suspect);
+            }
+        }
+    }
+
+    fn launch_slice(&mut self, pieces: Vec<Piece>, workers: usize, lookups: bool) {
+        let weight = if lookups { 0 } else { pieces.iter().map(|piece| piece.weight).sum() };
+        let task = Task::new(self.terms.clone(), pieces, workers, self.pace.output_allowed(weight));
+        let flight = Flight::new(&task, self.question.goal.is_ordered());
+        self.flights.insert(self.scatter.launch(task), flight);
+    }
+
+    fn enqueue(&mut self, mut piece: Piece) {
+        let segment = self.selection.snapshot.segment(piece.segment);
+        if let Some(view) = piece.view_mut() {
+            view.meta = segment.map(|segment| segment.meta.clone());
+        }
+        if piece.is_lookup() { self.lookups.push(piece) } else { self.reads.push(piece) }
+    }
+
+    /// The next outcome, less its further pieces, or None once nothing is under way. Safe to drop midway.
+    pub async fn next(&mut self) -> Option<Outcome> {
+        let Some(settled) = self.scatter.next().await else { return self.abandon() };
+        self.flights.remove(settled.id);
+        let mut outcome = settled.outcome;
+        std::mem::take(&mut outcome.next).into_iter().for_each(|piece| self.enqueue(piece));
+
+        let lines = outcome.lines.iter().map(|block| block.len() as u64).sum();
+        self.pace.has_read(outcome.done.weight, lines, outcome.line_bytes());
+        self.pace.probed(outcome.done.segments, outcome.done.blocks_found);
+        self.done.add(outcome.done);
+        if self.done.scanned_bytes > MOST_HUNT_BYTES {
+            self.terms.lane = Lane::Background;
+        }
+        self.judge_prospects(&outcome);
+        Some(outcome)
+    }
+
+    /// Without this, a store that is down would cost the full patience once for every wave of slices.
+    fn judge_prospects(&mut self, outcome: &Outcome) {
+        let lost = |cause: Cause| outcome.unread.iter().filter(move |unread| unread.cause == cause).count();
+        let lost_to_outage =
+            outcome.unread.iter().map(|unread| &unread.cause).find(|cause| cause.is_outage());
+        self.crashed_pieces += lost(Cause::Crashed);
+        if outcome.done.segments + outcome.done.blocks > 0 {
+            self.stalled_in_a_row = 0;
+        } else if let Some(cause) = lost_to_outage {
+            self.stalled_in_a_row += 1;
+            if self.stalled_in_a_row >= MOST_STALLED_IN_A_ROW {
+                self.hopeless = Some(cause.clone());
+            }
+        }
+        if self.crashed_pieces >= MOST_CRASHED_PIECES {
+            self.hopeless = Some(Cause::Crashed);
+        }
+    }
+
+    fn abandon(&mut self) -> Option<Outcome> {
+        let pieces = std::iter::from_fn(|| self.lookups.pop().or_else(|| self.reads.pop()));
+        let cause = self.hopeless.clone().unwrap_or(Cause::Stalled);
+        let unread: Vec<_> = pieces.map(|piece| Unread::new(&piece, cause.clone())).collect();
+        (!unread.is_empty()).then(|| Outcome { unread, ..Outcome::default() })
+    }
+
+    pub fn stats(&self) -> Stats {
+        let Done { segments, blocks, scanned_bytes, .. } = self.done;
+        let workers = self.scatter.workers().len() as u64;
+        Stats { segments, blocks, scanned_bytes, workers, ..self.scatter.spent() }
+    }
+}

@@ -1,0 +1,15 @@
+//! The node that a client asks: it picks the snapshot, hands out the work and puts the answer together.
+
+mod answer;
+mod backlog;
+mod coverage;
+mod gather;
+mod merge;
+mod outlet;
+mod question;
+mod session;
+
+pub use answer::answer;
+pub use gather::Gather;
+pub use outlet::{Events, Outlet};
+pub use question::{Question, source_named};

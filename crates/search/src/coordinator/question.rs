@@ -1,0 +1,253 @@
+//! A request once it has been read and checked, and what it selects of a snapshot.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use spoor_catalog::{Snapshot, SourceState};
+use spoor_model::{SegmentMeta, SourceId, TimeRange, Timestamp};
+use spoor_query::{Expr, Function, Indicator, Matcher, Pipeline, Query};
+use spoor_segment::Plan;
+
+use crate::api::Scope;
+use crate::job::{Fields, Goal, Job, JobSource, LineGoal, single_address};
+use crate::piece::LOOKUP_WEIGHT;
+use crate::position::Cursor;
+use crate::protocol::Lane;
+use crate::schedule::pace::Demand;
+use crate::{ContextRequest, Cost, SearchError, SearchRequest, SweepRequest, Tuning};
+
+/// What one core scans in a second, for estimates.
+const SCAN_BYTES_PER_CORE_SECOND: f64 = 800e6;
+/// A sweep of more is bulk work, and gives way to hunts.
+const MOST_INDICATORS_OF_A_HUNT: usize = 100;
+
+pub struct Question {
+    /// As the caller wrote it.
+    pub text: String,
+    pub goal: Goal,
+    pub cursor: Option<Cursor>,
+    /// Of an aggregate.
+    pub most_rows: Option<u64>,
+    pub must_scan: bool,
+    pub lane: Lane,
+    pub probe_weight: u64,
+    pub tuning: Tuning,
+    pub principal: String,
+    scope: Scope,
+    /// Each once.
+    pub filters: Vec<Expr>,
+    /// None if the first filter applies to every source.
+    filter_of_source: Option<BTreeMap<SourceId, usize>>,
+    index_url: String,
+}
+
+/// What a question selects of one snapshot.
+pub struct Selection {
+    pub snapshot: Arc<Snapshot>,
+    pub sources: BTreeMap<SourceId, JobSource>,
+    /// Those to probe.
+    pub segments: Vec<Arc<SegmentMeta>>,
+    /// Those that would be probed if they were not known to be damaged, with the cause.
+    pub damaged: Vec<(Arc<SegmentMeta>, String)>,
+    pub job: Bytes,
+}
+
+impl Question {
+    fn new(index_url: &str, scope: Scope, goal: Goal, principal: String) -> Self {
+        Self {
+            text: String::new(),
+            goal,
+            cursor: None,
+            most_rows: None,
+            must_scan: false,
+            lane: Lane::Hunt,
+            probe_weight: LOOKUP_WEIGHT,
+            tuning: Tuning::default(),
+            principal,
+            scope,
+            filters: Vec::new(),
+            filter_of_source: None,
+            index_url: index_url.to_owned(),
+        }
+    }
+
+    /// Also gives the query as it was understood.
+    pub fn search(index_url: &str, request: SearchRequest) -> Result<(Self, Query), SearchError> {
+        let invalid = |message: &str| Err(SearchError::Invalid(message.into()));
+        let is_blank = request.filters.is_some() && request.query.trim().is_empty();
+        let query = spoor_query::parse(if is_blank { "*" } else { &request.query })?;
+        if request.limit == Some(0) {
+            return invalid("`limit` must be at least 1; leave it out to get every line");
+        }
+        let cursor = request.cursor.map(|cursor| Cursor::decode(&cursor, &request.query)).transpose()?;
+        let mut scope = Scope::new(request.from, request.to, request.sources)?;
+        if let Some(cursor) = &cursor {
+            scope.time.to = scope.time.to.min(TimeRange::at(cursor.last.time).to);
+        }
+
+        let (filters, filter_of_source) = match request.filters {
+            None => (vec![query.filter.clone()], None),
+            Some(by_source) => distinct_filters(by_source, &query.filter)?,
+        };
+        let goal = match &query.pipeline {
+            Pipeline::Lines { limit, fields } => Goal::Lines(LineGoal {
+                fields: match request.fields {
+                    _ if !fields.is_empty() => Fields::Only(fields.clone()),
+                    true => Fields::All,
+                    false => Fields::None,
+                },
+                limit: request.limit.into_iter().chain(*limit).min(),
+                below: cursor.as_ref().map(|cursor| cursor.last.clone()),
+                within: None,
+            }),
+            _ if cursor.is_some() => return invalid("only lines can be paged with a cursor"),
+            pipeline => Goal::Aggregate {
+                pipeline: pipeline.clone(),
+                counted_address: match &filters[..] {
+                    [filter] if only_counts(pipeline) => single_address(filter),
+                    _ => None,
+                },
+            },
+        };
+        let must_scan = filters.iter().any(|filter| Plan::new(filter).must_scan());
+        let question = Self {
+            text: request.query,
+            cursor,
+            most_rows: request.limit,
+            must_scan,
+            lane: if must_scan { Lane::Background } else { Lane::Hunt },
+            tuning: request.tuning,
+            filters,
+            filter_of_source,
+            ..Self::new(index_url, scope, goal, request.principal)
+        };
+        Ok((question, query))
+    }
+
+    pub fn sweep(
+        index_url: &str,
+        request: SweepRequest,
+        indicators: Vec<Indicator>,
+    ) -> Result<Self, SearchError> {
+        let must_scan = indicators.iter().any(|indicator| Plan::new(&indicator.to_expr()).must_scan());
+        let is_bulk = must_scan || indicators.len() > MOST_INDICATORS_OF_A_HUNT;
+        let scope = Scope::new(request.from, request.to, request.sources)?;
+        Ok(Self {
+            must_scan,
+            lane: if is_bulk { Lane::Background } else { Lane::Hunt },
+            // Indicators share page reads, the more so the more there are.
+            probe_weight: LOOKUP_WEIGHT * indicators.len().isqrt() as u64,
+            tuning: request.tuning,
+            ..Self::new(index_url, scope, Goal::Sweep(indicators), request.principal)
+        })
+    }
+
+    /// Asks for those of a file's `records` whose times lie in `time`.
+    pub fn context(index_url: &str, request: &ContextRequest, records: Range<u64>, time: TimeRange) -> Self {
+        let goal = Goal::Lines(LineGoal {
+            fields: if request.fields { Fields::All } else { Fields::None },
+            within: Some((request.file.clone(), records)),
+            ..LineGoal::default()
+        });
+        let scope = Scope { time, sources: Some(vec![request.source.clone()]) };
+        Self { filters: vec![Expr::TRUE], ..Self::new(index_url, scope, goal, request.principal.clone()) }
+    }
+
+    pub fn first_demand(&self) -> Demand {
+        match self.goal {
+            Goal::Lines(LineGoal { limit: Some(limit), .. }) => Demand::Lines(limit),
+            _ => Demand::All,
+        }
+    }
+
+    pub fn select(&self, snapshot: Arc<Snapshot>) -> Result<Selection, SearchError> {
+        let states: Vec<&SourceState> = match &self.scope.sources {
+            None => snapshot.sources().collect(),
+            Some(names) => {
+                names.iter().map(|name| source_named(&snapshot, name)).collect::<Result<_, _>>()?
+            }
+        };
+        let job_source = |state: &SourceState| {
+            let source = &state.source;
+            let filter =
+                self.filter_of_source.as_ref().map_or(Some(0), |filters| filters.get(&source.id).copied())?;
+            let time = self.scope.time.intersect(TimeRange { from: state.retained_from, to: Timestamp::MAX });
+            Some((
+                source.id,
+                JobSource { name: source.name.as_str().into(), url: source.url.clone(), time, filter },
+            ))
+        };
+        let sources: BTreeMap<_, _> = states.into_iter().filter_map(job_source).collect();
+
+        let (mut segments, mut damaged) = (Vec::new(), Vec::new());
+        for segment in snapshot.segments().filter(|segment| segment.meta.time.overlaps(self.scope.time)) {
+            let meta = &segment.meta;
+            if meta
+                .sources
+                .iter()
+                .any(|id| sources.get(id).is_some_and(|source| source.time.overlaps(meta.time)))
+            {
+                match &segment.damaged {
+                    None => segments.push(meta.clone()),
+                    Some(cause) => damaged.push((meta.clone(), cause.clone())),
+                }
+            }
+        }
+        let job = Job {
+            index_url: self.index_url.clone(),
+            filters: self.filters.clone(),
+            sources,
+            goal: self.goal.clone(),
+        };
+        let encoded = postcard::to_stdvec(&job).expect("a job always encodes").into();
+        Ok(Selection { snapshot, sources: job.sources, segments, damaged, job: encoded })
+    }
+}
+
+pub fn source_named<'a>(snapshot: &'a Snapshot, name: &str) -> Result<&'a SourceState, SearchError> {
+    snapshot
+        .source_named(name)
+        .ok_or_else(|| SearchError::Invalid(format!("there is no source named `{name}`")))
+}
+
+type Filters = (Vec<Expr>, Option<BTreeMap<SourceId, usize>>);
+
+/// Most sources read a rule alike, and sources with one filter share a probe.
+fn distinct_filters(by_source: BTreeMap<SourceId, Expr>, also: &Expr) -> Result<Filters, SearchError> {
+    let (mut filters, mut places) = (Vec::new(), BTreeMap::new());
+    for (source, filter) in by_source {
+        let filter = Expr::all([filter, also.clone()]);
+        let place = filters.iter().position(|known| *known == filter).unwrap_or(filters.len());
+        if place == filters.len() {
+            Matcher::new(&filter).map_err(|error| SearchError::Invalid(error.to_string()))?;
+            filters.push(filter);
+        }
+        places.insert(source, place);
+    }
+    Ok((filters, Some(places)))
+}
+
+fn only_counts(pipeline: &Pipeline) -> bool {
+    matches!(pipeline, Pipeline::Aggregate { aggregate, .. }
+        if aggregate.by.is_empty() && aggregate.measures.iter().all(|measure| measure.function == Function::Count))
+}
+
+impl Selection {
+    pub fn name(&self, source: SourceId) -> Arc<str> {
+        self.sources.get(&source).map(|source| source.name.clone()).unwrap_or_default()
+    }
+
+    pub fn cost(&self, cores: usize) -> Cost {
+        let sum = |part: fn(&SegmentMeta) -> u64| self.segments.iter().map(|meta| part(meta)).sum::<u64>();
+        let log_bytes = sum(|meta| meta.log_bytes);
+        Cost {
+            segments: self.segments.len() as u64,
+            blocks: sum(|meta| meta.blocks.into()),
+            log_bytes,
+            compressed_bytes: sum(|meta| meta.compressed_bytes),
+            scan_seconds: log_bytes as f64 / SCAN_BYTES_PER_CORE_SECOND / cores as f64,
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! What workers need to know of a query.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use spoor_model::{BlockInfo, SourceId, TimeRange};
+use spoor_query::text::Address;
+use spoor_query::{Expr, Indicator, Input, Leaf, Pipeline, Test};
+
+use crate::position::Position;
+
+#[derive(Serialize, Deserialize)]
+pub struct Job {
+    pub index_url: String,
+    /// Several only in a backtest, where a rule may read differently for each source.
+    pub filters: Vec<Expr>,
+    /// Blocks of any other source are not part of the answer.
+    pub sources: BTreeMap<SourceId, JobSource>,
+    pub goal: Goal,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct JobSource {
+    pub name: Arc<str>,
+    pub url: String,
+    /// The query's range, less what retention has given up.
+    pub time: TimeRange,
+    /// Which of the job's filters applies.
+    pub filter: usize,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Goal {
+    Lines(LineGoal),
+    Aggregate {
+        pipeline: Pipeline,
+        /// The query only counts this address, which the index can do.
+        counted_address: Option<Address>,
+    },
+    Sweep(Vec<Indicator>),
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct LineGoal {
+    pub fields: Fields,
+    pub limit: Option<u64>,
+    /// Only lines less than this, for a cursor.
+    pub below: Option<Position>,
+    /// Only these records of the file with this key.
+    pub within: Option<(String, Range<u64>)>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub enum Fields {
+    #[default]
+    None,
+    All,
+    /// The answer is rows of just these.
+    Only(Vec<Input>),
+}
+
+impl Goal {
+    /// Whether the answer comes newest first.
+    pub fn is_ordered(&self) -> bool {
+        matches!(self, Self::Lines(_))
+    }
+}
+
+impl Job {
+    /// False only if no line of the block can be part of the answer.
+    pub fn wants(&self, block: &BlockInfo) -> bool {
+        let in_range =
+            self.sources.get(&block.file.source).is_some_and(|source| source.time.overlaps(block.time));
+        let Goal::Lines(LineGoal { below, within, .. }) = &self.goal else { return in_range };
+        let records = block.first_record..block.first_record + u64::from(block.records);
+        let holds_part = |(key, wanted): &(String, Range<u64>)| {
+            *key == block.file.key && wanted.start < records.end && records.start < wanted.end
+        };
+        in_range
+            && below.as_ref().is_none_or(|below| Position::below_block(block) < *below)
+            && within.as_ref().is_none_or(holds_part)
+    }
+}
+
+/// The address, if the filter asks for just one anywhere in a line. The index counts such lines.
+pub fn single_address(filter: &Expr) -> Option<Address> {
+    match filter {
+        Expr::Leaf(Leaf { field: None, test: Test::Network { network, whole: false } })
+            if network.is_single() =>
+        {
+            Some(network.first())
+        }
+        _ => None,
+    }
+}

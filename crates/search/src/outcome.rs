@@ -1,0 +1,177 @@
+//! What came of a slice. Outcomes merge, so a relay sends one for all its workers.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use spoor_model::{SegmentId, SourceId, TimeRange};
+use spoor_query::Partial;
+
+use crate::lines::BlockLines;
+use crate::piece::Piece;
+
+/// Roughly what a piece takes in a message.
+const PIECE_BYTES: usize = 256;
+
+/// Accounts for every piece of its slice: each was done, is in `next`, or is in `unread`.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Outcome {
+    pub lines: Vec<BlockLines>,
+    pub partial: Option<Partial>,
+    /// By a sweep's indicator.
+    pub seen: BTreeMap<u32, Seen>,
+    pub next: Vec<Piece>,
+    pub unread: Vec<Unread>,
+    pub done: Done,
+    /// Why the query as a whole cannot be answered.
+    pub refusal: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Done {
+    pub segments: u64,
+    pub blocks_found: u64,
+    pub blocks: u64,
+    /// Blocks that did not need reading, since the block table had their count.
+    pub blocks_counted: u64,
+    pub scanned_bytes: u64,
+    /// Of the blocks read.
+    pub weight: u64,
+    /// Pieces handed back because the store failed.
+    pub store_failures: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Seen {
+    pub lines: u64,
+    pub time: TimeRange,
+    pub sources: BTreeSet<SourceId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Unread {
+    pub segment: SegmentId,
+    /// None for every source of the segment.
+    pub source: Option<SourceId>,
+    pub time: TimeRange,
+    pub cause: Cause,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Cause {
+    #[error("log file {key}: {trouble}")]
+    File { key: String, trouble: String },
+    /// Collected, if the segment is no longer live, and otherwise lost.
+    #[error("part of the index is gone")]
+    IndexMissing,
+    #[error("part of the index is damaged: {0}")]
+    IndexDamaged(String),
+    #[error("reading it crashed every worker that tried")]
+    Crashed,
+    #[error("no worker made progress on it before the deadline")]
+    Stalled,
+    /// The store or the nodes could not be reached.
+    #[error("{0}")]
+    Unavailable(String),
+    #[error("{0}")]
+    Other(String),
+}
+
+impl Cause {
+    /// What to record of a segment that it shows to be damaged.
+    pub fn detail(&self) -> String {
+        if let Self::IndexDamaged(detail) = self { detail.clone() } else { self.to_string() }
+    }
+
+    /// Whether other pieces are likely to fare no better.
+    pub fn is_outage(&self) -> bool {
+        matches!(self, Self::Stalled | Self::Unavailable(_))
+    }
+}
+
+impl Unread {
+    pub fn new(piece: &Piece, cause: Cause) -> Self {
+        Self { segment: piece.segment, source: piece.source(), time: piece.time, cause }
+    }
+}
+
+impl Outcome {
+    pub fn unread(pieces: &[Piece], cause: &Cause) -> Self {
+        Self {
+            unread: pieces.iter().map(|piece| Unread::new(piece, cause.clone())).collect(),
+            ..Self::default()
+        }
+    }
+
+    /// Narrows the blame, so that one bad record costs the answer only its own block.
+    pub fn after_crashes(pieces: &[Piece]) -> Self {
+        match pieces {
+            [piece] if piece.suspect && !piece.can_split() => Self::unread(pieces, &Cause::Crashed),
+            _ => {
+                let suspects = pieces.iter().cloned().flat_map(Piece::split);
+                Self {
+                    next: suspects.map(|piece| Piece { suspect: true, ..piece }).collect(),
+                    ..Self::default()
+                }
+            }
+        }
+    }
+
+    pub fn line_bytes(&self) -> usize {
+        self.lines.iter().map(BlockLines::bytes).sum()
+    }
+
+    /// The part of its size that handing pieces back can bound.
+    pub fn bytes(&self) -> usize {
+        self.line_bytes() + self.next.len() * PIECE_BYTES
+    }
+
+    pub fn see(
+        &mut self,
+        indicator: u32,
+        lines: u64,
+        time: TimeRange,
+        sources: impl IntoIterator<Item = SourceId>,
+    ) {
+        let nothing = || Seen { lines: 0, time: TimeRange::EMPTY, sources: BTreeSet::new() };
+        let seen = self.seen.entry(indicator).or_insert_with(nothing);
+        seen.lines += lines;
+        seen.time = seen.time.hull(time);
+        seen.sources.extend(sources);
+    }
+
+    pub fn absorb(&mut self, other: Self) {
+        self.lines.extend(other.lines);
+        match (&mut self.partial, other.partial) {
+            (Some(mine), Some(theirs)) => {
+                if let Err(too_large) = mine.merge(theirs) {
+                    (self.partial, self.refusal) = (None, Some(too_large.to_string()));
+                }
+            }
+            (mine, theirs) => *mine = mine.take().or(theirs),
+        }
+        for (indicator, seen) in other.seen {
+            self.see(indicator, seen.lines, seen.time, seen.sources);
+        }
+        self.next.extend(other.next);
+        self.unread.extend(other.unread);
+        self.done.add(other.done);
+        self.refusal = self.refusal.take().or(other.refusal);
+    }
+
+    pub fn encode(&self) -> Bytes {
+        postcard::to_stdvec(self).expect("an outcome always encodes").into()
+    }
+}
+
+impl Done {
+    pub fn add(&mut self, other: Self) {
+        self.segments += other.segments;
+        self.blocks_found += other.blocks_found;
+        self.blocks += other.blocks;
+        self.blocks_counted += other.blocks_counted;
+        self.scanned_bytes += other.scanned_bytes;
+        self.weight += other.weight;
+        self.store_failures += other.store_failures;
+    }
+}

@@ -1,0 +1,149 @@
+//! How much of a query's work is under way at once, and on how many workers.
+//!
+//! Work is weighed in uncompressed bytes to read. The pace follows what the finished slices gave: a query
+//! that matches every line must not fill the coordinator's memory, and one with a limit should stop early.
+
+use super::placement::FAN_OUT;
+
+const MIB: f64 = (1 << 20) as f64;
+/// Less than this is done sooner by a worker that is already running than by one more.
+const LEAST_SHARE: f64 = 12.0 * MIB;
+/// More than this would make a lost or slow slice costly.
+const MOST_SHARE: f64 = 48.0 * MIB;
+const OUTPUT_PER_WORKER: f64 = 3.0 * MIB;
+const OUTPUT_UNDER_WAY: f64 = 96.0 * MIB;
+/// Bytes of output for each byte read, until one slice has shown better.
+const ASSUMED_YIELD: f64 = 0.125;
+const FIRST_READS_UNDER_A_LIMIT: f64 = 24.0 * MIB;
+const FIRST_PROBES_WHEN_WARY: u64 = 64;
+
+pub struct Pace {
+    workers: usize,
+    /// Spread every batch as thinly as it goes.
+    forced: bool,
+    /// The first probes may well find more than is wanted.
+    wary: bool,
+    read: f64,
+    lines: f64,
+    /// Both decay, so that the yield follows the part of the logs being read.
+    recent_read: f64,
+    recent_output: f64,
+    probes: u64,
+    blocks_found: u64,
+}
+
+/// What the reader of a line search still wants.
+#[derive(Clone, Copy, Debug)]
+pub enum Demand {
+    All,
+    /// This many more lines than have been found. Zero: only those that may be newer than the ones found.
+    Lines(u64),
+}
+
+impl Pace {
+    pub fn new(workers: usize, forced: bool, wary: bool) -> Self {
+        let wary = wary && !forced;
+        let (read, lines, recent_read, recent_output) = (0.0, 0.0, 0.0, 0.0);
+        Self { workers, forced, wary, read, lines, recent_read, recent_output, probes: 0, blocks_found: 0 }
+    }
+
+    pub fn workers(&self) -> usize {
+        self.workers
+    }
+
+    pub fn probed(&mut self, probes: u64, blocks_found: u64) {
+        self.probes += probes;
+        self.blocks_found += blocks_found;
+    }
+
+    pub fn has_read(&mut self, weight: u64, lines: u64, output_bytes: usize) {
+        if weight > 0 {
+            self.read += weight as f64;
+            self.lines += lines as f64;
+            self.recent_read = self.recent_read * 0.8 + weight as f64;
+            self.recent_output = self.recent_output * 0.8 + output_bytes as f64;
+        }
+    }
+
+    /// The most probes to have under way.
+    pub fn probe_window(&self) -> u64 {
+        if self.wary && self.probes == 0 { FIRST_PROBES_WHEN_WARY } else { u64::MAX }
+    }
+
+    /// The reading that one more probe can be expected to bring.
+    pub fn weight_per_probe(&self) -> u64 {
+        if self.forced { 0 } else { (self.blocks_found << 20) / self.probes.max(1) }
+    }
+
+    /// The most reading to have under way.
+    pub fn read_window(&self, demand: Demand) -> u64 {
+        let assumed = if self.forced { 0.0 } else { ASSUMED_YIELD };
+        let fits = (self.workers as f64 * MOST_SHARE).min(OUTPUT_UNDER_WAY / self.output_yield(assumed));
+        let wanted = match demand {
+            Demand::Lines(lines) if !self.forced => {
+                // Growing with what was read bounds both the waste and the number of rounds.
+                let expected = 1.25 * lines as f64 * self.read / self.lines.max(1.0);
+                expected.clamp(self.read / 2.0, self.read * 16.0).max(FIRST_READS_UNDER_A_LIMIT)
+            }
+            _ => f64::MAX,
+        };
+        fits.min(wanted) as u64
+    }
+
+    /// The most weight for one worker.
+    pub fn share(&self, lookups: bool) -> u64 {
+        if lookups {
+            MOST_SHARE as u64
+        } else {
+            MOST_SHARE.min(OUTPUT_PER_WORKER / self.output_yield(0.0)) as u64
+        }
+    }
+
+    pub fn workers_for(&self, weight: u64, pieces: usize, lookups: bool) -> usize {
+        let share = LEAST_SHARE.min(self.share(lookups) as f64);
+        if self.forced { pieces } else { ((weight as f64 / share).ceil() as usize).min(pieces) }
+    }
+
+    /// What a slice of reads may send back before it stops.
+    pub fn output_allowed(&self, weight: u64) -> usize {
+        (2.0 * weight as f64 * self.output_yield(0.0)) as usize
+    }
+
+    fn output_yield(&self, assumed: f64) -> f64 {
+        if self.read > 0.0 { self.recent_output / self.recent_read } else { assumed }
+    }
+}
+
+/// Into how many slices to cut the work of `workers`. Fewer slices than workers means relays.
+pub fn slices_for(workers: usize, free_slices: usize, free_direct: usize) -> usize {
+    if workers <= free_direct.min(free_slices) {
+        workers
+    } else {
+        workers.isqrt().max(workers.div_ceil(FAN_OUT)).min(free_slices)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fan_out_follows_the_work_and_stays_bounded() {
+        let pace = Pace::new(5_000, false, false);
+        assert_eq!(pace.workers_for(3 << 20, 3, false), 1);
+        assert_eq!(pace.workers_for(1_200 << 20, 1_200, false), 100);
+        assert_eq!(slices_for(20, FAN_OUT, 32), 20);
+        assert_eq!(slices_for(5_000, FAN_OUT, 32), 70);
+    }
+
+    #[test]
+    fn dense_matches_slow_the_pace_and_rare_ones_open_it() {
+        let window_after = |output_bytes| {
+            let mut pace = Pace::new(1_000, false, false);
+            pace.has_read(10 << 20, 10, output_bytes);
+            pace.read_window(Demand::All) >> 20
+        };
+        assert_eq!(window_after(10 << 20), 96);
+        assert_eq!(window_after(1_000), 48_000);
+    }
+}

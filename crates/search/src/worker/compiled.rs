@@ -1,0 +1,80 @@
+//! A job made ready to run. Each half is made when first needed, as many workers only probe or only read.
+
+use std::sync::OnceLock;
+
+use bytes::Bytes;
+use spoor_query::text::Address;
+use spoor_query::{Indicator, IndicatorMatcher, Matcher, Prefilter, Target};
+use spoor_segment::Plan;
+
+use crate::job::{Goal, Job, single_address};
+
+pub struct Compiled {
+    pub encoded: Bytes,
+    pub job: Job,
+    plans: OnceLock<Plans>,
+    matchers: OnceLock<Result<Vec<(Prefilter, Matcher)>, String>>,
+    indicator_matcher: OnceLock<IndicatorMatcher>,
+}
+
+#[derive(Default)]
+pub struct Plans {
+    /// One for each filter, or in a sweep for each indicator that is not an address.
+    pub plans: Vec<Plan>,
+    /// A sweep's addresses, and the place of each among its indicators.
+    pub addresses: Vec<Address>,
+    pub address_indicators: Vec<u32>,
+}
+
+impl Compiled {
+    pub fn new(encoded: Bytes) -> Result<Self, String> {
+        let job = postcard::from_bytes(&encoded)
+            .map_err(|error| format!("a worker cannot read the query; is it of another version? {error}"))?;
+        Ok(Self {
+            encoded,
+            job,
+            plans: OnceLock::new(),
+            matchers: OnceLock::new(),
+            indicator_matcher: OnceLock::new(),
+        })
+    }
+
+    pub fn plans(&self) -> &Plans {
+        self.plans.get_or_init(|| {
+            let mut plans =
+                Plans { plans: self.job.filters.iter().map(Plan::new).collect(), ..Plans::default() };
+            for (number, indicator) in (0..).zip(self.indicators()) {
+                match single_address(&indicator.to_expr()) {
+                    Some(address) => {
+                        plans.addresses.push(address);
+                        plans.address_indicators.push(number);
+                    }
+                    None => plans.plans.push(Plan::new(&indicator.to_expr())),
+                }
+            }
+            plans
+        })
+    }
+
+    /// One for each filter.
+    pub fn matchers(&self) -> Result<&[(Prefilter, Matcher)], String> {
+        let compile =
+            |filter| Ok((Prefilter::new(filter), Matcher::new(filter).map_err(|error| error.to_string())?));
+        self.matchers
+            .get_or_init(|| self.job.filters.iter().map(compile).collect())
+            .as_deref()
+            .map_err(String::clone)
+    }
+
+    pub fn indicator_matcher(&self) -> &IndicatorMatcher {
+        self.indicator_matcher.get_or_init(|| IndicatorMatcher::new(self.indicators()))
+    }
+
+    pub fn is_address(&self, indicator: u32) -> bool {
+        matches!(self.indicators()[indicator as usize].target, Target::Network(network) if network.is_single())
+    }
+
+    fn indicators(&self) -> &[Indicator] {
+        if let Goal::Sweep(indicators) = &self.job.goal { indicators } else { &[] }
+    }
+}

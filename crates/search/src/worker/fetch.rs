@@ -1,0 +1,125 @@
+//! Fetches blocks, with neighbours sharing requests.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use spoor_segment::{Candidate, SegmentError, Sidecar};
+use spoor_store::ReadError;
+
+use super::stores::Reads;
+use crate::job::Job;
+use crate::outcome::Cause;
+use crate::piece::Piece;
+
+/// One connection carries this in about the time of a round trip, so a larger request is no faster.
+const MOST_REQUEST_BYTES: u64 = 2 << 20;
+const MOST_BATCH_BLOCKS: usize = 64;
+
+/// `Read` pieces of one segment. Their log bytes, if they need any, are one range of one file.
+pub struct Batch {
+    pub pieces: Vec<Piece>,
+    raw: Range<u64>,
+    sidecar_bytes: u64,
+}
+
+pub struct Fetched {
+    pub raw: Bytes,
+    pub sidecar: Bytes,
+}
+
+pub fn batches(mut pieces: Vec<Piece>) -> Vec<Batch> {
+    pieces.sort_by_key(|piece| {
+        let place = |block: &Candidate| match block.info.raw.is_empty() {
+            true => (None, u64::from(block.number)),
+            false => (Some(block.info.file.id), block.info.raw.start),
+        };
+        (piece.segment, piece.block().map(place))
+    });
+    let mut batches: Vec<Batch> = Vec::new();
+    for piece in pieces {
+        let Some(block) = piece.block() else { continue };
+        let (raw, sidecar_bytes) = (block.info.raw.clone(), block.sidecar.bytes());
+        match batches.last_mut().filter(|batch| batch.takes(&piece, block)) {
+            Some(batch) => {
+                batch.raw.end = batch.raw.end.max(raw.end);
+                batch.sidecar_bytes += sidecar_bytes;
+                batch.pieces.push(piece);
+            }
+            None => batches.push(Batch { pieces: vec![piece], raw, sidecar_bytes }),
+        }
+    }
+    batches
+}
+
+impl Batch {
+    fn blocks(&self) -> impl Iterator<Item = &Candidate> {
+        self.pieces.iter().filter_map(Piece::block)
+    }
+
+    fn takes(&self, piece: &Piece, block: &Candidate) -> bool {
+        let Some(first) = self.blocks().next() else { return false };
+        let raw = &block.info.raw;
+        let continues = if first.info.raw.is_empty() {
+            raw.is_empty()
+        } else {
+            let fits =
+                raw.start <= self.raw.end && raw.end.saturating_sub(self.raw.start) <= MOST_REQUEST_BYTES;
+            !raw.is_empty() && first.info.file.id == block.info.file.id && fits
+        };
+        continues
+            && self.pieces[0].segment == piece.segment
+            && self.pieces.len() < MOST_BATCH_BLOCKS
+            && self.sidecar_bytes < MOST_REQUEST_BYTES
+    }
+
+    /// One for each piece, in order. Log bytes and sidecars are fetched side by side.
+    pub async fn fetch(&self, reads: &Reads<'_>, job: &Job) -> Result<Vec<Fetched>, Cause> {
+        let sidecars: Vec<_> = self.blocks().map(|block| &block.sidecar).collect();
+        let sidecars = async { Sidecar::read_all(&reads.index, &sidecars).await.map_err(Cause::from) };
+        let (raw, sidecars) = futures::try_join!(self.fetch_raw(reads, job), sidecars)?;
+        let part = |range: &Range<u64>| match range.is_empty() {
+            true => Bytes::new(),
+            false => {
+                raw.slice((range.start - self.raw.start) as usize..(range.end - self.raw.start) as usize)
+            }
+        };
+        Ok(self
+            .blocks()
+            .zip(sidecars)
+            .map(|(block, sidecar)| Fetched { raw: part(&block.info.raw), sidecar })
+            .collect())
+    }
+
+    async fn fetch_raw(&self, reads: &Reads<'_>, job: &Job) -> Result<Bytes, Cause> {
+        let Some(first) = self.blocks().next().filter(|first| !first.info.raw.is_empty()) else {
+            return Ok(Bytes::new());
+        };
+        let file = &first.info.file;
+        let trouble = |trouble: String| Cause::File { key: file.key.clone(), trouble };
+        let url = job.sources.get(&file.source).map_or("", |source| &source.url);
+        let (reader, path) = reads.log_file(url, &file.key).map_err(trouble)?;
+        match reader.range(&path, self.raw.clone(), Some(&file.version.etag)).await {
+            Ok(raw) if raw.len() as u64 == self.raw.end - self.raw.start => Ok(raw),
+            Ok(_) => Err(trouble(ReadError::Changed.to_string())),
+            Err(ReadError::Unavailable(error)) => Err(store_unavailable(&error)),
+            Err(error) => Err(trouble(error.to_string())),
+        }
+    }
+}
+
+/// The store's own message names the request, so it would make each gap a reason of its own.
+fn store_unavailable(error: &str) -> Cause {
+    eprintln!("spoor worker: the store is unavailable: {error}");
+    Cause::Unavailable("the store is unavailable".into())
+}
+
+impl From<SegmentError> for Cause {
+    fn from(error: SegmentError) -> Self {
+        match error {
+            SegmentError::Read(ReadError::Missing) => Self::IndexMissing,
+            SegmentError::Read(ReadError::Unavailable(error)) => store_unavailable(&error),
+            SegmentError::Corrupt { cause, .. } => Self::IndexDamaged(cause),
+            other => Self::Other(other.to_string()),
+        }
+    }
+}

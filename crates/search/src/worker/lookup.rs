@@ -1,0 +1,196 @@
+//! The pieces that read the index: from a segment to the blocks worth reading.
+
+use std::collections::BTreeMap;
+
+use futures::future::try_join_all;
+use spoor_model::{SegmentMeta, TimeRange};
+use spoor_query::text::Address;
+use spoor_query::{Origin, Partial, Pipeline};
+use spoor_segment::{BlockSet, Candidate, Scope, SegmentError, SegmentReader};
+use spoor_store::Reader;
+
+use super::compiled::Compiled;
+use crate::job::{Goal, JobSource, LineGoal};
+use crate::outcome::Outcome;
+use crate::piece::{LOOKUP_WEIGHT, Piece, SegmentView, Step};
+
+/// A probe that finds more blocks than this leaves looking them up to later pieces, which may never be needed.
+const MOST_BLOCKS_LISTED: usize = 256;
+const MOST_BLOCKS_LISTED_UNDER_A_LIMIT: usize = 64;
+const BLOCKS_PER_SCAN: usize = 24;
+
+pub struct Lookup<'a> {
+    compiled: &'a Compiled,
+    meta: &'a SegmentMeta,
+    view: &'a SegmentView,
+    segment: SegmentReader,
+    outcome: Outcome,
+}
+
+impl<'a> Lookup<'a> {
+    pub async fn run(
+        compiled: &'a Compiled,
+        index: &Reader,
+        piece: &'a Piece,
+    ) -> Result<Outcome, SegmentError> {
+        let (view, listed) = match &piece.step {
+            Step::Probe(view) => (view, None),
+            Step::List(view, blocks) | Step::Scan(view, blocks) => (view, Some(blocks)),
+            Step::Read(_) => unreachable!("a read is no lookup"),
+        };
+        let Some(meta) = &view.meta else {
+            return Ok(Outcome { next: vec![piece.clone()], ..Outcome::default() });
+        };
+        let segment = SegmentReader::new(index.clone(), meta)?;
+        let mut lookup = Self { compiled, meta, view, segment, outcome: Outcome::default() };
+        match listed {
+            Some(blocks) => lookup.list(blocks).await?,
+            None => lookup.probe().await?,
+        }
+        Ok(lookup.outcome)
+    }
+
+    async fn probe(&mut self) -> Result<(), SegmentError> {
+        match self.compiled.job.goal {
+            Goal::Aggregate { counted_address: Some(address), ref pipeline } => {
+                self.count(address, pipeline).await?
+            }
+            Goal::Sweep(_) => self.sweep().await?,
+            _ => {
+                let (plans, scopes) = (&self.compiled.plans().plans, self.scopes(|source| source.filter));
+                let probes = scopes.iter().map(|(filter, scope)| self.segment.probe(&plans[*filter], scope));
+                let blocks = union(try_join_all(probes).await?);
+                self.schedule(&blocks).await?;
+            }
+        }
+        self.outcome.done.segments = 1;
+        self.outcome.done.blocks_found = self.outcome.next.iter().map(Piece::blocks).sum();
+        Ok(())
+    }
+
+    async fn count(&mut self, address: Address, pipeline: &Pipeline) -> Result<(), SegmentError> {
+        let scopes = self.exact_scopes();
+        let counts = scopes.values().map(|scope| self.segment.count_address(address, scope));
+        let mut counted = 0;
+        for (lines, unread) in try_join_all(counts).await? {
+            counted += lines;
+            self.outcome
+                .next
+                .extend(unread.into_iter().map(|block| Piece::read(self.meta.id, block, Vec::new())));
+        }
+        self.outcome.partial = Partial::new(pipeline);
+        let add = |partial: &mut Partial| partial.add_unread(counted, self.meta.time, Origin::default());
+        assert_eq!(self.outcome.partial.as_mut().map(add), Some(Ok(true)), "a plain count needs no lines");
+        Ok(())
+    }
+
+    /// Addresses are counted by the index. Every other indicator is counted in whichever blocks are read.
+    async fn sweep(&mut self) -> Result<(), SegmentError> {
+        let (plans, scope, scopes) = (self.compiled.plans(), self.scope(), self.exact_scopes());
+        let sightings =
+            try_join_all(scopes.values().map(|scope| self.segment.sightings(&plans.addresses, scope)));
+        let (sightings, candidates) =
+            futures::try_join!(sightings, self.segment.probe_many(&plans.plans, &scope))?;
+
+        let mut unread: BTreeMap<u32, (Candidate, Vec<u32>)> = BTreeMap::new();
+        for (&indicator, sighting) in
+            sightings.into_iter().flat_map(|all| plans.address_indicators.iter().zip(all))
+        {
+            if let Some(time) = sighting.seen {
+                self.outcome.see(indicator, sighting.lines, time, sighting.sources);
+            }
+            for block in sighting.unread {
+                unread.entry(block.number).or_insert_with(|| (block, Vec::new())).1.push(indicator);
+            }
+        }
+        let others = union(candidates).difference(&unread.keys().copied().collect());
+        let read = |(block, addresses)| Piece::read(self.meta.id, block, addresses);
+        self.outcome.next.extend(unread.into_values().map(read));
+        self.schedule(&others).await
+    }
+
+    async fn schedule(&mut self, blocks: &BlockSet) -> Result<(), SegmentError> {
+        let goal = &self.compiled.job.goal;
+        let limited = matches!(goal, Goal::Lines(LineGoal { limit: Some(_), .. }));
+        if blocks.len() <= if limited { MOST_BLOCKS_LISTED_UNDER_A_LIMIT } else { MOST_BLOCKS_LISTED } {
+            return self.list(blocks).await;
+        }
+        let (id, view) = (self.meta.id, SegmentView { meta: None, hidden: self.view.hidden.clone() });
+        for zone in self.segment.zones(blocks, &self.scope()).await? {
+            if goal.is_ordered() {
+                self.outcome.next.push(Piece::new(
+                    id,
+                    zone.time,
+                    LOOKUP_WEIGHT,
+                    Step::List(view.clone(), zone.blocks),
+                ));
+                continue;
+            }
+            let numbers: Vec<_> = zone.blocks.iter().collect();
+            for chunk in numbers.chunks(BLOCKS_PER_SCAN) {
+                let bytes = zone.log_bytes * chunk.len() as u64 / numbers.len() as u64;
+                self.outcome.next.push(Piece::scan(
+                    id,
+                    zone.time,
+                    view.clone(),
+                    chunk.iter().copied().collect(),
+                    bytes,
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    async fn list(&mut self, blocks: &BlockSet) -> Result<(), SegmentError> {
+        if !blocks.is_empty() {
+            let mut blocks = self.segment.blocks(blocks, &self.scope()).await?;
+            blocks.retain(|block| self.compiled.job.wants(&block.info));
+            blocks.sort_unstable_by_key(|block| block.number);
+            self.outcome
+                .next
+                .extend(blocks.into_iter().map(|block| Piece::read(self.meta.id, block, Vec::new())));
+        }
+        Ok(())
+    }
+
+    /// Covers all that the query may see of the segment, and perhaps some lines that retention has given up.
+    fn scope(&self) -> Scope {
+        let nothing = || Scope { time: TimeRange::EMPTY, sources: Some(Vec::new()), hidden: Vec::new() };
+        self.scopes(|_| ()).remove(&()).unwrap_or_else(nothing)
+    }
+
+    /// Together exactly what the query may see, for counts that no later check corrects.
+    fn exact_scopes(&self) -> BTreeMap<TimeRange, Scope> {
+        self.scopes(|source| source.time.intersect(self.meta.time))
+    }
+
+    /// One scope for each group of the query's sources that the segment holds.
+    fn scopes<K: Ord>(&self, group: impl Fn(&JobSource) -> K) -> BTreeMap<K, Scope> {
+        let mut scopes = BTreeMap::new();
+        for id in &self.meta.sources {
+            let wanted =
+                self.compiled.job.sources.get(id).filter(|source| source.time.overlaps(self.meta.time));
+            let Some(source) = wanted else { continue };
+            let scope = scopes.entry(group(source)).or_insert_with(|| Scope {
+                time: TimeRange::EMPTY,
+                sources: None,
+                hidden: self.view.hidden.clone(),
+            });
+            scope.time = scope.time.hull(source.time);
+            scope.sources.get_or_insert_default().push(*id);
+        }
+        for scope in scopes.values_mut() {
+            scope.sources.take_if(|sources| sources.len() == self.meta.sources.len());
+        }
+        scopes
+    }
+}
+
+/// In pairs, so that a hundred thousand sets cost little more than their size.
+fn union(mut sets: Vec<BlockSet>) -> BlockSet {
+    sets.retain(|set| !set.is_empty());
+    while sets.len() > 1 {
+        sets = sets.chunks(2).map(|pair| pair[0].union(&pair[pair.len() - 1])).collect();
+    }
+    sets.pop().unwrap_or_default()
+}

@@ -1,0 +1,152 @@
+//! Finds what a job wants in one block.
+
+use spoor_model::{BlockInfo, TimeRange};
+use spoor_query::{Expr, Origin, Partial, Pipeline, PrefilterBuffers, SweepBuffers, project};
+use spoor_records::{Block, Parser, Record};
+
+use super::compiled::Compiled;
+use crate::job::{Fields, Goal, JobSource, LineGoal};
+use crate::lines::{BlockLinesBuilder, all_fields};
+use crate::outcome::Outcome;
+use crate::piece::BlockRead;
+
+#[derive(Default)]
+pub struct Buffers {
+    parser: Parser,
+    prefilter: PrefilterBuffers,
+    sweep: SweepBuffers,
+}
+
+/// An error is a reason to refuse the whole query.
+pub struct Sifter<'a> {
+    compiled: &'a Compiled,
+    buffers: &'a mut Buffers,
+    output_bytes: usize,
+}
+
+impl<'a> Sifter<'a> {
+    pub fn new(compiled: &'a Compiled, buffers: &'a mut Buffers) -> Self {
+        Self { compiled, buffers, output_bytes: 0 }
+    }
+
+    /// The size of the lines found so far.
+    pub fn output_bytes(&self) -> usize {
+        self.output_bytes
+    }
+
+    /// Adds the block to an aggregate without reading it, if all its lines match and only their number matters.
+    pub fn count_unread(&self, info: &BlockInfo, outcome: &mut Outcome) -> Result<bool, String> {
+        let job = &self.compiled.job;
+        match (&job.goal, job.sources.get(&info.file.source)) {
+            (Goal::Aggregate { pipeline, .. }, Some(source))
+                if job.filters[source.filter] == Expr::TRUE && source.time.covers(info.time) =>
+            {
+                let added = partial(outcome, pipeline)?.add_unread(
+                    info.records.into(),
+                    info.time,
+                    origin(source, info),
+                );
+                added.map_err(|error| error.to_string())
+            }
+            _ => Ok(false),
+        }
+    }
+
+    pub fn sift(&mut self, block: &Block<'_>, read: &BlockRead, outcome: &mut Outcome) -> Result<(), String> {
+        let (job, info) = (&self.compiled.job, &read.block.info);
+        let Some(source) = job.sources.get(&info.file.source) else { return Ok(()) };
+        match &job.goal {
+            Goal::Lines(goal) => self.lines(block, info, source, goal, outcome),
+            Goal::Aggregate { pipeline, .. } => {
+                let (partial, origin) = (partial(outcome, pipeline)?, origin(source, info));
+                self.each_match(block, info, source, |record| {
+                    partial.add(record, origin).map_err(|error| error.to_string())
+                })
+            }
+            Goal::Sweep(_) => {
+                self.sweep(block, read, source, outcome);
+                Ok(())
+            }
+        }
+    }
+
+    fn each_match(
+        &mut self,
+        block: &Block<'_>,
+        info: &BlockInfo,
+        source: &JobSource,
+        mut visit: impl FnMut(&Record<'_>) -> Result<(), String>,
+    ) -> Result<(), String> {
+        let (prefilter, matcher) = &self.compiled.matchers()?[source.filter];
+        let all_in_range = source.time.covers(info.time);
+        for index in prefilter.candidates(block, &mut self.buffers.prefilter) {
+            let record = self.buffers.parser.parse(block, block.record(index));
+            if matcher.matches(&record) && (all_in_range || source.time.contains(record.time())) {
+                visit(&record)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn lines(
+        &mut self,
+        block: &Block<'_>,
+        info: &BlockInfo,
+        source: &JobSource,
+        goal: &LineGoal,
+        outcome: &mut Outcome,
+    ) -> Result<(), String> {
+        let mut lines = BlockLinesBuilder::default();
+        self.each_match(block, info, source, |record| {
+            let position = (record.time(), info.file.source, info.file.key.as_str(), record.number());
+            if goal
+                .below
+                .as_ref()
+                .is_none_or(|below| position < (below.time, below.source, &below.file, below.record))
+                && goal.within.as_ref().is_none_or(|(_, records)| records.contains(&record.number()))
+            {
+                let fields = match &goal.fields {
+                    Fields::None => None,
+                    Fields::All => Some(all_fields(record)),
+                    Fields::Only(inputs) => Some(project(inputs, record, origin(source, info))),
+                };
+                lines.push(record, fields.as_ref());
+            }
+            Ok(())
+        })?;
+        // One line beyond the limit shows that the limit cut something.
+        let most =
+            goal.limit.and_then(|limit| usize::try_from(limit).ok()?.checked_add(1)).unwrap_or(usize::MAX);
+        if let Some(lines) = lines.finish(&info.file, most) {
+            self.output_bytes += lines.bytes();
+            outcome.lines.push(lines);
+        }
+        Ok(())
+    }
+
+    fn sweep(&mut self, block: &Block<'_>, read: &BlockRead, source: &JobSource, outcome: &mut Outcome) {
+        let matcher = self.compiled.indicator_matcher();
+        let counted_by_index = |indicator: &u32| {
+            self.compiled.is_address(*indicator) && read.addresses.binary_search(indicator).is_err()
+        };
+        for raw in block.records() {
+            let record = self.buffers.parser.parse(block, raw);
+            for &indicator in matcher.find(&record, &mut self.buffers.sweep) {
+                if !counted_by_index(&indicator) && source.time.contains(record.time()) {
+                    outcome.see(indicator, 1, TimeRange::at(record.time()), [read.block.info.file.source]);
+                }
+            }
+        }
+    }
+}
+
+fn origin<'a>(source: &'a JobSource, info: &'a BlockInfo) -> Origin<'a> {
+    Origin { source: &source.name, file: &info.file.key }
+}
+
+fn partial<'a>(outcome: &'a mut Outcome, pipeline: &Pipeline) -> Result<&'a mut Partial, String> {
+    if outcome.partial.is_none() {
+        outcome.partial = Partial::new(pipeline);
+    }
+    outcome.partial.as_mut().ok_or_else(|| "the pipeline makes no table".to_owned())
+}

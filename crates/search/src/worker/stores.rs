@@ -1,0 +1,59 @@
+//! A worker's way to the index and the log files.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use spoor_store::{Hedger, Location, Path, ReadCounters, Reader, Store, object_path};
+
+/// Opens the store at a URL.
+pub type Opener = Arc<dyn Fn(&str) -> Result<Store, String> + Send + Sync>;
+
+/// Outlives slices, so that connections and what the hedger has learnt serve the next one.
+pub struct Stores {
+    opener: Opener,
+    by_url: Mutex<HashMap<String, Store>>,
+    hedger: Arc<Hedger>,
+}
+
+/// The reads of one slice.
+pub struct Reads<'a> {
+    stores: &'a Stores,
+    hedger: Arc<Hedger>,
+    pub index: Reader,
+    pub log_counters: Arc<ReadCounters>,
+}
+
+impl Stores {
+    pub fn new(opener: Opener) -> Self {
+        Self { opener, by_url: Mutex::default(), hedger: Arc::default() }
+    }
+
+    pub fn reads(&self, index_url: &str, hedging: bool) -> Result<Reads<'_>, String> {
+        let hedger = if hedging { self.hedger.clone() } else { Arc::new(Hedger::new(false)) };
+        let index = Reader::new(self.open(index_url)?, hedger.clone(), Arc::default());
+        Ok(Reads { stores: self, hedger, index, log_counters: Arc::default() })
+    }
+
+    fn open(&self, url: &str) -> Result<Store, String> {
+        if let Some(store) = self.by_url.lock().get(url) {
+            return Ok(store.clone());
+        }
+        let store = (self.opener)(url)?;
+        self.by_url.lock().insert(url.to_owned(), store.clone());
+        Ok(store)
+    }
+}
+
+impl Reads<'_> {
+    /// Sources in one bucket share a client, since each new one costs a worker milliseconds.
+    pub fn log_file(&self, source_url: &str, key: &str) -> Result<(Reader, Path), String> {
+        let (store, path) = match source_url.starts_with("s3://").then(|| Location::parse(source_url)) {
+            Some(Ok(Location::S3 { bucket, prefix })) if !prefix.is_empty() => {
+                (self.stores.open(&format!("s3://{bucket}"))?, object_path(&format!("{prefix}/{key}")))
+            }
+            _ => (self.stores.open(source_url)?, object_path(key)),
+        };
+        Ok((Reader::new(store, self.hedger.clone(), self.log_counters.clone()), path))
+    }
+}
