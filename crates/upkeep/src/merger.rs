@@ -111,7 +111,7 @@ impl Job<'_> {
         let plan = MergePlan::new(
             &reader,
             inputs,
-            &expired.iter().filter(|e| e.1 == Timestamp::MAX).map(|e| e.0).collect::<Vec<_>>(),
+            &expired,
             self.context.config.merge_task_bytes,
             self.snapshot.seq(),
         )

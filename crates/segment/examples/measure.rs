@@ -1,0 +1,158 @@
+//! Indexes a directory of logs into a store, merges it into one segment, and prints what each step and
+//! each query costs, with no cluster in the way.
+//!
+//! `cargo run --release -p spoor-segment --example measure -- LOGS STORE_DIRECTORY [QUERY]...`
+//!
+//! `RAYON_NUM_THREADS=1` makes the times those of one core.
+
+use std::ops::ControlFlow;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use rayon::prelude::*;
+use spoor_model::{
+    Environment, FileId, FileRef, ObjectKind, ReadSettings, SegmentMeta, TimeRange, Timestamp,
+};
+use spoor_records::{Block, Parser, ReadOptions, loose_file, read_file};
+use spoor_segment::{
+    Builder, BuiltSegment, MergeInput, MergePlan, Plan, Scope, SegmentReader, build_segment,
+};
+use spoor_store::{Reader, object_path, put_immutable};
+
+/// Of compressed logs in a fresh segment.
+const BATCH_BYTES: u64 = 16 << 20;
+const FAN_IN: usize = 32;
+const TASK_BYTES: u64 = 512 << 20;
+
+type Result<T> = std::result::Result<T, Box<dyn std::error::Error + Send + Sync>>;
+
+fn files_under(path: &Path) -> Result<Vec<PathBuf>> {
+    if path.is_file() {
+        return Ok(vec![path.to_owned()]);
+    }
+    let mut files = Vec::new();
+    for entry in path.read_dir()? {
+        files.extend(files_under(&entry?.path())?);
+    }
+    files.sort();
+    Ok(files)
+}
+
+/// Also gives the time of the pass over the logs, and of sorting and encoding.
+fn index(files: &[PathBuf], environment: &Environment) -> Result<(Option<BuiltSegment>, [Duration; 2])> {
+    let (mut builder, mut parser, start) = (Builder::default(), Parser::default(), Instant::now());
+    for path in files {
+        let file = loose_file(&path.to_string_lossy(), Timestamp::default());
+        let file = FileRef { id: FileId(environment.random()), ..FileRef::clone(&file) };
+        let sink = |block: &Block<'_>| {
+            let mut time = TimeRange::EMPTY;
+            for raw in block.records() {
+                let record = parser.parse(block, raw);
+                builder.add_record(&record);
+                time = time.hull(TimeRange::at(record.time()));
+            }
+            builder.end_block(block.info(time), block.sidecar());
+            ControlFlow::Continue(())
+        };
+        read_file(
+            std::fs::File::open(path)?,
+            file.into(),
+            &ReadSettings::default(),
+            ReadOptions::default(),
+            sink,
+        )?;
+    }
+    let pass = start.elapsed();
+    let built = build_segment(vec![builder.take()], environment, 0);
+    Ok((built, [pass, start.elapsed() - pass]))
+}
+
+async fn merge(
+    segments: &[SegmentMeta],
+    reader: &Reader,
+    environment: &Environment,
+) -> Result<Option<SegmentMeta>> {
+    let inputs = segments.iter().map(|meta| MergeInput { meta: meta.clone(), hidden: Vec::new() }).collect();
+    let (plan, mut outputs) = (MergePlan::new(reader, inputs, &[], TASK_BYTES, 0).await?, Vec::new());
+    for task in 0..plan.tasks() {
+        outputs.push(plan.run(task, reader, environment).await?);
+    }
+    Ok(plan.finish(outputs))
+}
+
+fn report(step: &str, segments: &[SegmentMeta], time: Duration) {
+    let sum = |of: fn(&SegmentMeta) -> u64| segments.iter().map(of).sum::<u64>() as f64;
+    let (logs, index) = (sum(|meta| meta.log_bytes), sum(|meta| meta.index_bytes));
+    let nanos = time.as_nanos() as f64 / logs;
+    println!(
+        "{step:6} {nanos:.2} ns/B, {} segments, index {:.2}% of {:.0} MB",
+        segments.len(),
+        index / logs * 100.0,
+        logs / 1e6
+    );
+}
+
+async fn ask(text: &str, meta: &SegmentMeta, reader: &Reader) -> Result<()> {
+    let (segment, before) = (SegmentReader::new(reader.clone(), meta)?, reader.totals());
+    let numbers = segment.probe(&Plan::new(&spoor_query::parse(text)?.filter), &Scope::ALL).await?;
+    let (requests, bytes) =
+        (reader.totals().requests - before.requests, reader.totals().bytes - before.bytes);
+    let blocks = segment.blocks(&numbers, &Scope::ALL).await?;
+    let raw: u64 = blocks.iter().map(|block| block.info.raw.end - block.info.raw.start).sum();
+    let share = raw as f64 / meta.compressed_bytes as f64 * 100.0;
+    println!(
+        "{text:50} {requests:3} requests {bytes:8} B {:6} blocks {share:6.2}% of compressed",
+        blocks.len()
+    );
+    Ok(())
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> Result<()> {
+    let arguments: Vec<String> = std::env::args().skip(1).collect();
+    let [logs, directory, queries @ ..] = &arguments[..] else {
+        return Err("give LOGS and STORE_DIRECTORY".into());
+    };
+    let (store, environment) = (spoor_store::open(directory)?, Environment::system());
+    let reader = Reader::from(store.clone());
+
+    let (mut batches, mut bytes) = (vec![Vec::new()], 0);
+    for file in files_under(logs.as_ref())? {
+        if bytes >= BATCH_BYTES {
+            batches.push(Vec::new());
+            bytes = 0;
+        }
+        bytes += file.metadata()?.len();
+        batches.last_mut().expect("there is one").push(file);
+    }
+    let indexed: Vec<_> =
+        batches.par_iter().map(|files| index(files, &environment)).collect::<Result<_>>()?;
+    let [pass, build] = [0, 1].map(|step| indexed.iter().map(|(_, times)| times[step]).sum());
+    let mut segments = Vec::new();
+    for built in indexed.into_iter().filter_map(|(built, _)| built) {
+        for (id, bytes) in built.objects {
+            put_immutable(&store, &object_path(&id.key(ObjectKind::Segment)), bytes).await?;
+        }
+        segments.push(built.meta);
+    }
+    report("pass", &segments, pass);
+    report("build", &segments, build);
+    while segments.len() > 1 {
+        let (start, mut merged) = (Instant::now(), Vec::new());
+        for group in segments.chunks(segments.len().div_ceil(segments.len().div_ceil(FAN_IN))) {
+            merged.extend(merge(group, &reader, &environment).await?);
+        }
+        segments = merged;
+        report("merge", &segments, start.elapsed());
+    }
+
+    let meta = segments.first().ok_or("there are no records")?;
+    for (table, bytes) in SegmentReader::new(reader.clone(), meta)?.bytes_by_table() {
+        print!("{table} {:.3}%  ", bytes as f64 / meta.log_bytes as f64 * 100.0);
+    }
+    println!("layout {} B, {} objects, {} blocks", meta.layout.len(), meta.objects.len(), meta.blocks);
+    for text in queries {
+        ask(text, meta, &reader).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,136 @@
+//! Inverts indexed blocks into a segment.
+
+use bytes::Bytes;
+use spoor_model::{Environment, ObjectId, SegmentMeta, Seq, TimeRange};
+
+use super::builder::{IndexedBlock, IndexedBlocks, Sighting};
+use super::sort::sort_by_top_bits;
+use crate::codec::postings::{ListCodec, Postings};
+use crate::output::{Output, Written};
+use crate::table::{Key, PART_BYTES_MAX, Table};
+use crate::terms::{TERM_BITS, file_key, source_key};
+
+/// A term and its block are sorted as one word.
+const BLOCK_BITS: u32 = 64 - TERM_BITS;
+
+/// A segment whose objects are still to be uploaded, each to `id.key(ObjectKind::Segment)`.
+pub struct BuiltSegment {
+    pub meta: SegmentMeta,
+    pub objects: Vec<(ObjectId, Bytes)>,
+}
+
+/// Sorts and encodes on the calling thread, in about as much memory again. None if there is no block.
+///
+/// This is about a quarter of indexing's processor time, so a node must run several at once.
+pub fn build_segment(
+    inputs: Vec<IndexedBlocks>,
+    environment: &Environment,
+    born: Seq,
+) -> Option<BuiltSegment> {
+    let mut blocks: Vec<IndexedBlock> = inputs.into_iter().flat_map(|input| input.blocks).collect();
+    assert!(blocks.len() < 1 << BLOCK_BITS, "callers cut a segment long before it holds gigabytes");
+    // Neighbours then share most terms, which makes lists short, and their raw bytes adjoin.
+    blocks.sort_by(|IndexedBlock { info: a, .. }, IndexedBlock { info: b, .. }| {
+        (a.file.source, &a.file.key, a.first_record).cmp(&(b.file.source, &b.file.key, b.first_record))
+    });
+    let span = blocks.iter().fold(TimeRange::EMPTY, |span, block| span.hull(block.info.time));
+    let count = blocks.len() as u32;
+    let mut output = Output::new(environment, born, PART_BYTES_MAX);
+
+    for table in Table::OF_POSTINGS {
+        let mut writer = output.postings(table, ListCodec::new(count, span, table.holds_addresses()), 1);
+        let push = |key, postings: &Postings| writer.push(key, postings);
+        match table {
+            Table::Terms => invert_terms(&blocks, |block| &block.terms, push),
+            Table::Numbers => invert_terms(&blocks, |block| &block.numbers, push),
+            Table::Ipv4 => invert_ipv4(&blocks, push),
+            Table::Ipv6 => invert_ipv6(&blocks, push),
+            _ => invert_owners(&blocks, push),
+        }
+        writer.finish();
+    }
+    let mut writer = output.blocks(0, 1);
+    blocks.into_iter().for_each(|block| writer.push(block.info, &block.sidecar));
+    writer.finish();
+
+    let (written, objects) = output.finish();
+    Some(BuiltSegment { meta: Written::into_meta(vec![written], count, span, 0)?, objects })
+}
+
+fn numbered(blocks: &[IndexedBlock]) -> impl Iterator<Item = (&IndexedBlock, u32)> {
+    blocks.iter().zip(0..)
+}
+
+fn invert_terms(
+    blocks: &[IndexedBlock],
+    terms_of: impl Fn(&IndexedBlock) -> &[u64],
+    mut push: impl FnMut(Key, &Postings),
+) {
+    let count = blocks.iter().map(|block| terms_of(block).len()).sum();
+    let words = || {
+        numbered(blocks).flat_map(|(block, number)| {
+            terms_of(block).iter().map(move |term| term << BLOCK_BITS | u64::from(number))
+        })
+    };
+    let mut postings = Postings::default();
+    sort_by_top_bits(count, TERM_BITS, words, |sorted| {
+        for same in sorted.chunk_by(|a, b| (a ^ b) >> BLOCK_BITS == 0) {
+            postings.blocks.clear();
+            postings.blocks.extend(same.iter().map(|word| (word % (1 << BLOCK_BITS)) as u32));
+            postings.blocks.dedup();
+            push((same[0] >> BLOCK_BITS).into(), &postings);
+        }
+    });
+}
+
+fn add_sighting<K>(postings: &mut Postings, number: u32, sighting: &Sighting<K>) {
+    postings.blocks.push(number);
+    postings.lines.push(sighting.lines);
+    postings.seen = postings.seen.map(|seen| seen.hull(sighting.seen));
+}
+
+fn invert_ipv4(blocks: &[IndexedBlock], mut push: impl FnMut(Key, &Postings)) {
+    let all: Vec<(u32, &Sighting<u32>)> = numbered(blocks)
+        .flat_map(|(block, number)| block.ipv4.iter().map(move |one| (number, one)))
+        .collect();
+    let words = || all.iter().zip(0..).map(|((_, sighting), index)| u64::from(sighting.key) << 32 | index);
+    let mut postings = Postings::default();
+    sort_by_top_bits(all.len(), 32, words, |sorted| {
+        for same in sorted.chunk_by(|a, b| (a ^ b) >> 32 == 0) {
+            postings.clear();
+            for &word in same {
+                let (number, sighting) = all[word as u32 as usize];
+                add_sighting(&mut postings, number, sighting);
+            }
+            push((same[0] >> 32).into(), &postings);
+        }
+    });
+}
+
+fn invert_ipv6(blocks: &[IndexedBlock], mut push: impl FnMut(Key, &Postings)) {
+    let mut all: Vec<(Key, u32, &Sighting<Key>)> = numbered(blocks)
+        .flat_map(|(block, number)| block.ipv6.iter().map(move |one| (one.key, number, one)))
+        .collect();
+    all.sort_unstable_by_key(|&(key, number, _)| (key, number));
+    let mut postings = Postings::default();
+    for same in all.chunk_by(|a, b| a.0 == b.0) {
+        postings.clear();
+        same.iter().for_each(|&(_, number, sighting)| add_sighting(&mut postings, number, sighting));
+        push(same[0].0, &postings);
+    }
+}
+
+fn invert_owners(blocks: &[IndexedBlock], mut push: impl FnMut(Key, &Postings)) {
+    let mut all: Vec<(Key, u32)> = numbered(blocks)
+        .flat_map(|(block, number)| {
+            [(file_key(block.info.file.id), number), (source_key(block.info.file.source), number)]
+        })
+        .collect();
+    all.sort_unstable();
+    for same in all.chunk_by(|a, b| a.0 == b.0) {
+        push(
+            same[0].0,
+            &Postings { blocks: same.iter().map(|&(_, number)| number).collect(), ..Postings::default() },
+        );
+    }
+}

@@ -1,0 +1,191 @@
+//! Frames of keys and their postings.
+//!
+//! ```text
+//! gamma(entries)  rice width: 7 bits  rice(gap - 1) for each key but the first  entry...
+//! entry: gamma(postings)  [seen]  list                              up to 8 postings
+//!        gamma(postings)  [seen]  0 list  |  1 gamma(heap bytes)    more
+//! heap:  list  crc32
+//! ```
+
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use super::bits::{BitReader, BitWriter};
+use super::postings::{ListCodec, Postings};
+use crate::error::{Malformed, ensure};
+use crate::table::{Frame, Key, TableWriter};
+
+const ALWAYS_INLINE: u32 = 8;
+/// Some fifty postings in a segment of five million blocks, and more in a smaller one.
+const INLINE_BITS: usize = 1024;
+/// A lookup decodes the lists that lie before its own, so long runs stay out although they are small.
+const INLINE_POSTINGS: u32 = 1024;
+const FRAME_ENTRIES: usize = 256;
+const FRAME_PAYLOAD_BITS: usize = 5000;
+/// A merge holds at least one frame of each input, with its heap.
+const FRAME_HEAP_BYTES: usize = 128 << 10;
+
+/// Takes keys in rising order.
+pub struct EntryWriter {
+    pub table: TableWriter,
+    codec: ListCodec,
+    keys: Vec<Key>,
+    payload: BitWriter,
+    heap: Vec<u8>,
+    scratch: BitWriter,
+}
+
+impl EntryWriter {
+    pub fn new(table: TableWriter, codec: ListCodec) -> Self {
+        let (keys, payload, heap, scratch) = Default::default();
+        Self { table, codec, keys, payload, heap, scratch }
+    }
+
+    /// `postings` must not be empty.
+    #[inline]
+    pub fn push(&mut self, key: Key, postings: &Postings) {
+        let count = postings.blocks.len() as u32;
+        self.keys.push(key);
+        self.payload.put_gamma(count);
+        if self.codec.has_lines {
+            self.codec.write_seen(&mut self.payload, postings.seen);
+        }
+        if count <= ALWAYS_INLINE {
+            self.codec.write_list(&mut self.payload, postings);
+        } else {
+            self.push_long_list(key, postings);
+        }
+        if self.keys.len() == FRAME_ENTRIES
+            || self.payload.bits() >= FRAME_PAYLOAD_BITS
+            || self.heap.len() >= FRAME_HEAP_BYTES
+        {
+            self.end_frame();
+        }
+    }
+
+    fn push_long_list(&mut self, key: Key, postings: &Postings) {
+        self.scratch.clear();
+        self.codec.write_list(&mut self.scratch, postings);
+        let inline = self.scratch.bits() <= INLINE_BITS && postings.blocks.len() <= INLINE_POSTINGS as usize;
+        self.payload.put(u64::from(!inline), 1);
+        if inline {
+            return self.payload.append(&self.scratch);
+        }
+        let list = self.scratch.bytes();
+        self.payload.put_gamma(list.len() as u32 + 4);
+        self.heap.extend_from_slice(list);
+        self.heap.extend_from_slice(&list_checksum(key, list));
+    }
+
+    fn end_frame(&mut self) {
+        let (Some(&first), Some(&last)) = (self.keys.first(), self.keys.last()) else { return };
+        let gaps = || self.keys.windows(2).map(|pair| pair[1] - pair[0] - 1);
+        // The mean of the logarithms is not thrown by one wide gap, as the logarithm of the mean is. For
+        // evenly spread keys it lies about 0.8 below the best width.
+        let logarithms: usize = gaps().map(|gap| (gap | 1).ilog2() as usize).sum();
+        let width = (logarithms * 10 / (self.keys.len() - 1).max(1) + 13) / 10;
+        let width = width.min(127) as u32;
+        self.scratch.clear();
+        self.scratch.put_gamma(self.keys.len() as u32);
+        self.scratch.put(width.into(), 7);
+        gaps().for_each(|gap| self.scratch.put_rice(gap, width));
+        self.scratch.append(&self.payload);
+        self.table.push(first..=last, self.scratch.bytes(), &self.heap);
+        self.keys.clear();
+        self.payload.clear();
+        self.heap.clear();
+    }
+
+    pub fn finish(mut self) -> TableWriter {
+        self.end_frame();
+        self.table
+    }
+}
+
+fn list_checksum(key: Key, list: &[u8]) -> [u8; 4] {
+    let mut hasher = crc32fast::Hasher::new_with_initial(key as u32);
+    hasher.update(list);
+    hasher.finalize().to_le_bytes()
+}
+
+/// A list that is too long for its frame.
+#[derive(Clone, Debug)]
+pub struct HeapList {
+    key: Key,
+    count: u32,
+    /// Within the frame's heap.
+    pub bytes: Range<u64>,
+}
+
+impl HeapList {
+    pub fn read(&self, codec: &ListCodec, stored: &[u8], into: &mut Postings) -> Result<(), Malformed> {
+        let (list, checksum) = stored.split_last_chunk().ok_or(Malformed("a list is cut short"))?;
+        ensure(*checksum == list_checksum(self.key, list), "a list fails its checksum")?;
+        let mut bits = BitReader::new(list, 0);
+        codec.read_list(&mut bits, self.count, into);
+        ensure(!bits.overran(), "a list is cut short")
+    }
+}
+
+/// Walks the entries of one frame after another.
+#[derive(Default)]
+pub struct EntryReader {
+    body: Bytes,
+    keys: Vec<Key>,
+    next: usize,
+    position: usize,
+    heap_used: u64,
+    heap_bytes: u64,
+}
+
+impl EntryReader {
+    pub fn open(&mut self, frame: &Frame) -> Result<(), Malformed> {
+        let mut bits = BitReader::new(&frame.body, 0);
+        let (count, width) = (bits.take_gamma() as usize, bits.take(7) as u32);
+        ensure(count <= FRAME_ENTRIES, "a frame has too many entries")?;
+        let mut key = *frame.keys.start();
+        self.keys.clear();
+        self.keys.push(key);
+        for _ in 1..count {
+            let next = key.wrapping_add(bits.take_rice(width)).wrapping_add(1);
+            ensure(next > key, "keys are out of order")?;
+            key = next;
+            self.keys.push(key);
+        }
+        ensure(key == *frame.keys.end(), "a frame ends with the wrong key")?;
+        (self.body, self.position, self.next) = (frame.body.clone(), bits.position, 0);
+        (self.heap_used, self.heap_bytes) = (0, frame.heap.len());
+        Ok(())
+    }
+
+    /// The keys that have not been read.
+    #[inline]
+    pub fn keys(&self) -> &[Key] {
+        &self.keys[self.next..]
+    }
+
+    /// Adds the next entry to `into`, but for a list in the heap, which is left to the caller.
+    #[inline]
+    pub fn read(&mut self, codec: &ListCodec, into: &mut Postings) -> Result<Option<HeapList>, Malformed> {
+        let mut bits = BitReader::new(&self.body, self.position);
+        let count = bits.take_gamma();
+        ensure(count <= codec.blocks, "a list is longer than the segment")?;
+        if codec.has_lines {
+            into.seen = codec.read_seen(&mut bits).zip(into.seen).map(|(new, old)| new.hull(old));
+        }
+        let mut outside = None;
+        if count <= ALWAYS_INLINE || bits.take(1) == 0 {
+            ensure(count <= INLINE_POSTINGS, "a list is too long for its frame")?;
+            codec.read_list(&mut bits, count, into);
+        } else {
+            let start = self.heap_used;
+            self.heap_used += u64::from(bits.take_gamma());
+            ensure(self.heap_used <= self.heap_bytes, "a list lies outside its heap")?;
+            outside = Some(HeapList { key: self.keys[self.next], count, bytes: start..self.heap_used });
+        }
+        ensure(!bits.overran(), "a frame is cut short")?;
+        (self.position, self.next) = (bits.position, self.next + 1);
+        Ok(outside)
+    }
+}

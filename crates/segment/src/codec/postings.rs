@@ -1,0 +1,158 @@
+//! The blocks that hold one key, and for an address also how many lines and when.
+
+use spoor_model::{TimeRange, Timestamp};
+
+use super::bits::{BitReader, BitWriter};
+
+/// Logs keep time in one of these units, and dividing by it saves up to 30 bits.
+const TIME_UNITS: [u64; 4] = [1_000_000_000, 1_000_000, 1_000, 1];
+
+/// The times of the first and the last line.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Seen {
+    pub first: Timestamp,
+    pub last: Timestamp,
+}
+
+impl Seen {
+    pub const NEVER: Self = Self { first: Timestamp::MAX, last: Timestamp::MIN };
+
+    pub fn hull(self, other: Self) -> Self {
+        Self { first: self.first.min(other.first), last: self.last.max(other.last) }
+    }
+
+    pub fn range(self) -> TimeRange {
+        TimeRange { from: self.first, to: TimeRange::at(self.last).to }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Postings {
+    /// Rising.
+    pub blocks: Vec<u32>,
+    /// For each block, in tables of addresses.
+    pub lines: Vec<u32>,
+    /// None outside tables of addresses, and once a merge has dropped some of the lines.
+    pub seen: Option<Seen>,
+}
+
+impl Postings {
+    /// Ready to be added to.
+    pub fn clear(&mut self) {
+        self.blocks.clear();
+        self.lines.clear();
+        self.seen = Some(Seen::NEVER);
+    }
+}
+
+/// What the writer and the reader of a table both know, and so need not be stored with each list.
+#[derive(Clone, Copy, Debug)]
+pub struct ListCodec {
+    pub blocks: u32,
+    pub has_lines: bool,
+    /// A whole second, in nanoseconds. It is wider than a time because rounding down may leave the range.
+    origin: i128,
+    time_widths: [u32; 4],
+}
+
+impl ListCodec {
+    pub fn new(blocks: u32, span: TimeRange, has_lines: bool) -> Self {
+        let origin = i128::from(span.from.seconds()) * i128::from(TIME_UNITS[0]);
+        let length = (i128::from(span.to.0) - origin).max(0) as u128;
+        let time_widths = TIME_UNITS.map(|unit| u128::BITS - (length / u128::from(unit)).leading_zeros());
+        Self { blocks, has_lines, origin, time_widths }
+    }
+
+    /// The length is not written.
+    #[inline(always)]
+    pub fn write_list(&self, out: &mut BitWriter, postings: &Postings) {
+        match postings.blocks[..] {
+            [only] => out.put_below(only, self.blocks),
+            _ => write_between(out, &postings.blocks, 0, self.blocks),
+        }
+        if self.has_lines {
+            postings.lines.iter().for_each(|&lines| out.put_gamma(lines));
+        }
+    }
+
+    /// Appends `count` postings, which must be from 1 to the number of blocks. Any bits give a valid list.
+    #[inline(always)]
+    pub fn read_list(&self, bits: &mut BitReader<'_>, count: u32, into: &mut Postings) {
+        if count == 1 {
+            into.blocks.push(bits.take_below(self.blocks));
+        } else {
+            let start = into.blocks.len();
+            into.blocks.resize(start + count as usize, 0);
+            read_between(bits, &mut into.blocks[start..], 0, self.blocks);
+        }
+        if self.has_lines {
+            into.lines.extend((0..count).map(|_| bits.take_gamma()));
+        }
+    }
+
+    pub fn write_seen(&self, out: &mut BitWriter, seen: Option<Seen>) {
+        let offset = |time: Timestamp| u64::try_from(i128::from(time.0) - self.origin).ok();
+        let offsets = seen
+            .and_then(|seen| offset(seen.first).zip(offset(seen.last)))
+            .filter(|&(first, last)| first <= last && u128::from(last) >> self.time_widths[3] == 0);
+        let Some((first, last)) = offsets else { return out.put(0, 1) };
+        let divides = |unit: u64| first % unit == 0 && last % unit == 0;
+        let choice = TIME_UNITS.into_iter().position(divides).expect("one divides everything");
+        let (unit, width) = (TIME_UNITS[choice], self.time_widths[choice]);
+        if u128::from(last / unit) >> width != 0 {
+            return out.put(0, 1);
+        }
+        out.put(1 | (choice as u64) << 1 | u64::from(first != last) << 3, 4);
+        out.put_wide((first / unit).into(), width);
+        if first != last {
+            out.put_wide((last / unit).into(), width);
+        }
+    }
+
+    pub fn read_seen(&self, bits: &mut BitReader<'_>) -> Option<Seen> {
+        if bits.take(1) == 0 {
+            return None;
+        }
+        let (choice, differ) = (bits.take(2) as usize, bits.take(1) == 1);
+        let mut time = || {
+            let offset = bits.take_wide(self.time_widths[choice]) * u128::from(TIME_UNITS[choice]);
+            Timestamp((self.origin + offset as i128) as i64)
+        };
+        let first = time();
+        Some(Seen { first, last: if differ { time() } else { first } })
+    }
+}
+
+/// Binary interpolative coding: the middle number within the room that the others leave it, then each
+/// half. A file's blocks are neighbours and share most terms, and a full run costs no bits.
+fn write_between(out: &mut BitWriter, mut numbers: &[u32], mut low: u32, end: u32) {
+    while !numbers.is_empty() && end - low > numbers.len() as u32 {
+        let middle = numbers.len() / 2;
+        let number = numbers[middle];
+        out.put_below(number - low - middle as u32, end - low - numbers.len() as u32 + 1);
+        match middle {
+            0 => return,
+            1 => out.put_below(numbers[0] - low, number - low),
+            _ => write_between(out, &numbers[..middle], low, number),
+        }
+        (numbers, low) = (&numbers[middle + 1..], number + 1);
+    }
+}
+
+fn read_between(bits: &mut BitReader<'_>, mut numbers: &mut [u32], mut low: u32, end: u32) {
+    while !numbers.is_empty() {
+        let choices = end - low - numbers.len() as u32 + 1;
+        if choices == 1 {
+            return numbers.iter_mut().zip(low..).for_each(|(slot, number)| *slot = number);
+        }
+        let middle = numbers.len() / 2;
+        let number = low + middle as u32 + bits.take_below(choices);
+        numbers[middle] = number;
+        match middle {
+            0 => return,
+            1 => numbers[0] = low + bits.take_below(number - low),
+            _ => read_between(bits, &mut numbers[..middle], low, number),
+        }
+        (numbers, low) = (&mut numbers[middle + 1..], number + 1);
+    }
+}

@@ -1,0 +1,220 @@
+//! Decides what a merge leaves out, and cuts it into tasks.
+
+use std::ops::Range;
+
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use spoor_model::{Environment, FileId, SegmentMeta, Seq, SourceId, TimeRange, Timestamp};
+use spoor_store::Reader;
+
+use super::blocks::copy_blocks;
+use super::postings::merge_postings;
+use super::renumber::Renumbering;
+use super::{OpenInput, upload};
+use crate::codec::blocks::ZONE_BLOCKS;
+use crate::codec::postings::ListCodec;
+use crate::output::{Output, Written};
+use crate::table::{Key, Keys, Layout, PART_BYTES_MAX, Table, Tables};
+use crate::terms::{TERM_BITS, file_key, source_key};
+use crate::{BlockSet, Candidate, SegmentError, SegmentReader};
+
+/// The most blocks in a segment, some 30 TB of logs. A merge holds one whole list in memory.
+pub const MAX_BLOCKS: u32 = 1 << 25;
+/// Small inputs are read whole, in one request each, while they fit in this together.
+const HELD_BYTES_TOTAL: u64 = 192 << 20;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MergeInput {
+    pub meta: SegmentMeta,
+    /// Files whose blocks the output leaves out.
+    pub hidden: Vec<FileId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Work {
+    /// The output's numbers.
+    Blocks(Range<u32>),
+    Postings(Table, Keys),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Job {
+    work: Work,
+    /// Roughly what it reads, and into how many parts its table is cut in all.
+    bytes: u64,
+    shares: usize,
+}
+
+/// A merge, cut into tasks that may run on different machines, in any order and more than once.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MergePlan {
+    /// Oldest first, each with the blocks to leave out.
+    inputs: Vec<(SegmentMeta, BlockSet)>,
+    blocks: u32,
+    tasks: Vec<Vec<Job>>,
+    part_bytes: usize,
+    born: Seq,
+}
+
+impl MergePlan {
+    /// Leaves out hidden files, and for each of `expired` the source's blocks that end by that time.
+    ///
+    /// Reads only if there is something to leave out. Each task gets about `task_bytes` of the inputs'
+    /// index; inputs smaller than that in all make one task.
+    pub async fn new(
+        reader: &Reader,
+        mut inputs: Vec<MergeInput>,
+        expired: &[(SourceId, Timestamp)],
+        task_bytes: u64,
+        born: Seq,
+    ) -> Result<Self, SegmentError> {
+        inputs.sort_by_key(|input| (input.meta.time.to, input.meta.id));
+        let reads: Vec<_> = inputs.iter().map(|input| dropped_blocks(reader, input, expired)).collect();
+        let dropped = try_join_all(reads).await?;
+        let kept = |(meta, dropped): &(SegmentMeta, BlockSet)| u64::from(meta.blocks) - dropped.len() as u64;
+        let inputs = inputs.into_iter().map(|input| input.meta).zip(dropped);
+        let inputs: Vec<_> = inputs.filter(|input| kept(input) > 0).collect();
+        let blocks =
+            u32::try_from(inputs.iter().map(kept).sum::<u64>()).ok().filter(|&blocks| blocks <= MAX_BLOCKS);
+        let blocks = blocks
+            .ok_or_else(|| SegmentError::Write(format!("a segment holds at most {MAX_BLOCKS} blocks")))?;
+
+        let layouts: Vec<Layout> =
+            inputs.iter().map(|(meta, _)| Layout::decode(meta)).collect::<Result<_, _>>()?;
+        let task_bytes = task_bytes.max(1);
+        let part_bytes = task_bytes.saturating_mul(2).min(PART_BYTES_MAX as u64);
+        let tasks = into_tasks(jobs(&layouts, blocks, task_bytes, part_bytes), task_bytes);
+        Ok(Self { inputs, blocks, tasks, part_bytes: part_bytes as usize, born })
+    }
+
+    /// Zero if no block is left.
+    pub fn tasks(&self) -> usize {
+        self.tasks.len()
+    }
+
+    fn span(&self) -> TimeRange {
+        self.inputs.iter().fold(TimeRange::EMPTY, |span, (meta, _)| span.hull(meta.time))
+    }
+
+    /// Streams in under 1 GB and uploads to the reader's store under fresh names. It computes on the
+    /// calling task and yields every few milliseconds, so give it a runtime that serves no queries.
+    pub async fn run(
+        &self,
+        task: usize,
+        reader: &Reader,
+        environment: &Environment,
+    ) -> Result<Written, SegmentError> {
+        let (inputs, store) = (self.open_inputs(reader).await?, reader.store());
+        let mut output = Output::new(environment, self.born, self.part_bytes);
+        for Job { work, shares, .. } in &self.tasks[task] {
+            match work.clone() {
+                Work::Blocks(numbers) => {
+                    let blocks = output.blocks(numbers.start, *shares);
+                    copy_blocks(&inputs, numbers, blocks, store).await?;
+                }
+                Work::Postings(table, keys) => {
+                    let codec = ListCodec::new(self.blocks, self.span(), table.holds_addresses());
+                    merge_postings(&inputs, table, keys, output.postings(table, codec, *shares), store)
+                        .await?;
+                }
+            }
+            upload(store, output.take_objects()).await?;
+        }
+        let (written, objects) = output.finish();
+        upload(store, objects).await?;
+        Ok(written)
+    }
+
+    async fn open_inputs(&self, reader: &Reader) -> Result<Vec<OpenInput>, SegmentError> {
+        let held_bytes_max =
+            if self.tasks.len() == 1 { HELD_BYTES_TOTAL / self.inputs.len() as u64 } else { 0 };
+        let (mut first, mut opening) = (0, Vec::new());
+        for (meta, dropped) in &self.inputs {
+            let renumbering = Renumbering::new(first, meta.blocks, dropped);
+            first = renumbering.output.end;
+            let mut tables = Tables::new(reader.clone(), meta)?;
+            opening.push(async move {
+                tables.hold_if_within(held_bytes_max).await.map(|()| OpenInput { tables, renumbering })
+            });
+        }
+        try_join_all(opening).await
+    }
+
+    /// Takes one output of each task, in task order. None if no block is left.
+    pub fn finish(&self, outputs: Vec<Written>) -> Option<SegmentMeta> {
+        assert_eq!(outputs.len(), self.tasks.len(), "a merge needs the output of every task");
+        let level = self.inputs.iter().map(|(meta, _)| meta.level.saturating_add(1)).max()?;
+        Written::into_meta(outputs, self.blocks, self.span(), level)
+    }
+}
+
+async fn dropped_blocks(
+    reader: &Reader,
+    MergeInput { meta, hidden }: &MergeInput,
+    expired: &[(SourceId, Timestamp)],
+) -> Result<BlockSet, SegmentError> {
+    let segment = SegmentReader::new(reader.clone(), meta)?;
+    let applies =
+        |(source, by): &(SourceId, Timestamp)| meta.sources.contains(source) && *by > meta.time.from;
+    let (wholly, partly): (Vec<_>, Vec<_>) =
+        expired.iter().copied().filter(applies).partition(|(_, by)| *by >= meta.time.to);
+    let keys = |sources: &[(SourceId, Timestamp)]| {
+        sources.iter().map(|&(source, _)| source_key(source)).collect::<Vec<_>>()
+    };
+
+    let owners: Vec<Key> = hidden.iter().copied().map(file_key).chain(keys(&wholly)).collect();
+    let mut dropped = segment.owned_by(owners.into_iter()).await?;
+    let doubtful = segment.owned_by(keys(&partly).into_iter()).await?;
+    let drop_if_expired = |Candidate { number, info, .. }| {
+        let has_expired = partly.iter().any(|&(source, by)| source == info.file.source && info.time.to <= by);
+        dropped.extend(has_expired.then_some(number));
+    };
+    segment.each_block(&doubtful, drop_if_expired).await?;
+    Ok(dropped)
+}
+
+/// Each table in key order, cut into even ranges.
+fn jobs(inputs: &[Layout], blocks: u32, task_bytes: u64, part_bytes: u64) -> Vec<Job> {
+    let mut jobs = Vec::new();
+    for table in [Table::Blocks].into_iter().chain(Table::OF_POSTINGS) {
+        let bytes: u64 = inputs.iter().map(|layout| layout.table_bytes(table)).sum();
+        let cuts = bytes.div_ceil(task_bytes);
+        let mut add = |work, of: u64| {
+            let shares = (of * (bytes / of).div_ceil(part_bytes).max(1)) as usize;
+            jobs.push(Job { work, bytes: bytes / of, shares });
+        };
+        let key_bits = match table {
+            _ if cuts == 0 => continue,
+            Table::Blocks | Table::Zones => {
+                let step = (u64::from(blocks).div_ceil(cuts) as u32).next_multiple_of(ZONE_BLOCKS);
+                for first in (0..blocks).step_by(step as usize) {
+                    add(Work::Blocks(first..blocks.min(first + step)), blocks.div_ceil(step).into());
+                }
+                continue;
+            }
+            Table::Owners => u64::BITS,
+            Table::Terms | Table::Numbers => TERM_BITS,
+            Table::Ipv4 => u32::BITS,
+            Table::Ipv6 => Key::BITS,
+        };
+        let step = (Key::MAX >> (Key::BITS - key_bits)) / Key::from(cuts);
+        for cut in 0..Key::from(cuts) {
+            let last = if cut + 1 == cuts.into() { Key::MAX } else { (cut + 1) * step - 1 };
+            add(Work::Postings(table, cut * step..=last), cuts);
+        }
+    }
+    jobs
+}
+
+fn into_tasks(jobs: Vec<Job>, task_bytes: u64) -> Vec<Vec<Job>> {
+    let mut tasks: Vec<Vec<Job>> = Vec::new();
+    for job in jobs {
+        match tasks.last_mut() {
+            Some(task) if task.iter().chain([&job]).map(|job| job.bytes).sum::<u64>() <= task_bytes => {
+                task.push(job)
+            }
+            _ => tasks.push(vec![job]),
+        }
+    }
+    tasks
+}

@@ -1,0 +1,142 @@
+//! Where a build or one task of a merge writes, and how what they wrote becomes a segment.
+
+use std::collections::BTreeSet;
+use std::mem;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use spoor_model::{BlockInfo, Environment, ObjectId, SegmentMeta, Seq, SourceId, TimeRange};
+
+use crate::codec::blocks::{BlockWriter, Totals, ZONE_BLOCKS};
+use crate::codec::entries::EntryWriter;
+use crate::codec::postings::{ListCodec, Postings};
+use crate::table::{Key, Layout, Packer, Part, Table, TableWriter};
+use crate::terms::FILE_KEYS;
+
+/// What one task wrote.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Written {
+    objects: Vec<ObjectId>,
+    bytes: u64,
+    parts: [Vec<Part>; Table::COUNT],
+    totals: Totals,
+    sources: BTreeSet<SourceId>,
+    files: u64,
+}
+
+impl Written {
+    /// The tasks must come in key order for each table. None if there is no block.
+    pub(crate) fn into_meta(
+        tasks: Vec<Self>,
+        blocks: u32,
+        span: TimeRange,
+        level: u8,
+    ) -> Option<SegmentMeta> {
+        let mut all = Self::default();
+        for task in tasks {
+            let earlier = all.objects.len() as u32;
+            for (parts, more) in all.parts.iter_mut().zip(task.parts) {
+                parts.extend(more.into_iter().map(|part| Part { object: earlier + part.object, ..part }));
+            }
+            all.objects.extend(task.objects);
+            all.sources.extend(task.sources);
+            all.totals.add(task.totals);
+            all.bytes += task.bytes;
+            all.files += task.files;
+        }
+        if blocks <= ZONE_BLOCKS {
+            all.parts[Table::Zones as usize].clear();
+        }
+        Some(SegmentMeta {
+            id: *all.objects.first()?,
+            objects: all.objects,
+            time: all.totals.time,
+            sources: all.sources.into_iter().collect(),
+            files: all.files,
+            blocks,
+            records: all.totals.records,
+            log_bytes: all.totals.log_bytes,
+            compressed_bytes: all.totals.compressed_bytes,
+            index_bytes: all.bytes,
+            level,
+            layout: Layout { span, parts: all.parts }.encode(),
+        })
+    }
+}
+
+pub struct Output {
+    packer: Packer,
+    written: Written,
+}
+
+impl Output {
+    pub fn new(environment: &Environment, born: Seq, part_bytes: usize) -> Self {
+        Self { packer: Packer::new(environment, born, part_bytes), written: Written::default() }
+    }
+
+    /// `shares` is how many parts the whole table is expected to have.
+    pub fn postings(&mut self, table: Table, codec: ListCodec, shares: usize) -> PostingsOutput<'_> {
+        PostingsOutput {
+            output: self,
+            table,
+            entries: EntryWriter::new(TableWriter::new(table, shares), codec),
+        }
+    }
+
+    pub fn blocks(&mut self, first: u32, shares: usize) -> BlocksOutput<'_> {
+        BlocksOutput {
+            output: self,
+            blocks: BlockWriter::new(TableWriter::new(Table::Blocks, shares), first),
+        }
+    }
+
+    /// The objects that are complete, to be uploaded.
+    pub fn take_objects(&mut self) -> Vec<(ObjectId, Bytes)> {
+        mem::take(&mut self.packer.closed)
+    }
+
+    /// Also gives the objects that were not taken.
+    pub fn finish(mut self) -> (Written, Vec<(ObjectId, Bytes)>) {
+        self.packer.close();
+        let Packer { ids, bytes, parts, closed, .. } = self.packer;
+        (Written { objects: ids, bytes, parts, ..self.written }, closed)
+    }
+}
+
+pub struct PostingsOutput<'a> {
+    pub output: &'a mut Output,
+    table: Table,
+    entries: EntryWriter,
+}
+
+impl PostingsOutput<'_> {
+    #[inline]
+    pub fn push(&mut self, key: Key, postings: &Postings) {
+        self.output.written.files += u64::from(self.table == Table::Owners && FILE_KEYS.contains(&key));
+        self.entries.push(key, postings);
+        self.output.packer.pack_if_full(&mut self.entries.table);
+    }
+
+    pub fn finish(self) {
+        self.output.packer.pack(&mut self.entries.finish());
+    }
+}
+
+pub struct BlocksOutput<'a> {
+    pub output: &'a mut Output,
+    blocks: BlockWriter,
+}
+
+impl BlocksOutput<'_> {
+    pub fn push(&mut self, info: BlockInfo, sidecar: &[u8]) {
+        self.blocks.push(info, sidecar);
+        self.output.packer.pack_if_full(&mut self.blocks.table);
+    }
+
+    pub fn finish(self) {
+        let mut done = self.blocks.finish();
+        done.tables.iter_mut().for_each(|table| self.output.packer.pack(table));
+        self.output.written.totals.add(done.totals);
+        self.output.written.sources.extend(done.sources);
+    }
+}

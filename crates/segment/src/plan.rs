@@ -1,0 +1,206 @@
+//! Turns a filter into the lookups that a block must pass to be worth reading.
+
+use std::cmp::Reverse;
+
+use serde::{Deserialize, Serialize};
+use spoor_query::text::{Network, Number};
+use spoor_query::{Comparison, Edge, Expr, Leaf, Required, Test};
+
+use crate::table::{Key, Keys};
+use crate::terms::numbers::comparison_need;
+use crate::terms::require::literal_need;
+
+/// Beyond the rarest few, the conditions of a conjunction cost requests and rule out little.
+const CONJUNCTS_MAX: usize = 12;
+/// With this few candidates, reading them is quicker than a second round of lookups. The terms of one
+/// indicator mostly stand in the same blocks, so a second round seldom helps it.
+const FEW_FOR_ONE_LEAF: usize = 32;
+const FEW_FOR_SEVERAL_LEAVES: usize = 3;
+
+/// What to ask of the index for one filter.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Plan {
+    pub(crate) need: Need,
+    pub(crate) few: usize,
+}
+
+impl Plan {
+    pub fn new(filter: &Expr) -> Self {
+        let few = if matches!(filter, Expr::Leaf(_)) { FEW_FOR_ONE_LEAF } else { FEW_FOR_SEVERAL_LEAVES };
+        Self { need: need_of(filter, false), few }
+    }
+
+    /// The index rules out no block for it.
+    pub fn must_scan(&self) -> bool {
+        self.need == Need::Anything
+    }
+
+    pub fn describe(&self) -> String {
+        match self.need {
+            Need::Anything => "every block: nothing in the filter is in the index".to_owned(),
+            _ => format!("blocks with {}", self.need.describe()),
+        }
+    }
+}
+
+/// A guess at how few blocks a lookup gives, from the shape of its text. Greater is rarer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Rarity {
+    Numbers,
+    Fragment,
+    Word { bytes: u8 },
+    Network,
+    Chain { tokens: u8 },
+    Address,
+    Identifier { variety: u8 },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Lookup {
+    Term(u64),
+    Numbers(Key, Key),
+    Network(Network),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Need {
+    Anything,
+    Lookup(Lookup, Rarity),
+    /// The rarest first.
+    All(Vec<Need>),
+    /// No block at all, if empty.
+    Any(Vec<Need>),
+}
+
+impl Need {
+    pub fn term(term: u64, rarity: Rarity) -> Self {
+        Self::Lookup(Lookup::Term(term), rarity)
+    }
+
+    pub fn numbers(keys: Keys) -> Self {
+        Self::Lookup(Lookup::Numbers(*keys.start(), *keys.end()), Rarity::Numbers)
+    }
+
+    pub fn network(network: Network) -> Self {
+        Self::Lookup(
+            Lookup::Network(network),
+            if network.is_single() { Rarity::Address } else { Rarity::Network },
+        )
+    }
+
+    pub fn all(needs: impl IntoIterator<Item = Self>) -> Self {
+        let mut flat = Vec::new();
+        for need in needs {
+            match need {
+                Self::Anything => {}
+                Self::All(inner) => flat.extend(inner),
+                other => flat.push(other),
+            }
+        }
+        flat.sort_by_cached_key(|need| Reverse(need.rarity()));
+        flat.dedup();
+        flat.truncate(CONJUNCTS_MAX);
+        match flat.len() {
+            0 => Self::Anything,
+            1 => flat.remove(0),
+            _ => Self::All(flat),
+        }
+    }
+
+    pub fn any(needs: impl IntoIterator<Item = Self>) -> Self {
+        let mut flat = Vec::new();
+        for need in needs {
+            match need {
+                Self::Anything => return Self::Anything,
+                Self::Any(inner) => flat.extend(inner),
+                other => flat.push(other),
+            }
+        }
+        if flat.len() == 1 { flat.remove(0) } else { Self::Any(flat) }
+    }
+
+    fn rarity(&self) -> Rarity {
+        match self {
+            Self::Anything => Rarity::Numbers,
+            Self::Lookup(_, rarity) => *rarity,
+            Self::All(needs) => needs[0].rarity(),
+            Self::Any(needs) => {
+                needs.iter().map(Self::rarity).min().unwrap_or(Rarity::Identifier { variety: u8::MAX })
+            }
+        }
+    }
+
+    /// With `rarest_only`, a conjunction gives just its first member, unless none is likely to be rare.
+    pub fn lookups<'a>(&'a self, rarest_only: bool, into: &mut Vec<&'a Lookup>) {
+        match self {
+            Self::Anything => {}
+            Self::Lookup(lookup, _) => into.push(lookup),
+            Self::All(needs) if rarest_only && self.rarity() > Rarity::Fragment => {
+                needs[0].lookups(true, into)
+            }
+            Self::All(needs) | Self::Any(needs) => {
+                needs.iter().for_each(|need| need.lookups(rarest_only, into))
+            }
+        }
+    }
+
+    fn describe(&self) -> String {
+        let list = |needs: &[Self], joiner: &str| {
+            let names: Vec<String> = needs.iter().map(Self::describe).collect();
+            let counted = names.chunk_by(|a, b| a == b).map(|same| match same.len() {
+                1 => same[0].clone(),
+                count => format!("{count} × {}", same[0]),
+            });
+            format!("({})", counted.collect::<Vec<_>>().join(joiner))
+        };
+        match self {
+            Self::Anything => "anything".to_owned(),
+            Self::Lookup(Lookup::Network(network), _) => network.to_string(),
+            Self::Lookup(_, Rarity::Numbers) => "number range".to_owned(),
+            Self::Lookup(_, Rarity::Fragment) => "word fragment".to_owned(),
+            Self::Lookup(_, Rarity::Chain { tokens }) => format!("name of {tokens} words"),
+            Self::Lookup(_, Rarity::Identifier { .. }) => "identifier".to_owned(),
+            Self::Lookup(..) => "word".to_owned(),
+            Self::All(needs) => list(needs, " and "),
+            Self::Any(needs) => list(needs, " or "),
+        }
+    }
+}
+
+fn need_of(filter: &Expr, negated: bool) -> Need {
+    let each = |terms: &[Expr]| terms.iter().map(|term| need_of(term, negated)).collect::<Vec<_>>();
+    match (filter, negated) {
+        (Expr::And(terms), false) | (Expr::Or(terms), true) => Need::all(each(terms)),
+        (Expr::Or(terms), false) | (Expr::And(terms), true) => Need::any(each(terms)),
+        (Expr::Not(inner), _) => need_of(inner, !negated),
+        (Expr::Leaf(leaf), false) => leaf_need(leaf),
+        // That one line of a block holds a term says nothing of its other lines.
+        (Expr::Leaf(_), true) => Need::Anything,
+    }
+}
+
+fn leaf_need(Leaf { field, test }: &Leaf) -> Need {
+    let comparison = match test {
+        Test::Compare(comparison, number) => Some((*comparison, *number)),
+        // Short numbers are not terms, so this is all that prunes `EventID=1102`.
+        Test::Pattern(pattern) if pattern.start == Edge::Value && pattern.end == Edge::Value => pattern
+            .as_literal()
+            .and_then(|text| Number::parse(text.as_bytes()))
+            .map(|number| (Comparison::Equal, number)),
+        _ => None,
+    };
+    let numbers = field
+        .as_ref()
+        .zip(comparison)
+        .map(|(field, (how, number))| comparison_need(field.as_str(), how, number));
+    Need::all([text_need(&test.required())].into_iter().chain(numbers))
+}
+
+fn text_need(required: &Required) -> Need {
+    match required {
+        Required::All(each) => Need::all(each.iter().map(text_need)),
+        Required::Any(each) => Need::any(each.iter().map(text_need)),
+        Required::Literal(literal) => literal_need(&literal.text, [literal.starts_word, literal.ends_word]),
+        Required::Network(network) => Need::network(*network),
+    }
+}

@@ -1,0 +1,161 @@
+//! From block numbers to what is needed to read those blocks.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use spoor_model::{BlockInfo, FileRef, TimeRange};
+use spoor_store::Reader;
+
+use super::{Scope, SegmentReader};
+use crate::codec::blocks::{Totals, ZONE_BLOCKS, read_blocks, read_zones};
+use crate::error::{Malformed, ensure};
+use crate::table::{Extent, Fetcher, Key, Keys, Table};
+use crate::{BlockSet, SegmentError};
+
+/// From this many blocks, a round trip to the zones is worth what it may save of the block table.
+const ZONES_FIRST_MIN: usize = 1024;
+
+/// A block that may hold a match, and all that is needed to read it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Candidate {
+    /// Its place in the segment.
+    pub number: u32,
+    pub info: BlockInfo,
+    pub sidecar: Sidecar,
+}
+
+/// Where a block's sidecar is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sidecar {
+    pub(crate) extent: Extent,
+    pub(crate) checksum: u32,
+}
+
+impl Sidecar {
+    pub fn bytes(&self) -> u64 {
+        self.extent.len()
+    }
+
+    /// One checked request, or none if the block has no sidecar.
+    pub async fn read(&self, reader: &Reader) -> Result<Bytes, SegmentError> {
+        Ok(Self::read_all(reader, &[self]).await?.remove(0))
+    }
+
+    /// As `read` for each, in order, with neighbours sharing requests.
+    pub async fn read_all(reader: &Reader, sidecars: &[&Sidecar]) -> Result<Vec<Bytes>, SegmentError> {
+        let mut order: Vec<usize> = (0..sidecars.len()).filter(|&at| sidecars[at].bytes() > 0).collect();
+        order.sort_unstable_by_key(|&at| (sidecars[at].extent.object, sidecars[at].extent.range.start));
+        let extents: Vec<Extent> = order.iter().map(|&at| sidecars[at].extent.clone()).collect();
+        let mut all = vec![Bytes::new(); sidecars.len()];
+        let keep = |index: usize, bytes: Bytes| {
+            sidecars[order[index]].check(&bytes)?;
+            all[order[index]] = bytes;
+            Ok(())
+        };
+        Fetcher::new(reader.clone()).read_each(&extents, keep).await?;
+        Ok(all)
+    }
+
+    pub(crate) fn check(&self, bytes: &[u8]) -> Result<(), Malformed> {
+        ensure(crc32fast::hash(bytes) == self.checksum, "a sidecar fails its checksum")
+    }
+}
+
+/// Some candidates that are neighbours in the block table.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Zone {
+    /// At most 256.
+    pub blocks: BlockSet,
+    /// Covers every one of them.
+    pub time: TimeRange,
+    /// Estimates, from the zone's average block.
+    pub log_bytes: u64,
+    pub compressed_bytes: u64,
+}
+
+fn key_ranges(numbers: &BlockSet) -> Vec<Keys> {
+    numbers.runs().into_iter().map(|run| Key::from(run.start)..=Key::from(run.end - 1)).collect()
+}
+
+impl SegmentReader {
+    /// Those of the blocks that are in scope, newest first (by `time.to`): one round trip.
+    ///
+    /// Memory follows the set, so cut a set of many thousands with `zones` first.
+    pub async fn blocks(&self, blocks: &BlockSet, scope: &Scope) -> Result<Vec<Candidate>, SegmentError> {
+        let narrowed;
+        let blocks = if blocks.len() >= ZONES_FIRST_MIN && !scope.time.covers(self.tables.meta.time) {
+            narrowed =
+                BlockSet::union_of(self.zones(blocks, scope).await?.into_iter().map(|zone| zone.blocks));
+            &narrowed
+        } else {
+            blocks
+        };
+        let (mut found, in_scope) = (Vec::new(), scope.filter());
+        self.each_block(blocks, |block| found.extend(in_scope(&block.info).then_some(block))).await?;
+        found.sort_unstable_by_key(|block| Reverse((block.info.time.to, block.number)));
+        Ok(found)
+    }
+
+    /// In no set order.
+    pub(crate) async fn each_block(
+        &self,
+        blocks: &BlockSet,
+        mut visit: impl FnMut(Candidate),
+    ) -> Result<(), SegmentError> {
+        let (ranges, mut visited) = (key_ranges(blocks), 0);
+        let found = self.tables.find(Table::Blocks, &ranges, |frame, indices| {
+            let wanted = |block: &Candidate| {
+                ranges[indices.clone()].iter().any(|keys| keys.contains(&block.number.into()))
+            };
+            visited += read_blocks(frame)?.into_iter().filter(wanted).map(&mut visit).count();
+            Ok(())
+        });
+        found.await?;
+        ensure(visited == blocks.len(), "a block is missing")
+            .map_err(|malformed| malformed.of(self.tables.meta.id))
+    }
+
+    /// Cuts a set into pieces, newest first (by `time.to`), without those outside the scope's time.
+    /// One request of 30 bytes per 256 blocks, or none in a small segment.
+    pub async fn zones(&self, blocks: &BlockSet, scope: &Scope) -> Result<Vec<Zone>, SegmentError> {
+        let meta = &self.tables.meta;
+        let wanted: BlockSet = blocks.iter().map(|number| number / ZONE_BLOCKS).collect();
+        let mut totals = BTreeMap::new();
+        if meta.blocks <= ZONE_BLOCKS {
+            let (time, records) = (meta.time, meta.records);
+            totals.insert(
+                0,
+                Totals { time, records, log_bytes: meta.log_bytes, compressed_bytes: meta.compressed_bytes },
+            );
+        } else {
+            let keep = |frame: &_, _| read_zones(frame).map(|zones| totals.extend(zones));
+            self.tables.find(Table::Zones, &key_ranges(&wanted), keep).await?;
+        }
+
+        let mut zones = Vec::new();
+        for index in wanted.iter() {
+            let numbers = index * ZONE_BLOCKS..meta.blocks.min((index + 1).saturating_mul(ZONE_BLOCKS));
+            let whole = totals.get(&index).filter(|_| !numbers.is_empty());
+            let whole = whole.ok_or_else(|| Malformed("a zone is missing").of(meta.id))?;
+            if scope.time.overlaps(whole.time) {
+                let blocks: BlockSet = blocks.within(numbers.clone()).collect();
+                let share = |total: u64| total.saturating_mul(blocks.len() as u64) / numbers.len() as u64;
+                let (log_bytes, compressed_bytes) = (share(whole.log_bytes), share(whole.compressed_bytes));
+                zones.push(Zone { blocks, time: whole.time, log_bytes, compressed_bytes });
+            }
+        }
+        zones.sort_by_key(|zone| Reverse(zone.time.to));
+        Ok(zones)
+    }
+
+    /// Every file with a block here, each once.
+    pub async fn files(&self) -> Result<Vec<Arc<FileRef>>, SegmentError> {
+        let mut files = BTreeMap::new();
+        let keep = |block: Candidate| drop(files.insert(block.info.file.id, block.info.file));
+        self.each_block(&(0..self.tables.meta.blocks).into(), keep).await?;
+        Ok(files.into_values().collect())
+    }
+}

@@ -1,0 +1,198 @@
+//! Counts, and first and last sightings, of addresses from the index.
+
+use foldhash::HashMap;
+use futures::future::{try_join, try_join_all};
+use serde::{Deserialize, Serialize};
+use spoor_model::{SourceId, TimeRange, Timestamp};
+use spoor_query::text::Address;
+
+use super::{Candidate, Scope, SegmentReader};
+use crate::codec::blocks::ZONE_BLOCKS;
+use crate::codec::postings::Postings;
+use crate::table::Table;
+use crate::terms::SOURCE_KEYS;
+use crate::terms::addresses::{address_key, key_address};
+use crate::{BlockSet, SegmentError};
+
+/// What the index alone knows of the lines in scope that hold one address.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sightings {
+    /// Exact, for all blocks but `unread`.
+    pub lines: u64,
+    /// From the first to just after the last of those lines. None if there are none, or if `unread` is
+    /// sure to hold an earlier and a later one.
+    pub seen: Option<TimeRange>,
+    /// Of those lines, sorted.
+    pub sources: Vec<SourceId>,
+    /// Blocks left out of the above, which the caller must read and add: those that straddle a time
+    /// bound, and the few that may hold the first or last line when the scope cuts some lines off.
+    pub unread: Vec<Candidate>,
+}
+
+/// One address's postings, narrowed step by step.
+struct Tally {
+    /// Block numbers and their lines.
+    counted: Vec<(u32, u32)>,
+    /// Known while no line has been left out.
+    seen: Option<TimeRange>,
+    /// No line lies outside the scope's time.
+    within_time: bool,
+    /// Blocks that the time of their zone does not settle.
+    doubtful: Vec<(u32, u32)>,
+    unread: Vec<Candidate>,
+}
+
+impl SegmentReader {
+    /// For `ADDRESS | count`: the exact number of lines in scope that hold the address anywhere, but for
+    /// those in the returned blocks, which straddle a time bound and must be read.
+    pub async fn count_address(
+        &self,
+        address: Address,
+        scope: &Scope,
+    ) -> Result<(u64, Vec<Candidate>), SegmentError> {
+        let tally = self.tally(&[address], scope, false).await?.remove(&address);
+        Ok(tally.map(|tally| (lines(&tally.counted), tally.unread)).unwrap_or_default())
+    }
+
+    /// For sweeps: one answer per address, sharing page reads.
+    pub async fn sightings(
+        &self,
+        addresses: &[Address],
+        scope: &Scope,
+    ) -> Result<Vec<Sightings>, SegmentError> {
+        let tallies = self.tally(addresses, scope, true).await?;
+        let sources = if tallies.is_empty() { Vec::new() } else { self.blocks_by_source().await? };
+        let sightings = |tally: &Tally| {
+            let counted: BlockSet = tally.counted.iter().map(|&(number, _)| number).collect();
+            let sources = sources.iter().filter(|(_, blocks)| !blocks.intersection(&counted).is_empty());
+            Sightings {
+                lines: lines(&tally.counted),
+                seen: tally.seen,
+                sources: sources.map(|&(source, _)| source).collect(),
+                unread: tally.unread.clone(),
+            }
+        };
+        Ok(addresses.iter().map(|address| tallies.get(address).map(sightings).unwrap_or_default()).collect())
+    }
+
+    async fn blocks_by_source(&self) -> Result<Vec<(SourceId, BlockSet)>, SegmentError> {
+        if let [only] = self.tables.meta.sources[..] {
+            return Ok(vec![(only, (0..self.tables.meta.blocks).into())]);
+        }
+        let mut sources = Vec::new();
+        let add = |key, postings: &Postings| {
+            sources.push((SourceId(key as u32), postings.blocks.iter().copied().collect()))
+        };
+        self.postings(Table::Owners, vec![SOURCE_KEYS], |_| true, add).await?;
+        sources.sort_unstable_by_key(|&(source, _)| source);
+        Ok(sources)
+    }
+
+    /// Has an entry for each address that may have a line in scope.
+    async fn tally(
+        &self,
+        addresses: &[Address],
+        scope: &Scope,
+        with_times: bool,
+    ) -> Result<HashMap<Address, Tally>, SegmentError> {
+        if self.is_outside(scope) {
+            return Ok(HashMap::default());
+        }
+        let reads =
+            try_join_all([Table::Ipv4, Table::Ipv6].map(|table| self.tally_table(table, addresses, scope)));
+        let (tables, excluded) = try_join(reads, self.excluded(scope)).await?;
+        let mut tallies: HashMap<Address, Tally> = tables.into_iter().flatten().collect();
+        tallies.retain(|_, tally| {
+            let before = tally.counted.len();
+            tally.counted.retain(|&(number, _)| !excluded.contains(number));
+            tally.seen = tally.seen.filter(|_| tally.counted.len() == before && tally.within_time);
+            !tally.counted.is_empty()
+        });
+        let unsettled = |tally: &&mut Tally| !tally.within_time || with_times && tally.seen.is_none();
+        self.settle_by_time(tallies.values_mut().filter(unsettled).collect(), scope.time, with_times).await?;
+        Ok(tallies)
+    }
+
+    async fn tally_table(
+        &self,
+        table: Table,
+        addresses: &[Address],
+        scope: &Scope,
+    ) -> Result<Vec<(Address, Tally)>, SegmentError> {
+        let keys = addresses.iter().copied().map(address_key).filter(|(of, _)| *of == table);
+        let keys = keys.map(|(_, key)| key..=key).collect();
+        let mut tallies = Vec::new();
+        let add = |key, postings: &Postings| {
+            let seen = postings.seen.map(|seen| seen.range());
+            let bounds = seen.unwrap_or(self.tables.meta.time);
+            if scope.time.overlaps(bounds) {
+                let counted = postings.blocks.iter().copied().zip(postings.lines.iter().copied()).collect();
+                let within_time = scope.time.covers(bounds);
+                let tally = Tally { counted, seen, within_time, doubtful: Vec::new(), unread: Vec::new() };
+                tallies.push((key_address(table, key), tally));
+            }
+        };
+        self.postings(table, keys, |_| true, add).await?;
+        Ok(tallies)
+    }
+
+    /// Sorts blocks by the time of their zones, and then those that are left by their own.
+    async fn settle_by_time(
+        &self,
+        mut tallies: Vec<&mut Tally>,
+        time: TimeRange,
+        with_times: bool,
+    ) -> Result<(), SegmentError> {
+        let numbers =
+            |postings: &[(u32, u32)]| postings.iter().map(|&(number, _)| number).collect::<BlockSet>();
+        let all = BlockSet::union_of(tallies.iter().map(|tally| numbers(&tally.counted)));
+        let zones = self.zones(&all, &Scope { time, ..Scope::ALL }).await?;
+        let zone_times: HashMap<u32, TimeRange> = zones
+            .iter()
+            .filter_map(|zone| Some((zone.blocks.iter().next()? / ZONE_BLOCKS, zone.time)))
+            .collect();
+        for tally in &mut tallies {
+            let time_of = |number: u32| zone_times.get(&(number / ZONE_BLOCKS)).copied();
+            (tally.counted, tally.doubtful) = sort_out(&tally.counted, time_of, time, with_times);
+        }
+
+        let doubtful = BlockSet::union_of(tallies.iter().map(|tally| numbers(&tally.doubtful)));
+        let mut blocks: HashMap<u32, Candidate> = HashMap::default();
+        self.each_block(&doubtful, |block| drop(blocks.insert(block.number, block))).await?;
+        for tally in tallies {
+            let time_of = |number: u32| blocks.get(&number).map(|block| block.info.time);
+            let (counted, unread) = sort_out(&tally.doubtful, time_of, time, with_times);
+            tally.counted.extend(counted);
+            tally.unread = unread.iter().map(|(number, _)| blocks[number].clone()).collect();
+        }
+        Ok(())
+    }
+}
+
+fn lines(postings: &[(u32, u32)]) -> u64 {
+    postings.iter().map(|&(_, lines)| u64::from(lines)).sum()
+}
+
+/// Drops the postings outside `time`, and parts those that can simply be counted from those that need a
+/// closer look: they straddle a bound or, `with_times`, may hold the first or the last line.
+fn sort_out(
+    postings: &[(u32, u32)],
+    time_of: impl Fn(u32) -> Option<TimeRange>,
+    time: TimeRange,
+    with_times: bool,
+) -> (Vec<(u32, u32)>, Vec<(u32, u32)>) {
+    let overlapping = || {
+        let timed = postings.iter().filter_map(|&posting| Some((posting, time_of(posting.0)?)));
+        timed.filter(|(_, range)| time.overlaps(*range))
+    };
+    // Some line in scope is before `first_by`, and some line is at or after `last_from`.
+    let inside = overlapping().map(|(_, range)| range).filter(|&range| time.covers(range));
+    let (first_by, last_from) = inside
+        .fold((Timestamp::MAX, Timestamp::MIN), |(by, from), range| (by.min(range.to), from.max(range.from)));
+    let (mut counted, mut doubtful) = (Vec::new(), Vec::new());
+    for (posting, range) in overlapping() {
+        let may_be_extreme = with_times && (range.from < first_by || range.to > last_from);
+        if time.covers(range) && !may_be_extreme { &mut counted } else { &mut doubtful }.push(posting);
+    }
+    (counted, doubtful)
+}

@@ -1,0 +1,125 @@
+//! Reads ranges of a segment's objects in as few requests as pays.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use spoor_model::{ObjectId, ObjectKind, SegmentId};
+use spoor_store::{Reader, object_path};
+
+use crate::SegmentError;
+use crate::error::Malformed;
+
+const REQUESTS_IN_FLIGHT: usize = 64;
+const BYTES_IN_FLIGHT: u64 = 128 << 20;
+/// A connection moves this in about the time of two round trips; beyond it, two connections are quicker.
+const REQUEST_BYTES_MAX: u64 = 4 << 20;
+/// Bytes read only to save a request. While all requests fly at once, saving one saves no waiting.
+const GAP_BYTES_FEW: u64 = 16 << 10;
+const GAP_BYTES_MANY: u64 = 256 << 10;
+
+/// Some bytes of one of a segment's objects.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    pub segment: SegmentId,
+    pub object: ObjectId,
+    pub range: Range<u64>,
+}
+
+impl Extent {
+    pub fn len(&self) -> u64 {
+        self.range.end - self.range.start
+    }
+
+    /// `within` counts from this extent's start.
+    pub fn slice(&self, within: Range<u64>) -> Self {
+        Self { range: self.range.start + within.start..self.range.start + within.end, ..*self }
+    }
+
+    /// The part of `bytes`, which were read for this extent, that `inner` names.
+    pub fn cut<'a>(&self, bytes: &'a [u8], inner: &Self) -> &'a [u8] {
+        &bytes[(inner.range.start - self.range.start) as usize..][..inner.len() as usize]
+    }
+}
+
+#[derive(Clone)]
+pub struct Fetcher {
+    reader: Reader,
+    /// An object that was read whole.
+    held: Option<(ObjectId, Bytes)>,
+}
+
+impl Fetcher {
+    pub fn new(reader: Reader) -> Self {
+        Self { reader, held: None }
+    }
+
+    /// Answers all later reads of this extent's object from memory. The extent must be all of it.
+    pub async fn hold(&mut self, whole: &Extent) -> Result<(), SegmentError> {
+        self.held = Some((whole.object, self.read(whole).await?));
+        Ok(())
+    }
+
+    pub async fn read(&self, extent: &Extent) -> Result<Bytes, SegmentError> {
+        let bytes = match &self.held {
+            Some((object, bytes)) if *object == extent.object => {
+                let clamp = |offset: u64| (offset as usize).min(bytes.len());
+                bytes.slice(clamp(extent.range.start)..clamp(extent.range.end))
+            }
+            _ => {
+                let path = object_path(&extent.object.key(ObjectKind::Segment));
+                self.reader.range(&path, extent.range.clone(), None).await?
+            }
+        };
+        if bytes.len() as u64 == extent.len() {
+            Ok(bytes)
+        } else {
+            Err(Malformed("an object is cut short").of(extent.segment))
+        }
+    }
+
+    /// Gives `visit` each extent's index and bytes, in no set order. Neighbours in the slice that are also
+    /// near each other in an object share a request.
+    pub async fn read_each(
+        &self,
+        extents: &[Extent],
+        mut visit: impl FnMut(usize, Bytes) -> Result<(), Malformed>,
+    ) -> Result<(), SegmentError> {
+        let requests = coalesce(extents);
+        let largest = requests.iter().map(|(request, _)| request.len()).max().unwrap_or(0);
+        let in_flight = ((BYTES_IN_FLIGHT / largest.max(1)) as usize).clamp(1, REQUESTS_IN_FLIGHT);
+        let mut replies = stream::iter(requests)
+            .map(|(request, members)| async move {
+                self.read(&request).await.map(|bytes| (request, members, bytes))
+            })
+            .buffer_unordered(in_flight);
+        while let Some((request, members, bytes)) = replies.try_next().await? {
+            for index in members {
+                let member = bytes.slice_ref(request.cut(&bytes, &extents[index]));
+                visit(index, member).map_err(|malformed| malformed.of(request.segment))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Each request, and the indices of the extents that it covers.
+fn coalesce(extents: &[Extent]) -> Vec<(Extent, Range<usize>)> {
+    let gap = if extents.len() > REQUESTS_IN_FLIGHT { GAP_BYTES_MANY } else { GAP_BYTES_FEW };
+    let mut requests: Vec<(Extent, Range<usize>)> = Vec::new();
+    for (index, extent) in extents.iter().enumerate() {
+        match requests.last_mut() {
+            Some((request, members))
+                if request.object == extent.object
+                    && (request.range.start..=request.range.end + gap).contains(&extent.range.start)
+                    && extent.range.end - request.range.start <= REQUEST_BYTES_MAX =>
+            {
+                request.range.end = request.range.end.max(extent.range.end);
+                members.end += 1;
+            }
+            _ => requests.push((extent.clone(), index..index + 1)),
+        }
+    }
+    requests
+}

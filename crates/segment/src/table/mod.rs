@@ -1,0 +1,51 @@
+//! How a segment is stored: as tables of frames in key order, placed so that a key's frame is one range
+//! request away. What a frame holds is the business of `codec`.
+
+mod fetch;
+mod frames;
+mod layout;
+mod placement;
+mod reader;
+mod writer;
+
+pub use fetch::{Extent, Fetcher};
+pub use frames::Frame;
+pub use layout::{Layout, Part};
+pub use reader::{Scan, Tables};
+use serde::{Deserialize, Serialize};
+pub use writer::{PART_BYTES_MAX, Packer, TableWriter};
+
+pub type Key = u128;
+pub type Keys = std::ops::RangeInclusive<Key>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Table {
+    /// By block number.
+    Blocks,
+    /// By block number, divided by 256.
+    Zones,
+    /// The blocks of each file and of each source.
+    Owners,
+    Terms,
+    Numbers,
+    Ipv4,
+    Ipv6,
+}
+
+impl Table {
+    pub const COUNT: usize = 7;
+    pub const OF_POSTINGS: [Self; 5] = [Self::Owners, Self::Terms, Self::Numbers, Self::Ipv4, Self::Ipv6];
+
+    pub fn holds_addresses(self) -> bool {
+        matches!(self, Self::Ipv4 | Self::Ipv6)
+    }
+
+    /// The most pieces worth their room in the catalog, where a table's keys are not spread evenly.
+    pub fn pieces_max(self) -> usize {
+        match self {
+            Self::Ipv4 => 48,
+            Self::Blocks | Self::Ipv6 => 12,
+            Self::Zones | Self::Owners | Self::Terms | Self::Numbers => 4,
+        }
+    }
+}

@@ -1,0 +1,27 @@
+//! Which keys stand for which text, number and address. Indexing and planning both go through here, and
+//! any change to these rules is a new format version.
+
+pub mod addresses;
+pub mod chunks;
+pub mod emit;
+pub mod numbers;
+pub mod require;
+mod token;
+
+use spoor_model::{FileId, SourceId};
+
+use crate::table::{Key, Keys};
+
+/// A year of 30 TB a day holds about 2^46 postings, so a hunt over it reads some dozens of blocks in vain.
+pub const TERM_BITS: u32 = 40;
+
+pub const FILE_KEYS: Keys = 0..=u64::MAX as Key;
+pub const SOURCE_KEYS: Keys = 1 << 64..=(1 << 64 | u32::MAX as Key);
+
+pub fn file_key(file: FileId) -> Key {
+    file.0.into()
+}
+
+pub fn source_key(source: SourceId) -> Key {
+    SOURCE_KEYS.start() | Key::from(source.0)
+}

@@ -1,0 +1,274 @@
+//! Log files, their segments, and the plain scan that says what is right.
+
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use object_store::memory::InMemory;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use spoor_model::{
+    CopyPolicy, Environment, FileId, FileRef, FileVersion, ObjectKind, ReadSettings, SegmentMeta, SourceId,
+    SystemClock, TimeRange, Timestamp,
+};
+use spoor_query::{Expr, Matcher};
+use spoor_records::{Block, Parser, ReadOptions, Record, read_file};
+use spoor_segment::{Builder, Candidate, MergeInput, MergePlan, Plan, Scope, SegmentReader, build_segment};
+use spoor_store::{Reader, Store, object_path, put_immutable};
+
+pub const START: Timestamp = Timestamp::from_seconds(1_772_000_000);
+
+/// A file and the number of a block's first record.
+pub type BlockName = (FileId, u64);
+
+pub fn name_of(candidate: &Candidate) -> BlockName {
+    (candidate.info.file.id, candidate.info.first_record)
+}
+
+/// `SPOOR_TEST_SEEDS` asks for a longer run.
+pub fn seeds(quick: u64) -> std::ops::Range<u64> {
+    0..std::env::var("SPOOR_TEST_SEEDS").map_or(quick, |count| count.parse().unwrap())
+}
+
+pub struct LogFile {
+    pub file: Arc<FileRef>,
+    pub text: Vec<u8>,
+    pub block_bytes: usize,
+}
+
+impl LogFile {
+    pub fn new(random: &mut StdRng, source: u32, text: Vec<u8>, block_bytes: usize) -> Self {
+        let id = FileId(random.random());
+        let version = FileVersion { etag: format!("{:x}", id.0), size: text.len() as u64, modified: START };
+        let file = FileRef { id, source: SourceId(source), key: format!("logs/{}", id.0), version };
+        Self { file: Arc::new(file), text, block_bytes }
+    }
+
+    fn each_block(&self, mut visit: impl FnMut(&Block<'_>)) {
+        // Copies give half of the files sidecars.
+        let copy = if self.file.id.0.is_multiple_of(2) { CopyPolicy::Always } else { CopyPolicy::Auto };
+        let settings = ReadSettings { copy, ..ReadSettings::default() };
+        let options = ReadOptions { block_bytes: self.block_bytes };
+        let sink = |block: &Block<'_>| {
+            visit(block);
+            ControlFlow::Continue(())
+        };
+        read_file(&self.text[..], self.file.clone(), &settings, options, sink).unwrap();
+    }
+
+    pub fn each_record(&self, mut visit: impl FnMut(BlockName, &Record<'_>)) {
+        let mut parser = Parser::default();
+        self.each_block(|block| {
+            let name = (self.file.id, block.record(0).number);
+            block.records().for_each(|raw| visit(name, &parser.parse(block, raw)));
+        });
+    }
+
+    pub fn is_in(&self, scope: &Scope) -> bool {
+        !scope.hidden.contains(&self.file.id)
+            && scope.sources.as_ref().is_none_or(|sources| sources.contains(&self.file.source))
+    }
+}
+
+/// For each filter, the blocks with a matching line in scope.
+pub fn scan(files: &[LogFile], filters: &[Expr], scope: &Scope) -> Vec<BTreeSet<BlockName>> {
+    let matchers: Vec<Matcher> = filters.iter().map(|filter| Matcher::new(filter).unwrap()).collect();
+    let mut found = vec![BTreeSet::new(); filters.len()];
+    for file in files.iter().filter(|file| file.is_in(scope)) {
+        file.each_record(|name, record| {
+            for (matcher, found) in matchers.iter().zip(&mut found) {
+                found.extend((scope.time.contains(record.time()) && matcher.matches(record)).then_some(name));
+            }
+        });
+    }
+    found
+}
+
+pub struct Bucket {
+    pub store: Store,
+    pub reader: Reader,
+    environment: Environment,
+    builder: Builder,
+}
+
+impl Bucket {
+    pub fn new(seed: u64) -> Self {
+        let store: Store = Arc::new(InMemory::new());
+        let environment = Environment::seeded(seed, Arc::new(SystemClock));
+        Self { reader: store.clone().into(), store, environment, builder: Builder::default() }
+    }
+
+    pub async fn index(&mut self, files: &[LogFile]) -> SegmentMeta {
+        let (mut parser, mut indexed) = (Parser::default(), Vec::new());
+        for file in files {
+            file.each_block(|block| {
+                let mut time = TimeRange::EMPTY;
+                for raw in block.records() {
+                    let record = parser.parse(block, raw);
+                    time = time.hull(TimeRange::at(record.time()));
+                    self.builder.add_record(&record);
+                }
+                self.builder.end_block(block.info(time), block.sidecar());
+            });
+            indexed.push(self.builder.take());
+        }
+        let built = build_segment(indexed, &self.environment, 1).unwrap();
+        for (id, bytes) in built.objects {
+            put_immutable(&self.store, &object_path(&id.key(ObjectKind::Segment)), bytes).await.unwrap();
+        }
+        built.meta
+    }
+
+    pub async fn try_merge(
+        &self,
+        segments: &[SegmentMeta],
+        hidden: &[FileId],
+        expired: &[(SourceId, Timestamp)],
+        task_bytes: u64,
+    ) -> Result<Option<SegmentMeta>, spoor_segment::SegmentError> {
+        let inputs = segments.iter().map(|meta| MergeInput { meta: meta.clone(), hidden: hidden.to_vec() });
+        let plan = MergePlan::new(&self.reader, inputs.collect(), expired, task_bytes, 2).await?;
+        let plan: MergePlan = sent(&plan);
+        let tasks = (0..plan.tasks()).map(|task| plan.run(task, &self.reader, &self.environment));
+        Ok(plan.finish(sent(&try_join_all(tasks).await?)))
+    }
+
+    pub async fn merge(&self, segments: &[SegmentMeta], hidden: &[FileId], task_bytes: u64) -> SegmentMeta {
+        self.try_merge(segments, hidden, &[], task_bytes).await.unwrap().unwrap()
+    }
+
+    pub fn open(&self, meta: &SegmentMeta) -> SegmentReader {
+        SegmentReader::new(self.reader.clone(), meta).unwrap()
+    }
+
+    pub async fn candidates(&self, meta: &SegmentMeta, filter: &Expr, scope: &Scope) -> Vec<Candidate> {
+        let segment = self.open(meta);
+        let blocks = segment.probe(&sent(&Plan::new(filter)), scope).await.unwrap();
+        segment.blocks(&sent(&blocks), scope).await.unwrap()
+    }
+}
+
+/// As another machine receives it.
+fn sent<T: serde::Serialize + serde::de::DeserializeOwned>(value: &T) -> T {
+    postcard::from_bytes(&postcard::to_stdvec(value).unwrap()).unwrap()
+}
+
+pub fn query(text: &str) -> Expr {
+    spoor_query::parse(text).unwrap().filter
+}
+
+pub const FIELDS: [&str; 5] = ["a", "B", "n.x", "list", "port"];
+
+/// Text made of every shape that the rules for terms tell apart, from few enough parts that near misses abound.
+pub struct Texts(pub StdRng);
+
+impl Texts {
+    pub fn new(seed: u64) -> Self {
+        Self(StdRng::seed_from_u64(seed))
+    }
+
+    pub fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
+        *choices.choose(&mut self.0).unwrap()
+    }
+
+    fn letters(&mut self, alphabet: &str, lengths: std::ops::Range<usize>) -> String {
+        let alphabet: Vec<char> = alphabet.chars().collect();
+        (0..self.0.random_range(lengths)).map(|_| self.pick(&alphabet)).collect()
+    }
+
+    pub fn address(&mut self) -> String {
+        let [a, b] = [(); 2].map(|()| self.pick(&[0, 1, 10, 11, 200]));
+        match self.0.random_range(0..7) {
+            0 => format!("2001:DB8:0:0:0:{a}:0:{b}"),
+            1 => format!("2001:db8:{a}::{b}"),
+            2 => format!("::ffff:10.{a}.0.{b}"),
+            3 => format!("{a}.{b}.0.1"),
+            _ => format!("10.{a}.0.{b}"),
+        }
+    }
+
+    pub fn number(&mut self) -> String {
+        match self.0.random_range(0..8) {
+            0 => self
+                .pick(&["-0", "1e3", "+7", ".5", "007", "9007199254740993", "-1e300", "1e-300", "5."])
+                .into(),
+            1 => format!("-{}", self.0.random_range(0..50)),
+            2 => format!("{}.{}", self.0.random_range(0..9), self.letters("059", 1..10)),
+            3 => self.letters("019", 1..22),
+            _ => self.0.random_range(0..200).to_string(),
+        }
+    }
+
+    fn token(&mut self) -> String {
+        match self.0.random_range(0..14) {
+            0 => self.letters("0123456789abcdefABC", 1..16),
+            1 => self.letters("0aF7", 28..70),
+            2 => self.letters("abcdefghkmqxzABCDEGHKQXZ0123", 4..40),
+            3 => self.letters("bcdfghkqXZ", 6..14),
+            4 => self.letters("äÄßẞσςΣжЖ語İıK٣ak1", 1..9),
+            5 => self.letters("0123", 1..11) + self.pick(&["", "Z", "T12"]),
+            6 => self.address(),
+            7 => self.number(),
+            _ => self
+                .pick(&["evil", "Temp", "com", "mimikatz", "a", "cafe", "web01", "PowerShell", "abc1"])
+                .into(),
+        }
+    }
+
+    pub fn text(&mut self) -> String {
+        let mut text = self.token();
+        for _ in 0..self.0.random_range(0..7) {
+            let between =
+                [".", ".", ".", "-", "_", "@", "\\", "/", " ", ":", "", "\n", "\"", "—", "..", "\0"];
+            text = text + self.pick(&between) + &self.token();
+        }
+        text
+    }
+
+    /// JSON lines, CSV or plain text. Each value is also added to `values`.
+    pub fn file(&mut self, source: u32, lines: usize, values: &mut Vec<String>) -> LogFile {
+        let format = self.0.random_range(0..4);
+        let mut text = if format == 0 { b"time,a,B,port\n".to_vec() } else { Vec::new() };
+        let (mut time, unit) =
+            (START.0 + self.0.random_range(0..100i64) * 1_000_000_000, self.pick(&[1, 1_000_000_000]));
+        for _ in 0..lines {
+            time += self.0.random_range(-1..4i64) * unit;
+            let (time, a, b, number) = (Timestamp(time), self.text(), self.text(), self.number());
+            let line = match format {
+                0 => format!("{time},\"{}\",\"{}\",{number}", a.replace('"', "\"\""), b.replace('"', "\"\"")),
+                1 => format!("{time} {a} port={number} {b}").replace('\n', " "),
+                _ => serde_json::json!({"time": time, "a": a, "n": {"x": number}, "list": [b, self.0.random_range(0..99)]})
+                    .to_string()
+                    .replace('ä', "\\u00e4")
+                    .replace("mimi", "m\\u0069mi"),
+            };
+            // Enough of them make a file look binary.
+            text.extend(line.replace('\0', "\t").bytes());
+            if format == 1 && self.0.random_ratio(1, 9) {
+                text.extend(b"\xc3evil\xff");
+            }
+            text.push(b'\n');
+            values.extend([a, b, number]);
+        }
+        let block_bytes = self.pick(&[1, 1, 400, 8000]);
+        LogFile::new(&mut self.0, source, text, block_bytes)
+    }
+
+    pub fn scope(&mut self, files: &[LogFile]) -> Scope {
+        let mut scope = Scope::ALL;
+        if self.0.random() {
+            let from = START.0 + self.0.random_range(0..120i64) * 1_000_000_000 + self.0.random_range(0..30);
+            scope.time =
+                TimeRange { from: Timestamp(from), to: Timestamp(from + self.pick(&[9, 40_000_000_000])) };
+        }
+        if self.0.random_ratio(1, 3) {
+            scope.sources = Some(vec![SourceId(0), SourceId(2)]);
+        }
+        if self.0.random_ratio(1, 3) {
+            scope.hidden = files.iter().step_by(3).map(|file| file.file.id).collect();
+        }
+        scope
+    }
+}

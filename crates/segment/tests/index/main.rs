@@ -1,0 +1,7 @@
+//! The index against a plain scan, on real segments in a store in memory.
+
+mod corpus;
+mod damage;
+mod never_too_few;
+mod requests;
+mod sightings;

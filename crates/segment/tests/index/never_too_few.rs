@@ -1,0 +1,251 @@
+//! The index may offer too many blocks, never too few.
+
+use std::collections::BTreeSet;
+
+use rand::RngExt;
+use spoor_model::{FileId, SegmentMeta, SourceId, TimeRange, Timestamp};
+use spoor_query::text::{Network, Number};
+use spoor_query::{Comparison, Edge, Expr, Part, Pattern, Test};
+use spoor_segment::{BlockSet, Plan, Scope, Sidecar};
+
+use crate::corpus::{Bucket, FIELDS, LogFile, START, Texts, name_of, query, scan, seeds};
+
+/// Mostly cut from the logs, so that it matches something.
+fn leaf(texts: &mut Texts, values: &[String]) -> Expr {
+    let sample = [(); 2].map(|()| &values[texts.0.random_range(0..values.len())]);
+    let value: Vec<char> = sample.into_iter().max_by_key(|value| value.len()).unwrap().chars().collect();
+    let cut = |texts: &mut Texts| {
+        let edges: Vec<usize> = (0..=value.len())
+            .filter(|&at| {
+                at == 0 || at == value.len() || value[at - 1].is_alphanumeric() != value[at].is_alphanumeric()
+            })
+            .collect();
+        if texts.0.random_ratio(1, 3) { texts.0.random_range(0..=value.len()) } else { texts.pick(&edges) }
+    };
+    let mut ends = [cut(texts), cut(texts), cut(texts)];
+    ends.sort_unstable();
+    let part = |from: usize, to: usize| value[from..to].iter().collect::<String>();
+    let (text, whole) = (part(ends[0], ends[2]), part(0, value.len()));
+    let [start, end] = [ends[0].wrapping_sub(1), ends[2]].map(|beyond| match value.get(beyond) {
+        Some(c) if c.is_alphanumeric() => Edge::Open,
+        _ => texts.pick(&[Edge::Word, Edge::Word, Edge::Open]),
+    });
+    let comparisons = [
+        Comparison::Less,
+        Comparison::LessOrEqual,
+        Comparison::Equal,
+        Comparison::NotEqual,
+        Comparison::GreaterOrEqual,
+        Comparison::Greater,
+    ];
+    let test = match texts.0.random_range(0..14) {
+        0 => {
+            let network = Network::parse(&texts.address()).unwrap();
+            let prefix = texts.pick(&[0, 32, 45, 48, 64, 96, 100, 104, 112, 117, 120, 125, 128, 128, 128]);
+            Test::Network {
+                network: Network::new(network.first(), prefix),
+                whole: texts.0.random_ratio(1, 4),
+            }
+        }
+        1 => {
+            let test =
+                Test::Compare(texts.pick(&comparisons), Number::parse(texts.number().as_bytes()).unwrap());
+            return Expr::field(texts.pick(&["N.X", "port", "list"]).into(), test);
+        }
+        2 => return Expr::field(texts.pick(&FIELDS).into(), Test::Pattern(Pattern::whole(&whole))),
+        3 => {
+            Test::Domain(texts.pick(&["evil.com", "temp.evil.com", "a-evil.com", "web01.cafe", "com"]).into())
+        }
+        4 => {
+            let escaped: String = text.chars().map(|c| format!("\\x{{{:x}}}", u32::from(c))).collect();
+            Test::Regex(format!("{}{escaped}(x|y)?", texts.pick(&["", "(?i)", "\\b"])))
+        }
+        5 => {
+            let parts =
+                [Part::Literal(part(ends[0], ends[1])), Part::AnyRun, Part::Literal(part(ends[1], ends[2]))];
+            Test::Pattern(Pattern::new(start, parts, end))
+        }
+        6 => Test::Pattern(Pattern::literal(start, &text.to_uppercase(), end)),
+        _ => Test::Pattern(Pattern::literal(start, &text, end)),
+    };
+    if texts.0.random_ratio(1, 6) {
+        Expr::field(texts.pick(&FIELDS).into(), test)
+    } else {
+        Expr::anywhere(test)
+    }
+}
+
+fn filter(texts: &mut Texts, values: &[String], depth: u32) -> Expr {
+    let choice = if depth == 0 { u32::MAX } else { texts.0.random_range(0..16) };
+    let mut inner = || filter(texts, values, depth - 1);
+    match choice {
+        0 => Expr::And(vec![inner(), inner()]),
+        1 => Expr::Or(vec![inner(), inner()]),
+        2 => Expr::Not(Box::new(inner())),
+        _ => leaf(texts, values),
+    }
+}
+
+/// Gives how many of the filters both matched something and were pruned.
+async fn check(
+    bucket: &Bucket,
+    segments: &[SegmentMeta],
+    files: &[LogFile],
+    filters: &[Expr],
+    scope: &Scope,
+) -> usize {
+    let plans: Vec<Plan> = filters.iter().map(Plan::new).collect();
+    let (mut offered, mut in_scope) = (vec![BTreeSet::new(); filters.len()], 0);
+    for meta in segments {
+        let segment = bucket.open(meta);
+        let all = segment.blocks(&BlockSet::from(0..meta.blocks), scope).await.unwrap();
+        assert!(all.is_sorted_by_key(|block| std::cmp::Reverse(block.info.time.to)));
+        in_scope += all.len();
+        for (blocks, offered) in segment.probe_many(&plans, scope).await.unwrap().iter().zip(&mut offered) {
+            offered.extend(all.iter().filter(|block| blocks.contains(block.number)).map(name_of));
+        }
+    }
+    let mut telling = 0;
+    for (at, ((needed, offered), filter)) in
+        scan(files, filters, scope).iter().zip(offered).zip(filters).enumerate()
+    {
+        assert!(offered.is_superset(needed), "{filter:?} misses {:?}", needed.difference(&offered));
+        telling += usize::from(!needed.is_empty() && offered.len() < in_scope);
+        if at % 10 == 0 {
+            let mut alone = BTreeSet::new();
+            for meta in segments {
+                alone.extend(bucket.candidates(meta, filter, scope).await.iter().map(name_of));
+            }
+            assert!(alone.is_superset(needed), "{filter:?} misses {:?}", needed.difference(&alone));
+        }
+    }
+    telling
+}
+
+#[tokio::test(start_paused = true)]
+async fn random_filters_find_every_block_before_and_after_merges() {
+    let (mut telling, mut asked) = (0, 0);
+    for seed in seeds(12) {
+        let (mut texts, mut bucket, mut values) = (Texts::new(seed), Bucket::new(seed), Vec::new());
+        let mut files: Vec<LogFile> =
+            (0..12).map(|at| texts.file(at % 3, 1 + at as usize * 11, &mut values)).collect();
+        let filters: Vec<Expr> = (0..300).map(|_| filter(&mut texts, &values, 3)).collect();
+        let mut segments = Vec::new();
+        for batch in files.chunks(2) {
+            segments.push(bucket.index(batch).await);
+        }
+        for round in 0..3 {
+            telling += check(&bucket, &segments, &files, &filters, &Scope::ALL).await;
+            asked += filters.len();
+            check(&bucket, &segments, &files, &filters, &texts.scope(&files)).await;
+            let hidden = [files.remove(texts.0.random_range(0..files.len())).file.id];
+            let mut merged = Vec::new();
+            for group in segments.chunks(3 - round % 3) {
+                merged.push(bucket.merge(group, &hidden, texts.pick(&[3000, 20_000, 1 << 30])).await);
+            }
+            segments = merged;
+        }
+    }
+    assert!(telling * 3 > asked, "only {telling} of {asked} filters put the index to the test");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_merge_keeps_blocks_and_sidecars_and_describes_only_what_is_left() {
+    for seed in seeds(6) {
+        let (mut texts, mut bucket) = (Texts::new(seed), Bucket::new(seed));
+        let files: Vec<LogFile> = (0..18).map(|at| texts.file(at % 3, 120, &mut Vec::new())).collect();
+        let segments = [
+            bucket.index(&files[..1]).await,
+            bucket.index(&files[1..9]).await,
+            bucket.index(&files[9..]).await,
+        ];
+        let hidden: Vec<FileId> = [0, 3].map(|at| files[at].file.id).into();
+        let bound = Timestamp(START.0 + 90_000_000_000);
+        let expired = [(SourceId(1), Timestamp::MAX), (SourceId(2), bound)];
+        let merged = bucket
+            .try_merge(&segments, &hidden, &expired, texts.pick(&[9000, 1 << 30]))
+            .await
+            .unwrap()
+            .unwrap();
+
+        let contents = async |segments: &[SegmentMeta]| {
+            let mut all = Vec::new();
+            for meta in segments {
+                let blocks = bucket.candidates(meta, &Expr::TRUE, &Scope::ALL).await;
+                let sidecars: Vec<&Sidecar> = blocks.iter().map(|block| &block.sidecar).collect();
+                let sidecars = Sidecar::read_all(&bucket.reader, &sidecars).await.unwrap();
+                all.extend(blocks.into_iter().map(|block| block.info).zip(sidecars));
+            }
+            all.sort_by_key(|(info, _)| (info.file.id, info.first_record));
+            all
+        };
+        let mut kept = contents(&segments).await;
+        kept.retain(|(info, _)| match info.file.source.0 {
+            0 => !hidden.contains(&info.file.id),
+            1 => false,
+            _ => info.time.to > bound,
+        });
+        assert_eq!(contents(std::slice::from_ref(&merged)).await, kept);
+        assert!(kept.iter().any(|(_, sidecar)| !sidecar.is_empty()));
+
+        let infos = || kept.iter().map(|(info, _)| info);
+        let kept_files: BTreeSet<FileId> = infos().map(|info| info.file.id).collect();
+        let listed = bucket.open(&merged).files().await.unwrap();
+        assert!(listed.iter().map(|file| &file.id).eq(&kept_files));
+        assert_eq!((merged.files, merged.blocks), (kept_files.len() as u64, kept.len() as u32));
+        assert_eq!(merged.records, infos().map(|info| u64::from(info.records)).sum::<u64>());
+        assert_eq!(merged.time, infos().fold(TimeRange::EMPTY, |time, info| time.hull(info.time)));
+        assert_eq!(merged.sources, [SourceId(0), SourceId(2)]);
+        assert_eq!(bucket.try_merge(&segments[..1], &hidden, &[], 1 << 30).await, Ok(None));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn known_traps_offer_just_the_right_blocks() {
+    let (hash, long) = ("9f86d081".repeat(8), "xy".repeat(2500));
+    let lines = [
+        &format!(r#"{{"m":"{hash} {long}"}}"#),
+        r#"{"m":"10.0.0.1"}"#,
+        r#"{"m":"10.0.0.11 1.0.0.10"}"#,
+        r#"{"m":"\nsrc=10.0.0.1:443"}"#,
+        r#"{"ip":"2001:DB8:0:0:0:0:0:1"}"#,
+        r#"{"ip":"s3.amazonaws.com","EventID":1102}"#,
+        r#"{"user":"ann","op":"put","EventID":"4688"}"#,
+        r#"{"m":"ПРИВЕТ мир","Image":"C:\\Temp\\evil.exe"}"#,
+        r#"{"m":"pay.secure-login.com Invoke-MimiKatzDump","Image":"C:\\Temp\\a.exe evil"}"#,
+        r#"{"m":"secure-login.net login.com q7Xk2mimikatzZ9x8K3w1Q"}"#,
+    ];
+    let mut bucket = Bucket::new(1);
+    let meta = bucket.index(&[LogFile::new(&mut Texts::new(1).0, 0, lines.join("\n").into(), 1)]).await;
+    let cases: [(&str, &[u64]); 15] = [
+        (&hash, &[1]),
+        (&long, &[1]),
+        ("9f86d0819f86d0*", &[1]),
+        ("10.0.0.1", &[2, 4]),
+        ("10.0.0.0/8", &[2, 3, 4]),
+        ("2001:db8::/32", &[5]),
+        ("domain(amazonaws.com)", &[6]),
+        ("user=ann AND (op=put OR host=x)", &[7]),
+        ("EventID=1102", &[6]),
+        ("eventid>2000", &[7]),
+        ("привет", &[8]),
+        (r#"*"\Temp\evil"*"#, &[8]),
+        ("domain(secure-login.com)", &[9]),
+        ("*mimikatz*", &[9, 10]),
+        ("/Invoke-Mimi(Katz|Dogz)/", &[9]),
+    ];
+    for (text, records) in cases {
+        let mut offered: Vec<u64> = bucket
+            .candidates(&meta, &query(text), &Scope::ALL)
+            .await
+            .iter()
+            .map(|block| block.info.first_record)
+            .collect();
+        offered.sort_unstable();
+        // With so few candidates, the second round of lookups is not made.
+        assert!(
+            records.iter().all(|record| offered.contains(record)) && offered.len() <= records.len() + 1,
+            "{text}: {offered:?}"
+        );
+    }
+}

@@ -1,0 +1,95 @@
+//! What questions cost in requests and bytes.
+
+use std::fmt::Write;
+
+use rand::RngExt;
+use spoor_model::{SegmentMeta, TimeRange, Timestamp};
+use spoor_query::Expr;
+use spoor_segment::{Plan, Scope};
+
+use crate::corpus::{Bucket, LogFile, START, Texts, query};
+
+const PLANTED: [&str; 4] = [
+    "203.0.113.7",
+    "d41d8cd98f00b204e9800998ecf8427e",
+    "3f2504e0-4f89-41d3-9a0c-0305e82c3301",
+    "pay-login-cloud.com",
+];
+const ABSENT: [&str; 5] = [
+    "10.3.0.7",
+    "2001:db8::7",
+    "e41d8cd98f00b204e9800998ecf8427f",
+    "3f2504e0-4f89-41d3-9a0c-0305e82c3302",
+    "domain(cloud-login-pay.com)",
+];
+
+/// 80,000 lines, one a second, in 5,000 blocks. Each planted indicator is in 20 of them.
+async fn large() -> (Bucket, SegmentMeta) {
+    let (mut texts, mut bucket, mut segments) = (Texts::new(1), Bucket::new(1), Vec::new());
+    for file in 0..20 {
+        let mut text = String::new();
+        for line in 0..4000 {
+            let time = Timestamp::from_seconds(START.seconds() + file * 4000 + line);
+            let [a, b] = [(); 2].map(|()| texts.pick(&["pay", "login", "cloud", "mail"]));
+            let (id, [x, y, z]) = (texts.0.random::<u128>(), texts.0.random::<[u8; 3]>());
+            let network = texts.pick(&[10, 10, 10, 52, 52, 185]);
+            let planted = if line == 77 { PLANTED.join(" ") } else { String::new() };
+            writeln!(
+                text,
+                "{time} {network}.{x}.{y}.{} 2001:db8:{x}::{y}:1 {id:032x} {a}-{b}.com {planted}",
+                z | 8
+            )
+            .unwrap();
+        }
+        segments.push(bucket.index(&[LogFile::new(&mut texts.0, 0, text.into(), 1600)]).await);
+    }
+    assert!(segments.iter().all(|meta| meta.objects.len() == 1));
+    let before = bucket.reader.totals().requests;
+    let meta = bucket.merge(&segments, &[], 1 << 30).await;
+    assert_eq!(bucket.reader.totals().requests - before, 20, "small inputs are read whole");
+    (bucket, meta)
+}
+
+async fn cost<T>(bucket: &Bucket, work: impl Future<Output = T>) -> (T, u64, u64) {
+    let before = bucket.reader.totals();
+    let result = work.await;
+    let after = bucket.reader.totals();
+    (result, after.requests - before.requests, after.bytes - before.bytes)
+}
+
+#[tokio::test(start_paused = true)]
+async fn lookups_cost_what_the_design_promises() {
+    let (bucket, meta) = large().await;
+    let segment = bucket.open(&meta);
+    assert!(meta.layout.len() < 1000, "{}", meta.layout.len());
+
+    for text in ABSENT {
+        let (found, requests, bytes) =
+            cost(&bucket, bucket.candidates(&meta, &query(text), &Scope::ALL)).await;
+        assert!(
+            found.is_empty() && requests <= 1 && bytes < 64 << 10,
+            "{text}: {requests} requests, {bytes} bytes"
+        );
+    }
+    for text in PLANTED {
+        let (blocks, requests, _) = cost(&bucket, segment.probe(&Plan::new(&query(text)), &Scope::ALL)).await;
+        assert_eq!((blocks.unwrap().len(), requests), (20, 1), "{text}");
+    }
+
+    let plans: Vec<Plan> =
+        (0..10_000u64).map(|at| Plan::new(&query(&format!("0123456789abcdef{at:016x}")))).collect();
+    let (sets, requests, _) = cost(&bucket, segment.probe_many(&plans, &Scope::ALL)).await;
+    assert!(sets.unwrap().iter().all(|set| set.is_empty()) && requests == 1, "{requests}");
+
+    let minute = TimeRange {
+        from: Timestamp::from_seconds(START.seconds() + 9000),
+        to: Timestamp::from_seconds(START.seconds() + 9060),
+    };
+    let (_, _, all_bytes) = cost(&bucket, bucket.candidates(&meta, &Expr::TRUE, &Scope::ALL)).await;
+    let (found, requests, bytes) =
+        cost(&bucket, bucket.candidates(&meta, &Expr::TRUE, &Scope { time: minute, ..Scope::ALL })).await;
+    assert!(
+        (1..8).contains(&found.len()) && requests == 2 && bytes * 4 < all_bytes,
+        "{requests} {bytes} {all_bytes}"
+    );
+}
