@@ -83,6 +83,17 @@ pub struct Totals {
     pub unknown_notifications: u64,
 }
 
+impl Totals {
+    pub(crate) fn add(&mut self, more: Self) {
+        self.files += more.files;
+        self.records += more.records;
+        self.log_bytes += more.log_bytes;
+        self.segments += more.segments;
+        self.alerts += more.alerts;
+        self.unknown_notifications += more.unknown_notifications;
+    }
+}
+
 /// What became of a posted notification.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Notified {

@@ -1,0 +1,147 @@
+//! Which files were already there when a source was added.
+//!
+//! Times cannot tell: S3's have one-second steps, a multipart upload is dated by its start, and a copied
+//! file may keep an old time. So adding a source lists it and keeps the fingerprints. Only for a source
+//! too large for that does a time decide, and then it is read from the store's clock.
+
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use object_store::ObjectStoreExt;
+use serde::{Deserialize, Serialize};
+use spoor_catalog::{Command, RegisterChange, RegisterUpdate, Snapshot};
+use spoor_model::{ObjectId, ObjectKind, Source, Timestamp};
+use spoor_store::{Location, Reader, object_path, put_immutable};
+use tokio::time::{Instant, sleep};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::lister::{ListedFile, Lister};
+use crate::Error;
+use crate::node::Node;
+
+const LISTING_TIME_MAX: Duration = Duration::from_secs(2);
+const FINGERPRINTS_MAX: usize = 1_000_000;
+const CLOCK_STEP: Duration = Duration::from_secs(1);
+/// S3 refuses requests from a machine whose clock is further off than this.
+const SIGNATURE_SKEW_MAX: Duration = Duration::from_secs(15 * 60);
+
+#[derive(Debug)]
+pub(super) enum Baseline {
+    /// Sorted fingerprints.
+    Listed(Vec<u64>),
+    WrittenBefore(Timestamp),
+}
+
+/// The register's value, in JSON.
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Stored {
+    /// The blob holds little-endian fingerprints.
+    ListedV1 {
+        blob: ObjectId,
+        checksum: u64,
+    },
+    WrittenBeforeV1(Timestamp),
+}
+
+/// By name, because it is written before the source has an ID.
+pub(crate) fn register_name(source_name: &str) -> String {
+    format!("baseline/{source_name}")
+}
+
+impl Baseline {
+    pub fn holds(&self, file: &ListedFile) -> bool {
+        match self {
+            Self::Listed(fingerprints) => fingerprints.binary_search(&file.fingerprint()).is_ok(),
+            Self::WrittenBefore(time) => file.version.modified < *time,
+        }
+    }
+
+    pub async fn load(node: &Node, snapshot: &Snapshot, source: &Source) -> Result<Self, String> {
+        let Some(register) = snapshot.register(&register_name(&source.name)) else {
+            return Ok(Self::Listed(Vec::new()));
+        };
+        let cannot =
+            |cause: &dyn ToString| format!("cannot read which files are historical: {}", cause.to_string());
+        let (blob, checksum) =
+            match serde_json::from_slice(&register.value).map_err(|error| cannot(&error))? {
+                Stored::ListedV1 { blob, checksum } => (blob, checksum),
+                Stored::WrittenBeforeV1(time) => return Ok(Self::WrittenBefore(time)),
+            };
+        match Reader::from(node.config.index.clone()).whole(&object_path(&blob.key(ObjectKind::Blob))).await {
+            Ok(bytes) if xxh3_64(&bytes) == checksum => {
+                Ok(Self::Listed(bytes.as_chunks().0.iter().map(|&bytes| u64::from_le_bytes(bytes)).collect()))
+            }
+            // Paging for an old file is better than never indexing a new one.
+            Ok(_) | Err(spoor_store::ReadError::Missing) => {
+                tracing::error!(source = source.name, "the list of historical files is damaged");
+                Ok(Self::Listed(Vec::new()))
+            }
+            Err(error) => Err(cannot(&error)),
+        }
+    }
+}
+
+/// No file that lands after this returns is in the baseline.
+pub(crate) async fn record_baseline(
+    node: &Node,
+    snapshot: &Snapshot,
+    name: &str,
+    url: &str,
+) -> Result<(), Error> {
+    let lister = Lister::new(node, url).map_err(Error::Invalid)?;
+    let (stored, blobs) = match list_all(&lister).await.map_err(|cause| Error::cannot_list(url, &cause))? {
+        Some(fingerprints) => {
+            let bytes: Vec<u8> = fingerprints.iter().flat_map(|print| print.to_le_bytes()).collect();
+            let checksum = xxh3_64(&bytes);
+            let blob = put_blob(node, bytes.into()).await?;
+            (Stored::ListedV1 { blob, checksum }, vec![blob])
+        }
+        None => {
+            let time = Timestamp::from_seconds(store_time(node, url).await?.seconds()).plus(CLOCK_STEP);
+            sleep(CLOCK_STEP + CLOCK_STEP / 20).await;
+            (Stored::WrittenBeforeV1(time), Vec::new())
+        }
+    };
+    let name = register_name(name);
+    let value = serde_json::to_vec(&stored).map_err(Error::unavailable)?.into();
+    let expected = snapshot.register(&name).map(|register| register.version);
+    let registers = vec![RegisterUpdate { name, expected, change: RegisterChange::Set { value, blobs } }];
+    node.catalog.commit(Command::Transact { registers, alerts: Vec::new() }).await?;
+    Ok(())
+}
+
+/// `None` if the source is too large.
+async fn list_all(lister: &Lister) -> Result<Option<Vec<u64>>, String> {
+    let (started, mut fingerprints, mut next) = (Instant::now(), Vec::new(), Some(String::new()));
+    while let Some(after) = next {
+        if started.elapsed() > LISTING_TIME_MAX || fingerprints.len() > FINGERPRINTS_MAX {
+            return Ok(None);
+        }
+        let page = lister.page(&after, None, started).await?;
+        fingerprints.extend(page.files.iter().map(ListedFile::fingerprint));
+        next = page.rest_after;
+    }
+    fingerprints.sort_unstable();
+    Ok(Some(fingerprints))
+}
+
+async fn put_blob(node: &Node, bytes: Bytes) -> Result<ObjectId, Error> {
+    let blob = ObjectId::new(&node.environment, node.catalog.latest().seq());
+    let path = object_path(&blob.key(ObjectKind::Blob));
+    put_immutable(&node.config.index, &path, bytes).await.map_err(Error::unavailable)?;
+    Ok(blob)
+}
+
+/// A time that the clock which dates the source's files has reached.
+async fn store_time(node: &Node, url: &str) -> Result<Timestamp, Error> {
+    let in_bucket = |url| matches!(Location::parse(url), Ok(Location::S3 { .. }));
+    if !in_bucket(url) {
+        return Ok(jiff::Timestamp::try_from(SystemTime::now()).map_err(Error::unavailable)?.into());
+    }
+    // Sources are only ever read, so the index area is dated instead. The collector removes the blob.
+    let path = object_path(&put_blob(node, Bytes::new()).await?.key(ObjectKind::Blob));
+    let written =
+        ListedFile::from(node.config.index.head(&path).await.map_err(Error::unavailable)?).version.modified;
+    Ok(if in_bucket(&node.config.index_url) { written } else { written.minus(SIGNATURE_SKEW_MAX) })
+}

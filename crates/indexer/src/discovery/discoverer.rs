@@ -1,0 +1,389 @@
+//! One source's discovery: runs listings, offers what they find, and follows it until it is committed.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use spoor_model::{Source, Timestamp};
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
+
+use super::pending::Pending;
+use super::ranges::{Listed, Owed, POLL, Ranges, Scan};
+use super::reconcile::{Missing, Reconciler, Scanned};
+use super::remote::{Answer, Order};
+use super::session::{self, SessionEvent};
+use super::sqs::{self, QueueHealth};
+use crate::age::Age;
+use crate::dispatch::{Ages, Health};
+use crate::node::{Node, RETRY_PAUSE};
+use crate::task::{Reason, Task};
+
+/// Spoor's own sources, such as the audit log, are not worth a request every second.
+const INTERNAL_SOURCE_POLL: Duration = Duration::from_secs(10);
+const OFFERS_PER_REPORT: usize = 10_000;
+const ALLOWANCE_UNTIL_TOLD: u64 = 20_000;
+/// A wait gives up on a source once its listing has failed for this long.
+const FAILING_FOR_MAX: Duration = Duration::from_secs(8);
+
+type Reply = oneshot::Sender<Answer>;
+
+enum Event {
+    Opened(Result<Reconciler, String>),
+    Scanned(Scan, Result<Scanned, String>),
+    Inspected { keys: Vec<String>, missing: Result<Missing, String>, asker: Option<(Reply, bool)> },
+}
+
+/// Somebody who waits for files to be committed.
+struct Waiter {
+    reply: Reply,
+    since: Instant,
+    /// `None` until everything has been listed, and queued, since.
+    keys: Option<Vec<Arc<str>>>,
+}
+
+struct Discoverer {
+    node: Arc<Node>,
+    source: Arc<Source>,
+    /// `None` until the source could be opened.
+    listing: Option<(Arc<Reconciler>, Ranges)>,
+    pending: Pending,
+    allowance: u64,
+    work: JoinSet<Event>,
+    waiters: Vec<Waiter>,
+    /// Keys to look at, that came before the source could be opened.
+    early_orders: Vec<(Order, Reply)>,
+    /// Answered after the next report, so that whoever waited reads a status that agrees.
+    satisfied: Vec<Reply>,
+    being_reported: Vec<Reply>,
+    ready_to_report: Option<oneshot::Sender<(Vec<Task>, Health)>>,
+    report_due: bool,
+    /// A file that is new to a listing cannot have landed before this.
+    all_listed_at: Option<Instant>,
+    last_file_at: Option<Timestamp>,
+    /// The last error, and since when listings have been failing.
+    failing: Option<(String, Instant)>,
+    /// What listings had to leave out, by range.
+    skipped: BTreeMap<String, String>,
+    queue_health: Arc<Mutex<QueueHealth>>,
+}
+
+pub(super) async fn run(
+    node: Arc<Node>,
+    source: Arc<Source>,
+    mut orders: mpsc::UnboundedReceiver<(Order, Reply)>,
+) {
+    let (session_events, mut session) = mpsc::unbounded_channel();
+    let mut discoverer = Discoverer::new(node.clone(), source.clone());
+    let mut companions = JoinSet::new();
+    companions.spawn(session::run(node.clone(), source.id, session_events));
+    if let Some(url) = source.settings.sqs_queue_url.clone() {
+        companions.spawn(sqs::consume(node, url, discoverer.queue_health.clone()));
+    }
+    discoverer.open(Duration::ZERO);
+    let mut rounds = interval(if source.name.starts_with('_') { INTERNAL_SOURCE_POLL } else { POLL });
+    rounds.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        tokio::select! {
+            biased;
+            Some(event) = session.recv() => discoverer.on_session(event, Instant::now()),
+            _ = rounds.tick() => discoverer.on_round(Instant::now()),
+            Some((order, reply)) = orders.recv() => discoverer.on_order(order, reply, Instant::now()),
+            Some(event) = discoverer.work.join_next() => match event {
+                Ok(event) => discoverer.on_event(event, Instant::now()),
+                Err(error) => return tracing::error!(source = source.name, %error, "discovery stopped"),
+            },
+        }
+        discoverer.start_scans();
+        discoverer.report(Instant::now());
+    }
+}
+
+impl Discoverer {
+    fn new(node: Arc<Node>, source: Arc<Source>) -> Self {
+        Self {
+            allowance: ALLOWANCE_UNTIL_TOLD.min(node.config.queued_files_max),
+            node,
+            source,
+            listing: None,
+            pending: Pending::default(),
+            work: JoinSet::new(),
+            waiters: Vec::new(),
+            early_orders: Vec::new(),
+            satisfied: Vec::new(),
+            being_reported: Vec::new(),
+            ready_to_report: None,
+            report_due: true,
+            all_listed_at: None,
+            last_file_at: None,
+            failing: None,
+            skipped: BTreeMap::new(),
+            queue_health: Arc::default(),
+        }
+    }
+
+    fn open(&mut self, pause: Duration) {
+        let (node, source) = (self.node.clone(), self.source.clone());
+        self.work.spawn(async move {
+            sleep(pause).await;
+            Event::Opened(Reconciler::new(node, source).await)
+        });
+    }
+
+    fn on_round(&mut self, now: Instant) {
+        self.pending.forget_old_finishes(now);
+        if let Some((_, ranges)) = &mut self.listing {
+            ranges.plan(self.pending.room(self.allowance), now);
+        }
+        self.early_orders.retain(|(_, reply)| !reply.is_closed());
+        self.report_due = true;
+    }
+
+    fn on_session(&mut self, event: SessionEvent, now: Instant) {
+        match event {
+            SessionEvent::Opened => {
+                self.pending.offer_all_again();
+                self.report_due = true;
+            }
+            SessionEvent::News(news) => {
+                let stale = news.into_iter().filter_map(|(task, outcome)| {
+                    let key = task.key.clone();
+                    self.pending.hear(task, outcome, now).then(|| key.to_string())
+                });
+                let stale: Vec<_> = stale.collect();
+                if !stale.is_empty() {
+                    self.inspect(stale, RETRY_PAUSE, None);
+                }
+                self.report_due = true;
+            }
+            SessionEvent::ReadyToReport(ready) => self.ready_to_report = Some(ready),
+            SessionEvent::Reported(allowance) => {
+                self.allowance = allowance;
+                for reply in self.being_reported.drain(..) {
+                    let _ = reply.send(Ok(()));
+                }
+            }
+        }
+    }
+
+    fn on_order(&mut self, order: Order, reply: Reply, now: Instant) {
+        match order {
+            Order::Settle => {
+                if let Some((_, ranges)) = &mut self.listing {
+                    ranges.relist(now);
+                }
+                self.waiters.push(Waiter { reply, since: now, keys: None });
+                self.report_due = true;
+            }
+            _ if self.listing.is_none() => self.early_orders.push((order, reply)),
+            Order::Inspect { keys, wait } => self.inspect(keys, Duration::ZERO, Some((reply, wait))),
+            Order::Rebuild(files) => {
+                let mut keys = Vec::new();
+                for file in files {
+                    let (source, reason) = (file.source, Reason::Rebuild(file.id));
+                    let task = Task { source, key: file.key.into(), version: file.version, reason };
+                    keys.push(task.key.clone());
+                    // A newer version that is on its way hides the damaged one just as well.
+                    if !self.pending.waits_since(&task.key, now) {
+                        self.pending.add(task, Duration::ZERO, now);
+                    }
+                }
+                self.waiters.push(Waiter { reply, since: now, keys: Some(keys) });
+                self.report_due = true;
+            }
+        }
+    }
+
+    fn inspect(&mut self, keys: Vec<String>, pause: Duration, asker: Option<(Reply, bool)>) {
+        let Some((reconciler, _)) = &self.listing else { return };
+        let reconciler = reconciler.clone();
+        self.work.spawn(async move {
+            sleep(pause).await;
+            Event::Inspected { missing: reconciler.inspect(keys.clone()).await, keys, asker }
+        });
+    }
+
+    fn start_scans(&mut self) {
+        let Some((reconciler, ranges)) = &mut self.listing else { return };
+        while let Some(scan) = ranges.next_scan() {
+            let reconciler = reconciler.clone();
+            self.work.spawn(async move {
+                let scanned = reconciler.scan(&scan).await;
+                Event::Scanned(scan, scanned)
+            });
+        }
+    }
+
+    fn on_event(&mut self, event: Event, now: Instant) {
+        self.report_due = true;
+        match event {
+            Event::Opened(Ok(reconciler)) => {
+                let ranges = Ranges::new(reconciler.page_files(), now);
+                self.listing = Some((Arc::new(reconciler), ranges));
+                for (order, reply) in std::mem::take(&mut self.early_orders) {
+                    self.on_order(order, reply, now);
+                }
+            }
+            Event::Opened(Err(cause)) => {
+                self.fail(cause, now);
+                self.open(POLL);
+            }
+            Event::Scanned(scan, Ok(scanned)) => self.on_scanned(&scan, scanned, now),
+            Event::Scanned(scan, Err(cause)) => {
+                self.fail(cause, now);
+                if let Some((_, ranges)) = &mut self.listing {
+                    ranges.failed(&scan);
+                }
+            }
+            Event::Inspected { keys, missing: Ok(missing), asker } => {
+                self.on_inspected(keys, missing, asker, now)
+            }
+            Event::Inspected { keys, missing: Err(_), asker: None } => self.inspect(keys, POLL, None),
+            Event::Inspected { missing: Err(cause), asker: Some((reply, _)), .. } => {
+                drop(reply.send(Err(cause)))
+            }
+        }
+    }
+
+    fn fail(&mut self, cause: String, now: Instant) {
+        if self.failing.is_none() {
+            tracing::warn!(source = self.source.name, cause, "cannot list the source");
+        }
+        self.failing = Some((cause, self.failing.take().map_or(now, |(_, since)| since)));
+    }
+
+    fn on_scanned(&mut self, scan: &Scan, scanned: Scanned, now: Instant) {
+        let landed = scan.only_new_files && !scanned.missing.tasks.is_empty();
+        let owed = self.admit(scanned.missing, now);
+        self.last_file_at = self.last_file_at.max(scanned.newest);
+        self.skipped
+            .retain(|after, _| *after < scan.after || scan.through.as_ref().is_some_and(|end| after >= end));
+        self.skipped.extend(scanned.skipped.map(|cause| (scan.after.clone(), cause)));
+        let idle = scanned.newest.map(|newest| self.node.environment.now().since(newest));
+        let listed = Listed {
+            fingerprints: scanned.fingerprints,
+            merged_with_ledger: scanned.merged_with_ledger,
+            rest_after: scanned.rest_after,
+            idle: if landed { Some(Duration::ZERO) } else { idle },
+            grows_at_end: scanned.grows_at_end,
+            owed,
+        };
+        if let Some((_, ranges)) = &mut self.listing {
+            ranges.listed(scan, listed, now);
+        }
+    }
+
+    fn on_inspected(
+        &mut self,
+        keys: Vec<String>,
+        missing: Missing,
+        asker: Option<(Reply, bool)>,
+        now: Instant,
+    ) {
+        let tasks = missing.tasks.iter();
+        self.last_file_at = self.last_file_at.max(tasks.map(|task| task.version.modified).max());
+        if let Some((_, ranges)) = &mut self.listing {
+            keys.iter().for_each(|key| ranges.touch(key, now));
+        }
+        if self.admit(missing, now).files > 0 {
+            match asker {
+                Some((reply, _)) => drop(reply.send(Err("too many files are waiting to be indexed".into()))),
+                None => self.inspect(keys, POLL, None),
+            }
+            return;
+        }
+        match asker {
+            None => keys.iter().for_each(|key| self.pending.drop_if_stale(key)),
+            Some((reply, false)) => drop(reply.send(Ok(()))),
+            Some((reply, true)) => {
+                self.waiters.push(Waiter {
+                    reply,
+                    since: now,
+                    keys: Some(keys.into_iter().map(Into::into).collect()),
+                });
+            }
+        }
+    }
+
+    /// Queues as many as there is room for, and gives what is left.
+    fn admit(&mut self, missing: Missing, now: Instant) -> Owed {
+        let (wall, mut owed) = (self.node.environment.now(), Owed::default());
+        for task in missing.tasks {
+            if !self.pending.lacks(&task, missing.as_of) {
+                continue;
+            }
+            let (fresh, room) = (task.reason == Reason::Fresh, self.pending.room(self.allowance));
+            let mut age = wall.since(task.version.modified.max(self.source.added_at));
+            if let Some(listed) = self.all_listed_at.filter(|_| fresh) {
+                age = age.min(now - listed);
+            }
+            if (if fresh { room.fresh } else { room.backfill }) > 0 {
+                self.pending.add(task, age, now);
+            } else {
+                let oldest = Some(Age::new(age, now));
+                owed.add(
+                    Owed { files: 1, bytes: task.version.size, fresh, newest_day: task.day(), oldest },
+                    now,
+                );
+            }
+        }
+        owed
+    }
+
+    fn report(&mut self, now: Instant) {
+        if !self.report_due && !self.pending.has_offers() {
+            return;
+        }
+        let Some(ready) = self.ready_to_report.take() else { return };
+        let summary = self.listing.as_ref().map(|(_, ranges)| ranges.summary(now));
+        let (everything, owed) = summary.map(|it| (it.everything, it.owed)).unwrap_or_default();
+        if summary.is_some_and(|summary| !summary.failing) {
+            self.failing = None;
+        }
+        let all_queued_at = everything.filter(|_| owed.files == 0);
+        self.all_listed_at = self.all_listed_at.max(everything.filter(|_| !owed.fresh));
+        self.release_waiters(all_queued_at, now);
+
+        let (totals, queue) = (self.pending.totals(now), self.queue_health.lock().clone());
+        let oldest_pending = totals.oldest.max(owed.oldest.map(|age| age.at(now)));
+        let health = Health {
+            ages: Ages { listing: summary.and_then(|it| it.latest).map(|at| now - at), oldest_pending },
+            full_listing_age: everything.map(|at| now - at),
+            files_pending: totals.files + owed.files,
+            bytes_pending: totals.bytes + owed.bytes,
+            last_file_at: self.last_file_at,
+            listing_error: self
+                .failing
+                .as_ref()
+                .map(|(cause, _)| cause)
+                .or(self.skipped.values().next())
+                .cloned(),
+            indexing_error: totals.trouble,
+            queue_error: queue.error,
+            unknown_notifications: queue.unknown_messages,
+        };
+        self.being_reported.append(&mut self.satisfied);
+        self.report_due = ready.send((self.pending.take_offers(OFFERS_PER_REPORT), health)).is_err();
+    }
+
+    fn release_waiters(&mut self, all_queued_at: Option<Instant>, now: Instant) {
+        for mut waiter in std::mem::take(&mut self.waiters) {
+            if waiter.keys.is_none() && all_queued_at >= Some(waiter.since) {
+                (waiter.keys, waiter.since) = (Some(self.pending.keys()), now);
+            }
+            if let Some(keys) = &mut waiter.keys {
+                while keys.pop_if(|key| !self.pending.waits_since(key, waiter.since)).is_some() {}
+            }
+            match (&waiter.keys, &self.failing) {
+                (Some(keys), _) if keys.is_empty() => self.satisfied.push(waiter.reply),
+                (None, Some((cause, since))) if now - waiter.since.max(*since) > FAILING_FOR_MAX => {
+                    let _ = waiter.reply.send(Err(cause.clone()));
+                }
+                _ if waiter.reply.is_closed() => {}
+                _ => self.waiters.push(waiter),
+            }
+        }
+    }
+}

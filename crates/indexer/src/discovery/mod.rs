@@ -1,0 +1,19 @@
+//! Finds the files that the ledger lacks. Each source has one discoverer, on the node that owns it.
+
+mod baseline;
+mod directory;
+mod discoverer;
+mod lister;
+mod pending;
+mod ranges;
+mod reconcile;
+mod remote;
+mod session;
+mod sqs;
+mod supervisor;
+
+pub(crate) use baseline::{record_baseline, register_name as baseline_register};
+pub(crate) use lister::{ListedFile, Lister};
+pub(crate) use remote::{Order, announce, order};
+pub(crate) use sqs::check_queue_url;
+pub(crate) use supervisor::run;

@@ -1,0 +1,210 @@
+//! The files of one source that are on offer, as policy with no I/O.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::ranges::Room;
+use crate::age::Age;
+use crate::task::{Outcome, Reason, Task};
+
+/// Longer than a listing takes from reading the ledger to being applied.
+const REMEMBER_FINISHED_FOR: Duration = Duration::from_secs(30);
+
+struct Entry {
+    task: Task,
+    age: Age,
+    /// Those who began to wait before this do not wait for the file.
+    entered: Instant,
+    /// When a newer version took the place of the one that the dispatcher has.
+    superseded: Option<Instant>,
+    /// The version on offer was not there, so the key is being looked at again.
+    stale: bool,
+    troubled: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Pending {
+    entries: BTreeMap<Arc<str>, Entry>,
+    unoffered: BTreeSet<Arc<str>>,
+    fresh: u64,
+    finished: HashMap<Arc<str>, (Task, Instant)>,
+    finish_order: VecDeque<(Instant, Arc<str>)>,
+    last_trouble: Option<String>,
+}
+
+pub(super) struct Totals {
+    pub files: u64,
+    pub bytes: u64,
+    pub oldest: Option<Duration>,
+    pub trouble: Option<String>,
+}
+
+impl Pending {
+    pub fn room(&self, allowance: u64) -> Room {
+        let backfill = self.entries.len() as u64 - self.fresh;
+        Room { fresh: allowance.saturating_sub(self.fresh), backfill: allowance.saturating_sub(backfill) }
+    }
+
+    /// Whether a task that the ledger lacked at `as_of` is news.
+    pub fn lacks(&self, task: &Task, as_of: Instant) -> bool {
+        match self.entries.get(&task.key) {
+            Some(entry) => entry.stale || !entry.task.same_work(task),
+            None => {
+                !self.finished.get(&task.key).is_some_and(|(done, at)| *at >= as_of && done.same_work(task))
+            }
+        }
+    }
+
+    pub fn add(&mut self, task: Task, age: Duration, now: Instant) {
+        let key = task.key.clone();
+        let mut entry = Entry {
+            task,
+            age: Age::new(age, now),
+            entered: now,
+            superseded: None,
+            stale: false,
+            troubled: false,
+        };
+        match self.remove(&key) {
+            // A file that keeps changing keeps its age, but holds nobody up for ever.
+            Some(before) if before.stale && !before.task.same_work(&entry.task) => entry.age = before.age,
+            Some(before) => {
+                let superseded = before.superseded.or(Some(now)).filter(|_| !before.stale);
+                entry = Entry { age: before.age, entered: before.entered, superseded, ..entry };
+            }
+            None => {}
+        }
+        self.fresh += u64::from(entry.task.reason == Reason::Fresh);
+        self.unoffered.insert(key.clone());
+        self.entries.insert(key, entry);
+    }
+
+    fn remove(&mut self, key: &str) -> Option<Entry> {
+        let entry = self.entries.remove(key)?;
+        self.fresh -= u64::from(entry.task.reason == Reason::Fresh);
+        Some(entry)
+    }
+
+    /// True if the key must be looked at again.
+    pub fn hear(&mut self, task: Task, outcome: Outcome, now: Instant) -> bool {
+        let Some(entry) = self.entries.get_mut(&task.key) else { return false };
+        match outcome {
+            Outcome::Again => {}
+            Outcome::Trouble(cause) => (entry.troubled, self.last_trouble) = (true, Some(cause)),
+            Outcome::Done | Outcome::Stale if !entry.task.same_work(&task) => {
+                if let (Outcome::Done, Some(superseded)) = (outcome, entry.superseded.take()) {
+                    (entry.entered, entry.age) = (superseded, Age::new(Duration::ZERO, superseded));
+                }
+                self.unoffered.insert(task.key);
+            }
+            Outcome::Stale => {
+                entry.stale = true;
+                return true;
+            }
+            Outcome::Done => {
+                self.remove(&task.key);
+                self.finish_order.push_back((now, task.key.clone()));
+                self.finished.insert(task.key.clone(), (task, now));
+            }
+        }
+        false
+    }
+
+    /// After looking at a key again, and adding what was found there.
+    pub fn drop_if_stale(&mut self, key: &str) {
+        if self.entries.get(key).is_some_and(|entry| entry.stale) {
+            self.remove(key);
+        }
+    }
+
+    pub fn forget_old_finishes(&mut self, now: Instant) {
+        while let Some((at, key)) =
+            self.finish_order.pop_front_if(|(at, _)| now - *at > REMEMBER_FINISHED_FOR)
+        {
+            if self.finished.get(&key).is_some_and(|(_, last)| *last == at) {
+                self.finished.remove(&key);
+            }
+        }
+    }
+
+    pub fn offer_all_again(&mut self) {
+        self.unoffered = self.entries.keys().cloned().collect();
+    }
+
+    pub fn has_offers(&self) -> bool {
+        !self.unoffered.is_empty()
+    }
+
+    pub fn take_offers(&mut self, most: usize) -> Vec<Task> {
+        let keys = std::iter::from_fn(|| self.unoffered.pop_first());
+        let entries = keys.filter_map(|key| self.entries.get(&key)).filter(|entry| !entry.stale);
+        entries.take(most).map(|entry| entry.task.clone()).collect()
+    }
+
+    pub fn keys(&self) -> Vec<Arc<str>> {
+        self.entries.keys().cloned().collect()
+    }
+
+    pub fn waits_since(&self, key: &str, since: Instant) -> bool {
+        self.entries.get(key).is_some_and(|entry| entry.entered <= since)
+    }
+
+    pub fn totals(&self, now: Instant) -> Totals {
+        let (mut bytes, mut oldest, mut troubled) = (0, None, false);
+        for entry in self.entries.values() {
+            bytes += entry.task.version.size;
+            oldest = oldest.max(Some(entry.age.at(now)));
+            troubled |= entry.troubled;
+        }
+        let trouble = self.last_trouble.clone().filter(|_| troubled);
+        Totals { files: self.entries.len() as u64, bytes, oldest, trouble }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::task::example;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    #[test]
+    fn a_version_that_lands_while_the_old_one_is_being_indexed_is_offered_after_it() {
+        let (mut pending, now) = (Pending::default(), Instant::now());
+        let (old, new) = (example(1, "a", 1, Reason::Historical), example(1, "a", 2, Reason::Fresh));
+        pending.add(old.clone(), SECOND * 60, now);
+        assert!(!pending.lacks(&old, now) && pending.lacks(&new, now));
+        pending.add(new.clone(), Duration::ZERO, now + SECOND);
+        pending.take_offers(9);
+        pending.hear(old, Outcome::Done, now + SECOND * 3);
+        assert_eq!(pending.take_offers(9), std::slice::from_ref(&new));
+        assert_eq!(pending.totals(now + SECOND * 3).oldest, Some(SECOND * 2));
+        pending.hear(new, Outcome::Done, now + SECOND * 4);
+        assert_eq!((pending.totals(now).files, pending.room(5).fresh), (0, 5));
+    }
+
+    #[test]
+    fn a_file_that_was_committed_after_the_ledger_was_read_is_not_offered_again() {
+        let (mut pending, now, task) =
+            (Pending::default(), Instant::now(), example(1, "a", 1, Reason::Fresh));
+        pending.add(task.clone(), Duration::ZERO, now);
+        pending.hear(task.clone(), Outcome::Done, now + SECOND);
+        assert!(!pending.lacks(&task, now));
+        assert!(pending.lacks(&task, now + SECOND * 2));
+    }
+
+    #[test]
+    fn a_file_that_keeps_changing_shows_in_the_lag_but_holds_no_waiter() {
+        let (mut pending, now) = (Pending::default(), Instant::now());
+        pending.add(example(1, "a", 1, Reason::Fresh), Duration::ZERO, now);
+        assert!(pending.hear(example(1, "a", 1, Reason::Fresh), Outcome::Stale, now + SECOND));
+        assert!(pending.waits_since("a", now));
+        pending.add(example(1, "a", 2, Reason::Fresh), Duration::ZERO, now + SECOND);
+        pending.drop_if_stale("a");
+        assert!(!pending.waits_since("a", now));
+        assert_eq!(pending.totals(now + SECOND * 5).oldest, Some(SECOND * 5));
+    }
+}

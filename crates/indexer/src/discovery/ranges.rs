@@ -1,0 +1,404 @@
+//! Which part of a source to list next, as policy with no I/O.
+//!
+//! The key space is cut into ranges of about one listing page. A new file sorts next to its
+//! predecessor, even under a new date prefix, so polling the ranges where files last landed finds it
+//! whatever the layout. A slower sweep lists every range, and the ranges let that run in parallel.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound::{Excluded, Unbounded};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use crate::age::Age;
+
+/// How often [`Ranges::plan`] is called, and so the shortest polling interval.
+pub(crate) const POLL: Duration = Duration::from_secs(1);
+const SCANS_AT_ONCE: usize = 32;
+const POLLS_PER_ROUND: usize = 16;
+/// A source of this many ranges is simply relisted every round.
+const SMALL_SOURCE_RANGES: usize = 4;
+/// However long a source is silent, this many of its newest ranges are polled every round.
+const NEWEST_ALWAYS_POLLED: usize = 2;
+const ACTIVE_FOR: Duration = Duration::from_secs(15 * 60);
+/// A range that is no longer active is polled this many times in the time that it has been idle.
+const POLLS_PER_IDLE_TIME: u32 = 30;
+/// When polls are scarce, a range that has been idle this long gets half as many as a busy one.
+const HALF_SHARE_IDLE_SECONDS: f64 = 5.0;
+const SWEEP_PAGES_PER_SECOND: f64 = 2.0;
+/// Up to this size a sweep fits in two minutes. Beyond it cost matters more, and the pace drops.
+const SWEEP_FULL_PACE_PAGES: f64 = 240.0;
+const SWEEP_SECONDS_MAX: f64 = 86_400.0;
+/// For this long, a poll only looks up the files that the previous listing did not have.
+const TRUST_LISTING_FOR: Duration = Duration::from_secs(60);
+const REPAY_FILES_MIN: u64 = 900;
+/// Beyond this many, neighbours are joined, which bounds memory for any number of keys.
+const RANGES_MAX: usize = 20_000;
+
+/// Files that a listing found but that there was no room to queue.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Owed {
+    pub files: u64,
+    pub bytes: u64,
+    pub fresh: bool,
+    pub newest_day: i64,
+    pub oldest: Option<Age>,
+}
+
+impl Owed {
+    pub fn add(&mut self, other: Self, now: Instant) {
+        self.files += other.files;
+        self.bytes += other.bytes;
+        self.fresh |= other.fresh;
+        self.newest_day = self.newest_day.max(other.newest_day);
+        self.oldest = self.oldest.into_iter().chain(other.oldest).max_by_key(|age| age.at(now));
+    }
+}
+
+#[derive(Clone, Default)]
+struct Range {
+    files: usize,
+    /// The listing showed everything that was there at this instant.
+    listed: Option<Instant>,
+    /// The fingerprints in the last listing, and when the range was last merged with the ledger.
+    seen: Option<(Arc<[u64]>, Instant)>,
+    /// Since a file last landed here.
+    idle: Option<Age>,
+    /// Its newest file is its last, so the next one may fall into the next range.
+    grows_at_end: bool,
+    owed: Owed,
+    failing: bool,
+    /// How many full pages in a row led here.
+    chain: u8,
+    queued: bool,
+    busy: bool,
+}
+
+/// One listing to make: the keys above `after`, up to and including `through`.
+#[derive(Clone, Debug)]
+pub(crate) struct Scan {
+    pub after: String,
+    pub through: Option<String>,
+    /// The listing must be no older than this.
+    pub due: Instant,
+    /// Sorted fingerprints of files that need no look-up. Without them, merge with the ledger.
+    pub seen: Option<Arc<[u64]>>,
+    /// All that was here earlier has been queued, so what is unknown now landed since.
+    pub only_new_files: bool,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Listed {
+    /// Sorted.
+    pub fingerprints: Vec<u64>,
+    pub merged_with_ledger: bool,
+    /// The page was full, and what lies above this key is not listed yet.
+    pub rest_after: Option<String>,
+    /// Since the newest file landed.
+    pub idle: Option<Duration>,
+    pub grows_at_end: bool,
+    pub owed: Owed,
+}
+
+/// How many more files may be queued.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Room {
+    pub fresh: u64,
+    pub backfill: u64,
+}
+
+pub(crate) struct Ranges {
+    /// By the key that each range lies above. The first is the empty key.
+    ranges: BTreeMap<String, Range>,
+    page_files: usize,
+    queue: VecDeque<(String, Instant)>,
+    busy: usize,
+    sweep_after: String,
+    sweep_credit: f64,
+    relist_since: Instant,
+}
+
+impl Ranges {
+    pub fn new(page_files: usize, now: Instant) -> Self {
+        let mut ranges = Self {
+            ranges: BTreeMap::from([(String::new(), Range::default())]),
+            page_files,
+            queue: VecDeque::new(),
+            busy: 0,
+            sweep_after: String::new(),
+            sweep_credit: 0.0,
+            relist_since: now,
+        };
+        ranges.relist(now);
+        ranges
+    }
+
+    /// Lists everything again at full speed, and merges it with the ledger.
+    pub fn relist(&mut self, now: Instant) {
+        self.relist_since = now;
+        self.queue = self.ranges.keys().map(|after| (after.clone(), now)).collect();
+        self.ranges.values_mut().for_each(|range| range.queued = true);
+    }
+
+    /// A notification told of a file here, so more may follow.
+    pub fn touch(&mut self, key: &str, now: Instant) {
+        if let Some((_, range)) = self.ranges.range_mut::<str, _>((Unbounded, Excluded(key))).next_back() {
+            range.idle = Some(Age::new(Duration::ZERO, now));
+        }
+    }
+
+    pub fn plan(&mut self, room: Room, now: Instant) {
+        self.join_neighbours(now);
+        for after in self.due_for_poll(now).into_iter().rev() {
+            self.push(after, now, true);
+        }
+        for after in self.next_in_sweep().into_iter().chain(self.owing_with_room(room)) {
+            self.push(after, now, false);
+        }
+    }
+
+    fn push(&mut self, after: String, due: Instant, urgent: bool) {
+        let Some(range) = self.ranges.get_mut(&after) else { return };
+        let queued = std::mem::replace(&mut range.queued, true);
+        if urgent {
+            self.queue.push_front((after, due));
+        } else if !queued {
+            self.queue.push_back((after, due));
+        }
+    }
+
+    fn due_for_poll(&self, now: Instant) -> Vec<String> {
+        let mut inherited = Duration::MAX;
+        let mut by_idleness: Vec<_> = (self.ranges.iter())
+            .map(|(after, range)| {
+                let own = range.idle.map_or(Duration::MAX, |idle| idle.at(now));
+                let idle = own.min(inherited);
+                inherited = if range.grows_at_end { own } else { Duration::MAX };
+                (idle, after, range)
+            })
+            .collect();
+        // Among equals the later key comes first, as it usually is the later date.
+        by_idleness.reverse();
+        by_idleness.sort_by_key(|(idle, ..)| *idle);
+        let last = self.ranges.keys().next_back();
+        let mut due = Vec::new();
+        for (rank, (idle, after, range)) in by_idleness.into_iter().enumerate() {
+            let waited = range.listed.map_or(Duration::MAX, |listed| now - listed);
+            let always = self.ranges.len() <= SMALL_SOURCE_RANGES
+                || rank < NEWEST_ALWAYS_POLLED
+                || Some(after) == last
+                || range.failing;
+            let interval = if always || idle < ACTIVE_FOR { POLL / 2 } else { idle / POLLS_PER_IDLE_TIME };
+            if !range.busy && waited >= interval && (range.listed.is_some() || !range.queued) {
+                let share = 1.0 + idle.as_secs_f64() / HALF_SHARE_IDLE_SECONDS;
+                due.push((if always { f64::MAX } else { waited.as_secs_f64() / share }, after));
+            }
+        }
+        due.sort_by(|a, b| b.0.total_cmp(&a.0));
+        due.into_iter().take(POLLS_PER_ROUND).map(|(_, after)| after.clone()).collect()
+    }
+
+    fn pages(&self, range: &Range) -> f64 {
+        range.files.div_ceil(self.page_files).max(1) as f64
+    }
+
+    fn next_in_sweep(&mut self) -> Vec<String> {
+        let pages: f64 = self.ranges.values().map(|range| self.pages(range)).sum();
+        self.sweep_credit += pages / sweep_seconds(pages) * POLL.as_secs_f64();
+        let mut chosen = Vec::new();
+        while self.sweep_credit > 0.0 {
+            let later = self.ranges.range::<str, _>((Excluded(&*self.sweep_after), Unbounded));
+            let Some((after, range)) = later.chain(&self.ranges).next() else { break };
+            self.sweep_credit -= self.pages(range);
+            // What a joined range splits into is listed with it, so the next turn starts above all that.
+            self.sweep_after = after.clone();
+            if !range.busy {
+                chosen.push(after.clone());
+            }
+        }
+        chosen
+    }
+
+    fn owing_with_room(&self, mut room: Room) -> Vec<String> {
+        let mut owing: Vec<_> = self.ranges.iter().filter(|(_, range)| range.owed.files > 0).collect();
+        owing.sort_by_key(|(_, range)| {
+            (!(range.busy || range.queued), !range.owed.fresh, -range.owed.newest_day)
+        });
+        let mut chosen = Vec::new();
+        for (after, range) in owing {
+            let room = if range.owed.fresh { &mut room.fresh } else { &mut room.backfill };
+            // Waiting until a whole page fits keeps it from being listed again and again.
+            if *room >= range.owed.files.min(REPAY_FILES_MIN) {
+                *room = room.saturating_sub(range.owed.files);
+                chosen.extend((!range.busy).then(|| after.clone()));
+            }
+        }
+        chosen
+    }
+
+    /// Joins ranges that have shrunk, and full ones too once there are too many.
+    fn join_neighbours(&mut self, now: Instant) {
+        let crowded = self.ranges.len() > RANGES_MAX;
+        let files: usize = self.ranges.values().map(|range| range.files).sum();
+        let limit = |idle: bool| match crowded && idle {
+            true => (4 * files / RANGES_MAX).max(2 * self.page_files),
+            false => self.page_files * 3 / 4,
+        };
+        let settled =
+            |range: &Range| !range.busy && !range.queued && !range.failing && range.listed.is_some();
+        let idle = |range: &Range| range.idle.is_none_or(|idle| idle.at(now) > TRUST_LISTING_FOR);
+        let mut joined = Vec::new();
+        let mut previous: Option<&mut Range> = None;
+        for (after, range) in &mut self.ranges {
+            range.seen.take_if(|(_, merged)| now - *merged > TRUST_LISTING_FOR);
+            match &mut previous {
+                Some(left)
+                    if settled(left)
+                        && settled(range)
+                        && (range.files == 0
+                            || left.files + range.files <= limit(idle(left) && idle(range))) =>
+                {
+                    left.listed = left.listed.min(range.listed);
+                    left.idle = left.idle.into_iter().chain(range.idle).min_by_key(|idle| idle.at(now));
+                    left.owed.add(range.owed, now);
+                    if range.files > 0 {
+                        (left.files, left.seen) = (left.files + range.files, None);
+                        left.grows_at_end = range.grows_at_end;
+                    }
+                    joined.push(after.clone());
+                }
+                _ => previous = Some(range),
+            }
+        }
+        for after in joined {
+            self.ranges.remove(&after);
+        }
+    }
+
+    fn end_of(&self, after: &str) -> Option<String> {
+        self.ranges.range::<str, _>((Excluded(after), Unbounded)).next().map(|(key, _)| key.clone())
+    }
+
+    pub fn next_scan(&mut self) -> Option<Scan> {
+        while self.busy < SCANS_AT_ONCE {
+            let (after, due) = self.queue.pop_front()?;
+            let through = self.end_of(&after);
+            let Some(range) = self.ranges.get_mut(&after) else { continue };
+            if !std::mem::take(&mut range.queued) || range.busy {
+                continue;
+            }
+            range.busy = true;
+            self.busy += 1;
+            let only_new_files = range.listed.is_some() && range.owed.files == 0;
+            let seen =
+                range.seen.as_ref().filter(|(_, merged)| only_new_files && *merged >= self.relist_since);
+            let seen = seen.map(|(fingerprints, _)| fingerprints.clone());
+            return Some(Scan { after, through, due, seen, only_new_files });
+        }
+        None
+    }
+
+    fn release(&mut self, scan: &Scan) -> &mut Range {
+        self.busy -= 1;
+        let range = self.ranges.get_mut(&scan.after).expect("a range that is being listed is never joined");
+        range.busy = false;
+        range
+    }
+
+    pub fn failed(&mut self, scan: &Scan) {
+        self.release(scan).failing = true;
+    }
+
+    pub fn listed(&mut self, scan: &Scan, listed: Listed, now: Instant) {
+        let range = self.release(scan);
+        let before = range.clone();
+        let merged =
+            if listed.merged_with_ledger { Some(scan.due) } else { before.seen.as_ref().map(|seen| seen.1) };
+        let remembered = before.idle.filter(|_| listed.rest_after.is_none());
+        let idle = listed.idle.map(|idle| Age::new(idle, now)).into_iter().chain(remembered);
+        let files = listed.fingerprints.len();
+        *range = Range {
+            files,
+            listed: Some(scan.due),
+            // A first listing is mostly of ranges that will not be polled.
+            seen: merged
+                .filter(|_| before.listed.is_some())
+                .map(|merged| (listed.fingerprints.into(), merged)),
+            idle: idle.min_by_key(|idle| idle.at(now)),
+            grows_at_end: listed.grows_at_end,
+            owed: listed.owed,
+            queued: before.queued,
+            ..Range::default()
+        };
+        if scan.due < self.relist_since {
+            self.push(scan.after.clone(), now, false);
+        }
+        if let Some(rest_after) = listed.rest_after {
+            self.split(scan, rest_after, before, files);
+        }
+    }
+
+    fn split(&mut self, scan: &Scan, rest_after: String, before: Range, listed_files: usize) {
+        let rest = Range {
+            files: before.files.saturating_sub(listed_files),
+            listed: before.listed,
+            idle: before.idle.filter(|_| before.files <= self.page_files),
+            // Until the rest is listed, it has to stand for all that the whole range owed.
+            owed: before.owed,
+            chain: before.chain.saturating_add(1),
+            ..Range::default()
+        };
+        let spare = SCANS_AT_ONCE.saturating_sub(self.busy + self.queue.len());
+        let cuts =
+            if rest.listed.is_none() && rest.chain > 2 { cuts(&rest_after, scan, spare) } else { Vec::new() };
+        for cut in cuts {
+            self.ranges.insert(cut.clone(), Range::default());
+            self.push(cut, scan.due, false);
+        }
+        if self.sweep_after == scan.after {
+            self.sweep_after.clone_from(&rest_after);
+        }
+        let polled = rest.listed.is_some();
+        self.ranges.insert(rest_after.clone(), rest);
+        self.push(rest_after, scan.due, polled);
+    }
+
+    pub fn summary(&self, now: Instant) -> Summary {
+        let mut owed = Owed::default();
+        self.ranges.values().for_each(|range| owed.add(range.owed, now));
+        let listed = || self.ranges.values().map(|range| range.listed);
+        let everything = listed().min().flatten();
+        let failing = self.ranges.values().filter(|range| range.failing).map(|range| range.listed).min();
+        let latest = everything.and(failing.or(listed().max()).flatten());
+        Summary { everything, latest, owed, failing: failing.is_some() }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Summary {
+    /// Every range was listed at or after this instant.
+    pub everything: Option<Instant>,
+    /// The last listing, or the last that worked of a range that is failing.
+    pub latest: Option<Instant>,
+    pub owed: Owed,
+    pub failing: bool,
+}
+
+fn sweep_seconds(pages: f64) -> f64 {
+    (pages / SWEEP_PAGES_PER_SECOND * (pages / SWEEP_FULL_PACE_PAGES).max(1.0)).clamp(1.0, SWEEP_SECONDS_MAX)
+}
+
+/// Guesses at keys further on, from which a long first listing can go on in parallel: `logs/2026/03/01`
+/// gives `logs/2026/04`, `logs/2026/1`, `logs/2027` and so on. An empty range costs one request.
+fn cuts(last: &str, scan: &Scan, most: usize) -> Vec<String> {
+    let same_page = last.bytes().zip(scan.after.bytes()).take_while(|(a, b)| a == b).count();
+    let places =
+        last.bytes().enumerate().take(same_page).rev().filter(|(_, byte)| byte.is_ascii_alphanumeric());
+    let cuts = places.map(|(at, byte)| format!("{}{}", &last[..at], char::from(byte + 1)));
+    cuts.filter(|cut| scan.through.as_ref().is_none_or(|through| cut < through)).take(most).collect()
+}
+
+#[cfg(test)]
+#[path = "ranges_tests.rs"]
+mod tests;

@@ -1,0 +1,176 @@
+//! Runs the listing policy against a model bucket, on a made-up clock.
+
+use std::collections::HashSet;
+
+use super::*;
+
+const PAGE: usize = 1_000;
+const ROOM: Room = Room { fresh: u64::MAX, backfill: u64::MAX };
+
+struct World {
+    /// When each key landed, in seconds from the start.
+    bucket: BTreeMap<String, i64>,
+    found: HashSet<String>,
+    ranges: Ranges,
+    start: Instant,
+    second: i64,
+    requests: usize,
+}
+
+impl World {
+    fn new(files: impl Iterator<Item = (String, i64)>) -> Self {
+        let start = Instant::now();
+        Self {
+            bucket: files.collect(),
+            found: HashSet::new(),
+            ranges: Ranges::new(PAGE, start),
+            start,
+            second: 0,
+            requests: 0,
+        }
+    }
+
+    fn now(&self) -> Instant {
+        self.start + Duration::from_secs(self.second as u64)
+    }
+
+    /// Lists until nothing is due, and gives the number of dependent round trips.
+    fn list(&mut self) -> usize {
+        let mut round_trips = 0;
+        loop {
+            let scans: Vec<_> = std::iter::from_fn(|| self.ranges.next_scan()).collect();
+            if scans.is_empty() {
+                return round_trips;
+            }
+            round_trips += 1;
+            scans.iter().for_each(|scan| self.scan(scan));
+        }
+    }
+
+    fn scan(&mut self, scan: &Scan) {
+        self.requests += 1;
+        let keys = self.bucket.range::<str, _>((Excluded(&*scan.after), Unbounded));
+        let mut page: Vec<_> = keys
+            .take_while(|(key, _)| scan.through.as_ref().is_none_or(|end| *key <= end))
+            .take(PAGE)
+            .collect();
+        let rest_after = (page.len() == PAGE).then(|| {
+            page.truncate(PAGE * 9 / 10);
+            page[page.len() - 1].0.clone()
+        });
+        self.found.extend(
+            page.iter()
+                .filter(|(key, _)| !self.found.contains(*key))
+                .map(|(key, _)| (*key).clone())
+                .collect::<Vec<_>>(),
+        );
+        let newest = page.iter().map(|(_, landed)| **landed).max();
+        let listed = Listed {
+            fingerprints: vec![0; page.len()],
+            merged_with_ledger: true,
+            rest_after,
+            idle: newest.map(|landed| Duration::from_secs((self.second - landed) as u64)),
+            grows_at_end: page.last().map(|(_, landed)| **landed) == newest,
+            owed: Owed::default(),
+        };
+        self.ranges.listed(scan, listed, self.now());
+    }
+
+    fn round(&mut self) {
+        self.second += 1;
+        self.ranges.plan(ROOM, self.now());
+        self.list();
+    }
+
+    /// Gives the rounds until it is found.
+    fn land(&mut self, key: &str) -> usize {
+        self.bucket.insert(key.into(), self.second);
+        let rounds = (1..100_000).find(|_| {
+            self.round();
+            self.found.contains(key)
+        });
+        rounds.expect("never found")
+    }
+}
+
+/// A year of files for each stream, the newest of which has just landed.
+fn year(streams: usize, files_a_day: i64) -> impl Iterator<Item = (String, i64)> {
+    (0..streams).flat_map(move |stream| {
+        (0..336 * files_a_day).map(move |n| {
+            let (day, age) = (n / files_a_day, (336 * files_a_day - n) * 86_400 / files_a_day);
+            (
+                format!(
+                    "logs/s{stream}/2026/{:02}/{:02}/{:05}.gz",
+                    day / 28 + 1,
+                    day % 28 + 1,
+                    n % files_a_day
+                ),
+                -age,
+            )
+        })
+    })
+}
+
+#[test]
+fn a_first_listing_runs_in_parallel_and_misses_nothing() {
+    let hashed = (0..300_000u64).map(|n| (format!("{:016x}", n.wrapping_mul(0x9e37_79b9_7f4a_7c15)), -1));
+    for mut world in [World::new(year(4, 220)), World::new(year(1, 900)), World::new(hashed)] {
+        let (round_trips, pages) = (world.list(), world.bucket.len() / PAGE);
+        eprintln!("{pages} pages: {round_trips} round trips, {} requests", world.requests);
+        assert_eq!(world.found.len(), world.bucket.len());
+        assert!(round_trips < pages / 4 && world.requests < pages * 2);
+    }
+}
+
+#[test]
+fn a_new_file_is_found_in_one_round_also_under_a_new_date_and_a_late_one_by_the_sweep() {
+    let mut world = World::new(year(5, 100));
+    world.list();
+    for key in [
+        "logs/s1/2026/12/28/00100.gz",
+        "logs/s2/2026/12/29/00000.gz",
+        "logs/s3/2027/01/01/00000.gz",
+        "other/a",
+    ] {
+        assert_eq!(world.land(key), 1, "{key}");
+    }
+    assert!(world.land("logs/s2/2026/02/03/late.gz") <= 120);
+}
+
+#[test]
+fn a_flat_folder_that_grows_quickly_at_several_places_is_kept_up_with() {
+    let mut world = World::new(std::iter::empty());
+    let mut most_rounds = 0;
+    for second in 0..600 {
+        world.bucket.extend((0..230).map(|n| (format!("host{}-{second:04}-{n:03}", n % 4), world.second)));
+        most_rounds = most_rounds.max(world.land(&format!("host{}-{second:04}-999", second % 4)));
+    }
+    assert!(most_rounds <= 2, "{most_rounds}");
+}
+
+#[test]
+fn an_idle_source_costs_a_few_requests_a_second_whatever_its_size() {
+    for (files_a_day, most) in [(1, 1), (3_000, 5)] {
+        let mut world = World::new(year(1, files_a_day));
+        world.list();
+        (0..5).for_each(|_| world.round());
+        world.requests = 0;
+        (0..100).for_each(|_| world.round());
+        eprintln!("{} keys: {} requests in 100 s", world.bucket.len(), world.requests);
+        assert!((100..=most * 100).contains(&world.requests));
+    }
+    assert_eq!(sweep_seconds(730_000.0), SWEEP_SECONDS_MAX);
+}
+
+#[test]
+fn a_listing_that_began_before_a_wait_does_not_count_for_it() {
+    let mut world = World::new(year(1, 1));
+    let scan = world.ranges.next_scan().unwrap();
+    world.second += 1;
+    world.ranges.relist(world.now());
+    assert!(world.ranges.next_scan().is_none());
+    world.scan(&scan);
+    assert!(world.ranges.summary(world.now()).everything < Some(world.now()));
+    world.list();
+    assert_eq!(world.ranges.summary(world.now()).everything, Some(world.now()));
+}

@@ -1,0 +1,201 @@
+//! Compares what the store has with what the ledger has.
+
+use std::ops::Bound;
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use spoor_catalog::{Command, CommitError, FileEntry, FileOutcome, Ledger};
+use spoor_model::{Source, Timestamp};
+use spoor_store::{ReadError, Reader, object_path};
+use tokio::time::Instant;
+
+use super::baseline::Baseline;
+use super::lister::{ListedFile, Lister};
+use super::ranges::Scan;
+use crate::failure::{Need, need};
+use crate::node::Node;
+use crate::task::{Reason, Task};
+
+const REQUESTS_AT_ONCE: usize = 32;
+/// Of a page's archived or denied files, this many are tried; all only if one of those can be read.
+const UNREADABLE_SAMPLE: usize = 32;
+
+pub(super) struct Reconciler {
+    node: Arc<Node>,
+    source: Arc<Source>,
+    lister: Lister,
+    reader: Reader,
+    baseline: Baseline,
+}
+
+pub(super) struct Missing {
+    pub tasks: Vec<Task>,
+    /// The ledger held every commit that had been acknowledged by then.
+    pub as_of: Instant,
+}
+
+pub(super) struct Scanned {
+    pub missing: Missing,
+    pub fingerprints: Vec<u64>,
+    pub merged_with_ledger: bool,
+    pub rest_after: Option<String>,
+    pub newest: Option<Timestamp>,
+    pub grows_at_end: bool,
+    pub skipped: Option<String>,
+}
+
+type Pair = (ListedFile, Option<FileEntry>);
+
+fn text(error: impl ToString) -> String {
+    error.to_string()
+}
+
+impl Reconciler {
+    pub async fn new(node: Arc<Node>, source: Arc<Source>) -> Result<Self, String> {
+        let (lister, reader) = (Lister::new(&node, &source.url)?, node.reader(&source.url).map_err(text)?);
+        let baseline = Baseline::load(&node, &node.catalog.latest(), &source).await?;
+        Ok(Self { node, source, lister, reader, baseline })
+    }
+
+    pub fn page_files(&self) -> usize {
+        self.lister.page_files()
+    }
+
+    pub async fn scan(&self, scan: &Scan) -> Result<Scanned, String> {
+        let page = self.lister.page(&scan.after, scan.through.as_deref(), scan.due).await?;
+        let mut fingerprints: Vec<u64> = page.files.iter().map(ListedFile::fingerprint).collect();
+        fingerprints.sort_unstable();
+        let newest = page.files.iter().map(|file| file.version.modified).max();
+        let grows_at_end = page.files.last().map(|file| file.version.modified) == newest;
+        // Where files were only added, looking those up is enough.
+        let seen = scan
+            .seen
+            .as_ref()
+            .filter(|seen| seen.iter().all(|print| fingerprints.binary_search(print).is_ok()));
+        let mut files = page.files;
+        files.retain(|file| seen.is_none_or(|seen| seen.binary_search(&file.fingerprint()).is_err()));
+        let as_of = Instant::now();
+        let pairs = match seen {
+            Some(_) if files.is_empty() => Vec::new(),
+            Some(_) => self.look_up(&self.ledger().await?, files).await?,
+            None => {
+                self.merge(files, &scan.after, page.rest_after.as_deref().or(scan.through.as_deref())).await?
+            }
+        };
+        Ok(Scanned {
+            missing: Missing { tasks: self.tasks(pairs, scan.only_new_files).await, as_of },
+            merged_with_ledger: seen.is_none(),
+            fingerprints,
+            rest_after: page.rest_after,
+            newest,
+            grows_at_end,
+            skipped: page.skipped,
+        })
+    }
+
+    /// Looks at these keys alone.
+    pub async fn inspect(&self, keys: Vec<String>) -> Result<Missing, String> {
+        let as_of = Instant::now();
+        let files = stream::iter(keys).map(|key| self.current_version(key)).buffered(REQUESTS_AT_ONCE);
+        let (files, ledger) = tokio::try_join!(files.try_collect::<Vec<_>>(), self.ledger())?;
+        let pairs = self.look_up(&ledger, files.into_iter().flatten().collect()).await?;
+        Ok(Missing { tasks: self.tasks(pairs, false).await, as_of })
+    }
+
+    async fn current_version(&self, key: String) -> Result<Option<ListedFile>, String> {
+        match self.lister.file(&key).await {
+            // The listing will give its version, and reading it will give the cause.
+            Err(ReadError::Denied(_) | ReadError::Archived) => Ok(None),
+            other => other.map_err(text),
+        }
+    }
+
+    async fn ledger(&self) -> Result<Ledger, String> {
+        self.node.catalog.confirmed_ledger().await.map_err(text)
+    }
+
+    async fn look_up(&self, ledger: &Ledger, files: Vec<ListedFile>) -> Result<Vec<Pair>, String> {
+        let pair = |file: ListedFile| async move {
+            ledger.file(self.source.id, &file.key).await.map(|entry| (file, entry)).map_err(text)
+        };
+        stream::iter(files).map(pair).buffered(REQUESTS_AT_ONCE).try_collect().await
+    }
+
+    /// Walks the ledger beside the sorted listing, holding no more than the page.
+    async fn merge(
+        &self,
+        files: Vec<ListedFile>,
+        after: &str,
+        through: Option<&str>,
+    ) -> Result<Vec<Pair>, String> {
+        let keys = (Bound::Excluded(after), through.map_or(Bound::Unbounded, Bound::Included));
+        let mut entries = self.ledger().await?.files(self.source.id, keys);
+        let mut pairs: Vec<Pair> = files.into_iter().map(|file| (file, None)).collect();
+        let mut at = 0;
+        while let Some(entry) = entries.try_next().await.map_err(text)? {
+            at += pairs[at..].iter().take_while(|(file, _)| file.key < entry.file.key).count();
+            match pairs.get_mut(at) {
+                Some((file, found)) if file.key == entry.file.key => *found = Some(entry),
+                // An indexed file that vanished stays, so that answers can name what they lack.
+                _ if matches!(entry.outcome, FileOutcome::Failed { .. }) => {
+                    self.forget_if_gone(entry).await?
+                }
+                _ => {}
+            }
+        }
+        Ok(pairs)
+    }
+
+    async fn forget_if_gone(&self, entry: FileEntry) -> Result<(), String> {
+        // It may have landed and failed since the listing.
+        if !matches!(self.lister.file(&entry.file.key).await, Ok(None)) {
+            return Ok(());
+        }
+        let forget =
+            Command::ForgetFile { source: self.source.id, key: entry.file.key.clone(), id: entry.file.id };
+        match self.node.catalog.commit(forget).await {
+            Ok(_) | Err(CommitError::Refused(_)) => Ok(()),
+            Err(error) => Err(text(error)),
+        }
+    }
+
+    async fn tasks(&self, pairs: Vec<Pair>, only_new_files: bool) -> Vec<Task> {
+        let (mut tasks, mut unreadable) = (Vec::new(), Vec::new());
+        for (file, entry) in pairs {
+            let list = match need(entry.as_ref(), &file.version, &self.source.settings.read) {
+                Need::Nothing => continue,
+                Need::Indexing => &mut tasks,
+                Need::IndexingIfReadable => &mut unreadable,
+            };
+            let landed_since =
+                only_new_files && entry.is_none_or(|entry| !entry.file.version.same_content(&file.version));
+            let reason =
+                if !landed_since && self.baseline.holds(&file) { Reason::Historical } else { Reason::Fresh };
+            list.push(Task { source: self.source.id, key: file.key.into(), version: file.version, reason });
+        }
+        unreadable.sort_by_cached_key(|_| self.node.environment.random());
+        let others = unreadable.split_off(unreadable.len().min(UNREADABLE_SAMPLE));
+        let sample = self.readable(unreadable).await;
+        if !sample.is_empty() {
+            tasks.extend(sample.into_iter().chain(self.readable(others).await));
+        }
+        tasks
+    }
+
+    async fn readable(&self, tasks: Vec<Task>) -> Vec<Task> {
+        let probe = |task: Task| async move {
+            let first_byte = 0..task.version.size.min(1);
+            self.reader
+                .range(&object_path(&task.key), first_byte, Some(&task.version.etag))
+                .await
+                .ok()
+                .map(|_| task)
+        };
+        stream::iter(tasks)
+            .map(probe)
+            .buffered(REQUESTS_AT_ONCE)
+            .filter_map(std::future::ready)
+            .collect()
+            .await
+    }
+}

@@ -1,0 +1,88 @@
+//! Orders to a source's discoverer, from any node.
+
+use std::collections::BTreeMap;
+
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use spoor_model::{FileRef, SourceId};
+use spoor_net::call;
+use spoor_store::Location;
+use tokio::time::sleep;
+
+use crate::node::{Node, RETRY_PAUSE};
+use crate::notification::Object;
+use crate::{Error, Notified};
+
+pub(super) const SERVICE: &str = "discovery.order";
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Order {
+    /// Look at these keys. Answers once they are queued or, with `wait`, committed.
+    Inspect { keys: Vec<String>, wait: bool },
+    /// List everything, and answer once all that was there is committed.
+    Settle,
+    /// Index these again, and answer once each has been tried.
+    Rebuild(Vec<FileRef>),
+}
+
+pub(super) type Answer = Result<(), String>;
+
+pub(super) fn duty(source: SourceId) -> String {
+    format!("discovery/{}", source.0)
+}
+
+/// Follows the discoverer from node to node until it answers. A source that is removed counts as done.
+pub(crate) async fn order(node: &Node, source: SourceId, order: Order) -> Result<(), Error> {
+    let (duty, request) = (duty(source), (source, order));
+    while let Some(name) = node.catalog.latest().source(source).map(|state| state.source.name.clone()) {
+        if let Some(owner) = node.catalog.owner(&duty) {
+            let mut members = node.catalog.member_changes();
+            let moved = async {
+                while node.catalog.owner(&duty).as_ref() == Some(&owner) && members.changed().await.is_ok() {}
+            };
+            tokio::select! {
+                reply = call::<_, Option<Answer>>(&*node.transport, &owner, SERVICE, &request) => {
+                    if let Ok(Some(answer)) = reply {
+                        return answer.map_err(|cause| Error::Unavailable(format!("source `{name}`: {cause}")));
+                    }
+                }
+                () = moved => {}
+            }
+        }
+        sleep(RETRY_PAUSE).await;
+    }
+    Ok(())
+}
+
+/// Tells every source that holds one of these objects.
+pub(crate) async fn announce(node: &Node, objects: &[Object], wait: bool) -> Result<Notified, Error> {
+    let snapshot = node.catalog.latest();
+    let buckets = snapshot.sources().filter(|state| state.source.url.starts_with("s3:"));
+    let places: Vec<_> = buckets
+        .filter_map(|state| Some((state.source.id, Location::parse(&state.source.url).ok()?)))
+        .collect();
+    let (mut keys, mut notified) = (BTreeMap::<SourceId, Vec<String>>::new(), Notified::default());
+    for object in objects {
+        let mut found = false;
+        for (source, key) in
+            places.iter().filter_map(|(source, place)| Some((source, key_within(place, object)?)))
+        {
+            keys.entry(*source).or_default().push(key.to_owned());
+            found = true;
+        }
+        *if found { &mut notified.files } else { &mut notified.ignored } += 1;
+    }
+    try_join_all(keys.into_iter().map(|(source, keys)| order(node, source, Order::Inspect { keys, wait })))
+        .await?;
+    Ok(notified)
+}
+
+fn key_within<'a>(place: &Location, object: &'a Object) -> Option<&'a str> {
+    match place {
+        Location::S3 { bucket, prefix } if *bucket == object.bucket => match prefix.as_str() {
+            "" => Some(&object.key),
+            prefix => object.key.strip_prefix(prefix)?.strip_prefix('/'),
+        },
+        _ => None,
+    }
+}

@@ -1,0 +1,74 @@
+//! A discoverer's line to the dispatcher, opened anew whenever a message may have been lost.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use spoor_model::SourceId;
+use spoor_net::call_stream;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{sleep, timeout};
+
+use crate::dispatch::{Health, News, Report, WATCH, Watch};
+use crate::node::{Node, RETRY_PAUSE};
+use crate::task::Task;
+
+const PATIENCE: Duration = Duration::from_secs(5);
+/// Gathers the results of listings that end together into one report.
+const BETWEEN_REPORTS: Duration = Duration::from_millis(25);
+
+pub(super) enum SessionEvent {
+    /// The dispatcher may know nothing of this source.
+    Opened,
+    News(News),
+    /// Answer when there is something to report.
+    ReadyToReport(oneshot::Sender<(Vec<Task>, Health)>),
+    /// The last report arrived, and this many files of each kind may be on offer.
+    Reported(u64),
+}
+
+pub(super) async fn run(node: Arc<Node>, source: SourceId, events: mpsc::UnboundedSender<SessionEvent>) {
+    loop {
+        let leader = node.catalog.leader();
+        let talk = async {
+            if let Some(leader) = &leader {
+                converse(&node, leader, Watch { source, session: node.environment.random() }, &events).await;
+            }
+            sleep(RETRY_PAUSE).await;
+        };
+        tokio::select! {
+            () = talk => {}
+            () = node.leader_replaced(leader.as_ref()) => {}
+        }
+    }
+}
+
+async fn converse(
+    node: &Node,
+    leader: &String,
+    watch: Watch,
+    events: &mpsc::UnboundedSender<SessionEvent>,
+) -> Option<()> {
+    let mut news = call_stream::<_, News>(&*node.transport, leader, WATCH, &watch);
+    timeout(PATIENCE, news.next()).await.ok()??.ok()?;
+    events.send(SessionEvent::Opened).ok()?;
+    let listen = async {
+        loop {
+            events.send(SessionEvent::News(news.next().await?.ok()?)).ok()?;
+        }
+    };
+    let report = async {
+        loop {
+            let (ready, report) = oneshot::channel();
+            events.send(SessionEvent::ReadyToReport(ready)).ok()?;
+            let (offers, health) = report.await.ok()?;
+            let allowance = node.ask_dispatcher(&Report { watch, offers, health }, PATIENCE).await?;
+            events.send(SessionEvent::Reported(allowance)).ok()?;
+            sleep(BETWEEN_REPORTS).await;
+        }
+    };
+    tokio::select! {
+        ended = listen => ended,
+        ended = report => ended,
+    }
+}

@@ -1,0 +1,193 @@
+//! Takes notifications from an SQS queue, and deletes each only once its files are committed.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::{self, select_all};
+use object_store::ClientOptions;
+use object_store::aws::{AwsAuthorizer, AwsCredentialProvider};
+use object_store::client::{HttpClient, HttpConnector, HttpRequestBody, ReqwestConnector};
+use parking_lot::Mutex;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tokio::time::{sleep, timeout};
+
+use super::remote::announce;
+use crate::node::Node;
+use crate::notification;
+
+/// Each gets up to ten messages a round trip.
+const RECEIVERS: usize = 4;
+const BATCHES_IN_FLIGHT: usize = 1_000;
+const LONG_POLL: Duration = Duration::from_secs(20);
+/// A message that is not deleted by then comes back, which does no harm.
+const VISIBILITY: Duration = Duration::from_secs(120);
+const PAUSE_AFTER_ERROR: Duration = Duration::from_secs(2);
+const ERROR_TEXT_MAX: usize = 300;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct QueueHealth {
+    pub error: Option<String>,
+    pub unknown_messages: u64,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct Message {
+    receipt_handle: String,
+    body: String,
+}
+
+struct Queue {
+    url: String,
+    /// Requests go to the host in the queue's URL and nowhere else.
+    endpoint: String,
+    region: String,
+    credentials: AwsCredentialProvider,
+    client: HttpClient,
+}
+
+/// Gives the endpoint, and the region if the host names one.
+pub(crate) fn check_queue_url(url: &str) -> Result<(String, Option<String>), String> {
+    let bad =
+        || format!("`{url}` is not a queue URL like https://sqs.us-east-1.amazonaws.com/123456789012/logs");
+    let uri: http::Uri = url.parse().map_err(|_| bad())?;
+    let (Some(scheme @ ("http" | "https")), Some(authority), 2..) =
+        (uri.scheme_str(), uri.authority(), uri.path().len())
+    else {
+        return Err(bad());
+    };
+    let region = match authority.host().split('.').collect::<Vec<_>>()[..] {
+        [.., "sqs" | "sqs-fips", region, "vpce" | "amazonaws" | "api", _, _]
+        | ["sqs" | "sqs-fips", region, "amazonaws" | "api", _]
+        | [region, "queue", "amazonaws", ..] => Some(region.to_owned()),
+        _ => None,
+    };
+    Ok((format!("{scheme}://{authority}/"), region))
+}
+
+impl Queue {
+    fn open(node: &Node, url: &str) -> Result<Self, String> {
+        let (endpoint, region) = check_queue_url(url)?;
+        let (credentials, usual_region) = (node.config.queue_credentials)()?;
+        let options =
+            ClientOptions::new().with_allow_http(endpoint.starts_with("http:")).with_timeout(LONG_POLL * 2);
+        let client = ReqwestConnector::default().connect(&options).map_err(|error| error.to_string())?;
+        Ok(Self {
+            url: url.to_owned(),
+            endpoint,
+            region: region.unwrap_or(usual_region),
+            credentials,
+            client,
+        })
+    }
+
+    async fn call(
+        &self,
+        action: &str,
+        mut request: Value,
+    ) -> Result<Value, Box<dyn std::error::Error + Send + Sync>> {
+        request["QueueUrl"] = self.url.as_str().into();
+        let mut request = http::Request::post(&self.endpoint)
+            .header("content-type", "application/x-amz-json-1.0")
+            .header("x-amz-target", format!("AmazonSQS.{action}"))
+            .body(HttpRequestBody::from(request.to_string()))?;
+        let credential = self.credentials.get_credential().await?;
+        AwsAuthorizer::new(&credential, "sqs", &self.region).try_authorize(&mut request, None)?;
+        let (head, body) = self.client.execute(request).await?.into_parts();
+        let body = body.bytes().await?;
+        if !head.status.is_success() {
+            let text = String::from_utf8_lossy(&body[..body.len().min(ERROR_TEXT_MAX)]);
+            return Err(format!("{action} gave {}: {text}", head.status).into());
+        }
+        Ok(serde_json::from_slice(&body)?)
+    }
+
+    async fn receive(&self) -> Result<Vec<Message>, String> {
+        let request = json!({
+            "MaxNumberOfMessages": 10,
+            "WaitTimeSeconds": LONG_POLL.as_secs(),
+            "VisibilityTimeout": VISIBILITY.as_secs(),
+        });
+        let reply = self.call("ReceiveMessage", request).await.map_err(|error| error.to_string())?;
+        Ok(Option::deserialize(&reply["Messages"]).map_err(|error| error.to_string())?.unwrap_or_default())
+    }
+
+    async fn delete(&self, messages: &[Message]) -> Result<(), String> {
+        let entry = |(n, message): (usize, &Message)| json!({"Id": n.to_string(), "ReceiptHandle": message.receipt_handle});
+        let entries: Value = messages.iter().enumerate().map(entry).collect();
+        let reply = self
+            .call("DeleteMessageBatch", json!({"Entries": entries}))
+            .await
+            .map_err(|error| error.to_string())?;
+        reply["Failed"].get(0).map_or(Ok(()), |failed| Err(format!("cannot delete a message: {failed}")))
+    }
+}
+
+pub(super) async fn consume(node: Arc<Node>, url: String, health: Arc<Mutex<QueueHealth>>) {
+    let queue = match Queue::open(&node, &url) {
+        Ok(queue) => queue,
+        Err(cause) => return health.lock().error = Some(cause),
+    };
+    let receive = || async {
+        let received = queue.receive().await;
+        health.lock().error = received.as_ref().err().cloned();
+        if received.is_err() {
+            sleep(PAUSE_AFTER_ERROR).await;
+        }
+        received.unwrap_or_default()
+    };
+    let receivers = (0..RECEIVERS).map(|_| stream::repeat_with(receive).then(|receiving| receiving).boxed());
+    let handle = |messages: Vec<Message>| async {
+        if let Err(cause) = handle(&node, &queue, messages, &health).await {
+            health.lock().error = Some(cause);
+        }
+    };
+    select_all(receivers).for_each_concurrent(BATCHES_IN_FLIGHT, handle).await;
+}
+
+async fn handle(
+    node: &Node,
+    queue: &Queue,
+    messages: Vec<Message>,
+    health: &Mutex<QueueHealth>,
+) -> Result<(), String> {
+    if messages.is_empty() {
+        return Ok(());
+    }
+    let mut objects = Vec::new();
+    for message in &messages {
+        // A message of unknown shape is deleted too, or it would come back for ever.
+        let message = notification::parse(message.body.as_bytes());
+        health.lock().unknown_messages += u64::from(message.unknown);
+        objects.extend(message.objects);
+    }
+    match timeout(VISIBILITY, announce(node, &objects, true)).await {
+        Ok(Ok(_)) => queue.delete(&messages).await,
+        Ok(Err(error)) => Err(error.to_string()),
+        Err(_) => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_region_comes_from_the_host() {
+        let region = |url| check_queue_url(url).unwrap().1;
+        for url in [
+            "https://sqs.eu-west-1.amazonaws.com/1/q",
+            "https://sqs.eu-west-1.amazonaws.com.cn/1/q",
+            "https://vpce-1.sqs.eu-west-1.vpce.amazonaws.com/1/q",
+            "https://eu-west-1.queue.amazonaws.com/1/q",
+        ] {
+            assert_eq!(region(url).as_deref(), Some("eu-west-1"), "{url}");
+        }
+        assert_eq!(check_queue_url("http://localhost:9324/1/q"), Ok(("http://localhost:9324/".into(), None)));
+        for url in ["logs", "ftp://host/1/q", "https://host", "arn:aws:sqs:us-east-1:1:q"] {
+            assert!(check_queue_url(url).is_err(), "{url}");
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! Runs a discoverer for each source that this node owns.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use spoor_model::{Source, SourceId};
+use spoor_net::{Services, serve};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::discoverer;
+use super::remote::{Answer, Order, SERVICE, duty};
+use crate::node::Node;
+
+/// An order may arrive just before this node hears of its source.
+const CATCH_UP: Duration = Duration::from_secs(1);
+
+struct Running {
+    source: Arc<Source>,
+    orders: mpsc::UnboundedSender<(Order, oneshot::Sender<Answer>)>,
+    task: AbortOnDropHandle<()>,
+}
+
+struct Supervisor {
+    node: Arc<Node>,
+    running: Mutex<BTreeMap<SourceId, Running>>,
+}
+
+/// Registers the service at once. Dropping the future stops every discoverer.
+pub(crate) fn run(node: Arc<Node>, services: &Services) -> impl Future<Output = ()> + use<> {
+    let supervisor = Arc::new(Supervisor { node, running: Mutex::default() });
+    let weak = Arc::downgrade(&supervisor);
+    let obey = move |(source, order): (SourceId, Order)| {
+        let weak = weak.clone();
+        async move {
+            let answer = weak.upgrade()?.pass_on(source, order).await?;
+            answer.await.ok()
+        }
+    };
+    services.register(SERVICE, serve(obey));
+    async move {
+        let catalog = &supervisor.node.catalog;
+        let (mut snapshots, mut members) = (catalog.changes(), catalog.member_changes());
+        let mut sources = Vec::new();
+        loop {
+            supervisor.adjust();
+            // Most commits change no source, and finding owners among a thousand members is not free.
+            let new_sources = async {
+                while snapshots.changed().await.is_ok() {
+                    let now: Vec<_> =
+                        snapshots.borrow().sources().map(|state| state.source.clone()).collect();
+                    if now != std::mem::replace(&mut sources, now.clone()) {
+                        return Some(());
+                    }
+                }
+                None
+            };
+            tokio::select! {
+                Some(()) = new_sources => {}
+                Ok(()) = members.changed() => {}
+                else => return,
+            }
+        }
+    }
+}
+
+impl Supervisor {
+    /// A source whose settings changed starts afresh, which also retries its failed files.
+    fn adjust(&self) {
+        let mut running = self.running.lock();
+        let snapshot = self.node.catalog.latest();
+        let mut before = std::mem::take(&mut *running);
+        for source in snapshot.sources().map(|state| &state.source) {
+            if self.node.catalog.owns(&duty(source.id)) {
+                let kept =
+                    before.remove(&source.id).filter(|it| it.source == *source && !it.task.is_finished());
+                running.insert(source.id, kept.unwrap_or_else(|| self.start(source.clone())));
+            }
+        }
+    }
+
+    fn start(&self, source: Arc<Source>) -> Running {
+        let (orders, inbox) = mpsc::unbounded_channel();
+        let task = tokio::spawn(discoverer::run(self.node.clone(), source.clone(), inbox));
+        Running { source, orders, task: AbortOnDropHandle::new(task) }
+    }
+
+    async fn pass_on(&self, source: SourceId, order: Order) -> Option<oneshot::Receiver<Answer>> {
+        if matches!(order, Order::Settle) {
+            // Settings that were changed before the wait began must apply to it.
+            self.node.catalog.confirmed().await.ok()?;
+            self.adjust();
+        } else if self.running.lock().get(&source).is_none_or(|running| running.task.is_finished()) {
+            let mut snapshots = self.node.catalog.changes();
+            drop(timeout(CATCH_UP, snapshots.wait_for(|it| it.source(source).is_some())).await.ok()?);
+            self.adjust();
+        }
+        let (reply, answer) = oneshot::channel();
+        self.running.lock().get(&source)?.orders.send((order, reply)).ok()?;
+        Some(answer)
+    }
+}

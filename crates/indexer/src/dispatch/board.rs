@@ -1,0 +1,370 @@
+//! The queue and its leases, as policy with no I/O.
+//!
+//! Nothing here is durable or needed for safety: the ledger refuses a file that is indexed twice, and
+//! discovery offers everything again to a new dispatcher.
+
+use std::collections::{BTreeMap, HashMap};
+use std::ops::Bound;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use spoor_model::SourceId;
+use tokio::time::Instant;
+
+use crate::task::{Outcome, Reason, Task};
+
+const MIB: u64 = 1 << 20;
+/// A fresh batch that is not full waits this long after the last one, which bounds segments a second.
+const GATHER: Duration = Duration::from_millis(500);
+const BATCH_FILES_MAX: usize = 2_000;
+/// A larger file would keep a thread from other fresh files for too long.
+const FRESH_FILE_WORK_MAX: u64 = 1024 * MIB;
+/// Files this large start first, so that a backfill does not end with one of them running alone.
+const LARGE_FILE_WORK: u64 = 256 * MIB;
+/// Counted in ticks rather than time, so that a dispatcher that was itself paused blames nobody.
+const TICKS_UNTIL_LOST: u8 = 8;
+pub(crate) const TICK: Duration = Duration::from_millis(500);
+/// One lost lease is usually a lost machine.
+const LOSSES_UNTIL_SUSPECT: u8 = 2;
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
+const RETRY_DOUBLINGS_MAX: u8 = 5;
+
+/// Each lane has threads of its own, so a backfill never stands in front of a new file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Lane {
+    Fresh,
+    Bulk,
+}
+
+impl Lane {
+    pub const ALL: [Self; 2] = [Self::Fresh, Self::Bulk];
+
+    /// The least and the most work that a batch aims at.
+    fn batch_work(self) -> (u64, u64) {
+        match self {
+            Self::Fresh => (64 * MIB, 256 * MIB),
+            Self::Bulk => (64 * MIB, 512 * MIB),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct LeaseId(pub u64);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Lease {
+    pub id: LeaseId,
+    pub files: Vec<LeasedFile>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct LeasedFile {
+    pub task: Task,
+    /// Its indexers keep dying.
+    pub suspect: bool,
+    /// How often it was put back with [`Outcome::Trouble`].
+    pub troubles: u8,
+}
+
+type FileKey = (SourceId, Arc<str>);
+
+/// The order of a lane.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Rank {
+    /// Sources share by work, so a flood in one does not delay the others.
+    Fair {
+        virtual_time: u64,
+    },
+    Large {
+        less_first: u64,
+    },
+    /// Neighbours are near in time, and so are the lines of a segment.
+    Backfill {
+        source: SourceId,
+        newest_first: i64,
+    },
+}
+
+struct Entry {
+    file: LeasedFile,
+    losses: u8,
+    lane: Lane,
+    rank: Rank,
+}
+
+struct Held {
+    files: Vec<FileKey>,
+    silent_ticks: u8,
+}
+
+#[derive(Default)]
+struct Queue {
+    /// With each file's work.
+    files: BTreeMap<(Rank, FileKey), u64>,
+    work: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Board {
+    entries: BTreeMap<FileKey, Entry>,
+    queues: [Queue; 2],
+    paused: BTreeMap<Instant, Vec<FileKey>>,
+    leases: BTreeMap<LeaseId, Held>,
+    virtual_time: u64,
+    virtual_times: HashMap<SourceId, u64>,
+    next_backfill: u32,
+    gathering_until: Option<Instant>,
+}
+
+impl Board {
+    /// A file that is already here stays as it is: its discoverer sees which version was finished.
+    pub fn offer(&mut self, task: Task) {
+        let key = (task.source, task.key.clone());
+        if self.entries.contains_key(&key) {
+            return;
+        }
+        let work = task.work();
+        let (lane, rank) = if task.reason == Reason::Fresh {
+            let virtual_time = self.virtual_times.entry(task.source).or_default();
+            let start = self.virtual_time.max(*virtual_time);
+            *virtual_time = start.saturating_add(work);
+            let lane = if work <= FRESH_FILE_WORK_MAX { Lane::Fresh } else { Lane::Bulk };
+            (lane, Rank::Fair { virtual_time: start })
+        } else if work >= LARGE_FILE_WORK {
+            (Lane::Bulk, Rank::Large { less_first: u64::MAX - work })
+        } else {
+            (Lane::Bulk, Rank::Backfill { source: task.source, newest_first: -task.day() })
+        };
+        let file = LeasedFile { task, suspect: false, troubles: 0 };
+        self.entries.insert(key.clone(), Entry { file, losses: 0, lane, rank });
+        self.enqueue(key);
+    }
+
+    fn enqueue(&mut self, key: FileKey) {
+        if let Some(entry) = self.entries.get(&key) {
+            let (queue, work) = (&mut self.queues[entry.lane as usize], entry.file.task.work());
+            queue.work += work;
+            queue.files.insert((entry.rank, key), work);
+        }
+    }
+
+    /// The next batch, if one is ready. Batches shrink with the backlog, so that the cluster's `threads`
+    /// finish together.
+    pub fn lease(&mut self, lane: Lane, id: LeaseId, threads: u64, now: Instant) -> Option<Lease> {
+        let (least, most) = lane.batch_work();
+        let gathering = lane == Lane::Fresh && self.gathering_until.is_some_and(|until| now < until);
+        let queue = &mut self.queues[lane as usize];
+        if gathering && queue.work < least {
+            return None;
+        }
+        let target = (queue.work / threads.max(1)).clamp(least, most);
+        let mut from = queue.files.keys().next()?;
+        if matches!(from.0, Rank::Backfill { .. }) {
+            let source = SourceId(self.next_backfill);
+            let turn = (Rank::Backfill { source, newest_first: i64::MIN }, (source, Arc::from("")));
+            from = queue.files.range(turn..).next().map_or(from, |(place, _)| place);
+        }
+        let (mut places, mut total) = (Vec::new(), 0);
+        for (place, &work) in queue.files.range(from.clone()..).take(BATCH_FILES_MAX) {
+            if total > 0 && total + work > target {
+                break;
+            }
+            total += work;
+            places.push(place.clone());
+        }
+        queue.work -= total;
+        for place in &places {
+            queue.files.remove(place);
+            match place.0 {
+                Rank::Fair { virtual_time } => self.virtual_time = self.virtual_time.max(virtual_time),
+                Rank::Backfill { source, .. } => self.next_backfill = source.0.wrapping_add(1),
+                Rank::Large { .. } => {}
+            }
+        }
+        if lane == Lane::Fresh {
+            self.gathering_until = Some(now + GATHER);
+        }
+        let keys: Vec<FileKey> = places.into_iter().map(|(_, key)| key).collect();
+        let files = keys.iter().map(|key| self.entries[key].file.clone()).collect();
+        self.leases.insert(id, Held { files: keys, silent_ticks: 0 });
+        Some(Lease { id, files })
+    }
+
+    pub fn renew(&mut self, id: LeaseId) {
+        if let Some(held) = self.leases.get_mut(&id) {
+            held.silent_ticks = 0;
+        }
+    }
+
+    /// Takes one outcome for each file of the lease, and gives those that discovery must hear of.
+    pub fn finish(&mut self, id: LeaseId, outcomes: Vec<Outcome>, now: Instant) -> Vec<(Task, Outcome)> {
+        let keys = self.leases.remove(&id).map(|held| held.files).unwrap_or_default();
+        let mut news = Vec::new();
+        for (key, outcome) in
+            keys.into_iter().zip(outcomes.into_iter().chain(std::iter::repeat(Outcome::Again)))
+        {
+            let Some(entry) = self.entries.get_mut(&key) else { continue };
+            match outcome {
+                Outcome::Again => self.enqueue(key),
+                Outcome::Trouble(_) => {
+                    let pause = RETRY_PAUSE * (1 << entry.file.troubles.min(RETRY_DOUBLINGS_MAX));
+                    entry.file.troubles = entry.file.troubles.saturating_add(1);
+                    news.push((entry.file.task.clone(), outcome));
+                    self.paused.entry(now + pause).or_default().push(key);
+                }
+                Outcome::Done | Outcome::Stale => {
+                    news.extend(self.entries.remove(&key).map(|entry| (entry.file.task, outcome)));
+                }
+            }
+        }
+        news
+    }
+
+    /// To be called every [`TICK`].
+    pub fn tick(&mut self, now: Instant) {
+        let lost = self.leases.extract_if(.., |_, held| {
+            held.silent_ticks += 1;
+            held.silent_ticks > TICKS_UNTIL_LOST
+        });
+        let mut returning: Vec<FileKey> = lost.flat_map(|(_, held)| held.files).collect();
+        for key in &returning {
+            if let Some(entry) = self.entries.get_mut(key) {
+                entry.losses = entry.losses.saturating_add(1);
+                entry.file.suspect = entry.losses >= LOSSES_UNTIL_SUSPECT;
+            }
+        }
+        returning.extend(self.paused.extract_if(..=now, |_, _| true).flat_map(|(_, keys)| keys));
+        returning.into_iter().for_each(|key| self.enqueue(key));
+    }
+
+    pub fn forget_source(&mut self, source: SourceId) {
+        self.entries.retain(|key, _| key.0 != source);
+        self.virtual_times.remove(&source);
+        for queue in &mut self.queues {
+            queue.files.retain(|(_, key), _| key.0 != source);
+            queue.work = queue.files.values().sum();
+        }
+    }
+
+    /// Queued, paused and leased alike, in order of source and key.
+    pub fn tasks_after(&self, after: Option<FileKey>) -> impl Iterator<Item = &Task> {
+        let from = after.map_or(Bound::Unbounded, Bound::Excluded);
+        self.entries.range((from, Bound::Unbounded)).map(|(_, entry)| &entry.file.task)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::task::example;
+
+    fn keys(lease: &Lease) -> Vec<&str> {
+        lease.files.iter().map(|file| &*file.task.key).collect()
+    }
+
+    #[test]
+    fn a_stream_of_small_files_makes_two_batches_a_second_and_the_first_waits_for_nothing() {
+        let (mut board, start, mut batches) = (Board::default(), Instant::now(), Vec::new());
+        for n in 0..2_300 {
+            board.offer(example(n % 50, &format!("{n}.gz"), 1_000, Reason::Fresh));
+            let now = start + Duration::from_secs(n.into()) / 230;
+            batches.extend(board.lease(Lane::Fresh, LeaseId(n.into()), 1_000, now));
+        }
+        assert_eq!(keys(&batches[0]), ["0.gz"]);
+        assert_eq!(batches.len(), 20);
+    }
+
+    #[test]
+    fn a_flood_in_one_source_does_not_delay_another() {
+        let (mut board, now) = (Board::default(), Instant::now());
+        (0..1_000).for_each(|n| board.offer(example(1, &format!("flood{n}"), 50 * MIB, Reason::Fresh)));
+        board.lease(Lane::Fresh, LeaseId(1), 4, now).unwrap();
+        board.offer(example(2, "quiet", 10, Reason::Fresh));
+        assert!(keys(&board.lease(Lane::Fresh, LeaseId(2), 4, now).unwrap()).contains(&"quiet"));
+    }
+
+    #[test]
+    fn a_backfill_starts_with_its_largest_files_then_takes_turns_by_source_newest_first() {
+        let (mut board, now) = (Board::default(), Instant::now());
+        for (source, key, size) in [
+            (1, "a/2026/01/01", 30),
+            (1, "a/2026/01/02", 30),
+            (1, "b/2026/01/01", 30),
+            (1, "b/2026/01/02", 30),
+            (2, "c/2020/01/01", 60),
+            (1, "large", 300),
+            (2, "larger", 900),
+        ] {
+            board.offer(example(source, key, size * MIB, Reason::Historical));
+        }
+        assert!(board.lease(Lane::Fresh, LeaseId(0), 99, now).is_none());
+        let batches: Vec<_> = (1..)
+            .map_while(|id| board.lease(Lane::Bulk, LeaseId(id), 99, now))
+            .map(|l| keys(&l).join(" "))
+            .collect();
+        assert_eq!(
+            batches,
+            ["larger", "large", "a/2026/01/02 b/2026/01/02", "c/2020/01/01", "a/2026/01/01 b/2026/01/01"]
+        );
+    }
+
+    #[test]
+    fn only_silence_loses_a_lease_and_only_repeated_loss_makes_a_suspect() {
+        let (mut board, now) = (Board::default(), Instant::now());
+        board.offer(example(1, "a", 1, Reason::Historical));
+        for (id, suspect) in [(1, false), (2, false), (3, true)] {
+            assert_eq!(board.lease(Lane::Bulk, LeaseId(id), 1, now).unwrap().files[0].suspect, suspect);
+            for _ in 0..100 {
+                board.tick(now);
+                board.renew(LeaseId(id));
+            }
+            assert!(board.lease(Lane::Bulk, LeaseId(9), 1, now).is_none());
+            (0..=TICKS_UNTIL_LOST).for_each(|_| board.tick(now));
+        }
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { failure_persistence: None, rng_seed: prop::test_runner::RngSeed::Fixed(1), ..Default::default() })]
+        #[test]
+        fn every_file_is_reported_done_exactly_once(steps in prop::collection::vec((0..6u8, 0..400u64), 0..200)) {
+            let (mut board, mut now) = (Board::default(), Instant::now());
+            let (mut offered, mut done, mut leases) = (Vec::new(), Vec::new(), Vec::new());
+            let mut finish = |board: &mut Board, lease: &Lease, outcome: Outcome, now| {
+                let news = board.finish(lease.id, vec![outcome; lease.files.len()], now);
+                done.extend(news.into_iter().filter(|(_, outcome)| *outcome == Outcome::Done).map(|(task, _)| task.key));
+            };
+            for (n, (step, size)) in steps.into_iter().enumerate() {
+                match step {
+                    0 | 1 => {
+                        let reason = [Reason::Fresh, Reason::Historical][step as usize];
+                        let task = example(size as u32 % 3, &n.to_string(), size * 4 * MIB, reason);
+                        offered.push(task.key.clone());
+                        board.offer(task.clone());
+                        board.offer(task);
+                    }
+                    2 => leases.extend(board.lease(Lane::ALL[size as usize % 2], LeaseId(n as u64), 2, now)),
+                    3 => (0..size % 12).for_each(|_| { now += TICK; board.tick(now) }),
+                    _ if leases.is_empty() => {}
+                    _ => {
+                        let outcome = [Outcome::Done, Outcome::Again, Outcome::Trouble("503".into())];
+                        finish(&mut board, &leases[n % leases.len()], outcome[size as usize % 3].clone(), now);
+                    }
+                }
+            }
+            for id in 1_000..1_500 {
+                now += TICK;
+                board.tick(now);
+                if let Some(lease) = board.lease(Lane::ALL[id as usize % 2], LeaseId(id), 2, now) {
+                    finish(&mut board, &lease, Outcome::Done, now);
+                }
+            }
+            offered.sort();
+            done.sort();
+            prop_assert_eq!(offered, done);
+            prop_assert_eq!(board.tasks_after(None).count(), 0);
+        }
+    }
+}

@@ -1,0 +1,12 @@
+//! Hands out files to indexers. It runs on the catalog's leader and keeps everything in memory.
+
+mod board;
+mod protocol;
+mod service;
+mod throughput;
+
+pub(crate) use board::{Lane, Lease, LeaseId, LeasedFile};
+pub(crate) use protocol::{
+    Ages, Finish, Health, Heartbeat, ListPending, News, Report, Request, ShowOverview, WATCH, Want, Watch,
+};
+pub(crate) use service::run;

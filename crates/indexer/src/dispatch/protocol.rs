@@ -1,0 +1,148 @@
+//! What discoverers, indexers and status pages say to the dispatcher.
+
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use spoor_model::{SourceId, Timestamp};
+use spoor_net::NodeAddress;
+
+use super::{Lane, Lease, LeaseId};
+use crate::PendingFile;
+use crate::task::{Outcome, Task};
+
+/// The reply travels as an `Option`, which is `None` from a node that does not dispatch.
+pub(crate) trait Request: Serialize + DeserializeOwned {
+    const SERVICE: &'static str;
+    type Reply: Serialize + DeserializeOwned + Send + 'static;
+}
+
+/// Opens a discoverer's session, as a stream of [`News`] of which the first is empty. When the stream
+/// ends, news may have been lost, so the discoverer opens another and offers everything again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Watch {
+    pub source: SourceId,
+    pub session: u64,
+}
+
+pub(crate) const WATCH: &str = "dispatch.watch";
+pub(crate) type News = Vec<(Task, Outcome)>;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub watch: Watch,
+    pub offers: Vec<Task>,
+    pub health: Health,
+}
+
+impl Request for Report {
+    const SERVICE: &'static str = "dispatch.report";
+    /// How many files of each kind the source may have on offer.
+    type Reply = u64;
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Ages {
+    /// `None` from a discoverer that has not finished a listing yet.
+    pub listing: Option<Duration>,
+    pub oldest_pending: Option<Duration>,
+}
+
+impl Ages {
+    pub fn after(self, elapsed: Duration) -> Self {
+        let older = |age: Option<Duration>| age.map(|age| age + elapsed);
+        Self { listing: older(self.listing), oldest_pending: older(self.oldest_pending) }
+    }
+
+    /// What is known once `newer` is heard. A discoverer that is still on its first listing has not seen
+    /// all that its predecessor saw, so it cannot lower the lag.
+    pub fn updated(self, newer: Self) -> Self {
+        match newer.listing {
+            Some(_) => newer,
+            None => Self { oldest_pending: self.oldest_pending.max(newer.oldest_pending), ..self },
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Health {
+    pub ages: Ages,
+    pub full_listing_age: Option<Duration>,
+    pub files_pending: u64,
+    pub bytes_pending: u64,
+    pub last_file_at: Option<Timestamp>,
+    pub listing_error: Option<String>,
+    pub indexing_error: Option<String>,
+    pub queue_error: Option<String>,
+    pub unknown_notifications: u64,
+}
+
+impl Health {
+    pub fn after(&self, elapsed: Duration) -> Self {
+        let full_listing_age = self.full_listing_age.map(|age| age + elapsed);
+        Self { ages: self.ages.after(elapsed), full_listing_age, ..self.clone() }
+    }
+}
+
+/// Waits a few seconds for work.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Want {
+    pub node: NodeAddress,
+    pub lane: Lane,
+    /// A thread is free now. Otherwise the node only wants to fetch ahead.
+    pub idle: bool,
+}
+
+impl Request for Want {
+    const SERVICE: &'static str = "dispatch.lease";
+    type Reply = Option<Lease>;
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Heartbeat {
+    pub node: NodeAddress,
+    pub threads: u64,
+    pub leases: Vec<LeaseId>,
+}
+
+impl Request for Heartbeat {
+    const SERVICE: &'static str = "dispatch.heartbeat";
+    type Reply = Vec<(SourceId, Ages)>;
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Finish {
+    pub lease: LeaseId,
+    pub outcomes: Vec<Outcome>,
+}
+
+impl Request for Finish {
+    const SERVICE: &'static str = "dispatch.finish";
+    type Reply = ();
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ShowOverview;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Overview {
+    pub sources: Vec<(SourceId, Health)>,
+    pub bytes_per_second: f64,
+    pub files_per_second: f64,
+}
+
+impl Request for ShowOverview {
+    const SERVICE: &'static str = "dispatch.overview";
+    type Reply = Overview;
+}
+
+/// One page, in order of source and key. An empty page is the last.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ListPending {
+    pub after: Option<(SourceId, String)>,
+}
+
+impl Request for ListPending {
+    const SERVICE: &'static str = "dispatch.pending";
+    type Reply = Vec<PendingFile>;
+}

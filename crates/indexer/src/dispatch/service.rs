@@ -1,0 +1,256 @@
+//! Serves the board to the cluster while this node leads.
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::future::ready;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream;
+use parking_lot::Mutex;
+use spoor_model::{Environment, SourceId};
+use spoor_net::{NodeAddress, Services, serve, serve_stream};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::board::{Board, TICK};
+use super::protocol::*;
+use super::throughput::Throughput;
+use super::{Lane, Lease, LeaseId};
+use crate::PendingFile;
+use crate::node::Node;
+use crate::task::Outcome;
+
+const LONG_POLL: Duration = Duration::from_secs(5);
+/// How often a gathered batch is looked for.
+const STEP: Duration = Duration::from_millis(50);
+/// A node that is silent for this long may be paused, and a lease would only wait on it.
+const SILENCE_MAX: Duration = Duration::from_secs(2);
+/// A source with more files pending has a backlog.
+const BACKLOG_FILES: u64 = 1_000;
+const PENDING_PAGE: usize = 20_000;
+
+struct Discoverer {
+    session: u64,
+    news: mpsc::UnboundedSender<News>,
+}
+
+struct Waiter {
+    node: NodeAddress,
+    reply: oneshot::Sender<Lease>,
+}
+
+struct Dispatcher {
+    environment: Environment,
+    queued_files_max: u64,
+    board: Board,
+    discoverers: HashMap<SourceId, Discoverer>,
+    health: BTreeMap<SourceId, (Health, Instant)>,
+    /// When each node was last heard, and its threads.
+    nodes: HashMap<NodeAddress, (Instant, u64)>,
+    threads: u64,
+    /// By lane; then those with a free thread, and those that fetch ahead.
+    waiters: [[VecDeque<Waiter>; 2]; 2],
+    throughput: Throughput,
+}
+
+type Shared = Arc<Mutex<Option<Dispatcher>>>;
+
+/// Registers the services at once. The future makes them answer whenever this node is the leader.
+pub(crate) fn run(node: Arc<Node>, services: &Services) -> impl Future<Output = ()> + use<> {
+    let shared = Shared::default();
+    register(&shared, services);
+    async move {
+        let mut leader = node.catalog.leader_changes();
+        let _stop = StopOnDrop(shared.clone());
+        while leader.wait_for(|leader| leader.as_ref() == Some(&node.config.me)).await.is_ok() {
+            *shared.lock() = Some(Dispatcher::new(&node));
+            tokio::select! {
+                () = keep_time(&shared, &node) => {}
+                _ = leader.wait_for(|leader| leader.as_ref() != Some(&node.config.me)) => {}
+            }
+            *shared.lock() = None;
+        }
+    }
+}
+
+struct StopOnDrop(Shared);
+
+impl Drop for StopOnDrop {
+    fn drop(&mut self) {
+        *self.0.lock() = None;
+    }
+}
+
+async fn keep_time(shared: &Shared, node: &Node) {
+    let mut ticked = Instant::now();
+    loop {
+        sleep(STEP).await;
+        let now = Instant::now();
+        if let Some(dispatcher) = &mut *shared.lock() {
+            if now - ticked >= TICK {
+                let snapshot = node.catalog.latest();
+                dispatcher.tick(now - ticked, now, |source| snapshot.source(source).is_some());
+                ticked = now;
+            }
+            dispatcher.hand_out(now);
+        }
+    }
+}
+
+fn register(shared: &Shared, services: &Services) {
+    fn answer<Q: Request + 'static>(
+        shared: &Shared,
+        services: &Services,
+        handler: fn(&mut Dispatcher, Q, Instant) -> Option<Q::Reply>,
+    ) {
+        let shared = shared.clone();
+        let handle =
+            move |request| ready(shared.lock().as_mut().and_then(|it| handler(it, request, Instant::now())));
+        services.register(Q::SERVICE, serve(handle));
+    }
+    answer(shared, services, Dispatcher::report);
+    answer(shared, services, Dispatcher::heartbeat);
+    answer(shared, services, Dispatcher::finish);
+    answer(shared, services, Dispatcher::overview);
+    answer(shared, services, Dispatcher::pending);
+
+    let dispatcher = shared.clone();
+    let lease = move |want: Want| {
+        let waiting = dispatcher.lock().as_mut().map(|it| it.wait(want, Instant::now()));
+        async move { Some(timeout(LONG_POLL, waiting?).await.ok().and_then(Result::ok)) }
+    };
+    services.register(Want::SERVICE, serve(lease));
+
+    let dispatcher = shared.clone();
+    let watch = move |watch: Watch| {
+        let (news, mut receiver) = mpsc::unbounded_channel();
+        if let Some(dispatcher) = &mut *dispatcher.lock() {
+            let _ = news.send(News::new());
+            dispatcher.discoverers.insert(watch.source, Discoverer { session: watch.session, news });
+        }
+        stream::poll_fn(move |context| receiver.poll_recv(context))
+    };
+    services.register(WATCH, serve_stream(watch));
+}
+
+impl Dispatcher {
+    fn new(node: &Node) -> Self {
+        Self {
+            environment: node.environment.clone(),
+            queued_files_max: node.config.queued_files_max,
+            board: Board::default(),
+            discoverers: HashMap::new(),
+            health: BTreeMap::new(),
+            nodes: HashMap::new(),
+            threads: 0,
+            waiters: Default::default(),
+            throughput: Throughput::default(),
+        }
+    }
+
+    fn tick(&mut self, elapsed: Duration, now: Instant, exists: impl Fn(SourceId) -> bool) {
+        self.board.tick(now);
+        if self.board.tasks_after(None).next().is_some() {
+            self.throughput.worked_for(elapsed);
+        }
+        self.nodes.retain(|_, (heard, _)| now - *heard < SILENCE_MAX);
+        self.threads = self.nodes.values().map(|(_, threads)| threads).sum();
+        self.waiters
+            .iter_mut()
+            .flatten()
+            .for_each(|waiters| waiters.retain(|waiter| !waiter.reply.is_closed()));
+        for (source, _) in self.health.extract_if(.., |&source, _| !exists(source)) {
+            self.discoverers.remove(&source);
+            self.board.forget_source(source);
+        }
+    }
+
+    fn hand_out(&mut self, now: Instant) {
+        for lane in Lane::ALL {
+            for waiters in &mut self.waiters[lane as usize] {
+                while let Some(waiter) = waiters.pop_front() {
+                    if waiter.reply.is_closed() || !self.nodes.contains_key(&waiter.node) {
+                        continue;
+                    }
+                    let id = LeaseId(self.environment.random());
+                    let Some(lease) = self.board.lease(lane, id, self.threads, now) else {
+                        waiters.push_front(waiter);
+                        break;
+                    };
+                    if waiter.reply.send(lease).is_err() {
+                        self.board.finish(id, Vec::new(), now);
+                    }
+                }
+            }
+        }
+    }
+
+    fn wait(&mut self, want: Want, now: Instant) -> oneshot::Receiver<Lease> {
+        let (reply, receiver) = oneshot::channel();
+        self.nodes.entry(want.node.clone()).or_insert((now, 0)).0 = now;
+        self.waiters[want.lane as usize][usize::from(!want.idle)]
+            .push_back(Waiter { node: want.node, reply });
+        self.hand_out(now);
+        receiver
+    }
+
+    fn report(&mut self, report: Report, now: Instant) -> Option<u64> {
+        let Report { watch, offers, mut health } = report;
+        self.discoverers.get(&watch.source).filter(|known| known.session == watch.session)?;
+        if let Some((before, heard)) = self.health.get(&watch.source) {
+            health.ages = before.ages.after(now - *heard).updated(health.ages);
+        }
+        self.health.insert(watch.source, (health, now));
+        offers.into_iter().for_each(|task| self.board.offer(task));
+        self.hand_out(now);
+        let backlogs = self.health.values().filter(|(health, _)| health.files_pending > BACKLOG_FILES);
+        Some((self.queued_files_max / backlogs.count().max(1) as u64).max(BACKLOG_FILES))
+    }
+
+    fn heartbeat(&mut self, heartbeat: Heartbeat, now: Instant) -> Option<Vec<(SourceId, Ages)>> {
+        let before = self.nodes.insert(heartbeat.node, (now, heartbeat.threads));
+        self.threads =
+            (self.threads + heartbeat.threads).saturating_sub(before.map_or(0, |(_, threads)| threads));
+        heartbeat.leases.into_iter().for_each(|lease| self.board.renew(lease));
+        Some(
+            self.health
+                .iter()
+                .map(|(&source, (health, heard))| (source, health.ages.after(now - *heard)))
+                .collect(),
+        )
+    }
+
+    fn finish(&mut self, finish: Finish, now: Instant) -> Option<()> {
+        let mut by_source: BTreeMap<SourceId, News> = BTreeMap::new();
+        for (task, outcome) in self.board.finish(finish.lease, finish.outcomes, now) {
+            if outcome == Outcome::Done {
+                self.throughput.finished(task.version.size);
+            }
+            by_source.entry(task.source).or_default().push((task, outcome));
+        }
+        for (source, news) in by_source {
+            if let Some(discoverer) = self.discoverers.get(&source) {
+                let _ = discoverer.news.send(news);
+            }
+        }
+        self.hand_out(now);
+        Some(())
+    }
+
+    fn overview(&mut self, _: ShowOverview, now: Instant) -> Option<Overview> {
+        let sources =
+            self.health.iter().map(|(&source, (health, heard))| (source, health.after(now - *heard)));
+        let (bytes_per_second, files_per_second) = self.throughput.per_second();
+        Some(Overview { sources: sources.collect(), bytes_per_second, files_per_second })
+    }
+
+    fn pending(&mut self, list: ListPending, _: Instant) -> Option<Vec<PendingFile>> {
+        let tasks = self.board.tasks_after(list.after.map(|(source, key)| (source, key.into())));
+        let files = tasks.map(|task| PendingFile {
+            source: task.source,
+            key: task.key.to_string(),
+            size: task.version.size,
+        });
+        Some(files.take(PENDING_PAGE).collect())
+    }
+}

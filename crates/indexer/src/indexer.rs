@@ -1,0 +1,158 @@
+//! One node's handle on indexing.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use spoor_alerts::RuleBook;
+use spoor_catalog::Catalog;
+use spoor_model::{Environment, ReadSettings, SourceId};
+use spoor_net::{Services, Transport};
+use tokio::time::{Instant, timeout};
+use tokio_util::sync::{CancellationToken, DropGuard};
+use tokio_util::task::TaskTracker;
+
+use crate::discovery::{self, Order};
+use crate::dispatch::{self, ListPending, ShowOverview};
+use crate::lag::LagView;
+use crate::node::Node;
+use crate::pipeline::Worker;
+use crate::{Config, Error, FilePreview, Notified, PendingFile, SourceStatus, Status, Totals};
+use crate::{notification, preview, rebuild};
+
+const STATUS_PATIENCE: Duration = Duration::from_secs(1);
+/// Outlasts a failover.
+const PATIENCE: Duration = Duration::from_secs(15);
+
+/// Dropping the last clone stops it, as [`Self::abort`] does.
+#[derive(Clone)]
+pub struct Indexer {
+    pub(crate) node: Arc<Node>,
+    draining: CancellationToken,
+    stopped: Arc<DropGuard>,
+    worker: Arc<Worker>,
+    working: TaskTracker,
+}
+
+impl Indexer {
+    pub fn start(
+        catalog: Catalog,
+        rules: RuleBook,
+        transport: Arc<dyn Transport>,
+        services: &Services,
+        environment: Environment,
+        config: Config,
+    ) -> Self {
+        let (lag, totals, readers) = (LagView::default(), Mutex::default(), Mutex::default());
+        let node = Arc::new(Node { catalog, rules, transport, environment, config, lag, totals, readers });
+        let (draining, stopped, working) =
+            (CancellationToken::new(), CancellationToken::new(), TaskTracker::new());
+        let worker = Worker::new(node.clone());
+        tokio::spawn(stopped.clone().run_until_cancelled_owned(dispatch::run(node.clone(), services)));
+        tokio::spawn(stopped.clone().run_until_cancelled_owned(discovery::run(node.clone(), services)));
+        tokio::spawn(stopped.clone().run_until_cancelled_owned(rebuild::run(node.clone())));
+        tokio::spawn(stopped.clone().run_until_cancelled_owned(worker.clone().beat()));
+        working.spawn(stopped.clone().run_until_cancelled_owned(worker.clone().work(draining.clone())));
+        working.close();
+        Self { node, draining, stopped: Arc::new(stopped.drop_guard()), worker, working }
+    }
+
+    /// The largest lag among the chosen sources. It makes no request.
+    pub fn lag_seconds(&self, chosen: impl Fn(SourceId) -> bool) -> f64 {
+        let sources = self.sources();
+        sources
+            .iter()
+            .filter(|status| chosen(status.source))
+            .map(SourceStatus::lag_seconds)
+            .fold(0.0, f64::max)
+    }
+
+    fn sources(&self) -> Vec<SourceStatus> {
+        self.node.lag.sources(&self.node.catalog.latest(), self.node.environment.now())
+    }
+
+    pub async fn status(&self) -> Status {
+        let (asked, mut status) = (Instant::now(), Status::default());
+        if let Some(overview) = self.node.insist(&ShowOverview, STATUS_PATIENCE).await {
+            self.node.lag.hear_health(overview.sources, asked);
+            (status.bytes_per_second, status.files_per_second) =
+                (overview.bytes_per_second, overview.files_per_second);
+            status.current = true;
+        }
+        Status { sources: self.sources(), ..status }
+    }
+
+    /// The files that are queued or being indexed. Of a very large backlog, the rest is only counted.
+    pub async fn pending_files(&self) -> Result<Vec<PendingFile>, Error> {
+        let mut files: Vec<PendingFile> = Vec::new();
+        loop {
+            let after = files.last().map(|file| (file.source, file.key.clone()));
+            match self.node.insist(&ListPending { after }, PATIENCE).await {
+                Some(page) if page.is_empty() => return Ok(files),
+                Some(page) => files.extend(page),
+                None => return Err(Error::unavailable("the leader does not answer")),
+            }
+        }
+    }
+
+    /// Lists every source afresh and returns once all that was there is indexed or failed. The catalog's
+    /// latest snapshot on this node then holds it all.
+    pub async fn settle(&self) -> Result<(), Error> {
+        let snapshot = self.node.catalog.confirmed().await?;
+        try_join_all(
+            snapshot.sources().map(|state| discovery::order(&self.node, state.source.id, Order::Settle)),
+        )
+        .await?;
+        self.node.catalog.confirmed().await?;
+        Ok(())
+    }
+
+    /// Takes an S3 event message in any known shape, and returns once its files are queued.
+    pub async fn notify(&self, message: &[u8]) -> Result<Notified, Error> {
+        let message = notification::parse(message);
+        self.node.totals.lock().unknown_notifications += u64::from(message.unknown);
+        if message.unknown && message.objects.is_empty() {
+            return Err(Error::invalid("this is not an S3, SNS, EventBridge or CloudTrail event message"));
+        }
+        let announce = async {
+            let notified = discovery::announce(&self.node, &message.objects, false).await?;
+            if notified.ignored == 0 {
+                return Ok(notified);
+            }
+            // Their source may have been added a moment ago, through another node.
+            self.node.catalog.confirmed().await?;
+            discovery::announce(&self.node, &message.objects, false).await
+        };
+        timeout(PATIENCE, announce)
+            .await
+            .map_err(|_| Error::unavailable("the source's node does not answer"))?
+    }
+
+    /// Shows how a few files at `url` would be read.
+    pub async fn preview(&self, url: &str, settings: &ReadSettings) -> Result<Vec<FilePreview>, Error> {
+        spoor_records::check_settings(settings).map_err(Error::invalid)?;
+        preview::preview(&self.node, url, settings).await
+    }
+
+    /// Whether this node is indexing now.
+    pub fn has_work(&self) -> bool {
+        self.worker.has_work()
+    }
+
+    pub fn totals(&self) -> Totals {
+        *self.node.totals.lock()
+    }
+
+    /// Takes no more work, gives what is under way a few seconds to commit, and stops.
+    pub async fn drain(&self) {
+        self.draining.cancel();
+        self.working.wait().await;
+        self.abort();
+    }
+
+    /// Stops every task at once, as a crash would.
+    pub fn abort(&self) {
+        self.stopped.token().cancel();
+    }
+}

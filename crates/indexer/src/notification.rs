@@ -1,0 +1,127 @@
+//! Which objects an event message speaks of.
+//!
+//! A message is only a hint to look at a key. What the store then says decides, so duplicates, disorder
+//! and the kind of event do not matter.
+
+use percent_encoding::percent_decode_str;
+use serde_json::Value;
+
+/// S3 inside SNS inside an SQS batch inside an array is the deepest real shape.
+const ENVELOPES_MAX: u8 = 6;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Object {
+    pub bucket: String,
+    pub key: String,
+}
+
+#[derive(Debug, Default, PartialEq, Eq)]
+pub(crate) struct Message {
+    pub objects: Vec<Object>,
+    /// Some part of it had no known shape.
+    pub unknown: bool,
+}
+
+pub(crate) fn parse(text: &[u8]) -> Message {
+    let mut message = Message::default();
+    message.read_text(text, ENVELOPES_MAX);
+    message
+}
+
+impl Message {
+    fn read_text(&mut self, text: &[u8], depth: u8) {
+        // What CloudTrail sends, as plain text, to test a topic.
+        if text.starts_with(b"CloudTrail validation message") {
+            return;
+        }
+        self.unknown |= text.trim_ascii().is_empty();
+        for value in serde_json::Deserializer::from_slice(text).into_iter::<Value>() {
+            self.read(&value.unwrap_or_default(), depth);
+        }
+    }
+
+    fn read(&mut self, value: &Value, depth: u8) {
+        let text = |pointer| value.pointer(pointer).and_then(Value::as_str);
+        let Some(depth) = depth.checked_sub(1) else {
+            self.unknown = true;
+            return;
+        };
+        if let Some(parts) = value.as_array().or(value["Records"].as_array()) {
+            parts.iter().for_each(|part| self.read(part, depth));
+        } else if let (Some(bucket), Some(key)) = (text("/s3/bucket/name"), text("/s3/object/key")) {
+            self.push(bucket, form_decode(key));
+        } else if let (Some(bucket), Some(key)) = (text("/detail/bucket/name"), text("/detail/object/key")) {
+            // Senders of this shape differ on encoding, and looking at one key too many is harmless.
+            self.push(bucket, key.to_owned());
+            self.push(bucket, form_decode(key));
+        } else if let (Some(bucket), Some(keys)) = (text("/s3Bucket"), value["s3ObjectKey"].as_array()) {
+            keys.iter().filter_map(Value::as_str).for_each(|key| self.push(bucket, key.to_owned()));
+        } else if let Some(inner) = text("/Message").or(text("/Sns/Message")).or(text("/body")) {
+            self.read_text(inner.as_bytes(), depth);
+        } else {
+            self.unknown |= text("/Event") != Some("s3:TestEvent");
+        }
+    }
+
+    fn push(&mut self, bucket: &str, key: String) {
+        let object = Object { bucket: bucket.to_owned(), key };
+        if self.objects.last() != Some(&object) {
+            self.objects.push(object);
+        }
+    }
+}
+
+fn form_decode(key: &str) -> String {
+    percent_decode_str(&key.replace('+', " ")).decode_utf8_lossy().into_owned()
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    fn s3_event(key: &str) -> String {
+        json!({"Records": [{"s3": {"bucket": {"name": "b"}, "object": {"key": key}}}]}).to_string()
+    }
+
+    fn keys(text: &str) -> Vec<String> {
+        let message = parse(text.as_bytes());
+        assert!(!message.unknown && message.objects.iter().all(|object| object.bucket == "b"), "{text}");
+        message.objects.into_iter().map(|object| object.key).collect()
+    }
+
+    #[test]
+    fn keys_are_decoded_once() {
+        assert_eq!(keys(&s3_event("dt%3D2026-01-01/a+b%2Bc%3A1.log")), ["dt=2026-01-01/a b+c:1.log"]);
+        assert_eq!(keys(&s3_event("100%2525+%C3%A9")), ["100%25 é"]);
+    }
+
+    #[test]
+    fn every_shape_gives_its_keys() {
+        let sns = |inner: &str| json!({"Type": "Notification", "Message": inner}).to_string();
+        let cloudtrail = r#"{"s3Bucket":"b","s3ObjectKey":["k+1","k2"]}"#;
+        let bridge = |key| json!({"detail": {"bucket": {"name": "b"}, "object": {"key": key}}}).to_string();
+        assert_eq!(keys(&sns(&s3_event("k"))), ["k"]);
+        assert_eq!(keys(&json!({"Records": [{"body": sns(&s3_event("k"))}]}).to_string()), ["k"]);
+        assert_eq!(keys(cloudtrail), ["k+1", "k2"]);
+        assert_eq!(keys(&sns(cloudtrail)), ["k+1", "k2"]);
+        assert_eq!(keys(&bridge("k")), ["k"]);
+        assert_eq!(keys(&bridge("a+b")), ["a+b", "a b"]);
+        assert_eq!(keys(&format!("{}\n{}", s3_event("1"), s3_event("2"))), ["1", "2"]);
+        for test in
+            [r#"{"Event":"s3:TestEvent"}"#, &sns("CloudTrail validation message."), r#"{"Records":[]}"#]
+        {
+            assert!(keys(test).is_empty());
+        }
+    }
+
+    #[test]
+    fn other_shapes_are_flagged() {
+        let deep = format!("{}{}", "[".repeat(50), "]".repeat(50));
+        for text in ["", "hello", "{}", r#"{"Records":[7]}"#, r#"{"Message":"hi"}"#, "{\"Records\":[", &deep]
+        {
+            assert_eq!(parse(text.as_bytes()), Message { objects: Vec::new(), unknown: true }, "{text}");
+        }
+    }
+}

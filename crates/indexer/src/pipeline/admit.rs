@@ -1,0 +1,90 @@
+//! Checks leased files against the ledger before any is read.
+//!
+//! The order matters. A read that succeeds afterwards proves that its version is not older than the entry
+//! which it will replace, and the commit is refused if that entry has changed.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use futures::{StreamExt, stream};
+use spoor_alerts::RecordedIds;
+use spoor_catalog::Ledger;
+use spoor_model::{FileId, FileRef, Source, SourceId};
+use spoor_store::Reader;
+
+use crate::dispatch::LeasedFile;
+use crate::failure::{Need, need};
+use crate::node::Node;
+use crate::task::{Outcome, Reason};
+
+const LOOKUPS_AT_ONCE: usize = 64;
+
+/// A file to read, as the pool's threads see it.
+pub(super) struct Item {
+    pub file: Arc<FileRef>,
+    pub source: Arc<Source>,
+    pub historical: bool,
+    /// What earlier versions have had recorded. `None` to run no rules at all.
+    pub recorded: Option<RecordedIds>,
+}
+
+pub(super) struct Admitted {
+    /// In the lease.
+    pub position: usize,
+    pub leased: LeasedFile,
+    pub item: Arc<Item>,
+    pub reader: Reader,
+    pub replaces: Option<FileId>,
+}
+
+impl Admitted {
+    pub fn input(&self) -> (Reader, Arc<FileRef>) {
+        (self.reader.clone(), self.item.file.clone())
+    }
+}
+
+/// For each file, either what to read or its outcome.
+pub(super) async fn admit(
+    node: &Node,
+    ledger: &Ledger,
+    files: Vec<LeasedFile>,
+) -> Vec<Result<Admitted, Outcome>> {
+    let mut sources: HashMap<SourceId, Result<(Arc<Source>, Reader), Outcome>> = HashMap::new();
+    for id in files.iter().map(|leased| leased.task.source) {
+        sources.entry(id).or_insert_with(|| {
+            let source = ledger.snapshot().source(id).ok_or(Outcome::Stale)?.source.clone();
+            let reader = node.reader(&source.url).map_err(trouble)?;
+            Ok((source, reader))
+        });
+    }
+    let sources = &sources;
+    let admit_one = |(position, leased): (usize, LeasedFile)| async move {
+        let task = &leased.task;
+        let (source, reader) = sources[&task.source].clone()?;
+        let entry = ledger.file(task.source, &task.key).await.map_err(trouble)?;
+        let replaces = entry.as_ref().map(|entry| entry.file.id);
+        let recorded = match (task.reason, &entry) {
+            (Reason::Rebuild(damaged), _) if replaces == Some(damaged) => None,
+            (Reason::Rebuild(_), _) => return Err(Outcome::Done),
+            (_, None) => Some(RecordedIds::default()),
+            (_, Some(entry)) => match need(Some(entry), &task.version, &source.settings.read) {
+                Need::Nothing => return Err(Outcome::Done),
+                _ => Some(node.rules.recorded_ids(entry).await.map_err(trouble)?),
+            },
+        };
+        let id = FileId(node.environment.random());
+        let file = Arc::new(FileRef {
+            id,
+            source: task.source,
+            key: task.key.to_string(),
+            version: task.version.clone(),
+        });
+        let item = Arc::new(Item { file, source, historical: task.reason == Reason::Historical, recorded });
+        Ok(Admitted { position, leased, item, reader, replaces })
+    };
+    stream::iter(files.into_iter().enumerate()).map(admit_one).buffered(LOOKUPS_AT_ONCE).collect().await
+}
+
+pub(super) fn trouble(cause: impl ToString) -> Outcome {
+    Outcome::Trouble(cause.to_string())
+}

@@ -1,0 +1,258 @@
+//! The threads that index one batch: one reads its files in turn, and idle ones help with the blocks.
+//!
+//! Inflating is several times faster than indexing, so one reader keeps a few helpers busy. That is what
+//! spreads a single large file, or the last batch of a backfill, over the machine.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::ControlFlow;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use spoor_alerts::Batch;
+use spoor_model::{Environment, LogSource, ObjectId, Seq, SourceId, TimeRange};
+use spoor_records::{Block, FileSummary, OwnedBlock, ReadOptions, read_file};
+use spoor_rules::RuleSet;
+use spoor_segment::{BuiltSegment, IndexedBlocks, build_segment};
+use spoor_store::ReadError;
+use tokio::sync::mpsc;
+
+use super::admit::Item;
+use super::fetch::FileInput;
+use super::pass::Pass;
+use super::pool::Pool;
+
+const HELPERS_MAX: usize = 7;
+const BLOCKS_WAITING_MAX: usize = 6;
+/// A helper's tables cost more than it saves on less than this.
+const BYTES_BEFORE_HELP: u64 = 4 << 20;
+/// Each takes about twice the size at which segments are cut.
+const BUILDS_AT_ONCE: usize = 2;
+/// A thread adds to the common pile when it holds this share of a segment.
+const DEPOSITS_PER_SEGMENT: usize = 24;
+const ALERT_MEMORY_BYTES: usize = 24 << 20;
+
+pub(super) enum Product {
+    Segment(BuiltSegment),
+    Alerts(Batch),
+}
+
+#[derive(Clone, Debug)]
+pub(super) enum Fault {
+    Store(ReadError),
+    /// The file is damaged, refused, or made the code panic.
+    Content(String),
+}
+
+pub(super) struct FileResult {
+    pub read: Result<FileSummary, Fault>,
+    pub time: TimeRange,
+}
+
+#[derive(Default)]
+pub(super) struct Harvest {
+    pub files: Vec<FileResult>,
+    /// The products hold part of a file that then failed, so none of them may be published.
+    pub spoiled: bool,
+    pub recognised: BTreeMap<SourceId, BTreeSet<LogSource>>,
+}
+
+pub(super) struct Plan {
+    pub items: Vec<Arc<Item>>,
+    pub rules: RuleSet,
+    pub options: ReadOptions,
+    pub segment_memory_bytes: usize,
+    pub environment: Environment,
+    /// The catalog's position now. A long job's later objects must not fall behind the upload fence.
+    pub born: Box<dyn Fn() -> Seq + Send + Sync>,
+    /// Closing it stops the crew.
+    pub products: mpsc::Sender<Product>,
+    pub pool: Arc<Pool>,
+}
+
+#[derive(Default)]
+struct State {
+    blocks: VecDeque<(usize, OwnedBlock)>,
+    read_all: bool,
+    helpers: usize,
+    pile: Vec<IndexedBlocks>,
+    pile_bytes: usize,
+    builds: usize,
+    harvest: Harvest,
+}
+
+struct Crew {
+    plan: Plan,
+    state: Mutex<State>,
+    changed: Condvar,
+}
+
+/// Runs on a pool thread, with one input for each item.
+pub(super) fn index(plan: Plan, inputs: Vec<FileInput>) -> Harvest {
+    let unread = |_| FileResult { read: Ok(FileSummary::default()), time: TimeRange::EMPTY };
+    let harvest = Harvest { files: plan.items.iter().map(unread).collect(), ..Harvest::default() };
+    let crew = Arc::new(Crew {
+        plan,
+        state: Mutex::new(State { harvest, ..State::default() }),
+        changed: Condvar::new(),
+    });
+    let _dismiss_helpers = Finally(|| crew.update(|state| state.read_all = true));
+    let (mut pass, mut bytes_read) = (Pass::new(crew.plan.rules.clone()), 0);
+    for (at, input) in inputs.into_iter().enumerate() {
+        if !crew.plan.products.is_closed() {
+            crew.read(at, input, &mut pass, &mut bytes_read);
+        }
+    }
+    crew.update(|state| state.read_all = true);
+    crew.take_blocks(pass, || false);
+    let mut state = crew.state.lock();
+    crew.changed.wait_while(&mut state, |state| state.helpers > 0);
+    crew.build(state);
+    let mut harvest = std::mem::take(&mut crew.state.lock().harvest);
+    harvest.spoiled |= crew.plan.products.is_closed();
+    harvest
+}
+
+struct Finally<F: Fn()>(F);
+
+impl<F: Fn()> Drop for Finally<F> {
+    fn drop(&mut self) {
+        self.0();
+    }
+}
+
+/// Turns a panic into a fault of the file.
+fn contain<T>(work: impl FnOnce() -> T) -> Result<T, Fault> {
+    catch_unwind(AssertUnwindSafe(work)).map_err(|panic| {
+        let message =
+            panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+        Fault::Content(format!("it crashes the indexer: {}", message.unwrap_or("panic")))
+    })
+}
+
+impl Crew {
+    fn update(&self, change: impl FnOnce(&mut State)) {
+        change(&mut self.state.lock());
+        self.changed.notify_all();
+    }
+
+    fn read(self: &Arc<Self>, at: usize, mut input: FileInput, pass: &mut Pass, bytes_read: &mut u64) {
+        let (item, mut blocks) = (&self.plan.items[at], 0);
+        let sink = |block: &Block<'_>| {
+            blocks += 1;
+            *bytes_read += block.bytes().len() as u64;
+            // The reader learns of ambiguous dates only from blocks that it indexes itself.
+            if blocks == 1 || *bytes_read < BYTES_BEFORE_HELP || !self.pass_on(at, block) {
+                self.index_block(at, block, pass);
+            }
+            let wasted = self.plan.products.is_closed() || self.state.lock().harvest.files[at].read.is_err();
+            if wasted { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        };
+        let read = contain(|| {
+            read_file(&mut input, item.file.clone(), &item.source.settings.read, self.plan.options, sink)
+        });
+        let read = match input.take_error() {
+            Some(error) => Err(Fault::Store(error)),
+            None => read.and_then(|read| read.map_err(|error| Fault::Content(error.to_string()))),
+        };
+        let harvest = &mut self.state.lock().harvest;
+        harvest.spoiled |= read.is_err() && blocks > 0;
+        if harvest.files[at].read.is_ok() {
+            harvest.files[at].read = read;
+        }
+    }
+
+    /// False if the reader has to index the block itself.
+    fn pass_on(self: &Arc<Self>, at: usize, block: &Block<'_>) -> bool {
+        let mut state = self.state.lock();
+        if state.helpers < HELPERS_MAX && (state.helpers == 0 || state.blocks.len() > 1) {
+            let crew = self.clone();
+            state.helpers += usize::from(self.plan.pool.run_if_idle(move || crew.help()));
+        }
+        if state.helpers == 0 || state.blocks.len() >= BLOCKS_WAITING_MAX {
+            return false;
+        }
+        drop(state);
+        let block = block.to_owned();
+        self.update(|state| state.blocks.push_back((at, block)));
+        true
+    }
+
+    fn help(&self) {
+        let _leave = Finally(|| {
+            self.update(|state| {
+                state.helpers -= 1;
+                state.harvest.spoiled |= std::thread::panicking();
+            });
+        });
+        self.take_blocks(Pass::new(self.plan.rules.clone()), || self.plan.pool.has_waiting_work());
+    }
+
+    /// Indexes waiting blocks until there are no more, and hands in the pass.
+    fn take_blocks(&self, mut pass: Pass, needed_elsewhere: impl Fn() -> bool) {
+        while !needed_elsewhere() {
+            let mut state = self.state.lock();
+            self.changed.wait_while(&mut state, |state| state.blocks.is_empty() && !state.read_all);
+            let Some((at, block)) = state.blocks.pop_front() else { break };
+            drop(state);
+            self.index_block(at, &block.as_block(), &mut pass);
+        }
+        self.deposit(&mut pass);
+        self.send_alerts(&mut pass);
+        let recognised = &mut self.state.lock().harvest.recognised;
+        for (source, detector) in &pass.detectors {
+            recognised.entry(*source).or_default().extend(detector.recognised());
+        }
+    }
+
+    fn index_block(&self, at: usize, block: &Block<'_>, pass: &mut Pass) {
+        let indexed = contain(|| pass.index(&self.plan.items[at], block));
+        let mut state = self.state.lock();
+        let file = &mut state.harvest.files[at];
+        match indexed {
+            Ok(time) => file.time = file.time.hull(time),
+            Err(fault) => {
+                file.read = Err(fault);
+                state.harvest.spoiled = true;
+                *pass = Pass::new(self.plan.rules.clone());
+            }
+        }
+        drop(state);
+        if pass.builder.memory_bytes() >= self.plan.segment_memory_bytes / DEPOSITS_PER_SEGMENT {
+            self.deposit(pass);
+        }
+        if pass.alerts.memory_bytes() >= ALERT_MEMORY_BYTES {
+            self.send_alerts(pass);
+        }
+    }
+
+    fn deposit(&self, pass: &mut Pass) {
+        let blocks = pass.builder.take();
+        let mut state = self.state.lock();
+        state.pile_bytes += blocks.memory_bytes();
+        state.pile.push(blocks);
+        let full = |state: &State| state.pile_bytes >= self.plan.segment_memory_bytes;
+        self.changed.wait_while(&mut state, |state| full(state) && state.builds == BUILDS_AT_ONCE);
+        if full(&state) {
+            self.build(state);
+        }
+    }
+
+    /// Makes a segment of the pile.
+    fn build(&self, mut state: MutexGuard<'_, State>) {
+        let (pile, spoiled) = (std::mem::take(&mut state.pile), state.harvest.spoiled);
+        (state.pile_bytes, state.builds) = (0, state.builds + 1);
+        drop(state);
+        let _done = Finally(|| self.update(|state| state.builds -= 1));
+        if !spoiled && let Some(segment) = build_segment(pile, &self.plan.environment, (self.plan.born)()) {
+            let _ = self.plan.products.blocking_send(Product::Segment(segment));
+        }
+    }
+
+    fn send_alerts(&self, pass: &mut Pass) {
+        let batch = pass.alerts.finish(ObjectId::new(&self.plan.environment, (self.plan.born)()));
+        if let Some(batch) = batch.filter(|_| !self.state.lock().harvest.spoiled) {
+            let _ = self.plan.products.blocking_send(Product::Alerts(batch));
+        }
+    }
+}

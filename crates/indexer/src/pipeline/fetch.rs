@@ -1,0 +1,134 @@
+//! Fetches files ahead of the thread that reads them, in ranges that are conditional on their version.
+
+use std::io::{self, Read};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{Buf, Bytes};
+use object_store::{GetOptions, ObjectStore};
+use spoor_model::FileRef;
+use spoor_store::{ReadError, Reader, object_path};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
+
+/// A broken download costs no more than this, and several ranges of one file travel at once.
+const RANGE_BYTES: u64 = 4 << 20;
+/// How far one job fetches ahead.
+const WINDOW_BYTES: u64 = 32 << 20;
+/// What the smallest file takes of the window, which bounds a job's requests in flight.
+const RANGE_COST_MIN: u64 = WINDOW_BYTES / 256;
+const RANGE_TIMEOUT: Duration = Duration::from_secs(60);
+
+type Fetching = (AbortOnDropHandle<Result<Bytes, ReadError>>, OwnedSemaphorePermit);
+
+/// Bounds the requests in flight over all the jobs that share it.
+#[derive(Clone)]
+pub(crate) struct Fetcher(Arc<Semaphore>);
+
+/// One file's bytes, for a thread outside the runtime. Dropping it skips the rest of the file.
+pub(crate) struct FileInput {
+    ranges: mpsc::UnboundedReceiver<Fetching>,
+    current: Bytes,
+    left: u64,
+    finished: bool,
+    error: Option<ReadError>,
+}
+
+impl Fetcher {
+    pub fn new(requests: usize) -> Self {
+        Self(Arc::new(Semaphore::new(requests)))
+    }
+
+    /// The inputs must be read, or dropped, in order.
+    pub fn start(&self, files: impl IntoIterator<Item = (Reader, Arc<FileRef>)>) -> Vec<FileInput> {
+        let (inputs, files): (_, Vec<_>) = (files.into_iter())
+            .map(|(reader, file)| {
+                let (sender, ranges) = mpsc::unbounded_channel();
+                let input = FileInput {
+                    ranges,
+                    current: Bytes::new(),
+                    left: file.version.size,
+                    finished: false,
+                    error: None,
+                };
+                (input, (reader, file, sender))
+            })
+            .unzip();
+        let requests = self.0.clone();
+        tokio::spawn(async move {
+            let window = Arc::new(Semaphore::new(WINDOW_BYTES as usize));
+            for (reader, file, sender) in files {
+                for start in (0..file.version.size.max(1)).step_by(RANGE_BYTES as usize) {
+                    let end = file.version.size.min(start + RANGE_BYTES);
+                    let space = window
+                        .clone()
+                        .acquire_many_owned((end - start).max(RANGE_COST_MIN) as u32)
+                        .await
+                        .ok()?;
+                    if sender.is_closed() {
+                        break;
+                    }
+                    let request = requests.clone().acquire_owned().await.ok()?;
+                    let fetch = fetch(reader.clone(), file.clone(), start..end, request);
+                    let _ = sender.send((AbortOnDropHandle::new(tokio::spawn(fetch)), space));
+                }
+            }
+            Some(())
+        });
+        inputs
+    }
+}
+
+async fn fetch(
+    reader: Reader,
+    file: Arc<FileRef>,
+    range: std::ops::Range<u64>,
+    _request: OwnedSemaphorePermit,
+) -> Result<Bytes, ReadError> {
+    let (path, etag, wanted) = (object_path(&file.key), &file.version.etag, range.end - range.start);
+    let read = async {
+        if wanted > 0 {
+            return reader.range(&path, range, Some(etag)).await;
+        }
+        // An empty file has no range, yet it must be shown to be there in this version.
+        let options = GetOptions { head: true, if_match: Some(etag.clone()), ..Default::default() };
+        Ok(reader.store().get_opts(&path, options).await.map(|_| Bytes::new())?)
+    };
+    let bytes =
+        timeout(RANGE_TIMEOUT, read).await.map_err(|_| ReadError::Unavailable("timed out".into()))??;
+    if bytes.len() as u64 == wanted { Ok(bytes) } else { Err(ReadError::Changed) }
+}
+
+impl FileInput {
+    /// Why a read failed. Decompressors wrap and reword errors, so the cause is kept here.
+    pub fn take_error(&mut self) -> Option<ReadError> {
+        self.error.take()
+    }
+
+    fn next_range(&mut self) -> Result<Bytes, ReadError> {
+        let stopped = || ReadError::Unavailable("the node is stopping".into());
+        let (fetching, _space) = self.ranges.blocking_recv().ok_or_else(stopped)?;
+        futures::executor::block_on(fetching).map_err(|_| stopped())?
+    }
+}
+
+impl Read for FileInput {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.current.is_empty() && !self.finished && self.error.is_none() {
+            match self.next_range() {
+                Ok(bytes) => {
+                    self.left -= bytes.len() as u64;
+                    (self.current, self.finished) = (bytes, self.left == 0);
+                }
+                Err(error) => self.error = Some(error),
+            }
+        }
+        if let Some(error) = &self.error {
+            return Err(io::Error::other(error.clone()));
+        }
+        let length = buffer.len().min(self.current.len());
+        self.current.copy_to_slice(&mut buffer[..length]);
+        Ok(length)
+    }
+}

@@ -1,0 +1,309 @@
+//! One lease from start to commit.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::{join_all, try_join_all};
+use futures::{StreamExt, TryStreamExt, stream};
+use spoor_catalog::{Command, CommitError, FileOutcome, PublishedFile, Refusal, Snapshot};
+use spoor_model::{AlertBatchMeta, FileId, ObjectId, ObjectKind, SegmentMeta};
+use spoor_records::ReadOptions;
+use spoor_rules::RuleSet;
+use spoor_store::{ReadError, object_path, put_immutable};
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
+
+use super::admit::{Admitted, admit, trouble};
+use super::crew::{self, Fault, Harvest, Plan, Product};
+use super::fetch::Fetcher;
+use super::pool::Pool;
+use super::trial::{Setup, Trial, Verdict};
+use crate::dispatch::LeasedFile;
+use crate::failure::Failure;
+use crate::node::Node;
+use crate::task::{Outcome, Reason};
+
+const UPLOADS_AT_ONCE: usize = 2;
+/// A denial may be one node's, or a credential that is being renewed.
+const TROUBLES_UNTIL_DENIED: u8 = 3;
+/// Whoever kills processes may hit a child too, but hardly this often on one file.
+const DEATHS_UNTIL_GUILTY: usize = 3;
+
+#[derive(Clone)]
+pub(super) struct Tools {
+    pub pool: Arc<Pool>,
+    pub fetcher: Fetcher,
+}
+
+pub(super) struct Job {
+    node: Arc<Node>,
+    tools: Tools,
+    /// Given up once the threads are done, so that the next job starts while this one commits.
+    turn: Option<OwnedSemaphorePermit>,
+    /// By position in the lease. `None` while a file is undecided.
+    outcomes: Vec<Option<Outcome>>,
+    to_read: Vec<Admitted>,
+    /// To be published as failed, with their positions.
+    failed: Vec<(usize, PublishedFile)>,
+}
+
+#[derive(Default)]
+struct Uploaded {
+    segments: Vec<SegmentMeta>,
+    alerts: Vec<AlertBatchMeta>,
+    alerts_of: HashMap<FileId, Vec<ObjectId>>,
+}
+
+impl Job {
+    /// One outcome for each file.
+    pub async fn run(
+        node: Arc<Node>,
+        tools: Tools,
+        files: Vec<LeasedFile>,
+        turn: OwnedSemaphorePermit,
+    ) -> Vec<Outcome> {
+        let outcomes = vec![None; files.len()];
+        let mut job =
+            Self { node, tools, turn: Some(turn), outcomes, to_read: Vec::new(), failed: Vec::new() };
+        let rest = job.work(files).await.err().unwrap_or(Outcome::Again);
+        if let Outcome::Trouble(cause) = &rest {
+            tracing::warn!(cause, "a batch of files was put back");
+        }
+        job.outcomes.into_iter().map(|outcome| outcome.unwrap_or_else(|| rest.clone())).collect()
+    }
+
+    /// An error is the outcome of every file that is still undecided.
+    async fn work(&mut self, files: Vec<LeasedFile>) -> Result<(), Outcome> {
+        // Confirmed after the files were seen, so it has every rule that was saved before they landed.
+        let ledger = self.node.catalog.confirmed_ledger().await.map_err(trouble)?;
+        let rules = self.node.rules.for_snapshot(ledger.snapshot()).await.map_err(trouble)?;
+        for (position, admitted) in admit(&self.node, &ledger, files).await.into_iter().enumerate() {
+            match admitted {
+                Ok(admitted) => self.to_read.push(admitted),
+                Err(outcome) => self.outcomes[position] = Some(outcome),
+            }
+        }
+        self.try_suspects(ledger.snapshot()).await?;
+        drop(ledger);
+        // Segments and alert batches mix files, so leaving one out means reading the others again.
+        // Each round decides at least one file.
+        while !self.to_read.is_empty() || !self.failed.is_empty() {
+            let (harvest, uploaded) = self.read(rules.clone()).await?;
+            self.conclude(harvest, uploaded).await?;
+        }
+        Ok(())
+    }
+
+    async fn try_suspects(&mut self, snapshot: &Snapshot) -> Result<(), Outcome> {
+        let node = self.node.clone();
+        let Some(command) = &node.config.trial_command else { return Ok(()) };
+        let mut suspects: Vec<_> = self.to_read.extract_if(.., |admitted| admitted.leased.suspect).collect();
+        let mut deaths: HashMap<usize, usize> = HashMap::new();
+        while !suspects.is_empty() {
+            let setup = Setup {
+                rules: node.rules.encoded(snapshot).await.map_err(trouble)?,
+                block_bytes: node.config.block_bytes,
+                segment_memory_bytes: node.config.segment_memory_bytes,
+            };
+            let items: Vec<_> = suspects.iter().map(|admitted| admitted.item.clone()).collect();
+            let (command, inputs) =
+                (command.clone(), self.tools.fetcher.start(suspects.iter().map(Admitted::input)));
+            let until_one_fails = move || {
+                let mut trial = Trial::start(&command, &setup)?;
+                let mut verdicts =
+                    items.iter().zip(inputs).map(|(item, input)| trial.read(item, input)).enumerate();
+                std::io::Result::Ok(verdicts.find(|(_, verdict)| !matches!(verdict, Verdict::Survived)))
+            };
+            let tried = self.tools.pool.run(until_one_fails).await.ok_or(Outcome::Again)?;
+            let failure = tried.map_err(|error| trouble(format!("cannot start a trial process: {error}")))?;
+            self.to_read.extend(suspects.drain(..failure.as_ref().map_or(suspects.len(), |(at, _)| *at)));
+            match failure {
+                Some((_, Verdict::Died(how))) => {
+                    let deaths = deaths.entry(suspects[0].position).or_default();
+                    *deaths += 1;
+                    if *deaths == DEATHS_UNTIL_GUILTY {
+                        self.give_up(
+                            suspects.remove(0),
+                            Fault::Content(format!("it crashes the indexer: {how}")),
+                        );
+                    }
+                }
+                Some((_, Verdict::Unread(error))) => self.give_up(suspects.remove(0), Fault::Store(error)),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    async fn read(&mut self, rules: RuleSet) -> Result<(Harvest, Uploaded), Outcome> {
+        if self.to_read.is_empty() {
+            return Ok(Default::default());
+        }
+        let (node, catalog) = (&self.node, self.node.catalog.clone());
+        let (products, receiver) = mpsc::channel(1);
+        let plan = Plan {
+            items: self.to_read.iter().map(|admitted| admitted.item.clone()).collect(),
+            rules,
+            options: ReadOptions { block_bytes: node.config.block_bytes },
+            segment_memory_bytes: node.config.segment_memory_bytes,
+            environment: node.environment.clone(),
+            born: Box::new(move || catalog.latest().seq()),
+            products,
+            pool: self.tools.pool.clone(),
+        };
+        let (inputs, turn) =
+            (self.tools.fetcher.start(self.to_read.iter().map(Admitted::input)), self.turn.take());
+        let index = self.tools.pool.run(move || {
+            let _turn = turn;
+            crew::index(plan, inputs)
+        });
+        let (harvest, uploaded) = tokio::join!(index, upload(node, receiver));
+        let uploaded = uploaded.map_err(|error| trouble(format!("cannot write to the index: {error}")))?;
+        match harvest {
+            Some(harvest) if !harvest.spoiled || harvest.files.iter().any(|file| file.read.is_err()) => {
+                Ok((harvest, uploaded))
+            }
+            _ => Err(trouble("building the segment panicked")),
+        }
+    }
+
+    /// Publishes what was read, unless a file that failed midway has spoilt it.
+    async fn conclude(&mut self, harvest: Harvest, mut uploaded: Uploaded) -> Result<(), Outcome> {
+        let mut indexed = Vec::new();
+        for (admitted, result) in std::mem::take(&mut self.to_read).into_iter().zip(harvest.files) {
+            match result.read {
+                Err(fault) => self.give_up(admitted, fault),
+                Ok(summary) => {
+                    let (records, log_bytes, warning) = (summary.records, summary.bytes, summary.warning);
+                    let outcome = FileOutcome::Indexed { records, log_bytes, time: result.time, warning };
+                    let alerts = uploaded.alerts_of.remove(&admitted.item.file.id).unwrap_or_default();
+                    indexed
+                        .push((admitted.position, PublishedFile { alerts, ..published(&admitted, outcome) }));
+                    self.to_read.push(admitted);
+                }
+            }
+        }
+        if harvest.spoiled {
+            return Ok(());
+        }
+        let node = self.node.clone();
+        let note = |(source, kinds)| {
+            let (rules, kinds) = (&node.rules, Vec::from_iter(kinds));
+            // Best effort, since the source's next file tells the same.
+            async move { rules.note_recognised(source, &kinds).await.ok() }
+        };
+        tokio::join!(self.publish(indexed, uploaded), join_all(harvest.recognised.into_iter().map(note))).0
+    }
+
+    async fn publish(
+        &mut self,
+        indexed: Vec<(usize, PublishedFile)>,
+        uploaded: Uploaded,
+    ) -> Result<(), Outcome> {
+        let Uploaded { segments, alerts, .. } = uploaded;
+        let totals = crate::Totals {
+            files: indexed.len() as u64,
+            records: segments.iter().map(|meta| meta.records).sum(),
+            log_bytes: segments.iter().map(|meta| meta.log_bytes).sum(),
+            segments: segments.len() as u64,
+            alerts: alerts.iter().map(|meta| meta.alerts).sum(),
+            unknown_notifications: 0,
+        };
+        let (positions, files): (Vec<_>, Vec<_>) = indexed.into_iter().chain(self.failed.clone()).unzip();
+        if files.is_empty() {
+            return Ok(());
+        }
+        match self.node.catalog.commit(Command::Publish { files, segments, alerts }).await {
+            Ok(_) => {
+                positions.into_iter().for_each(|position| self.outcomes[position] = Some(Outcome::Done));
+                self.to_read.clear();
+                self.failed.clear();
+                self.node.totals.lock().add(totals);
+                Ok(())
+            }
+            // The next lease of those finds out whether the ledger now has their version.
+            Err(CommitError::Refused(Refusal::FilesChanged(refused))) if !refused.is_empty() => {
+                let refused = HashSet::<FileId>::from_iter(refused);
+                self.to_read.retain(|admitted| !refused.contains(&admitted.item.file.id));
+                self.failed.retain(|(_, failed)| !refused.contains(&failed.file.id));
+                Ok(())
+            }
+            Err(CommitError::Refused(Refusal::UnknownSource(_) | Refusal::Fenced(_))) => Err(Outcome::Again),
+            Err(error) => Err(trouble(error)),
+        }
+    }
+
+    fn give_up(&mut self, admitted: Admitted, fault: Fault) {
+        let LeasedFile { task, troubles, .. } = &admitted.leased;
+        match judge(fault, *troubles) {
+            // What is left of its damaged segment is worth more than an entry that says it failed.
+            Ok(_) if matches!(task.reason, Reason::Rebuild(_)) => {
+                self.outcomes[admitted.position] = Some(Outcome::Done)
+            }
+            Ok(failure) => {
+                tracing::warn!(source = admitted.item.source.name, file = ?task.key, ?failure, "cannot index a file");
+                let outcome = failure.into_outcome(&admitted.item.source.settings.read);
+                self.failed.push((admitted.position, published(&admitted, outcome)));
+            }
+            Err(outcome) => self.outcomes[admitted.position] = Some(outcome),
+        }
+    }
+}
+
+fn published(admitted: &Admitted, outcome: FileOutcome) -> PublishedFile {
+    PublishedFile {
+        file: (*admitted.item.file).clone(),
+        replaces: admitted.replaces,
+        outcome,
+        alerts: Vec::new(),
+    }
+}
+
+/// Whether the fault is the file's to bear, or else what to tell the dispatcher.
+fn judge(fault: Fault, troubles: u8) -> Result<Failure, Outcome> {
+    match fault {
+        Fault::Content(cause) => Ok(Failure::Content(cause)),
+        Fault::Store(ReadError::Missing | ReadError::Changed) => Err(Outcome::Stale),
+        Fault::Store(ReadError::Archived) => {
+            Ok(Failure::Unreadable("archived: restore it to have it indexed".into()))
+        }
+        Fault::Store(error @ ReadError::Denied(_)) if troubles >= TROUBLES_UNTIL_DENIED => {
+            Ok(Failure::Unreadable(error.to_string()))
+        }
+        Fault::Store(error) => Err(trouble(error)),
+    }
+}
+
+async fn upload(node: &Node, mut products: mpsc::Receiver<Product>) -> object_store::Result<Uploaded> {
+    let put = |key: String, bytes: Bytes| async move {
+        put_immutable(&node.config.index, &object_path(&key), bytes).await
+    };
+    let upload = |mut product| async move {
+        match &mut product {
+            Product::Segment(segment) => {
+                let objects = segment.objects.drain(..);
+                try_join_all(objects.map(|(id, bytes)| put(id.key(ObjectKind::Segment), bytes))).await?;
+            }
+            Product::Alerts(batch) => {
+                put(batch.meta.object.key(ObjectKind::Alerts), std::mem::take(&mut batch.bytes)).await?
+            }
+        }
+        object_store::Result::<_>::Ok(product)
+    };
+    let mut uploads =
+        stream::poll_fn(|context| products.poll_recv(context)).map(upload).buffer_unordered(UPLOADS_AT_ONCE);
+    let mut uploaded = Uploaded::default();
+    while let Some(product) = uploads.try_next().await? {
+        match product {
+            Product::Segment(segment) => uploaded.segments.push(segment.meta),
+            Product::Alerts(batch) => {
+                batch
+                    .files
+                    .iter()
+                    .for_each(|&file| uploaded.alerts_of.entry(file).or_default().push(batch.meta.object));
+                uploaded.alerts.push(batch.meta);
+            }
+        }
+    }
+    Ok(uploaded)
+}

@@ -1,0 +1,18 @@
+//! Turns leased files into segments, alerts and one commit.
+//!
+//! A lease is a *job*. Its files are fetched ahead on the async runtime and read by one pool thread,
+//! which shares their blocks with any threads that have nothing else to do.
+
+mod admit;
+mod breadcrumbs;
+mod crew;
+mod fetch;
+mod job;
+mod pass;
+mod pool;
+mod trial;
+mod worker;
+
+pub(crate) use fetch::{Fetcher, FileInput};
+pub use trial::trial_main;
+pub(crate) use worker::Worker;

@@ -1,0 +1,110 @@
+//! Threads that yield the processor to searches.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use parking_lot::{Condvar, Mutex};
+use tokio::sync::oneshot;
+
+pub(super) const STACK_BYTES: usize = 8 << 20;
+
+type Work = Box<dyn FnOnce() + Send>;
+
+#[derive(Default)]
+struct State {
+    queue: VecDeque<Work>,
+    started: usize,
+    /// Queued or running.
+    unfinished: usize,
+    closed: bool,
+}
+
+pub(super) struct Pool {
+    name: &'static str,
+    threads: usize,
+    niceness: i32,
+    state: Mutex<State>,
+    wake: Condvar,
+}
+
+impl Pool {
+    /// Threads start when they are first needed.
+    pub fn new(name: &'static str, threads: usize, niceness: i32) -> Arc<Self> {
+        Arc::new(Self { name, threads, niceness, state: Mutex::default(), wake: Condvar::new() })
+    }
+
+    /// `None` if the work panicked.
+    pub async fn run<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Option<T> {
+        let (done, result) = oneshot::channel();
+        self.push(&mut self.state.lock(), Box::new(move || drop(done.send(work()))));
+        result.await.ok()
+    }
+
+    /// False, and nothing runs, unless a thread is free.
+    pub fn run_if_idle(self: &Arc<Self>, work: impl FnOnce() + Send + 'static) -> bool {
+        let mut state = self.state.lock();
+        let idle = state.unfinished < self.threads;
+        if idle {
+            self.push(&mut state, Box::new(work));
+        }
+        idle
+    }
+
+    pub fn has_waiting_work(&self) -> bool {
+        self.state.lock().unfinished > self.threads
+    }
+
+    /// Threads end once the queue is empty.
+    pub fn close(&self) {
+        self.state.lock().closed = true;
+        self.wake.notify_all();
+    }
+
+    fn push(self: &Arc<Self>, state: &mut State, work: Work) {
+        if state.closed {
+            return;
+        }
+        state.queue.push_back(work);
+        state.unfinished += 1;
+        if state.started < state.unfinished.min(self.threads) {
+            let pool = self.clone();
+            match std::thread::Builder::new()
+                .name(self.name.into())
+                .stack_size(STACK_BYTES)
+                .spawn(move || pool.serve())
+            {
+                Ok(_) => state.started += 1,
+                Err(error) => tracing::error!(%error, "cannot start an indexing thread"),
+            }
+        }
+        self.wake.notify_one();
+    }
+
+    fn serve(&self) {
+        lower_priority(self.niceness);
+        let mut state = self.state.lock();
+        loop {
+            if let Some(work) = state.queue.pop_front() {
+                drop(state);
+                let _ = std::panic::catch_unwind(std::panic::AssertUnwindSafe(work));
+                state = self.state.lock();
+                state.unfinished -= 1;
+            } else if state.closed {
+                return;
+            } else {
+                self.wake.wait(&mut state);
+            }
+        }
+    }
+}
+
+/// Only on Linux does niceness belong to a thread; elsewhere it would slow the whole node.
+fn lower_priority(niceness: i32) {
+    if cfg!(target_os = "linux") {
+        // SAFETY: takes no pointers, and a failure only leaves the priority as it was.
+        unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, niceness) };
+    }
+}

@@ -1,0 +1,97 @@
+//! Rebuilds a damaged segment: its files are indexed again as replacements, and then it is dropped.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::ops::Bound::Unbounded;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use spoor_catalog::{Command, FileOutcome, Ledger, Segment};
+use spoor_model::{FileRef, SegmentId, SourceId};
+use spoor_segment::{SegmentError, SegmentReader};
+use spoor_store::{ReadError, Reader};
+use tokio::time::{Instant, sleep};
+
+use crate::Error;
+use crate::discovery::{Order, order};
+use crate::node::Node;
+
+const DUTY: &str = "rebuild";
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+const FIRST_PAUSE: Duration = Duration::from_secs(5);
+const LONGEST_PAUSE: Duration = Duration::from_secs(3_600);
+const FILES_PER_ORDER: usize = 10_000;
+
+pub(crate) async fn run(node: Arc<Node>) {
+    let mut pauses: HashMap<SegmentId, (Instant, Duration)> = HashMap::new();
+    loop {
+        sleep(LOOK_EVERY).await;
+        if !node.catalog.owns(DUTY) {
+            continue;
+        }
+        let snapshot = node.catalog.latest();
+        pauses.retain(|&id, _| snapshot.segment(id).is_some());
+        for id in
+            snapshot.segments().filter(|segment| segment.damaged.is_some()).map(|segment| segment.meta.id)
+        {
+            let (tried, pause) = pauses.get(&id).copied().unwrap_or((Instant::now(), Duration::ZERO));
+            if tried.elapsed() >= pause
+                && let Err(error) = rebuild(&node, id).await
+            {
+                tracing::warn!(segment = %id, %error, "cannot rebuild a damaged segment yet");
+                pauses.insert(id, (Instant::now(), (pause * 2).clamp(FIRST_PAUSE, LONGEST_PAUSE)));
+            }
+        }
+    }
+}
+
+async fn rebuild(node: &Node, id: SegmentId) -> Result<(), Error> {
+    let files = current_files(node, id).await?;
+    let mut by_source = BTreeMap::<SourceId, Vec<FileRef>>::new();
+    files.into_iter().for_each(|file| by_source.entry(file.source).or_default().push(file));
+    for (source, files) in by_source {
+        for files in files.chunks(FILES_PER_ORDER) {
+            order(node, source, Order::Rebuild(files.to_vec())).await?;
+        }
+    }
+    // While it holds lines that are nowhere else, it stays, and answers name it as a gap.
+    if let Some(file) = current_files(node, id).await?.first() {
+        return Err(Error::Unavailable(format!("{} cannot be read as it was", file.key)));
+    }
+    node.catalog.commit(Command::Merge { inputs: vec![id], output: None, dropped: Vec::new() }).await?;
+    Ok(())
+}
+
+/// The files whose current version has lines in the segment.
+async fn current_files(node: &Node, id: SegmentId) -> Result<Vec<FileRef>, Error> {
+    let ledger = node.catalog.confirmed_ledger().await?;
+    let snapshot = ledger.snapshot();
+    let Some(segment) = snapshot.segment(id) else { return Ok(Vec::new()) };
+    let reader = SegmentReader::new(Reader::from(node.config.index.clone()), &segment.meta);
+    let mut files = match async { reader?.files().await }.await {
+        Ok(files) => files.into_iter().map(Arc::unwrap_or_clone).collect(),
+        Err(SegmentError::Corrupt { .. } | SegmentError::Read(ReadError::Missing)) => {
+            from_ledger(&ledger, segment).await?
+        }
+        Err(error) => return Err(Error::unavailable(error)),
+    };
+    let hidden: HashSet<_> = segment.hidden.iter().collect();
+    files.retain(|file| !hidden.contains(&file.id) && snapshot.source(file.source).is_some());
+    Ok(files)
+}
+
+/// Reads every entry of the segment's sources, which is slow but needs nothing of the segment.
+async fn from_ledger(ledger: &Ledger, segment: &Segment) -> Result<Vec<FileRef>, Error> {
+    let mut files = Vec::new();
+    for &source in &segment.meta.sources {
+        let mut entries = ledger.files(source, (Unbounded, Unbounded));
+        while let Some(entry) = entries.try_next().await? {
+            if !matches!(entry.outcome, FileOutcome::Indexed { time, .. } if time.overlaps(segment.meta.time))
+            {
+                continue;
+            }
+            files.extend((entry.seq <= segment.added).then_some(entry.file));
+        }
+    }
+    Ok(files)
+}

@@ -1,0 +1,64 @@
+//! Adding, changing and removing sources.
+
+use spoor_catalog::{Command, Refusal, RegisterUpdate, Snapshot};
+use spoor_model::{Source, SourceSettings};
+use spoor_store::Location;
+
+use crate::discovery::{baseline_register, check_queue_url, record_baseline};
+use crate::{Error, Indexer};
+
+impl Indexer {
+    /// Checks that the URL can be listed, notes which files are already there, and adds the source.
+    pub async fn add_source(&self, name: &str, url: &str, settings: SourceSettings) -> Result<Source, Error> {
+        let (node, url) = (&self.node, Location::parse(url).map_err(Error::invalid)?.to_string());
+        check(&url, &settings)?;
+        let snapshot = node.catalog.confirmed().await?;
+        if snapshot.source_named(name).is_some() {
+            return Err(Error::invalid(Refusal::SourceExists(name.into())));
+        }
+        record_baseline(node, &snapshot, name, &url).await?;
+        let added_at = node.environment.now();
+        node.catalog.commit(Command::AddSource { name: name.into(), url, added_at, settings }).await?;
+        named(&node.catalog.latest(), name)
+    }
+
+    /// Files that are indexed stay as they were read. Failed ones are tried again if reading changed.
+    pub async fn update_source(&self, name: &str, settings: SourceSettings) -> Result<Source, Error> {
+        let source = named(&*self.node.catalog.confirmed().await?, name)?;
+        check(&source.url, &settings)?;
+        self.node.catalog.commit(Command::UpdateSource { id: source.id, settings }).await?;
+        named(&self.node.catalog.latest(), name)
+    }
+
+    pub async fn remove_source(&self, name: &str) -> Result<(), Error> {
+        let catalog = &self.node.catalog;
+        let snapshot = catalog.confirmed().await?;
+        let id = named(&snapshot, name)?.id;
+        catalog.commit(Command::RemoveSource { id }).await?;
+        let name = baseline_register(name);
+        if let Some(version) = snapshot.register(&name).map(|register| register.version) {
+            // If it is left behind, it only takes a little room.
+            let registers = vec![RegisterUpdate::delete(name, version)];
+            let _ = catalog.commit(Command::Transact { registers, alerts: Vec::new() }).await;
+        }
+        Ok(())
+    }
+}
+
+fn named(snapshot: &Snapshot, name: &str) -> Result<Source, Error> {
+    let state = snapshot
+        .source_named(name)
+        .ok_or_else(|| Error::Invalid(format!("there is no source named `{name}`")))?;
+    Ok(Source::clone(&state.source))
+}
+
+fn check(url: &str, settings: &SourceSettings) -> Result<(), Error> {
+    spoor_records::check_settings(&settings.read).map_err(Error::invalid)?;
+    match &settings.sqs_queue_url {
+        Some(_) if !url.starts_with("s3:") => {
+            Err(Error::invalid("only a source in a bucket can have a queue"))
+        }
+        Some(queue) => check_queue_url(queue).map(drop).map_err(Error::Invalid),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,102 @@
+//! One file to index, and what came of it.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use spoor_model::{FileId, FileVersion, SourceId};
+
+const USUAL_COMPRESSION_RATIO: u64 = 8;
+/// Fetching and recording a file costs about as much as indexing this many bytes.
+const FILE_OVERHEAD_BYTES: u64 = 32 << 10;
+const SECONDS_PER_DAY: i64 = 86_400;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Task {
+    pub source: SourceId,
+    pub key: Arc<str>,
+    pub version: FileVersion,
+    pub reason: Reason,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Reason {
+    Fresh,
+    /// It was already there when its source was added.
+    Historical,
+    /// This attempt's segment is damaged.
+    Rebuild(FileId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Outcome {
+    /// The ledger holds this version, indexed or failed.
+    Done,
+    /// The file has another version by now, or is gone.
+    Stale,
+    /// Nothing is wrong with the file, but its batch could not be committed.
+    Again,
+    /// Worth another try after a pause.
+    Trouble(String),
+}
+
+impl Task {
+    /// A guess at the uncompressed size. It only sizes batches, so a misleading name does no harm.
+    pub fn work(&self) -> u64 {
+        let compressed = [".gz", ".gzip", ".zst", ".zstd"].iter().any(|suffix| self.key.ends_with(suffix));
+        let ratio = if compressed { USUAL_COMPRESSION_RATIO } else { 1 };
+        self.version.size.saturating_mul(ratio).saturating_add(FILE_OVERHEAD_BYTES)
+    }
+
+    /// The day since 1970 that the file's lines probably belong to. A date in the key is the better
+    /// guess, because copying a bucket resets every modified time.
+    pub fn day(&self) -> i64 {
+        date_in(&self.key).unwrap_or_else(|| self.version.modified.seconds().div_euclid(SECONDS_PER_DAY))
+    }
+
+    pub fn same_work(&self, other: &Self) -> bool {
+        let rebuilt = |task: &Self| match task.reason {
+            Reason::Rebuild(id) => Some(id),
+            _ => None,
+        };
+        self.version.same_content(&other.version) && rebuilt(self) == rebuilt(other)
+    }
+}
+
+/// Reads `2026/03/01`, `year=2026/month=03/day=01` and `20260301`.
+fn date_in(key: &str) -> Option<i64> {
+    let runs: Vec<&str> = key.split(|c: char| !c.is_ascii_digit()).filter(|run| !run.is_empty()).collect();
+    let date = (0..runs.len()).find_map(|at| {
+        let (year, month, day) = match runs[at..] {
+            [year, month, day, ..] if year.len() == 4 => (year, month, day),
+            [run, ..] if [8, 10, 14].contains(&run.len()) => (&run[..4], &run[4..6], &run[6..8]),
+            _ => return None,
+        };
+        let year = year.parse().ok().filter(|year| (1990..2100).contains(year))?;
+        jiff::civil::Date::new(year, month.parse().ok()?, day.parse().ok()?).ok()
+    })?;
+    Some(date.duration_since(jiff::civil::date(1970, 1, 1)).as_secs() / SECONDS_PER_DAY)
+}
+
+#[cfg(test)]
+pub(crate) fn example(source: u32, key: &str, size: u64, reason: Reason) -> Task {
+    let version = FileVersion { etag: format!("v{size}"), size, modified: spoor_model::Timestamp(0) };
+    Task { source: SourceId(source), key: key.into(), version, reason }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn dates_are_read_from_the_usual_key_layouts() {
+        for key in [
+            "AWSLogs/123456789012/CloudTrail/us-east-1/2026/03/01/x.json.gz",
+            "year=2026/month=03/day=01/hour=10/a",
+            "fw-1/log.20260301T1000.gz",
+            "E2ABC.2026-03-01-10.abcdef.gz",
+        ] {
+            assert_eq!(date_in(key), Some(20_513), "{key}");
+        }
+        assert_eq!(date_in("8080/99/01/99999999.log"), None);
+    }
+}

@@ -1,0 +1,167 @@
+//! Nodes and stores that fail.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use object_store::ObjectStoreExt;
+use object_store::prefix::PrefixStore;
+use spoor_catalog::{Command, FileOutcome, PublishedFile};
+use spoor_model::{FileId, FileRef, FileVersion, TimeRange};
+use spoor_store::testing::{Faults, FaultyStore};
+
+use crate::cluster::{Cluster, eventually, lines};
+
+const STALLED: Faults = Faults {
+    read_latency: Duration::ZERO,
+    write_latency: Duration::ZERO,
+    error_rate: 0.0,
+    stall_rate: 1.0,
+    stall: Duration::from_secs(1_000),
+    cut_off: false,
+    ignores_conditions: false,
+};
+
+/// A leader that indexes nothing, and has queued these files.
+async fn queued(files: &[(&str, &str)]) -> Cluster {
+    let mut cluster = Cluster::of(0).await;
+    cluster.add_node(|config| config.threads = 0).await;
+    cluster.add_rule("evil").await;
+    for (key, text) in files {
+        cluster.put(key, *text).await;
+    }
+    cluster.add_source().await;
+    eventually(async || cluster.node().indexer.pending_files().await.unwrap().len() == files.len()).await;
+    cluster
+}
+
+/// Adds a node whose reads meet `faults`, and waits until it holds a lease.
+async fn add_struggler(cluster: &mut Cluster, faults: Faults, breadcrumbs: Option<&Path>) -> usize {
+    let slow = FaultyStore::new(cluster.bucket.clone(), 1, faults);
+    let number = cluster
+        .add_node(|config| {
+            config.breadcrumbs = breadcrumbs.map(Into::into);
+            config.open = Arc::new(move |_| Ok(Arc::new(PrefixStore::new(slow.clone(), "logs"))));
+        })
+        .await;
+    eventually(async || cluster.node().indexer.has_work()).await;
+    number
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn files_that_land_while_nodes_die_and_the_store_errs_are_indexed_once() {
+    let mut cluster = Cluster::of(4).await;
+    cluster.add_rule("evil").await;
+    cluster.add_source().await;
+    for n in 0..300 {
+        cluster.put(&format!("{}/{n:03}.log", n % 7), "fine\nevil\n").await;
+        tokio::time::sleep(Duration::from_millis(20)).await;
+        match n {
+            0 => cluster
+                .nodes
+                .iter()
+                .for_each(|node| node.logs.set_faults(Faults { error_rate: 0.3, ..Faults::s3() })),
+            80 => cluster.kill(0),
+            160 => cluster.network.isolate("node1"),
+            240 => drop(cluster.add_node(|_| {}).await),
+            _ => {}
+        }
+    }
+    cluster.network.heal();
+    eventually(async || cluster.files_indexed().await == 300).await;
+    assert!(cluster.ledger().await.values().all(|records| *records == Ok(2)));
+    assert_eq!((cluster.records_in_segments(), cluster.alerts().await.len()), (600, 300));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_late_commit_loses_the_files_that_another_node_redid_and_keeps_the_rest() {
+    let mut cluster = queued(&[("a", "evil"), ("b", "evil")]).await;
+    let slow = add_struggler(&mut cluster, Faults { stall: Duration::from_secs(2), ..STALLED }, None).await;
+    // While it reads both, another indexer gets in first with one of them.
+    let catalog = &cluster.nodes[0].catalog;
+    let source = catalog.latest().source_named("logs").unwrap().source.id;
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    let meta = cluster.bucket.head(&"logs/a".into()).await.unwrap();
+    let version = FileVersion { etag: meta.e_tag.unwrap(), size: meta.size, modified: Default::default() };
+    let file = FileRef { id: FileId(1), source, key: "a".into(), version };
+    let outcome = FileOutcome::Indexed { records: 0, log_bytes: 0, time: TimeRange::EMPTY, warning: None };
+    let files = vec![PublishedFile { file, replaces: None, outcome, alerts: Vec::new() }];
+    catalog.commit(Command::Publish { files, segments: Vec::new(), alerts: Vec::new() }).await.unwrap();
+    eventually(async || cluster.nodes[slow].indexer.totals().files > 0).await;
+    assert_eq!(cluster.ledger().await, [("a".to_owned(), Ok(0)), ("b".to_owned(), Ok(1))].into());
+    assert_eq!(cluster.alerts().await, [("b".to_owned(), 1, true)]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_store_outage_fails_no_file() {
+    let mut cluster = queued(&[("a", "x")]).await;
+    let cut_off = add_struggler(&mut cluster, Faults { cut_off: true, ..Faults::default() }, None).await;
+    for _ in 0..5 {
+        eventually(async || !cluster.node().indexer.has_work()).await;
+        eventually(async || cluster.node().indexer.has_work()).await;
+    }
+    assert!(cluster.ledger().await.is_empty());
+    cluster.kill(cut_off);
+    cluster.add_node(|_| {}).await;
+    cluster.settle().await;
+    assert_eq!(cluster.ledger().await["a"], Ok(1));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lag_grows_on_a_node_that_is_cut_off() {
+    let cluster = Cluster::of(2).await;
+    cluster.add_source().await;
+    cluster.settle().await;
+    cluster.network.isolate("node1");
+    eventually(async || cluster.node().indexer.lag_seconds(|_| true) > 3.0).await;
+}
+
+/// Runs only as the child of the tests below.
+#[test]
+fn trial_child() {
+    if std::env::var_os("SPOOR_TEST_TRIAL_CHILD").is_some() {
+        std::process::exit(spoor_indexer::trial_main().map_or(1, |()| 0));
+    }
+}
+
+/// Indexes with a trial process that dies on any file of more than 100 KB.
+async fn only_the_poison_fails(mut cluster: Cluster, breadcrumbs: Option<&Path>) {
+    let script = r#"stdbuf -o0 head -c 100000 | SPOOR_TEST_TRIAL_CHILD=1 "$0" --exact faults::trial_child"#;
+    let command = vec!["sh".into(), "-c".into(), script.into(), std::env::current_exe().unwrap().into()];
+    cluster
+        .add_node(|config| {
+            (config.trial_command, config.breadcrumbs) = (Some(command), breadcrumbs.map(Into::into))
+        })
+        .await;
+    cluster.settle().await;
+    let ledger = cluster.ledger().await;
+    assert!(ledger["b"].as_ref().is_err_and(|cause| cause.contains("crashes the indexer")), "{ledger:?}");
+    assert_eq!((&ledger["a"], &ledger["c"]), (&Ok(1), &Ok(1)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn after_two_lost_leases_a_trial_finds_the_file_that_crashes_and_clears_the_others() {
+    let mut cluster = queued(&[("a", "x"), ("b", &lines(5_000)), ("c", "x")]).await;
+    for _ in 0..2 {
+        let victim = add_struggler(&mut cluster, STALLED, None).await;
+        cluster.kill(victim);
+    }
+    only_the_poison_fails(cluster, None).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_restarts_suspects_what_it_was_reading() {
+    let mut cluster = queued(&[("a", "x"), ("b", &lines(5_000)), ("c", "x")]).await;
+    let disk = tempfile::tempdir().unwrap();
+    let (running, dead) = (disk.path().join("running"), disk.path().join("dead"));
+    let victim = add_struggler(&mut cluster, STALLED, Some(&running)).await;
+    eventually(async || {
+        running.read_dir().unwrap().flatten().any(|crumb| crumb.metadata().unwrap().len() > 0)
+    })
+    .await;
+    // A process that dies tidies nothing up.
+    std::fs::rename(&running, &dead).unwrap();
+    cluster.kill(victim);
+    cluster.kill(0);
+    only_the_poison_fails(cluster, Some(&dead)).await;
+}

@@ -1,0 +1,146 @@
+//! What becomes of files that are old, new, changed or damaged.
+
+use object_store::ObjectStoreExt;
+use spoor_catalog::Command;
+use spoor_model::{ObjectKind, SourceSettings};
+use spoor_store::object_path;
+
+use crate::cluster::{Cluster, eventually, gzip, lines};
+
+fn alert(file: &str, record: u64, historical: bool) -> (String, u64, bool) {
+    (file.into(), record, historical)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_files_that_were_there_are_historical_and_a_grown_log_alerts_on_new_lines_only() {
+    let cluster = Cluster::of(2).await;
+    cluster.add_rule("evil").await;
+    cluster.put("old.log", "evil\nfine\n").await;
+    cluster.add_source().await;
+    cluster.put("a-new.log", "evil\n").await;
+    cluster.settle().await;
+    assert_eq!(cluster.alerts().await, [alert("a-new.log", 1, false), alert("old.log", 1, true)]);
+
+    for (text, records) in [("evil\nfine\nevil\n", 3), ("evil\nfine\nevil\nfine\n", 4)] {
+        cluster.put("old.log", text).await;
+        cluster.settle().await;
+        assert_eq!(cluster.ledger().await["old.log"], Ok(records));
+        let expected = [alert("a-new.log", 1, false), alert("old.log", 1, true), alert("old.log", 3, false)];
+        assert_eq!(cluster.alerts().await, expected);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rule_that_was_saved_before_a_file_landed_applies_on_every_node() {
+    let cluster = Cluster::of(3).await;
+    cluster.add_source().await;
+    for n in 1..=4 {
+        cluster.add_rule(&format!("word{n}")).await;
+        cluster.put(&format!("{n}.log"), format!("word{n}")).await;
+        cluster.settle().await;
+        assert_eq!(cluster.alerts().await.len(), n);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_file_fails_alone_until_it_changes_or_vanishes() {
+    let mut cluster = Cluster::of(0).await;
+    cluster.add_node(|config| config.block_bytes = 1_000).await;
+    cluster.add_rule("evil").await;
+    let whole = gzip(&format!("evil\n{}", lines(200_000)));
+    for key in ["b-cut.gz", "d-cut.gz"] {
+        cluster.put(key, &whole[..whole.len() - 100]).await;
+    }
+    cluster.put("a.log", "evil\n").await;
+    cluster.put("c.json", r#"{"Records":[]}"#).await;
+    cluster.put("e-empty", "").await;
+    cluster.add_source().await;
+    cluster.settle().await;
+    let ledger = cluster.ledger().await;
+    assert!(ledger["b-cut.gz"].as_ref().unwrap_err().contains("damaged") && ledger["d-cut.gz"].is_err());
+    assert_eq!([&ledger["a.log"], &ledger["c.json"], &ledger["e-empty"]], [&Ok(1), &Ok(0), &Ok(0)]);
+    assert_eq!((cluster.records_in_segments(), cluster.alerts().await.len()), (1, 1));
+
+    let seq = cluster.node().catalog.latest().seq();
+    cluster.settle().await;
+    assert_eq!(cluster.node().catalog.latest().seq(), seq, "nothing is tried again");
+
+    cluster.put("b-cut.gz", whole).await;
+    cluster.bucket.delete(&object_path("logs/d-cut.gz")).await.unwrap();
+    cluster.settle().await;
+    let ledger = cluster.ledger().await;
+    assert_eq!((&ledger["b-cut.gz"], ledger.get("d-cut.gz")), (&Ok(200_001), None));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn new_settings_retry_failed_files_and_leave_indexed_ones() {
+    let cluster = Cluster::of(1).await;
+    cluster.put("bad.gz", &gzip("x")[..12]).await;
+    cluster.put("good.log", "x").await;
+    let source = cluster.add_source().await;
+    let ids = async || {
+        cluster.settle().await;
+        let ledger = cluster.node().catalog.ledger();
+        let id = async |key| ledger.file(source.id, key).await.unwrap().unwrap().file.id;
+        (id("bad.gz").await, id("good.log").await)
+    };
+    let before = ids().await;
+    let mut settings = SourceSettings::default();
+    settings.read.time_field = Some("at".into());
+    cluster.node().indexer.update_source("logs", settings).await.unwrap();
+    let after = ids().await;
+    assert!(before.0 != after.0 && before.1 == after.1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_large_file_becomes_several_segments_in_one_commit() {
+    let mut cluster = Cluster::of(0).await;
+    cluster
+        .add_node(|config| {
+            (config.threads, config.block_bytes, config.segment_memory_bytes) = (4, 50_000, 1 << 20)
+        })
+        .await;
+    cluster.add_rule("evil").await;
+    cluster.put("large.log", format!("{}evil\n", lines(10_000)).repeat(30)).await;
+    cluster.add_source().await;
+    cluster.settle().await;
+    assert_eq!(cluster.ledger().await["large.log"], Ok(300_030));
+    assert_eq!(cluster.records_in_segments(), 300_030);
+    assert_eq!(
+        cluster.alerts().await,
+        (1..=30).map(|n| alert("large.log", n * 10_001, true)).collect::<Vec<_>>()
+    );
+    let commits: Vec<_> = cluster.node().catalog.latest().segments().map(|segment| segment.added).collect();
+    assert!(commits.len() > 1 && commits.iter().all(|&seq| seq == commits[0]), "{commits:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_segment_is_rebuilt_without_new_alerts_whether_or_not_it_can_name_its_files() {
+    let cluster = Cluster::of(2).await;
+    cluster.put("a.log", "evil\n").await;
+    cluster.put("b.log", lines(10)).await;
+    cluster.add_source().await;
+    cluster.settle().await;
+    cluster.add_rule("evil").await;
+    let (catalog, before) = (&cluster.node().catalog, cluster.ledger().await);
+    for destroyed in [false, true] {
+        let meta = catalog.latest().segments().next().unwrap().meta.clone();
+        for object in meta.objects.iter().filter(|_| destroyed) {
+            cluster.index.delete(&object_path(&object.key(ObjectKind::Segment))).await.unwrap();
+        }
+        catalog.commit(Command::MarkDamaged { segment: meta.id, cause: "test".into() }).await.unwrap();
+        eventually(async || catalog.latest().segment(meta.id).is_none()).await;
+        assert_eq!(cluster.ledger().await, before);
+        assert_eq!((cluster.records_in_segments(), cluster.alerts().await.len()), (11, 0));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_preview_shows_records_and_errors_and_adds_nothing() {
+    let cluster = Cluster::of(1).await;
+    cluster.put("a.json.gz", gzip(r#"{"user":{"name":"ann"}}"#)).await;
+    cluster.put("b.gz", &gzip("x")[..12]).await;
+    let files = cluster.node().indexer.preview(crate::cluster::LOGS, &Default::default()).await.unwrap();
+    assert_eq!(files[0].records[0].fields, [("user.name".to_owned(), "ann".to_owned())]);
+    assert!(files[1].error.is_some() && cluster.ledger().await.is_empty());
+}

@@ -1,0 +1,7 @@
+//! Whole clusters in one process, with the real catalog, rules and segments.
+
+mod cluster;
+mod discovery;
+mod faults;
+mod files;
+mod queue;

@@ -1,0 +1,149 @@
+//! SQS and S3 as moto serves them. `SPOOR_TEST_MOTO` is the path of `moto_server`.
+
+use std::net::{TcpListener, TcpStream};
+use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
+
+use object_store::aws::AmazonS3Builder;
+use serde_json::{Value, json};
+use spoor_model::SourceSettings;
+use spoor_store::testing::{Faults, FaultyStore};
+
+use crate::cluster::{Cluster, LOGS, eventually};
+
+struct Moto {
+    process: Child,
+    endpoint: String,
+    client: reqwest::Client,
+}
+
+impl Drop for Moto {
+    fn drop(&mut self) {
+        let _ = self.process.kill();
+        let _ = self.process.wait();
+    }
+}
+
+impl Moto {
+    async fn start() -> Self {
+        let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+        let mut command = Command::new(std::env::var_os("SPOOR_TEST_MOTO").expect("SPOOR_TEST_MOTO"));
+        let process = command
+            .args(["-H", "127.0.0.1", "-p", &port.to_string()])
+            .stdout(Stdio::null())
+            .stderr(Stdio::null());
+        let client = reqwest::Client::builder().no_proxy().build().unwrap();
+        let moto =
+            Self { process: process.spawn().unwrap(), endpoint: format!("http://127.0.0.1:{port}"), client };
+        eventually(async || TcpStream::connect(("127.0.0.1", port)).is_ok()).await;
+        moto
+    }
+
+    /// Moto checks no signature, but routes by the service that the header names.
+    async fn send(&self, service: &str, request: reqwest::RequestBuilder) -> reqwest::Response {
+        let header = format!(
+            "AWS4-HMAC-SHA256 Credential=test/20260101/us-east-1/{service}/aws4_request, SignedHeaders=host, Signature=0"
+        );
+        request.header("authorization", header).send().await.unwrap().error_for_status().unwrap()
+    }
+
+    async fn sqs(&self, action: &str, request: Value) -> Value {
+        let post = self.client.post(&self.endpoint).header("x-amz-target", format!("AmazonSQS.{action}"));
+        let post = post.header("content-type", "application/x-amz-json-1.0").body(request.to_string());
+        self.send("sqs", post).await.json().await.unwrap()
+    }
+
+    fn put(&self, path: &str) -> reqwest::RequestBuilder {
+        self.client
+            .put(format!("{}/{path}", self.endpoint))
+            .header("content-type", "application/octet-stream")
+    }
+
+    /// Waiting, and taken but not deleted.
+    async fn messages(&self, queue: &str) -> (u64, u64) {
+        let reply =
+            self.sqs("GetQueueAttributes", json!({"QueueUrl": queue, "AttributeNames": ["All"]})).await;
+        let count = |name: &str| reply["Attributes"][name].as_str().unwrap().parse().unwrap();
+        (count("ApproximateNumberOfMessages"), count("ApproximateNumberOfMessagesNotVisible"))
+    }
+
+    fn bucket(&self) -> object_store::aws::AmazonS3 {
+        let builder = AmazonS3Builder::new()
+            .with_endpoint(&self.endpoint)
+            .with_allow_http(true)
+            .with_region("us-east-1");
+        builder
+            .with_bucket_name("bucket")
+            .with_access_key_id("test")
+            .with_secret_access_key("test")
+            .build()
+            .unwrap()
+    }
+
+    /// Also gives the store through which its one node uploads.
+    async fn cluster(&self) -> (Cluster, FaultyStore) {
+        self.send("s3", self.put("bucket")).await;
+        let mut cluster = Cluster::empty(Arc::new(self.bucket()));
+        let uploads = FaultyStore::new(cluster.index.clone(), 1, Faults::default());
+        let credentials = self.bucket().credentials().clone();
+        let configure = |config: &mut spoor_indexer::Config| {
+            config.index = Arc::new(uploads.clone());
+            config.queue_credentials = Arc::new(move || Ok((credentials.clone(), "us-east-1".into())));
+        };
+        cluster.add_node(configure).await;
+        (cluster, uploads)
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs SPOOR_TEST_MOTO"]
+async fn a_message_is_deleted_only_after_its_file_is_committed() {
+    let moto = Moto::start().await;
+    let (cluster, uploads) = moto.cluster().await;
+    let queue =
+        moto.sqs("CreateQueue", json!({"QueueName": "logs"})).await["QueueUrl"].as_str().unwrap().to_owned();
+    let events = "<NotificationConfiguration><QueueConfiguration><Queue>arn:aws:sqs:us-east-1:123456789012:logs</Queue>\
+        <Event>s3:ObjectCreated:*</Event></QueueConfiguration></NotificationConfiguration>";
+    moto.send("s3", moto.put("bucket?notification").body(events)).await;
+    moto.sqs("SendMessage", json!({"QueueUrl": queue, "MessageBody": "no known shape"})).await;
+    let settings = SourceSettings { sqs_queue_url: Some(queue.clone()), ..Default::default() };
+    cluster.node().indexer.add_source("logs", LOGS, settings).await.unwrap();
+    eventually(async || moto.messages(&queue).await == (0, 0)).await;
+    eventually(async || cluster.node().indexer.status().await.sources[0].unknown_notifications == 1).await;
+
+    uploads.set_faults(Faults { cut_off: true, ..Faults::default() });
+    cluster.put("dt=2026-01-01/a b+c:1.log", "x\n").await;
+    eventually(async || moto.messages(&queue).await == (0, 1)).await;
+    eventually(async || cluster.node().indexer.status().await.sources[0].indexing_error.is_some()).await;
+    assert_eq!(moto.messages(&queue).await, (0, 1), "nothing could be committed yet");
+
+    uploads.set_faults(Faults::default());
+    eventually(async || moto.messages(&queue).await == (0, 0)).await;
+    assert_eq!(cluster.ledger().await, [("dt=2026-01-01/a b+c:1.log".to_owned(), Ok(1))].into());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs SPOOR_TEST_MOTO"]
+async fn markers_are_no_files_the_same_bytes_are_one_file_and_an_archived_file_waits_for_its_restore() {
+    let moto = Moto::start().await;
+    let (cluster, _) = moto.cluster().await;
+    for marker in ["logs/", "logs/a/", "logs/empty/"] {
+        moto.send("s3", moto.put(&format!("bucket/{marker}")).body("")).await;
+    }
+    moto.send("s3", moto.put("bucket/logs/cold").header("x-amz-storage-class", "GLACIER").body("x")).await;
+    cluster.put("a/b", "x").await;
+    cluster.add_source().await;
+    cluster.settle().await;
+    let ledger = cluster.ledger().await;
+    assert_eq!(ledger.keys().collect::<Vec<_>>(), ["a/b", "cold"]);
+    assert!(ledger["cold"].as_ref().is_err_and(|cause| cause.contains("archived")), "{ledger:?}");
+
+    let seq = cluster.node().catalog.latest().seq();
+    cluster.put("a/b", "x").await;
+    cluster.settle().await;
+    assert_eq!(cluster.node().catalog.latest().seq(), seq);
+
+    cluster.put("cold", "x").await;
+    cluster.settle().await;
+    assert_eq!(cluster.ledger().await["cold"], Ok(1));
+}
