@@ -1,1 +1,129 @@
-fn main() {}
+//! The `spoor` command: a node, its child processes, and the client.
+
+mod client;
+mod commands;
+mod output;
+
+use std::io::ErrorKind;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{CommandFactory, Parser, Subcommand};
+use commands::{alerts, catalog, demo, destination, node, rule, search, source, status, sweep, token, up};
+
+use crate::client::Connection;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const EXIT_ERROR: u8 = 2;
+
+/// Search over security logs in object storage, and detection rules on new ones.
+#[derive(Parser)]
+#[command(name = "spoor", version)]
+struct Cli {
+    #[command(flatten)]
+    connection: Connection,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Try Spoor: sample logs, a small cluster, a hunt and the page
+    Demo(demo::Args),
+    /// Run nodes on this machine
+    Up(up::Args),
+    /// Run one node; nodes that share an index find each other
+    Node(node::Args),
+    /// Add, preview, list, change or remove places that hold log files
+    #[command(subcommand)]
+    Source(source::Command),
+    /// Find lines. Exit codes: 0 matches, 1 none, 2 error, 3 partial
+    Search(search::Args),
+    /// Show how a query is read, what it will prune and what it will cost
+    Explain(search::ExplainArgs),
+    /// Show the lines around a line
+    Context(search::ContextArgs),
+    /// Count, first seen, last seen and sources for each indicator in a file
+    Sweep(sweep::Args),
+    /// Show lag, files, nodes and delivery
+    Status(status::Args),
+    /// List log files and their state
+    Files(status::FilesArgs),
+    /// Add, list, remove, test or backtest detection rules
+    #[command(subcommand)]
+    Rule(rule::Command),
+    /// List recorded alerts
+    Alerts(alerts::Args),
+    /// Say where alerts are sent
+    #[command(subcommand)]
+    Destination(destination::Command),
+    /// Create, list or revoke access tokens
+    #[command(subcommand)]
+    Token(token::Command),
+    /// Work on an index directly, with no node
+    #[command(subcommand)]
+    Catalog(catalog::Command),
+    /// Print a shell's completion script
+    Completions { shell: clap_complete::Shell },
+    /// A search worker, started by a node
+    #[command(hide = true)]
+    Worker,
+    /// Reads a file that may crash its reader, started by a node
+    #[command(hide = true)]
+    Trial,
+}
+
+fn main() -> ExitCode {
+    match run(Cli::parse()) {
+        Ok(code) => code,
+        Err(error)
+            if error.downcast_ref().is_some_and(|io: &std::io::Error| io.kind() == ErrorKind::BrokenPipe) =>
+        {
+            ExitCode::SUCCESS
+        }
+        Err(error) => {
+            output::note(&format!("spoor: {error:#}"));
+            ExitCode::from(EXIT_ERROR)
+        }
+    }
+}
+
+fn run(Cli { connection, command }: Cli) -> Result<ExitCode> {
+    let client = || connection.client();
+    match command {
+        Command::Worker => spoor_search::worker_main()?,
+        Command::Trial => spoor_indexer::trial_main()?,
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Cli::command(), "spoor", &mut script);
+            std::io::Write::write_all(&mut std::io::stdout(), &script)?;
+        }
+        Command::Node(args) => node::run(args, connection.token.clone())?,
+        Command::Up(args) => block_on(up::run(args, &connection))?,
+        Command::Demo(args) => block_on(demo::run(args, &connection))?,
+        Command::Catalog(command) => block_on(catalog::run(command))?,
+        Command::Source(command) => block_on(source::run(command, client()?))?,
+        Command::Explain(args) => block_on(search::explain(args, client()?))?,
+        Command::Status(args) => block_on(status::run(args, client()?))?,
+        Command::Files(args) => block_on(status::files(args, client()?))?,
+        Command::Alerts(args) => block_on(alerts::run(args, client()?))?,
+        Command::Destination(command) => block_on(destination::run(command, client()?))?,
+        Command::Token(command) => block_on(token::run(command, client()?))?,
+        Command::Search(args) => return block_on(search::run(args, client()?)),
+        Command::Context(args) => return block_on(search::context(args, client()?)),
+        Command::Sweep(args) => return block_on(sweep::run(args, client()?)),
+        Command::Rule(command) => return block_on(rule::run(command, client()?)),
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn block_on<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
+}
+
+#[test]
+fn the_command_line_is_well_formed() {
+    Cli::command().debug_assert();
+}

@@ -1,1 +1,16 @@
 //! One node: its services, its HTTP API and its page.
+
+mod access;
+mod api;
+mod audit;
+mod config;
+mod identity;
+mod node;
+mod page;
+mod rule_trial;
+mod server;
+
+pub use config::Config;
+pub use identity::authority_certificate;
+pub use node::RunningNode;
+pub use rule_trial::{RuleTrial, load_rules};

@@ -21,7 +21,7 @@ const SILENCE_MAX: Duration = Duration::from_secs(8);
 #[derive(Serialize, Deserialize)]
 enum Reply {
     Working,
-    Done(Result<MergeOutput, Failure>),
+    Done(Box<Result<MergeOutput, Failure>>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -43,8 +43,8 @@ pub(crate) fn register(context: &Context, services: &Services) {
             let mut work = work?;
             Some(match timeout(HEARTBEAT, &mut work).await {
                 Err(_) => (Reply::Working, Some(work)),
-                Ok(Ok(result)) => (Reply::Done(result.map_err(Failure::Segment)), None),
-                Ok(Err(panic)) => (Reply::Done(Err(Failure::Node(panic.to_string()))), None),
+                Ok(Ok(result)) => (Reply::Done(result.map_err(Failure::Segment).into()), None),
+                Ok(Err(panic)) => (Reply::Done(Err(Failure::Node(panic.to_string())).into()), None),
             })
         })
     };
@@ -61,7 +61,7 @@ pub(crate) async fn run_on(
     loop {
         match timeout(SILENCE_MAX, replies.next()).await {
             Ok(Some(Ok(Reply::Working))) => {}
-            Ok(Some(Ok(Reply::Done(result)))) => return result,
+            Ok(Some(Ok(Reply::Done(result)))) => return *result,
             Ok(Some(Err(error))) => return Err(Failure::Node(error.to_string())),
             Ok(None) | Err(_) => return Err(Failure::Node(format!("{node} fell silent"))),
         }

@@ -1,0 +1,154 @@
+//! Calls to a node's HTTP API.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail};
+use futures::TryStreamExt;
+use reqwest::{Certificate, Method, RequestBuilder, Url};
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+use tokio::io::{AsyncBufRead, AsyncBufReadExt};
+use tokio_util::io::StreamReader;
+
+#[derive(Clone, clap::Args)]
+#[command(next_help_heading = "Connection")]
+pub struct Connection {
+    /// Any node of the cluster
+    #[arg(
+        long,
+        global = true,
+        env = "SPOOR_SERVER",
+        default_value = "http://127.0.0.1:7878",
+        value_name = "URL"
+    )]
+    pub server: String,
+    /// An access token. For a node, an administrator's token that it accepts
+    #[arg(long, global = true, env = "SPOOR_TOKEN", hide_env_values = true)]
+    pub token: Option<String>,
+    /// Trust this certificate authority for HTTPS, in place of the system's
+    #[arg(long, global = true, env = "SPOOR_CA_FILE", value_name = "FILE")]
+    pub ca_file: Option<PathBuf>,
+}
+
+impl Connection {
+    pub fn client(&self) -> Result<Client> {
+        let server =
+            if self.server.contains("://") { self.server.clone() } else { format!("http://{}", self.server) };
+        let server = Url::parse(&server).ok().filter(|url| !url.cannot_be_a_base());
+        let server = server.with_context(|| format!("`{}` is not a node's URL", self.server))?;
+        let mut http = reqwest::Client::builder().connect_timeout(Duration::from_secs(10));
+        if let Some(file) = &self.ca_file {
+            let pem = std::fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
+            http = http.tls_certs_only(Certificate::from_pem_bundle(&pem)?);
+        } else if server.scheme() == "http" {
+            // Loading the system's certificates takes longer than many hunts.
+            http = http.tls_certs_only([]);
+        }
+        if matches!(server.host_str(), Some("127.0.0.1" | "localhost" | "[::1]")) {
+            http = http.no_proxy();
+        }
+        Ok(Client { http: http.build()?, server, token: self.token.clone() })
+    }
+}
+
+#[derive(Clone)]
+pub struct Client {
+    http: reqwest::Client,
+    server: Url,
+    token: Option<String>,
+}
+
+pub struct Call(RequestBuilder);
+
+impl Client {
+    pub fn get(&self, path: &[&str]) -> Call {
+        self.call(Method::GET, path)
+    }
+
+    pub fn post(&self, path: &[&str], body: &impl serde::Serialize) -> Call {
+        Call(self.call(Method::POST, path).0.json(body))
+    }
+
+    pub fn patch(&self, path: &[&str], body: &Value) -> Call {
+        Call(self.call(Method::PATCH, path).0.json(body))
+    }
+
+    pub fn delete(&self, path: &[&str]) -> Call {
+        self.call(Method::DELETE, path)
+    }
+
+    fn call(&self, method: Method, path: &[&str]) -> Call {
+        let mut url = self.server.clone();
+        url.path_segments_mut()
+            .expect("checked when connecting")
+            .pop_if_empty()
+            .extend(["api", "v1"])
+            .extend(path);
+        let request = self.http.request(method, url);
+        Call(match &self.token {
+            Some(token) => request.bearer_auth(token),
+            None => request,
+        })
+    }
+}
+
+impl Call {
+    pub fn param(self, name: &str, value: Option<impl serde::Serialize>) -> Self {
+        Self(self.0.query(&[(name, value)]))
+    }
+
+    pub async fn json(self) -> Result<Value> {
+        Ok(self.send().await?.json().await?)
+    }
+
+    pub async fn lines(self) -> Result<Lines> {
+        let body = self.send().await?.bytes_stream().map_err(std::io::Error::other);
+        Ok(Lines { body: Box::new(StreamReader::new(Box::pin(body))), line: Vec::new() })
+    }
+
+    pub async fn list(self) -> Result<Vec<Value>> {
+        let (mut lines, mut list) = (self.lines().await?, Vec::new());
+        while let Some(item) = lines.next().await? {
+            list.push(item);
+        }
+        Ok(list)
+    }
+
+    async fn send(self) -> Result<reqwest::Response> {
+        let response = self.0.send().await.map_err(|error| {
+            let server = error.url().map(|url| url.origin().ascii_serialization()).unwrap_or_default();
+            let error = anyhow::Error::from(error);
+            anyhow!("no answer from {server}: {}. Is a node running there? See --server", error.root_cause())
+        })?;
+        let status = response.status();
+        if status.is_success() {
+            return Ok(response);
+        }
+        let refusal: Value = response.json().await.unwrap_or_default();
+        bail!(
+            "{}",
+            refusal["error"].as_str().map_or_else(|| format!("the server answered {status}"), str::to_owned)
+        )
+    }
+}
+
+/// A response of JSON lines.
+pub struct Lines {
+    body: Box<dyn AsyncBufRead + Unpin>,
+    line: Vec<u8>,
+}
+
+impl Lines {
+    /// Nothing is lost if the future is dropped.
+    pub async fn next<T: DeserializeOwned>(&mut self) -> Result<Option<T>> {
+        // The cause is passed on as text, so that a broken connection is not taken for a closed output pipe.
+        self.body
+            .read_until(b'\n', &mut self.line)
+            .await
+            .map_err(|error| anyhow!("the answer was cut short: {error}"))?;
+        let item = (!self.line.is_empty()).then(|| serde_json::from_slice(&self.line));
+        self.line.clear();
+        item.transpose().context("cannot read the node's answer")
+    }
+}

@@ -1,0 +1,81 @@
+//! `spoor alerts`.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use serde_json::Value;
+use spoor_model::{Clock, SystemClock};
+
+use super::scope::parse_span;
+use super::{LEVELS, ListArgs};
+use crate::client::Client;
+use crate::output::{Format, Printer};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[arg(long, value_name = "ID")]
+    rule: Option<String>,
+    #[arg(long, value_name = "NAME")]
+    source: Option<String>,
+    #[arg(long, value_parser = LEVELS, value_name = "LEVEL")]
+    min_level: Option<String>,
+    /// Only matches in files that were already there when their source was added, or only the others
+    #[arg(long, value_name = "BOOL")]
+    historical: Option<bool>,
+    /// Recorded at most this long ago: 90m, 12h, 30d
+    #[arg(long, value_parser = parse_span, value_name = "SPAN")]
+    since: Option<Duration>,
+    /// The alerts that a notification stands for, as it names them
+    #[arg(long, value_name = "FIRST..LAST")]
+    range: Option<String>,
+    /// Only the newest N, newest first
+    #[arg(long, value_name = "N", conflicts_with = "follow")]
+    limit: Option<u64>,
+    /// Keep printing alerts as they are recorded
+    #[arg(long, short)]
+    follow: bool,
+    #[command(flatten)]
+    list: ListArgs,
+}
+
+pub async fn run(args: Args, client: Client) -> Result<()> {
+    let call = client
+        .get(&["alerts"])
+        .param("rule", args.rule)
+        .param("source", args.source)
+        .param("min_level", args.min_level)
+        .param("historical", args.historical)
+        .param("since", args.since.map(|span| SystemClock.now().minus(span)))
+        .param("range", args.range)
+        .param("limit", args.limit)
+        .param("newest_first", Some(args.limit.is_some()))
+        .param("follow", Some(args.follow));
+    let (mut alerts, mut printer) = (call.lines().await?, Printer::new(args.list.output));
+    while let Some(mut alert) = alerts.next::<Value>().await? {
+        if printer.format != Format::Jsonl {
+            alert["delivery"] = delivery(&alert).into();
+        }
+        printer.row(
+            &["time", "level", "rule", "title", "author", "source", "file", "record", "delivery", "id"],
+            &alert,
+        )?;
+        if args.follow {
+            printer.flush()?;
+        }
+    }
+    printer.flush()?;
+    ensure!(!args.follow, "the node has stopped");
+    Ok(())
+}
+
+fn delivery(alert: &Value) -> String {
+    match alert["delivery"].as_object() {
+        Some(states) => states
+            .iter()
+            .map(|(name, state)| format!("{name}: {}", crate::output::cell(state)))
+            .collect::<Vec<_>>()
+            .join(", "),
+        None if alert["historical"] == true => "withheld".to_owned(),
+        None => String::new(),
+    }
+}

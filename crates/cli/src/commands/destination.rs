@@ -1,0 +1,80 @@
+//! `spoor destination`.
+
+use anyhow::Result;
+use serde_json::{Value, json};
+
+use super::{LEVELS, ListArgs};
+use crate::client::Client;
+use crate::output::{Format, note, print_list, say};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Send every alert recorded from now on to a webhook, Slack or PagerDuty
+    Add(New),
+    /// List destinations with their backlog and last error
+    List(ListArgs),
+    /// Stop sending to a destination, and give up its backlog
+    Remove { name: String },
+    /// Send the historical alerts that were withheld
+    Replay {
+        name: String,
+        #[arg(long, value_name = "ID")]
+        rule: Option<String>,
+    },
+}
+
+#[derive(clap::Args, serde::Serialize)]
+pub struct New {
+    name: String,
+    /// Not needed for PagerDuty
+    #[serde(skip_serializing_if = "Option::is_none")]
+    url: Option<String>,
+    #[arg(long, value_parser = ["webhook", "slack", "pagerduty"])]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    kind: Option<String>,
+    /// A webhook's signing secret, made for you if left out; or PagerDuty's routing key
+    #[arg(long, env = "SPOOR_DESTINATION_SECRET", hide_env_values = true)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    secret: Option<String>,
+    #[arg(long, value_parser = LEVELS, value_name = "LEVEL")]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    min_level: Option<String>,
+    /// Change an existing destination, and keep its backlog
+    #[arg(long)]
+    replace: bool,
+}
+
+pub async fn run(command: Command, client: Client) -> Result<()> {
+    match command {
+        Command::Add(new) => {
+            if let Value::String(secret) = &client.post(&["destinations"], &new).json().await?["secret"] {
+                say(secret)?;
+                note("Requests are signed with this secret. Keep it now: it is not shown again.");
+            }
+        }
+        Command::List(list) => {
+            let mut destinations = client.get(&["destinations"]).list().await?;
+            for destination in destinations.iter_mut().filter(|_| list.output != Format::Jsonl) {
+                destination["last_error"] = destination["last_error"]["message"].clone();
+            }
+            print_list(
+                list.output,
+                &["name", "kind", "url", "min_level", "delivered", "backlog", "withheld", "last_error"],
+                &destinations,
+            )?;
+        }
+        Command::Remove { name } => {
+            let last = client.delete(&["destinations", &name]).json().await?;
+            note(&format!("Removed {name}; {} alerts were still waiting for it.", last["backlog"]));
+        }
+        Command::Replay { name, rule } => {
+            let replay = client
+                .post(&["destinations", &name, "replay"], &json!({}))
+                .param("rule", rule)
+                .json()
+                .await?;
+            note(&format!("{} historical alerts will be sent to {name}.", replay["alerts"]));
+        }
+    }
+    Ok(())
+}

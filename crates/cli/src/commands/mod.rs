@@ -1,0 +1,25 @@
+//! One file for each subcommand.
+
+pub mod alerts;
+pub mod catalog;
+pub mod demo;
+pub mod destination;
+pub mod node;
+pub mod rule;
+mod scope;
+pub mod search;
+pub mod source;
+pub mod status;
+pub mod sweep;
+pub mod token;
+pub mod up;
+
+use crate::output::Format;
+
+const LEVELS: [&str; 5] = ["informational", "low", "medium", "high", "critical"];
+
+#[derive(clap::Args)]
+pub struct ListArgs {
+    #[arg(long, short, value_enum, default_value = "table")]
+    output: Format,
+}

@@ -1,0 +1,146 @@
+//! `spoor node`.
+
+use std::io::IsTerminal;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use spoor_node::{Config, RunningNode};
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+
+use super::scope::parse_span;
+use crate::output::say;
+
+/// Starts the one line that a node prints on standard output, once it serves.
+pub const READY: &str = "listening on ";
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where the index lives: s3://bucket/prefix or a directory
+    #[arg(long, env = "SPOOR_INDEX", value_name = "URL")]
+    index: String,
+    /// For clients and other nodes alike
+    #[arg(long, env = "SPOOR_LISTEN", default_value = "127.0.0.1:7878", value_name = "ADDR")]
+    listen: String,
+    /// How other nodes reach this one [default: the listening address, or the host's name]
+    #[arg(long, env = "SPOOR_ADVERTISE", value_name = "ADDR")]
+    advertise: Option<String>,
+    /// How many cores to keep busy [default: all]
+    #[arg(long, value_name = "N")]
+    cores: Option<NonZeroUsize>,
+    /// A PEM certificate chain for HTTPS. With it, only loopback clients may use plain HTTP
+    #[arg(long, env = "SPOOR_TLS_CERT", requires = "tls_key", value_name = "FILE")]
+    tls_cert: Option<PathBuf>,
+    /// Its PEM key
+    #[arg(long, env = "SPOOR_TLS_KEY", requires = "tls_cert", value_name = "FILE")]
+    tls_key: Option<PathBuf>,
+    #[command(flatten)]
+    tuning: Tuning,
+    /// Stop when standard input closes, so that a node never outlives `spoor up`
+    #[arg(long, hide = true)]
+    stop_with_stdin: bool,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Tuning, for tests and measurements")]
+struct Tuning {
+    /// Uncompressed size of a block [default: 1 MiB]
+    #[arg(long, value_name = "N")]
+    block_bytes: Option<NonZeroUsize>,
+    /// How long merged-away segments stay, and so how long a cursor lasts [default: 15m]
+    #[arg(long, value_parser = parse_span, value_name = "SPAN")]
+    retired_grace: Option<Duration>,
+    /// How long an upload may wait for its commit before it is deleted [default: 6h]
+    #[arg(long, value_parser = parse_span, value_name = "SPAN")]
+    orphan_age: Option<Duration>,
+    /// Segments with this many bytes of logs are not merged further [default: 2.8 TiB]
+    #[arg(long, value_name = "N")]
+    segment_bytes: Option<u64>,
+    /// How long an idle worker process is kept [default: 10s]
+    #[arg(long, value_parser = parse_span, value_name = "SPAN")]
+    worker_idle: Option<Duration>,
+}
+
+pub fn all_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZeroUsize::get)
+}
+
+pub fn run(args: Args, bootstrap_token: Option<String>) -> Result<()> {
+    start_logging();
+    // Each worker and each store connection takes a descriptor, and the usual soft limit is 1,024.
+    let limit = getrlimit(Resource::Nofile);
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+
+    let (tuning, cores) = (args.tuning, args.cores.map_or_else(all_cores, NonZeroUsize::get));
+    let mut search = spoor_search::Config::default();
+    search.worker_idle_for = tuning.worker_idle.unwrap_or(search.worker_idle_for);
+    let mut upkeep = spoor_upkeep::Config::default();
+    upkeep.retired_grace = tuning.retired_grace.unwrap_or(upkeep.retired_grace);
+    upkeep.orphan_age = tuning.orphan_age.unwrap_or(upkeep.orphan_age);
+    upkeep.policy.tier_bytes =
+        upkeep.policy.tier_bytes.map(|bytes| bytes.min(tuning.segment_bytes.unwrap_or(u64::MAX)));
+    let config = Config {
+        index_url: args.index,
+        listen: args.listen,
+        advertise: args.advertise,
+        cores,
+        bootstrap_token,
+        tls: args.tls_cert.zip(args.tls_key),
+        program: std::env::current_exe()?,
+        block_bytes: tuning.block_bytes.map(NonZeroUsize::get),
+        search,
+        upkeep,
+    };
+    // A second thread keeps heartbeats going while one is busy.
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(cores.clamp(2, 16))
+        .enable_all()
+        .build()?;
+    let served = runtime.block_on(serve(config, args.stop_with_stdin));
+    runtime.shutdown_background();
+    served
+}
+
+async fn serve(config: Config, stop_with_stdin: bool) -> Result<()> {
+    let scheme = if config.tls.is_some() { "https" } else { "http" };
+    let signalled = stop_signal()?;
+    let mut stop = std::pin::pin!(async {
+        let (mut stdin, mut nowhere) = (tokio::io::stdin(), tokio::io::sink());
+        tokio::select! {
+            () = signalled => {}
+            _ = tokio::io::copy(&mut stdin, &mut nowhere), if stop_with_stdin => {}
+        }
+    });
+    let node = tokio::select! {
+        node = RunningNode::start(config) => node?,
+        () = &mut stop => return Ok(()),
+    };
+    let _ = say(&format!("{READY}{scheme}://{}", node.address()));
+    stop.await;
+    node.drain().await;
+    Ok(())
+}
+
+/// Resolves at SIGINT or SIGTERM. The handlers are in place once this returns.
+pub fn stop_signal() -> Result<impl Future<Output = ()>> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}
+
+/// JSON lines, unless a person is watching.
+fn start_logging() {
+    let filter = EnvFilter::try_from_env("SPOOR_LOG").unwrap_or_else(|_| EnvFilter::new("warn,spoor=info"));
+    let logs = tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(std::io::stderr)
+        .log_internal_errors(false);
+    if std::io::stderr().is_terminal() { logs.init() } else { logs.json().flatten_event(true).init() }
+}

@@ -1,0 +1,190 @@
+//! `spoor rule`.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::{Value, json};
+use spoor_node::{RuleTrial, load_rules};
+use walkdir::WalkDir;
+
+use super::ListArgs;
+use super::scope::Scope;
+use super::search::Shown;
+use super::source::Settings;
+use crate::client::Client;
+use crate::output::{EXIT_NO_MATCH, EXIT_PARTIAL, Printer, cell, note, print_list, say, show_answer};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Save Sigma or native rules from files and folders. Exits with 3 if some were refused, 2 if all were
+    Add {
+        #[arg(required = true)]
+        paths: Vec<PathBuf>,
+    },
+    /// List the saved rules, and the sources that feed each
+    List(ListArgs),
+    /// Print a saved rule
+    Show { id: String },
+    /// Stop running a rule. Its alerts stay
+    Remove { id: String },
+    /// Run a rule file, or a folder of them, on log files. Needs no node
+    Test {
+        rule: PathBuf,
+        #[arg(required = true)]
+        logs: Vec<PathBuf>,
+        /// The source that the files count as coming from [default: the first that the rule names]
+        #[arg(long, value_name = "NAME")]
+        source: Option<String>,
+        #[command(flatten)]
+        settings: Box<Settings>,
+        #[command(flatten)]
+        list: ListArgs,
+    },
+    /// Find what a rule would have matched in the indexed logs
+    Backtest {
+        /// A rule file, or the ID of a saved rule
+        rule: String,
+        /// Aggregate the matches: '| count by Computer'
+        pipeline: Option<String>,
+        #[command(flatten)]
+        scope: Scope,
+        #[arg(long, value_name = "N")]
+        limit: Option<u64>,
+        #[command(flatten)]
+        shown: Shown,
+    },
+}
+
+pub async fn run(command: Command, client: Client) -> Result<ExitCode> {
+    match command {
+        Command::Add { paths } => return add(&paths, &client).await,
+        Command::Test { rule, logs, source, settings, list } => {
+            return test(&rule, &logs, source, &settings, &list);
+        }
+        Command::Backtest { rule, pipeline, scope, limit, shown } => {
+            let mut request = scope.apply(json!({ "pipeline": pipeline, "limit": limit }));
+            if Path::new(&rule).is_file() {
+                request["text"] = read_text(rule.as_ref())?.into();
+            } else {
+                request["id"] = rule.into();
+            }
+            return show_answer(
+                client.post(&["backtests"], &request).lines().await?,
+                shown.output,
+                shown.stats,
+            )
+            .await;
+        }
+        Command::List(list) => {
+            let rules = client.get(&["rules"]).list().await?;
+            print_list(list.output, &["id", "version", "level", "fed_by", "title", "error"], &rules)?;
+            let unfed = rules.iter().filter(|rule| rule["fed_by"] == json!([])).count();
+            note(&format!("{} rules; no source feeds {unfed} of them", rules.len()));
+        }
+        Command::Show { id } => say(&cell(&client.get(&["rules", &id]).json().await?["text"]))?,
+        Command::Remove { id } => drop(client.delete(&["rules", &id]).json().await?),
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+async fn add(paths: &[PathBuf], client: &Client) -> Result<ExitCode> {
+    let (mut files, mut outcomes) = (Vec::new(), Vec::new());
+    for path in rule_files(paths)? {
+        match read_text(&path) {
+            Ok(text) => files.push(json!({ "name": path.to_string_lossy(), "text": text })),
+            Err(error) => outcomes.push(json!({ "file": path.to_string_lossy(), "status": "refused", "reason": format!("{error:#}") })),
+        }
+    }
+    outcomes.extend(client.post(&["rules"], &json!({ "files": files })).list().await?);
+    let mut counts = BTreeMap::<_, usize>::new();
+    for outcome in &outcomes {
+        *counts.entry(cell(&outcome["status"])).or_default() += 1;
+        if outcome["status"] == "refused" {
+            note(&format!("refused {}: {}", cell(&outcome["file"]), cell(&outcome["reason"])));
+        }
+    }
+    let refused = counts.get("refused").copied().unwrap_or(0);
+    ensure!(refused < outcomes.len(), "no rule was saved");
+    say(&counts.iter().map(|(status, count)| format!("{count} {status}")).collect::<Vec<_>>().join(", "))?;
+    Ok(if refused > 0 { EXIT_PARTIAL.into() } else { ExitCode::SUCCESS })
+}
+
+fn test(
+    rule: &Path,
+    logs: &[PathBuf],
+    source: Option<String>,
+    settings: &Settings,
+    list: &ListArgs,
+) -> Result<ExitCode> {
+    let (files, mut rules) = (rule_files(&[rule.to_owned()])?, Vec::new());
+    for path in &files {
+        match read_text(path).and_then(|text| load_rules(text.as_bytes())) {
+            Ok(loaded) => rules.extend(loaded),
+            Err(error) if files.len() > 1 => note(&format!("refused {}: {error:#}", path.display())),
+            Err(error) => return Err(error.context(path.display().to_string())),
+        }
+    }
+    let mut trial = RuleTrial::new(rules, source, serde_json::from_value(settings.to_json()?)?)?;
+    let (mut printer, mut matches, mut printed) = (Printer::new(list.output), 0, Ok(()));
+    let mut show = |found: Value| {
+        matches += 1;
+        if printed.is_ok() {
+            printed = printer.row(&["time", "rule", "file", "record", "raw"], &found);
+        }
+    };
+    for path in files_under(logs, |_| true)? {
+        let file = File::open(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        let modified = jiff::Timestamp::try_from(file.metadata()?.modified()?)?;
+        trial.read(&path.to_string_lossy(), modified.into(), file, &mut show)?;
+    }
+    let unfed = trial.unfed();
+    trial.finish().for_each(show);
+    printed?;
+    printer.flush()?;
+    note(&format!("{matches} match{}", if matches == 1 { "" } else { "es" }));
+    if !unfed.is_empty() {
+        note(&format!(
+            "No record is of the log source that {} of the rules ask for; --logsource sets it.",
+            unfed.len()
+        ));
+    }
+    Ok(if matches == 0 { EXIT_NO_MATCH.into() } else { ExitCode::SUCCESS })
+}
+
+fn rule_files(paths: &[PathBuf]) -> Result<Vec<PathBuf>> {
+    let is_yaml = |path: &Path| {
+        path.extension()
+            .is_some_and(|end| end.eq_ignore_ascii_case("yml") || end.eq_ignore_ascii_case("yaml"))
+    };
+    let files = files_under(paths, is_yaml)?;
+    ensure!(!files.is_empty(), "there are no .yml or .yaml files there");
+    Ok(files)
+}
+
+/// The files that are named, and the wanted ones in the folders that are, hidden ones aside.
+fn files_under(paths: &[PathBuf], wanted: impl Fn(&Path) -> bool) -> Result<Vec<PathBuf>> {
+    let mut files = Vec::new();
+    for path in paths {
+        let shown = |entry: &walkdir::DirEntry| {
+            entry.depth() == 0 || !entry.file_name().as_encoded_bytes().starts_with(b".")
+        };
+        for entry in WalkDir::new(path).follow_links(true).sort_by_file_name().into_iter().filter_entry(shown)
+        {
+            let entry = entry?;
+            if !entry.file_type().is_dir() && (entry.depth() == 0 || wanted(entry.path())) {
+                files.push(entry.into_path());
+            }
+        }
+    }
+    Ok(files)
+}
+
+fn read_text(path: &Path) -> Result<String> {
+    let bytes = std::fs::read(path)?;
+    let (text, _, malformed) = encoding_rs::UTF_8.decode(&bytes);
+    ensure!(!malformed, "it is neither UTF-8 nor UTF-16");
+    Ok(text.into_owned())
+}

@@ -1,0 +1,37 @@
+//! The options that choose a time range and sources.
+
+use std::time::Duration;
+
+use serde_json::{Value, json};
+use spoor_model::{Clock, SystemClock, Timestamp};
+
+#[derive(Default, clap::Args)]
+pub struct Scope {
+    /// The earliest time, included: 2026-03-01 or 2026-03-01T10:00:00Z
+    #[arg(long, value_name = "TIME")]
+    from: Option<Timestamp>,
+    /// The end, not included
+    #[arg(long, value_name = "TIME")]
+    to: Option<Timestamp>,
+    /// Start this long ago: 90m, 12h, 30d
+    #[arg(long, value_name = "SPAN", value_parser = parse_span, conflicts_with = "from")]
+    since: Option<Duration>,
+    /// Only this source; may be repeated
+    #[arg(long = "source", value_name = "NAME")]
+    sources: Vec<String>,
+}
+
+impl Scope {
+    /// The request with this scope added.
+    pub fn apply(&self, mut request: Value) -> Value {
+        request["from"] = json!(self.from.or(self.since.map(|span| SystemClock.now().minus(span))));
+        request["to"] = json!(self.to);
+        request["sources"] = json!((!self.sources.is_empty()).then_some(&self.sources));
+        request
+    }
+}
+
+pub fn parse_span(text: &str) -> Result<Duration, String> {
+    spoor_query::parse_duration(text)
+        .ok_or_else(|| "write a length of time like 45s, 90m, 12h or 30d".to_owned())
+}

@@ -1,0 +1,95 @@
+//! `spoor search`, `explain` and `context`.
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use serde_json::json;
+use spoor_search::Explanation;
+
+use super::scope::Scope;
+use crate::client::Client;
+use crate::output::{Format, bytes, duration, say, show_answer};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// For example: 10.1.2.3, 'domain(evil.com)', 'user=root | count by host'
+    query: String,
+    #[command(flatten)]
+    scope: Scope,
+    /// At most this many lines, the newest
+    #[arg(long, value_name = "N")]
+    limit: Option<u64>,
+    /// Go on where a limited search stopped, in the same snapshot
+    #[arg(long)]
+    cursor: Option<String>,
+    #[command(flatten)]
+    shown: Shown,
+}
+
+#[derive(clap::Args)]
+pub struct Shown {
+    #[arg(long, short, value_enum, default_value = "raw")]
+    pub output: Format,
+    /// Print what the search cost on standard error
+    #[arg(long)]
+    pub stats: bool,
+}
+
+#[derive(clap::Args)]
+pub struct ExplainArgs {
+    query: String,
+    #[command(flatten)]
+    scope: Scope,
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(clap::Args)]
+pub struct ContextArgs {
+    source: String,
+    file: String,
+    record: u64,
+    /// How many lines on each side
+    #[arg(long, short = 'n', default_value_t = 10)]
+    lines: u64,
+    #[command(flatten)]
+    shown: Shown,
+}
+
+pub async fn run(args: Args, client: Client) -> Result<ExitCode> {
+    let request =
+        args.scope.apply(json!({ "query": args.query, "limit": args.limit, "cursor": args.cursor }));
+    show_answer(client.post(&["search"], &request).lines().await?, args.shown.output, args.shown.stats).await
+}
+
+pub async fn context(args: ContextArgs, client: Client) -> Result<ExitCode> {
+    let request = json!({ "source": args.source, "file": args.file, "record": args.record, "before": args.lines, "after": args.lines });
+    show_answer(client.post(&["context"], &request).lines().await?, args.shown.output, args.shown.stats).await
+}
+
+pub async fn explain(args: ExplainArgs, client: Client) -> Result<()> {
+    let answer = client.post(&["explain"], &args.scope.apply(json!({ "query": args.query }))).json().await?;
+    if args.json {
+        return Ok(say(&answer.to_string())?);
+    }
+    let Explanation { query, index, must_scan, counted_from_index, sources, segments_pruned, cost } =
+        serde_json::from_value(answer)?;
+    let reads = if must_scan {
+        format!(
+            "a scan: up to {} fetched, about {}",
+            bytes(cost.compressed_bytes),
+            duration(cost.scan_seconds)
+        )
+    } else if counted_from_index {
+        "the index's own counts; logs only where a block straddles a time bound".to_owned()
+    } else {
+        "the index of each segment, then only the blocks that it names".to_owned()
+    };
+    Ok(say(&format!(
+        "query     {query}\nindex     {index}\nsources   {}\nsegments  {} ({segments_pruned} pruned), with {} of logs in {} blocks\nreads     {reads}",
+        sources.join(", "),
+        cost.segments,
+        bytes(cost.log_bytes),
+        cost.blocks,
+    ))?)
+}

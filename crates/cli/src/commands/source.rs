@@ -1,0 +1,191 @@
+//! `spoor source`.
+
+use anyhow::{Context, Result};
+use serde_json::{Map, Value, json};
+use spoor_store::Location;
+
+use super::ListArgs;
+use super::scope::parse_span;
+use crate::client::Client;
+use crate::output::{Format, cell, note, print_list, say};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Index every file under a URL, now and from now on
+    Add {
+        name: String,
+        /// s3://bucket/prefix or a directory
+        url: String,
+        #[command(flatten)]
+        settings: Settings,
+    },
+    /// Show how a few files would be read, and index nothing
+    Preview {
+        url: String,
+        #[command(flatten)]
+        settings: Settings,
+        #[arg(long)]
+        json: bool,
+    },
+    /// List the sources
+    List(ListArgs),
+    /// Change settings. Files that are already indexed keep the way they were read
+    Set {
+        name: String,
+        #[command(flatten)]
+        settings: Settings,
+    },
+    /// Forget a source. Its log files are not touched
+    Remove { name: String },
+}
+
+/// An empty value puts a setting back to its default.
+#[derive(clap::Args)]
+pub struct Settings {
+    /// Read every file as this format, instead of recognising it
+    #[arg(long)]
+    format: Option<String>,
+    /// The field that holds the event time
+    #[arg(long, value_name = "FIELD")]
+    time_field: Option<String>,
+    /// Its strptime layout
+    #[arg(long, value_name = "LAYOUT")]
+    time_format: Option<String>,
+    /// The zone of times that carry no offset [default: UTC]
+    #[arg(long, value_name = "ZONE")]
+    timezone: Option<String>,
+    /// day-first or month-first, for dates like 01/02/2026
+    #[arg(long, value_name = "ORDER")]
+    date_order: Option<String>,
+    /// auto, or always to keep a full copy in the index, for buckets whose files expire
+    #[arg(long, value_name = "WHEN")]
+    copy: Option<String>,
+    /// Keep lines searchable this long, in whole days: 365d [default: for ever]
+    #[arg(long, value_name = "SPAN")]
+    retention: Option<String>,
+    /// Route rules as this Sigma log source: product=windows,category=process_creation
+    #[arg(long, value_name = "PAIRS")]
+    logsource: Option<String>,
+    /// Give rules a field under another name: Image=process.path; may be repeated
+    #[arg(long, value_name = "RULE=LOG")]
+    field_map: Vec<String>,
+    /// An SQS queue that carries the bucket's notifications
+    #[arg(long, value_name = "URL")]
+    sqs_queue_url: Option<String>,
+}
+
+impl Settings {
+    /// Only what was given, as a JSON merge patch.
+    pub fn to_json(&self) -> Result<Value> {
+        let mut settings = json!({ "read": {} });
+        let read = [
+            ("format", &self.format),
+            ("time_field", &self.time_field),
+            ("time_format", &self.time_format),
+            ("timezone", &self.timezone),
+            ("date_order", &self.date_order),
+            ("copy", &self.copy),
+        ];
+        for (name, value) in read {
+            if let Some(value) = value {
+                settings["read"][name] = text_or_null(value);
+            }
+        }
+        if let Some(url) = &self.sqs_queue_url {
+            settings["sqs_queue_url"] = text_or_null(url);
+        }
+        if let Some(span) = &self.retention {
+            let span = (!span.is_empty())
+                .then(|| parse_span(span))
+                .transpose()
+                .map_err(anyhow::Error::msg)
+                .context("--retention")?;
+            settings["retention_days"] = json!(span.map(|span| span.as_secs().div_ceil(86_400)));
+        }
+        if let Some(logsource) = &self.logsource {
+            settings["logsource"] =
+                if logsource.is_empty() { Value::Null } else { pairs(logsource.split(','))? };
+        }
+        if !self.field_map.is_empty() {
+            settings["field_map"] = pairs(self.field_map.iter().map(String::as_str))?;
+        }
+        Ok(settings)
+    }
+}
+
+fn text_or_null(text: &str) -> Value {
+    json!((!text.is_empty()).then_some(text))
+}
+
+fn pairs<'a>(pairs: impl Iterator<Item = &'a str>) -> Result<Value> {
+    let read = |pair: &str| {
+        let (name, value) = pair.split_once('=').with_context(|| format!("`{pair}` is not NAME=VALUE"))?;
+        Ok((name.trim().to_owned(), text_or_null(value.trim())))
+    };
+    pairs.map(read).collect::<Result<Map<_, _>>>().map(Value::Object)
+}
+
+/// The node has another working directory.
+pub fn absolute(url: &str) -> Result<String> {
+    Ok(Location::parse(url)?.to_string())
+}
+
+pub async fn run(command: Command, client: Client) -> Result<()> {
+    match command {
+        Command::Add { name, url, settings } => {
+            client
+                .post(
+                    &["sources"],
+                    &json!({ "name": name, "url": absolute(&url)?, "settings": settings.to_json()? }),
+                )
+                .json()
+                .await?;
+            note(&format!("Added {name}. `spoor status --wait` follows its indexing."));
+        }
+        Command::Preview { url, settings, json } => {
+            let files = client
+                .post(&["preview"], &json!({ "url": absolute(&url)?, "settings": settings.to_json()? }))
+                .list()
+                .await?;
+            if files.is_empty() {
+                note(&format!("There are no files under {url}."));
+            }
+            if json {
+                print_list(Format::Jsonl, &[], &files)?
+            } else {
+                files.iter().try_for_each(show_preview)?
+            }
+        }
+        Command::List(list) => {
+            print_list(list.output, &["name", "url", "added_at"], &client.get(&["sources"]).list().await?)?
+        }
+        Command::Set { name, settings } => {
+            let source = client.patch(&["sources", &name], &settings.to_json()?).json().await?;
+            say(&format!("{:#}", source["settings"]))?;
+        }
+        Command::Remove { name } => drop(client.delete(&["sources", &name]).json().await?),
+    }
+    Ok(())
+}
+
+fn show_preview(file: &Value) -> std::io::Result<()> {
+    let each = |list: &'_ Value| list.as_array().cloned().unwrap_or_default();
+    say(&cell(&file["file"]))?;
+    for remark in each(&file["notes"]).iter().chain([&file["error"]]).filter(|remark| !remark.is_null()) {
+        say(&format!("  ! {}", cell(remark)))?;
+    }
+    for record in each(&file["records"]) {
+        let guessed =
+            if record["time_is_guessed"] == true { " (no time found; the file's is used)" } else { "" };
+        say(&format!(
+            "  record {}: {}, {}{guessed}",
+            record["record"],
+            cell(&record["format"]),
+            cell(&record["time"])
+        ))?;
+        for field in each(&record["fields"]) {
+            say(&crate::output::inert(&format!("    {} = {}", cell(&field[0]), cell(&field[1]))))?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,135 @@
+//! `spoor status` and `spoor files`.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use serde_json::{Value, json};
+
+use super::ListArgs;
+use crate::client::Client;
+use crate::output::{Format, Printer, ProgressLine, bytes, cell, duration, print_list, say};
+
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// List every source afresh, and return once nothing is pending
+    #[arg(long)]
+    wait: bool,
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(clap::Args)]
+pub struct FilesArgs {
+    #[arg(long, value_parser = ["indexed", "pending", "failed"])]
+    state: Option<String>,
+    #[arg(long, value_name = "NAME")]
+    source: Option<String>,
+    #[command(flatten)]
+    list: ListArgs,
+}
+
+pub async fn run(args: Args, client: Client) -> Result<()> {
+    let status = if args.wait { settle(&client).await? } else { client.get(&["status"]).json().await? };
+    Ok(if args.json { say(&status.to_string()) } else { show(&status) }?)
+}
+
+pub async fn files(args: FilesArgs, client: Client) -> Result<()> {
+    let mut files =
+        client.get(&["files"]).param("state", args.state).param("source", args.source).lines().await?;
+    let mut printer = Printer::new(args.list.output);
+    while let Some(file) = files.next().await? {
+        printer.row(&["source", "file", "state", "records", "error", "warning"], &file)?;
+    }
+    Ok(printer.flush()?)
+}
+
+/// Waits until nothing is pending, showing progress meanwhile.
+pub async fn settle(client: &Client) -> Result<Value> {
+    let mut line = ProgressLine::default();
+    let mut settled = std::pin::pin!(client.get(&["status"]).param("wait", Some(true)).json());
+    loop {
+        let progress = async {
+            tokio::time::sleep(PROGRESS_INTERVAL).await;
+            client.get(&["status"]).json().await
+        };
+        tokio::select! {
+            status = &mut settled => return status,
+            status = progress => line.show(&status.as_ref().map_or_else(|_| String::new(), backlog)),
+        }
+    }
+}
+
+fn backlog(status: &Value) -> String {
+    let estimate =
+        status["estimated_seconds"].as_f64().map(|seconds| format!(", about {} to go", duration(seconds)));
+    format!(
+        "{} indexed, {} failed, {} pending ({}{})",
+        status["files_indexed"],
+        status["files_failed"],
+        status["files_pending"],
+        size(&status["bytes_pending"]),
+        estimate.unwrap_or_default()
+    )
+}
+
+fn size(value: &Value) -> String {
+    bytes(value.as_u64().unwrap_or(0))
+}
+
+fn age(value: &Value) -> String {
+    value.as_f64().map(duration).unwrap_or_default()
+}
+
+fn show(status: &Value) -> std::io::Result<()> {
+    let each = |name: &str| status[name].as_array().into_iter().flatten();
+    let leader = each("nodes")
+        .find(|node| node["leader"] == true)
+        .map_or("none".into(), |node| cell(&node["address"]));
+    say(&format!(
+        "lag    {}\nfiles  {}\nlogs   {} in {} records\nindex  {} in {} segments; merge debt {} segments ({})\nnodes  {}, leader {leader}",
+        age(&status["lag_seconds"]),
+        backlog(status),
+        size(&status["log_bytes"]),
+        status["records"],
+        size(&status["index_bytes"]),
+        status["segments"],
+        status["merge_debt"]["segments"],
+        size(&status["merge_debt"]["index_bytes"]),
+        each("nodes").count(),
+    ))?;
+    if status["current"] == false {
+        say("The cluster did not answer just now; these are the last figures that this node heard.")?;
+    }
+    if let Some(problem) =
+        status["alerting_error"].as_str().or(status["counting"]["last_error"]["message"].as_str())
+    {
+        say(&format!("Alerting is held up: {problem}"))?;
+    }
+    for (rule, matches) in status["counting"]["forgotten_early"].as_object().into_iter().flatten() {
+        say(&format!("Rule {rule} outgrew its memory and forgot {matches} matches early."))?;
+    }
+    let sources = each("sources").map(|source| {
+        let problems = ["listing_error", "indexing_error", "queue_error"].map(|problem| &source[problem]);
+        json!({
+            "source": source["name"],
+            "lag": age(&source["lag_seconds"]),
+            "indexed": source["files_indexed"],
+            "pending": source["files_pending"],
+            "failed": source["files_failed"],
+            "logs": size(&source["log_bytes"]),
+            "newest file": source["last_file_at"],
+            "problem": problems.into_iter().filter(|problem| !problem.is_null()).collect::<Vec<_>>(),
+        })
+    });
+    let destinations = each("destinations")
+        .map(|destination| json!({ "destination": destination["name"], "backlog": destination["backlog"], "last error": destination["last_error"]["message"] }));
+    for table in
+        [sources.collect::<Vec<_>>(), destinations.collect()].iter().filter(|table| !table.is_empty())
+    {
+        say("\n")?;
+        print_list(Format::Table, &[], table)?;
+    }
+    Ok(())
+}

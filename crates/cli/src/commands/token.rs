@@ -1,0 +1,40 @@
+//! `spoor token`.
+
+use anyhow::Result;
+use serde_json::json;
+
+use super::ListArgs;
+use crate::client::Client;
+use crate::output::{cell, note, print_list, say};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Print a new token. Once one exists, every request needs one
+    Create {
+        name: String,
+        /// reader searches; author also saves rules; admin does everything
+        #[arg(long, value_parser = ["reader", "author", "admin"], default_value = "reader")]
+        role: String,
+        /// Limit it to this source; may be repeated
+        #[arg(long = "source", value_name = "NAME")]
+        sources: Vec<String>,
+    },
+    /// List tokens, without their secrets
+    List(ListArgs),
+    /// Make a token stop working
+    Revoke { name: String },
+}
+
+pub async fn run(command: Command, client: Client) -> Result<()> {
+    match command {
+        Command::Create { name, role, sources } => {
+            let grant =
+                json!({ "name": name, "role": role, "sources": (!sources.is_empty()).then_some(sources) });
+            say(&cell(&client.post(&["tokens"], &grant).json().await?["token"]))?;
+            note("Keep it now: it is not shown again.");
+        }
+        Command::List(list) => print_list(list.output, &[], &client.get(&["tokens"]).list().await?)?,
+        Command::Revoke { name } => drop(client.delete(&["tokens", &name]).json().await?),
+    }
+    Ok(())
+}

@@ -1,0 +1,125 @@
+//! Prints an answer as it streams in, and says how far it can be trusted.
+
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, bail};
+use base64::Engine;
+use futures::FutureExt;
+use serde_json::{Value, json};
+use spoor_model::Timestamp;
+use spoor_search::{Event, Line, Summary, Uncovered};
+
+use super::{Format, Printer, ProgressLine, bytes, duration, note};
+use crate::client::Lines;
+
+pub const EXIT_NO_MATCH: u8 = 1;
+pub const EXIT_PARTIAL: u8 = 3;
+const UNCOVERED_SHOWN_MAX: usize = 20;
+
+pub async fn show_answer(mut events: Lines, format: Format, stats: bool) -> Result<ExitCode> {
+    let (mut printer, mut progress) = (Printer::new(format), ProgressLine::default());
+    let mut nothing_counted = false;
+    loop {
+        // Output is flushed only when the node has nothing more for now.
+        let event = match events.next().now_or_never() {
+            Some(event) => event,
+            None => {
+                if format != Format::Table {
+                    printer.flush()?;
+                }
+                events.next().await
+            }
+        };
+        let event = event?.context("the answer was cut short")?;
+        progress.clear();
+        nothing_counted |= matches!(&event, Event::Row { values } if values.get("count") == Some(&json!(0)));
+        match event {
+            Event::Error { error } => bail!(error),
+            Event::Scan(cost) => note(&format!(
+                "The index cannot narrow this query: it scans up to {} of logs, in about {}.",
+                bytes(cost.log_bytes),
+                duration(cost.scan_seconds)
+            )),
+            Event::Progress(now) => {
+                printer.flush()?;
+                progress.show(&format!(
+                    "{}/{} segments, {}/{} blocks, {} read",
+                    now.segments_done,
+                    now.segments,
+                    now.blocks_done,
+                    now.blocks,
+                    bytes(now.raw_bytes)
+                ));
+            }
+            Event::Summary(ref summary) => {
+                if format == Format::Jsonl {
+                    printer.json(&event)?;
+                }
+                printer.flush()?;
+                return Ok(conclude(summary, stats, nothing_counted));
+            }
+            _ if format == Format::Jsonl => printer.json(&event)?,
+            Event::Rejected(item) => note(&format!("not searched: `{}`: {}", item.text, item.reason)),
+            Event::Line(line) => print_line(&mut printer, line)?,
+            Event::Row { values } => match values.values().next() {
+                Some(only) if format == Format::Raw && values.len() == 1 => {
+                    printer.raw(super::cell(only).as_bytes())?
+                }
+                _ => printer.row(&[], &Value::Object(values))?,
+            },
+            Event::Indicator(report) => printer.row(&[], &json!(report))?,
+        }
+    }
+}
+
+fn print_line(printer: &mut Printer, line: Line) -> Result<()> {
+    match (printer.format, &line.raw_base64) {
+        (Format::Raw, None) => printer.raw(line.raw.as_bytes())?,
+        (Format::Raw, Some(exact)) => printer.raw(&base64::prelude::BASE64_STANDARD.decode(exact)?)?,
+        _ => printer.row(&["time", "source", "file", "record", "raw"], &json!(line))?,
+    }
+    Ok(())
+}
+
+fn conclude(summary: &Summary, stats: bool, nothing_counted: bool) -> ExitCode {
+    let (limited, missing): (Vec<_>, Vec<_>) =
+        summary.uncovered.iter().partition(|gap| gap.reason == Uncovered::LIMIT);
+    let state = match (missing.is_empty(), limited.is_empty()) {
+        (false, _) => "PARTIAL",
+        (true, false) => "cut by the limit",
+        (true, true) => "complete",
+    };
+    let (took, lag) = (duration(summary.stats.elapsed_seconds), duration(summary.lag_seconds));
+    let plural = if summary.lines == 1 { "" } else { "s" };
+    note(&format!("{} result{plural} in {took}, {state}; indexing lag {lag}", summary.lines));
+    let bound = |time: Timestamp| match time {
+        Timestamp::MIN => "the start".to_owned(),
+        Timestamp::MAX => "the end".to_owned(),
+        time => time.to_string(),
+    };
+    for gap in missing.iter().take(UNCOVERED_SHOWN_MAX) {
+        note(&format!(
+            "  not covered: {} from {} to {}: {}",
+            gap.source,
+            bound(gap.from),
+            bound(gap.to),
+            gap.reason
+        ));
+    }
+    if missing.len() > UNCOVERED_SHOWN_MAX {
+        note(&format!("  and {} more; --output jsonl lists them all", missing.len() - UNCOVERED_SHOWN_MAX));
+    }
+    if let Some(cursor) = &summary.cursor {
+        note(&format!("  next page: --cursor {cursor}"));
+    }
+    if stats {
+        note(&json!(summary.stats).to_string());
+    }
+    if !missing.is_empty() {
+        EXIT_PARTIAL.into()
+    } else if summary.lines == 0 || nothing_counted {
+        EXIT_NO_MATCH.into()
+    } else {
+        ExitCode::SUCCESS
+    }
+}

@@ -1,0 +1,71 @@
+//! What the client prints. Log text stays text, in a terminal and in a spreadsheet.
+
+mod answer;
+mod printer;
+mod progress;
+
+use std::borrow::Cow;
+use std::io::Write;
+
+pub use answer::{EXIT_NO_MATCH, EXIT_PARTIAL, show_answer};
+pub use printer::{Format, Printer, print_list};
+pub use progress::ProgressLine;
+use serde_json::Value;
+
+/// Spells out the characters with which text could steer a terminal or reorder what it shows.
+pub fn inert(text: &str) -> Cow<'_, str> {
+    let steers = |c: char| {
+        (c.is_control() && c != '\t') || matches!(c, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+    };
+    if !text.contains(steers) {
+        return text.into();
+    }
+    text.chars().map(|c| if steers(c) { c.escape_default().to_string() } else { c.to_string() }).collect()
+}
+
+/// Writes a message of any number of lines to standard error.
+pub fn note(message: &str) {
+    let mut stderr = std::io::stderr().lock();
+    for line in message.lines() {
+        let _ = writeln!(stderr, "{}", inert(line));
+    }
+}
+
+/// Writes a result of any number of lines to standard output.
+pub fn say(message: &str) -> std::io::Result<()> {
+    let mut stdout = std::io::stdout().lock();
+    message.lines().try_for_each(|line| writeln!(stdout, "{}", inert(line)))
+}
+
+/// A JSON value as a table shows it.
+pub fn cell(value: &Value) -> Cow<'_, str> {
+    match value {
+        Value::Null => "".into(),
+        Value::String(text) => text.into(),
+        Value::Array(items) => items.iter().map(cell).collect::<Vec<_>>().join(", ").into(),
+        other => other.to_string().into(),
+    }
+}
+
+pub fn bytes(count: u64) -> String {
+    let units = ["B", "kB", "MB", "GB", "TB", "PB", "EB"];
+    match count.max(1).ilog10() as usize / 3 {
+        0 => format!("{count} B"),
+        power => format!("{:.1} {}", count as f64 / 1000f64.powi(power as i32), units[power]),
+    }
+}
+
+pub fn duration(seconds: f64) -> String {
+    match seconds {
+        ..1.0 => format!("{:.0} ms", seconds * 1000.0),
+        ..120.0 => format!("{seconds:.1} s"),
+        ..7200.0 => format!("{:.0} min", seconds / 60.0),
+        ..172_800.0 => format!("{:.1} h", seconds / 3600.0),
+        _ => format!("{:.0} days", seconds / 86_400.0),
+    }
+}
+
+#[test]
+fn escape_sequences_are_spelled_out() {
+    assert_eq!(inert("a\u{1b}[2J\r\u{9b}\u{202e}é\tb"), "a\\u{1b}[2J\\r\\u{9b}\\u{202e}é\tb");
+}

@@ -1,0 +1,120 @@
+//! Rows as JSON lines, CSV or a table.
+
+use std::borrow::Cow;
+use std::io::{self, BufWriter, IsTerminal, Write};
+
+use serde::Serialize;
+use serde_json::Value;
+
+use super::{cell, inert};
+
+/// A table's columns are as wide as its first rows need, so that a long one can stream.
+const ROWS_MEASURED: usize = 200;
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum Format {
+    /// Lines as they stand in their files; anything else as a table
+    Raw,
+    Jsonl,
+    Csv,
+    Table,
+}
+
+pub struct Printer {
+    pub format: Format,
+    out: BufWriter<io::StdoutLock<'static>>,
+    terminal: bool,
+    columns: Vec<String>,
+    widths: Vec<usize>,
+    held: Vec<Vec<String>>,
+}
+
+impl Printer {
+    pub fn new(format: Format) -> Self {
+        let (terminal, out) =
+            (io::stdout().is_terminal(), BufWriter::with_capacity(1 << 16, io::stdout().lock()));
+        Self { format, out, terminal, columns: Vec::new(), widths: Vec::new(), held: Vec::new() }
+    }
+
+    /// A pipe gets the exact bytes.
+    pub fn raw(&mut self, line: &[u8]) -> io::Result<()> {
+        if self.terminal {
+            return writeln!(self.out, "{}", inert(&String::from_utf8_lossy(line)));
+        }
+        self.out.write_all(line)?;
+        self.out.write_all(b"\n")
+    }
+
+    pub fn json(&mut self, item: &impl Serialize) -> io::Result<()> {
+        self.raw(&serde_json::to_vec(item)?)
+    }
+
+    /// The first call decides the columns: those named, or else all of its row's.
+    pub fn row(&mut self, columns: &[&str], row: &Value) -> io::Result<()> {
+        if self.format == Format::Jsonl {
+            return self.json(row);
+        }
+        if self.columns.is_empty() {
+            self.columns = match (columns, row) {
+                ([], Value::Object(row)) => row.keys().cloned().collect(),
+                _ => columns.iter().map(|&column| column.to_owned()).collect(),
+            };
+            self.cells(self.columns.clone())?;
+        }
+        self.cells(self.columns.iter().map(|column| cell(&row[column]).into_owned()).collect())
+    }
+
+    fn cells(&mut self, cells: Vec<String>) -> io::Result<()> {
+        if self.format == Format::Csv {
+            return self.raw(csv_record(&cells)?.strip_suffix(b"\n").unwrap_or_default());
+        }
+        self.held.push(cells.iter().map(|cell| inert(cell).into_owned()).collect());
+        if self.held.len() >= ROWS_MEASURED { self.release() } else { Ok(()) }
+    }
+
+    fn release(&mut self) -> io::Result<()> {
+        if self.widths.is_empty() {
+            let width =
+                |column: usize| self.held.iter().map(|row| row[column].chars().count()).max().unwrap_or(0);
+            self.widths = (0..self.columns.len()).map(width).collect();
+        }
+        for row in self.held.drain(..) {
+            let padded = row.iter().zip(&self.widths).map(|(cell, &width)| {
+                format!("{cell}{}", " ".repeat(width.saturating_sub(cell.chars().count())))
+            });
+            writeln!(self.out, "{}", padded.collect::<Vec<_>>().join("  ").trim_end())?;
+        }
+        Ok(())
+    }
+
+    pub fn flush(&mut self) -> io::Result<()> {
+        self.release()?;
+        self.out.flush()
+    }
+}
+
+pub fn print_list(format: Format, columns: &[&str], rows: &[Value]) -> io::Result<()> {
+    let mut printer = Printer::new(format);
+    rows.iter().try_for_each(|row| printer.row(columns, row))?;
+    printer.flush()
+}
+
+fn csv_record(cells: &[String]) -> io::Result<Vec<u8>> {
+    let mut writer = csv::WriterBuilder::new().buffer_capacity(512).from_writer(Vec::new());
+    writer.write_record(cells.iter().map(|cell| no_formula(cell).into_owned()))?;
+    writer.into_inner().map_err(|error| error.into_error())
+}
+
+/// A leading quote makes a spreadsheet show the cell instead of computing it.
+fn no_formula(cell: &str) -> Cow<'_, str> {
+    if cell.trim_start().starts_with(['=', '+', '-', '@']) && cell.parse::<f64>().is_err() {
+        return format!("'{cell}").into();
+    }
+    cell.into()
+}
+
+#[test]
+fn csv_cells_are_never_formulas() {
+    let cells = ["=cmd|' /c calc'!A1", "\t@SUM(1)", "-12.5", "a,\"b\""].map(str::to_owned);
+    assert_eq!(csv_record(&cells).unwrap(), b"'=cmd|' /c calc'!A1,'\t@SUM(1),-12.5,\"a,\"\"b\"\"\"\n");
+}

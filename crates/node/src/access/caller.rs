@@ -1,0 +1,110 @@
+//! The authenticated sender of a request.
+
+use std::net::SocketAddr;
+use std::ops::Deref;
+use std::sync::Arc;
+
+use axum::extract::FromRequestParts;
+use axum::http::StatusCode;
+use axum::http::header::AUTHORIZATION;
+use axum::http::request::Parts;
+use spoor_catalog::{Snapshot, SourceState};
+
+use super::{Grant, Role, origin};
+use crate::api::ApiError;
+use crate::audit;
+use crate::node::Node;
+
+#[derive(Clone)]
+pub(crate) struct Caller {
+    grant: Grant,
+    pub address: SocketAddr,
+}
+
+impl Deref for Caller {
+    type Target = Grant;
+
+    fn deref(&self) -> &Grant {
+        &self.grant
+    }
+}
+
+impl FromRequestParts<Arc<Node>> for Caller {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(request: &mut Parts, node: &Arc<Node>) -> Result<Self, ApiError> {
+        let address = *request.extensions.get().expect("the server notes each request's peer");
+        if !node.tokens.required() {
+            if origin::is_foreign(request) {
+                return Err(ApiError::new(
+                    StatusCode::FORBIDDEN,
+                    "without a token, only this machine's programs and this node's own page may call it",
+                ));
+            }
+            return Ok(Self { grant: Grant::admin("local"), address });
+        }
+        let unauthorized = |message| ApiError::new(StatusCode::UNAUTHORIZED, message);
+        let secret =
+            request.headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
+        let (_, secret) =
+            secret.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")).ok_or_else(|| {
+                unauthorized("a token is needed: set SPOOR_TOKEN, or send `Authorization: Bearer TOKEN`")
+            })?;
+        let grant = node.tokens.grant_of(secret.trim()).await?;
+        Ok(Self { grant: grant.ok_or_else(|| unauthorized("the token is unknown or revoked"))?, address })
+    }
+}
+
+impl Caller {
+    pub fn require(&self, role: Role) -> Result<(), ApiError> {
+        if self.role >= role {
+            return Ok(());
+        }
+        Err(ApiError::new(StatusCode::FORBIDDEN, format!("this needs the {role:?} role").to_lowercase()))
+    }
+
+    pub fn may_read(&self, source: &str) -> bool {
+        match &self.sources {
+            Some(allowed) => allowed.contains(source),
+            None => source != audit::SOURCE || self.role == Role::Admin,
+        }
+    }
+
+    /// Whether the source counts when a request names none. The audit log never does, or every hunt
+    /// would find the hunts before it.
+    pub fn sees_by_default(&self, source: &str) -> bool {
+        source != audit::SOURCE && self.may_read(source)
+    }
+
+    pub fn default_sources<'a>(&'a self, snapshot: &'a Snapshot) -> impl Iterator<Item = &'a SourceState> {
+        snapshot.sources().filter(|state| self.sees_by_default(&state.source.name))
+    }
+
+    /// A source that the caller may not read gets the answer of one that does not exist.
+    pub fn check_sources<'a>(&self, names: impl IntoIterator<Item = &'a String>) -> Result<(), ApiError> {
+        names
+            .into_iter()
+            .find(|name| !self.may_read(name))
+            .map_or(Ok(()), |name| Err(ApiError::no_such("source", name)))
+    }
+
+    pub fn source_named<'a>(&self, snapshot: &'a Snapshot, name: &str) -> Result<&'a SourceState, ApiError> {
+        snapshot
+            .source_named(name)
+            .filter(|_| self.may_read(name))
+            .ok_or_else(|| ApiError::no_such("source", name))
+    }
+
+    /// Rules run on every source and their matches are sent on, so a limited token could use one to
+    /// silence or to copy out what it may not read.
+    pub fn require_rule_changes(&self) -> Result<(), ApiError> {
+        self.require(Role::Author)?;
+        if self.sources.is_some() {
+            return Err(ApiError::new(
+                StatusCode::FORBIDDEN,
+                "rules apply to every source, so a token limited to some can test them but not change them",
+            ));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,8 @@
+//! Who is asking, and what they may do.
+
+mod caller;
+mod origin;
+mod tokens;
+
+pub(crate) use caller::Caller;
+pub(crate) use tokens::{Grant, Role, Tokens};

@@ -1,0 +1,67 @@
+//! Listing and following alerts.
+
+use axum::extract::State;
+use futures::{StreamExt, TryStreamExt};
+use serde::Deserialize;
+use serde_json::json;
+use spoor_alerts::AlertFilter;
+use spoor_model::{Level, Timestamp};
+
+use super::body::{self, Params};
+use super::{ApiError, Reply, Shared};
+use crate::access::Caller;
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(super) struct AlertParams {
+    rule: Option<String>,
+    source: Option<String>,
+    min_level: Option<Level>,
+    historical: Option<bool>,
+    since: Option<Timestamp>,
+    range: Option<String>,
+    cursor: Option<String>,
+    newest_first: bool,
+    limit: Option<u64>,
+    follow: bool,
+}
+
+pub(super) async fn list(State(node): Shared, caller: Caller, Params(params): Params<AlertParams>) -> Reply {
+    let AlertParams {
+        rule,
+        source,
+        min_level,
+        historical,
+        since,
+        range,
+        cursor,
+        newest_first,
+        limit,
+        follow,
+    } = params;
+    node.audit.note(&caller, "alerts", json!({ "rule": rule, "source": source }));
+    caller.check_sources(&source)?;
+    let sources =
+        source.map(|source| vec![source]).or_else(|| Some(caller.sources.clone()?.into_iter().collect()));
+    let filter = AlertFilter {
+        rule,
+        sources,
+        min_level,
+        historical,
+        since,
+        range,
+        cursor,
+        newest_first,
+        limit: None,
+        follow,
+    };
+    let alerts = node.alerts.list(filter).await?.err_into::<ApiError>();
+    let readable = alerts.try_filter(move |alert| std::future::ready(caller.may_read(&alert.source)));
+    let alerts = readable.take(limit.map_or(usize::MAX, |limit| limit as usize));
+    // A follower would otherwise hold up draining until its time limit.
+    Ok(if follow {
+        body::lines(alerts.take_until(node.draining.clone().cancelled_owned()))
+    } else {
+        body::lines(alerts)
+    })
+}

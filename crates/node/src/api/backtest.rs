@@ -1,0 +1,204 @@
+//! A rule run over the past, as indexed searches.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use axum::extract::State;
+use futures::channel::mpsc;
+use futures::{SinkExt, StreamExt, stream};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use spoor_model::{Source, Timestamp};
+use spoor_rules::{CountingBacktest, FoundLine, Rule, RuleKind, RuleSet};
+use spoor_search::{Event, Line, SearchRequest, Status, Summary, Uncovered};
+
+use super::body::Input;
+use super::search::{answer, on_behalf_of};
+use super::{ApiError, Reply, Shared};
+use crate::access::Caller;
+use crate::node::Node;
+use crate::rule_trial::{describe, load_rules};
+
+/// A counting rule's windows are held in memory.
+const COUNTED_LINES_MAX: u64 = 2_000_000;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Backtest {
+    /// A saved rule. With `text`, which of its rules to run.
+    id: Option<String>,
+    text: Option<String>,
+    from: Option<Timestamp>,
+    to: Option<Timestamp>,
+    sources: Option<Vec<String>>,
+    limit: Option<u64>,
+    /// Such as `| count by Computer`.
+    pipeline: Option<String>,
+    #[serde(default)]
+    fields: bool,
+}
+
+pub(super) async fn backtest(State(node): Shared, caller: Caller, Input(test): Input<Backtest>) -> Reply {
+    let snapshot = node.catalog.confirmed().await?;
+    let (rules, rule) = choose(node.alerts.rules().for_snapshot(&snapshot).await?, &test)?;
+    let details = json!({ "rule": rule.info().id, "text": test.text, "from": test.from, "to": test.to, "sources": test.sources });
+    node.audit.note(&caller, "backtest", details);
+    let sources: Vec<Source> = match &test.sources {
+        Some(names) => names
+            .iter()
+            .map(|name| Ok(Source::clone(&caller.source_named(&snapshot, name)?.source)))
+            .collect::<Reply<_>>()?,
+        None => caller.default_sources(&snapshot).map(|state| Source::clone(&state.source)).collect(),
+    };
+    let request =
+        SearchRequest { from: test.from, to: test.to, sources: test.sources.clone(), ..Default::default() };
+    let request = on_behalf_of(&caller, request)?;
+    let events = match CountingBacktest::new(&rules, &rule, &sources) {
+        Some(_) if test.pipeline.is_some() => {
+            return Err(ApiError::invalid("a counting rule's backtest takes no pipeline"));
+        }
+        Some(counting) => {
+            let (sender, events) = mpsc::channel(1);
+            // Polled with the response, so that it ends when the client leaves.
+            let counting = stream::once(count(node.clone(), counting, request, test.limit, sender));
+            stream::select(events, counting.filter_map(async |()| None)).boxed()
+        }
+        None => {
+            let filters =
+                sources.iter().filter_map(|source| Some((source.id, rules.backtest_filter(&rule, source)?)));
+            let query = test.pipeline.map(|pipeline| format!("* {pipeline}")).unwrap_or_default();
+            let request = SearchRequest {
+                query,
+                filters: Some(filters.collect()),
+                limit: test.limit,
+                fields: test.fields,
+                ..request
+            };
+            node.searcher.search(request).await?
+        }
+    };
+    Ok(answer(node, caller, test.sources, events))
+}
+
+/// The saved rules with the given text laid over them, and the rule to run.
+fn choose(saved: RuleSet, test: &Backtest) -> Reply<(RuleSet, Rule)> {
+    let given = test
+        .text
+        .as_ref()
+        .map(|text| load_rules(text.as_bytes()))
+        .transpose()
+        .map_err(ApiError::invalid)?
+        .unwrap_or_default();
+    // In a file of several, the others are there to feed or to filter the counting rule or the first.
+    let main = given.iter().rfind(|rule| rule.kind() == RuleKind::Counting).or(given.first());
+    let id = test
+        .id
+        .clone()
+        .or(main.map(|rule| rule.info().id.clone()))
+        .ok_or_else(|| ApiError::invalid("give a rule's `id` or its `text`"))?;
+    let rules = if given.is_empty() {
+        saved
+    } else {
+        let all = saved.rules().iter().chain(&given).map(|rule| (&rule.info().id, rule.clone()));
+        RuleSet::compile(all.collect::<BTreeMap<_, _>>().into_values())
+    };
+    if let Some(refusal) = rules.refusals().iter().find(|refusal| refusal.rule.as_ref() == Some(&id)) {
+        return Err(ApiError::invalid(refusal));
+    }
+    let rule = rules.get(&id).ok_or_else(|| ApiError::no_such("rule", &id))?.clone();
+    Ok((rules, rule))
+}
+
+/// Sends a row for each alert that the counting rule would have raised, newest first, then a summary.
+async fn count(
+    node: Arc<Node>,
+    mut counting: CountingBacktest,
+    request: SearchRequest,
+    limit: Option<u64>,
+    mut out: mpsc::Sender<Event>,
+) {
+    let mut summary = match feed(&node, &mut counting, request, &mut out).await {
+        Ok(summary) => summary,
+        Err(error) => return drop(out.send(Event::Error { error }).await),
+    };
+    let snapshot = node.catalog.latest();
+    for finding in counting.finish().into_iter().rev() {
+        let source =
+            snapshot.source(finding.alert.source).map(|state| state.source.name.clone()).unwrap_or_default();
+        if Some(summary.lines) == limit {
+            let (from, to) = (Timestamp::MIN, Timestamp(finding.alert.time.0.saturating_add(1)));
+            summary.uncovered.push(Uncovered { source, from, to, reason: Uncovered::LIMIT.to_owned() });
+            break;
+        }
+        let Value::Object(mut values) = describe(finding) else { continue };
+        values.shift_insert(3, "source".to_owned(), source.into());
+        summary.lines += 1;
+        let _ = out.send(Event::Row { values }).await;
+    }
+    summary.status = if summary.uncovered.is_empty() { Status::Complete } else { Status::Partial };
+    let _ = out.send(Event::Summary(summary)).await;
+}
+
+async fn feed(
+    node: &Node,
+    counting: &mut CountingBacktest,
+    request: SearchRequest,
+    out: &mut mpsc::Sender<Event>,
+) -> Result<Summary, String> {
+    let mut total = Summary {
+        status: Status::Complete,
+        lines: 0,
+        uncovered: Vec::new(),
+        cursor: None,
+        lag_seconds: 0.0,
+        stats: Default::default(),
+    };
+    let mut lines = 0;
+    for index in 0..counting.searches().len() {
+        let search = &counting.searches()[index];
+        let request = SearchRequest {
+            filters: Some([(search.source, search.filter.clone())].into()),
+            fields: true,
+            ..request.clone()
+        };
+        let mut events = node.searcher.search(request).await.map_err(|error| error.to_string())?;
+        while let Some(event) = events.next().await {
+            match event {
+                Event::Line(_) if lines == COUNTED_LINES_MAX => {
+                    return Err(format!(
+                        "the rule counts over {COUNTED_LINES_MAX} lines here; choose a shorter time range"
+                    ));
+                }
+                Event::Line(line) => {
+                    lines += 1;
+                    let found = FoundLine {
+                        file: &line.file,
+                        record: line.record,
+                        time: line.time,
+                        raw: line.raw.as_bytes(),
+                    };
+                    counting.feed(index, found, |path| field_text(&line, path.as_str()));
+                }
+                Event::Summary(summary) => {
+                    total.stats += summary.stats;
+                    total.uncovered.extend(summary.uncovered);
+                }
+                Event::Error { error } => return Err(error),
+                progress => drop(out.send(progress).await),
+            }
+        }
+    }
+    Ok(total)
+}
+
+/// As `spoor_rules::field_text` reads it from a record.
+fn field_text(line: &Line, path: &str) -> Option<String> {
+    let fields = line.fields.as_ref()?;
+    let value = fields
+        .get(path)
+        .or_else(|| Some(fields.iter().find(|(name, _)| name.eq_ignore_ascii_case(path))?.1))?;
+    let values = value.as_array().map_or(std::slice::from_ref(value), Vec::as_slice);
+    let text = |value: &Value| value.as_str().map_or_else(|| value.to_string(), str::to_owned);
+    let texts: Vec<_> = values.iter().filter(|value| !value.is_null()).map(text).collect();
+    (!texts.is_empty()).then(|| texts.join(", "))
+}

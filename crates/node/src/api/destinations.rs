@@ -1,0 +1,62 @@
+//! Where alerts are sent.
+
+use axum::Json;
+use axum::extract::{Path, State};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use spoor_alerts::{AddedDestination, DestinationStatus, NewDestination};
+
+use super::body::{self, Input, Params};
+use super::{Reply, Shared, check_name};
+use crate::access::{Caller, Role};
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct ReplayParams {
+    rule: Option<String>,
+}
+
+pub(super) async fn list(State(node): Shared, caller: Caller) -> Reply {
+    caller.require(Role::Admin)?;
+    Ok(body::list(node.alerts.destinations().await?))
+}
+
+pub(super) async fn add(
+    State(node): Shared,
+    caller: Caller,
+    Input(new): Input<NewDestination>,
+) -> Reply<Json<AddedDestination>> {
+    caller.require(Role::Admin)?;
+    check_name("destination", &new.name)?;
+    // A URL may itself be the secret.
+    let details =
+        json!({ "name": new.name, "kind": new.kind, "min_level": new.min_level, "replace": new.replace });
+    let added = node.alerts.add_destination(new).await?;
+    node.audit.record(&caller, "destination.add", details).await;
+    Ok(Json(added))
+}
+
+pub(super) async fn remove(
+    State(node): Shared,
+    caller: Caller,
+    Path(name): Path<String>,
+) -> Reply<Json<DestinationStatus>> {
+    caller.require(Role::Admin)?;
+    let last = node.alerts.remove_destination(&name).await?;
+    node.audit.record(&caller, "destination.remove", json!({ "name": name, "backlog": last.backlog })).await;
+    Ok(Json(last))
+}
+
+pub(super) async fn replay(
+    State(node): Shared,
+    caller: Caller,
+    Path(name): Path<String>,
+    Params(params): Params<ReplayParams>,
+) -> Reply<Json<Value>> {
+    caller.require(Role::Admin)?;
+    let alerts = node.alerts.replay(&name, params.rule.as_deref()).await?;
+    node.audit
+        .record(&caller, "destination.replay", json!({ "name": name, "rule": params.rule, "alerts": alerts }))
+        .await;
+    Ok(Json(json!({ "alerts": alerts })))
+}

@@ -1,0 +1,107 @@
+//! Every refusal as `{"error": ...}` with a fitting status.
+
+use axum::Json;
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use serde_json::{Value, json};
+use spoor_alerts::AlertsError;
+use spoor_catalog::{CatalogError, CommitError, Refusal};
+use spoor_search::SearchError;
+
+#[derive(Debug)]
+pub(crate) struct ApiError {
+    status: StatusCode,
+    pub body: Value,
+}
+
+impl ApiError {
+    pub fn new(status: StatusCode, message: impl ToString) -> Self {
+        Self { status, body: json!({ "error": message.to_string() }) }
+    }
+
+    pub fn invalid(message: impl ToString) -> Self {
+        Self::new(StatusCode::BAD_REQUEST, message)
+    }
+
+    pub fn unavailable(message: impl ToString) -> Self {
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, message)
+    }
+
+    /// Shows where in the query a mistake is, to people and to programs.
+    pub fn in_query(query: &str) -> impl FnOnce(SearchError) -> Self {
+        move |error| {
+            let SearchError::Parse(mistake) = error else { return error.into() };
+            let body = json!({ "error": mistake.render(query), "message": mistake.message, "span": mistake.span, "suggestion": mistake.suggestion });
+            Self { status: StatusCode::BAD_REQUEST, body }
+        }
+    }
+
+    pub fn no_such(kind: &str, name: &str) -> Self {
+        Self::new(StatusCode::NOT_FOUND, format!("there is no {kind} named `{name}`"))
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let hint = match self.status {
+            StatusCode::UNAUTHORIZED => Some([(header::WWW_AUTHENTICATE, "Bearer")]),
+            StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => {
+                Some([(header::RETRY_AFTER, "1")])
+            }
+            _ => None,
+        };
+        (self.status, hint, Json(self.body)).into_response()
+    }
+}
+
+impl From<CatalogError> for ApiError {
+    fn from(error: CatalogError) -> Self {
+        Self::unavailable(error)
+    }
+}
+
+impl From<CommitError> for ApiError {
+    fn from(error: CommitError) -> Self {
+        match error {
+            CommitError::Refused(Refusal::Invalid(_)) => Self::invalid(error),
+            CommitError::Refused(_) => Self::new(StatusCode::CONFLICT, error),
+            CommitError::Unknown(_) => Self::unavailable(error),
+        }
+    }
+}
+
+impl From<spoor_indexer::Error> for ApiError {
+    fn from(error: spoor_indexer::Error) -> Self {
+        match error {
+            spoor_indexer::Error::Invalid(_) => Self::invalid(error),
+            spoor_indexer::Error::Unavailable(_) => Self::unavailable(error),
+        }
+    }
+}
+
+impl From<AlertsError> for ApiError {
+    fn from(error: AlertsError) -> Self {
+        let status = match error {
+            AlertsError::Invalid(_) => StatusCode::BAD_REQUEST,
+            AlertsError::NotFound(_) => StatusCode::NOT_FOUND,
+            AlertsError::Exists(_) => StatusCode::CONFLICT,
+            AlertsError::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,
+            AlertsError::Damaged(_) => StatusCode::INTERNAL_SERVER_ERROR,
+        };
+        Self::new(status, error)
+    }
+}
+
+impl From<SearchError> for ApiError {
+    fn from(error: SearchError) -> Self {
+        let status = match &error {
+            SearchError::Parse(_) | SearchError::Invalid(_) => StatusCode::BAD_REQUEST,
+            SearchError::NotFound(_) => StatusCode::NOT_FOUND,
+            SearchError::CursorExpired => StatusCode::GONE,
+            SearchError::TooLarge(_) => StatusCode::UNPROCESSABLE_ENTITY,
+            SearchError::Overloaded => StatusCode::TOO_MANY_REQUESTS,
+            SearchError::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,
+        };
+        Self::new(status, error)
+    }
+}

@@ -1,0 +1,140 @@
+//! Prometheus metrics. `spoor_node_*` are this node's own; the rest describe the whole cluster.
+
+use std::fmt::Write;
+
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+
+use super::status::{self, SourceHealth, Status};
+use super::{Reply, Shared};
+use crate::access::Caller;
+use crate::node::Node;
+
+pub(super) async fn metrics(State(node): Shared, caller: Caller) -> Reply {
+    let mut page = Page::default();
+    cluster(&mut page, &status::gather(&node, &caller).await);
+    if caller.sources.is_none() {
+        own(&mut page, &node);
+    }
+    Ok(([(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], page.0).into_response())
+}
+
+fn cluster(page: &mut Page, status: &Status) {
+    let mut by_source = |name, help, value: fn(&SourceHealth) -> f64| {
+        page.family(
+            name,
+            help,
+            "source",
+            status.sources.iter().map(|source| (source.name.as_str(), value(source))),
+        );
+    };
+    by_source("lag_seconds", "Age of the oldest unindexed file or of the last listing", |source| {
+        source.lag_seconds
+    });
+    by_source("files_pending", "Files known but not indexed", |source| source.discovery.files_pending as f64);
+    by_source("files_indexed", "Files indexed", |source| source.totals.files_indexed as f64);
+    by_source("files_failed", "Files that could not be read", |source| source.totals.files_failed as f64);
+    by_source("log_bytes", "Uncompressed size of the indexed files", |source| source.totals.log_bytes as f64);
+    by_source("last_file_timestamp_seconds", "When the newest file was written", |source| {
+        source
+            .discovery
+            .last_file_at
+            .or(source.totals.last_published)
+            .map_or(0.0, |time| time.seconds() as f64)
+    });
+    let destinations = || status.alerting.iter().flat_map(|alerting| &alerting.destinations);
+    page.family(
+        "delivery_backlog",
+        "Alerts not yet delivered",
+        "destination",
+        destinations().map(|destination| (destination.name.as_str(), destination.backlog as f64)),
+    );
+    page.family(
+        "delivery_failing",
+        "1 if the last attempt failed",
+        "destination",
+        destinations()
+            .map(|destination| (destination.name.as_str(), destination.last_error.is_some().into())),
+    );
+    page.one("nodes", "Nodes in the cluster", status.nodes.len() as f64);
+    page.one("segments", "Live segments", status.segments as f64);
+    page.one("index_bytes", "Size of the live segments", status.index_bytes as f64);
+    page.one("merge_debt_segments", "Segments that are due for merging", status.merge_debt.segments as f64);
+    page.one(
+        "merge_debt_bytes",
+        "Size of the segments that are due for merging",
+        status.merge_debt.index_bytes as f64,
+    );
+}
+
+fn own(page: &mut Page, node: &Node) {
+    let (indexed, search) = (node.indexer.totals(), node.searcher.metrics());
+    let (queries, spent) = (search.queries, search.queries.spent);
+    let outcomes = [
+        ("complete", queries.complete),
+        ("partial", queries.partial),
+        ("failed", queries.failed),
+        ("cancelled", queries.cancelled),
+        ("refused", queries.refused),
+    ];
+    page.family(
+        "node_queries_total",
+        "Queries coordinated",
+        "outcome",
+        outcomes.map(|(outcome, count)| (outcome, count as f64)),
+    );
+    page.one("node_query_seconds_total", "Time spent answering queries", spent.elapsed_seconds);
+    for (name, help, value) in [
+        ("node_leader", "1 if this node leads the catalog", node.catalog.is_leader().into()),
+        ("node_indexed_files_total", "Files indexed", indexed.files),
+        ("node_indexed_bytes_total", "Uncompressed bytes indexed", indexed.log_bytes),
+        ("node_alerts_total", "Alerts recorded", indexed.alerts),
+        (
+            "node_unknown_notifications_total",
+            "Posted messages of no known shape",
+            indexed.unknown_notifications,
+        ),
+        ("node_queries_running", "Queries running", search.queries_running as u64),
+        ("node_queries_waiting", "Queries waiting their turn", search.queries_waiting as u64),
+        ("node_query_store_requests_total", "Store requests made for queries", spent.store_requests),
+        ("node_query_index_bytes_total", "Index bytes read for queries", spent.index_bytes),
+        ("node_query_raw_bytes_total", "Log file bytes read for queries", spent.raw_bytes),
+        ("node_query_hedges_total", "Slices sent again because they were slow", spent.hedges),
+        ("node_query_retries_total", "Slices sent again because a worker was lost", spent.retries),
+        ("node_workers_busy", "Worker processes at work", search.workers_busy as u64),
+        ("node_workers_started_total", "Worker processes started", search.workers_started),
+        ("node_worker_crashes_total", "Worker processes that died at work", search.worker_crashes),
+    ] {
+        page.one(name, help, value as f64);
+    }
+}
+
+#[derive(Default)]
+struct Page(String);
+
+impl Page {
+    fn one(&mut self, name: &str, help: &str, value: f64) {
+        self.describe(name, help);
+        let _ = writeln!(self.0, "spoor_{name} {value}");
+    }
+
+    /// Label values are names that the API has checked to be plain.
+    fn family<'a>(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: &str,
+        series: impl IntoIterator<Item = (&'a str, f64)>,
+    ) {
+        self.describe(name, help);
+        for (which, value) in series {
+            let _ = writeln!(self.0, "spoor_{name}{{{label}=\"{which}\"}} {value}");
+        }
+    }
+
+    fn describe(&mut self, name: &str, help: &str) {
+        let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
+        let _ = writeln!(self.0, "# HELP spoor_{name} {help}\n# TYPE spoor_{name} {kind}");
+    }
+}

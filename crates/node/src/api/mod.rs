@@ -1,0 +1,98 @@
+//! The HTTP API. `openapi.json` describes it.
+
+mod alerts;
+mod backtest;
+mod body;
+mod destinations;
+mod error;
+mod metrics;
+mod rules;
+mod search;
+mod sources;
+mod status;
+mod tokens;
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::{DefaultBodyLimit, State};
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::response::Response;
+use axum::routing::{delete, get, post};
+pub(crate) use error::ApiError;
+
+use crate::node::Node;
+use crate::page;
+
+const BODY_BYTES_MAX: usize = 64 << 20;
+const NAME_BYTES_MAX: usize = 64;
+
+type Shared = State<Arc<Node>>;
+type Reply<T = Response> = Result<T, ApiError>;
+
+pub(crate) fn router(node: Arc<Node>) -> Router {
+    let api = Router::new()
+        .route("/search", post(search::search))
+        .route("/explain", post(search::explain))
+        .route("/sweep", post(search::sweep))
+        .route("/context", post(search::context))
+        .route("/status", get(status::status))
+        .route("/files", get(status::files))
+        .route("/sources", get(sources::list).post(sources::add))
+        .route("/sources/{name}", delete(sources::remove).patch(sources::update))
+        .route("/preview", post(sources::preview))
+        .route("/notifications", post(sources::notify))
+        .route("/rules", get(rules::list).post(rules::add))
+        .route("/rules/{id}", get(rules::show).delete(rules::remove))
+        .route("/rule-tests", post(rules::test))
+        .route("/backtests", post(backtest::backtest))
+        .route("/alerts", get(alerts::list))
+        .route("/destinations", get(destinations::list).post(destinations::add))
+        .route("/destinations/{name}", delete(destinations::remove))
+        .route("/destinations/{name}/replay", post(destinations::replay))
+        .route("/tokens", get(tokens::list).post(tokens::create))
+        .route("/tokens/{name}", delete(tokens::revoke))
+        .route("/whoami", get(tokens::whoami))
+        .route(
+            "/openapi.json",
+            get(async || ([(header::CONTENT_TYPE, "application/json")], include_str!("openapi.json"))),
+        );
+    Router::new()
+        .nest("/api/v1", api)
+        .route("/metrics", get(metrics::metrics))
+        .route("/healthz", get(async || "ok\n"))
+        .route("/readyz", get(status::ready))
+        .merge(page::router())
+        .fallback(async || ApiError::new(StatusCode::NOT_FOUND, "no such path; see /api/v1/openapi.json"))
+        .method_not_allowed_fallback(async || {
+            ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "this path takes another method")
+        })
+        .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
+        .layer(axum::middleware::map_response(keep_inert))
+        .with_state(node)
+}
+
+/// Responses hold log text, which no browser may run, guess a type for, frame or cache.
+async fn keep_inert(mut response: Response) -> Response {
+    let policy = "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+    for (name, value) in [
+        (header::CONTENT_SECURITY_POLICY, policy),
+        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        (header::REFERRER_POLICY, "no-referrer"),
+        (header::CACHE_CONTROL, "no-store"),
+    ] {
+        response.headers_mut().insert(name, HeaderValue::from_static(value));
+    }
+    response
+}
+
+/// Names go into URLs, metric labels and messages, so they are kept plain.
+fn check_name(kind: &str, name: &str) -> Result<(), ApiError> {
+    let plain = name.chars().all(|c| c.is_ascii_alphanumeric() || "._-".contains(c));
+    if plain && name.len() <= NAME_BYTES_MAX && name.starts_with(|c: char| c.is_ascii_alphanumeric()) {
+        return Ok(());
+    }
+    Err(ApiError::invalid(format!(
+        "a {kind}'s name starts with a letter or digit and has at most {NAME_BYTES_MAX} letters, digits, dots, dashes and underscores"
+    )))
+}

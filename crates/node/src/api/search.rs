@@ -1,0 +1,93 @@
+//! Searches, sweeps and the lines around a hit.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use axum::response::Response;
+use futures::StreamExt;
+use serde_json::json;
+use spoor_search::{ContextRequest, Event, Events, Explanation, SearchRequest, SweepRequest};
+
+use super::body::{self, Input};
+use super::{ApiError, Reply, Shared};
+use crate::access::Caller;
+use crate::node::Node;
+
+/// The audit record of a sweep names this many of its indicators, and counts the rest.
+const AUDITED_INDICATORS_MAX: usize = 1000;
+
+pub(super) async fn search(
+    State(node): Shared,
+    caller: Caller,
+    Input(request): Input<SearchRequest>,
+) -> Reply {
+    let details = json!({ "query": request.query, "from": request.from, "to": request.to, "sources": request.sources, "limit": request.limit });
+    node.audit.note(&caller, "search", details);
+    let (query, sources) = (request.query.clone(), request.sources.clone());
+    let events =
+        node.searcher.search(on_behalf_of(&caller, request)?).await.map_err(ApiError::in_query(&query))?;
+    Ok(answer(node, caller, sources, events))
+}
+
+pub(super) async fn explain(
+    State(node): Shared,
+    caller: Caller,
+    Input(request): Input<SearchRequest>,
+) -> Reply<Json<Explanation>> {
+    let query = request.query.clone();
+    node.searcher.explain(on_behalf_of(&caller, request)?).await.map(Json).map_err(ApiError::in_query(&query))
+}
+
+pub(super) async fn sweep(State(node): Shared, caller: Caller, Input(request): Input<SweepRequest>) -> Reply {
+    let (count, sources) = (request.indicators.len(), request.sources.clone());
+    let named = &request.indicators[..count.min(AUDITED_INDICATORS_MAX)];
+    node.audit.note(&caller, "sweep", json!({ "count": count, "indicators": named, "from": request.from, "to": request.to, "sources": sources }));
+    caller.check_sources(sources.iter().flatten())?;
+    let request =
+        SweepRequest { principal: caller.name.clone(), default_sources: caller.sources.clone(), ..request };
+    let events = node.searcher.sweep(request).await?;
+    Ok(answer(node, caller, sources, events))
+}
+
+pub(super) async fn context(
+    State(node): Shared,
+    caller: Caller,
+    Input(request): Input<ContextRequest>,
+) -> Reply {
+    node.audit.note(
+        &caller,
+        "context",
+        json!({ "source": request.source, "file": request.file, "record": request.record }),
+    );
+    caller.check_sources([&request.source])?;
+    let sources = Some(vec![request.source.clone()]);
+    let events = node.searcher.context(ContextRequest { principal: caller.name.clone(), ..request }).await?;
+    Ok(answer(node, caller, sources, events))
+}
+
+pub(super) fn on_behalf_of(caller: &Caller, request: SearchRequest) -> Reply<SearchRequest> {
+    caller.check_sources(request.sources.iter().flatten())?;
+    Ok(SearchRequest { principal: caller.name.clone(), default_sources: caller.sources.clone(), ..request })
+}
+
+/// Streams the events, with the lag of the sources searched in the summary.
+pub(super) fn answer(
+    node: Arc<Node>,
+    caller: Caller,
+    sources: Option<Vec<String>>,
+    events: Events,
+) -> Response {
+    body::lines(events.map(move |mut event| {
+        if let Event::Summary(summary) = &mut event {
+            let snapshot = node.catalog.latest();
+            let searched = |name: &String| {
+                sources.as_ref().map_or_else(|| caller.sees_by_default(name), |named| named.contains(name))
+            };
+            summary.lag_seconds = node
+                .indexer
+                .lag_seconds(|id| snapshot.source(id).is_some_and(|state| searched(&state.source.name)));
+        }
+        Ok(event)
+    }))
+}

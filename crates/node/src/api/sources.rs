@@ -1,0 +1,105 @@
+//! Adding, changing and removing sources, and hearing of their new files.
+
+use axum::Json;
+use axum::extract::{Path, State};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use spoor_indexer::Notified;
+use spoor_model::{Source, SourceSettings};
+use spoor_store::Location;
+
+use super::body::{self, Input, Upload};
+use super::{ApiError, Reply, Shared, check_name};
+use crate::access::{Caller, Role};
+use crate::audit;
+use crate::node::Node;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct NewSource {
+    #[serde(default)]
+    name: String,
+    url: String,
+    #[serde(default)]
+    settings: SourceSettings,
+}
+
+pub(super) async fn list(State(node): Shared, caller: Caller) -> Reply {
+    let snapshot = node.catalog.confirmed().await?;
+    Ok(body::list(caller.default_sources(&snapshot).map(|state| state.source.clone()).collect()))
+}
+
+pub(super) async fn add(
+    State(node): Shared,
+    caller: Caller,
+    Input(new): Input<NewSource>,
+) -> Reply<Json<Source>> {
+    caller.require(Role::Admin)?;
+    check_name("source", &new.name)?;
+    check_settings(&new.settings)?;
+    let url = Location::parse(&new.url).map_err(ApiError::invalid)?.to_string();
+    let source = node.indexer.add_source(&new.name, &url, new.settings).await?;
+    node.audit.record(&caller, "source.add", json!(source)).await;
+    Ok(Json(source))
+}
+
+/// Takes a JSON merge patch of the settings.
+pub(super) async fn update(
+    State(node): Shared,
+    caller: Caller,
+    Path(name): Path<String>,
+    Input(patch): Input<Value>,
+) -> Reply<Json<Source>> {
+    caller.require(Role::Admin)?;
+    let source = named(&node, &name).await?;
+    let mut settings = json!(source.settings);
+    json_patch::merge(&mut settings, &patch);
+    let settings: SourceSettings = serde_json::from_value(settings).map_err(ApiError::invalid)?;
+    check_settings(&settings)?;
+    let source = node.indexer.update_source(&name, settings).await?;
+    node.audit.record(&caller, "source.update", json!({ "name": name, "change": patch })).await;
+    Ok(Json(source))
+}
+
+pub(super) async fn remove(
+    State(node): Shared,
+    caller: Caller,
+    Path(name): Path<String>,
+) -> Reply<Json<Value>> {
+    caller.require(Role::Admin)?;
+    if name == audit::SOURCE {
+        return Err(ApiError::invalid("the audit log cannot be removed"));
+    }
+    node.indexer.remove_source(&named(&node, &name).await?.name).await?;
+    node.audit.record(&caller, "source.remove", json!({ "name": name })).await;
+    Ok(Json(json!({ "removed": name })))
+}
+
+pub(super) async fn preview(State(node): Shared, caller: Caller, Input(new): Input<NewSource>) -> Reply {
+    caller.require(Role::Admin)?;
+    check_settings(&new.settings)?;
+    node.audit.note(&caller, "source.preview", json!({ "url": new.url }));
+    Ok(body::list(node.indexer.preview(&new.url, &new.settings.read).await?))
+}
+
+/// Any token will do: a notification only says where to look, and the store is believed, not the message.
+pub(super) async fn notify(State(node): Shared, _: Caller, Upload(message): Upload) -> Reply<Json<Notified>> {
+    Ok(Json(node.indexer.notify(&message).await?))
+}
+
+async fn named(node: &Node, name: &str) -> Reply<Source> {
+    let snapshot = node.catalog.confirmed().await?;
+    snapshot
+        .source_named(name)
+        .map(|state| Source::clone(&state.source))
+        .ok_or_else(|| ApiError::no_such("source", name))
+}
+
+fn check_settings(settings: &SourceSettings) -> Reply<()> {
+    if settings.retention_days == Some(0) {
+        return Err(ApiError::invalid(
+            "a retention of 0 days would keep nothing; leave it unset to keep everything",
+        ));
+    }
+    spoor_records::check_settings(&settings.read).map_err(ApiError::invalid)
+}

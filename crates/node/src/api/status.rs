@@ -1,0 +1,218 @@
+//! The cluster's health, as far as the caller may see it.
+
+use std::collections::BTreeMap;
+use std::ops::Bound::Unbounded;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use spoor_alerts::AlertsStatus;
+use spoor_catalog::{FileEntry, FileOutcome, Snapshot, SourceTotals};
+use spoor_indexer::SourceStatus;
+use spoor_model::SourceId;
+use spoor_upkeep::policy::Debt;
+use tokio::time::timeout;
+
+use super::body::{self, Params};
+use super::{ApiError, Reply, Shared};
+use crate::access::Caller;
+use crate::node::Node;
+
+/// Health is needed most when the store is away, so it does not wait long for it.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+#[derive(Serialize)]
+pub(super) struct Status {
+    lag_seconds: f64,
+    files_pending: u64,
+    files_indexed: u64,
+    files_failed: u64,
+    bytes_pending: u64,
+    /// How long the backlog would take at the recent pace.
+    estimated_seconds: Option<f64>,
+    /// False if the catalog or the queue did not answer, so the figures are the last that this node heard.
+    current: bool,
+    records: u64,
+    log_bytes: u64,
+    pub segments: usize,
+    pub index_bytes: u64,
+    pub merge_debt: Debt,
+    pub nodes: Vec<NodeStatus>,
+    pub sources: Vec<SourceHealth>,
+    /// Left out for a token that is limited to some sources, since it counts the alerts of all.
+    #[serde(flatten)]
+    pub alerting: Option<AlertsStatus>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    alerting_error: Option<String>,
+    /// Posted to this node since it started.
+    unknown_notifications: u64,
+}
+
+#[derive(Serialize)]
+pub(super) struct NodeStatus {
+    address: String,
+    cores: u32,
+    leader: bool,
+}
+
+#[derive(Serialize)]
+pub(super) struct SourceHealth {
+    pub name: String,
+    url: String,
+    pub lag_seconds: f64,
+    #[serde(flatten)]
+    pub totals: SourceTotals,
+    #[serde(flatten)]
+    pub discovery: SourceStatus,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct StatusParams {
+    #[serde(default)]
+    wait: bool,
+}
+
+pub(super) async fn status(
+    State(node): Shared,
+    caller: Caller,
+    Params(params): Params<StatusParams>,
+) -> Reply<Json<Status>> {
+    if params.wait {
+        let settled = node.draining.run_until_cancelled(node.indexer.settle()).await;
+        settled.ok_or_else(|| ApiError::unavailable("the node is stopping"))??;
+    }
+    Ok(Json(gather(&node, &caller).await))
+}
+
+pub(super) async fn ready(State(node): Shared) -> Reply<&'static str> {
+    if node.draining.is_cancelled() {
+        return Err(ApiError::unavailable("the node is stopping"));
+    }
+    confirmed_soon(&node).await.ok_or_else(|| ApiError::unavailable("the catalog does not answer"))?;
+    Ok("ok\n")
+}
+
+async fn confirmed_soon(node: &Node) -> Option<Arc<Snapshot>> {
+    timeout(PATIENCE, node.catalog.confirmed()).await.ok()?.ok()
+}
+
+pub(super) async fn gather(node: &Node, caller: &Caller) -> Status {
+    // In this order, a file that has left the queue is already in the snapshot.
+    let mut backlog = node.indexer.status().await;
+    let (confirmed, alerting) = tokio::join!(confirmed_soon(node), timeout(PATIENCE, node.alerts.status()));
+    let alerting = alerting.map_or(Err("the store does not answer".to_owned()), |status| {
+        status.map_err(|error| error.to_string())
+    });
+    let current = backlog.current && confirmed.is_some();
+    let snapshot = confirmed.unwrap_or_else(|| node.catalog.latest());
+
+    let visible: BTreeMap<_, _> =
+        caller.default_sources(&snapshot).map(|state| (state.source.id, state)).collect();
+    backlog.sources.retain(|discovery| visible.contains_key(&discovery.source));
+    let health = |discovery: &SourceStatus| {
+        let state = visible[&discovery.source];
+        SourceHealth {
+            name: state.source.name.clone(),
+            url: state.source.url.clone(),
+            lag_seconds: discovery.lag_seconds(),
+            totals: state.totals,
+            discovery: discovery.clone(),
+        }
+    };
+    let total = |of: fn(&SourceTotals) -> u64| visible.values().map(|state| of(&state.totals)).sum();
+    let segments = || {
+        snapshot.segments().filter(|segment| segment.meta.sources.iter().any(|id| visible.contains_key(id)))
+    };
+    let leader = node.catalog.leader();
+    let members = node.catalog.members();
+    let nodes = members.iter().map(|member| NodeStatus {
+        address: member.address.clone(),
+        cores: member.cores,
+        leader: leader.as_ref() == Some(&member.address),
+    });
+    Status {
+        lag_seconds: backlog.lag_seconds(),
+        files_pending: backlog.files_pending(),
+        files_indexed: total(|totals| totals.files_indexed),
+        files_failed: total(|totals| totals.files_failed),
+        bytes_pending: backlog.bytes_pending(),
+        estimated_seconds: backlog.estimated_seconds(),
+        current,
+        records: total(|totals| totals.records),
+        log_bytes: total(|totals| totals.log_bytes),
+        segments: segments().count(),
+        index_bytes: segments().map(|segment| segment.meta.index_bytes).sum(),
+        merge_debt: node.merge_policy.debt(&snapshot, node.environment.now()),
+        nodes: nodes.collect(),
+        sources: backlog.sources.iter().map(health).collect(),
+        alerting_error: alerting.as_ref().err().cloned(),
+        alerting: alerting.ok().filter(|_| caller.sources.is_none()),
+        unknown_notifications: node.indexer.totals().unknown_notifications,
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum FileState {
+    Indexed,
+    Pending,
+    Failed,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct FileParams {
+    state: Option<FileState>,
+    source: Option<String>,
+    limit: Option<usize>,
+}
+
+pub(super) async fn files(State(node): Shared, caller: Caller, Params(params): Params<FileParams>) -> Reply {
+    let wanted = move |state| params.state.is_none_or(|wanted| wanted == state);
+    let pending = if wanted(FileState::Pending) { node.indexer.pending_files().await? } else { Vec::new() };
+    let ledger = node.catalog.confirmed_ledger().await?;
+    let sources = match &params.source {
+        Some(name) => vec![caller.source_named(ledger.snapshot(), name)?],
+        None => caller.default_sources(ledger.snapshot()).collect(),
+    };
+    let names: BTreeMap<SourceId, String> =
+        sources.iter().map(|state| (state.source.id, state.source.name.clone())).collect();
+
+    let pending: Vec<_> = pending
+        .iter()
+        .filter_map(|file| Some(json!({ "source": names.get(&file.source)?, "file": file.key, "state": "pending", "records": 0, "size": file.size })))
+        .collect();
+    let recorded = stream::iter(names).flat_map(move |(id, name)| {
+        let entries: BoxStream<_> = match params.state {
+            Some(FileState::Pending) => stream::empty().boxed(),
+            Some(FileState::Failed) => ledger.failed_files(id),
+            _ => ledger.files(id, (Unbounded, Unbounded)),
+        };
+        entries.try_filter_map(move |entry| {
+            let failed = matches!(entry.outcome, FileOutcome::Failed { .. });
+            std::future::ready(Ok((!failed || wanted(FileState::Failed)).then(|| describe(&name, entry))))
+        })
+    });
+    let files = stream::iter(pending).map(Ok).chain(recorded.err_into());
+    Ok(body::lines(files.take(params.limit.unwrap_or(usize::MAX))))
+}
+
+fn describe(source: &str, entry: FileEntry) -> Value {
+    let mut file = json!({ "source": source, "file": entry.file.key, "state": "failed", "records": 0, "size": entry.file.version.size });
+    match entry.outcome {
+        FileOutcome::Failed { cause, .. } => file["error"] = cause.into(),
+        FileOutcome::Indexed { records, warning, .. } => {
+            (file["state"], file["records"]) = ("indexed".into(), records.into());
+            if let Some(warning) = warning {
+                file["warning"] = warning.into();
+            }
+        }
+    }
+    file
+}

@@ -1,0 +1,41 @@
+//! Creating, listing and revoking tokens.
+
+use axum::Json;
+use axum::extract::{Path, State};
+use serde_json::{Value, json};
+
+use super::body::{self, Input};
+use super::{Reply, Shared, check_name};
+use crate::access::{Caller, Grant, Role};
+
+pub(super) async fn whoami(caller: Caller) -> Json<Grant> {
+    Json(Grant::clone(&caller))
+}
+
+pub(super) async fn list(State(node): Shared, caller: Caller) -> Reply {
+    caller.require(Role::Admin)?;
+    Ok(body::list(node.tokens.list().await?))
+}
+
+pub(super) async fn create(
+    State(node): Shared,
+    caller: Caller,
+    Input(grant): Input<Grant>,
+) -> Reply<Json<Value>> {
+    caller.require(Role::Admin)?;
+    check_name("token", &grant.name)?;
+    let secret = node.tokens.create(grant.clone(), &node.environment).await?;
+    node.audit.record(&caller, "token.create", json!(grant)).await;
+    Ok(Json(json!({ "name": grant.name, "token": secret })))
+}
+
+pub(super) async fn revoke(
+    State(node): Shared,
+    caller: Caller,
+    Path(name): Path<String>,
+) -> Reply<Json<Value>> {
+    caller.require(Role::Admin)?;
+    node.tokens.revoke(&name, node.environment.now()).await?;
+    node.audit.record(&caller, "token.revoke", json!({ "name": name })).await;
+    Ok(Json(json!({ "revoked": name })))
+}

@@ -1,0 +1,21 @@
+//! How one node is set up.
+
+use std::path::PathBuf;
+
+pub struct Config {
+    pub index_url: String,
+    pub listen: String,
+    /// How other nodes reach this one. By default the listening address, or the host's name if that is a wildcard.
+    pub advertise: Option<String>,
+    /// How much of the machine this node takes for indexing, merging and workers.
+    pub cores: usize,
+    /// An administrator's token that needs no catalog entry.
+    pub bootstrap_token: Option<String>,
+    /// The PEM files of a certificate chain and its key.
+    pub tls: Option<(PathBuf, PathBuf)>,
+    /// The `spoor` program, which also runs this node's child processes.
+    pub program: PathBuf,
+    pub block_bytes: Option<usize>,
+    pub search: spoor_search::Config,
+    pub upkeep: spoor_upkeep::Config,
+}

@@ -1,0 +1,209 @@
+//! Starts a node's services, and drains them.
+
+use std::net::SocketAddr;
+use std::os::unix::fs::DirBuilderExt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use spoor_alerts::Alerts;
+use spoor_catalog::{Catalog, Member};
+use spoor_indexer::Indexer;
+use spoor_model::Environment;
+use spoor_net::{Dialer, Port, Services, Transport};
+use spoor_search::{Searcher, WorkerCommand};
+use spoor_store::{Location, Store};
+use spoor_upkeep::Upkeep;
+use spoor_upkeep::policy::Policy;
+use tokio::runtime::Runtime;
+use tokio_util::sync::CancellationToken;
+
+use crate::access::Tokens;
+use crate::audit::Audit;
+use crate::server::Server;
+use crate::{Config, api, identity};
+
+/// How long searches under way may take to finish once the node is told to stop.
+const DRAIN_MAX: Duration = Duration::from_secs(20);
+const MERGE_NICENESS: i32 = 10;
+
+/// What request handlers work with.
+pub(crate) struct Node {
+    pub catalog: Catalog,
+    pub searcher: Searcher,
+    pub indexer: Indexer,
+    pub alerts: Alerts,
+    pub tokens: Tokens,
+    pub audit: Audit,
+    pub merge_policy: Policy,
+    pub environment: Environment,
+    pub draining: CancellationToken,
+}
+
+pub struct RunningNode {
+    node: Arc<Node>,
+    server: Server,
+    upkeep: Upkeep,
+    merge_runtime: BackgroundRuntime,
+}
+
+impl RunningNode {
+    pub async fn start(config: Config) -> Result<Self> {
+        let environment = Environment::system();
+        let listener = Server::bind(&config.listen).await?;
+        let listening = listener.local_addr()?;
+        let me = config.advertise.clone().unwrap_or_else(|| default_advertised(listening));
+        let (index_url, store) = open_index(&config.index_url)?;
+        let (proven, authority) =
+            tokio::join!(spoor_store::check_conditional_writes(&store), identity::join(&store));
+        proven?;
+        let authority = authority?;
+
+        let services = Services::default();
+        let transport: Arc<dyn Transport> = Arc::new(Dialer::new(&authority, me.clone(), services.clone())?);
+        let client_tls = match &config.tls {
+            Some((certificate, key)) => spoor_net::client_facing_tls(certificate, key)
+                .with_context(|| format!("cannot use {} and {}", certificate.display(), key.display()))?,
+            None => authority.client_facing_tls(own_names(&me))?,
+        };
+        let port = Port::new(&authority, client_tls, services.clone())?;
+        let server = Server::start(listener, port, config.tls.is_some())?;
+
+        let member = Member { address: me.clone(), cores: config.cores as u32 };
+        let catalog = Catalog::start(
+            store.clone(),
+            transport.clone(),
+            &services,
+            member,
+            environment.clone(),
+            Default::default(),
+        )
+        .await?;
+        let loopback = listening.ip().is_loopback();
+        let tokens = Tokens::new(catalog.clone(), config.bootstrap_token.as_deref(), loopback);
+        if !loopback && !tokens.exist() {
+            catalog.shut_down().await;
+            anyhow::bail!(
+                "{listening} is not a loopback address, so clients need a token: set SPOOR_TOKEN to a long secret"
+            );
+        }
+
+        let alerts = Alerts::start(catalog.clone(), store.clone(), environment.clone(), Default::default());
+        let mut indexing = spoor_indexer::Config::new(me.clone(), store.clone(), index_url.clone());
+        indexing.threads = config.cores;
+        indexing.block_bytes = config.block_bytes.unwrap_or(indexing.block_bytes);
+        indexing.trial_command = Some(vec![config.program.clone().into(), "trial".into()]);
+        indexing.breadcrumbs = Some(std::env::temp_dir().join(format!("spoor-{me}.reading")));
+        let indexer = Indexer::start(
+            catalog.clone(),
+            alerts.rules().clone(),
+            transport.clone(),
+            &services,
+            environment.clone(),
+            indexing,
+        );
+        let workers = Arc::new(WorkerCommand::new(config.program, vec!["worker".to_owned()]));
+        let watched = indexer.clone();
+        let search =
+            spoor_search::Config { indexing_has_work: Arc::new(move || watched.has_work()), ..config.search };
+        let searcher =
+            Searcher::start(catalog.clone(), transport.clone(), &services, &index_url, workers, search);
+        let merge_runtime = BackgroundRuntime::new(config.cores)?;
+        let merge_policy = config.upkeep.policy.clone();
+        let upkeep = spoor_upkeep::Config { merge_runtime: Some(merge_runtime.handle()), ..config.upkeep };
+        let upkeep =
+            Upkeep::start(catalog.clone(), store.clone(), transport, &services, environment.clone(), upkeep);
+        let audit = Audit::start(catalog.clone(), store, &index_url, environment.clone());
+
+        let draining = CancellationToken::new();
+        let node = Arc::new(Node {
+            catalog,
+            searcher,
+            indexer,
+            alerts,
+            tokens,
+            audit,
+            merge_policy,
+            environment,
+            draining,
+        });
+        server.open(api::router(node.clone()));
+        tracing::info!(%listening, advertised = me, index = index_url, "node started");
+        Ok(Self { node, server, upkeep, merge_runtime })
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.server.address()
+    }
+
+    /// Takes no new work, lets what is under way finish, and hands on the node's duties.
+    pub async fn drain(self) {
+        let Self { node, server, upkeep, merge_runtime } = self;
+        tracing::info!("draining");
+        node.draining.cancel();
+        drop((upkeep, merge_runtime));
+        let finish = async {
+            tokio::join!(
+                node.catalog.leave(),
+                node.indexer.drain(),
+                node.alerts.stop(),
+                server.finish_clients()
+            );
+        };
+        let _ = tokio::time::timeout(DRAIN_MAX, finish).await;
+        let hand_over = async {
+            node.audit.flush().await;
+            node.catalog.shut_down().await;
+        };
+        let _ = tokio::time::timeout(DRAIN_MAX / 4, hand_over).await;
+    }
+}
+
+/// Gives the URL in the form that means the same to every process.
+fn open_index(url: &str) -> Result<(String, Store)> {
+    if let Location::Directory(path) = Location::parse(url)? {
+        // It holds the cluster's key and parts of the logs.
+        let created = std::fs::DirBuilder::new().recursive(true).mode(0o700).create(&path);
+        created.with_context(|| format!("cannot create {}", path.display()))?;
+    }
+    let url = Location::parse(url)?.to_string();
+    let store = spoor_store::open(&url)?;
+    Ok((url, store))
+}
+
+fn default_advertised(listening: SocketAddr) -> String {
+    if listening.ip().is_unspecified() {
+        format!("{}:{}", rustix::system::uname().nodename().to_string_lossy(), listening.port())
+    } else {
+        listening.to_string()
+    }
+}
+
+fn own_names(advertised: &str) -> Vec<String> {
+    let host = advertised.rsplit_once(':').map_or(advertised, |(host, _)| host).trim_matches(['[', ']']);
+    [host, "localhost", "127.0.0.1", "::1"].map(str::to_owned).into()
+}
+
+/// Threads that yield the processor to searches. Unlike a plain runtime, it may be dropped in async code.
+struct BackgroundRuntime(Option<Runtime>);
+
+impl BackgroundRuntime {
+    fn new(threads: usize) -> Result<Self> {
+        let lower_priority = || _ = rustix::process::nice(MERGE_NICENESS);
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        builder.worker_threads(threads).thread_name("merge").on_thread_start(lower_priority).enable_all();
+        Ok(Self(Some(builder.build()?)))
+    }
+
+    fn handle(&self) -> tokio::runtime::Handle {
+        self.0.as_ref().expect("it is only taken on drop").handle().clone()
+    }
+}
+
+impl Drop for BackgroundRuntime {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.0.take() {
+            runtime.shutdown_background();
+        }
+    }
+}

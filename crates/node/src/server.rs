@@ -1,0 +1,126 @@
+//! Accepts connections, and serves HTTP on those that are clients'.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use axum::Router;
+use axum::http::StatusCode;
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::server::conn::auto;
+use hyper_util::service::TowerToHyperService;
+use spoor_net::Port;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::{AbortOnDropHandle, TaskTracker};
+
+use crate::api::ApiError;
+
+/// Room for every node of a large cluster to dial a new leader at once.
+const BACKLOG: u32 = 4096;
+const PAUSE_AFTER_ACCEPT_ERROR: Duration = Duration::from_millis(50);
+
+pub(crate) struct Server {
+    address: SocketAddr,
+    shared: Shared,
+    _accepting: AbortOnDropHandle<()>,
+}
+
+#[derive(Clone)]
+struct Shared {
+    port: Port,
+    require_tls: bool,
+    /// Nodes must be answered while the catalog starts. Clients wait for this.
+    router: watch::Sender<Option<Router>>,
+    closing: CancellationToken,
+    clients: TaskTracker,
+}
+
+impl Server {
+    pub async fn bind(listen: &str) -> Result<TcpListener> {
+        let bind = async {
+            let address = tokio::net::lookup_host(listen).await?.next().context("it has no address")?;
+            let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+            socket.set_reuseaddr(true)?;
+            socket.set_keepalive(true)?;
+            socket.bind(address)?;
+            anyhow::Ok(socket.listen(BACKLOG)?)
+        };
+        bind.await.with_context(|| format!("cannot listen on {listen}"))
+    }
+
+    pub fn start(listener: TcpListener, port: Port, require_tls: bool) -> Result<Self> {
+        let address = listener.local_addr()?;
+        let shared = Shared {
+            port,
+            require_tls,
+            router: Default::default(),
+            closing: Default::default(),
+            clients: Default::default(),
+        };
+        let accepting = AbortOnDropHandle::new(tokio::spawn(shared.clone().accept(listener)));
+        Ok(Self { address, shared, _accepting: accepting })
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    pub fn open(&self, router: Router) {
+        self.shared.router.send_replace(Some(router));
+    }
+
+    /// Closes each client connection after its current request. Other nodes are still served.
+    pub async fn finish_clients(&self) {
+        self.shared.closing.cancel();
+        self.shared.clients.close();
+        self.shared.clients.wait().await;
+    }
+}
+
+impl Shared {
+    async fn accept(self, listener: TcpListener) {
+        loop {
+            match listener.accept().await {
+                Ok((socket, peer)) => drop(tokio::spawn(self.clone().serve(socket, peer))),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    tokio::time::sleep(PAUSE_AFTER_ACCEPT_ERROR).await;
+                }
+            }
+        }
+    }
+
+    async fn serve(self, socket: TcpStream, peer: SocketAddr) -> Result<()> {
+        let Some(client) = self.port.admit(socket).await? else { return Ok(()) };
+        let _open = self.clients.token();
+        let router = if self.require_tls && !client.encrypted && !peer.ip().is_loopback() {
+            Router::new()
+                .fallback(async || ApiError::new(StatusCode::BAD_REQUEST, "this node takes only HTTPS"))
+        } else {
+            self.router.subscribe().wait_for(Option::is_some).await?.clone().unwrap_or_default()
+        };
+        let router = tower::ServiceExt::map_request(router, move |mut request: axum::http::Request<_>| {
+            request.extensions_mut().insert(peer);
+            request
+        });
+        let mut http = auto::Builder::new(TokioExecutor::new());
+        http.http1().timer(TokioTimer::new());
+        let mut connection = std::pin::pin!(
+            http.serve_connection(TokioIo::new(client.stream), TowerToHyperService::new(router))
+        );
+        // A client that has only just connected is still owed the answer to its first request.
+        let closing = async {
+            tokio::join!(self.closing.cancelled(), tokio::time::sleep(Duration::from_millis(200)));
+        };
+        tokio::select! {
+            _ = connection.as_mut() => {}
+            () = closing => {
+                connection.as_mut().graceful_shutdown();
+                let _ = connection.await;
+            }
+        }
+        Ok(())
+    }
+}

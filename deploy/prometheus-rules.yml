@@ -1,0 +1,35 @@
+groups:
+  - name: spoor
+    rules:
+      - alert: SpoorIndexingLag
+        expr: max by (source) (spoor_lag_seconds) > 120
+        for: 5m
+        annotations:
+          summary: "New logs of {{ $labels.source }} wait {{ $value | humanizeDuration }} for search and rules"
+      - alert: SpoorDeliveryBacklog
+        expr: max by (destination) (spoor_delivery_backlog) > 0 and max by (destination) (spoor_delivery_failing) == 1
+        for: 5m
+        annotations:
+          summary: "{{ $value }} alerts wait for {{ $labels.destination }}, which is failing"
+      - alert: SpoorDeliveryBehind
+        expr: max by (destination) (min_over_time(spoor_delivery_backlog[15m])) > 0
+        annotations:
+          summary: "{{ $labels.destination }} has not caught up in 15 minutes"
+      - alert: SpoorSourceSilent
+        expr: time() - max by (source) (spoor_last_file_timestamp_seconds) > 3600
+        annotations:
+          summary: "{{ $labels.source }} has had no new file for {{ $value | humanizeDuration }}"
+      - alert: SpoorFailedFiles
+        expr: max by (source) (spoor_files_failed) > 0
+        annotations:
+          summary: "{{ $value }} files of {{ $labels.source }} cannot be read, so its answers are partial"
+      - alert: SpoorMergeDebt
+        expr: max(spoor_merge_debt_segments) > 2000
+        for: 30m
+        annotations:
+          summary: "Merging is behind, and every hunt pays a request for each extra segment"
+      - alert: SpoorDown
+        expr: absent(spoor_nodes)
+        for: 2m
+        annotations:
+          summary: "No Spoor node answers"

@@ -1,0 +1,61 @@
+# Which segments to merge
+
+## The problem
+
+Every live segment costs every hunt one request, and 2 million files a day make about 90,000 fresh
+segments a day. The bounds that we set: at most 5,000 live segments after a year of 11 PB, a segment map
+under 20 MB, and each index byte rewritten at most four times. 5,000 segments mean at least 2.2 TB each.
+From a 15 MB file that is a factor of 150,000 in four steps, so the fan-in has to be about 20 or more.
+
+A second problem pulls the other way. A 16 GB trial should answer an absent hunt in four requests or
+fewer, but a fan-in of 32 leaves up to 31 segments in each tier.
+
+## Options
+
+| Policy | Rewrites from 15 MB to 2.8 TiB | Segments left in a small index |
+|---|---|---|
+| Merge factor 10, as in Quickwit (arithmetic) | 6 | up to 9 a tier |
+| Size ratio: merge when the small ones outweigh the large one (arithmetic) | about 17 | a handful |
+| Fixed calendar buckets: minute, hour, day (arithmetic) | 3, but late data reopens a bucket | one per bucket: 365 for a sparse year |
+| **Four tiers left by size or count, and size-ratio folding only while a small index is quiet** (simulated) | **3.14 on average, 4 at most** | 1 to 3 |
+
+Only the last was built; the arithmetic rules the others out.
+
+A segment's tier is the larger of its merge count and its size class. Size alone would let tiny files
+stay in one class for many merges; count alone would merge a 300 GB backfill segment four more times.
+
+Segments are placed in time by the end of their range, capped at their arrival. The start is useless,
+because one late line moves it by years; the cap stops one line from a fast clock doing the same to the end.
+
+## The simulated year
+
+`cargo test -p spoor-upkeep -- --nocapture` runs the real policy every 20 simulated seconds: uneven
+files, 0.5% of segments up to six hours late, an hour a week at ten times the files, a day with no merging,
+and ten days of backfill at the full rate, 300 days old. Merging is limited to 200 MB/s of index in each of two lanes.
+
+| | Result | Bound |
+|---|---|---|
+| Logs | 11.4 PB | |
+| Most live segments, outside the outage and its drain | 3,822 | 5,000 |
+| Live segments as the outage ends | 88,813, drained in 2.9 hours | drains |
+| Segments that a week's query touches, during the backfill | 81 | |
+| Rewrites | 3.14 on average, 4 at most | 4 |
+
+The average is well under four because a merge takes all that has piled up in its tier, and the output
+often skips one.
+
+## Small merges have their own lane
+
+A merge of terabytes is hundreds of tasks. In one queue, fresh segments would wait behind them, and the
+count of live segments would saw up and down by thousands. Each node therefore has slots for small merges
+that large ones cannot take.
+
+## Deleting without trusting a clock
+
+Deleting an unreferenced object after some age is unsafe: a paused indexer can wake and commit it. Each
+object's name therefore carries the catalog position at which its writer began. The collector first
+commits a fence, after which the catalog refuses older objects, and only then deletes. A wrong clock can
+make a writer upload again, and nothing worse.
+
+Retention is the one place where a clock must decide something lasting. The bound uses the earlier of the
+node's clock and the store's, so one machine set to next year cannot expire a source.
