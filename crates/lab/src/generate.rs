@@ -1,6 +1,6 @@
 //! `spoor-lab generate`
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -138,6 +138,23 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 pub enum Destination {
     Directory(PathBuf),
     Store(Store),
+}
+
+/// The corpus in `directory`, generated from `spec` unless it is there. Its truth lies beside it.
+pub async fn reuse_or_generate(directory: &Path, spec: Spec) -> anyhow::Result<Truth> {
+    let manifest = directory.with_added_extension("truth.json");
+    if manifest.exists() {
+        return Truth::load(&manifest);
+    }
+    anyhow::ensure!(
+        !directory.exists(),
+        "{} exists, but {} does not",
+        directory.display(),
+        manifest.display()
+    );
+    let truth = generate(spec, Share::ALL, Destination::Directory(directory.into())).await?;
+    truth.save(&manifest)?;
+    Ok(truth)
 }
 
 /// Writes a share of the corpus on all cores.

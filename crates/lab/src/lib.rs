@@ -1,5 +1,6 @@
 //! Spoor's test bench: everything needed to judge the product from outside.
 
+pub mod bench;
 pub mod generate;
 pub mod harness;
 pub mod oracle;

@@ -1,5 +1,5 @@
 use clap::Parser;
-use spoor_lab::{generate, scan, store};
+use spoor_lab::{bench, generate, scan, store};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -14,6 +14,8 @@ enum Command {
     Store(store::Args),
     /// Answer a query by brute force, with none of Spoor's code
     Scan(scan::Args),
+    /// Index a corpus and time hunts, scans, a sweep and an export, checking every answer
+    Bench(bench::Args),
 }
 
 #[tokio::main]
@@ -22,5 +24,6 @@ async fn main() -> anyhow::Result<()> {
         Command::Generate(args) => generate::run(args).await,
         Command::Store(args) => store::run(args).await,
         Command::Scan(args) => scan::run(args),
+        Command::Bench(args) => bench::run(args).await,
     }
 }

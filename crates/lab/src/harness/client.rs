@@ -107,9 +107,17 @@ impl Client {
 
     /// `request` is the body of `POST /search`.
     pub async fn search_with(&self, request: &Value) -> anyhow::Result<Answer> {
+        self.answer("search", request).await.with_context(|| format!("searching {request}"))
+    }
+
+    pub async fn sweep(&self, indicators: &[String]) -> anyhow::Result<Answer> {
+        self.answer("sweep", &json!({ "indicators": indicators })).await
+    }
+
+    async fn answer(&self, call: &str, request: &Value) -> anyhow::Result<Answer> {
         let started = Instant::now();
-        let body = send(self.http.post(format!("{}/api/v1/search", self.url)).json(request)).await;
-        let (body, wait) = (body.with_context(|| format!("searching {request}"))?, started.elapsed());
+        let body = send(self.http.post(format!("{}/api/v1/{call}", self.url)).json(request)).await?;
+        let wait = started.elapsed();
         let (mut lines, mut rows, mut summary) = (Vec::new(), Vec::new(), None);
         for event in serde_json::Deserializer::from_slice(&body).into_iter() {
             ensure!(summary.is_none(), "the summary is not last");
@@ -120,12 +128,7 @@ impl Client {
                 Event::Other => {}
             }
         }
-        Ok(Answer {
-            lines,
-            rows,
-            summary: summary.with_context(|| format!("no summary for {request}"))?,
-            wait,
-        })
+        Ok(Answer { lines, rows, summary: summary.context("the answer has no summary")?, wait })
     }
 
     pub async fn status(&self) -> anyhow::Result<Value> {

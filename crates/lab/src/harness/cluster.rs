@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 
-use super::{CREDENTIAL, Client, Process, Usage, free_address, wait_for};
+use super::{CREDENTIAL, Client, Process, Usage, wait_for};
 
 const PATIENCE: Duration = Duration::from_secs(120);
 
@@ -50,18 +50,17 @@ pub struct Node {
 impl Node {
     /// Returns once it answers.
     pub async fn start(setup: &Setup) -> anyhow::Result<Node> {
-        let address = free_address()?;
         let mut command = setup.command();
-        command
-            .args(["node", "--index", &setup.index, "--listen", &address.to_string()])
-            .args(&setup.node_args);
-        let process = Process::spawn(&mut command, &setup.logs.join(format!("node-{}.log", address.port())))?;
-        let client = Client::new(format!("http://{address}"));
-        let answers = || async {
+        command.args(["node", "--index", &setup.index, "--listen", "127.0.0.1:0"]).args(&setup.node_args);
+        let log = tempfile::Builder::new().prefix("node-").suffix(".log").tempfile_in(&setup.logs)?.keep()?.1;
+        let process = Process::spawn(&mut command, &log)?;
+        let announced = || async {
             process.ensure_running()?;
-            Ok(client.status().await.ok())
+            let output = std::fs::read_to_string(&log)?;
+            let url = |line: &str| Some(line.strip_prefix("listening on ")?.strip_suffix('\n')?.to_string());
+            Ok(output.split_inclusive('\n').find_map(url))
         };
-        wait_for("a node to start", PATIENCE, answers).await?;
+        let client = Client::new(wait_for("a node to start", PATIENCE, announced).await?);
         Ok(Node { client, process })
     }
 }
@@ -84,6 +83,13 @@ impl Cluster {
             wait_for("the nodes to find each other", PATIENCE, knows_all).await?;
         }
         Ok(Cluster { setup, nodes })
+    }
+
+    /// Stops the nodes and starts as many new ones, which have nothing cached.
+    pub async fn restart(&mut self) -> anyhow::Result<()> {
+        futures::future::try_join_all(self.nodes.iter().map(|node| node.process.terminate())).await?;
+        *self = Cluster::start(self.setup.clone(), self.nodes.len()).await?;
+        Ok(())
     }
 
     /// The client of each node in turn.
@@ -116,12 +122,18 @@ impl Cluster {
     pub fn usage(&self) -> Usage {
         self.nodes.iter().map(|node| node.process.usage()).sum()
     }
+
+    pub fn print_logs(&self) {
+        for node in &self.nodes {
+            eprintln!("The log of {} ends:\n{}", node.client.url(), node.process.log_tail());
+        }
+    }
 }
 
 impl Drop for Cluster {
     fn drop(&mut self) {
-        for node in self.nodes.iter().filter(|_| std::thread::panicking()) {
-            eprintln!("The log of {} ends:\n{}", node.client.url(), node.process.log_tail());
+        if std::thread::panicking() {
+            self.print_logs();
         }
     }
 }

@@ -47,10 +47,3 @@ pub async fn wait_for<T, Attempt: Future<Output = anyhow::Result<Option<T>>>>(
     };
     tokio::time::timeout(patience, attempts).await.with_context(|| format!("gave up waiting for {what}"))?
 }
-
-/// Below the range that the kernel hands to outgoing connections, which could take the port before the
-/// program binds it.
-fn free_address() -> anyhow::Result<std::net::SocketAddr> {
-    let bind = |_| std::net::TcpListener::bind(("127.0.0.1", rand::random_range(10_000..32_000))).ok();
-    Ok((0..100).find_map(bind).context("no free port")?.local_addr()?)
-}

@@ -1,0 +1,160 @@
+//! `spoor-lab bench`: Spoor's figures on one machine. A wrong answer ends the run.
+
+mod bulk;
+mod hunts;
+mod indexing;
+mod report;
+mod traffic;
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::ensure;
+
+use crate::generate::{CorpusArgs, reuse_or_generate};
+use crate::harness::{Answer, Cluster, Setup};
+use crate::store::{self, Admin, Faults, Latency, Server, Stats};
+use crate::truth::{LineId, Truth};
+use report::Report;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Keep the corpus in this directory; if one is there, it is used whatever the other options say
+    #[arg(long, value_name = "DIR")]
+    corpus: Option<PathBuf>,
+    #[command(flatten)]
+    generated: CorpusArgs,
+    /// The program to measure [default: the spoor beside this one]
+    #[arg(long, value_name = "FILE")]
+    spoor: Option<PathBuf>,
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
+    nodes: u16,
+    /// One more argument for each node, such as --node-arg=--cores=4
+    #[arg(long = "node-arg", value_name = "ARG")]
+    node_args: Vec<String>,
+    /// The store's latency while searching: s3, none or a fixed time
+    #[arg(long, default_value = "30ms")]
+    latency: Latency,
+    /// Runs of each hunt, of which the median is shown
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..))]
+    repeats: u16,
+    /// What to measure after indexing
+    #[arg(long, value_delimiter = ',', default_value = "hunts,traffic,scan,sweep,export")]
+    only: Vec<Part>,
+    /// Also write the figures to this file
+    #[arg(long, value_name = "FILE")]
+    json: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Part {
+    /// Nothing more
+    Index,
+    Hunts,
+    Traffic,
+    Scan,
+    Sweep,
+    Export,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let spoor = args.spoor.unwrap_or(std::env::current_exe()?.with_file_name("spoor"));
+    ensure!(spoor.is_file(), "{} is missing: run `cargo build --release`, or give --spoor", spoor.display());
+    let scratch = tempfile::tempdir()?;
+    let corpus = args.corpus.unwrap_or_else(|| scratch.path().join("logs"));
+    let truth = reuse_or_generate(&corpus, args.generated.spec()).await?;
+    let local = store::Args::local(scratch.path().join("store"));
+    let store = Server::start(store::Args { preload: vec![("logs".into(), corpus)], ..local }).await?;
+    let setup = Setup {
+        spoor,
+        index: "s3://index".into(),
+        s3_endpoint: Some(store.endpoint()),
+        node_args: args.node_args,
+        logs: scratch.path().into(),
+    };
+    let mut bench = Bench {
+        cluster: Cluster::start(setup, args.nodes.into()).await?,
+        store: store.admin(),
+        latency: args.latency,
+        planted: truth.lines(),
+        truth,
+        report: Report::default(),
+    };
+    let measured = bench.measure_all(&args.only, args.repeats.into()).await;
+    if measured.is_err() {
+        bench.cluster.print_logs();
+    }
+    if let Some(path) = args.json.filter(|_| measured.is_ok()) {
+        std::fs::write(path, serde_json::to_vec_pretty(&bench.report)?)?;
+    }
+    measured
+}
+
+struct Bench {
+    cluster: Cluster,
+    store: Admin,
+    latency: Latency,
+    truth: Truth,
+    /// The right answer for each indicator.
+    planted: Vec<BTreeSet<LineId>>,
+    report: Report,
+}
+
+/// What something cost, as seen from outside Spoor.
+struct Cost {
+    cpu_seconds: f64,
+    store: Stats,
+}
+
+impl Bench {
+    async fn measure_all(&mut self, parts: &[Part], repeats: usize) -> anyhow::Result<()> {
+        indexing::run(self).await?;
+        for part in parts {
+            self.set_latency(self.latency).await?;
+            match part {
+                Part::Index => {}
+                Part::Hunts => hunts::run(self, repeats).await?,
+                Part::Traffic => traffic::run(self).await?,
+                Part::Scan => bulk::scan(self).await?,
+                Part::Sweep => bulk::sweep(self).await?,
+                Part::Export => bulk::export(self).await?,
+            }
+        }
+        Ok(())
+    }
+
+    async fn set_latency(&self, latency: Latency) -> anyhow::Result<()> {
+        self.store.set_faults(&Faults { latency, ..Faults::default() }).await
+    }
+
+    /// Whatever the nodes do in the background meanwhile is counted too.
+    async fn cost_of<T>(&self, work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<(T, Cost)> {
+        let (store_before, cpu_before) = (self.store.stats().await?, self.cluster.usage().cpu_seconds);
+        let result = work.await?;
+        // Work that outlasts the answer, such as a worker's exit, belongs to it.
+        tokio::time::sleep(Duration::from_millis(20)).await;
+        let cpu_seconds = self.cluster.usage().cpu_seconds - cpu_before;
+        Ok((result, Cost { cpu_seconds, store: self.store.stats().await?.since(&store_before) }))
+    }
+
+    /// Fails unless the answer is exactly the lines that hold this indicator.
+    fn check_hunt(&self, indicator: usize, answer: &Answer) -> anyhow::Result<()> {
+        let (found, planted) = (answer.complete_lines()?, &self.planted[indicator]);
+        ensure!(
+            found == *planted,
+            "wrong answer to {}: {} lines for {}, differing at {:?}",
+            self.truth.indicators[indicator].query,
+            found.len(),
+            planted.len(),
+            found.symmetric_difference(planted).next()
+        );
+        Ok(())
+    }
+}
+
+/// The value that `share` of the others are below.
+fn percentile(mut values: Vec<f64>, share: f64) -> f64 {
+    values.sort_by(f64::total_cmp);
+    values.get((values.len() as f64 * share) as usize).copied().unwrap_or(f64::NAN)
+}

@@ -1,0 +1,44 @@
+//! Figures, printed as they come and kept for the JSON file.
+
+use serde_json::{Map, Value};
+
+/// Sections of named figures. A name ends with its unit.
+#[derive(Default, serde::Serialize)]
+pub struct Report(Map<String, Value>);
+
+pub type Figure = (&'static str, f64);
+
+impl Report {
+    pub fn section(&mut self, name: &str, figures: &[Figure]) {
+        println!("\n{name}");
+        for (name, value) in figures {
+            println!("  {name:<34}{:>12}", rounded(*value));
+        }
+        self.0.insert(name.into(), object(figures));
+    }
+
+    /// Adds a row to a table. All its rows must have the same figures.
+    pub fn row(&mut self, table: &str, name: &str, figures: &[Figure]) {
+        let rows = self.0.entry(table).or_insert_with(|| {
+            println!(
+                "\n{table:<30}{}",
+                figures.iter().map(|(name, _)| format!("  {name}")).collect::<String>()
+            );
+            Map::new().into()
+        });
+        let cells = figures.iter().map(|(name, value)| format!("  {:>1$}", rounded(*value), name.len()));
+        println!("  {name:<28}{}", cells.collect::<String>());
+        rows[name] = object(figures);
+    }
+}
+
+fn object(figures: &[Figure]) -> Value {
+    figures.iter().copied().collect()
+}
+
+/// Three significant digits, or more for large numbers.
+fn rounded(value: f64) -> String {
+    let decimals =
+        if value.fract() == 0.0 { 0.0 } else { (2.0 - value.abs().log10().floor()).clamp(0.0, 4.0) };
+    format!("{value:.0$}", decimals as usize)
+}
