@@ -1,6 +1,6 @@
 //! Requests, and why one may be refused.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use spoor_catalog::CatalogError;
@@ -13,8 +13,11 @@ pub struct SearchRequest {
     pub query: String,
     pub from: Option<Timestamp>,
     pub to: Option<Timestamp>,
-    /// Names. None means every source, and an empty list means no source.
+    /// Names. None means the default sources, and an empty list means no source.
     pub sources: Option<Vec<String>>,
+    /// Names, of which unknown ones are ignored. None means every source whose name does not start with `_`.
+    #[serde(skip)]
+    pub default_sources: Option<BTreeSet<String>>,
     pub limit: Option<u64>,
     /// From the summary of the page before, with the same query.
     pub cursor: Option<String>,
@@ -38,6 +41,9 @@ pub struct SweepRequest {
     pub from: Option<Timestamp>,
     pub to: Option<Timestamp>,
     pub sources: Option<Vec<String>>,
+    /// As in a search.
+    #[serde(skip)]
+    pub default_sources: Option<BTreeSet<String>>,
     pub tuning: Tuning,
     #[serde(skip)]
     pub principal: String,
@@ -88,19 +94,25 @@ impl Default for Tuning {
 pub struct Scope {
     pub time: TimeRange,
     pub sources: Option<Vec<String>>,
+    pub default_sources: Option<BTreeSet<String>>,
 }
 
 impl Scope {
-    pub(crate) fn new(
+    pub fn new(
         from: Option<Timestamp>,
         to: Option<Timestamp>,
         sources: Option<Vec<String>>,
+        default_sources: Option<BTreeSet<String>>,
     ) -> Result<Self, SearchError> {
         let time = TimeRange { from: from.unwrap_or(Timestamp::MIN), to: to.unwrap_or(Timestamp::MAX) };
         if time.from > time.to {
             return Err(SearchError::Invalid(format!("`from` ({}) is after `to` ({})", time.from, time.to)));
         }
-        Ok(Self { time, sources })
+        Ok(Self { time, sources, default_sources })
+    }
+
+    pub fn is_default(&self, source: &str) -> bool {
+        self.default_sources.as_ref().map_or(!source.starts_with('_'), |names| names.contains(source))
     }
 }
 

@@ -82,7 +82,7 @@ impl Question {
             return invalid("`limit` must be at least 1; leave it out to get every line");
         }
         let cursor = request.cursor.map(|cursor| Cursor::decode(&cursor, &request.query)).transpose()?;
-        let mut scope = Scope::new(request.from, request.to, request.sources)?;
+        let mut scope = Scope::new(request.from, request.to, request.sources, request.default_sources)?;
         if let Some(cursor) = &cursor {
             scope.time.to = scope.time.to.min(TimeRange::at(cursor.last.time).to);
         }
@@ -133,7 +133,7 @@ impl Question {
     ) -> Result<Self, SearchError> {
         let must_scan = indicators.iter().any(|indicator| Plan::new(&indicator.to_expr()).must_scan());
         let is_bulk = must_scan || indicators.len() > MOST_INDICATORS_OF_A_HUNT;
-        let scope = Scope::new(request.from, request.to, request.sources)?;
+        let scope = Scope::new(request.from, request.to, request.sources, request.default_sources)?;
         Ok(Self {
             must_scan,
             lane: if is_bulk { Lane::Background } else { Lane::Hunt },
@@ -151,7 +151,7 @@ impl Question {
             within: Some((request.file.clone(), records)),
             ..LineGoal::default()
         });
-        let scope = Scope { time, sources: Some(vec![request.source.clone()]) };
+        let scope = Scope { time, sources: Some(vec![request.source.clone()]), default_sources: None };
         Self { filters: vec![Expr::TRUE], ..Self::new(index_url, scope, goal, request.principal.clone()) }
     }
 
@@ -164,7 +164,7 @@ impl Question {
 
     pub fn select(&self, snapshot: Arc<Snapshot>) -> Result<Selection, SearchError> {
         let states: Vec<&SourceState> = match &self.scope.sources {
-            None => snapshot.sources().collect(),
+            None => snapshot.sources().filter(|state| self.scope.is_default(&state.source.name)).collect(),
             Some(names) => {
                 names.iter().map(|name| source_named(&snapshot, name)).collect::<Result<_, _>>()?
             }
@@ -209,7 +209,7 @@ impl Question {
 pub fn source_named<'a>(snapshot: &'a Snapshot, name: &str) -> Result<&'a SourceState, SearchError> {
     snapshot
         .source_named(name)
-        .ok_or_else(|| SearchError::Invalid(format!("there is no source named `{name}`")))
+        .ok_or_else(|| SearchError::NotFound(format!("there is no source named `{name}`")))
 }
 
 type Filters = (Vec<Expr>, Option<BTreeMap<SourceId, usize>>);
