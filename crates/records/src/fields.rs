@@ -71,8 +71,17 @@ pub(crate) struct Node {
     /// One more than the index of the enclosing object, or 0 at the top.
     pub parent: u32,
     pub kind: Kind,
-    /// The key is in `Table::names`, because the record does not spell it.
-    pub named: bool,
+    pub key_home: KeyHome,
+}
+
+/// What a node's key points into.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum KeyHome {
+    Text,
+    /// `Table::names`, because the record does not spell it.
+    Names,
+    /// The header's columns. The start of the span is the position.
+    Header,
 }
 
 /// Sums a path up by its length and last character. Both are at hand while parsing, so it costs next to
@@ -80,6 +89,11 @@ pub(crate) struct Node {
 #[inline]
 pub(crate) fn signature(path_length: usize, last: u8) -> u16 {
     (path_length as u16) << 8 | u16::from(last | 0x20)
+}
+
+#[inline]
+fn signature_of(path: &[u8]) -> u16 {
+    signature(path.len(), path.last().copied().unwrap_or(NO_CHARACTER))
 }
 
 /// Stands for the last character of an empty key, which follows a dot unless it is at the top.
@@ -157,8 +171,8 @@ impl Table {
     }
 
     #[inline]
-    pub fn view<'a>(&'a self, raw: &'a [u8]) -> View<'a> {
-        View { table: self, raw, text: if self.text.is_empty() { raw } else { &self.text } }
+    pub fn view<'a>(&'a self, raw: &'a [u8], columns: &'a [String]) -> View<'a> {
+        View { table: self, raw, columns, text: if self.text.is_empty() { raw } else { &self.text } }
     }
 
     #[inline]
@@ -206,6 +220,14 @@ impl<'a> Fields<'a> {
         self.add_span(name.as_ref(), self.span(value));
     }
 
+    /// Quicker than `add`, since the name is not copied. `name` is the header's at this position.
+    #[inline(always)]
+    pub fn add_column(&mut self, position: usize, name: &str, value: &[u8]) {
+        if self.table.nodes.len() < limits::FIELDS {
+            self.add_node(name.as_bytes(), Span::new(position, position), KeyHome::Header, self.span(value));
+        }
+    }
+
     /// Adds a value that differs from what is written. `formats::may_decode` must foresee every call.
     pub fn add_decoded(&mut self, name: impl AsRef<[u8]>, decode: impl FnOnce(&mut Vec<u8>)) {
         let start = self.begin_decoded();
@@ -230,8 +252,13 @@ impl<'a> Fields<'a> {
         let names = &mut self.table.names;
         let key = Span::new(names.len(), names.len() + name.len());
         names.extend_from_slice(name);
-        let node = Node { key, value, parent: 0, kind: Kind::String, named: true };
-        self.table.push(node, signature(name.len(), name.last().copied().unwrap_or(NO_CHARACTER)));
+        self.add_node(name, key, KeyHome::Names, value);
+    }
+
+    #[inline(always)]
+    fn add_node(&mut self, name: &[u8], key: Span, key_home: KeyHome, value: Span) {
+        let node = Node { key, value, parent: 0, kind: Kind::String, key_home };
+        self.table.push(node, signature_of(name));
     }
 
     #[inline]
@@ -257,13 +284,18 @@ impl<'a> Fields<'a> {
 pub(crate) struct View<'a> {
     pub table: &'a Table,
     raw: &'a [u8],
+    columns: &'a [String],
     pub text: &'a [u8],
 }
 
 impl<'a> View<'a> {
     #[inline]
     pub fn key(self, node: &Node) -> &'a [u8] {
-        node.key.of(if node.named { &self.table.names } else { self.text })
+        match node.key_home {
+            KeyHome::Text => node.key.of(self.text),
+            KeyHome::Names => node.key.of(&self.table.names),
+            KeyHome::Header => self.columns[node.key.start as usize].as_bytes(),
+        }
     }
 
     #[inline]
@@ -288,7 +320,10 @@ impl<'a> View<'a> {
         nodes
             .iter()
             .flat_map(|node| {
-                [(!node.named).then_some(node.key), (node.kind != Kind::Object).then_some(node.value)]
+                [
+                    (node.key_home == KeyHome::Text).then_some(node.key),
+                    (node.kind != Kind::Object).then_some(node.value),
+                ]
             })
             .flatten()
     }
@@ -332,7 +367,7 @@ impl<'a> View<'a> {
     /// The indexes of the nodes at a path.
     #[inline]
     pub fn find<'p>(self, path: &'p [u8]) -> Matches<'a, 'p> {
-        let signature = signature(path.len(), path.last().copied().unwrap_or(NO_CHARACTER));
+        let signature = signature_of(path);
         let mut matches = Matches { view: self, path, signature, exact: true, found: None, from: usize::MAX };
         if self.table.slots_in_use[slot(signature)] {
             matches.find_first();

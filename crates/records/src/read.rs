@@ -91,9 +91,8 @@ fn read_blocks(
     while !content.is_finished() {
         let framer_at_start = framer.clone();
         let progress = frame_next(&mut content, &mut framer, &mut spans, summary.records)?;
-        if let Some(last) = spans.last() {
-            // Trailing blank space stays out, but the last line's end is needed to frame it again.
-            let length = progress.position.min(last.end as usize + FIRST_EXTRA_BYTES);
+        if !spans.is_empty() {
+            let length = progress.position;
             context.layout.clone_from(&framer.layout);
             time::learn_date_order(&mut context, content.bytes(), &spans);
             let (entry, raw) = content.locate(length);

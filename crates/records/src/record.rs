@@ -141,7 +141,10 @@ impl<'a> Record<'a> {
 
     #[inline]
     fn view(&self) -> View<'a> {
-        self.parser.parsed.get_or_init(|| self.parse()).view(self.raw)
+        self.parser
+            .parsed
+            .get_or_init(|| self.parse())
+            .view(self.raw, self.context.layout.header().map_or(&[], |header| &header.columns))
     }
 
     fn parse(&self) -> Box<Table> {

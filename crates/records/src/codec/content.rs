@@ -8,6 +8,7 @@ use spoor_model::CopyPolicy;
 use super::Entry;
 use super::layers::{Encoding, Layer};
 use super::seek::SeekPoint;
+use super::window::Thinner;
 use super::zstandard::Packer;
 use crate::ReadError;
 
@@ -15,8 +16,6 @@ use crate::ReadError;
 const STEP_BYTES: usize = 128 << 10;
 /// A block is copied if more than this would have to be decoded and thrown away to reach it.
 const SKIP_BYTES_MAX: u64 = 2 << 20;
-const COPY_LEVEL: i32 = 1;
-const WINDOW_LEVEL: i32 = 3;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Access {
@@ -37,6 +36,7 @@ pub(crate) struct Content<'a> {
     /// The part of `buffer` that is decoded and not yet in a block.
     live: Range<usize>,
     has_all: bool,
+    thinner: Thinner,
     packer: Packer,
     sidecar: Vec<u8>,
 }
@@ -59,6 +59,7 @@ impl<'a> Content<'a> {
             buffer_position: 0,
             live: 0..0,
             has_all: false,
+            thinner: Thinner::default(),
             packer: Packer::default(),
             sidecar: Vec::new(),
         })
@@ -142,17 +143,24 @@ impl<'a> Content<'a> {
         let point = self.seek_point().filter(|point| point.window == 0 || length >= self.block_bytes / 64);
         let Some((point, input_end)) = point.zip(self.layer.map.input_needed_for(end)) else {
             let bytes = &self.buffer[self.live.start..][..length];
-            self.packer.pack(bytes, COPY_LEVEL, &mut self.sidecar);
+            self.packer.pack(bytes, &mut self.sidecar);
             return (Entry::Copy, 0..0);
         };
+        let bit = (point.input_bit % 8) as u8;
         if point.window > 0 {
-            let window_end = (point.output - self.buffer_position) as usize;
-            let window = &self.buffer[window_end - point.window..window_end];
-            self.packer.pack(window, WINDOW_LEVEL, &mut self.sidecar);
+            let point_offset = (point.output - self.buffer_position) as usize;
+            let window = &self.buffer[point_offset - point.window..point_offset];
+            let output = &self.buffer[point_offset..self.live.start + length];
+            let used = self
+                .layer
+                .map
+                .input_from(point)
+                .and_then(|input| self.thinner.thin(window, input, bit, output));
+            self.packer.pack(used.unwrap_or(window), &mut self.sidecar);
         }
         let skip = (start - point.output) as u32;
         let entry = match self.access {
-            Access::Gzip => Entry::Gzip { bit: (point.input_bit % 8) as u8, skip },
+            Access::Gzip => Entry::Gzip { bit, skip },
             _ => Entry::Zstd { skip },
         };
         (entry, point.input_bit / 8..input_end)

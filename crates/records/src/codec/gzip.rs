@@ -38,6 +38,7 @@ impl Decode for Decoder<'_> {
                     self.inflater.start_member();
                     self.member_start = Some(self.written);
                 }
+                map.add_input(&input[..padding]);
                 self.input.consume(padding);
                 self.read += padding as u64;
                 continue;
@@ -45,6 +46,7 @@ impl Decode for Decoder<'_> {
 
             let input_has_ended = input.is_empty();
             let step = self.inflater.inflate(input, output, true)?;
+            map.add_input(&input[..step.read]);
             self.input.consume(step.read);
             self.read += step.read as u64;
             self.written += step.written as u64;

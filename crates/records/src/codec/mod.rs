@@ -6,6 +6,7 @@ mod inflate;
 mod layers;
 mod seek;
 mod sniff;
+mod window;
 mod zstandard;
 
 use serde::{Deserialize, Serialize};

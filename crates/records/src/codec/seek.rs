@@ -17,6 +17,9 @@ pub(super) struct SeekMap {
     points: VecDeque<SeekPoint>,
     /// So many decoded bytes took so many bytes of input.
     marks: VecDeque<(u64, u64)>,
+    /// The latest input, for decoding from a seek point once more.
+    input: Vec<u8>,
+    input_start: u64,
 }
 
 impl SeekMap {
@@ -29,6 +32,24 @@ impl SeekMap {
         if self.marks.back().is_none_or(|&(last, _)| last < output) {
             self.marks.push_back((output, input));
         }
+    }
+
+    pub fn add_input(&mut self, bytes: &[u8]) {
+        const KEPT_BYTES_MAX: usize = 8 << 20;
+        if self.input.len() > KEPT_BYTES_MAX {
+            self.forget_input_before(u64::MAX);
+        }
+        self.input.extend_from_slice(bytes);
+    }
+
+    pub fn input_from(&self, point: SeekPoint) -> Option<&[u8]> {
+        self.input.get((point.input_bit / 8).checked_sub(self.input_start)? as usize..)
+    }
+
+    fn forget_input_before(&mut self, position: u64) {
+        let length = position.saturating_sub(self.input_start).min(self.input.len() as u64);
+        self.input.drain(..length as usize);
+        self.input_start += length;
     }
 
     pub fn point_at_or_before(&self, output: u64) -> Option<SeekPoint> {
@@ -50,5 +71,6 @@ impl SeekMap {
             self.points.pop_front();
         }
         while self.marks.pop_front_if(|&mut (mark, _)| mark < output).is_some() {}
+        self.forget_input_before(self.points.front().map_or(0, |point| point.input_bit / 8));
     }
 }

@@ -1,8 +1,10 @@
 //! Tables with a row of column names, as programs and spreadsheets save them.
 
+use memchr::memchr;
+
 use super::header::{Head, Header, HeaderFormat, HeaderLine};
 use super::is_log_line;
-use super::split::{cells, with_name};
+use super::split::{cells, plain, with_name};
 use crate::fields::Fields;
 
 pub(super) const FORMAT: HeaderFormat =
@@ -21,7 +23,12 @@ fn detect(head: &Head<'_>, is_chosen: bool) -> Option<(Header, usize)> {
         .any(|part| ["csv", "tsv"].iter().any(|name| part.eq_ignore_ascii_case(name)));
     let is_expected = is_chosen || has_table_name;
     for index in 0..=TITLE_ROWS_MAX {
-        let Some(line) = head.line(index).filter(|line| !is_log_line(line)) else { break };
+        let line = match head.line(index) {
+            // Excel's hint of the delimiter.
+            Some([b's', b'e', b'p', b'=', _]) => continue,
+            Some(line) if !is_log_line(line) => line,
+            _ => break,
+        };
         let delimiter =
             DELIMITERS.into_iter().rev().max_by_key(|&delimiter| cells(line, delimiter).count())?;
         let rows = (index + 1..).map_while(|row| head.line(row)).filter(|row| !is_blank(row, delimiter));
@@ -110,14 +117,25 @@ fn is_blank(line: &[u8], delimiter: u8) -> bool {
 
 /// Spreadsheets save an empty row as delimiters, and files that were joined repeat their names.
 fn classify(header: &Header, line: &[u8]) -> HeaderLine {
+    // No name starts with a digit, and most rows do.
+    if line.first().is_some_and(u8::is_ascii_digit) {
+        return HeaderLine::Record;
+    }
     let repeats_names = || {
         cells(line, header.delimiter).map(|cell| cell.bytes).eq(header.columns.iter().map(String::as_bytes))
     };
     if is_blank(line, header.delimiter) || repeats_names() { HeaderLine::Ignored } else { HeaderLine::Record }
 }
 
-fn parse(header: &Header, row: &[u8], fields: &mut Fields<'_>) {
+pub(super) fn parse(header: &Header, row: &[u8], fields: &mut Fields<'_>) {
+    if memchr(b'"', row).is_none() {
+        return header.add_all(fields, plain(row, header.delimiter).map(<[u8]>::trim_ascii));
+    }
     for (index, cell) in cells(row, header.delimiter).enumerate() {
-        with_name(&header.columns, index, |name| cell.add_to(fields, name));
+        if cell.has_doubled_quotes {
+            with_name(&header.columns, index, |name| cell.add_to(fields, name));
+        } else {
+            header.add(fields, index, cell.bytes);
+        }
     }
 }

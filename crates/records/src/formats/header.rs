@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::HEADER_FORMATS;
+use super::split::with_name;
 use crate::fields::{Fields, Span};
 use crate::limits;
 
@@ -74,6 +75,20 @@ impl Header {
     #[inline]
     pub fn classify(&self, line: &[u8]) -> HeaderLine {
         self.format().map_or(HeaderLine::Record, |format| (format.classify)(self, line))
+    }
+
+    #[inline(always)]
+    pub fn add(&self, fields: &mut Fields<'_>, position: usize, value: &[u8]) {
+        match self.columns.get(position) {
+            Some(name) if !name.is_empty() => fields.add_column(position, name, value),
+            _ => with_name(&self.columns, position, |name| fields.add(name, value)),
+        }
+    }
+
+    pub fn add_all<'a>(&self, fields: &mut Fields<'_>, values: impl Iterator<Item = &'a [u8]>) {
+        for (position, value) in values.enumerate() {
+            self.add(fields, position, value);
+        }
     }
 
     pub fn parse(&self, line: &[u8], fields: &mut Fields<'_>) -> Option<&'static str> {

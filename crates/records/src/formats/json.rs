@@ -8,7 +8,7 @@ use wide::u8x16;
 
 use super::Head;
 use super::escapes::hex;
-use crate::fields::{Fields, Kind, NO_CHARACTER, Node, Span, Table, signature};
+use crate::fields::{Fields, KeyHome, Kind, NO_CHARACTER, Node, Span, Table, signature};
 use crate::limits;
 
 pub(super) fn starts_file(head: &Head<'_>) -> bool {
@@ -176,8 +176,10 @@ impl<'a> JsonParser<'a> {
 
     #[inline(always)]
     fn push(&mut self, place: Place, kind: Kind, value: Span) {
-        self.table
-            .push(Node { key: place.key, value, parent: place.parent, kind, named: false }, place.signature);
+        self.table.push(
+            Node { key: place.key, value, parent: place.parent, kind, key_home: KeyHome::Text },
+            place.signature,
+        );
     }
 
     /// Reads from after the opening quote. Gives the contents and the position after the closing quote.

@@ -40,6 +40,28 @@ pub(super) fn add_pairs(text: &[u8], fields: &mut Fields<'_>) {
 /// Auditd parts its translated fields from the rest with this.
 const GROUP_SEPARATOR: u8 = 0x1d;
 
+const IN_KEY: u8 = 1;
+const MAY_PRECEDE_KEY: u8 = 2;
+const MAY_END_VALUE: u8 = 4;
+
+const CLASSES: [u8; 256] = {
+    let mut classes = [0; 256];
+    let mut byte = 0;
+    while byte < classes.len() {
+        classes[byte] = match byte as u8 {
+            b'a'..=b'z' | b'A'..=b'Z' | b'0'..=b'9' | b'_' | b'.' | b'-' | b'@' => IN_KEY,
+            b'[' => IN_KEY | MAY_PRECEDE_KEY,
+            b']' => IN_KEY | MAY_END_VALUE,
+            b' ' | b'\t' | b'\n' | b',' | b';' | b'|' | GROUP_SEPARATOR => MAY_PRECEDE_KEY | MAY_END_VALUE,
+            b'(' | b'{' | b'\'' | b'"' => MAY_PRECEDE_KEY,
+            b')' => MAY_END_VALUE,
+            _ => 0,
+        };
+        byte += 1;
+    }
+    classes
+};
+
 #[inline]
 pub(super) fn each_pair<'a>(mut text: &'a [u8], mut found: impl FnMut(&'a [u8], PairValue<'a>)) {
     let mut starts_word = true;
@@ -49,7 +71,8 @@ pub(super) fn each_pair<'a>(mut text: &'a [u8], mut found: impl FnMut(&'a [u8], 
             before.split_at(equals - before.iter().rev().take_while(|&&byte| is_in_key(byte)).count());
         let (before, key) = if key.starts_with(b"[") { (&b"["[..], &key[1..]) } else { (before, key) };
         // Not the query of a URL, nor the padding of base64.
-        let is_apart = before.last().map_or(starts_word, |byte| b" \t,;([{|'\"\x1d".contains(byte));
+        let is_apart =
+            before.last().map_or(starts_word, |&byte| CLASSES[usize::from(byte)] & MAY_PRECEDE_KEY != 0);
         starts_word = false;
         text = rest;
         if is_apart && starts_well(key) && !rest.starts_with(b"=") {
@@ -62,7 +85,7 @@ pub(super) fn each_pair<'a>(mut text: &'a [u8], mut found: impl FnMut(&'a [u8], 
 
 #[inline]
 fn is_in_key(byte: u8) -> bool {
-    byte.is_ascii_alphanumeric() || matches!(byte, b'_' | b'.' | b'-' | b'[' | b']' | b'@')
+    CLASSES[usize::from(byte)] & IN_KEY != 0
 }
 
 #[inline]
@@ -92,6 +115,8 @@ fn value(text: &[u8], opener: Option<u8>) -> (PairValue<'_>, usize) {
         b']' => opener == Some(b'['),
         _ => false,
     };
-    let length = (0..text.len()).find(|&index| ends_value(index)).unwrap_or(text.len());
+    let length = (0..text.len())
+        .find(|&index| CLASSES[usize::from(text[index])] & MAY_END_VALUE != 0 && ends_value(index))
+        .unwrap_or(text.len());
     (PairValue { bytes: &text[..length], may_have_escapes: false }, length)
 }

@@ -155,7 +155,7 @@ fn parse_line(line: &[u8], fields: &mut Fields<'_>) -> &'static str {
 
 /// The message of a CloudWatch event is another program's record.
 fn parse_message(raw: &[u8], table: &mut Table, scratch: &Cell<Vec<u8>>) -> Option<&'static str> {
-    let view = table.view(raw);
+    let view = table.view(raw, &[]);
     let is_message = |node: &&Node| node.parent == 0 && view.key(node) == b"message";
     let span = table.nodes.iter().find(is_message).filter(|node| node.kind == Kind::String)?.value;
     let mut message = scratch.take();

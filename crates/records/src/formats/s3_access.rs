@@ -1,7 +1,7 @@
 //! Amazon S3 server access logs.
 
 use super::LineFormat;
-use super::split::{Words, add_columns};
+use super::split::{Words, with_name};
 use crate::fields::Fields;
 use crate::time;
 
@@ -43,6 +43,8 @@ fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
     (line.get(OWNER_DIGITS) == Some(&b' ') && line[..OWNER_DIGITS].iter().all(u8::is_ascii_hexdigit))
         .then_some(())?;
     fields.set_time(Some(time::whole(Words(line).nth(2)?)?));
-    add_columns(fields, COLUMNS, Words(line));
+    for (index, value) in Words(line).enumerate() {
+        with_name(COLUMNS, index, |name| fields.add(name, value));
+    }
     Some(())
 }

@@ -22,16 +22,6 @@ pub(super) fn with_name(names: &[impl AsRef<str>], index: usize, add: impl FnOnc
     });
 }
 
-pub(super) fn add_columns<'a>(
-    fields: &mut Fields<'_>,
-    names: &[impl AsRef<str>],
-    values: impl Iterator<Item = &'a [u8]>,
-) {
-    for (index, value) in values.enumerate() {
-        with_name(names, index, |name| fields.add(name, value));
-    }
-}
-
 /// Like `memchr`, but inlined, which matters when the answer is a few bytes away.
 #[inline]
 pub(super) fn find_near(byte: u8, bytes: &[u8]) -> Option<usize> {
@@ -50,24 +40,61 @@ pub(super) fn split_once(bytes: &[u8], delimiter: u8) -> Option<(&[u8], &[u8])> 
     find_near(delimiter, bytes).map(|position| (&bytes[..position], &bytes[position + 1..]))
 }
 
-/// Columns with no quoting.
+/// Columns with no quoting. Delimiters are found 64 bytes at a time.
+#[derive(Clone)]
+pub(super) struct Plain<'a> {
+    line: &'a [u8],
+    delimiter: u8,
+    start: usize,
+    /// The delimiters not yet passed among the 64 bytes before `scanned`.
+    hits: u64,
+    scanned: usize,
+}
+
 #[inline]
-pub(super) fn plain(line: &[u8], delimiter: u8) -> impl Iterator<Item = &[u8]> + Clone {
-    let mut rest = Some(line);
-    std::iter::from_fn(move || {
-        let text = rest.take()?;
-        Some(split_once(text, delimiter).map_or(text, |(value, after)| {
-            rest = Some(after);
-            value
-        }))
-    })
+pub(super) fn plain(line: &[u8], delimiter: u8) -> Plain<'_> {
+    Plain { line, delimiter, start: 0, hits: 0, scanned: 0 }
+}
+
+impl<'a> Iterator for Plain<'a> {
+    type Item = &'a [u8];
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<&'a [u8]> {
+        while self.hits == 0 && self.scanned < self.line.len() {
+            self.hits = positions_of(self.delimiter, self.line, self.scanned);
+            self.scanned += 64;
+        }
+        let end = match self.hits {
+            0 => self.line.len(),
+            hits => self.scanned - 64 + hits.trailing_zeros() as usize,
+        };
+        self.hits &= self.hits.wrapping_sub(1);
+        self.line.get(std::mem::replace(&mut self.start, end + 1)..end)
+    }
+}
+
+/// A bit for each of the 64 bytes from `start`, which is inside the line.
+#[inline]
+fn positions_of(byte: u8, line: &[u8], start: usize) -> u64 {
+    let in_chunk = |chunk: &[u8; 64]| {
+        let parts = chunk.as_chunks::<16>().0.iter().rev();
+        parts.fold(0, |bits, part| {
+            bits << 16 | u64::from(u8x16::from_array(*part).simd_eq(u8x16::splat(byte)).to_bitmask())
+        })
+    };
+    match (line[start..].first_chunk(), line.last_chunk()) {
+        (Some(chunk), _) => in_chunk(chunk),
+        (None, Some(last)) => in_chunk(last) >> (start + 64 - line.len()),
+        (None, None) => line.iter().rev().fold(0, |bits, &other| bits << 1 | u64::from(other == byte)),
+    }
 }
 
 #[derive(Clone, Copy)]
 pub(super) struct Cell<'a> {
     /// Without the quotes around it.
     pub bytes: &'a [u8],
-    has_doubled_quotes: bool,
+    pub has_doubled_quotes: bool,
 }
 
 impl Cell<'_> {

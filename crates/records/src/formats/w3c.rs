@@ -1,7 +1,8 @@
 //! The W3C extended log format, which IIS, proxies and CloudFront write.
 
+use super::csv;
 use super::header::{Head, Header, HeaderFormat, HeaderLine};
-use super::split::{Words, add_columns, cells, plain, with_name};
+use super::split::{Words, plain};
 use crate::fields::Fields;
 use crate::time::{self, Written};
 
@@ -38,13 +39,11 @@ fn classify(header: &Header, line: &[u8]) -> HeaderLine {
 
 fn parse(header: &Header, line: &[u8], fields: &mut Fields<'_>) {
     if header.delimiter == b',' {
-        for (index, cell) in cells(line, b',').enumerate() {
-            with_name(&header.columns, index, |name| cell.add_to(fields, name));
-        }
+        csv::parse(header, line, fields);
     } else if memchr::memchr(b'\t', line).is_some() {
-        add_columns(fields, &header.columns, plain(line, b'\t'));
+        header.add_all(fields, plain(line, b'\t'));
     } else {
-        add_columns(fields, &header.columns, Words(line));
+        header.add_all(fields, Words(line));
     }
     if header.columns.first().is_some_and(|name| name == "date") {
         let time = time::scan(line).filter(|(civil, _)| civil.has_clock);

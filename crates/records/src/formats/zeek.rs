@@ -6,7 +6,7 @@ use super::escapes::{add_unescaped, byte_escape};
 use super::header::{Head, Header, HeaderFormat, HeaderLine};
 use super::split::{plain, split_once, with_name};
 use crate::fields::Fields;
-use crate::{limits, time};
+use crate::limits;
 
 pub(super) const FORMAT: HeaderFormat =
     HeaderFormat { name: "zeek", detect, classify, parse, has_quotes: false };
@@ -46,23 +46,18 @@ fn parse(header: &Header, line: &[u8], fields: &mut Fields<'_>) {
     let mut lists = header.lists.iter().peekable();
     for (index, value) in plain(line, header.delimiter).enumerate() {
         let is_list = lists.next_if(|&&list| usize::from(list) == index).is_some();
-        with_name(&header.columns, index, |name| {
-            if name == b"ts" {
-                fields.set_time(time::whole(value));
+        let mut add = |value| {
+            if has_escapes {
+                with_name(&header.columns, index, |name| add_unescaped(fields, name, value, byte_escape));
+            } else {
+                header.add(fields, index, value);
             }
-            let mut add = |value| {
-                if has_escapes {
-                    add_unescaped(fields, name, value, byte_escape)
-                } else {
-                    fields.add(name, value)
-                }
-            };
-            match value {
-                b"-" => {}
-                b"(empty)" => add(&value[..0]),
-                _ if is_list => plain(value, b',').for_each(add),
-                _ => add(value),
-            }
-        });
+        };
+        match value {
+            b"-" => {}
+            b"(empty)" => add(&value[..0]),
+            _ if is_list => plain(value, b',').for_each(add),
+            _ => add(value),
+        }
     }
 }

@@ -102,7 +102,7 @@ impl State {
                     return Ok(container(window, start)?.map(|(end, _)| Step::skip_to(end)));
                 }
                 // Lower-case `records` is too common a name: it must also be the object's only key.
-                if key == b"\"records\"" && has_more_keys(head, value)? {
+                if key == b"\"records\"" && has_more_keys(head, start, value)? {
                     break;
                 }
                 *self = Self::InEnvelope;
@@ -180,8 +180,10 @@ fn is_followed_by_separator(window: Window<'_>, end: usize) -> Result<bool, Need
     }
 }
 
-fn has_more_keys(window: Window<'_>, array: usize) -> Result<bool, NeedMore> {
-    let Some((end, _)) = container(window, array)? else { return Ok(false) };
+fn has_more_keys(window: Window<'_>, object: usize, array: usize) -> Result<bool, NeedMore> {
+    let (Some(_), Some((end, _))) = (container(window, object)?, container(window, array)?) else {
+        return Ok(false);
+    };
     Ok(matches!(token(window, end)?, Some((_, b','))))
 }
 

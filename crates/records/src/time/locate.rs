@@ -49,6 +49,7 @@ const USUAL_FIELDS: &[&str] = &[
     "created_at",
     "updatedAt",
     "createdAt",
+    "detail.updatedAt",
     "start_time",
     "startTime",
     "start",
@@ -73,7 +74,7 @@ pub(crate) fn locate(view: View<'_>, raw: &[u8], context: &Context) -> Option<Wr
     if let Some(found) = rules.by_layout(raw).or(view.table.time) {
         return Some(found);
     }
-    if view.table.json_nodes.is_some() {
+    if view.table.json_nodes.is_some() || view.table.format == "zeek" {
         in_usual_field(view, rules)
     } else if view.table.format == "csv" {
         in_usual_field(view, rules).or_else(|| in_any_column(view, rules))

@@ -1,0 +1,164 @@
+//! Reads a file as the indexer does, and checks on the way all that the other crates rely on.
+
+use std::io::{Read, Write};
+use std::ops::ControlFlow;
+
+use flate2::Compression;
+use flate2::write::GzEncoder;
+use spoor_model::{BlockInfo, ReadSettings, TimeRange, Timestamp};
+use spoor_records::{
+    Block, BlockReader, Decoding, FieldPath, FileSummary, Parser, PreviewRecord, ReadError, ReadOptions,
+    Record, loose_file, read_file,
+};
+
+pub const FILE_TIME: &str = "2027-01-01T00:02:00Z";
+
+pub fn time(text: &str) -> Timestamp {
+    text.parse().unwrap()
+}
+
+pub fn gzip(bytes: &[u8]) -> Vec<u8> {
+    let mut encoder = GzEncoder::new(Vec::new(), Compression::default());
+    encoder.write_all(bytes).unwrap();
+    encoder.finish().unwrap()
+}
+
+pub fn zstd(bytes: &[u8]) -> Vec<u8> {
+    zstd::encode_all(bytes, 3).unwrap()
+}
+
+#[derive(Debug)]
+pub struct Outcome {
+    pub records: Vec<PreviewRecord>,
+    pub blocks: Vec<(BlockInfo, Vec<u8>)>,
+    pub summary: FileSummary,
+}
+
+impl Outcome {
+    pub fn raws(&self) -> Vec<&str> {
+        self.records.iter().map(|record| record.raw.as_str()).collect()
+    }
+}
+
+pub struct Reading {
+    pub key: &'static str,
+    pub settings: ReadSettings,
+    pub block_bytes: usize,
+    /// The input comes in pieces of at most this size.
+    pub read_bytes: usize,
+}
+
+impl Default for Reading {
+    fn default() -> Self {
+        let block_bytes = ReadOptions::default().block_bytes;
+        Self { key: "log", settings: ReadSettings::default(), block_bytes, read_bytes: usize::MAX }
+    }
+}
+
+struct Trickle<'a>(&'a [u8], usize);
+
+impl Read for Trickle<'_> {
+    fn read(&mut self, output: &mut [u8]) -> std::io::Result<usize> {
+        let length = output.len().min(self.1);
+        self.0.read(&mut output[..length])
+    }
+}
+
+impl Reading {
+    pub fn with(settings: ReadSettings) -> Self {
+        Self { settings, ..Self::default() }
+    }
+
+    /// Every block is also reopened from its range and sidecar alone, and must give the same records.
+    pub fn run(&self, file: &[u8]) -> Result<Outcome, ReadError> {
+        let (mut records, mut blocks, mut reader) = (Vec::new(), Vec::new(), BlockReader::default());
+        let options = ReadOptions { block_bytes: self.block_bytes };
+        let input = Trickle(file, self.read_bytes);
+        let summary =
+            read_file(input, loose_file(self.key, time(FILE_TIME)), &self.settings, options, |block| {
+                let streamed = describe(block.to_owned().as_block());
+                blocks.push((block.info(TimeRange::ALL), block.sidecar().to_vec(), streamed));
+                ControlFlow::Continue(())
+            })?;
+        for (info, sidecar, streamed) in &blocks {
+            let raw = &file[info.raw.start as usize..info.raw.end as usize];
+            let reopened =
+                reader.open(info, raw, sidecar).unwrap_or_else(|error| panic!("{error} in {info:?}"));
+            assert_eq!(&describe(reopened), streamed);
+            records.extend_from_slice(streamed);
+        }
+        assert!(records.iter().map(|record| record.record).eq(1..=summary.records));
+        Ok(Outcome {
+            records,
+            blocks: blocks.into_iter().map(|(info, sidecar, _)| (info, sidecar)).collect(),
+            summary,
+        })
+    }
+}
+
+/// Reads with the usual block size and with a record to a block, which must agree.
+pub fn read(file: impl AsRef<[u8]>) -> Outcome {
+    let outcome = Reading::default().run(file.as_ref()).unwrap();
+    assert_eq!(
+        Reading { block_bytes: 1, ..Reading::default() }.run(file.as_ref()).unwrap().raws(),
+        outcome.raws()
+    );
+    outcome
+}
+
+pub fn one(file: impl AsRef<[u8]>) -> PreviewRecord {
+    let mut records = read(file).records;
+    assert_eq!(records.len(), 1, "{records:?}");
+    records.remove(0)
+}
+
+pub fn values<'a>(record: &'a PreviewRecord, name: &str) -> Vec<&'a str> {
+    record.fields.iter().filter(|(path, _)| path == name).map(|(_, value)| value.as_str()).collect()
+}
+
+fn describe(block: Block<'_>) -> Vec<PreviewRecord> {
+    let (mut parser, decoding) = (Parser::default(), block.decoding());
+    let describe = |raw| {
+        assert!(block.decoding_of(raw) <= decoding);
+        assert_eq!(block.record(block.index_at(raw.offset).unwrap()), raw);
+        let record = parser.parse(&block, raw);
+        check_contract(&record);
+        PreviewRecord::from(&record)
+    };
+    block.records().map(describe).collect()
+}
+
+/// If any of this fails, the index or a prefilter could hide a matching line.
+fn check_contract(record: &Record<'_>) {
+    let (raw, text_before_parsing, decoding) = (record.raw(), record.text(), record.decoding());
+    let shown = || String::from_utf8_lossy(raw);
+    let parts: Vec<_> = record.pieces().chain(record.fields().map(|field| field.value.bytes)).collect();
+    let text = record.text();
+    assert_eq!(text, text_before_parsing, "{}", shown());
+    assert!(decoding != Decoding::None || text == raw, "{}", shown());
+    for part in parts.into_iter().filter(|part| !part.is_empty()) {
+        let start = part.as_ptr().addr().wrapping_sub(text.as_ptr().addr());
+        let start = if part == raw { 0 } else { start };
+        assert_eq!(text.get(start..start + part.len()), Some(part), "{}", shown());
+        let is_ipv6 = str::from_utf8(part).is_ok_and(|part| part.parse::<std::net::Ipv6Addr>().is_ok());
+        let joins = |byte: &u8| byte.is_ascii_alphanumeric() || is_ipv6 && b":.".contains(byte);
+        let is_adjoined =
+            text[..start].last().is_some_and(joins) || text.get(start + part.len()).is_some_and(joins);
+        assert!(!is_adjoined, "{:?} in {}", String::from_utf8_lossy(part), shown());
+        if decoding == Decoding::Punctuation && raw.len() < 4096 {
+            let mut runs = part.split(|byte| byte.is_ascii_control() || b"\"\\/".contains(byte));
+            assert!(runs.all(|run| memchr::memmem::find(raw, run).is_some()), "{}", shown());
+        }
+    }
+    for field in record.fields().take(50) {
+        let mut path = Vec::new();
+        field.write_path(&mut path);
+        if let Ok(path) = String::from_utf8(path) {
+            assert!(
+                record.get(&FieldPath::new(&path)).any(|value| value == field.value),
+                "{path} in {}",
+                shown()
+            );
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! Input past a limit is refused without being read to its end, and damage is never silent.
+
+use std::io::{self, Read};
+use std::ops::ControlFlow;
+
+use spoor_model::{ReadSettings, Timestamp};
+use spoor_records::{BlockReader, FileSummary, ReadError, ReadOptions, limits, loose_file, read_file};
+
+use crate::harness::{Reading, gzip, one, zstd};
+
+fn stream(input: impl Read) -> Result<FileSummary, ReadError> {
+    let file = loose_file("log", Timestamp::default());
+    read_file(input, file, &ReadSettings::default(), ReadOptions::default(), |_| ControlFlow::Continue(()))
+}
+
+fn assert_refused(input: impl Read, cause: &str) {
+    match stream(input) {
+        Err(ReadError::Refused(message)) => assert!(message.contains(cause), "{message}"),
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn an_endless_record_is_refused() {
+    for start in ["ok\n", "{}\n{\"a\":\"", "{\"Records\":[{},{\"a\":\"", "a,b\n1,2\n3,"] {
+        assert_refused(
+            start.as_bytes().chain(io::repeat(b'x')),
+            "record 2 is longer than the limit of 32 MiB",
+        );
+    }
+}
+
+#[test]
+fn a_record_at_the_limit_is_read() {
+    let line = |length| io::repeat(b'x').take(length as u64).chain(&b"\n"[..]);
+    assert_eq!(stream(line(limits::RECORD_BYTES)).unwrap().records, 1);
+    assert_refused(line(limits::RECORD_BYTES + 1), "longer than the limit");
+}
+
+#[test]
+fn a_compression_bomb_is_refused() {
+    let frame = zstd(&[&[b'x'; 1 << 20][..], b"\n"].concat());
+    assert_refused(&frame.repeat(10_000)[..], "expands more than 1000 times");
+    assert_refused(&gzip(&frame.repeat(10_000))[..], "expands more than 1000 times");
+    assert_refused(&(0..5).fold(b"a\n".to_vec(), |file, _| gzip(&file))[..], "layers");
+}
+
+#[test]
+fn json_nested_too_deeply_stays_text() {
+    let nested = |depth| format!("{}1{}", r#"{"a":"#.repeat(depth), "}".repeat(depth));
+    assert_eq!(one(nested(limits::NESTING)).format, "json");
+    assert_eq!(one(nested(limits::NESTING + 1)).format, "text");
+    assert_eq!(one(nested(200_000)).format, "text");
+}
+
+#[test]
+fn damage_is_told_from_trouble_with_the_input() {
+    let text: String = (0..20_000).map(|n| format!("line {n}\n")).collect();
+    let mut file = gzip(text.as_bytes());
+
+    struct Broken;
+    impl Read for Broken {
+        fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
+            Err(io::ErrorKind::UnexpectedEof.into())
+        }
+    }
+    for whole in [file.clone(), gzip(&file), zstd(text.as_bytes())] {
+        let outcome = stream(whole[..whole.len() / 2].chain(Broken));
+        assert!(
+            matches!(&outcome, Err(ReadError::Io(error)) if error.kind() == io::ErrorKind::UnexpectedEof)
+        );
+    }
+
+    assert_eq!(stream(file.chain(&[0; 100][..])).unwrap().records, 20_000);
+    assert!(matches!(stream(file.chain(&b"more text"[..])), Err(ReadError::Damaged(_))));
+    let checksum = file.len() - 8;
+    file[checksum] ^= 1;
+    for whole in [gzip(&file), file] {
+        assert_eq!(stream(&whole[..]).unwrap_err().to_string(), "damaged: gzip: incorrect data check");
+    }
+}
+
+#[test]
+fn a_block_whose_bytes_changed_does_not_open() {
+    let (info, sidecar) = &Reading::default().run(b"a\nb\n").unwrap().blocks[0];
+    assert!(matches!(BlockReader::default().open(info, b"a\nc\n", sidecar), Err(ReadError::Damaged(_))));
+}
