@@ -69,10 +69,10 @@ pub enum Order {
     Cancel,
 }
 
-/// From a worker to its node. A worker that makes no progress says nothing.
+/// From a worker to its node. A worker with nothing new to tell is silent.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Report {
-    Spent { spent: Stats, outcome: Option<Bytes> },
+    Spent { spent: Stats, progressed: bool, outcome: Option<Bytes> },
     Cancelled,
 }
 

@@ -132,11 +132,12 @@ async fn reports(mut session: Session<'_>, indicators: &[Indicator]) -> Result<S
         let mut sources: Vec<_> =
             sources.map(|source| session.gather.selection.name(*source).to_string()).collect();
         sources.sort_unstable();
+        let time = seen.map(|seen| seen.time).filter(|time| !time.is_empty());
         let report = IndicatorReport {
             indicator: indicator.text.clone(),
             count: seen.map_or(0, |seen| seen.lines),
-            first_seen: seen.map(|seen| seen.time.from),
-            last_seen: seen.map(|seen| Position::above(seen.time).time),
+            first_seen: time.map(|time| time.from),
+            last_seen: time.map(|time| Position::above(time).time),
             sources,
         };
         session.outlet.send(Event::Indicator(report)).await;

@@ -13,7 +13,7 @@ use crate::piece::{Piece, SegmentView, Step, cut};
 use crate::position::Position;
 use crate::protocol::{Lane, Task, Terms, Vitals};
 use crate::scatter::Scatter;
-use crate::schedule::pace::{Demand, Pace, slices_for};
+use crate::schedule::pace::{Demand, Pace};
 use crate::schedule::placement::FAN_OUT;
 use crate::site::Site;
 use crate::{SearchError, Stats};
@@ -221,7 +221,7 @@ impl Gather {
         let workers = self.pace.workers_for(weight, batch.len(), lookups).min(self.free_workers(load));
         if workers > 0 {
             let free_direct = self.scatter.neighbours().direct_workers().saturating_sub(load.direct);
-            let slices = cut(batch, slices_for(workers, FAN_OUT - load.slices, free_direct));
+            let slices = cut(batch, self.pace.slices_for(workers, FAN_OUT - load.slices, free_direct));
             let (each, extra) = (workers / slices.len(), workers % slices.len());
             for (index, pieces) in slices.into_iter().enumerate() {
                 self.launch_slice(pieces, each + usize::from(index < extra), lookups);

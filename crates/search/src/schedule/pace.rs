@@ -104,6 +104,16 @@ impl Pace {
         if self.forced { pieces } else { ((weight as f64 / share).ceil() as usize).min(pieces) }
     }
 
+    /// Into how many slices to cut the work of `workers`. Fewer slices than workers means relays, each wide
+    /// enough that the query can reach its full width within the fan-out.
+    pub fn slices_for(&self, workers: usize, free_slices: usize, free_direct: usize) -> usize {
+        if workers <= free_direct.min(free_slices) {
+            workers
+        } else {
+            (workers / self.workers.isqrt()).max(workers.div_ceil(FAN_OUT)).min(free_slices)
+        }
+    }
+
     /// What a slice of reads may send back before it stops.
     pub fn output_allowed(&self, weight: u64) -> usize {
         (2.0 * weight as f64 * self.output_yield(0.0)) as usize
@@ -111,15 +121,6 @@ impl Pace {
 
     fn output_yield(&self, assumed: f64) -> f64 {
         if self.read > 0.0 { self.recent_output / self.recent_read } else { assumed }
-    }
-}
-
-/// Into how many slices to cut the work of `workers`. Fewer slices than workers means relays.
-pub fn slices_for(workers: usize, free_slices: usize, free_direct: usize) -> usize {
-    if workers <= free_direct.min(free_slices) {
-        workers
-    } else {
-        workers.isqrt().max(workers.div_ceil(FAN_OUT)).min(free_slices)
     }
 }
 
@@ -132,8 +133,8 @@ mod tests {
         let pace = Pace::new(5_000, false, false);
         assert_eq!(pace.workers_for(3 << 20, 3, false), 1);
         assert_eq!(pace.workers_for(1_200 << 20, 1_200, false), 100);
-        assert_eq!(slices_for(20, FAN_OUT, 32), 20);
-        assert_eq!(slices_for(5_000, FAN_OUT, 32), 70);
+        assert_eq!(pace.slices_for(20, FAN_OUT, 32), 20);
+        assert_eq!(pace.slices_for(5_000, FAN_OUT, 32), 71);
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! Fetches blocks, with neighbours sharing requests.
 
 use std::ops::Range;
+use std::sync::Once;
 
 use bytes::Bytes;
 use spoor_segment::{Candidate, SegmentError, Sidecar};
@@ -109,7 +110,9 @@ impl Batch {
 
 /// The store's own message names the request, so it would make each gap a reason of its own.
 fn store_unavailable(error: &str) -> Cause {
-    eprintln!("spoor worker: the store is unavailable: {error}");
+    // Once, since an outage fails every request alike.
+    static TOLD: Once = Once::new();
+    TOLD.call_once(|| eprintln!("spoor worker: the store is unavailable: {error}"));
     Cause::Unavailable("the store is unavailable".into())
 }
 

@@ -96,7 +96,9 @@ impl<'a> Lookup<'a> {
         for (&indicator, sighting) in
             sightings.into_iter().flat_map(|all| plans.address_indicators.iter().zip(all))
         {
-            if let Some(time) = sighting.seen {
+            if sighting.lines > 0 {
+                // With no times, the blocks to read hold the first and the last line.
+                let time = sighting.seen.unwrap_or(TimeRange::EMPTY);
                 self.outcome.see(indicator, sighting.lines, time, sighting.sources);
             }
             for block in sighting.unread {

@@ -6,6 +6,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::launch::{Launcher, Link};
@@ -13,10 +14,12 @@ use crate::Config;
 use crate::metrics::Counters;
 use crate::protocol::{Lane, Order, Reply, Report, Task, Vitals};
 use crate::schedule::cpu_share::CpuShare;
-use crate::schedule::fair::{FairQueue, Limits};
+use crate::schedule::fair::{FairQueue, Limits, Slot};
 
 /// A worker that takes longer than this to drop its slice is paused or stuck, and is killed.
 const CANCEL_WITHIN: Duration = Duration::from_millis(500);
+/// A worker that is silent for this long gives up its slot, which the hedge of its slice may be waiting for.
+const SET_ASIDE_AFTER: Duration = Duration::from_secs(1);
 const WAITING_SLICES_PER_PRINCIPAL: usize = 10_000;
 
 pub struct Pool {
@@ -24,6 +27,8 @@ pub struct Pool {
     hunts: Workers,
     background: Workers,
     idle_for: Duration,
+    /// Longer than any parent waits for a silent worker, unless its hedge is stuck in the queue.
+    longest_silence: Duration,
     cpu_share: CpuShare,
     /// Makes this node's worker IDs differ from other nodes'.
     first_id: u64,
@@ -32,6 +37,8 @@ pub struct Pool {
 
 struct Workers {
     slots: FairQueue,
+    /// Room for as many silent workers again.
+    aside: Semaphore,
     /// The most recently used is last and is taken first, so that a surplus ages out.
     idle: Mutex<Vec<(Instant, Worker)>>,
 }
@@ -57,13 +64,14 @@ impl Pool {
                 slots_per_principal: slots,
                 waiting_per_principal: WAITING_SLICES_PER_PRINCIPAL,
             };
-            Workers { slots: FairQueue::new(limits), idle: Mutex::default() }
+            Workers { slots: FairQueue::new(limits), aside: Semaphore::new(slots), idle: Mutex::default() }
         };
         let pool = Arc::new(Self {
             launcher,
             hunts: workers(config.hunt_workers_per_core),
             background: workers(config.background_workers_per_core),
             idle_for: config.worker_idle_for,
+            longest_silence: config.patience * 2,
             cpu_share: CpuShare::new(cores, config.indexing_has_work.clone()),
             first_id,
             counters,
@@ -75,7 +83,7 @@ impl Pool {
     pub async fn run(self: Arc<Self>, task: Task, vitals: Vitals) -> Reply {
         let lane = task.terms.lane;
         vitals.set_queued(true);
-        let Ok(_slot) = self.lane(lane).slots.enter(&task.terms.principal).await else {
+        let Ok(slot) = self.lane(lane).slots.enter(&task.terms.principal).await else {
             return Reply::Refused("too many slices are waiting".into());
         };
         self.cpu_share.wait_for_turn().await;
@@ -92,7 +100,7 @@ impl Pool {
         let mut reply = Reply::Crashed;
         if worker.link.send(&Order::Run(task)).await.is_ok() {
             let mut busy = Busy { pool: self.clone(), lane, worker: Some(worker) };
-            reply = busy.finish(&vitals).await;
+            reply = busy.finish(slot, &vitals).await;
         }
         if matches!(reply, Reply::Crashed) {
             self.counters.worker_crashes.fetch_add(1, Relaxed);
@@ -154,13 +162,24 @@ struct Busy {
 }
 
 impl Busy {
-    async fn finish(&mut self, vitals: &Vitals) -> Reply {
-        let mut charged_seconds = 0.0;
+    async fn finish(&mut self, slot: Slot, vitals: &Vitals) -> Reply {
+        let (mut slot, mut aside) = (Some(slot), None);
+        let (mut charged_seconds, mut silence) = (0.0, Duration::ZERO);
         while let Some(worker) = &mut self.worker {
-            let Ok(Report::Spent { spent, outcome }) = worker.link.receive().await else { break };
+            let Ok(report) = timeout(SET_ASIDE_AFTER, worker.link.receive()).await else {
+                aside = aside.or_else(|| self.pool.lane(self.lane).aside.try_acquire().ok());
+                slot.take_if(|_| aside.is_some());
+                silence += SET_ASIDE_AFTER;
+                if silence >= self.pool.longest_silence {
+                    return Reply::Refused("its worker stopped answering".into());
+                }
+                continue;
+            };
+            let Ok(Report::Spent { spent, progressed, outcome }) = report else { break };
+            silence = Duration::ZERO;
             self.pool.cpu_share.charge(spent.worker_cpu_seconds - charged_seconds);
             charged_seconds = spent.worker_cpu_seconds;
-            vitals.report(spent, true);
+            vitals.report(spent, progressed);
             if let Some(outcome) = outcome
                 && let Some(worker) = self.worker.take()
             {

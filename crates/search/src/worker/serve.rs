@@ -67,7 +67,9 @@ impl Worker {
     }
 
     async fn run(&mut self, task: Task) -> io::Result<Report> {
-        let finished = |outcome: Outcome, spent| Ok(Report::Spent { spent, outcome: Some(outcome.encode()) });
+        let finished = |outcome: Outcome, spent| {
+            Ok(Report::Spent { spent, progressed: true, outcome: Some(outcome.encode()) })
+        };
         let known = self.compiled.take().filter(|compiled| compiled.encoded == task.terms.job);
         let compiled = match known.map_or_else(|| Compiled::new(task.terms.job.clone()), Ok) {
             Ok(compiled) => self.compiled.insert(compiled),
@@ -98,16 +100,17 @@ impl Worker {
         // Twice the node's rate, so that none of its pulses misses a report.
         let mut checks = interval_at(Instant::now() + PULSE / 2, PULSE / 2);
         checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut reported = None;
+        let (mut reported_progress, mut reported_requests) = ((0, 0, 0), 0);
         loop {
             tokio::select! {
                 biased;
                 order = self.link.receive::<Order>() => return order.map(|_| Report::Cancelled),
                 _ = checks.tick() => {
                     let spent = spent();
-                    let progress = Some((steps.load(Relaxed), spent.index_bytes, spent.raw_bytes));
-                    if std::mem::replace(&mut reported, progress) != progress {
-                        self.link.send(&Report::Spent { spent, outcome: None }).await?;
+                    let progress = (steps.load(Relaxed), spent.index_bytes, spent.raw_bytes);
+                    let progressed = std::mem::replace(&mut reported_progress, progress) != progress;
+                    if std::mem::replace(&mut reported_requests, spent.store_requests) != spent.store_requests || progressed {
+                        self.link.send(&Report::Spent { spent, progressed, outcome: None }).await?;
                     }
                 }
                 outcome = &mut work => return finished(outcome, spent()),

@@ -1,0 +1,273 @@
+//! A healthy cluster's answers equal a plain scan, and cost what they should.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::{FutureExt, StreamExt};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use serde_json::json;
+use spoor_catalog::Command;
+use spoor_search::*;
+use tokio::time::sleep;
+
+use crate::logs::{BUSY, Entry, at, file, in_time_order, scan};
+use crate::rig::{Answer, Rig, request};
+
+/// Segments that overlap in time, one of them with more blocks than a probe lists.
+pub async fn mixed(config: Config) -> Rig {
+    let mut rig = Rig::with(3, config).await;
+    let small = (0..6).map(|n| vec![file(2 * n, 90, 0..1000), in_time_order(file(2 * n + 1, 90, 500..1500))]);
+    rig.publish(small.chain([vec![in_time_order(file(20, 4000, 0..2000))]]).collect()).await;
+    rig
+}
+
+type Case = (&'static str, fn(&Entry) -> bool);
+const CASES: [Case; 6] = [
+    (BUSY, |entry| entry.address == BUSY),
+    ("10.0.1.7", |entry| entry.address == "10.0.1.7"),
+    ("user=user3x AND NOT 10.0.0.0/24", |entry| entry.user == "user3x" && entry.address != BUSY),
+    ("NOT user3x", |entry| entry.user != "user3x"),
+    ("*", |_| true),
+    ("10.9.9.9", |_| false),
+];
+
+#[tokio::test(start_paused = true)]
+async fn lines_and_counts_equal_a_scan_for_any_range_sources_limit_and_width() {
+    let rig = mixed(Config::default()).await;
+    let mut random = StdRng::seed_from_u64(7);
+    for (query, matches) in CASES.into_iter().cycle().take(60) {
+        let from = random.random_range(-500..1500);
+        let seconds = from..from + random.random_range(0..2500);
+        let source = random.random_bool(0.3).then_some("auth");
+        let asked = SearchRequest {
+            from: Some(at(seconds.start)),
+            to: Some(at(seconds.end)),
+            sources: source.map(|name| vec![name.into()]),
+            tuning: Tuning {
+                workers: random.random_bool(0.3).then(|| random.random_range(1..200)),
+                hedging: true,
+            },
+            ..request(query)
+        };
+        let in_scope =
+            |entry: &Entry| seconds.contains(&entry.second) && source.is_none_or(|name| name == entry.source);
+        let expected = scan(&rig.entries, |entry| matches(entry) && in_scope(entry));
+        rig.search(asked.clone()).await.assert_exact(&expected);
+
+        let counted = rig.search(SearchRequest { query: format!("{query} | count"), ..asked.clone() }).await;
+        assert_eq!(counted.rows, [json!({"count": expected.len()})], "{query}");
+
+        let limit = [1, expected.len().max(1), random.random_range(1..300)][random.random_range(0..3)];
+        let limited = rig.search(SearchRequest { limit: Some(limit as u64), ..asked }).await;
+        if limit >= expected.len() {
+            limited.assert_exact(&expected);
+        } else {
+            assert_eq!(limited.lines, expected[..limit]);
+            limited.assert_honestly_partial(&expected);
+            assert!(limited.summary.uncovered.iter().all(|gap| gap.reason == Uncovered::LIMIT));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn overlapping_blocks_are_sorted_through_files_when_memory_is_short() {
+    let mut rig = Rig::with(1, Config { merge_memory_bytes: 20_000, ..Config::default() }).await;
+    rig.publish(vec![vec![file(1, 6000, 0..100)]]).await;
+    let all = scan(&rig.entries, |_| true);
+    rig.search(request("*")).await.assert_exact(&all);
+    assert_eq!(rig.search(request("* | limit 2500")).await.lines, all[..2500]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn pages_of_one_give_every_equal_line_of_the_first_snapshot() {
+    let mut rig = Rig::new(2).await;
+    let equal = |seed, lines| {
+        file(seed, lines, 5..6).into_iter().map(|entry| Entry {
+            address: BUSY.into(),
+            user: "a".into(),
+            ..entry
+        })
+    };
+    rig.publish(vec![vec![equal(0, 13).collect()], vec![equal(2, 1).collect()]]).await;
+    let (expected, mut lines, mut cursor) = (scan(&rig.entries, |_| true), Vec::new(), None);
+    for page in 0..14 {
+        let asked = SearchRequest { limit: Some(1), cursor, ..request(BUSY) };
+        let answer = Answer::of(rig.nodes[page % 2].searcher.search(asked).await.unwrap()).await;
+        lines.extend(answer.lines);
+        assert_eq!(answer.summary.status == Status::Complete, page == 13);
+        cursor = answer.summary.cursor;
+        rig.publish(vec![vec![file(100 + page as u64, 4, 0..5)]]).await;
+        if page == 0 {
+            let other_query = SearchRequest { cursor: cursor.clone(), ..request("other") };
+            assert!(matches!(rig.nodes[0].searcher.search(other_query).await, Err(SearchError::Invalid(_))));
+        }
+    }
+    assert_eq!((lines, cursor), (expected, None));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_limit_and_an_address_count_read_little_of_many_segments() {
+    let mut rig = Rig::new(4).await;
+    let hour = |n: u64| vec![in_time_order(file(n, 60, n as i64 * 3600..(n as i64 + 1) * 3600))];
+    rig.publish((0..1000).map(hour).collect()).await;
+    let expected = scan(&rig.entries, |entry| entry.address == BUSY);
+
+    let newest = rig.search(SearchRequest { limit: Some(100), ..request(BUSY) }).await;
+    assert_eq!(newest.lines, expected[..100]);
+    let stats = newest.summary.stats;
+    assert!(stats.segments <= 130 && stats.blocks <= 400, "{stats:?}");
+
+    let counted = rig.search(request(&format!("{BUSY} | count"))).await;
+    assert_eq!((counted.rows, counted.summary.stats.blocks), (vec![json!({"count": expected.len()})], 0));
+
+    let absent = rig.search(request("10.9.9.9")).await.summary.stats;
+    assert!(absent.segments == 1000 && absent.store_requests <= 1200, "{absent:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn aggregates_merge_through_relays() {
+    let rig = mixed(Config::default()).await;
+    let mut expected = BTreeMap::<_, u64>::new();
+    rig.entries.iter().for_each(|entry| *expected.entry(entry.user.clone()).or_default() += 1);
+    let tuning = Tuning { workers: Some(150), hedging: true };
+    let answer = rig.search(SearchRequest { tuning, ..request("* | count by user") }).await;
+    let count =
+        |row: &serde_json::Value| (row["user"].as_str().unwrap().to_owned(), row["count"].as_u64().unwrap());
+    assert_eq!(answer.rows.iter().map(count).collect::<BTreeMap<_, _>>(), expected);
+    assert!(matches!(answer.events[0], Event::Scan(Cost { segments: 7, .. })));
+    assert!(answer.summary.stats.slices > 150, "{:?}", answer.summary.stats);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sweep_gives_what_a_hunt_for_each_indicator_would() {
+    let rig = mixed(Config::default()).await;
+    let cases: [Case; 5] = [
+        ("10[.]0[.]0[.]1", CASES[0].1),
+        CASES[1],
+        CASES[5],
+        ("user3x", |entry| entry.user == "user3x"),
+        ("10.0.1.4/31", |entry| ["10.0.1.4", "10.0.1.5"].contains(&&*entry.address)),
+    ];
+    for seconds in [-10..3000, 700..900] {
+        let indicators = cases.iter().map(|case| case.0.to_owned()).chain(["---".into()]).collect();
+        let asked = SweepRequest {
+            indicators,
+            from: Some(at(seconds.start)),
+            to: Some(at(seconds.end)),
+            ..Default::default()
+        };
+        let mut events = Answer::of(rig.nodes[1].searcher.sweep(asked).await.unwrap()).await.events;
+        events.retain(|event| !matches!(event, Event::Progress(_)));
+        assert!(matches!(events.remove(0), Event::Rejected(rejected) if rejected.line == 6));
+        let report = |(indicator, matches): &Case| {
+            let lines = scan(&rig.entries, |entry| matches(entry) && seconds.contains(&entry.second));
+            Event::Indicator(IndicatorReport {
+                indicator: indicator.to_string(),
+                count: lines.len() as u64,
+                first_seen: lines.last().map(|line| line.0),
+                last_seen: lines.first().map(|line| line.0),
+                sources: Vec::from_iter(
+                    lines.iter().map(|line| line.1.clone()).collect::<std::collections::BTreeSet<_>>(),
+                ),
+            })
+        };
+        assert_eq!(events, cases.iter().map(report).collect::<Vec<_>>());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn context_gives_a_files_neighbouring_lines_whatever_their_times() {
+    let mut rig = Rig::new(1).await;
+    rig.publish(vec![vec![file(0, 200, 0..100_000), file(2, 200, 0..100_000)]]).await;
+    let around = |record: u64| {
+        let time = rig.entries.get(record as usize - 1).map(Entry::time);
+        let asked = json!({"source": "auth", "file": "00000.log", "record": record, "time": time});
+        rig.nodes[0].searcher.context(serde_json::from_value(asked).unwrap())
+    };
+    for (record, expected) in [(3, 1..=13), (100, 90..=110), (200, 190..=200)] {
+        let lines = Answer::of(around(record).await.unwrap()).await.lines;
+        assert!(lines.iter().map(|line| (&*line.2, line.3)).eq(expected.map(|record| ("00000.log", record))));
+    }
+    assert!(matches!(around(201).await, Err(SearchError::NotFound(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn retention_removal_and_backtest_filters_apply_per_source() {
+    let rig = mixed(Config::default()).await;
+    let filter = |text| spoor_query::parse(text).unwrap().filter;
+    let filters = [(rig.source("auth"), filter("user3x")), (rig.source("web"), filter("user4x"))];
+    let backtest = rig.search(SearchRequest { filters: Some(filters.into()), ..request("") }).await;
+    backtest.assert_exact(&scan(&rig.entries, |entry| {
+        [("auth", "user3x"), ("web", "user4x")].contains(&(entry.source, &entry.user))
+    }));
+
+    rig.commit(Command::Retain { source: rig.source("auth"), from: at(800) }).await;
+    for web_is_kept in [true, false] {
+        let kept = |entry: &Entry| if entry.source == "auth" { entry.second >= 800 } else { web_is_kept };
+        let expected = scan(&rig.entries, |entry| entry.address == BUSY && kept(entry));
+        rig.search(request(BUSY)).await.assert_exact(&expected);
+        assert_eq!(
+            rig.search(request(&format!("{BUSY} | count"))).await.rows,
+            [json!({"count": expected.len()})]
+        );
+        if web_is_kept {
+            rig.commit(Command::RemoveSource { id: rig.source("web") }).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn lines_carry_their_fields_on_request() {
+    let mut rig = Rig::new(1).await;
+    rig.publish(vec![vec![file(0, 2, 0..1)]]).await;
+    let answer = rig.search(SearchRequest { fields: true, ..request(BUSY) }).await;
+    let line = answer.events.iter().find(|event| matches!(event, Event::Line(_)));
+    let entry = &rig.entries[1];
+    let expected = json!({"type": "line", "source": "auth", "file": "00000.log", "record": 2, "time": entry.time(),
+        "raw": entry.text(), "fields": {"time": entry.time(), "ip": BUSY, "user": entry.user}});
+    assert_eq!(json!(line), expected);
+    assert_eq!(
+        rig.search(request(&format!("{BUSY} | fields user"))).await.rows,
+        [json!({"user": entry.user})]
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_reader_holds_the_query_back_and_is_not_cut() {
+    let mut rig = Rig::new(2).await;
+    rig.publish(
+        (0..40).map(|n| vec![in_time_order(file(n, 1500, n as i64 * 100..n as i64 * 100 + 100))]).collect(),
+    )
+    .await;
+    let searcher = &rig.nodes[1].searcher;
+    let events = searcher.search(request("*")).await.unwrap();
+    sleep(Duration::from_secs(600)).await;
+    assert_eq!((searcher.metrics().queries_running, searcher.metrics().workers_busy), (1, 0));
+    Answer::of(events).await.assert_exact(&scan(&rig.entries, |_| true));
+
+    let mut events = searcher.search(request("*")).await.unwrap();
+    while !matches!(events.next().await, Some(Event::Line(_))) {}
+    drop(events);
+    sleep(Duration::from_millis(10)).await;
+    assert!(rig.nodes.iter().all(|node| node.searcher.metrics().workers_busy == 0));
+    sleep(Duration::from_secs(15)).await;
+    let Metrics { queries, queries_running, workers_idle, .. } = searcher.metrics();
+    assert_eq!((queries.complete, queries.cancelled, queries_running, workers_idle), (1, 1, 0, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn overload_refuses_the_principal_that_causes_it() {
+    let rig = mixed(Config { hunts_at_once: 4, waiting_per_principal: 2, ..Config::default() }).await;
+    let ask = |principal: &str| {
+        let asked = SearchRequest { principal: principal.into(), ..request("10.0.1.7") };
+        rig.nodes[0]
+            .searcher
+            .search(asked)
+            .then(async |events| Ok::<_, SearchError>(Answer::of(events?).await))
+    };
+    let answers = futures::future::join_all(["greedy"; 7].into_iter().chain(["modest"]).map(ask)).await;
+    let refused: Vec<_> =
+        answers.iter().map(|answer| matches!(answer, Err(SearchError::Overloaded))).collect();
+    assert_eq!(refused, [false, false, false, false, false, true, true, false]);
+}

@@ -1,0 +1,208 @@
+//! Whatever fails, an answer is exact or names what it lacks.
+
+use std::time::Duration;
+
+use object_store::ObjectStoreExt;
+use serde_json::json;
+use spoor_catalog::Command;
+use spoor_search::*;
+use spoor_store::testing::Faults;
+use tokio::time::sleep;
+
+use crate::answers::mixed;
+use crate::logs::{BUSY, Entry, Key, file, in_time_order, scan};
+use crate::rig::{Answer, POISON, Rig, index_path, log_path, request};
+
+fn busy(rig: &Rig) -> Vec<Key> {
+    scan(&rig.entries, |entry| entry.address == BUSY)
+}
+
+fn reasons(answer: &Answer) -> Vec<(&str, &str)> {
+    let mut reasons: Vec<_> =
+        answer.summary.uncovered.iter().map(|gap| (&*gap.source, &*gap.reason)).collect();
+    reasons.dedup();
+    reasons
+}
+
+fn set_mishaps(rig: &Rig, killed: f64, paused: f64) {
+    let mut mishaps = rig.mishaps.lock();
+    (mishaps.killed, mishaps.paused) = (killed, paused);
+}
+
+#[tokio::test(start_paused = true)]
+async fn five_thousand_workers_of_which_some_die_and_some_pause() {
+    let mut rig = Rig::with(144, Config { worker_idle_for: Duration::ZERO, ..Config::default() }).await;
+    rig.publish((0..50).map(|n| (0..100).map(|f| file(n * 100 + f, 2, 0..1000)).collect()).collect()).await;
+    sleep(Duration::from_secs(5)).await;
+    let expected = busy(&rig);
+    let hunt = |hedging| {
+        rig.search(SearchRequest { tuning: Tuning { workers: Some(5000), hedging }, ..request(BUSY) })
+    };
+
+    let healthy = hunt(true).await;
+    healthy.assert_exact(&expected);
+    set_mishaps(&rig, 0.005, 0.02);
+    let hedged = hunt(true).await;
+    hedged.assert_exact(&expected);
+    let unhedged = hunt(false).await;
+    unhedged.assert_honestly_partial(&expected);
+
+    let [healthy, hedged, unhedged] = [healthy, hedged, unhedged].map(|answer| answer.summary.stats);
+    println!("healthy {healthy:?}\nhedged {hedged:?}\nunhedged {unhedged:?}");
+    assert!(healthy.workers >= 5000);
+    // Simulated time, so this holds on any machine.
+    assert!(hedged.elapsed_seconds <= 2.0 * healthy.elapsed_seconds);
+    // An attempt that is cut short may not have reported its one request.
+    let requests = hedged.store_requests + hedged.hedges + hedged.retries;
+    assert!(requests as f64 <= 1.1 * healthy.store_requests as f64);
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_piece_counts_once_when_a_third_of_the_workers_fail() {
+    let rig = mixed(Config { worker_idle_for: Duration::ZERO, ..Config::default() }).await;
+    set_mishaps(&rig, 0.1, 0.2);
+    rig.faulty.set_faults(Faults {
+        error_rate: 0.05,
+        stall_rate: 0.02,
+        stall: Duration::from_secs(3),
+        ..Faults::s3()
+    });
+    for workers in [None, Some(20), Some(150)] {
+        let tuning = Tuning { workers, hedging: true };
+        rig.search(SearchRequest { tuning, ..request(BUSY) }).await.assert_exact(&busy(&rig));
+        let counted = rig.search(SearchRequest { tuning, ..request("user=* | count") }).await;
+        assert_eq!(
+            (counted.rows, counted.summary.status),
+            (vec![json!({"count": rig.entries.len()})], Status::Complete)
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_and_silent_nodes_are_replaced_and_then_avoided() {
+    for workers in [20, 150] {
+        let rig = mixed(Config::default()).await;
+        rig.network.leave(&rig.nodes[0].address);
+        rig.network.isolate(&rig.nodes[1].address);
+        let hunt = || {
+            rig.search(SearchRequest {
+                tuning: Tuning { workers: Some(workers), hedging: true },
+                ..request(BUSY)
+            })
+        };
+        let (first, second) = (hunt().await, hunt().await);
+        first.assert_exact(&busy(&rig));
+        second.assert_exact(&busy(&rig));
+        assert!(
+            first.summary.stats.retries > 0 && first.summary.stats.elapsed_seconds < 5.0,
+            "{:?}",
+            first.summary
+        );
+        assert_eq!(second.summary.stats.retries, 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_hears_no_news_still_sees_every_acknowledged_commit() {
+    let mut rig = mixed(Config::default()).await;
+    rig.search(request(BUSY)).await.assert_exact(&busy(&rig));
+    rig.network.isolate(&rig.nodes[2].address);
+    for (round, changed) in [file(30, 50, 0..2000), file(0, 120, 0..2000)].into_iter().enumerate() {
+        rig.publish(vec![vec![changed]]).await;
+        assert!(rig.nodes[2].catalog.latest().seq() < rig.nodes[0].catalog.latest().seq(), "round {round}");
+        rig.search(request(BUSY)).await.assert_exact(&busy(&rig));
+    }
+    rig.publish(vec![vec![file(1, 10, 0..2000)]]).await;
+    assert_eq!(
+        rig.search(request(&format!("{BUSY} | count"))).await.rows,
+        [json!({"count": busy(&rig).len()})]
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn deleted_and_changed_log_files_are_named() {
+    let rig = mixed(Config::default()).await;
+    let path = |key| log_path(rig.entries.iter().find(|entry| entry.file == key).unwrap());
+    rig.bucket.delete(&path("00020.log")).await.unwrap();
+    rig.bucket.put(&path("00003.log"), "other".into()).await.unwrap();
+    let answer = rig.search(request(BUSY)).await;
+    answer.assert_honestly_partial(&busy(&rig));
+    assert_eq!(
+        reasons(&answer),
+        [("auth", "log file 00020.log: deleted"), ("web", "log file 00003.log: changed")]
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn damaged_and_lost_segments_are_named_and_reported() {
+    let mut rig = Rig::new(2).await;
+    let metas =
+        rig.publish((0..3).map(|n| vec![file(n, 50, n as i64 * 100..n as i64 * 100 + 50)]).collect()).await;
+    for object in &metas[0].objects {
+        let size = rig.bucket.head(&index_path(*object)).await.unwrap().size;
+        rig.bucket.put(&index_path(*object), vec![7; size as usize].into()).await.unwrap();
+    }
+    for object in &metas[1].objects {
+        rig.bucket.delete(&index_path(*object)).await.unwrap();
+    }
+    for _once_found_and_once_known in 0..2 {
+        let answer = rig.search(request(BUSY)).await;
+        answer.assert_honestly_partial(&busy(&rig));
+        assert_eq!(answer.lines.len(), 25);
+        sleep(Duration::from_secs(2)).await;
+        let snapshot = rig.nodes[0].catalog.latest();
+        assert_eq!(snapshot.segments().filter(|segment| segment.damaged.is_some()).count(), 2);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_query_whose_segment_is_collected_starts_again() {
+    let mut rig = Rig::new(1).await;
+    let old = rig.publish(vec![vec![file(0, 50, 0..100)]]).await.remove(0);
+    rig.faulty.set_faults(Faults { stall_rate: 1.0, stall: Duration::from_secs(5), ..Faults::s3() });
+    let events = rig.nodes[0].searcher.search(request(BUSY)).await.unwrap();
+    rig.publish(vec![vec![file(0, 50, 0..100)]]).await;
+    rig.commit(Command::Merge { inputs: vec![old.id], output: None, dropped: Vec::new() }).await;
+    for object in old.objects {
+        rig.bucket.delete(&index_path(object)).await.unwrap();
+    }
+    Answer::of(events).await.assert_exact(&busy(&rig));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_block_that_crashes_workers_costs_only_itself() {
+    let mut rig = mixed(Config::default()).await;
+    let poisoned = file(40, 2, 600..610).into_iter().map(|entry| Entry { source: POISON, ..entry });
+    rig.publish(vec![vec![poisoned.collect()]]).await;
+    let answer = rig.search(request(BUSY)).await;
+    assert_eq!(answer.lines, scan(&rig.entries, |entry| entry.address == BUSY && entry.source != POISON));
+    assert_eq!(reasons(&answer), [(POISON, "reading it crashed every worker that tried")]);
+    assert!(rig.nodes.iter().map(|node| node.searcher.metrics().worker_crashes).sum::<u64>() <= 6);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_is_down_or_hangs_gives_a_partial_answer_in_bounded_time() {
+    let mut rig = Rig::new(2).await;
+    rig.publish((0..3000).map(|n| vec![in_time_order(file(n, 2, n as i64..n as i64 + 1))]).collect()).await;
+    let hangs = Faults { stall_rate: 1.0, stall: Duration::from_secs(100_000), ..Faults::s3() };
+    for faults in [Faults { cut_off: true, ..Faults::s3() }, hangs] {
+        rig.faulty.set_faults(faults);
+        let answer = rig.search(request(BUSY)).await;
+        answer.assert_honestly_partial(&busy(&rig));
+        assert!(answer.summary.stats.elapsed_seconds < 70.0, "{:?}", answer.summary.stats);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn paused_workers_cannot_hold_the_slots_that_their_hedges_need() {
+    let mut rig = Rig::new(1).await;
+    rig.publish((0..12).map(|n| vec![file(n, 50, 0..100)]).collect()).await;
+    rig.faulty.set_faults(Faults { stall_rate: 1.0, stall: Duration::from_millis(100), ..Faults::s3() });
+    set_mishaps(&rig, 0.0, 1.0);
+    let asked = SearchRequest { tuning: Tuning { workers: Some(12), hedging: true }, ..request("*") };
+    let events = rig.nodes[0].searcher.search(asked).await.unwrap();
+    sleep(Duration::from_millis(100)).await;
+    set_mishaps(&rig, 0.0, 0.0);
+    let answer = tokio::time::timeout(Duration::from_secs(10), Answer::of(events)).await.unwrap();
+    answer.assert_exact(&scan(&rig.entries, |_| true));
+}

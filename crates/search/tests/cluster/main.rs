@@ -1,0 +1,6 @@
+//! Whole clusters in one process, on paused time: real catalog, segments and workers, seeded faults.
+
+mod answers;
+mod faults;
+mod logs;
+mod rig;

@@ -1,0 +1,283 @@
+//! A cluster whose workers are tasks, and which can be told to misbehave.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{BoxFuture, join_all};
+use futures::{FutureExt, StreamExt};
+use object_store::ObjectStoreExt;
+use object_store::memory::InMemory;
+use object_store::prefix::PrefixStore;
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use serde_json::Value;
+use spoor_catalog::{Catalog, Command, FileOutcome, Member, PublishedFile};
+use spoor_model::*;
+use spoor_net::Services;
+use spoor_net::memory::Network;
+use spoor_records::{Parser, ReadOptions, read_file};
+use spoor_search::*;
+use spoor_segment::{Builder, build_segment};
+use spoor_store::testing::{Faults, FaultyStore};
+use spoor_store::{Store, object_path};
+use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::logs::{Entry, Key, SOURCES, at, key};
+
+/// Opening this source's store crashes a worker.
+pub const POISON: &str = "poison";
+const BLOCK_BYTES: usize = 400;
+
+pub struct Rig {
+    pub nodes: Vec<Node>,
+    pub network: Network,
+    /// Holds the index and every source. Workers reach it through `faulty`.
+    pub bucket: Store,
+    pub faulty: FaultyStore,
+    pub mishaps: Arc<Mutex<Mishaps>>,
+    pub entries: Vec<Entry>,
+    environment: Environment,
+}
+
+pub struct Node {
+    pub address: String,
+    pub catalog: Catalog,
+    pub searcher: Searcher,
+}
+
+/// The shares of new workers that die or stop, at a random moment of their first 60 ms.
+pub struct Mishaps {
+    pub killed: f64,
+    pub paused: f64,
+    random: StdRng,
+}
+
+struct Tasks {
+    store: FaultyStore,
+    mishaps: Arc<Mutex<Mishaps>>,
+}
+
+impl Launcher for Tasks {
+    fn launch(&self, _: Lane) -> BoxFuture<'static, std::io::Result<Launched>> {
+        let (ours, theirs) = tokio::io::duplex(1 << 16);
+        let store = self.store.clone();
+        let opener: Opener = Arc::new(move |url| {
+            if url == POISON {
+                std::panic::resume_unwind(Box::new("a poisoned record"));
+            }
+            Ok(Arc::new(PrefixStore::new(store.clone(), url)))
+        });
+        let Mishaps { killed, paused, ref mut random } = *self.mishaps.lock();
+        let (fate, after) = (random.random::<f64>(), Duration::from_millis(random.random_range(0..60)));
+        let worker = tokio::spawn(async move {
+            let mut serving = serve_worker(Box::new(theirs), opener).boxed();
+            if fate >= killed + paused {
+                return serving.await;
+            }
+            if tokio::time::timeout(after, &mut serving).await.is_err() && fate >= killed {
+                std::future::pending::<()>().await;
+            }
+        });
+        let launched = Launched { stream: Box::new(ours), handle: Box::new(AbortOnDropHandle::new(worker)) };
+        futures::future::ready(Ok(launched)).boxed()
+    }
+}
+
+struct Stopped;
+
+impl Clock for Stopped {
+    fn now(&self) -> Timestamp {
+        at(1_000_000)
+    }
+}
+
+#[derive(Debug)]
+pub struct Answer {
+    pub lines: Vec<Key>,
+    pub rows: Vec<Value>,
+    pub events: Vec<Event>,
+    pub summary: Summary,
+}
+
+impl Answer {
+    pub async fn of(events: Events) -> Self {
+        let mut events: Vec<_> = events.collect().await;
+        let Some(Event::Summary(summary)) = events.pop() else { panic!("no summary after {events:?}") };
+        let (mut lines, mut rows) = (Vec::new(), Vec::new());
+        for event in &events {
+            match event {
+                Event::Line(line) => lines.push(key(line)),
+                Event::Row { values } => rows.push(values.clone().into()),
+                _ => {}
+            }
+        }
+        Self { lines, rows, events, summary }
+    }
+
+    #[track_caller]
+    pub fn assert_exact(&self, expected: &[Key]) {
+        assert_eq!((self.summary.status, &self.summary.uncovered[..]), (Status::Complete, &[][..]));
+        assert_eq!((self.lines.len(), self.summary.lines), (expected.len(), expected.len() as u64));
+        assert!(self.lines == expected, "other lines, or another order");
+    }
+
+    /// Nothing is wrong or twice, and whatever is missing lies in a range that the answer names.
+    #[track_caller]
+    pub fn assert_honestly_partial(&self, expected: &[Key]) {
+        assert_eq!(self.summary.status, Status::Partial);
+        let mut given = self.lines.iter().peekable();
+        for line @ (time, source, ..) in expected {
+            let names = |gap: &Uncovered| gap.source == *source && (gap.from..gap.to).contains(time);
+            assert!(
+                given.next_if_eq(&line).is_some() || self.summary.uncovered.iter().any(names),
+                "{line:?}"
+            );
+        }
+        assert_eq!(given.next(), None);
+    }
+}
+
+pub fn request(query: &str) -> SearchRequest {
+    SearchRequest { query: query.into(), ..SearchRequest::default() }
+}
+
+impl Rig {
+    pub async fn new(nodes: usize) -> Self {
+        Self::with(nodes, Config::default()).await
+    }
+
+    pub async fn with(nodes: usize, config: Config) -> Self {
+        let (bucket, network): (Store, _) = (Arc::new(InMemory::new()), Network::default());
+        network.set_delay(Duration::from_millis(1));
+        let faulty = FaultyStore::new(bucket.clone(), 1, Faults::s3());
+        let mishaps =
+            Arc::new(Mutex::new(Mishaps { killed: 0.0, paused: 0.0, random: StdRng::seed_from_u64(2) }));
+        let environment = Environment::seeded(3, Arc::new(Stopped));
+        let start = async |number: usize| {
+            let (address, services) = (format!("node{number:04}"), Services::default());
+            let transport = network.join(&address, services.clone());
+            let (index, me) =
+                (PrefixStore::new(bucket.clone(), "index"), Member { address: address.clone(), cores: 2 });
+            let index = Arc::new(FaultyStore::new(Arc::new(index), number as u64, Faults::s3()));
+            let catalog = Catalog::start(
+                index,
+                transport.clone(),
+                &services,
+                me,
+                environment.clone(),
+                Default::default(),
+            );
+            let catalog = catalog.await.unwrap();
+            let launcher = Arc::new(Tasks { store: faulty.clone(), mishaps: mishaps.clone() });
+            let searcher =
+                Searcher::start(catalog.clone(), transport, &services, "index", launcher, config.clone());
+            Node { address, catalog, searcher }
+        };
+        let mut started = vec![start(0).await];
+        started.extend(join_all((1..nodes).map(start)).await);
+        while started.iter().any(|node| node.catalog.members().len() < nodes) {
+            sleep(Duration::from_millis(100)).await;
+        }
+        let rig = Self { nodes: started, network, bucket, faulty, mishaps, entries: Vec::new(), environment };
+        for name in SOURCES.into_iter().chain([POISON]) {
+            rig.commit(Command::AddSource {
+                added_at: at(0),
+                name: name.into(),
+                url: name.into(),
+                settings: Default::default(),
+            })
+            .await;
+        }
+        rig
+    }
+
+    pub async fn commit(&self, command: Command) {
+        self.nodes[0].catalog.commit(command).await.unwrap();
+    }
+
+    pub fn source(&self, name: &str) -> SourceId {
+        self.nodes[0].catalog.latest().source_named(name).unwrap().source.id
+    }
+
+    pub async fn search(&self, request: SearchRequest) -> Answer {
+        Answer::of(self.nodes.last().unwrap().searcher.search(request).await.unwrap()).await
+    }
+
+    /// Publishes the segments, each a list of files, in one commit. A known key is replaced.
+    pub async fn publish(&mut self, segments: Vec<Vec<Vec<Entry>>>) -> Vec<SegmentMeta> {
+        let (mut files, mut metas) = (Vec::new(), Vec::new());
+        let mut builder = Builder::default();
+        let known: BTreeMap<_, _> =
+            self.entries.iter().map(|entry| (entry.file.clone(), entry.source)).collect();
+        for segment in segments {
+            for entries in segment {
+                let mut published = self.index_file(&mut builder, &entries).await;
+                let FileRef { source, key, .. } = &published.file;
+                if known.contains_key(key) {
+                    let old = self.nodes[0].catalog.ledger().file(*source, key).await.unwrap();
+                    published.replaces = old.map(|old| old.file.id);
+                    self.entries.retain(|entry| entry.file != *key);
+                }
+                self.entries.extend(entries);
+                files.push(published);
+            }
+            let born = self.nodes[0].catalog.latest().seq();
+            let built = build_segment(vec![builder.take()], &self.environment, born).unwrap();
+            for (id, bytes) in built.objects {
+                self.bucket.put(&index_path(id), bytes.into()).await.unwrap();
+            }
+            metas.push(built.meta);
+        }
+        self.commit(Command::Publish { files, segments: metas.clone(), alerts: Vec::new() }).await;
+        metas
+    }
+
+    async fn index_file(&self, builder: &mut Builder, entries: &[Entry]) -> PublishedFile {
+        let text: String = entries.iter().map(|entry| entry.text() + "\n").collect();
+        let put = self.bucket.put(&log_path(&entries[0]), text.clone().into()).await.unwrap();
+        let file = FileRef {
+            id: FileId(self.environment.random()),
+            source: self.source(entries[0].source),
+            key: entries[0].file.clone(),
+            version: FileVersion {
+                etag: put.e_tag.unwrap(),
+                size: text.len() as u64,
+                modified: at(1_000_000),
+            },
+        };
+        let (mut parser, mut whole) = (Parser::default(), TimeRange::EMPTY);
+        let options = ReadOptions { block_bytes: BLOCK_BYTES };
+        let summary =
+            read_file(text.as_bytes(), Arc::new(file.clone()), &ReadSettings::default(), options, |block| {
+                let mut time = TimeRange::EMPTY;
+                for raw in block.records() {
+                    let record = parser.parse(block, raw);
+                    time = time.hull(TimeRange::at(record.time()));
+                    builder.add_record(&record);
+                }
+                builder.end_block(block.info(time), block.sidecar());
+                whole = whole.hull(time);
+                ControlFlow::Continue(())
+            });
+        let summary = summary.unwrap();
+        let outcome = FileOutcome::Indexed {
+            records: summary.records,
+            log_bytes: summary.bytes,
+            time: whole,
+            warning: None,
+        };
+        PublishedFile { file, replaces: None, outcome, alerts: Vec::new() }
+    }
+}
+
+pub fn index_path(object: ObjectId) -> spoor_store::Path {
+    object_path(&format!("index/{}", object.key(ObjectKind::Segment)))
+}
+
+pub fn log_path(entry: &Entry) -> spoor_store::Path {
+    object_path(&format!("{}/{}", entry.source, entry.file))
+}
