@@ -29,7 +29,7 @@ fn pass(log: &[u8], source: &Source, mut visit: impl FnMut(&Record<'_>)) -> (u64
 }
 
 fn megabytes_a_second(log: &[u8], source: &Source, mut visit: impl FnMut(&Record<'_>)) -> f64 {
-    let passes = (0..5).map(|_| pass(log, source, &mut visit));
+    let passes = (0..25).map(|_| pass(log, source, &mut visit));
     passes.map(|(bytes, time)| bytes as f64 / 1e6 / time.as_secs_f64()).fold(0.0, f64::max)
 }
 

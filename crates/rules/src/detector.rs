@@ -7,7 +7,7 @@ use spoor_model::{LogSource, RuleInfo, Source};
 use spoor_records::{FieldPath, Kind, Record};
 
 use crate::engine::Scratch;
-use crate::routing::Names;
+use crate::routing::{Memo, Names};
 use crate::set::Tables;
 use crate::{RuleSet, Tally};
 
@@ -21,7 +21,7 @@ pub struct Detector {
     families: Vec<usize>,
     /// By family, then route.
     seen: Vec<Vec<bool>>,
-    routes: Vec<usize>,
+    memos: Vec<Memo>,
     matched: Vec<usize>,
 }
 
@@ -40,11 +40,12 @@ impl Detector {
         Self {
             rules: rules.clone(),
             seen: tables.families.iter().map(|tables| vec![false; tables.family.routes.len()]).collect(),
+            memos: tables.families.iter().map(|_| Memo::default()).collect(),
             tables,
             scratch: Scratch::default(),
             format: "",
             families: Vec::new(),
-            routes: Vec::new(),
+
             matched: Vec::new(),
         }
     }
@@ -52,7 +53,7 @@ impl Detector {
     /// Allocates nothing unless a match feeds a counting rule.
     pub fn detect(&mut self, record: &Record<'_>, mut found: impl FnMut(Match<'_>)) {
         self.expect_format(record.format());
-        let Self { rules, tables, scratch, families, seen, routes, matched, .. } = self;
+        let Self { rules, tables, scratch, families, seen, memos, matched, .. } = self;
         matched.clear();
         let mut report = |index: usize, names: &Names| {
             if !matched.contains(&index) {
@@ -65,14 +66,13 @@ impl Detector {
         };
         rules.plain_engine(tables).matches(record, scratch, |index| report(index, &tables.plain_names));
         for &family in families.iter().filter(|&&family| tables.families[family].claim.matches(record)) {
-            tables.families[family].router().matches(record, scratch, |route| routes.push(route));
-            for route in routes.drain(..) {
+            tables.families[family].router().route(record, &mut memos[family], |route| {
                 seen[family][route] = true;
                 let names = &tables.families[family].family.routes[route].names;
                 rules
                     .route_engine(tables, family, route)
                     .matches(record, scratch, |index| report(index, names));
-            }
+            });
         }
     }
 

@@ -10,7 +10,7 @@ use spoor_query::{Expr, Matcher};
 use crate::counting::Counting;
 use crate::engine::{self, Engine};
 use crate::link::{Linked, Output, link};
-use crate::routing::{Family, Names, Route, Routing};
+use crate::routing::{Family, Names, Route, Router, Routing};
 use crate::{Refusal, Rule, RuleKind};
 
 /// Cheap to clone and to share between threads. Matching tables are built on first use.
@@ -35,17 +35,14 @@ pub(crate) struct Tables {
 pub(crate) struct FamilyTables {
     pub family: Family,
     pub claim: Matcher,
-    router: OnceLock<Engine>,
+    router: OnceLock<Router>,
     /// One for each route.
     rules: Vec<OnceLock<Engine>>,
 }
 
 impl FamilyTables {
-    /// Reports positions in `family.routes`.
-    pub fn router(&self) -> &Engine {
-        self.router.get_or_init(|| {
-            Engine::new(self.family.routes.iter().map(|route| route.when.clone()).enumerate())
-        })
+    pub fn router(&self) -> &Router {
+        self.router.get_or_init(|| Router::new(&self.family))
     }
 }
 

@@ -1,7 +1,7 @@
 //! Finds any of thousands of literals in one pass, whatever their ASCII case.
 //!
 //! Each literal is filed under a few of its own bytes, a *gram*. The scan hashes the gram at each position
-//! into a bitmap that fits the first-level cache, and compares text only where a bit is set. A literal of
+//! into a bitmap and compares text only where a bit is set. A literal of
 //! seven bytes or more is filed under four grams in a row, so every fourth position is enough.
 
 use foldhash::{HashMap, HashMapExt};
@@ -15,12 +15,20 @@ pub struct Anchors {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Literal {
-    /// In ASCII lower case. Two bytes or more, unless it is a whole value.
+    /// In ASCII lower case. Two bytes or more, unless anchored.
     pub bytes: Box<[u8]>,
     pub anchors: Anchors,
 }
 
 impl Literal {
+    fn place(&self) -> Place {
+        match self.anchors {
+            Anchors { end: true, .. } => Place::End,
+            Anchors { start: true, .. } => Place::Start,
+            _ => Place::Anywhere,
+        }
+    }
+
     fn stands_at(&self, value: &[u8], start: usize) -> bool {
         let end = start + self.bytes.len();
         (!self.anchors.start || start == 0)
@@ -29,31 +37,41 @@ impl Literal {
     }
 }
 
-#[derive(Default)]
 pub struct Scanner {
     literals: Vec<(Literal, u32)>,
+    /// Literals tied to an end of the value need one probe there, not a scan.
+    prefixes: Edges,
+    suffixes: Edges,
     long: Table<4, 4>,
     medium: Table<4, 1>,
     short: Table<2, 1>,
-    /// Literals that are a whole value, by [`outline`]. They need no scan.
-    whole: HashMap<u64, Vec<u32>>,
+}
+
+type Edges = (Table<8, 1>, Table<4, 1>, Table<1, 1>);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Place {
+    Start,
+    End,
+    Anywhere,
 }
 
 impl Scanner {
     /// Each literal comes with the number that `scan` reports for it.
     pub fn new(literals: Vec<(Literal, u32)>) -> Self {
-        let mut whole: HashMap<u64, Vec<u32>> = HashMap::new();
-        let mut by_length: [Vec<(u32, &[u8])>; 3] = Default::default();
-        for (index, (literal, _)) in (0..).zip(&literals) {
-            if literal.anchors.start && literal.anchors.end {
-                whole.entry(outline(&literal.bytes)).or_default().push(index);
-            } else {
-                let class = [7, 4].iter().take_while(|&&least| literal.bytes.len() < least).count();
-                by_length[class].push((index, &literal.bytes));
-            }
+        let edges = |place| {
+            let table = (&literals[..], place);
+            (Table::new(table, usize::MAX), Table::new(table, 7), Table::new(table, 3))
+        };
+        let anywhere = (&literals[..], Place::Anywhere);
+        Self {
+            prefixes: edges(Place::Start),
+            suffixes: edges(Place::End),
+            long: Table::new(anywhere, usize::MAX),
+            medium: Table::new(anywhere, 6),
+            short: Table::new(anywhere, 3),
+            literals,
         }
-        let [long, medium, short] = &by_length;
-        Self { long: Table::new(long), medium: Table::new(medium), short: Table::new(short), whole, literals }
     }
 
     /// May report a literal more than once.
@@ -64,8 +82,10 @@ impl Scanner {
                 found(*number);
             }
         };
-        if !self.whole.is_empty() {
-            self.whole.get(&outline(value)).into_iter().flatten().for_each(|&index| check(index, 0));
+        for (edges, place) in [(&self.prefixes, Place::Start), (&self.suffixes, Place::End)] {
+            edges.0.probe_edge(value, place, &mut check);
+            edges.1.probe_edge(value, place, &mut check);
+            edges.2.probe_edge(value, place, &mut check);
         }
         self.long.scan(value, &mut check);
         self.medium.scan(value, &mut check);
@@ -74,24 +94,22 @@ impl Scanner {
 }
 
 /// Setting bit 5 folds ASCII case. It merges some punctuation too, which the comparison sorts out.
-#[inline]
-fn gram<const WIDTH: usize>(bytes: &[u8]) -> u32 {
-    let mut word = [0; 4];
+#[inline(always)]
+fn gram<const WIDTH: usize>(bytes: &[u8]) -> u64 {
+    let mut word = [0; 8];
     word[..WIDTH].copy_from_slice(&bytes[..WIDTH]);
-    u32::from_le_bytes(word) | 0x2020_2020
+    u64::from_le_bytes(word) | 0x2020_2020_2020_2020
 }
 
-/// The length and three samples of a value.
-fn outline(value: &[u8]) -> u64 {
-    let Some(last) = value.len().checked_sub(4) else {
-        return value.iter().fold(0, |outline, byte| outline << 8 | u64::from(byte | 0x20));
-    };
-    let sample = |at: usize| u64::from(gram::<4>(&value[at..]));
-    (sample(0) << 32 | sample(last)) ^ sample(last / 2) << 16 ^ value.len() as u64
+/// A slot out of a power of two, and a bit of that slot.
+#[inline(always)]
+fn hash(gram: u64, slots: usize) -> (usize, u64) {
+    let mixed = gram.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    ((mixed >> 38) as usize & (slots - 1), 1 << (mixed >> 58))
 }
 
 struct Entry {
-    gram: u32,
+    gram: u64,
     literal: u32,
     /// Of the gram in the literal.
     offset: u32,
@@ -99,70 +117,99 @@ struct Entry {
 
 #[derive(Default)]
 struct Table<const WIDTH: usize, const STRIDE: usize> {
+    /// Sixty-four bits for each slot.
     bitmap: Vec<u64>,
-    /// The entries of bitmap word `i` are `entries[starts[i]..starts[i + 1]]`.
+    /// The entries of slot `i` are `entries[starts[i]..starts[i + 1]]`.
     starts: Vec<u32>,
     entries: Vec<Entry>,
-    shift: u32,
 }
 
 impl<const WIDTH: usize, const STRIDE: usize> Table<WIDTH, STRIDE> {
-    fn new(literals: &[(u32, &[u8])]) -> Self {
+    /// Takes the literals of this place that are long enough for the table and no longer than `longest`.
+    fn new((literals, place): (&[(Literal, u32)], Place), longest: usize) -> Self {
+        let fits = |literal: &Literal| {
+            literal.place() == place && (WIDTH + STRIDE - 1..=longest).contains(&literal.bytes.len())
+        };
+        let literals = (0..).zip(literals).filter(|(_, (literal, _))| fits(literal));
+        let literals: Vec<_> = literals.map(|(index, (literal, _))| (index, &literal.bytes)).collect();
         if literals.is_empty() {
             return Self::default();
         }
         // A gram that many literals share, such as `.exe`, is likely to be common in the logs as well.
-        let mut shared: HashMap<u32, u32> = HashMap::new();
+        let mut shared: HashMap<u64, u32> = HashMap::new();
         for window in literals.iter().flat_map(|(_, bytes)| bytes.windows(WIDTH)) {
             *shared.entry(gram::<WIDTH>(window)).or_default() += 1;
         }
         let mut entries = Vec::with_capacity(literals.len() * STRIDE);
-        for &(literal, bytes) in literals {
+        for &(literal, bytes) in &literals {
             let grams: Vec<_> = bytes.windows(WIDTH).map(gram::<WIDTH>).collect();
-            let costs: Vec<_> = grams.iter().map(|gram| shared[gram]).collect();
-            let runs = costs.windows(STRIDE).enumerate();
-            let first = runs.min_by_key(|(_, run)| run.iter().sum::<u32>()).map_or(0, |(at, _)| at);
+            let cost = |&first: &usize| grams[first..][..STRIDE].iter().map(|gram| shared[gram]).sum::<u32>();
+            let first = match place {
+                Place::Start => 0,
+                Place::End => grams.len() - 1,
+                Place::Anywhere => (0..=grams.len() - STRIDE).min_by_key(cost).unwrap_or(0),
+            };
             entries.extend((first..first + STRIDE).map(|at| Entry {
                 gram: grams[at],
                 literal,
                 offset: at as u32,
             }));
         }
-        let words = entries.len().next_power_of_two().clamp(64, 1 << 20);
-        let shift = u32::BITS - (words * 64).ilog2();
-        let mut table =
-            Self { bitmap: vec![0; words], starts: vec![0; words + 1], entries: Vec::new(), shift };
-        entries.sort_by_key(|entry| table.bit(entry.gram));
-        for entry in &entries {
-            let bit = table.bit(entry.gram);
-            table.bitmap[bit / 64] |= 1 << (bit % 64);
-            table.starts[bit / 64 + 1] += 1;
+        let slots = (entries.len() * 2).next_power_of_two().max(64);
+        let (mut bitmap, mut starts) = (vec![0; slots], vec![0; slots + 1]);
+        entries.sort_by_key(|entry| hash(entry.gram, slots).0);
+        for (slot, bit) in entries.iter().map(|entry| hash(entry.gram, slots)) {
+            bitmap[slot] |= bit;
+            starts[slot + 1] += 1;
         }
-        (0..words).for_each(|word| table.starts[word + 1] += table.starts[word]);
-        Self { entries, ..table }
+        (0..slots).for_each(|slot| starts[slot + 1] += starts[slot]);
+        Self { bitmap, starts, entries }
     }
 
-    #[inline]
-    fn bit(&self, gram: u32) -> usize {
-        (gram.wrapping_mul(0x9e37_79b1) >> self.shift) as usize
+    /// Calls `check` with each literal that has the gram at `at`, and where it would start.
+    #[inline(never)]
+    fn report(&self, gram: u64, at: usize, check: &mut impl FnMut(u32, usize)) {
+        let (slot, _) = hash(gram, self.bitmap.len());
+        let filed = &self.entries[self.starts[slot] as usize..self.starts[slot + 1] as usize];
+        for entry in filed.iter().filter(|entry| entry.gram == gram && entry.offset as usize <= at) {
+            check(entry.literal, at - entry.offset as usize);
+        }
     }
 
-    /// Calls `check` with a literal and where it would start.
-    #[inline]
+    #[inline(always)]
+    fn probe(&self, bitmap: &[u64], window: &[u8], at: usize, check: &mut impl FnMut(u32, usize)) {
+        let gram = gram::<WIDTH>(window);
+        let (slot, bit) = hash(gram, bitmap.len());
+        if bitmap[slot] & bit != 0 {
+            std::hint::cold_path();
+            self.report(gram, at, check);
+        }
+    }
+
+    #[inline(always)]
+    fn probe_edge(&self, value: &[u8], place: Place, check: &mut impl FnMut(u32, usize)) {
+        if !self.bitmap.is_empty() && value.len() >= WIDTH {
+            let at = if place == Place::Start { 0 } else { value.len() - WIDTH };
+            self.probe(&self.bitmap, &value[at..], at, check);
+        }
+    }
+
+    #[inline(always)]
     fn scan(&self, value: &[u8], check: &mut impl FnMut(u32, usize)) {
-        if self.entries.is_empty() {
+        const UNROLLED: usize = 8;
+        let bitmap = &self.bitmap[..];
+        if bitmap.is_empty() {
             return;
         }
         let mut at = 0;
-        while let Some(window) = value.get(at..at + WIDTH) {
-            let gram = gram::<WIDTH>(window);
-            let bit = self.bit(gram);
-            if self.bitmap[bit / 64] & 1 << (bit % 64) != 0 {
-                let filed = &self.entries[self.starts[bit / 64] as usize..self.starts[bit / 64 + 1] as usize];
-                for entry in filed.iter().filter(|entry| entry.gram == gram && entry.offset as usize <= at) {
-                    check(entry.literal, at - entry.offset as usize);
-                }
+        while let Some(stretch) = value.get(at..at + (UNROLLED - 1) * STRIDE + WIDTH) {
+            for step in (0..UNROLLED).map(|step| step * STRIDE) {
+                self.probe(bitmap, &stretch[step..], at + step, check);
             }
+            at += UNROLLED * STRIDE;
+        }
+        while let Some(window) = value.get(at..at + WIDTH) {
+            self.probe(bitmap, window, at, check);
             at += STRIDE;
         }
     }

@@ -1,6 +1,6 @@
 //! What a record must contain for an expression to hold. Always necessary, never taken as sufficient.
 
-use spoor_query::text::Number;
+use spoor_query::text::{Network, Number};
 use spoor_query::{Comparison, Edge, Expr, Leaf, Part, Pattern, Required, Test};
 use spoor_records::FieldPath;
 
@@ -13,8 +13,13 @@ const UNANCHORED: Anchors = Anchors { start: false, end: false };
 pub enum Clue {
     Literal(Literal),
     Number(Number),
+    /// An address of this network.
+    Address(Network),
     Present,
 }
+
+/// How many times the expressions ask for each clue.
+pub type Demand<'a> = foldhash::HashMap<(Option<&'a FieldPath>, &'a Clue), u32>;
 
 pub enum Need<'a> {
     /// In a field, or anywhere in the record's text.
@@ -33,6 +38,25 @@ impl<'a> Need<'a> {
 
     pub fn is_nothing(&self) -> bool {
         matches!(self, Self::All(needs) if needs.is_empty())
+    }
+
+    pub fn count_clues<'n>(&'n self, demand: &mut Demand<'n>) {
+        match self {
+            Self::Clue(field, clue) => *demand.entry((*field, clue)).or_default() += 1,
+            Self::All(needs) | Self::Any(needs) => needs.iter().for_each(|need| need.count_clues(demand)),
+        }
+    }
+
+    /// A guess. What is short, or what many rules ask for (`GET`, `\powershell.exe`), is common in logs too.
+    pub fn is_rarely_met(&self, demand: &Demand<'_>) -> bool {
+        match self {
+            Self::Clue(field, clue @ Clue::Literal(literal)) => {
+                literal.bytes.len() >= 6 && demand[&(*field, clue)] <= 4
+            }
+            Self::Clue(..) => false,
+            Self::All(needs) => needs.iter().any(|need| need.is_rarely_met(demand)),
+            Self::Any(needs) => needs.iter().all(|need| need.is_rarely_met(demand)),
+        }
     }
 
     fn for_outcome(expr: &'a Expr, outcome: bool) -> Self {
@@ -78,7 +102,7 @@ impl<'a> Need<'a> {
             Required::All(terms) => Self::all(each(terms)),
             Required::Any(terms) => Self::any(each(terms)),
             Required::Literal(literal) => Self::of_pattern(field, &Pattern::substring(&literal.text)),
-            Required::Network(_) => Self::NOTHING,
+            Required::Network(network) => Self::Clue(field, Clue::Address(network)),
         }
     }
 
@@ -121,10 +145,7 @@ impl<'a> Need<'a> {
 
     /// Very short literals turn up everywhere, and cost more to report than they save.
     fn literal(field: Option<&'a FieldPath>, bytes: &[u8], anchors: Anchors) -> Self {
-        let least = match anchors {
-            Anchors { start: true, end: true } => 1,
-            _ => 2,
-        };
+        let least = if anchors == UNANCHORED { 2 } else { 1 };
         if bytes.len() < least {
             return Self::NOTHING;
         }

@@ -3,17 +3,19 @@
 //! The needs of all expressions form one circuit of counters. A clue that is found raises its parents, and a
 //! counter that reaches its threshold raises its own, so the work follows the clues found, not the rules.
 
+use std::collections::BTreeSet;
+
 use foldhash::HashMap;
 use spoor_query::Expr;
-use spoor_query::text::Number;
+use spoor_query::text::{Network, Number, find_addresses, parse_address};
 use spoor_records::{FieldPath, Kind, Record};
 
 use super::grams::{Literal, Scanner};
-use super::needs::{Clue, Need};
+use super::needs::{Clue, Demand, Need};
 
 pub struct Prefilter {
-    fields: Vec<(FieldPath, FieldClues)>,
-    text: Option<Scanner>,
+    fields: Vec<(FieldPath, Clues)>,
+    text: Option<Clues>,
     /// The first `expressions` of them stand for whole expressions.
     counters: Vec<Counter>,
     parents: Vec<u32>,
@@ -27,9 +29,12 @@ struct Counter {
     parents: std::ops::Range<u32>,
 }
 
-struct FieldClues {
+struct Clues {
     literals: Scanner,
     numbers: HashMap<Number, u32>,
+    networks: HashMap<Network, u32>,
+    /// Each length that the networks have.
+    prefixes: Vec<u8>,
     present: Option<u32>,
 }
 
@@ -47,18 +52,20 @@ impl Prefilter {
         let count = expressions.len();
         let mut wiring = Wiring { counters: vec![(1, Vec::new()); count], ..Wiring::default() };
         let mut always = Vec::new();
-        for (index, expr) in (0..).zip(expressions) {
-            match Need::of(expr) {
+        let needs: Vec<_> = expressions.map(Need::of).collect();
+        needs.iter().for_each(|need| need.count_clues(&mut wiring.demand));
+        for (index, need) in (0..).zip(&needs) {
+            match need {
                 need if need.is_nothing() => always.push(index),
                 need => wiring.connect(need, index, true),
             }
         }
         let (mut fields, mut text) = (Vec::new(), None);
         for (field, clues) in wiring.clues {
-            let clues = FieldClues::new(clues);
+            let clues = Clues::new(clues);
             match field {
                 Some(path) => fields.push((path.clone(), clues)),
-                None => text = Some(clues.literals),
+                None => text = Some(clues),
             }
         }
         let (mut counters, mut parents) = (Vec::new(), Vec::new());
@@ -92,21 +99,32 @@ impl Prefilter {
                 record.pieces_of(path).for_each(|piece| self.scan(clues, piece, scratch));
             }
         }
-        if let Some(scanner) = &self.text {
-            scanner.scan(record.text(), |counter| self.raise(counter, scratch));
+        if let Some(clues) = &self.text {
+            self.scan(clues, record.text(), scratch);
         }
         scratch.touched.drain(..).for_each(|counter| scratch.counts[counter as usize] = 0);
         scratch.candidates.sort_unstable();
         &scratch.candidates
     }
 
-    fn scan(&self, clues: &FieldClues, value: &[u8], scratch: &mut Scratch) {
+    fn scan(&self, clues: &Clues, value: &[u8], scratch: &mut Scratch) {
         clues.literals.scan(value, |counter| self.raise(counter, scratch));
         if !clues.numbers.is_empty()
             && let Some(&counter) =
                 Number::parse(value.trim_ascii()).and_then(|number| clues.numbers.get(&number))
         {
             self.raise(counter, scratch);
+        }
+        if !clues.networks.is_empty() {
+            let mut look_up = |address| {
+                let counters = clues
+                    .prefixes
+                    .iter()
+                    .filter_map(|&prefix| clues.networks.get(&Network::new(address, prefix)));
+                counters.for_each(|&counter| self.raise(counter, scratch));
+            };
+            parse_address(value).into_iter().for_each(&mut look_up);
+            find_addresses(value, |found| look_up(found.address));
         }
     }
 
@@ -128,50 +146,63 @@ impl Prefilter {
     }
 }
 
-impl FieldClues {
-    fn new(clues: HashMap<Clue, u32>) -> Self {
+impl Clues {
+    fn new(clues: HashMap<&Clue, u32>) -> Self {
         let mut literals: Vec<(Literal, u32)> = Vec::new();
-        let (mut numbers, mut present) = (HashMap::default(), None);
+        let (mut numbers, mut networks, mut present) = (HashMap::default(), HashMap::default(), None);
         for (clue, counter) in clues {
             match clue {
-                Clue::Literal(literal) => literals.push((literal, counter)),
-                Clue::Number(number) => numbers.extend([(number, counter)]),
+                Clue::Literal(literal) => literals.push((literal.clone(), counter)),
+                Clue::Number(number) => numbers.extend([(*number, counter)]),
+                Clue::Address(network) => networks.extend([(*network, counter)]),
                 Clue::Present => present = Some(counter),
             }
         }
-        Self { literals: Scanner::new(literals), numbers, present }
+        let prefixes: BTreeSet<_> = networks.keys().map(|network| network.prefix()).collect();
+        Self {
+            literals: Scanner::new(literals),
+            numbers,
+            networks,
+            prefixes: prefixes.into_iter().collect(),
+            present,
+        }
     }
 }
 
 #[derive(Default)]
 struct Wiring<'a> {
+    demand: Demand<'a>,
     /// Each with its threshold and parents.
     counters: Vec<(u32, Vec<u32>)>,
-    clues: HashMap<Option<&'a FieldPath>, HashMap<Clue, u32>>,
+    clues: HashMap<Option<&'a FieldPath>, HashMap<&'a Clue, u32>>,
 }
 
 impl<'a> Wiring<'a> {
     /// Makes the need, once met, raise `parent`. An alternative of an alternative needs no counter.
-    fn connect(&mut self, need: Need<'a>, parent: u32, parent_is_any: bool) {
+    fn connect(&mut self, need: &'a Need<'a>, parent: u32, parent_is_any: bool) {
         let new = self.counters.len() as u32;
         match need {
             Need::Clue(field, clue) => {
-                let counter = *self.clues.entry(field).or_default().entry(clue).or_insert(new);
+                let counter = *self.clues.entry(*field).or_default().entry(clue).or_insert(new);
                 if counter == new {
                     self.counters.push((1, Vec::new()));
                 }
                 self.counters[counter as usize].1.push(parent);
             }
             Need::Any(needs) if parent_is_any => {
-                needs.into_iter().for_each(|need| self.connect(need, parent, true))
+                needs.iter().for_each(|need| self.connect(need, parent, true))
             }
             Need::Any(needs) => {
                 self.counters.push((1, vec![parent]));
-                needs.into_iter().for_each(|need| self.connect(need, new, true));
+                needs.iter().for_each(|need| self.connect(need, new, true));
             }
             Need::All(needs) => {
-                self.counters.push((needs.len() as u32, vec![parent]));
-                needs.into_iter().for_each(|need| self.connect(need, new, false));
+                // Next to a rare clue, a common one would only add work to every record that has it.
+                let (rare, common): (Vec<_>, Vec<_>) =
+                    needs.iter().partition(|need| need.is_rarely_met(&self.demand));
+                let watched = if rare.is_empty() { common } else { rare };
+                self.counters.push((watched.len() as u32, vec![parent]));
+                watched.into_iter().for_each(|need| self.connect(need, new, false));
             }
         }
     }

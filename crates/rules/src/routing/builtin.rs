@@ -30,10 +30,10 @@ const W3C: Renames = &[
     ("cs-uri", &["cs-uri", "cs-uri-stem", "cs-uri-query"]),
     ("cs-uri-query", &["cs-uri-query", "cs-uri-stem"]),
     ("cs-host", &["cs-host", "cs(Host)"]),
-    ("cs-cookie", &["cs(Cookie)"]),
-    ("cs-referer", &["cs(Referer)"]),
-    ("cs-user-agent", &["cs(User-Agent)"]),
-    ("c-useragent", &["cs(User-Agent)"]),
+    ("cs-cookie", &["cs(Cookie)", "cs-cookie"]),
+    ("cs-referer", &["cs(Referer)", "cs-referer"]),
+    ("cs-user-agent", &["cs(User-Agent)", "cs-user-agent"]),
+    ("c-useragent", &["cs(User-Agent)", "c-useragent"]),
 ];
 
 const LOAD_BALANCER: Renames = &[
@@ -128,7 +128,12 @@ pub fn families() -> Vec<Family> {
         family(&["json"], github, &["github", "github//audit"], &[]),
         zeek(),
         family(&["web-access"], &[], &["/webserver"], ACCESS_LOG),
-        family(&["w3c", "cloudfront"], &[&["cs-uri-stem", "cs-uri"]], &["/webserver"], W3C),
+        family(
+            &["w3c", "cloudfront", "json", "csv"],
+            &[&["cs-uri-stem", "cs-uri-query", "cs-uri"]],
+            &["/webserver"],
+            W3C,
+        ),
         family(&["alb", "elb"], &[], &["/webserver"], LOAD_BALANCER),
         family(&["web-error"], &[], &["//apache", "//nginx"], &[]),
         family(&["auditd"], &[], &["linux", "linux//auditd"], &[]),

@@ -4,6 +4,7 @@
 
 mod builtin;
 mod names;
+mod router;
 mod windows;
 
 use std::collections::BTreeMap;
@@ -11,6 +12,7 @@ use std::sync::LazyLock;
 
 pub use names::Names;
 use names::Naming;
+pub use router::{Memo, Router};
 use spoor_model::{LogSource, SourceSettings};
 use spoor_query::{Expr, Pattern, Test};
 use spoor_records::FieldPath;
@@ -28,6 +30,7 @@ pub struct Family {
 pub struct Route {
     /// What a record is, if it is of the family and passes `when`.
     pub kinds: Vec<LogSource>,
+    /// Tests only that fields are present, and their values from the start.
     pub when: Expr,
     pub names: Names,
     /// The user named the kind, so a rule need name only a part of it.

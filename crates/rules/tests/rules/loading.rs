@@ -152,6 +152,32 @@ fn native_rules_keep_to_their_sources() {
 }
 
 #[test]
+fn every_form_of_query_gets_past_the_prefilter() {
+    let queries = [
+        "10.1.2.3",
+        "2001:db8::/32",
+        "ip=10.0.0.0/8",
+        "peer:10.1.2.3",
+        "domain(evil.com)",
+        "mimi*",
+        "/re+gex/",
+        "n>5",
+        "n in (6, 7)",
+        "peer:inner",
+        "x=null",
+        "NOT y=1",
+        "Ünï",
+        "q",
+    ];
+    let rules = (0..).zip(queries).map(|(id, query)| format!("---\nid: r{id}\nquery: '{query}'\n"));
+    let set = rule_set(&rules.collect::<String>());
+    let hit = r#"{"ip":"::ffff:10.9.9.9","peer":{"inner":"10.1.2.3:443"},"n":7,"x":null,"m":"a.EVIL.com mimik\u0061tz reegex [2001:DB8::1] üNÏ q"}"#;
+    assert_eq!(matched_ids(&set, &source("s"), hit).len(), queries.len());
+    let miss = r#"{"ip":"110.1.2.3","peer":"outer","n":5,"x":1,"y":1,"m":"not-evil.com amimi rgex qq"}"#;
+    assert_eq!(matched_ids(&set, &source("s"), miss), [""; 0]);
+}
+
+#[test]
 fn an_alert_id_follows_from_the_rule_and_the_line_and_never_changes() {
     let id = alert_id("r", SourceId(1), "k", 1, b"x");
     assert_eq!(id.to_string(), "817505921c0cf2801e1d819ddc372940");

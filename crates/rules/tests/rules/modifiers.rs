@@ -157,7 +157,8 @@ fn keywords_are_found_in_any_value() {
 
 #[test]
 fn conditions_bind_as_specified() {
-    let cases: [(&str, fn(bool, bool, bool) -> bool); 8] = [
+    type Truth = fn(bool, bool, bool) -> bool;
+    let cases: [(&str, Truth); 8] = [
         ("xa or xb and _c", |a, b, c| a || (b && c)),
         ("(xa or xb) and _c", |a, b, c| (a || b) && c),
         ("not xa and xb", |a, b, _| !a && b),
