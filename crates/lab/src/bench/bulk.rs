@@ -73,7 +73,7 @@ pub async fn sweep(bench: &mut Bench) -> anyhow::Result<()> {
     }
     let indicators: Vec<String> = expected.keys().cloned().collect();
     let (answer, cost) = bench.cost_of(bench.cluster.client(0).sweep(&indicators)).await?;
-    answer.complete_lines()?;
+    ensure!(answer.summary.status == "complete", "the sweep is partial: {:?}", answer.summary.uncovered);
     let counts =
         answer.rows.iter().map(|row| Some((row["indicator"].as_str()?.to_string(), row["count"].as_u64()?)));
     let mut found: BTreeMap<String, u64> =

@@ -47,11 +47,19 @@ pub fn find_all(text: &str) -> Vec<u128> {
         |token: &str| token == ":" || token.len() <= 4 && token.chars().all(|c| c.is_ascii_hexdigit());
     let mut start = 0;
     while start < tokens.len() {
+        // The last octet of an IPv4 address does not start a run.
+        start += usize::from(start.checked_sub(6).and_then(dotted).is_some());
         let end = start + tokens[start..].iter().take_while(|token| in_run(token)).count();
         if end - start >= 2 {
-            let with_dotted_end =
-                dotted(end - 1).and_then(|_| run_as_address(&tokens[start..end + 6].concat()));
-            found.extend(with_dotted_end.or_else(|| run_as_address(&tokens[start..end].concat())));
+            let end = if dotted(end - 1).is_some() { end + 6 } else { end };
+            let is_word = |at: Option<usize>| {
+                at.and_then(|at| tokens.get(at)?.chars().next()).is_some_and(char::is_alphanumeric)
+            };
+            found.extend(run_as_address(
+                &tokens[start..end].concat(),
+                is_word(start.checked_sub(1)),
+                is_word(Some(end)),
+            ));
         }
         start = end + 1;
     }
@@ -71,7 +79,10 @@ fn tokens(mut text: &str) -> Vec<&str> {
 }
 
 /// A lone colon at either end is punctuation, and a last group that spoils the address is a port.
-fn run_as_address(run: &str) -> Option<u128> {
+fn run_as_address(run: &str, word_before: bool, word_after: bool) -> Option<u128> {
+    if word_before && run.starts_with("::") || word_after && run.ends_with("::") {
+        return None;
+    }
     let run = run.strip_prefix(':').filter(|rest| !rest.starts_with(':')).unwrap_or(run);
     let run = run.strip_suffix(':').filter(|rest| !rest.ends_with(':')).unwrap_or(run);
     let without_port = run.rsplit_once(':').filter(|(_, port)| port.parse::<u16>().is_ok());

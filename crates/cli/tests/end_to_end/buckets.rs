@@ -1,0 +1,89 @@
+//! One story, on the stand-in store at its worst and on a real MinIO.
+
+use std::path::Path;
+
+use spoor_lab::generate::{Destination, Share, generate};
+use spoor_lab::store::{self, Faults, Kind, Latency, Server};
+use spoor_loggen::{Source, Spec, busy_address};
+
+use crate::{assert_answers, scan, start_cluster, start_minio, upload};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn hunts_are_exact_on_a_slow_and_failing_store() {
+    let scratch = tempfile::tempdir().unwrap();
+    let server = Server::start(store::Args::local(scratch.path().join("store"))).await.unwrap();
+    // Only the test's own uploads are spared.
+    let faults = Faults {
+        latency: Latency::S3,
+        error_rate: 0.03,
+        truncate_rate: 0.03,
+        lost_reply_rate: 0.05,
+        seed: 1,
+        ..Faults::default()
+    };
+    let admin = server.admin();
+    let set_faults = async |on: bool| {
+        admin.set_faults(&if on { faults.clone() } else { Faults::default() }).await.unwrap()
+    };
+    index_and_hunt(scratch.path(), server.endpoint(), set_faults).await;
+
+    let stats = admin.stats().await.unwrap();
+    for (area, kind) in [("logs", Kind::Get), ("index", Kind::Get), ("index", Kind::Put)] {
+        assert!(stats.sum(area, &[kind]).faults > 0, "no {kind:?} on {area} failed");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs SPOOR_TEST_MINIO"]
+async fn hunts_are_exact_on_minio() {
+    let scratch = tempfile::tempdir().unwrap();
+    let minio = start_minio(scratch.path()).await;
+    index_and_hunt(scratch.path(), minio.endpoint.clone(), async |_| {}).await;
+}
+
+/// Half the files are there first and half land later. At the end every node is killed and replaced.
+async fn index_and_hunt(scratch: &Path, endpoint: String, set_faults: impl AsyncFn(bool)) {
+    let (logs, spec) = (scratch.join("logs"), Spec { variety: 1, ..Spec::sized(20_000_000) });
+    set_faults(true).await;
+    let cluster = start_cluster(scratch, Some(endpoint.clone()), 3, 200_000).await;
+    let (mut queries, mut files) = (Vec::new(), 0);
+    for half in 0..2 {
+        let truth =
+            generate(spec.clone(), Share { index: half, of: 2 }, Destination::Directory(logs.clone())).await;
+        let truth = truth.unwrap();
+        // The second time this uploads the first half again, which must change nothing.
+        set_faults(false).await;
+        upload(&logs, &endpoint).await;
+        set_faults(true).await;
+        if half == 0 {
+            for source in Source::ALL.map(Source::name) {
+                cluster.add_source(source, &format!("s3://logs/{source}")).await.unwrap();
+            }
+            queries.extend(truth.indicators.iter().map(|indicator| indicator.query.clone()));
+            queries.extend([
+                busy_address().to_string(),
+                "10.3.0.0/17".into(),
+                "action=REJECT dstport<100".into(),
+            ]);
+        }
+        cluster.wait_until_indexed().await.unwrap();
+        files += truth.files.len();
+        let status = cluster.client(1).status().await.unwrap();
+        assert_eq!([&status["files_indexed"], &status["files_failed"]], [files, 0], "{status}");
+        assert_answers(&cluster, &queries, &scan(&logs, &queries)).await;
+    }
+
+    drop(cluster);
+    let cluster = start_cluster(scratch, Some(endpoint), 1, 200_000).await;
+    let expected = scan(&logs, &queries);
+    assert_answers(&cluster, &queries, &expected).await;
+    for (query, expected) in queries.iter().zip(&expected).take(3) {
+        let output = cluster.try_run(&["search", query, "--output", "raw"]).await.unwrap();
+        assert_eq!(output.status.code(), Some(expected.is_empty().into()), "{query}");
+        let mut printed: Vec<_> = str::from_utf8(&output.stdout).unwrap().lines().collect();
+        let mut wanted: Vec<_> = expected.iter().map(|hit| hit.raw.as_str()).collect();
+        printed.sort();
+        wanted.sort();
+        assert_eq!(printed, wanted, "{query}");
+    }
+}
