@@ -24,6 +24,10 @@ const BATCH_BYTES: u64 = 16 << 20;
 const FAN_IN: usize = 32;
 const TASK_BYTES: u64 = 512 << 20;
 
+/// As in the product.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 type Result<T> = std::result::Result<T, Box<dyn std::error::Error + Send + Sync>>;
 
 fn files_under(path: &Path) -> Result<Vec<PathBuf>> {

@@ -1,6 +1,7 @@
 //! Turns a filter into the lookups that a block must pass to be worth reading.
 
 use std::cmp::Reverse;
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 use spoor_query::text::{Network, Number};
@@ -8,7 +9,7 @@ use spoor_query::{Comparison, Edge, Expr, Leaf, Required, Test};
 
 use crate::table::{Key, Keys};
 use crate::terms::numbers::comparison_need;
-use crate::terms::require::literal_need;
+use crate::terms::require::{Context, literal_need};
 
 /// Beyond the rarest few, the conditions of a conjunction cost requests and rule out little.
 const CONJUNCTS_MAX: usize = 12;
@@ -57,7 +58,7 @@ pub enum Rarity {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Lookup {
-    Term(u64),
+    Terms(u64, u64),
     Numbers(Key, Key),
     Network(Network),
 }
@@ -74,7 +75,11 @@ pub enum Need {
 
 impl Need {
     pub fn term(term: u64, rarity: Rarity) -> Self {
-        Self::Lookup(Lookup::Term(term), rarity)
+        Self::terms(term..=term, rarity)
+    }
+
+    pub fn terms(terms: RangeInclusive<u64>, rarity: Rarity) -> Self {
+        Self::Lookup(Lookup::Terms(*terms.start(), *terms.end()), rarity)
     }
 
     pub fn numbers(keys: Keys) -> Self {
@@ -181,6 +186,8 @@ fn need_of(filter: &Expr, negated: bool) -> Need {
 
 fn leaf_need(Leaf { field, test }: &Leaf) -> Need {
     let comparison = match test {
+        // A field's value may have been cut from between hyphens, so only free text is sure of its context.
+        Test::Domain(name) if field.is_none() => return literal_need(name, Context::Domain),
         Test::Compare(comparison, number) => Some((*comparison, *number)),
         // Short numbers are not terms, so this is all that prunes `EventID=1102`.
         Test::Pattern(pattern) if pattern.start == Edge::Value && pattern.end == Edge::Value => pattern
@@ -200,7 +207,9 @@ fn text_need(required: &Required) -> Need {
     match required {
         Required::All(each) => Need::all(each.iter().map(text_need)),
         Required::Any(each) => Need::any(each.iter().map(text_need)),
-        Required::Literal(literal) => literal_need(&literal.text, [literal.starts_word, literal.ends_word]),
+        Required::Literal(literal) => {
+            literal_need(&literal.text, Context::Closed([literal.starts_word, literal.ends_word]))
+        }
         Required::Network(network) => Need::network(*network),
     }
 }

@@ -1,21 +1,20 @@
 //! Collects the keys of one block after another.
 
+use std::collections::hash_map::Entry;
+use std::hash::Hash;
 use std::mem;
 
 use foldhash::HashMap;
 use spoor_model::{BlockInfo, Timestamp};
-use spoor_query::text::{Address, find_addresses};
+use spoor_query::text::find_addresses;
 use spoor_records::Record;
 
 use crate::codec::postings::Seen;
 use crate::table::{Key, Table};
-use crate::terms::TERM_BITS;
 use crate::terms::addresses::address_key;
-use crate::terms::chunks::{ChunkVisitor, Chunker};
-use crate::terms::emit::emit_terms;
+use crate::terms::chunks::Chunker;
+use crate::terms::emit::Emitter;
 use crate::terms::numbers::NumberCollector;
-
-const RECENT_TERM_SLOTS: usize = 1 << 15;
 
 /// The lines of one block that hold one address.
 #[derive(Clone, Copy)]
@@ -25,14 +24,16 @@ pub(super) struct Sighting<K> {
     pub seen: Seen,
 }
 
+type Sightings<K> = Box<[Sighting<K>]>;
+
 /// A block's keys may repeat, and are in no order.
 pub(super) struct IndexedBlock {
     pub info: BlockInfo,
     pub sidecar: Box<[u8]>,
     pub terms: Box<[u64]>,
     pub numbers: Box<[u64]>,
-    pub ipv4: Box<[Sighting<u32>]>,
-    pub ipv6: Box<[Sighting<Key>]>,
+    pub ipv4: Sightings<u32>,
+    pub ipv6: Sightings<Key>,
 }
 
 /// Blocks that are in no segment yet.
@@ -77,7 +78,7 @@ impl IndexedBlocks {
 #[derive(Default)]
 pub struct Builder {
     chunker: Chunker,
-    terms: TermCollector,
+    terms: Emitter,
     numbers: NumberCollector,
     addresses: AddressCollector,
     closed: IndexedBlocks,
@@ -98,10 +99,10 @@ impl Builder {
     /// Closes the block that holds the records added since the last call.
     pub fn end_block(&mut self, info: BlockInfo, sidecar: &[u8]) {
         self.chunker.drain(&mut self.terms);
-        let (ipv4, ipv6) = self.addresses.sightings();
+        let (ipv4, ipv6) = self.addresses.take();
         let mut numbers = Vec::new();
         self.numbers.drain_into(&mut numbers);
-        let terms = self.terms.found[..self.terms.count].into();
+        let terms = self.terms.terms().into();
         self.closed.push(IndexedBlock {
             info,
             sidecar: sidecar.into(),
@@ -117,7 +118,7 @@ impl Builder {
         self.chunker.reset();
         self.terms.reset();
         self.numbers.drain_into(&mut Vec::new());
-        self.addresses.reset();
+        self.addresses.take();
     }
 
     /// What `take` would return holds about this much.
@@ -133,57 +134,10 @@ impl Builder {
     }
 }
 
-struct TermCollector {
-    /// Terms with the epoch above them. A collision only lets a repeat through, for the sort to remove.
-    recent: Box<[u64; RECENT_TERM_SLOTS]>,
-    epoch: u64,
-    /// Valid up to `count`, and longer, so that adding takes no branch.
-    found: Vec<u64>,
-    count: usize,
-    folded: Vec<u8>,
-}
-
-impl Default for TermCollector {
-    fn default() -> Self {
-        let recent = vec![0; RECENT_TERM_SLOTS].try_into().expect("the length is right");
-        Self { recent, epoch: 1 << TERM_BITS, found: Vec::new(), count: 0, folded: Vec::new() }
-    }
-}
-
-impl TermCollector {
-    fn reset(&mut self) {
-        self.count = 0;
-        match self.epoch.checked_add(1 << TERM_BITS) {
-            Some(epoch) => self.epoch = epoch,
-            None => *self = Self::default(),
-        }
-    }
-}
-
-impl ChunkVisitor for TermCollector {
-    #[inline(always)]
-    fn chunk(&mut self, chunk: &[u8]) {
-        emit_terms(
-            chunk,
-            &mut self.folded,
-            #[inline(always)]
-            |term| {
-                if self.count == self.found.len() {
-                    self.found.resize(self.count * 2 + 64, 0);
-                }
-                let recent =
-                    mem::replace(&mut self.recent[term as usize % RECENT_TERM_SLOTS], term | self.epoch);
-                self.found[self.count] = term;
-                self.count += usize::from(recent != term | self.epoch);
-            },
-        );
-    }
-}
-
 #[derive(Default)]
 struct AddressCollector {
-    /// Each address's sighting, and the last line that counted towards it.
-    seen: HashMap<Address, (u32, u32, Seen)>,
+    ipv4: SightingSet<u32>,
+    ipv6: SightingSet<Key>,
     line: u32,
 }
 
@@ -191,29 +145,47 @@ impl AddressCollector {
     #[inline]
     fn add(&mut self, text: &[u8], time: Timestamp) {
         self.line += 1;
-        find_addresses(text, |found| {
-            let (lines, last_line, seen) = self.seen.entry(found.address).or_insert((0, 0, Seen::NEVER));
-            *lines += u32::from(mem::replace(last_line, self.line) != self.line);
-            *seen = seen.hull(Seen { first: time, last: time });
+        find_addresses(text, |found| match address_key(found.address) {
+            (Table::Ipv4, key) => self.ipv4.add(key as u32, self.line, time),
+            (_, key) => self.ipv6.add(key, self.line, time),
         });
     }
 
-    fn sightings(&self) -> (Box<[Sighting<u32>]>, Box<[Sighting<Key>]>) {
-        let (mut ipv4, mut ipv6) = (Vec::with_capacity(self.seen.len()), Vec::new());
-        for (&address, &(lines, _, seen)) in &self.seen {
-            match address_key(address) {
-                (Table::Ipv4, key) => ipv4.push(Sighting { key: key as u32, lines, seen }),
-                (_, key) => ipv6.push(Sighting { key, lines, seen }),
+    fn take(&mut self) -> (Sightings<u32>, Sightings<Key>) {
+        self.line = 0;
+        (self.ipv4.take(), self.ipv6.take())
+    }
+}
+
+#[derive(Default)]
+struct SightingSet<K> {
+    /// Each key's index, and the last line that counted towards it.
+    places: HashMap<K, (u32, u32)>,
+    sightings: Vec<Sighting<K>>,
+}
+
+impl<K: Copy + Eq + Hash> SightingSet<K> {
+    #[inline]
+    fn add(&mut self, key: K, line: u32, time: Timestamp) {
+        let seen = Seen { first: time, last: time };
+        match self.places.entry(key) {
+            Entry::Occupied(place) => {
+                let (index, last_line) = place.into_mut();
+                let sighting = &mut self.sightings[*index as usize];
+                sighting.lines += u32::from(mem::replace(last_line, line) != line);
+                sighting.seen = sighting.seen.hull(seen);
+            }
+            Entry::Vacant(place) => {
+                place.insert((self.sightings.len() as u32, line));
+                self.sightings.push(Sighting { key, lines: 1, seen });
             }
         }
-        (ipv4.into(), ipv6.into())
     }
 
-    fn reset(&mut self) {
+    fn take(&mut self) -> Sightings<K> {
         // Clearing takes time in proportion to the capacity, which tiny blocks should not inherit.
-        let used = self.seen.len();
-        self.seen.clear();
-        self.seen.shrink_to(used * 4 + 64);
-        self.line = 0;
+        self.places.clear();
+        self.places.shrink_to(self.sightings.len() * 8 + 64);
+        self.sightings.drain(..).collect()
     }
 }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use spoor_model::{Environment, ObjectId, SegmentMeta, Seq, TimeRange};
 
 use super::builder::{IndexedBlock, IndexedBlocks, Sighting};
-use super::sort::sort_by_top_bits;
+use super::sort::sort_in_pieces;
 use crate::codec::postings::{ListCodec, Postings};
 use crate::output::{Output, Written};
 use crate::table::{Key, PART_BYTES_MAX, Table};
@@ -73,7 +73,7 @@ fn invert_terms(
         })
     };
     let mut postings = Postings::default();
-    sort_by_top_bits(count, TERM_BITS, words, |sorted| {
+    sort_in_pieces(count, words, |sorted| {
         for same in sorted.chunk_by(|a, b| (a ^ b) >> BLOCK_BITS == 0) {
             postings.blocks.clear();
             postings.blocks.extend(same.iter().map(|word| (word % (1 << BLOCK_BITS)) as u32));
@@ -95,7 +95,7 @@ fn invert_ipv4(blocks: &[IndexedBlock], mut push: impl FnMut(Key, &Postings)) {
         .collect();
     let words = || all.iter().zip(0..).map(|((_, sighting), index)| u64::from(sighting.key) << 32 | index);
     let mut postings = Postings::default();
-    sort_by_top_bits(all.len(), 32, words, |sorted| {
+    sort_in_pieces(all.len(), words, |sorted| {
         for same in sorted.chunk_by(|a, b| (a ^ b) >> 32 == 0) {
             postings.clear();
             for &word in same {

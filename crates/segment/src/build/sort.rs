@@ -1,18 +1,17 @@
-//! A stable radix sort that goes through main memory once.
+//! A radix sort that goes through main memory once.
 
 /// Buckets of about this many stay in the cache with their scratch space.
-const BUCKET_ITEMS: usize = 8 << 10;
+const BUCKET_ITEMS: usize = 16 << 10;
 const BUCKET_BITS_MAX: u32 = 11;
-const DIGIT_BITS: u32 = 10;
+const DIGIT_BITS: u32 = 11;
 /// Below this, counting digits costs more than comparing.
 const RADIX_ITEMS_MIN: usize = 384;
 
-/// Sorts the values by their top `key_bits`, and gives `visit` the result in pieces that split no key.
+/// Gives `visit` the sorted values in pieces, each with all that share some top bits (at most 11).
 ///
-/// `values` is called twice. Values with equal keys must come in rising order.
-pub fn sort_by_top_bits<I: Iterator<Item = u64>>(
+/// `values` is called twice. It is quickest if values with the same top 30 bits already come in order.
+pub fn sort_in_pieces<I: Iterator<Item = u64>>(
     count: usize,
-    key_bits: u32,
     values: impl Fn() -> I,
     mut visit: impl FnMut(&[u64]),
 ) {
@@ -28,7 +27,8 @@ pub fn sort_by_top_bits<I: Iterator<Item = u64>>(
     for end in next {
         let bucket = &mut all[start as usize..end as usize];
         scratch.resize(bucket.len(), 0);
-        visit(sort_bucket(bucket, &mut scratch, 64 - key_bits, 64 - bucket_bits));
+        sort_bucket(bucket, &mut scratch, 64 - bucket_bits);
+        visit(bucket);
         start = end;
     }
 }
@@ -46,19 +46,54 @@ fn sizes_to_starts(sizes: &mut [u32]) {
     }
 }
 
-/// Sorts by the bits from `lowest` up to `end`, lowest digit first.
-fn sort_bucket<'a>(mut from: &'a mut [u64], mut to: &'a mut [u64], lowest: u32, end: u32) -> &'a [u64] {
-    if from.len() < RADIX_ITEMS_MIN {
-        from.sort_unstable();
-        return from;
+/// Sorts by the two digits below bit `end`, which leaves very few keys out of order, and then mends those.
+fn sort_bucket(bucket: &mut [u64], scratch: &mut [u64], end: u32) {
+    if bucket.len() < RADIX_ITEMS_MIN {
+        return bucket.sort_unstable();
     }
-    for shift in (lowest..end).step_by(DIGIT_BITS as usize) {
-        let digit = |value: u64| (value >> shift) as usize % (1 << DIGIT_BITS);
-        let mut next = [0; 1 << DIGIT_BITS];
-        from.iter().for_each(|&value| next[digit(value)] += 1);
-        sizes_to_starts(&mut next);
-        from.iter().for_each(|&value| place(to, &mut next[digit(value)], value));
-        (from, to) = (to, from);
+    let prefix = |value: u64| (value >> (end - 2 * DIGIT_BITS)) as usize;
+    let low = |value: u64| prefix(value) % (1 << DIGIT_BITS);
+    let high = |value: u64| (prefix(value) >> DIGIT_BITS) % (1 << DIGIT_BITS);
+    let [mut next_low, mut next_high] = [[0; 1 << DIGIT_BITS]; 2];
+    for &value in &*bucket {
+        next_low[low(value)] += 1;
+        next_high[high(value)] += 1;
     }
-    from
+    sizes_to_starts(&mut next_low);
+    sizes_to_starts(&mut next_high);
+    bucket.iter().for_each(|&value| place(scratch, &mut next_low[low(value)], value));
+    scratch.iter().for_each(|&value| place(bucket, &mut next_high[high(value)], value));
+
+    let mut at = 1;
+    while at < bucket.len() {
+        if bucket[at - 1] > bucket[at] {
+            let same = |value: &&u64| prefix(**value) == prefix(bucket[at]);
+            let run = at - bucket[..at].iter().rev().take_while(same).count()
+                ..at + bucket[at..].iter().take_while(same).count();
+            at = run.end;
+            bucket[run].sort_unstable();
+        }
+        at += 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn sorts_even_and_bunched_values() {
+        let mut random = StdRng::seed_from_u64(1);
+        for (count, mask) in [(0, !0), (300, !0), (90_000, !0), (90_000, 0xf00f_0000_ff00_00ff), (9000, 0xff)]
+        {
+            let mut values: Vec<u64> = (0..count).map(|_| random.random::<u64>() & mask).collect();
+            let mut sorted = Vec::new();
+            sort_in_pieces(count, || values.iter().copied(), |piece| sorted.extend_from_slice(piece));
+            values.sort_unstable();
+            assert_eq!(sorted, values);
+        }
+    }
 }

@@ -64,7 +64,7 @@ impl SegmentReader {
             let mut want =
                 |table: Table, keys, network| by_table[table as usize].push(Wanted { keys, lookup, network });
             match *lookup {
-                Lookup::Term(term) => want(Table::Terms, term.into()..=term.into(), None),
+                Lookup::Terms(first, last) => want(Table::Terms, first.into()..=last.into(), None),
                 Lookup::Numbers(first, last) => want(Table::Numbers, first..=last, None),
                 Lookup::Network(network) => {
                     network_ranges(network)

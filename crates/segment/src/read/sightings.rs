@@ -29,16 +29,18 @@ pub struct Sightings {
     pub unread: Vec<Candidate>,
 }
 
+/// A block's number, and its lines that hold the address.
+type Posting = (u32, u32);
+
 /// One address's postings, narrowed step by step.
 struct Tally {
-    /// Block numbers and their lines.
-    counted: Vec<(u32, u32)>,
+    counted: Vec<Posting>,
     /// Known while no line has been left out.
     seen: Option<TimeRange>,
     /// No line lies outside the scope's time.
     within_time: bool,
     /// Blocks that the time of their zone does not settle.
-    doubtful: Vec<(u32, u32)>,
+    doubtful: Vec<Posting>,
     unread: Vec<Candidate>,
 }
 
@@ -143,8 +145,7 @@ impl SegmentReader {
         time: TimeRange,
         with_times: bool,
     ) -> Result<(), SegmentError> {
-        let numbers =
-            |postings: &[(u32, u32)]| postings.iter().map(|&(number, _)| number).collect::<BlockSet>();
+        let numbers = |postings: &[Posting]| postings.iter().map(|&(number, _)| number).collect::<BlockSet>();
         let all = BlockSet::union_of(tallies.iter().map(|tally| numbers(&tally.counted)));
         let zones = self.zones(&all, &Scope { time, ..Scope::ALL }).await?;
         let zone_times: HashMap<u32, TimeRange> = zones
@@ -169,18 +170,18 @@ impl SegmentReader {
     }
 }
 
-fn lines(postings: &[(u32, u32)]) -> u64 {
+fn lines(postings: &[Posting]) -> u64 {
     postings.iter().map(|&(_, lines)| u64::from(lines)).sum()
 }
 
 /// Drops the postings outside `time`, and parts those that can simply be counted from those that need a
 /// closer look: they straddle a bound or, `with_times`, may hold the first or the last line.
 fn sort_out(
-    postings: &[(u32, u32)],
+    postings: &[Posting],
     time_of: impl Fn(u32) -> Option<TimeRange>,
     time: TimeRange,
     with_times: bool,
-) -> (Vec<(u32, u32)>, Vec<(u32, u32)>) {
+) -> (Vec<Posting>, Vec<Posting>) {
     let overlapping = || {
         let timed = postings.iter().filter_map(|&posting| Some((posting, time_of(posting.0)?)));
         timed.filter(|(_, range)| time.overlaps(*range))

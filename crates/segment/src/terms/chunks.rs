@@ -3,9 +3,13 @@
 //! A chunk is a maximal run of letters, digits, joiners and bytes beyond ASCII. Its terms follow from it
 //! alone, and nine in ten chunks of a log are repeats, so most text costs one comparison of 32 bytes.
 
+use std::mem;
+
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::token::{CLASS, JOINERS};
+use super::emit::{Emitter, select};
+use super::rules::{DIGITS_MIN, JOINERS};
+use super::text::{Classes, Lanes, first_bits};
 
 /// Text is handled in batches that stay in the first-level cache.
 const BATCH_BYTES: usize = 12 << 10;
@@ -16,9 +20,28 @@ const SHORT_SLOT_BITS: u32 = 13;
 const LONG_SLOTS: usize = 1 << 12;
 const LONG_TEXT_BYTES_MAX: usize = 1 << 20;
 
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Default)]
 #[repr(align(32))]
 struct Slot([u64; 4]);
+
+impl Slot {
+    /// For the chunk at the start of `text`, with its place in the cache.
+    #[inline(always)]
+    fn of(text: &[u8], length: usize, epoch: u8) -> (Self, usize) {
+        let (words, keep) = (text[..32].as_chunks::<8>().0, &KEEP[length].0);
+        let word = |at: usize| u64::from_le_bytes(words[at]) & keep[at];
+        let [a, b, c, d] = [word(0), word(1), word(2), word(3)];
+        let hash = (a ^ b.rotate_left(23) ^ c.rotate_left(37) ^ d.rotate_left(11))
+            .wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        (Self([a, b, c, d | u64::from(epoch) << 56]), (hash >> (64 - SHORT_SLOT_BITS)) as usize)
+    }
+
+    #[inline(always)]
+    fn differs(&self, other: &Self) -> bool {
+        let ([a, b, c, d], [w, x, y, z]) = (self.0, other.0);
+        (a ^ w) | (b ^ x) | (c ^ y) | (d ^ z) != 0
+    }
+}
 
 /// For each length, the bits of a slot that a chunk fills.
 static KEEP: [Slot; SHORT_BYTES_MAX + 1] = {
@@ -36,6 +59,8 @@ static KEEP: [Slot; SHORT_BYTES_MAX + 1] = {
 /// but no text, however chosen, can make a new chunk pass for an old one.
 pub struct Chunker {
     text: Vec<u8>,
+    /// The text with ASCII in small letters.
+    folded: Vec<u8>,
     /// Alternately the start and the end of a chunk.
     edges: Vec<u32>,
     fresh: Vec<[u32; 2]>,
@@ -50,8 +75,8 @@ pub struct Chunker {
 impl Default for Chunker {
     fn default() -> Self {
         let short = vec![Slot::default(); 1 << SHORT_SLOT_BITS].try_into().ok().expect("the length is right");
-        let (text, edges, fresh, long_text) = Default::default();
-        Self { text, edges, fresh, short, epoch: 1, long: Box::new([0; LONG_SLOTS]), long_text }
+        let (text, folded, edges, fresh, long_text) = Default::default();
+        Self { text, folded, edges, fresh, short, epoch: 1, long: Box::new([0; LONG_SLOTS]), long_text }
     }
 }
 
@@ -74,27 +99,44 @@ impl Chunker {
         });
     }
 
-    pub fn drain(&mut self, visit: &mut impl ChunkVisitor) {
+    pub fn drain(&mut self, emitter: &mut Emitter) {
         #[cfg(target_arch = "x86_64")]
         if x86::is_supported() {
             // SAFETY: the processor has the features that the function is compiled for.
-            return unsafe { x86::drain(self, visit) };
+            return unsafe { x86::drain(self, emitter) };
         }
-        self.drain_with(in_chunk_portably, visit);
+        self.drain_with(in_chunk_portably, emitter);
     }
 
     #[inline(always)]
-    fn drain_with(&mut self, in_chunk: impl Fn(&[u8; STRIDE]) -> u64, visit: &mut impl ChunkVisitor) {
+    fn drain_with(&mut self, in_chunk: impl Fn(&[u8; STRIDE]) -> u64, emitter: &mut Emitter) {
         let padded = self.text.len().next_multiple_of(STRIDE);
         self.text.resize(padded + STRIDE, 0);
+        self.folded.clear();
+        self.folded.extend(self.text.iter().map(u8::to_ascii_lowercase));
         let edges = self.find_edges(padded, in_chunk);
-        let fresh = self.keep_fresh(edges);
-        for &[start, end] in &self.fresh[..fresh] {
-            let chunk = &self.text[start as usize..end as usize];
-            if chunk.len() <= SHORT_BYTES_MAX || note_long(&mut self.long, &mut self.long_text, chunk) {
-                visit.chunk(chunk);
-            }
+        self.keep_fresh(edges);
+        for &[start, end] in &self.fresh {
+            let chunk = start as usize..end as usize;
+            let is_ascii = if chunk.len() <= SHORT_BYTES_MAX {
+                let (classes, own) = (Classes::at(&self.folded, chunk.start), first_bits(chunk.len()));
+                let long_numbers =
+                    (1..DIGITS_MIN).fold(classes.digit, |runs, shift| runs & classes.digit >> shift);
+                let (slot, place) = Slot::of(&self.folded[chunk.start..], chunk.len(), self.epoch);
+                // Small numbers are cached too, or each would come this far every time.
+                let is_new = mem::replace(&mut self.short[place], slot).differs(&slot);
+                if !is_new | ((classes.letter | long_numbers) & own == 0) {
+                    continue;
+                }
+                classes.beyond_ascii & own == 0
+            } else if note_long(&mut self.long, &mut self.long_text, &self.folded[chunk.clone()]) {
+                self.folded[chunk.clone()].iter().fold(0, |bits, byte| bits | byte) < 0x80
+            } else {
+                continue;
+            };
+            emitter.add_chunk(&self.text, &self.folded, chunk, is_ascii);
         }
+        emitter.flush();
         self.text.clear();
     }
 
@@ -125,36 +167,24 @@ impl Chunker {
         count
     }
 
-    /// Fills `fresh` with the short chunks that are not in the cache and all long ones, and says how far.
+    /// Fills `fresh` with the short chunks that are not in the cache, and all long ones.
+    ///
+    /// It neither branches on the cache nor writes to it, so many loads can be under way at once.
     #[inline(always)]
-    fn keep_fresh(&mut self, edges: usize) -> usize {
-        if self.fresh.len() <= edges / 2 {
-            self.fresh.resize(edges / 2 + 1, [0; 2]);
+    fn keep_fresh(&mut self, edges: usize) {
+        let (text, short, epoch) = (&self.folded[..], &*self.short, self.epoch);
+        self.fresh.clear();
+        for group in self.edges[..edges].as_chunks::<2>().0.chunks(64) {
+            let mut fresh = 0u64;
+            for (at, &[start, end]) in group.iter().enumerate() {
+                let length = (end - start) as usize;
+                let long = length > SHORT_BYTES_MAX;
+                let (slot, place) = Slot::of(&text[start as usize..], if long { 0 } else { length }, epoch);
+                fresh |= u64::from(slot.differs(&short[place]) | long) << at;
+            }
+            self.fresh.extend(select(group, fresh));
         }
-        let mut count = 0;
-        for &[start, end] in self.edges[..edges].as_chunks().0 {
-            let length = (end - start) as usize;
-            let long = length > SHORT_BYTES_MAX;
-            let words = self.text[start as usize..start as usize + 32].as_chunks::<8>().0;
-            let keep = &KEEP[if long { 0 } else { length }].0;
-            let mut slot = Slot(std::array::from_fn(|at| u64::from_le_bytes(words[at]) & keep[at]));
-            let [a, b, c, d] = slot.0;
-            let hash = (a ^ b.rotate_left(23) ^ c.rotate_left(37) ^ d.rotate_left(11))
-                .wrapping_mul(0x9e37_79b9_7f4a_7c15);
-            slot.0[3] |= u64::from(self.epoch) << 56;
-            let cached = &mut self.short[(hash >> (64 - SHORT_SLOT_BITS)) as usize];
-            let differences = (0..4).fold(0, |differences, at| differences | (cached.0[at] ^ slot.0[at]));
-            *cached = slot;
-            self.fresh[count] = [start, end];
-            count += usize::from((differences != 0) | long);
-        }
-        count
     }
-}
-
-/// A trait, not a closure, so that its body is compiled with the caller's vector instructions.
-pub trait ChunkVisitor {
-    fn chunk(&mut self, chunk: &[u8]);
 }
 
 /// True if the chunk is new. In `seen`, a newline stands on both sides of every chunk.
@@ -175,22 +205,22 @@ fn note_long(slots: &mut [u32; LONG_SLOTS], seen: &mut Vec<u8>, chunk: &[u8]) ->
 }
 
 fn in_chunk_portably(stride: &[u8; STRIDE]) -> u64 {
-    static IN_CHUNK: [u8; 256] = {
-        let (mut table, mut at) = (CLASS, 0);
-        while at < JOINERS.len() {
-            table[JOINERS[at] as usize] = 1;
-            at += 1;
-        }
-        table
+    let half = |at| {
+        let lanes = Lanes::at(stride, at);
+        lanes.within(b'0', b'9')
+            | lanes.within(b'a', b'z')
+            | lanes.within(b'A', b'Z')
+            | lanes.within(0x80, 0xff)
+            | lanes.among(JOINERS)
     };
-    stride.iter().rev().fold(0, |mask, &byte| mask << 1 | u64::from(IN_CHUNK[byte as usize] != 0))
+    u64::from(half(0)) | u64::from(half(32)) << 32
 }
 
 #[cfg(target_arch = "x86_64")]
 mod x86 {
     use std::arch::x86_64::*;
 
-    use super::{ChunkVisitor, Chunker, STRIDE};
+    use super::{Chunker, Emitter, STRIDE};
 
     pub fn is_supported() -> bool {
         is_x86_feature_detected!("avx2")
@@ -200,8 +230,8 @@ mod x86 {
     }
 
     #[target_feature(enable = "avx2,bmi1,bmi2,popcnt")]
-    pub fn drain(chunker: &mut Chunker, visit: &mut impl ChunkVisitor) {
-        chunker.drain_with(|stride| in_chunk(stride), visit);
+    pub fn drain(chunker: &mut Chunker, emitter: &mut Emitter) {
+        chunker.drain_with(|stride| in_chunk(stride), emitter);
     }
 
     #[inline]
@@ -218,10 +248,10 @@ mod x86 {
             // SAFETY: 32 bytes follow either offset in an array of 64.
             let bytes = unsafe { _mm256_loadu_si256(stride.as_ptr().add(offset).cast()) };
             let is = |byte| _mm256_cmpeq_epi8(bytes, splat(byte));
-            let ranges = [within(bytes, b'-', b'9'), within(bytes, b'@', b'Z'), within(bytes, b'a', b'z')];
+            let letters = _mm256_or_si256(within(bytes, b'@', b'Z'), within(bytes, b'a', b'z'));
+            let others = _mm256_or_si256(within(bytes, b'-', b'9'), _mm256_or_si256(is(b'_'), is(b'\\')));
             // A byte beyond ASCII is its own mask.
-            let inside =
-                ranges.into_iter().chain([is(b'_'), is(b'\\')]).fold(bytes, |a, b| _mm256_or_si256(a, b));
+            let inside = _mm256_or_si256(bytes, _mm256_or_si256(letters, others));
             u64::from(_mm256_movemask_epi8(inside) as u32) << offset
         };
         half(0) | half(32)

@@ -1,80 +1,163 @@
-//! The terms that a chunk of log text puts in the index. `require` is its mirror.
+//! The terms that log text puts in the index. `require` is its mirror.
 
-use super::token::{
-    Chain, HEAD_BYTES, HEX_HEAD_TOKEN_BYTES, Token, bridge_term, fraction_term, grams, head_term, noise_term,
-    normalise, samples, tokens,
-};
+use std::mem;
+use std::ops::Range;
+
+use super::TERM_BITS;
+use super::rules::{Chain, fraction_term, noise_term};
+use super::text::{Lanes, Token, Tokens, first_bits, normalise};
 
 const NOISE_BYTES_MIN: usize = 8;
+/// While a block has no more than this in tokens that look random, they are indexed as words, and even a
+/// substring of four letters can rule the block out.
+const NOISE_ALLOWANCE_BYTES: usize = 2048;
+const KNOWN_TOKEN_SLOTS: usize = 1 << 12;
+const RECENT_TERM_SLOTS: usize = 1 << 14;
 
-/// `folded` is scratch space.
-#[inline(always)]
-pub fn emit_terms(chunk: &[u8], folded: &mut Vec<u8>, mut emit: impl FnMut(u64)) {
-    folded.clear();
-    let ascii = chunk.is_ascii();
-    if ascii {
-        folded.extend(chunk.iter().map(u8::to_ascii_lowercase));
-    } else {
-        normalise(chunk, folded);
-    }
-    let text = folded.as_slice();
-    let mut chain = Chain::default();
-    for token in tokens(text) {
-        bridge_term(text, &token).into_iter().for_each(&mut emit);
-        if token.is_hex() && token.text.len() <= 4 && !token.is_wordy() {
-            continue;
-        }
-        let hash = token.hash();
-        if token.may_be_fraction() && matches!(text[..token.start], [.., b'0'..=b'9', b'.']) {
-            emit(fraction_term(&token));
-        } else if let Some(term) = token.term(hash) {
-            emit(term);
-        }
-        if token.is_wordy() {
-            chain.push(text, &token, hash, |_, term| emit(term));
-        }
-        if has_head(&token) {
-            emit(head_term(&token));
-        }
-        if token.is_hex() {
-            continue;
-        }
-        if token.text.len() >= NOISE_BYTES_MIN && ascii && looks_random(&chunk[token.start..token.end()]) {
-            emit(noise_term());
-            samples(token.text, &mut emit);
-        } else {
-            grams(token.text, &mut emit);
-        }
+/// Collects one block's terms. Both caches overwrite on a collision, which only lets a repeat through.
+pub struct Emitter {
+    /// Tokens of up to 15 bytes whose own terms are out, with the epoch in the last byte.
+    known_tokens: Box<[u128; KNOWN_TOKEN_SLOTS]>,
+    /// Terms, with the epoch above them.
+    recent_terms: Box<[u64; RECENT_TERM_SLOTS]>,
+    /// Never zero. A new block takes a new one, because clearing the caches would dwarf a tiny block.
+    epoch: u8,
+    noise_bytes: usize,
+    pending: Vec<u64>,
+    terms: Vec<u64>,
+    scratch: Vec<u8>,
+}
+
+impl Default for Emitter {
+    fn default() -> Self {
+        let known_tokens = vec![0; KNOWN_TOKEN_SLOTS].try_into().expect("the length is right");
+        let recent_terms = vec![0; RECENT_TERM_SLOTS].try_into().expect("the length is right");
+        let (pending, terms, scratch) = Default::default();
+        Self { known_tokens, recent_terms, epoch: 1, noise_bytes: 0, pending, terms, scratch }
     }
 }
 
-/// If this holds for the start of a token, it holds for the token.
+impl Emitter {
+    /// In no order, and some more than once.
+    pub fn terms(&self) -> &[u64] {
+        &self.terms
+    }
+
+    pub fn reset(&mut self) {
+        self.terms.clear();
+        self.noise_bytes = 0;
+        match self.epoch.checked_add(1) {
+            Some(epoch) => self.epoch = epoch,
+            None => *self = Self::default(),
+        }
+    }
+
+    /// `folded` is `original` in small letters, and both are padded. Call [`Self::flush`] after some chunks.
+    #[inline(always)]
+    pub fn add_chunk(&mut self, original: &[u8], folded: &[u8], chunk: Range<usize>, is_ascii: bool) {
+        if is_ascii {
+            self.add_tokens(original, Tokens { text: folded, rest: chunk });
+        } else {
+            self.add_beyond_ascii(&original[chunk]);
+        }
+    }
+
+    #[inline(never)]
+    fn add_beyond_ascii(&mut self, chunk: &[u8]) {
+        let mut text = mem::take(&mut self.scratch);
+        text.clear();
+        let rest = normalise(chunk, &mut text);
+        self.add_tokens(&text, Tokens { text: &text, rest });
+        self.scratch = text;
+    }
+
+    #[inline(always)]
+    fn add_tokens(&mut self, original: &[u8], tokens: Tokens<'_>) {
+        let mut chain = Chain::default();
+        for token in tokens {
+            if let Some(term) = token.bridge_term() {
+                self.pending.push(term);
+            }
+            if token.is_short_number() {
+                continue;
+            }
+            let hash = token.hash();
+            if token.is_wordy() {
+                chain.push(&token, hash, |term, _| self.pending.push(term));
+            }
+            if token.may_be_fraction() && matches!(token.around[..token.start], [.., b'0'..=b'9', b'.']) {
+                self.pending.push(fraction_term(&token));
+            } else if token.is_hex || self.note_token(&token, hash) {
+                self.add_own_terms(original, &token, hash);
+            }
+        }
+    }
+
+    /// True if it may be new.
+    #[inline(always)]
+    fn note_token(&mut self, token: &Token<'_>, hash: u64) -> bool {
+        let slot = token.beginning() | u128::from(self.epoch) << 120;
+        token.len() > 15
+            || mem::replace(&mut self.known_tokens[(hash >> 40) as usize % KNOWN_TOKEN_SLOTS], slot) != slot
+    }
+
+    #[inline(always)]
+    fn add_own_terms(&mut self, original: &[u8], token: &Token<'_>, hash: u64) {
+        if let Some(term) = token.term(hash) {
+            self.pending.push(term);
+        }
+        if let Some(term) = token.head_term() {
+            self.pending.push(term);
+        }
+        if token.is_hex {
+            return;
+        }
+        if token.len() >= NOISE_BYTES_MIN && looks_random(original, token) {
+            self.noise_bytes += token.len();
+            if self.noise_bytes > NOISE_ALLOWANCE_BYTES {
+                self.pending.push(noise_term());
+                return token.samples(&mut self.pending);
+            }
+        }
+        token.grams(&mut self.pending);
+    }
+
+    /// Looking terms up in a loop of their own lets the processor wait for many cache misses at once.
+    #[inline(always)]
+    pub fn flush(&mut self) {
+        let epoch = u64::from(self.epoch) << TERM_BITS;
+        for group in self.pending.chunks(64) {
+            let mut fresh = 0u64;
+            for (at, &term) in group.iter().enumerate() {
+                let recent =
+                    mem::replace(&mut self.recent_terms[term as usize % RECENT_TERM_SLOTS], term | epoch);
+                fresh |= u64::from(recent != term | epoch) << at;
+            }
+            self.terms.extend(select(group, fresh));
+        }
+        self.pending.clear();
+    }
+}
+
+/// The items whose bits are set.
 #[inline(always)]
-pub(super) fn has_head(token: &Token<'_>) -> bool {
-    let is_hex = |byte: &u8| byte.is_ascii_hexdigit();
-    token.text.len() >= HEX_HEAD_TOKEN_BYTES
-        || token
-            .text
-            .get(..HEAD_BYTES)
-            .is_some_and(|head| !head[..3].iter().all(is_hex) || !token.is_hex() && !head[0].is_ascii_digit())
+pub fn select<T: Copy>(items: &[T], mut bits: u64) -> impl Iterator<Item = T> {
+    (0..bits.count_ones()).map(move |_| {
+        let at = bits.trailing_zeros();
+        bits &= bits - 1;
+        items[at as usize]
+    })
 }
 
 /// Counts what words seldom do: change between letters and digits, rise in case, and go three letters
 /// without a vowel. A wrong guess costs size or pruning, never a match, since queries allow for both.
 #[inline(always)]
-fn looks_random(token: &[u8]) -> bool {
-    const VOWELS: u32 = 1 << 1 | 1 << 5 | 1 << 9 | 1 << 15 | 1 << 21 | 1 << 25;
-    let (mut digits, mut capitals, mut consonants) = (0u64, 0u64, 0u64);
-    let sample = &token[..token.len().min(64)];
-    for &byte in sample {
-        let letter = u64::from(byte >> 6);
-        digits = digits << 1 | (letter ^ 1);
-        capitals = capitals << 1 | letter & u64::from(!byte >> 5);
-        consonants = consonants << 1 | letter & u64::from(!VOWELS >> (byte & 31));
-    }
-    let has_previous = u64::MAX >> (65 - sample.len());
-    let changes = (digits ^ digits >> 1) | capitals & !(capitals >> 1);
-    let oddities =
-        (changes & has_previous).count_ones() + (consonants & consonants >> 1 & consonants >> 2).count_ones();
-    oddities as usize * 20 >= sample.len() * 7
+fn looks_random(original: &[u8], token: &Token<'_>) -> bool {
+    let (folded, own) = (Lanes::at(token.around, token.start), first_bits(token.len()));
+    let digits = folded.within(b'0', b'9');
+    let capitals = Lanes::at(original, token.start).within(b'A', b'Z');
+    let consonants = folded.within(b'a', b'z') & !folded.among(b"aeiouy");
+    let changes = ((digits ^ digits << 1) | capitals & !(capitals << 1)) & !1;
+    let oddities = (changes | consonants & consonants << 1 & consonants << 2) & own;
+    oddities.count_ones() * 3 >= own.count_ones()
 }

@@ -6,7 +6,8 @@ pub mod chunks;
 pub mod emit;
 pub mod numbers;
 pub mod require;
-mod token;
+mod rules;
+mod text;
 
 use spoor_model::{FileId, SourceId};
 

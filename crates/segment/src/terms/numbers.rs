@@ -4,7 +4,6 @@
 //! key: hash of the field's name: 16 bits   role: 2 bits   rank of the value: 22 bits
 //! ```
 
-use foldhash::HashMap;
 use spoor_query::Comparison;
 use spoor_query::text::Number;
 
@@ -71,10 +70,16 @@ struct FieldValues {
 }
 
 /// One block's numbers.
-#[derive(Default)]
 pub struct NumberCollector {
-    places: HashMap<u16, usize>,
+    /// Indices into `fields`, by hash. One that is out of date points at another field or at none.
+    places: Box<[u16; 1 << 16]>,
     fields: Vec<FieldValues>,
+}
+
+impl Default for NumberCollector {
+    fn default() -> Self {
+        Self { places: vec![0; 1 << 16].try_into().expect("the length is right"), fields: Vec::new() }
+    }
 }
 
 impl NumberCollector {
@@ -82,17 +87,12 @@ impl NumberCollector {
     pub fn add<'a>(&mut self, value: &[u8], name: impl FnOnce() -> &'a [u8]) {
         let Some(rank) = rank_of_text(value) else { return };
         let field = field_hash(name());
-        let place = *self.places.entry(field).or_insert_with(|| {
-            self.fields.push(FieldValues {
-                field,
-                least: rank,
-                greatest: rank,
-                distinct: 1,
-                values: [rank; VALUES_MAX],
-            });
-            self.fields.len() - 1
-        });
-        let seen = &mut self.fields[place];
+        let place = &mut self.places[usize::from(field)];
+        let Some(seen) = self.fields.get_mut(usize::from(*place)).filter(|seen| seen.field == field) else {
+            *place = self.fields.len() as u16;
+            let values = [rank; VALUES_MAX];
+            return self.fields.push(FieldValues { field, least: rank, greatest: rank, distinct: 1, values });
+        };
         (seen.least, seen.greatest) = (seen.least.min(rank), seen.greatest.max(rank));
         if seen.distinct <= VALUES_MAX
             && !seen.values.iter().fold(false, |found, &value| found | (value == rank))
@@ -104,7 +104,6 @@ impl NumberCollector {
 
     /// Appends the block's keys, and starts afresh.
     pub fn drain_into(&mut self, keys: &mut Vec<u64>) {
-        self.places.clear();
         for seen in self.fields.drain(..) {
             match seen.values.get(..seen.distinct) {
                 Some(values) => keys.extend(values.iter().map(|&rank| key(seen.field, Role::Value, rank))),

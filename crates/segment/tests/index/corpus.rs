@@ -236,6 +236,9 @@ impl Texts {
         for _ in 0..lines {
             time += self.0.random_range(-1..4i64) * unit;
             let (time, a, b, number) = (Timestamp(time), self.text(), self.text(), self.number());
+            // It uses up the block's allowance, so that later tokens that look random give samples.
+            let is_noisy = self.0.random_ratio(1, 12);
+            let a = if is_noisy { format!("{} {a}", self.letters("0123QXZ", 2100..2101)) } else { a };
             let line = match format {
                 0 => format!("{time},\"{}\",\"{}\",{number}", a.replace('"', "\"\""), b.replace('"', "\"\"")),
                 1 => format!("{time} {a} port={number} {b}").replace('\n', " "),
@@ -250,7 +253,7 @@ impl Texts {
                 text.extend(b"\xc3evil\xff");
             }
             text.push(b'\n');
-            values.extend([a, b, number]);
+            values.extend([a[if is_noisy { 2090 } else { 0 }..].to_owned(), b, number]);
         }
         let block_bytes = self.pick(&[1, 1, 400, 8000]);
         LogFile::new(&mut self.0, source, text, block_bytes)

@@ -195,7 +195,7 @@ async fn a_merge_keeps_blocks_and_sidecars_and_describes_only_what_is_left() {
         assert_eq!((merged.files, merged.blocks), (kept_files.len() as u64, kept.len() as u32));
         assert_eq!(merged.records, infos().map(|info| u64::from(info.records)).sum::<u64>());
         assert_eq!(merged.time, infos().fold(TimeRange::EMPTY, |time, info| time.hull(info.time)));
-        assert_eq!(merged.sources, [SourceId(0), SourceId(2)]);
+        assert!(merged.sources.iter().eq(&infos().map(|info| info.file.source).collect::<BTreeSet<_>>()));
         assert_eq!(bucket.try_merge(&segments[..1], &hidden, &[], 1 << 30).await, Ok(None));
     }
 }
@@ -212,12 +212,12 @@ async fn known_traps_offer_just_the_right_blocks() {
         r#"{"ip":"s3.amazonaws.com","EventID":1102}"#,
         r#"{"user":"ann","op":"put","EventID":"4688"}"#,
         r#"{"m":"ПРИВЕТ мир","Image":"C:\\Temp\\evil.exe"}"#,
-        r#"{"m":"pay.secure-login.com Invoke-MimiKatzDump","Image":"C:\\Temp\\a.exe evil"}"#,
+        r#"{"m":"pay.secure-login.com Invoke-MimiKatzDump","Image":"C:\\Tmp\\a.exe evil"}"#,
         r#"{"m":"secure-login.net login.com q7Xk2mimikatzZ9x8K3w1Q"}"#,
     ];
     let mut bucket = Bucket::new(1);
     let meta = bucket.index(&[LogFile::new(&mut Texts::new(1).0, 0, lines.join("\n").into(), 1)]).await;
-    let cases: [(&str, &[u64]); 15] = [
+    let cases: [(&str, &[u64]); 16] = [
         (&hash, &[1]),
         (&long, &[1]),
         ("9f86d0819f86d0*", &[1]),
@@ -231,6 +231,7 @@ async fn known_traps_offer_just_the_right_blocks() {
         ("привет", &[8]),
         (r#"*"\Temp\evil"*"#, &[8]),
         ("domain(secure-login.com)", &[9]),
+        ("domain(login.com)", &[10]),
         ("*mimikatz*", &[9, 10]),
         ("/Invoke-Mimi(Katz|Dogz)/", &[9]),
     ];
@@ -242,10 +243,6 @@ async fn known_traps_offer_just_the_right_blocks() {
             .map(|block| block.info.first_record)
             .collect();
         offered.sort_unstable();
-        // With so few candidates, the second round of lookups is not made.
-        assert!(
-            records.iter().all(|record| offered.contains(record)) && offered.len() <= records.len() + 1,
-            "{text}: {offered:?}"
-        );
+        assert_eq!(offered, records, "{text}");
     }
 }
