@@ -23,7 +23,7 @@ const PATIENCE_WITH_STORE_TROUBLE: Duration = Duration::from_secs(1);
 /// If the store is slow for us, it may be as slow for the leader, whose writes take longer than reads.
 const PATIENCE_PER_READ_TIME: u32 = 5;
 /// Candidates stand in waves of 1, 3, 12, 48..., this far apart.
-const WAVE_GAP: Duration = Duration::from_millis(250);
+const WAVE_GAP: Duration = Duration::from_millis(180);
 const POLL_FIRST_WAVES: Duration = Duration::from_millis(150);
 const POLL_LATER_WAVES: Duration = Duration::from_millis(600);
 const FIRST_WAVES: u32 = 3;

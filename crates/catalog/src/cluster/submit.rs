@@ -56,7 +56,8 @@ impl Node {
             }
             request.resent = true;
             self.pause(epoch, pause).await;
-            pause = (pause * 2).min(RETRY_PAUSE_MAX);
+            let same_leader = self.office().epoch == epoch;
+            pause = if same_leader { (pause * 2).min(RETRY_PAUSE_MAX) } else { RETRY_PAUSE_FIRST };
         }
     }
 

@@ -1,0 +1,118 @@
+//! What clients did and were told, and the judgements that follow from it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use spoor_alerts::ListedAlert;
+use spoor_catalog::{FileEntry, Snapshot};
+use spoor_model::{BlockInfo, FileId, Seq};
+
+use crate::logs::{FileName, Version, describe_alert};
+
+pub type Versions = BTreeMap<FileName, Version>;
+
+#[derive(Default)]
+pub struct History {
+    /// The log files as they are now.
+    pub landed: Versions,
+    pub attempts: BTreeMap<FileId, (FileName, Version)>,
+    pub refused: BTreeSet<FileId>,
+    pub acknowledged: BTreeSet<FileId>,
+    /// The newest acknowledged version of each file.
+    pub saved: Versions,
+    /// Marks appended to one register, by whether the append was acknowledged or refused.
+    pub marks: BTreeMap<u64, bool>,
+    pub delivered: BTreeSet<String>,
+    snapshots: BTreeMap<Seq, Arc<Snapshot>>,
+}
+
+impl History {
+    pub fn acknowledge(&mut self, id: FileId) {
+        let (name, version) = self.attempts[&id];
+        self.acknowledged.insert(id);
+        self.saved.entry(name).and_modify(|saved| *saved = version.max(*saved)).or_insert(version);
+    }
+
+    /// There is one order of commits.
+    pub fn check_agreement(&mut self, snapshot: &Arc<Snapshot>) -> Result<()> {
+        let first = self.snapshots.entry(snapshot.seq()).or_insert_with(|| snapshot.clone());
+        ensure!(first == snapshot, "two nodes disagree about commit {}", snapshot.seq());
+        Ok(())
+    }
+
+    /// A search for every line found one whole version of each file, no older than `saved` when it began.
+    pub fn check_answer(
+        &self,
+        saved: &Versions,
+        snapshot: &Snapshot,
+        blocks: &[BlockInfo],
+    ) -> Result<Versions> {
+        let mut records = BTreeMap::<FileId, Vec<u64>>::new();
+        for block in blocks {
+            let numbers = block.first_record..block.first_record + u64::from(block.records);
+            records.entry(block.file.id).or_default().extend(numbers);
+        }
+        let mut found = Versions::new();
+        for (id, mut numbers) in records {
+            let (name, version) = self.attempts[&id];
+            numbers.sort_unstable();
+            ensure!(!self.refused.contains(&id), "{name:?} is visible although its commit was refused");
+            ensure!(numbers.iter().copied().eq(1..=version.lines.into()), "{name:?} gave lines {numbers:?}");
+            ensure!(found.insert(name, version).is_none(), "{name:?} is visible twice");
+        }
+        for (name, version) in saved.iter().filter(|(name, _)| snapshot.source(name.source).is_some()) {
+            let visible = found.get(name);
+            ensure!(
+                visible >= Some(version),
+                "{name:?} was saved as {version:?}, but a search found {visible:?}"
+            );
+        }
+        let counted: u64 = snapshot.sources().map(|state| state.totals.records).sum();
+        let lines: u64 = found.values().map(|version| u64::from(version.lines)).sum();
+        ensure!(counted == lines, "the catalog counts {counted} lines, but a search found {lines}");
+        Ok(found)
+    }
+
+    pub fn check_ledger(&self, entries: &[FileEntry], visible: &Versions) -> Result<()> {
+        let listed = entries.iter().map(|entry| self.attempts[&entry.file.id]).collect::<Versions>();
+        ensure!(listed.len() == entries.len() && listed == *visible, "the ledger and the segments disagree");
+        Ok(())
+    }
+
+    /// Every match of a version known to be published is recorded once, and delivered.
+    pub fn check_alerts(&self, alerts: &[ListedAlert], visible: &Versions) -> Result<()> {
+        let (mut recorded, mut ids) = (BTreeSet::new(), BTreeSet::new());
+        for alert in alerts {
+            let described = describe_alert(&alert.rule, &alert.raw);
+            ensure!(
+                ids.insert(&alert.id) && recorded.insert(described.clone()),
+                "recorded twice: {described}"
+            );
+            ensure!(self.delivered.contains(&alert.id), "never delivered: {described}");
+        }
+        let acknowledged = self.acknowledged.iter().map(|id| self.attempts[id]);
+        for (name, version) in acknowledged.chain(visible.clone()) {
+            if let Some(lost) = name.alerts(version).find(|alert| !recorded.contains(alert)) {
+                bail!("never recorded: {lost}");
+            }
+        }
+        for (_, (name, version)) in self.attempts.iter().filter(|(id, _)| !self.refused.contains(id)) {
+            name.alerts(*version).for_each(|alert| _ = recorded.remove(&alert));
+        }
+        recorded.first().map_or(Ok(()), |stray| bail!("recorded without a published match: {stray}"))
+    }
+
+    pub fn check_marks(&self, register: &[u8]) -> Result<()> {
+        let mut held = BTreeSet::new();
+        for mark in register.as_chunks().0 {
+            held.insert(u64::from_le_bytes(*mark)).then_some(()).context("a change was applied twice")?;
+        }
+        for (mark, &acknowledged) in &self.marks {
+            let fault =
+                if acknowledged { "an acknowledged change was lost" } else { "a refused change took effect" };
+            ensure!(held.contains(mark) == acknowledged, fault);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,81 @@
+//! The log files. A version's name says all that it holds.
+
+use spoor_model::{SourceId, Timestamp};
+
+pub const START: Timestamp = Timestamp::from_seconds(1_780_000_000);
+/// Every line has this word.
+pub const COMMON_WORD: &str = "harbor";
+const PROBES_FOR_AN_ALERT: u32 = 3;
+
+pub const RULES: &str = "
+id: alarm
+title: Alarm
+query: event=alarm
+---
+id: probing
+title: Probing
+window: 5m
+query: event=probe | count by user | where count >= 3
+";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct FileName {
+    pub source: SourceId,
+    pub number: u32,
+}
+
+/// Later versions compare greater. A file that grows keeps its generation; one that is rewritten does not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Version {
+    pub generation: u32,
+    pub lines: u32,
+}
+
+impl FileName {
+    pub fn key(self) -> String {
+        format!("{}/{}.json", self.number % 7, self.number)
+    }
+
+    /// Either just enough for the counting rule or one short, so that a lost count shows as well as a double.
+    fn probes(self) -> u32 {
+        PROBES_FOR_AN_ALERT - self.number % 2
+    }
+
+    fn line(self, generation: u32, record: u32) -> String {
+        let event = match record {
+            _ if record <= self.probes() => "probe",
+            _ if (record + self.number).is_multiple_of(3) => "alarm",
+            _ => "login",
+        };
+        let (time, user) = (START, self.user(generation));
+        format!(
+            r#"{{"time":"{time}","site":"{COMMON_WORD}","event":"{event}","user":"{user}","n":{record}}}"#
+        )
+    }
+
+    fn user(self, generation: u32) -> String {
+        format!("s{}f{}g{generation}", self.source.0, self.number)
+    }
+
+    pub fn content(self, version: Version) -> String {
+        (1..=version.lines).map(|record| self.line(version.generation, record) + "\n").collect()
+    }
+
+    /// Each as [`describe_alert`] gives it.
+    pub fn alerts(self, version: Version) -> impl Iterator<Item = String> {
+        let lines = (1..=version.lines).map(move |record| self.line(version.generation, record));
+        let counted = (self.probes() == PROBES_FOR_AN_ALERT).then(|| self.line(version.generation, 1));
+        let alarms = lines.filter(|line| line.contains("alarm")).map(|line| describe_alert("alarm", &line));
+        alarms.chain(counted.map(|line| describe_alert("probing", &line)))
+    }
+}
+
+impl Version {
+    pub const FIRST: Self = Self { generation: 0, lines: PROBES_FOR_AN_ALERT + 2 };
+}
+
+/// A counted alert may show any line of its group.
+pub fn describe_alert(rule: &str, line: &str) -> String {
+    let subject = if rule == "probing" { line.split(r#","n":"#).next().unwrap_or(line) } else { line };
+    format!("{rule} {subject}")
+}

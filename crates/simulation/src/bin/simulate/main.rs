@@ -1,0 +1,78 @@
+//! Runs a small cluster through seeded faults, on simulated time, and checks the product's promises.
+//!
+//! The catalog, merging, collection, segments, rules, counting and delivery are the real code. The
+//! indexer and the searcher use threads and processes, so `workload` stands in for their control flow.
+
+mod determinism;
+mod history;
+mod logs;
+mod nemesis;
+mod scenario;
+mod workload;
+mod world;
+
+use std::process::{Command, ExitCode};
+
+use clap::{Parser, ValueEnum};
+use rayon::prelude::*;
+
+/// A fault put in on purpose, to show that the checks notice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Plant {
+    /// Searches use the node's replica without confirming it.
+    StaleSnapshot,
+    /// Searches pin nothing.
+    NoPin,
+    /// The store ignores the conditions of writes.
+    NoFence,
+    /// Indexing a file that grew disregards the alerts that it has had.
+    AlertAgain,
+}
+
+#[derive(Parser)]
+struct Options {
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// How many seeds to run from there on, each in a process of its own.
+    #[arg(long, default_value_t = 1)]
+    count: u64,
+    #[arg(long)]
+    plant: Option<Plant>,
+    /// Prints every event.
+    #[arg(long)]
+    trace: bool,
+}
+
+fn main() -> anyhow::Result<ExitCode> {
+    let Options { seed, count, plant, trace } = Options::parse();
+    let failures =
+        if count == 1 { run_one(seed, plant, trace)? } else { run_many(seed..seed + count, plant)? };
+    Ok(if failures == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn run_one(seed: u64, plant: Option<Plant>, trace: bool) -> anyhow::Result<usize> {
+    // Tokio would otherwise swallow a panic in a background task.
+    std::panic::set_hook(Box::new(move |panic| {
+        println!("seed {seed}: FAILED: {panic}");
+        std::process::exit(1);
+    }));
+    // Never dropped, because that would wait for a blocking thread whose turn no longer comes.
+    let runtime = std::mem::ManuallyDrop::new(determinism::runtime()?);
+    let outcome = runtime.block_on(scenario::run(seed, plant, trace));
+    match &outcome {
+        Ok(summary) => println!("seed {seed}: {summary}"),
+        Err(violation) => println!("seed {seed}: FAILED: {violation:#}"),
+    }
+    Ok(outcome.is_err().into())
+}
+
+fn run_many(seeds: std::ops::Range<u64>, plant: Option<Plant>) -> anyhow::Result<usize> {
+    let (program, count) = (std::env::current_exe()?, seeds.end - seeds.start);
+    let plant =
+        plant.and_then(|plant| plant.to_possible_value()).map(|name| format!("--plant={}", name.get_name()));
+    let run = |seed| Command::new(&program).arg(format!("--seed={seed}")).args(&plant).status();
+    let statuses: Vec<_> = seeds.into_par_iter().map(run).collect::<Result<_, _>>()?;
+    let failures = statuses.iter().filter(|status| !status.success()).count();
+    println!("{failures} of {count} seeds failed");
+    Ok(failures)
+}

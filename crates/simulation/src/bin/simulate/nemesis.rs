@@ -1,0 +1,128 @@
+//! Faults come in episodes: a few at once, for a while, and then everything is mended.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use spoor_simulation::Status;
+use spoor_store::testing::Faults;
+use tokio::time::{Instant, sleep};
+
+use crate::world::{Machine, PIN_LEASE, World};
+
+/// Lets every node be heard between episodes, so that only a long one can make a pin lapse.
+const REST: Duration = Duration::from_secs(3);
+const STEPS_MAX: u64 = 60;
+
+pub async fn episode(world: &Arc<World>, size: usize) {
+    let is_long = world.one_in(8);
+    let span = if is_long { PIN_LEASE + world.up_to(20.0) } else { world.up_to(8.0) };
+    if is_long {
+        *world.pins_excused_until.lock() = Some(Instant::now() + span + REST);
+    }
+    for _ in 0..=world.below(3) {
+        strike(world);
+        sleep(span / 6).await;
+    }
+    sleep(span / 2).await;
+    mend(world, size).await;
+    sleep(REST).await;
+}
+
+/// Half of the time, a node that believes it leads.
+fn victim(world: &World) -> Option<Arc<Machine>> {
+    let alive = world.alive();
+    let leads =
+        |machine: &&Arc<Machine>| machine.node.borrow().as_ref().is_some_and(|node| node.catalog.is_leader());
+    alive.iter().find(leads).filter(|_| world.one_in(2)).cloned().or_else(|| world.pick(&alive))
+}
+
+fn strike(world: &Arc<World>) {
+    let (Some(victim), alive) = (victim(world), world.alive()) else { return };
+    let (usual, address) = (world.usual_faults(), &victim.address);
+    let for_all = |faults| alive.iter().for_each(|machine| machine.link.set_faults(faults));
+    let fault = match world.below(14) {
+        0 | 1 => {
+            victim.process.set_after_steps(world.below(STEPS_MAX), Status::Crashed);
+            "crashes at some step"
+        }
+        2 | 3 => {
+            victim.process.set_after_steps(world.below(STEPS_MAX), Status::Paused);
+            "is paused at some step"
+        }
+        4 => {
+            world.network.isolate(address);
+            "is cut off from its peers"
+        }
+        5 => {
+            for (from, to) in alive.iter().flat_map(|from| alive.iter().map(move |to| (from, to))) {
+                if world.one_in(3) {
+                    world.network.cut(&from.address, &to.address);
+                }
+            }
+            "and the others lose links at random, one way"
+        }
+        6 => {
+            victim.link.set_faults(Faults { cut_off: true, ..usual });
+            "is cut off from the store"
+        }
+        7 => {
+            for_all(Faults { error_rate: 0.3, ..usual });
+            "and the others get errors and lost replies from the store"
+        }
+        8 => {
+            for_all(Faults { stall_rate: 0.1, stall: world.up_to(10.0), ..usual });
+            "and the others see store requests stall"
+        }
+        9 => {
+            victim.link.set_faults(Faults { stall_rate: 1.0, stall: world.up_to(10.0), ..usual });
+            "sees every store request stall"
+        }
+        10 => {
+            alive.iter().for_each(|machine| machine.process.set_message_fault_rate(0.2));
+            "and the others lose replies, and their requests arrive late"
+        }
+        11 => {
+            victim.clock.skew_seconds.store(world.below(7_200) as i64 - 3_600, Relaxed);
+            "has its clock set wrong"
+        }
+        12 => {
+            tokio::spawn(drain(victim.clone()));
+            "shuts down in good order"
+        }
+        _ => {
+            alive
+                .iter()
+                .for_each(|machine| machine.process.set_after_steps(world.below(STEPS_MAX), Status::Crashed));
+            "and all the others crash"
+        }
+    };
+    world.note("faults", format_args!("{address} {fault}"));
+}
+
+async fn drain(machine: Arc<Machine>) {
+    let Some(node) = machine.node.borrow().clone() else { return };
+    node.catalog.leave().await;
+    node.alerts.stop().await;
+    node.catalog.shut_down().await;
+    machine.process.set(Status::Crashed);
+}
+
+/// Clocks stay wrong.
+async fn mend(world: &Arc<World>, size: usize) {
+    world.note("mends", "everything");
+    world.network.heal();
+    for machine in world.alive() {
+        machine.process.set(Status::Running);
+        machine.process.set_message_fault_rate(0.0);
+        machine.link.set_faults(world.usual_faults());
+    }
+    // A crashed machine gives up its address first.
+    sleep(Duration::from_millis(1)).await;
+    while world.alive().len() < size {
+        let address = format!("node{}", world.below(size as u64 * 2));
+        if world.alive().iter().all(|machine| machine.address != address) {
+            world.boot(address);
+        }
+    }
+}

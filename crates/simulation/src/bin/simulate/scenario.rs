@@ -1,0 +1,155 @@
+//! One run: set up, land files through faults, destroy every node, and judge what a fresh one finds.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use futures::TryStreamExt;
+use spoor_alerts::{NewDestination, RuleFile, SaveOutcome};
+use spoor_catalog::Command;
+use spoor_model::{ObjectId, ObjectKind, SourceId};
+use spoor_simulation::Status;
+use tokio::time::{sleep, timeout};
+
+use crate::logs::{FileName, RULES, START, Version};
+use crate::workload::{MARKS, every_file, every_line};
+use crate::world::{Machine, Node, World};
+use crate::{Plant, nemesis};
+
+const EPISODES: usize = 10;
+/// The last is removed midway.
+const SOURCES: u32 = 3;
+const RECOVERY_LIMIT: Duration = Duration::from_secs(300);
+/// Past every wrong clock's idea of the present.
+const CLOCK_AT_THE_END: i64 = 7_200;
+
+pub async fn run(seed: u64, plant: Option<Plant>, trace: bool) -> Result<String> {
+    let world = World::new(seed, plant, trace);
+    let mut violation = world.violation.subscribe();
+    tokio::select! {
+        biased;
+        first = violation.wait_for(Option::is_some) => Err(anyhow!(first?.clone().unwrap_or_default())),
+        outcome = play(&world) => outcome.map(|()| world.summary()),
+    }
+}
+
+async fn play(world: &Arc<World>) -> Result<()> {
+    let size = 1 + world.below(5) as usize;
+    world.network.set_delay(world.up_to(0.02));
+    let machines: Vec<_> = (0..size).map(|number| world.boot(format!("node{number}"))).collect();
+    set_up(&started(&machines[0]).await?).await?;
+    // So that no replica is still without the rules.
+    sleep(Duration::from_secs(3)).await;
+
+    let faults = async {
+        for episode in 0..EPISODES {
+            nemesis::episode(world, size).await;
+            if episode == EPISODES / 2 {
+                remove_last_source(world);
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        () = faults => {}
+        () = land_files(world) => {}
+    }
+
+    world.alive().iter().for_each(|machine| machine.process.set(Status::Crashed));
+    let last = world.boot("last".into());
+    last.clock.skew_seconds.store(CLOCK_AT_THE_END, Relaxed);
+    let node = started(&last).await?;
+    // Wrong answers end the run at once, through the node's own searches. The rest may take time.
+    let mut unmet = anyhow!("the checks did not finish");
+    let checks = async {
+        while let Err(error) = settled(world, &node).await {
+            unmet = error;
+            sleep(Duration::from_secs(5)).await;
+        }
+    };
+    timeout(RECOVERY_LIMIT, checks).await.map_err(|_| unmet)
+}
+
+async fn started(machine: &Machine) -> Result<Node> {
+    let mut node = machine.node.subscribe();
+    let node = timeout(RECOVERY_LIMIT, node.wait_for(Option::is_some)).await;
+    node.ok().and_then(|node| node.ok()?.clone()).context("a node did not start")
+}
+
+async fn set_up(node: &Node) -> Result<()> {
+    for number in 1..=SOURCES {
+        let (name, url) = (format!("source{number}"), format!("/logs/{number}"));
+        node.catalog
+            .commit(Command::AddSource { name, url, added_at: START, settings: Default::default() })
+            .await?;
+    }
+    let saved = node.alerts.rules().add(vec![RuleFile { name: "rules".into(), text: RULES.into() }]).await?;
+    ensure!(!saved.iter().any(|rule| matches!(rule.outcome, SaveOutcome::Refused { .. })), "{saved:?}");
+    // Nothing is sent there: the world's receiver takes every request.
+    let url = Some("http://localhost/alerts".into());
+    node.alerts.add_destination(NewDestination { name: "hook".into(), url, ..Default::default() }).await?;
+    Ok(())
+}
+
+fn remove_last_source(world: &World) {
+    if let Some(node) = world.alive().iter().find_map(|machine| machine.node.borrow().clone()) {
+        tokio::spawn(
+            async move { node.catalog.commit(Command::RemoveSource { id: SourceId(SOURCES) }).await },
+        );
+    }
+}
+
+async fn land_files(world: &World) {
+    for number in 0.. {
+        sleep(world.up_to(1.5)).await;
+        let landed = &mut world.history.lock().landed;
+        let known = world.pick(&Vec::from_iter(landed.clone())).filter(|_| world.one_in(3));
+        let (name, version) = match known {
+            Some((name, old)) if world.one_in(3) => {
+                (name, Version { generation: old.generation + 1, ..Version::FIRST })
+            }
+            Some((name, old)) => (name, Version { lines: old.lines + 1 + world.below(4) as u32, ..old }),
+            None => (
+                FileName { source: SourceId(1 + world.below(SOURCES.into()) as u32), number },
+                Version::FIRST,
+            ),
+        };
+        landed.insert(name, version);
+    }
+}
+
+/// Everything that landed is indexed, alerted on and delivered, and nothing else is left in the bucket.
+async fn settled(world: &World, node: &Node) -> Result<()> {
+    let mut landed = world.history.lock().landed.clone();
+    let ledger = node.catalog.confirmed_ledger().await?;
+    let snapshot = ledger.snapshot();
+    let _pin = node.catalog.pin(snapshot);
+    landed.retain(|name, _| snapshot.source(name.source).is_some());
+    let (blocks, entries) = (every_line(node, snapshot).await?, every_file(&ledger).await?);
+    let alerts: Vec<_> = node.alerts.list(Default::default()).await?.try_collect().await?;
+    let marks = node.catalog.confirmed().await?.register(MARKS).cloned();
+    {
+        let history = world.history.lock();
+        let visible = history.check_answer(&landed, snapshot, &blocks)?;
+        history.check_ledger(&entries, &visible)?;
+        history.check_alerts(&alerts, &visible)?;
+        history.check_marks(&marks.map(|marks| marks.value).unwrap_or_default())?;
+    }
+    ensure!(snapshot.segments().all(|segment| segment.damaged.is_none()), "a segment is marked as damaged");
+
+    let batches: Vec<_> = ledger.alert_batches(0).map_ok(|batch| batch.meta.object).try_collect().await?;
+    let segments = snapshot.segments().flat_map(|segment| segment.meta.objects.clone()).collect();
+    let blobs = snapshot.registers("").flat_map(|(_, register)| register.blobs.clone()).collect();
+    for (kind, named) in
+        [(ObjectKind::Alerts, batches), (ObjectKind::Segment, segments), (ObjectKind::Blob, blobs)]
+    {
+        let listing = world.bucket.list(Some(&kind.folder().into()));
+        let stored: BTreeSet<_> =
+            listing.map_ok(|object| ObjectId::from_key(object.location.as_ref())).try_collect().await?;
+        let named: BTreeSet<_> = named.into_iter().map(Some).collect();
+        ensure!(stored == named, "{} {kind:?} objects are stored and {} named", stored.len(), named.len());
+    }
+    Ok(())
+}

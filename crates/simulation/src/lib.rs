@@ -1,0 +1,9 @@
+//! Stand-ins for the machines that nodes run on. The two programs in `bin/` are built on them.
+
+mod link;
+mod process;
+mod samples;
+
+pub use link::{Link, Traffic};
+pub use process::{Process, Status};
+pub use samples::Samples;

@@ -1,0 +1,135 @@
+//! A process's connection to the store: it counts traffic, limits bandwidth, and stops with the process.
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::StreamExt;
+use futures::stream::{self, BoxStream};
+use object_store::{
+    CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
+    PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+};
+use parking_lot::Mutex;
+use spoor_store::testing::{Faults, FaultyStore};
+use spoor_store::{Path, Store};
+
+use crate::Process;
+
+/// What one S3 connection carries.
+const BYTES_PER_SECOND: f64 = 80e6;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Traffic {
+    pub gets: u64,
+    pub puts: u64,
+    pub bytes_read: u64,
+    pub bytes_written: u64,
+}
+
+#[derive(Clone, Debug)]
+pub struct Link {
+    store: FaultyStore,
+    process: Arc<Process>,
+    traffic: Arc<Mutex<Traffic>>,
+}
+
+impl Link {
+    /// S3's latency, with 1% errors.
+    pub fn usual_faults() -> Faults {
+        Faults { error_rate: 0.01, ..Faults::s3() }
+    }
+
+    pub fn new(bucket: Store, process: Arc<Process>, seed: u64) -> Self {
+        Self { store: FaultyStore::new(bucket, seed, Self::usual_faults()), process, traffic: Arc::default() }
+    }
+
+    pub fn set_faults(&self, faults: Faults) {
+        self.store.set_faults(faults);
+    }
+
+    /// Since the last call.
+    pub fn take_traffic(&self) -> Traffic {
+        std::mem::take(&mut self.traffic.lock())
+    }
+
+    async fn exchange<T>(&self, request: impl Future<Output = T>) -> T {
+        self.process.step().await;
+        let reply = request.await;
+        self.process.step().await;
+        reply
+    }
+
+    fn exchange_stream<T: Send + 'static>(&self, replies: BoxStream<'static, T>) -> BoxStream<'static, T> {
+        let link = self.clone();
+        stream::once(async move { stream::iter(link.exchange(replies.collect::<Vec<_>>()).await) })
+            .flatten()
+            .boxed()
+    }
+}
+
+async fn transfer(bytes: u64) {
+    // Timers count whole milliseconds, so a shorter wait would be rounded up.
+    let time = Duration::from_millis((bytes as f64 / BYTES_PER_SECOND * 1e3).round() as u64);
+    if !time.is_zero() {
+        tokio::time::sleep(time).await;
+    }
+}
+
+impl fmt::Display for Link {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.store.fmt(f)
+    }
+}
+
+#[async_trait]
+impl ObjectStore for Link {
+    async fn put_opts(&self, location: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
+        self.exchange(async {
+            let bytes = payload.content_length() as u64;
+            self.traffic.lock().puts += 1;
+            self.traffic.lock().bytes_written += bytes;
+            transfer(bytes).await;
+            self.store.put_opts(location, payload, options).await
+        })
+        .await
+    }
+
+    async fn put_multipart_opts(
+        &self,
+        to: &Path,
+        options: PutMultipartOptions,
+    ) -> Result<Box<dyn MultipartUpload>> {
+        self.exchange(self.store.put_multipart_opts(to, options)).await
+    }
+
+    async fn get_opts(&self, location: &Path, options: GetOptions) -> Result<GetResult> {
+        self.exchange(async {
+            self.traffic.lock().gets += 1;
+            let has_body = !options.head;
+            let reply = self.store.get_opts(location, options).await?;
+            let bytes = if has_body { reply.range.end - reply.range.start } else { 0 };
+            self.traffic.lock().bytes_read += bytes;
+            transfer(bytes).await;
+            Ok(reply)
+        })
+        .await
+    }
+
+    fn delete_stream(&self, locations: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
+        self.exchange_stream(self.store.delete_stream(locations))
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        self.exchange_stream(self.store.list(prefix))
+    }
+
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+        self.exchange(self.store.list_with_delimiter(prefix)).await
+    }
+
+    async fn copy_opts(&self, from: &Path, to: &Path, options: CopyOptions) -> Result<()> {
+        self.exchange(self.store.copy_opts(from, to, options)).await
+    }
+}

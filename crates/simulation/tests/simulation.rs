@@ -1,0 +1,41 @@
+//! `SPOOR_SIMULATION_SEEDS=10000` makes this the long mode.
+
+use std::process::Command;
+
+/// Whether every seed passed, and what was printed.
+fn simulate(arguments: &[&str]) -> (bool, String) {
+    let output = Command::new(env!("CARGO_BIN_EXE_simulate")).args(arguments).output().unwrap();
+    (output.status.success(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+}
+
+#[test]
+fn every_promise_holds_through_faults() {
+    let count = std::env::var("SPOOR_SIMULATION_SEEDS").unwrap_or("24".into());
+    let (passed, report) = simulate(&["--count", &count]);
+    assert!(
+        passed,
+        "{}",
+        Vec::from_iter(report.lines().filter(|line| !line.contains("seconds="))).join("\n")
+    );
+}
+
+#[test]
+fn a_seed_gives_the_same_events_every_time() {
+    let traces = ["1", "1", "2", "2"].map(|seed| simulate(&["--trace", "--seed", seed]).1);
+    assert!(traces[0].lines().count() > 100);
+    assert!(traces[0] == traces[1] && traces[2] == traces[3] && traces[0] != traces[2]);
+}
+
+#[test]
+fn planted_faults_are_caught() {
+    let symptoms = [
+        ("stale-snapshot", "but a search found"),
+        ("no-pin", "a pinned snapshot was collected"),
+        ("no-fence", "FAILED"),
+        ("alert-again", "recorded twice"),
+    ];
+    for (plant, symptom) in symptoms {
+        let (passed, report) = simulate(&["--count", "6", "--plant", plant]);
+        assert!(!passed && report.contains(symptom), "{plant}: {report}");
+    }
+}
