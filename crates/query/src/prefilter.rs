@@ -1,11 +1,14 @@
 //! Picks the records of a block that may match, from its raw bytes, so that a scan parses only those.
 
+use std::sync::LazyLock;
+
 use aho_corasick::{AhoCorasick, MatchKind};
 use memchr::memmem::Finder;
+use regex::bytes::Regex;
 use spoor_records::{Block, Decoding};
 
 use crate::matcher::NetworkSet;
-use crate::text::{find_addresses, word_at, word_before};
+use crate::text::{Found, find_addresses, fold_char, next_beyond_ascii, parse_address, word_at, word_before};
 use crate::{Expr, Literal, Required};
 
 /// Each further pass over a block costs about as much as matching this share of its records.
@@ -17,7 +20,11 @@ const LONGEST_ADDRESS: usize = 64;
 
 /// Never drops a record that matches. Share it between threads freely.
 #[derive(Debug)]
-pub struct Prefilter(Option<Probe>);
+pub struct Prefilter {
+    probe: Option<Probe>,
+    /// Few queries need more than ASCII folded, which is much quicker.
+    beyond_ascii: bool,
+}
 
 /// Keep one per thread.
 #[derive(Default)]
@@ -38,7 +45,10 @@ enum Probe {
 impl Prefilter {
     pub fn new(filter: &Expr) -> Self {
         let required = as_raw(&filter.required());
-        Self((!required.is_nothing()).then(|| Probe::new(required)))
+        Self {
+            beyond_ascii: !is_ascii(&required),
+            probe: (!required.is_nothing()).then(|| Probe::new(required)),
+        }
     }
 
     /// The indexes, rising, of the block's records that may match.
@@ -49,11 +59,14 @@ impl Prefilter {
     ) -> impl DoubleEndedIterator<Item = usize> + use<'a> {
         let PrefilterBuffers { lowered, marks } = buffers;
         marks.clear();
-        marks.resize(block.record_count(), self.0.is_none());
-        if let Some(probe) = &self.0 {
+        marks.resize(block.record_count(), self.probe.is_none());
+        if let Some(probe) = &self.probe {
             lowered.clear();
             let decoding = block.decoding();
-            probe.mark(&mut Pass { block, decoding, lowered }, marks);
+            let mut pass = Pass { block, decoding, lowered };
+            let unfolded = if self.beyond_ascii { pass.fold_beyond_ascii() } else { Vec::new() };
+            probe.mark(&mut pass, marks);
+            unfolded.into_iter().for_each(|index| marks[index] = true);
             if decoding == Decoding::Any {
                 for (mark, record) in marks.iter_mut().zip(block.records()) {
                     *mark = *mark || block.decoding_of(record) == Decoding::Any;
@@ -64,15 +77,14 @@ impl Prefilter {
     }
 }
 
-/// Weakens a condition on decoded, folded text to one on raw bytes with ASCII case ignored.
+/// Weakens a condition on decoded, folded text to one on raw, folded bytes.
 fn as_raw(required: &Required) -> Required {
     match required {
         Required::All(terms) => Required::all(terms.iter().map(as_raw)),
         Required::Any(terms) => Required::any(terms.iter().map(as_raw)),
         Required::Network(_) => required.clone(),
         Required::Literal(Literal { text, starts_word, ends_word }) => {
-            let has_case = |c: char| !c.is_ascii() && (c.is_lowercase() || c.is_uppercase());
-            let may_differ = |c: char| matches!(c, '"' | '\\' | '/') || c.is_ascii_control() || has_case(c);
+            let may_differ = |c: char| matches!(c, '"' | '\\' | '/') || c.is_ascii_control();
             let fragments: Vec<&str> = text.split(may_differ).collect();
             let kept = fragments.iter().enumerate().filter(|(_, fragment)| !fragment.is_empty());
             Required::all(kept.map(|(index, fragment)| {
@@ -83,6 +95,14 @@ fn as_raw(required: &Required) -> Required {
                 })
             }))
         }
+    }
+}
+
+fn is_ascii(required: &Required) -> bool {
+    match required {
+        Required::All(terms) | Required::Any(terms) => terms.iter().all(is_ascii),
+        Required::Literal(literal) => literal.text.is_ascii(),
+        Required::Network(_) => true,
     }
 }
 
@@ -115,11 +135,31 @@ struct Pass<'a> {
 }
 
 impl Pass<'_> {
-    /// Marks each record in which `find`, given the lowered block and an offset, reports a position.
-    fn mark_hits(&mut self, marks: &mut [bool], find: impl Fn(&[u8], usize) -> Option<usize>) {
+    fn lower(&mut self) {
         if self.lowered.is_empty() {
             self.lowered.extend(self.block.bytes().iter().map(u8::to_ascii_lowercase));
         }
+    }
+
+    /// Folds in place, so that offsets stay true. Returns the records with a letter whose length would change.
+    fn fold_beyond_ascii(&mut self) -> Vec<usize> {
+        self.lower();
+        let (mut unfolded, mut from) = (Vec::new(), 0);
+        while let Some((at, c)) = next_beyond_ascii(self.lowered, from) {
+            from = at + c.len_utf8();
+            match fold_char(c) {
+                folded if folded.len_utf8() == c.len_utf8() => {
+                    _ = folded.encode_utf8(&mut self.lowered[at..])
+                }
+                _ => unfolded.extend(self.block.index_at(at)),
+            }
+        }
+        unfolded
+    }
+
+    /// Marks each record in which `find`, given the lowered block and an offset, reports a position.
+    fn mark_hits(&mut self, marks: &mut [bool], find: impl Fn(&[u8], usize) -> Option<usize>) {
+        self.lower();
         let mut from = 0;
         while let Some(at) = find(self.lowered, from) {
             let Some(index) = self.block.index_at(at) else { break };
@@ -132,10 +172,17 @@ impl Pass<'_> {
     fn mark_addresses(&self, marks: &mut [bool], networks: &NetworkSet) {
         let bytes = self.block.bytes();
         let mut search = |from: usize, to: usize| {
-            find_addresses(bytes.get(from..to.min(bytes.len())).unwrap_or_default(), |found| {
-                if networks.contains(found.address)
-                    && let Some(index) = self.block.index_at(from + found.span.start)
-                {
+            let text = bytes.get(from..to.min(bytes.len())).unwrap_or_default();
+            find_addresses(text, |Found { address, span }| {
+                // A load balancer writes `2001:db8::1:443`, and only decoding tells the port from a group.
+                let without_port = || {
+                    let spelled = &text[span.clone()];
+                    parse_address(&spelled[..spelled.iter().rposition(|&byte| byte == b':')?])
+                };
+                let may_match = networks.contains(address)
+                    || (self.decoding != Decoding::None
+                        && without_port().is_some_and(|it| networks.contains(it)));
+                if may_match && let Some(index) = self.block.index_at(from + span.start) {
                     marks[index] = true;
                 }
             });
@@ -145,16 +192,10 @@ impl Pass<'_> {
             return;
         }
         // In `\n10.1.2.3` the raw bytes put a letter where the decoded text has none.
-        for at in memchr::memchr_iter(b'\\', bytes) {
-            let after = match bytes.get(at + 1) {
-                Some(b'b' | b'f' | b'n' | b'r' | b't' | b'v') => at + 2,
-                Some(b'x') => at + 4,
-                Some(b'u') => at + 6,
-                _ => continue,
-            };
-            if bytes.get(after).is_some_and(|&byte| byte.is_ascii_hexdigit() || byte == b':') {
-                search(after, after + LONGEST_ADDRESS);
-            }
+        static AFTER_ESCAPE: LazyLock<Regex> =
+            LazyLock::new(|| Regex::new(r"\\[bfnrtv][[:xdigit:]]{0,4}[.:]").expect("the pattern is valid"));
+        for after in AFTER_ESCAPE.find_iter(bytes).map(|escape| escape.start() + 2) {
+            search(after, after + LONGEST_ADDRESS);
         }
     }
 }

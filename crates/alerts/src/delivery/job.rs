@@ -54,8 +54,10 @@ impl Job {
         let first = sections[0].place;
         let reads =
             stream::iter(sections).map(|section| section.read(self.backend.clone())).buffered(READ_AHEAD);
-        let alerts: Vec<ListedAlert> =
-            reads.map_ok(|(at, section)| section.into_alerts(at).collect::<Vec<_>>()).try_concat().await?;
+        let alerts: Vec<ListedAlert> = reads
+            .map_ok(|(at, section)| section.into_alerts(at).map(without_bulk).collect::<Vec<_>>())
+            .try_concat()
+            .await?;
         let digest = |alerts| Digest { count, first, last: last.place, alerts };
         let already_sent = self.lane.attempt.map_or(0, |attempt| attempt.messages_sent);
         let requests: Box<dyn Iterator<Item = Request> + Send> = match self.destination.kind {
@@ -107,4 +109,11 @@ impl Job {
         }
         Err(AlertsError::Damaged("the catalog has fewer alerts than are waiting".to_owned()))
     }
+}
+
+/// No message could hold the rest of a longer line, and a turn must fit in memory whatever its lines.
+fn without_bulk(mut alert: ListedAlert) -> ListedAlert {
+    alert.raw.truncate(alert.raw.floor_char_boundary(webhook::MAX_BODY_BYTES));
+    alert.raw.shrink_to_fit();
+    alert
 }

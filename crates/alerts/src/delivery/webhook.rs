@@ -13,7 +13,7 @@ use crate::ListedAlert;
 use crate::destination::Destination;
 
 /// The size that the specification advises staying under.
-const MAX_BODY_BYTES: usize = 20_000;
+pub(super) const MAX_BODY_BYTES: usize = 20_000;
 /// Leaves room for at least one alert in full.
 const IDS_PER_MESSAGE: usize = 400;
 const SHORTENED_TEXT_BYTES: usize = 400;
@@ -76,4 +76,17 @@ fn signature(key: &[u8], id: &str, seconds: i64, body: &[u8]) -> String {
     let mac = Hmac::<Sha256>::new_from_slice(key).expect("HMAC takes a key of any length");
     let tag = mac.chain_update(format!("{id}.{seconds}.")).chain_update(body).finalize();
     format!("v1,{}", BASE64_STANDARD.encode(tag.into_bytes()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_signature_is_that_of_the_reference_libraries() {
+        let key = BASE64_STANDARD.decode("MfKQ9r8GKYqrTwjUPD8ILPZIo2LaLaSw").unwrap();
+        let signed =
+            signature(&key, "msg_p5jXN8AQM9LWM0D4loKWxJek", 1_614_265_330, br#"{"test": 2432232314}"#);
+        assert_eq!(signed, "v1,g0hM9SsE+OTPJTGt/tmIKtSyZlE3uFJELVlNIOLJ1OE=");
+    }
 }

@@ -33,10 +33,10 @@ pub(super) enum Scalar<'a> {
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Rank<'a> {
-    Number(Number, &'a [u8], bool),
+    Number(Number, &'a [u8]),
     Time(Timestamp),
-    Text(&'a [u8], bool),
-    List(&'a [Cell]),
+    Text(&'a [u8]),
+    List(Vec<Rank<'a>>),
     Null,
 }
 
@@ -78,14 +78,16 @@ impl<'a> Scalar<'a> {
 
     fn rank(self) -> Rank<'a> {
         match (self, self.number()) {
-            (Self::Text { bytes, bare }, Some(number)) => Rank::Number(number, bytes, bare),
-            (Self::Text { bytes, bare }, None) => Rank::Text(bytes, bare),
+            (Self::Text { bytes, .. }, Some(number)) => Rank::Number(number, bytes),
+            (Self::Text { bytes, .. }, None) => Rank::Text(bytes),
             (Self::Time(time), _) => Rank::Time(time),
         }
     }
 
+    /// Tells `5` from `"5"` too, so that which of them is kept does not depend on which came first.
     pub fn compare(self, other: Scalar<'_>) -> Ordering {
-        self.rank().cmp(&other.rank())
+        let is_bare = |value| matches!(value, Scalar::Text { bare: true, .. });
+        (self.rank(), is_bare(self)).cmp(&(other.rank(), is_bare(other)))
     }
 
     pub fn to_cell(self) -> Cell {
@@ -118,7 +120,7 @@ impl Cell {
 
     fn rank(&self) -> Rank<'_> {
         match self {
-            Self::List(cells) => Rank::List(cells),
+            Self::List(cells) => Rank::List(cells.iter().map(Self::rank).collect()),
             _ => self.as_scalar().map_or(Rank::Null, Scalar::rank),
         }
     }
@@ -163,16 +165,4 @@ fn unquoted(text: &str) -> Option<Json> {
     serde_json::from_str(text).ok().filter(|json: &Json| {
         !json.is_f64() || Number::parse(json.to_string().as_bytes()) == Number::parse(text.as_bytes())
     })
-}
-
-impl Ord for Cell {
-    fn cmp(&self, other: &Self) -> Ordering {
-        self.rank().cmp(&other.rank())
-    }
-}
-
-impl PartialOrd for Cell {
-    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
-        Some(self.cmp(other))
-    }
 }

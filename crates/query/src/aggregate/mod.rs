@@ -16,7 +16,7 @@ use self::groups::Groups;
 use self::sorted::SortedLines;
 use crate::{Input, Pipeline};
 
-/// What one partial may take, unless [`Partial::with_limit`] says otherwise.
+/// What one partial may take, unless [`Partial::with_limit`] says less.
 pub const MEMORY_LIMIT: usize = 512 << 20;
 
 /// From column name to value, in the order of the columns.
@@ -68,10 +68,10 @@ impl Partial {
     }
 
     pub fn with_limit(self, bytes: usize) -> Self {
-        Self { limit: bytes, ..self }
+        Self { limit: bytes.min(MEMORY_LIMIT), ..self }
     }
 
-    /// An estimate that errs high.
+    /// An estimate, which allows for half-empty tables.
     pub fn memory_bytes(&self) -> usize {
         match &self.state {
             State::Groups(groups, _) => groups.memory_bytes(),

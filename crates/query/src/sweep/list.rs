@@ -44,7 +44,7 @@ impl IndicatorList {
         if file.len() > MAX_LIST_BYTES {
             return Err(ListError::TooLong);
         }
-        let text = decode(file);
+        let text = decode(file).replace(" [.] ", "[.]");
         if text.contains('\0') {
             return Err(ListError::Binary);
         }
@@ -152,9 +152,7 @@ fn entries<'a>(line: &'a str, columns: Option<&[usize]>) -> Vec<&'a str> {
         [" #", "\t#", " ;"].iter().fold(line, |line, mark| line.split(mark).next().unwrap_or(line)).trim();
     let line = ["- ", "* ", "• "].iter().find_map(|bullet| line.strip_prefix(bullet)).unwrap_or(line);
     let whole = line.trim_end_matches(',').trim_matches(['"', '\'', '`', '\u{200b}']);
-    if !line.contains([' ', '\t', ',', ';'])
-        || (!whole.contains([',', ';', '\t']) && is_unmistakable(whole) && !whole.contains("://"))
-    {
+    if !line.contains([' ', '\t', ',', ';']) {
         return vec![whole];
     }
     // With no header, what has the shape of an indicator is one and the rest is remarks.

@@ -10,10 +10,11 @@ use foldhash::fast::FixedState;
 use foldhash::{HashMap, HashMapExt};
 use spoor_records::Record;
 
+use super::tokens::Tokens;
 use super::{Indicator, Target};
 use crate::Edge;
 use crate::matcher::is_domain_at;
-use crate::text::{Network, char_at, find_addresses, fold_into, is_word_char};
+use crate::text::{Network, find_addresses, fold_into};
 
 /// Share it between threads freely.
 pub struct IndicatorMatcher {
@@ -38,6 +39,7 @@ struct Ending {
 #[derive(Default)]
 pub struct SweepBuffers {
     folded: Vec<u8>,
+    tokens: Tokens,
     found: Vec<u32>,
 }
 
@@ -49,14 +51,15 @@ impl IndicatorMatcher {
             paths: HashMap::new(),
             first_tokens: vec![0; (indicators.len() / 2).next_power_of_two().max(64)],
         };
+        let mut tokens = Tokens::default();
         for (indicator, position) in indicators.iter().zip(0..) {
             match &indicator.target {
                 Target::Network(network) => {
                     matcher.networks.entry(*network).or_default().push(position);
                     matcher.prefixes.push(network.prefix());
                 }
-                Target::Domain(text) => matcher.insert(position, text.as_bytes(), true),
-                Target::Word(text) => matcher.insert(position, text.as_bytes(), false),
+                Target::Domain(text) => matcher.insert(position, text.as_bytes(), true, &mut tokens),
+                Target::Word(text) => matcher.insert(position, text.as_bytes(), false, &mut tokens),
             }
         }
         matcher.prefixes.sort_unstable();
@@ -64,11 +67,12 @@ impl IndicatorMatcher {
         matcher
     }
 
-    fn insert(&mut self, indicator: u32, text: &[u8], is_domain: bool) {
-        let Some(first) = tokens(text, 0).next() else { return };
-        let (word, bit) = self.first_token_bit(extend(0, &text[first.clone()]));
+    fn insert(&mut self, indicator: u32, text: &[u8], is_domain: bool, tokens: &mut Tokens) {
+        tokens.read(text);
+        let Some(first) = tokens.iter().next() else { return };
+        let (word, bit) = self.first_token_bit(text, first.clone());
         self.first_tokens[word] |= bit;
-        let path = tokens(text, 0).fold(0, |path, token| {
+        let path = tokens.iter().fold(0, |path, token| {
             let path = extend(path, &text[token]);
             self.paths.entry(path).or_default();
             path
@@ -81,7 +85,14 @@ impl IndicatorMatcher {
         });
     }
 
-    fn first_token_bit(&self, hash: u64) -> (usize, u64) {
+    /// Goes by the token's length and first eight bytes, which takes no branch that depends on them.
+    #[inline]
+    fn first_token_bit(&self, text: &[u8], token: Range<usize>) -> (usize, u64) {
+        let rest = &text[token.start..];
+        let padded = || std::array::from_fn(|at| rest.get(at).copied().unwrap_or(0));
+        let head = u64::from_le_bytes(rest.first_chunk().copied().unwrap_or_else(padded));
+        let key = (head << (64 - 8 * token.len().min(8))).rotate_left(token.len() as u32);
+        let hash = FixedState::default().hash_one(key);
         ((hash >> 6) as usize & (self.first_tokens.len() - 1), 1 << (hash & 63))
     }
 
@@ -99,7 +110,7 @@ impl IndicatorMatcher {
         &buffers.found
     }
 
-    fn search(&self, text: &[u8], SweepBuffers { folded, found }: &mut SweepBuffers) {
+    fn search(&self, text: &[u8], SweepBuffers { folded, tokens, found }: &mut SweepBuffers) {
         if !self.prefixes.is_empty() {
             find_addresses(text, |sighting| {
                 let networks = self.prefixes.iter().map(|&prefix| Network::new(sighting.address, prefix));
@@ -111,13 +122,14 @@ impl IndicatorMatcher {
         }
         folded.clear();
         fold_into(text, folded);
-        for first in tokens(folded, 0) {
-            let mut path = extend(0, &folded[first.clone()]);
-            let (word, bit) = self.first_token_bit(path);
+        tokens.read(folded);
+        let mut rest = tokens.iter();
+        while let Some(first) = rest.next() {
+            let (word, bit) = self.first_token_bit(folded, first.clone());
             if self.first_tokens[word] & bit == 0 {
                 continue;
             }
-            let mut following = tokens(folded, first.end);
+            let (mut path, mut following) = (extend(0, &folded[first.clone()]), rest.clone());
             while let Some(endings) = self.paths.get(&path) {
                 found.extend(
                     endings.iter().filter(|it| it.stands_at(folded, first.start)).map(|it| it.indicator),
@@ -145,27 +157,4 @@ impl Ending {
 #[inline]
 fn extend(path: u64, token: &[u8]) -> u64 {
     FixedState::with_seed(path).hash_one(token)
-}
-
-/// The runs of letters and digits from `at` on.
-#[inline]
-fn tokens(text: &[u8], mut at: usize) -> impl Iterator<Item = Range<usize>> {
-    let skip = move |mut at: usize, letters: bool| {
-        while let Some(byte) = text.get(at) {
-            let (is_letter, width) = match byte.is_ascii() {
-                true => (byte.is_ascii_alphanumeric(), 1),
-                false => char_at(text, at).map_or((false, 1), |c| (is_word_char(c), c.len_utf8())),
-            };
-            if is_letter != letters {
-                break;
-            }
-            at += width;
-        }
-        at
-    };
-    std::iter::from_fn(move || {
-        let start = skip(at, false);
-        at = skip(start, true);
-        (start < at).then_some(start..at)
-    })
 }

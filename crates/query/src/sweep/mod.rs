@@ -2,6 +2,7 @@
 
 mod list;
 mod matcher;
+mod tokens;
 
 use std::sync::LazyLock;
 

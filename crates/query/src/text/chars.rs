@@ -64,19 +64,43 @@ pub fn fold(text: &str) -> String {
 
 /// Appends the folded text, whose length may differ. Invalid UTF-8 is copied as it is.
 #[inline]
-pub fn fold_into(bytes: &[u8], out: &mut Vec<u8>) {
-    if bytes.is_ascii() {
-        out.extend(bytes.iter().map(u8::to_ascii_lowercase));
-        return;
-    }
-    for chunk in bytes.utf8_chunks() {
-        for c in chunk.valid().chars() {
-            match c.is_ascii() {
-                true => out.push(c.to_ascii_lowercase() as u8),
-                false => out.extend_from_slice(fold_beyond_ascii(c).encode_utf8(&mut [0; 4]).as_bytes()),
+pub fn fold_into(mut bytes: &[u8], out: &mut Vec<u8>) {
+    while !bytes.is_empty() {
+        let (ascii, rest) = bytes.split_at(ascii_prefix(bytes));
+        out.extend(ascii.iter().map(u8::to_ascii_lowercase));
+        let width = match char_at(rest, 0) {
+            Some(c) => {
+                out.extend_from_slice(fold_beyond_ascii(c).encode_utf8(&mut [0; 4]).as_bytes());
+                c.len_utf8()
             }
+            None => {
+                out.extend(rest.first());
+                rest.len().min(1)
+            }
+        };
+        bytes = &rest[width..];
+    }
+}
+
+#[inline]
+fn ascii_prefix(bytes: &[u8]) -> usize {
+    const STRIDE: usize = 32;
+    let strides = bytes.as_chunks::<STRIDE>().0.iter().take_while(|stride| stride.is_ascii()).count();
+    let rest = &bytes[strides * STRIDE..];
+    let short_and_ascii = rest.len() < STRIDE && rest.is_ascii();
+    strides * STRIDE
+        + if short_and_ascii { rest.len() } else { rest.iter().take_while(|it| it.is_ascii()).count() }
+}
+
+/// The first character beyond ASCII from `at` on, and where it starts.
+#[inline]
+pub(crate) fn next_beyond_ascii(bytes: &[u8], mut at: usize) -> Option<(usize, char)> {
+    loop {
+        at += ascii_prefix(bytes.get(at..)?);
+        if let Some(c) = char_at(bytes, at) {
+            return Some((at, c));
         }
-        out.extend_from_slice(chunk.invalid());
+        at += 1;
     }
 }
 

@@ -1,0 +1,92 @@
+//! Saving, versioning and removing rules.
+
+use std::path::Path;
+
+use spoor_alerts::{AlertsError, RuleBook, SaveOutcome};
+
+use crate::fixture::{Cluster, word_rule};
+
+const BASE: &str = "id: base\nname: logon\ntitle: Logon\nlogsource: {product: okta}\ndetection: {it: {a: 1}, condition: it}\n";
+const MANY: &str = "id: many\ntitle: Many\ncorrelation: {type: event_count, rules: [logon], timespan: 5m, condition: {gte: 3}}\n";
+
+#[tokio::test(start_paused = true)]
+async fn rules_are_versioned_and_a_refusal_stops_no_other() {
+    use SaveOutcome::*;
+    let node = Cluster::new(1).start("a").await;
+    let outcomes = async |texts: Vec<String>| {
+        node.add_rules(texts).await.into_iter().map(|it| it.outcome).collect::<Vec<_>>()
+    };
+    let first =
+        outcomes(vec![word_rule("one"), "title: [".into(), word_rule("one"), MANY.into(), word_rule("two")])
+            .await;
+    assert!(matches!(
+        first[..],
+        [Added { version: 1 }, Refused { .. }, Refused { .. }, Refused { .. }, Added { version: 1 }]
+    ));
+    let second = outcomes(vec![word_rule("one"), word_rule("two").replace("high", "low")]).await;
+    assert_eq!(second, [Unchanged { version: 1 }, Updated { version: 2 }]);
+
+    let book = node.alerts.rules();
+    book.remove(["two".to_owned()]).await.unwrap();
+    assert!(matches!(book.remove(["two".to_owned()]).await, Err(AlertsError::NotFound(_))));
+    assert_eq!(book.list().await.unwrap().len(), 1);
+    assert_eq!(outcomes(vec![word_rule("two")]).await, [Added { version: 3 }]);
+    let copy = RuleBook::decode(&book.encoded(&node.catalog.latest()).await.unwrap()).unwrap();
+    assert_eq!(copy.get("two").unwrap().info().version, 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rule_that_another_needs_cannot_be_taken_from_it() {
+    let node = Cluster::new(2).start("a").await;
+    node.add_rules([MANY.into(), BASE.into(), word_rule("x")]).await;
+    assert!(matches!(node.alerts.rules().remove(["base".to_owned()]).await, Err(AlertsError::Invalid(_))));
+    let saved = node
+        .add_rules([word_rule("a"), BASE.replace("logon", "renamed"), word_rule("x") + "tags: [t]"])
+        .await;
+    let refused: Vec<_> =
+        saved.iter().filter(|it| matches!(it.outcome, SaveOutcome::Refused { .. })).collect();
+    assert_eq!(refused.iter().map(|it| it.id.as_deref()).collect::<Vec<_>>(), [Some("base")]);
+    node.alerts.rules().remove(["base".to_owned(), "many".to_owned()]).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_list_shows_which_rules_no_source_feeds() {
+    let node = Cluster::new(3).start("a").await;
+    node.add_rules([BASE.into()]).await;
+    assert!(node.alerts.rules().list().await.unwrap()[0].fed_by.is_empty());
+    let okta = r#"{"uuid":"1","published":"2026-03-01T10:00:00Z","eventType":"user.session.start","actor":{"id":"u"},"outcome":{},"displayMessage":"x"}"#;
+    node.land("okta.json", okta).await;
+    assert_eq!(node.alerts.rules().list().await.unwrap()[0].fed_by, ["logs"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_saves_on_several_nodes_lose_nothing() {
+    let cluster = Cluster::new(4);
+    let nodes = [cluster.start("a").await, cluster.start("b").await, cluster.start("c").await];
+    futures::future::join_all((0..30).map(|n| nodes[n % 3].add_rules([word_rule(&format!("rule{n}"))])))
+        .await;
+    for node in &nodes {
+        assert_eq!(node.alerts.rules().list().await.unwrap().len(), 30);
+    }
+    nodes[1].land("a.log", "rule0 rule29").await;
+    assert_eq!(nodes[2].all_ids().await.len(), 2);
+}
+
+#[tokio::test]
+#[ignore = "needs SPOOR_TEST_DATA"]
+async fn all_the_sigma_rules_are_saved_in_one_call() {
+    let archive = Path::new(&std::env::var("SPOOR_TEST_DATA").unwrap()).join("sigma/sigma-rules.tar.gz");
+    let mut archive = tar::Archive::new(flate2::read::GzDecoder::new(std::fs::File::open(archive).unwrap()));
+    let files =
+        archive.entries().unwrap().map(Result::unwrap).filter(|it| it.header().entry_type().is_file());
+    let texts: Vec<String> = files.map(|file| std::io::read_to_string(file).unwrap()).collect();
+    let cluster = Cluster::new(5);
+    let (first, second) = (cluster.start("a").await, cluster.start("b").await);
+    let started = std::time::Instant::now();
+    let saved = first.add_rules(texts).await;
+    let saving = started.elapsed();
+    let listed = second.alerts.rules().list().await.unwrap();
+    println!("saved in {saving:?}, and listed by another node {:?} later", started.elapsed() - saving);
+    assert_eq!((saved.len(), listed.len()), (3_754, 3_752));
+    assert!(listed.iter().all(|rule| rule.error.is_none()));
+}

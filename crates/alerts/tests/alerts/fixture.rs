@@ -1,0 +1,282 @@
+//! A cluster in one process, a stand-in indexer and a stand-in receiver.
+
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use futures::future::BoxFuture;
+use object_store::memory::InMemory;
+use parking_lot::Mutex;
+use serde_json::Value;
+use spoor_alerts::{
+    AlertFilter, Alerts, BatchWriter, Config, DestinationKind, DestinationStatus, ListedAlert, MatchedLine,
+    NewDestination, Outcome, RecordedIds, Request, RuleFile, SavedRule, Sender,
+};
+use spoor_catalog::{Catalog, Command, FileOutcome, Member, PublishedFile};
+use spoor_model::{Clock, Environment, FileId, FileRef, ObjectId, ObjectKind, TimeRange, Timestamp};
+use spoor_net::Services;
+use spoor_net::memory::Network;
+use spoor_records::{Parser, loose_file, read_file};
+use spoor_rules::Detector;
+use spoor_store::testing::{Faults, FaultyStore};
+use spoor_store::{Store, object_path, put_immutable};
+use tokio::time::Instant;
+
+/// Follows tokio's clock, which most tests pause.
+struct TestClock(Instant);
+
+impl Clock for TestClock {
+    fn now(&self) -> Timestamp {
+        Timestamp::from_seconds(1_780_000_000).plus(self.0.elapsed())
+    }
+}
+
+pub struct Cluster {
+    pub network: Network,
+    pub receiver: Arc<Receiver>,
+    pub config: Config,
+    pub faults: Faults,
+    bucket: Store,
+    clock: Arc<TestClock>,
+    seeds: AtomicU64,
+}
+
+#[derive(Clone)]
+pub struct Node {
+    pub catalog: Catalog,
+    pub alerts: Alerts,
+    pub store: FaultyStore,
+    environment: Environment,
+}
+
+impl Cluster {
+    pub fn new(seed: u64) -> Self {
+        let receiver = Arc::new(Receiver::default());
+        Self {
+            network: Network::default(),
+            config: Config { sender: receiver.clone(), ..Config::default() },
+            receiver,
+            faults: Faults { error_rate: 0.01, ..Faults::s3() },
+            bucket: Arc::new(InMemory::new()),
+            clock: Arc::new(TestClock(Instant::now())),
+            seeds: (seed * 1_000).into(),
+        }
+    }
+
+    /// The first node also adds the sources `logs` and `other`.
+    pub async fn start(&self, address: &str) -> Node {
+        let (seed, services) = (self.seeds.fetch_add(1, Relaxed), Services::default());
+        let store = FaultyStore::new(self.bucket.clone(), seed, self.faults);
+        let transport = self.network.join(address, services.clone());
+        let (me, environment) =
+            (Member { address: address.into(), cores: 2 }, Environment::seeded(seed, self.clock.clone()));
+        let catalog = Catalog::start(
+            Arc::new(store.clone()),
+            transport,
+            &services,
+            me,
+            environment.clone(),
+            Default::default(),
+        );
+        let catalog = catalog.await.unwrap();
+        for name in ["logs", "other"].into_iter().filter(|name| catalog.latest().source_named(name).is_none())
+        {
+            let (url, settings) = (format!("s3://{name}"), Default::default());
+            catalog
+                .commit(Command::AddSource { name: name.into(), url, added_at: Timestamp(0), settings })
+                .await
+                .unwrap();
+        }
+        let alerts =
+            Alerts::start(catalog.clone(), Arc::new(store.clone()), environment.clone(), self.config.clone());
+        Node { catalog, alerts, store, environment }
+    }
+
+    /// A second set of duties under the same name, as when two nodes each believe that they are the owner.
+    pub fn double(&self, node: &Node) -> Alerts {
+        Alerts::start(
+            node.catalog.clone(),
+            Arc::new(node.store.clone()),
+            node.environment.clone(),
+            self.config.clone(),
+        )
+    }
+
+    pub fn kill(&self, node: &Node) {
+        node.alerts.abort();
+        node.catalog.abort();
+        self.network.leave(&node.catalog.me().address);
+    }
+}
+
+/// A rule that matches its own ID as a word.
+pub fn word_rule(id: &str) -> String {
+    format!("id: {id}\ntitle: Saw {id}\nlevel: high\nauthor: Ann\nquery: {id}\n")
+}
+
+pub fn lines(word: &str, count: usize) -> String {
+    (0..count).map(|number| format!("{word} number {number}\n")).collect()
+}
+
+impl Node {
+    pub async fn add_rules(&self, texts: impl IntoIterator<Item = String>) -> Vec<SavedRule> {
+        let files = texts
+            .into_iter()
+            .enumerate()
+            .map(|(number, text)| RuleFile { name: format!("{number}.yml"), text });
+        self.alerts.rules().add(files.collect()).await.unwrap()
+    }
+
+    pub async fn add_destination(&self, name: &str, kind: DestinationKind) {
+        let secret = (kind == DestinationKind::Pagerduty).then(|| "routing-key".to_owned());
+        let url = Some(format!("https://{name}.invalid/hook"));
+        let new = NewDestination { name: name.into(), kind, url, secret, ..Default::default() };
+        self.alerts.add_destination(new).await.unwrap();
+    }
+
+    pub async fn land(&self, key: &str, text: &str) {
+        self.land_in("logs", key, text, false).await;
+    }
+
+    /// Does an indexer's part.
+    pub async fn land_in(&self, source: &str, key: &str, text: &str, historical: bool) {
+        let ledger = self.catalog.confirmed_ledger().await.unwrap();
+        let (snapshot, book) = (ledger.snapshot(), self.alerts.rules());
+        let source = &snapshot.source_named(source).unwrap().source;
+        let entry = ledger.file(source.id, key).await.unwrap();
+        let earlier = match &entry {
+            Some(entry) => book.recorded_ids(entry).await.unwrap(),
+            None => RecordedIds::default(),
+        };
+        let file = Arc::unwrap_or_clone(loose_file(key, self.environment.now()));
+        let file = FileRef { id: FileId(self.environment.random()), source: source.id, ..file };
+        let mut detector = Detector::new(&book.for_snapshot(snapshot).await.unwrap(), source);
+        let (mut writer, mut parser) = (BatchWriter::default(), Parser::default());
+        read_file(
+            text.as_bytes(),
+            Arc::new(file.clone()),
+            &Default::default(),
+            Default::default(),
+            |block| {
+                for raw in block.records() {
+                    let record = parser.parse(block, raw);
+                    let line = MatchedLine {
+                        source,
+                        file: &file,
+                        record: raw.number,
+                        time: record.time(),
+                        historical,
+                        raw: raw.bytes,
+                    };
+                    detector.detect(&record, |matched| writer.push(matched, line, &earlier));
+                }
+                ControlFlow::Continue(())
+            },
+        )
+        .unwrap();
+        book.note_recognised(source.id, &detector.recognised()).await.unwrap();
+        let mut alerts = Vec::new();
+        if let Some(batch) = writer.finish(ObjectId::new(&self.environment, snapshot.seq())) {
+            let (store, path): (Store, _) =
+                (Arc::new(self.store.clone()), batch.meta.object.key(ObjectKind::Alerts));
+            put_immutable(&store, &object_path(&path), batch.bytes).await.unwrap();
+            alerts.push(batch.meta);
+        }
+        let published = PublishedFile {
+            file,
+            replaces: entry.map(|entry| entry.file.id),
+            outcome: FileOutcome::Indexed { records: 0, log_bytes: 0, time: TimeRange::EMPTY, warning: None },
+            alerts: alerts.iter().map(|meta| meta.object).collect(),
+        };
+        self.catalog
+            .commit(Command::Publish { files: vec![published], segments: Vec::new(), alerts })
+            .await
+            .unwrap();
+    }
+
+    pub async fn list(&self, filter: AlertFilter) -> Vec<ListedAlert> {
+        self.alerts.list(filter).await.unwrap().try_collect().await.unwrap()
+    }
+
+    pub async fn all_ids(&self) -> BTreeSet<String> {
+        self.list(AlertFilter::default()).await.into_iter().map(|alert| alert.id).collect()
+    }
+
+    pub async fn status_of(&self, name: &str) -> DestinationStatus {
+        self.alerts.destinations().await.unwrap().into_iter().find(|status| status.name == name).unwrap()
+    }
+
+    /// Waits until the destination has no backlog.
+    pub async fn drained(&self, name: &str) -> DestinationStatus {
+        for _ in 0..3_000 {
+            match self.status_of(name).await {
+                status if status.backlog == 0 => return status,
+                _ => seconds(0.2).await,
+            }
+        }
+        panic!("{:?}", self.status_of(name).await);
+    }
+}
+
+pub async fn seconds(span: f64) {
+    tokio::time::sleep(Duration::from_secs_f64(span)).await;
+}
+
+#[derive(Clone)]
+pub struct Received {
+    pub url: String,
+    pub message_id: Option<String>,
+    pub body: Value,
+    pub at: Instant,
+    pub accepted: bool,
+}
+
+type Verdict = Box<dyn Fn(&Received) -> Outcome + Send>;
+
+/// Answers after 100 ms.
+#[derive(Default)]
+pub struct Receiver {
+    log: Mutex<Vec<Received>>,
+    verdict: Mutex<Option<Verdict>>,
+}
+
+impl Receiver {
+    pub fn answer(&self, verdict: impl Fn(&Received) -> Outcome + Send + 'static) {
+        *self.verdict.lock() = Some(Box::new(verdict));
+    }
+
+    pub fn fail_if(&self, fails: impl Fn(&Received) -> bool + Send + 'static) {
+        let failure = Outcome::Failed { reason: "it is down".into(), retry_after: None };
+        self.answer(move |received| if fails(received) { failure.clone() } else { Outcome::Accepted });
+    }
+
+    pub fn requests(&self, name: &str) -> Vec<Received> {
+        self.log.lock().iter().filter(|it| it.url.starts_with(&format!("https://{name}."))).cloned().collect()
+    }
+
+    /// Those in accepted webhook messages, with repeats.
+    pub fn ids(&self, name: &str) -> Vec<String> {
+        let accepted = self.requests(name).into_iter().filter(|it| it.accepted);
+        accepted
+            .flat_map(|it| serde_json::from_value::<Vec<String>>(it.body["data"]["ids"].clone()).unwrap())
+            .collect()
+    }
+}
+
+impl Sender for Receiver {
+    fn send(&self, request: Request) -> BoxFuture<'_, Outcome> {
+        let message_id =
+            request.headers.into_iter().find(|(name, _)| *name == "webhook-id").map(|(_, id)| id);
+        let body = serde_json::from_slice(&request.body).unwrap();
+        let received = Received { url: request.url, message_id, body, at: Instant::now(), accepted: false };
+        let outcome = self.verdict.lock().as_ref().map_or(Outcome::Accepted, |verdict| verdict(&received));
+        self.log.lock().push(Received { accepted: outcome == Outcome::Accepted, ..received });
+        Box::pin(async move {
+            seconds(0.1).await;
+            outcome
+        })
+    }
+}

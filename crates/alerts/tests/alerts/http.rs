@@ -1,0 +1,111 @@
+//! Real requests, to a server that the test starts on loopback.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::http::{HeaderMap, StatusCode, Uri};
+use axum::response::IntoResponse;
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use hmac::{Hmac, Mac};
+use spoor_alerts::{Config, HttpSender, NewDestination, Outcome, Request, Sender};
+use spoor_store::testing::Faults;
+use tokio::sync::mpsc;
+
+use crate::fixture::{Cluster, seconds, word_rule};
+
+/// Answers as the path says, and reports each request.
+async fn serve() -> (u16, mpsc::UnboundedReceiver<(String, HeaderMap, String)>) {
+    let (report, requests) = mpsc::unbounded_channel();
+    let handler = move |uri: Uri, headers: HeaderMap, body: String| async move {
+        let _ = report.send((uri.path().to_owned(), headers, body));
+        match uri.path() {
+            "/moved" => (StatusCode::TEMPORARY_REDIRECT, [("location", "/elsewhere")]).into_response(),
+            "/busy" => (StatusCode::TOO_MANY_REQUESTS, [("retry-after", "7")]).into_response(),
+            path if path.starts_with("/echo") => (StatusCode::FORBIDDEN, uri.to_string()).into_response(),
+            _ => StatusCode::NO_CONTENT.into_response(),
+        }
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let port = listener.local_addr().unwrap().port();
+    tokio::spawn(axum::serve(listener, Router::new().fallback(handler)).into_future());
+    (port, requests)
+}
+
+fn cluster() -> Cluster {
+    let mut cluster = Cluster::new(1);
+    (cluster.config, cluster.faults) = (Config::default(), Faults::default());
+    cluster
+}
+
+fn is_signed_with(secret: &str, headers: &HeaderMap, body: &str) -> bool {
+    let header = |name: &str| headers[name].to_str().unwrap();
+    let key = BASE64_STANDARD.decode(secret.strip_prefix("whsec_").unwrap()).unwrap();
+    let signed = format!("{}.{}.{body}", header("webhook-id"), header("webhook-timestamp"));
+    let tag =
+        Hmac::<sha2::Sha256>::new_from_slice(&key).unwrap().chain_update(signed).finalize().into_bytes();
+    header("webhook-signature").split(' ').any(|it| it == format!("v1,{}", BASE64_STANDARD.encode(tag)))
+}
+
+#[tokio::test]
+async fn a_webhook_is_signed_with_both_secrets_while_they_rotate() {
+    let ((port, mut requests), node) = (serve().await, cluster().start("a").await);
+    node.add_rules([word_rule("evil")]).await;
+    let new = NewDestination {
+        name: "hook".into(),
+        url: Some(format!("http://localhost:{port}/in")),
+        ..Default::default()
+    };
+    let old_secret = node.alerts.add_destination(new.clone()).await.unwrap().secret.unwrap();
+    let new_secret = format!("whsec_{}", BASE64_STANDARD.encode([7; 24]));
+    node.land("1.log", "evil").await;
+    let (_, headers, body) = requests.recv().await.unwrap();
+    assert!(is_signed_with(&old_secret, &headers, &body) && !is_signed_with(&new_secret, &headers, &body));
+    assert_eq!(headers["content-type"], "application/json");
+
+    node.alerts
+        .add_destination(NewDestination { secret: Some(new_secret.clone()), replace: true, ..new })
+        .await
+        .unwrap();
+    node.land("2.log", "evil").await;
+    let (_, headers, body) = requests.recv().await.unwrap();
+    assert!(is_signed_with(&old_secret, &headers, &body) && is_signed_with(&new_secret, &headers, &body));
+}
+
+#[tokio::test]
+async fn redirects_are_not_followed_and_retry_after_is_heard() {
+    let ((port, mut requests), sender) = (serve().await, Arc::new(HttpSender::default()));
+    let post = |path| {
+        sender.send(Request {
+            url: format!("http://127.0.0.1:{port}{path}"),
+            headers: Vec::new(),
+            body: Vec::new(),
+        })
+    };
+    assert!(matches!(post("/moved").await, Outcome::Failed { reason, .. } if reason.contains("307")));
+    assert!(
+        matches!(post("/busy").await, Outcome::Failed { retry_after, .. } if retry_after == Some(Duration::from_secs(7)))
+    );
+    assert_eq!([requests.recv().await.unwrap().0, requests.recv().await.unwrap().0], ["/moved", "/busy"]);
+}
+
+#[tokio::test]
+async fn status_never_shows_a_secret() {
+    let ((port, _requests), node) = (serve().await, cluster().start("a").await);
+    node.add_rules([word_rule("evil")]).await;
+    // The server speaks no TLS, so the second fails before there is any answer.
+    for scheme in ["http", "https"] {
+        let url = Some(format!("{scheme}://user:SECRET@127.0.0.1:{port}/echo/SECRET?token=SECRET"));
+        node.alerts
+            .add_destination(NewDestination { name: scheme.into(), url, ..Default::default() })
+            .await
+            .unwrap();
+    }
+    node.land("1.log", "evil").await;
+    while node.alerts.destinations().await.unwrap().iter().any(|status| status.last_error.is_none()) {
+        seconds(0.1).await;
+    }
+    let status = serde_json::to_string(&node.alerts.status().await.unwrap()).unwrap();
+    assert!(status.contains("403") && !status.contains("SECRET") && !status.contains("whsec"), "{status}");
+}

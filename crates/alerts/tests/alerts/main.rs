@@ -1,0 +1,8 @@
+//! Rules, alerts and delivery on a real catalog, over a store that is slow and sometimes fails.
+
+mod book;
+mod counting;
+mod delivery;
+mod fixture;
+mod http;
+mod listing;

@@ -1,0 +1,80 @@
+//! Finding addresses in text.
+
+use std::collections::BTreeSet;
+use std::net::Ipv6Addr;
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use spoor_query::text::{find_addresses, to_ip};
+
+use crate::fixture::{joined, pick};
+
+fn found_in(text: &str) -> BTreeSet<String> {
+    let mut all = BTreeSet::new();
+    find_addresses(text.as_bytes(), |found| all.extend([to_ip(found.address).to_string()]));
+    all
+}
+
+#[test]
+fn addresses_are_found_in_the_company_they_keep() {
+    for (text, expected) in [
+        ("1.10.1.2.3", "1.10.1.2 10.1.2.3"),
+        ("ip-10.1.2.3_x 256.1.2.3 1.2.3.4444 1.2.3 1..2.3.4 é1.2.3.4", "10.1.2.3"),
+        ("[2001:db8::1]:443", "2001:db8::1"),
+        ("2001:db8::1.443 > 2001:db8::2:44321", "2001:db8::1 2001:db8::2"),
+        ("2001:db8:0:0:0:0:0:1:443", "2001:db8::1"),
+        ("IPv6:2001:DB8::1: refused, src:::1", "2001:db8::1 ::1"),
+        ("10.1.2.3:2001:db8::1", "10.1.2.3 2001:db8::1"),
+        ("::ffff:10.1.2.3:80 64:ff9b::1.2.3.4", "1.2.3.4 10.1.2.3 64:ff9b::102:304"),
+        ("10:00:00 aa:bb:cc:dd:ee:ff std::vector [Convert]::From arn:aws:iam::123456789012:x", ""),
+        ("arn:aws:s3:::bucket 01:02:03:04:05:06:07:08:09:0a:0b:0c", ""),
+    ] {
+        for padding in 0..70 {
+            let found = found_in(&format!("{}{text}", " ".repeat(padding)));
+            assert_eq!(
+                found,
+                expected.split_whitespace().map(String::from).collect(),
+                "{text} after {padding}"
+            );
+        }
+    }
+}
+
+#[test]
+fn every_dotted_window_is_found() {
+    let mut random = StdRng::seed_from_u64(2);
+    for _ in 0..5_000 {
+        let text =
+            joined(&mut random, &["1.", "25.", "255.", "07.", "256.", ".", "0", "9", " ", "x", "1"], 120);
+        let windows = text.split(' ').flat_map(|word| {
+            let parts: Vec<Option<u8>> =
+                word.split('.').map(|it| it.parse().ok().filter(|_| it.len() <= 3)).collect();
+            let quads = parts
+                .windows(4)
+                .filter_map(|quad| Some(format!("{}.{}.{}.{}", quad[0]?, quad[1]?, quad[2]?, quad[3]?)));
+            quads.collect::<Vec<_>>()
+        });
+        assert_eq!(found_in(&text), windows.collect(), "{text}");
+    }
+}
+
+#[test]
+fn every_spelling_of_ipv6_is_found() {
+    let mut random = StdRng::seed_from_u64(3);
+    for _ in 0..20_000 {
+        let groups: [u16; 8] =
+            std::array::from_fn(|_| random.random::<u16>().unbounded_shr(random.random_range(0..28)));
+        let address = Ipv6Addr::from(groups);
+        let spelled = match random.random_range(0..3) {
+            0 => address.to_string(),
+            1 => groups.map(|group| format!("{group:x}")).join(":"),
+            _ => groups.map(|group| format!("{group:04X}")).join(":"),
+        };
+        let (before, after) = (
+            pick(&mut random, &["", "=", "[", "host:", "\""]),
+            pick(&mut random, &["", "]", "%1", ".", "/64", ": x"]),
+        );
+        let text = format!("{}{before}{spelled}{after}", " ".repeat(random.random_range(0..64)));
+        assert_eq!(found_in(&text), [address.to_canonical().to_string()].into(), "{text}");
+    }
+}

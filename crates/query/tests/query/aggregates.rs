@@ -1,0 +1,171 @@
+//! Tables are exact, and the same however the lines were shared out.
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use serde_json::{Value, json};
+use spoor_model::{TimeRange, Timestamp};
+use spoor_query::{Origin, Partial, Pipeline, TooLarge, parse, project};
+
+use crate::fixture::{for_each_record, pick};
+
+const ORIGIN: Origin<'static> = Origin { source: "web", file: "a.log" };
+const LINES: &str = r#"{"time":"2026-03-01T10:00:00Z","user":"ann","n":0.1,"tags":["x","y","x"],"port":80}
+{"time":"2026-03-01T10:59:59Z","user":"bob","n":"0.2","tags":["x"],"port":"80"}
+{"time":"2026-03-01T11:00:00Z","user":"ann","n":10,"port":443}
+{"time":"2026-03-01T13:30:00Z","n":"-"}"#;
+
+fn empty(query: &str) -> Partial {
+    Partial::new(&parse(query).unwrap().pipeline).unwrap()
+}
+
+/// Deals the lines out at random, and merges the partials after a trip through the wire format.
+fn table_from(query: &str, lines: &str, workers: usize, random: &mut StdRng) -> Value {
+    let mut partials = vec![empty(query); workers];
+    for_each_record(lines.as_bytes(), |record| {
+        partials[random.random_range(0..workers)].add(record, ORIGIN).unwrap()
+    });
+    let mut whole = empty(query);
+    for partial in partials {
+        whole.merge(postcard::from_bytes(&postcard::to_stdvec(&partial).unwrap()).unwrap()).unwrap();
+    }
+    whole.finish().unwrap().collect()
+}
+
+#[track_caller]
+fn check(query: &str, lines: &str, expected: Value) {
+    for workers in 1..5 {
+        let table = table_from(query, lines, workers, &mut StdRng::seed_from_u64(workers as u64));
+        assert_eq!(table.to_string(), expected.to_string(), "{query}");
+    }
+}
+
+#[test]
+fn counts() {
+    check("| count", LINES, json!([{ "count": 4 }]));
+    check("| count", "", json!([{ "count": 0 }]));
+    check("| count by user", "", json!([]));
+    check(
+        "| count by user",
+        LINES,
+        json!([{ "user": "ann", "count": 2 }, { "user": "bob", "count": 1 }, { "user": null, "count": 1 }]),
+    );
+    check("| top 1 port", LINES, json!([{ "port": "80", "count": 2 }]));
+    check(
+        "| count by tags | where tags!=null",
+        LINES,
+        json!([{ "tags": "x", "count": 2 }, { "tags": "y", "count": 1 }]),
+    );
+    check("| count by user | where count > 1 | fields user", LINES, json!([{ "user": "ann" }]));
+    check("| count by user, port | count", LINES, json!([{ "count": 4 }]));
+    let hour = |hour, count| json!({ "time": format!("2026-03-01T{hour}:00:00Z"), "count": count });
+    check("| histogram 1h", LINES, json!([hour(10, 2), hour(11, 1), hour(13, 1)]));
+}
+
+#[test]
+fn statistics() {
+    let row = json!([{ "count(user)": 3, "sum(n)": 10.3, "min(n)": 0.1, "max(n)": 10, "distinct(user)": 2, "min(user)": "ann" }]);
+    check("| stats count(user), sum(n), min(n), max(n), distinct(user), min(user)", LINES, row);
+    check("| stats avg(n) by user | where avg(n)>1", LINES, json!([{ "user": "ann", "avg(n)": 5.05 }]));
+    check(
+        "| stats sum(nothing), max(nothing)",
+        LINES,
+        json!([{ "sum(nothing)": null, "max(nothing)": null }]),
+    );
+    check(
+        "| stats max(@time) as last by @source",
+        LINES,
+        json!([{ "@source": "web", "last": "2026-03-01T13:30:00Z" }]),
+    );
+    let numbers = |all: &[&str]| all.iter().map(|n| format!("{{\"n\":{n}}}\n")).collect::<String>();
+    check("| stats sum(n)", &numbers(&["1e300", "0.1", "-1e300", "0.2"]), json!([{ "sum(n)": 0.3 }]));
+    check(
+        "| stats sum(n)",
+        &numbers(&["18446744073709551615", "2"]),
+        json!([{ "sum(n)": "18446744073709551617" }]),
+    );
+}
+
+#[test]
+fn lines_can_be_sorted_and_cut_to_fields() {
+    check(
+        "| sort -port | limit 2 | fields user, @record",
+        LINES,
+        json!([{ "user": "ann", "@record": 3 }, { "user": "bob", "@record": 2 }]),
+    );
+    let Pipeline::Lines { limit: Some(2), fields } =
+        parse("| fields tags, nothing | limit 2").unwrap().pipeline
+    else {
+        panic!()
+    };
+    for_each_record(LINES.lines().next().unwrap().as_bytes(), |record| {
+        assert_eq!(
+            Value::from(project(&fields, record, ORIGIN)),
+            json!({ "tags": ["x", "y", "x"], "nothing": null })
+        );
+    });
+}
+
+#[test]
+fn any_division_of_the_lines_gives_the_same_table() {
+    let mut random = StdRng::seed_from_u64(4);
+    let values = [
+        "1",
+        "\"1\"",
+        "1.0",
+        "1e-30",
+        "7e37",
+        "-3",
+        "\"a\"",
+        "\"A\"",
+        "null",
+        "true",
+        "[1,2]",
+        "[]",
+        "{\"k\":1}",
+    ];
+    let line = |_| format!("{{\"f\":{},\"g\":{}}}\n", pick(&mut random, &values), pick(&mut random, &values));
+    let lines: String = (0..500).map(line).collect();
+    for query in [
+        "| top 5 f, g",
+        "| stats sum(f), avg(f), min(f), max(f), distinct(f) by g",
+        "| sort f, -g | limit 7",
+        "| sort -f",
+    ] {
+        check(query, &lines, table_from(query, &lines, 1, &mut random));
+    }
+}
+
+#[test]
+fn counts_need_no_lines_unless_a_bucket_edge_cuts_them() {
+    let minutes = |from: i64, to: i64| TimeRange {
+        from: Timestamp::from_seconds(from * 60),
+        to: Timestamp::from_seconds(to * 60),
+    };
+    let mut partial = empty("| histogram 1h by @source");
+    assert_eq!(partial.add_unread(7, minutes(60, 120), ORIGIN), Ok(true));
+    assert_eq!(partial.add_unread(9, minutes(59, 61), ORIGIN), Ok(false));
+    let table: Value = partial.finish().unwrap().collect();
+    assert_eq!(table, json!([{ "time": "1970-01-01T01:00:00Z", "@source": "web", "count": 7 }]));
+    assert_eq!(empty("| count by user").add_unread(1, minutes(0, 1), ORIGIN), Ok(false));
+}
+
+#[test]
+fn a_table_that_cannot_fit_says_so() {
+    let lines: String = (0..5_000).map(|id| format!("{{\"id\":{id}}}\n")).collect();
+    for (query, fits) in [
+        ("| top 3 id", false),
+        ("| stats distinct(id)", false),
+        ("| sort id", false),
+        ("| sort -id | limit 9", true),
+    ] {
+        let (mut partial, mut outcome) = (empty(query).with_limit(100_000), Ok(()));
+        for_each_record(lines.as_bytes(), |record| {
+            outcome = outcome.clone().and_then(|()| partial.add(record, ORIGIN))
+        });
+        assert_eq!(outcome, if fits { Ok(()) } else { Err(TooLarge::Memory { limit: 100_000 }) }, "{query}");
+    }
+    let wide: Vec<u32> = (0..2_000).collect();
+    for_each_record(json!({ "a": wide, "b": wide }).to_string().as_bytes(), |record| {
+        assert!(matches!(empty("| count by a, b").add(record, ORIGIN), Err(TooLarge::Combinations { .. })));
+    });
+}

@@ -1,0 +1,45 @@
+//! Runs expressions over text the way a search worker does.
+
+use std::ops::ControlFlow;
+
+use rand::RngExt;
+use rand::rngs::StdRng;
+use spoor_model::Timestamp;
+use spoor_query::{Expr, Matcher, Prefilter, PrefilterBuffers};
+use spoor_records::{Block, Parser, ReadOptions, Record, loose_file, read_file};
+
+pub fn for_each_block(file: &[u8], block_bytes: usize, mut visit: impl FnMut(&Block<'_>)) {
+    let (name, options) =
+        (loose_file("test.log", Timestamp::from_seconds(1_780_000_000)), ReadOptions { block_bytes });
+    let sink = |block: &Block<'_>| {
+        visit(block);
+        ControlFlow::Continue(())
+    };
+    read_file(file, name, &Default::default(), options, sink).unwrap();
+}
+
+pub fn for_each_record(file: &[u8], mut visit: impl FnMut(&Record<'_>)) {
+    let mut parser = Parser::default();
+    for_each_block(file, 1 << 20, |block| block.records().for_each(|raw| visit(&parser.parse(block, raw))));
+}
+
+/// The numbers of the matching records, found through the prefilter.
+pub fn scan(filter: &Expr, file: &[u8], block_bytes: usize) -> Vec<u64> {
+    let (matcher, prefilter) = (Matcher::new(filter).unwrap(), Prefilter::new(filter));
+    let (mut parser, mut buffers, mut found) = (Parser::default(), PrefilterBuffers::default(), Vec::new());
+    for_each_block(file, block_bytes, |block| {
+        let candidates = prefilter.candidates(block, &mut buffers).map(|index| block.record(index));
+        found.extend(
+            candidates.filter(|raw| matcher.matches(&parser.parse(block, *raw))).map(|raw| raw.number),
+        );
+    });
+    found
+}
+
+pub fn pick<'a>(random: &mut StdRng, choices: &[&'a str]) -> &'a str {
+    choices[random.random_range(0..choices.len())]
+}
+
+pub fn joined(random: &mut StdRng, choices: &[&str], most: usize) -> String {
+    (0..random.random_range(1..=most)).map(|_| pick(random, choices)).collect()
+}

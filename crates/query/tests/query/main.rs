@@ -1,0 +1,10 @@
+//! The query language, from the text of a query to the lines and rows that it gives.
+
+mod addresses;
+mod aggregates;
+mod errors;
+mod fixture;
+mod language;
+mod random;
+mod real_logs;
+mod sweeps;

@@ -1,0 +1,55 @@
+//! In every real format, the prefilter keeps each record for any value, word or address that it holds.
+
+use std::ops::ControlFlow;
+use std::path::PathBuf;
+
+use spoor_model::Timestamp;
+use spoor_query::text::{Network, find_addresses};
+use spoor_query::{Expr, Matcher, Pattern, Prefilter, Test};
+use spoor_records::{Kind, Parser, ReadOptions, Record, loose_file, read_file};
+
+fn searches_that_must_find(record: &Record<'_>) -> Vec<Expr> {
+    let mut searches = Vec::new();
+    for field in record.fields().filter(|field| field.value.kind == Kind::String) {
+        let mut path = Vec::new();
+        field.write_path(&mut path);
+        let (Ok(path), Ok(text)) = (str::from_utf8(&path), str::from_utf8(field.value.bytes)) else {
+            continue;
+        };
+        let mut tests = vec![Test::Pattern(Pattern::word(text))];
+        find_addresses(text.as_bytes(), |found| {
+            tests.push(Test::Network { network: Network::single(found.address), whole: false });
+        });
+        searches.extend(tests.into_iter().filter(|_| !text.is_empty()).map(Expr::anywhere));
+        searches.push(Expr::field(path.into(), Test::Pattern(Pattern::whole(text))));
+    }
+    searches
+}
+
+#[test]
+#[ignore = "needs SPOOR_TEST_DATA"]
+fn a_record_is_found_by_each_of_its_values() {
+    let logs = PathBuf::from(std::env::var_os("SPOOR_TEST_DATA").unwrap()).join("logs");
+    let manifest = std::fs::read_to_string(logs.join("MANIFEST.tsv")).unwrap();
+    let (mut parser, mut buffers, mut checked) = (Parser::default(), Default::default(), 0);
+    for name in manifest.lines().skip(1).filter_map(|line| line.split('\t').next()) {
+        let (file, mut blocks) = (std::fs::File::open(logs.join(name)).unwrap(), 0);
+        let options = ReadOptions { block_bytes: 4_000 };
+        // The manifest also lists files that are not logs, which have no records to check.
+        let _ = read_file(file, loose_file(name, Timestamp(0)), &Default::default(), options, |block| {
+            for (index, raw) in block.records().enumerate().take(3) {
+                let record = parser.parse(block, raw);
+                for search in searches_that_must_find(&record) {
+                    let kept = Prefilter::new(&search).candidates(block, &mut buffers).any(|it| it == index);
+                    let matched = Matcher::new(&search).unwrap().matches(&record);
+                    assert!(kept && matched, "{name} record {}: {search} (kept: {kept})", raw.number);
+                    checked += 1;
+                }
+            }
+            blocks += 1;
+            if blocks < 30 { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        });
+    }
+    println!("{checked} searches");
+    assert!(checked > 100_000);
+}
