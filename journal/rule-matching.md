@@ -1,0 +1,57 @@
+# Matching thousands of rules on every record
+
+**Problem.** Indexing at 250 MB/s a core (4 ns a byte) keeps 60% of its speed only if rules add under 2.7 ns a byte.
+And a backtest must agree with live detection, so the verdict has to come from the matcher that search uses.
+
+**Design.** Routing picks the rules of the record's log source. Their literals, numbers and networks are looked for
+once per field. Each find raises counters wired like the rule's ANDs and ORs, so the work follows what was found and not
+the number of rules. The matcher confirms the few rules whose counter fills. Tables and matchers are built on first use:
+3,752 rules load in 0.16 s, and the tables for a mixed Windows log take 0.13 s more.
+
+## Measurements
+
+Parse and match, MB/s, one thread of a busy AMD EPYC, `crates/rules/examples/detect.rs`. Each figure is the best seen.
+Ours are the best of 25 passes in each of two runs; rsigma's of 4 passes in each of three, one on a quieter machine.
+
+| Input | Grams (chosen) | `aho-corasick`, its choice | `aho-corasick`, DFA | rsigma 0.26 |
+|---|---|---|---|---|
+| 11,168 real Windows events | 673 | 245 | 241 | 171 |
+| Their 6,504 Sysmon events | 664 | 278 | 260 | 144 |
+| The same without `Message` | 607 | 262 | 225 | 131 |
+| Their 21 process events, repeated | 291 | 162 | 175 | 62 |
+| The regression events (each case an attack), repeated | 194 | 122 | 113 | 51 |
+| Real Apache log | 250 | 148 | 182 | |
+| Real auth.log | 217 | 123 | 134 | |
+| First pass over the Windows events, building included | 168 ms | 317 ms | 684 ms | |
+| Peak memory of the run | 105 MB | 116 MB | 311 MB | |
+
+rsigma ran as a library on `serde_json` values, with one engine per log source chosen outside it. Its bloom and
+cross-rule Aho-Corasick options were both slower than its default, so the default is shown.
+
+Added to what indexing reads anyway, in ns a byte: Sysmon 1.0, generated Sysmon with short events 2.6, process events
+alone 3.2, Apache 3.1, auth.log 3.3, generated CloudTrail 0.7, records with no route 0.3 to 0.4. So a stream of only
+process events, web or syslog lines is a little over the 2.7 that a 250 MB/s indexer would allow.
+
+## What mattered
+
+- **Hashed grams instead of an automaton.** An automaton's next step waits for its last load; hashed probes are
+  independent, long literals need only every fourth position, and `endswith` needs one probe. The loser is in
+  `experiments/rule-prefilter`.
+- **Remembering routes.** The first router was the same engine over 88 route conditions. A memo keyed by the routing
+  fields' values, with the edge probes, took Sysmon from 1.6 to 1.1 ns a byte.
+- **Not watching common clues.** `GET` and `200` each raised dozens of counters on every web line. Beside a clue that is
+  long and that few rules ask for, the others are now left to the matcher: 4.8 to 3.4 ns a byte on Apache.
+- **Addresses as clues.** The public rules hid this. Of 3,000 generated native rules, 375 were a bare address with no
+  literal, so each scanned every record: 6 MB/s. One address scan and a table lookup gave 282 MB/s.
+
+## Wrong guesses
+
+- Teddy (vector search) for the short literals should have won. It saved a quarter on syslog, nothing clear on web
+  logs, and lost a little on Sysmon, where fields are short. Left out; the patch is in the experiment.
+- An empty memo key looked free. `memcmp` took 9% of the web profile until the key got one byte, probably because of a
+  masked load from a dangling pointer.
+
+## Still slow
+
+A rule with nothing to look for (`NOT a=1`), or only a comparison (`bytes>5`), runs on every record of its log source
+that could satisfy it. Thousands of those would cost in proportion.
