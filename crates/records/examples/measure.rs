@@ -1,6 +1,7 @@
 //! Measures reading on one core: `cargo run --release -p spoor-records --example measure [--copy] FILE...`
 //!
-//! Files are held in memory. Speeds are of uncompressed bytes, from the best of three runs.
+//! Files are held in memory. Speeds are of uncompressed bytes. Each file or block counts with its best time
+//! in several rounds, which keeps other work on the machine out of the figures.
 
 use std::error::Error;
 use std::hint::black_box;
@@ -10,31 +11,30 @@ use std::time::Instant;
 use spoor_model::{CopyPolicy, ReadSettings, TimeRange, Timestamp};
 use spoor_records::{Block, BlockReader, Parser, ReadError, ReadOptions, loose_file, read_file};
 
-fn read_all(
-    files: &[(String, Vec<u8>)],
+fn read(
+    file: &(String, Vec<u8>),
     settings: &ReadSettings,
-    mut each: impl FnMut(usize, &Block<'_>),
+    mut each: impl FnMut(&Block<'_>),
 ) -> Result<(), ReadError> {
-    for (index, (path, bytes)) in files.iter().enumerate() {
-        read_file(
-            &bytes[..],
-            loose_file(path, Timestamp::default()),
-            settings,
-            ReadOptions::default(),
-            |block| {
-                each(index, block);
-                ControlFlow::Continue(())
-            },
-        )?;
-    }
-    Ok(())
+    let (bytes, file) = (&file.1[..], loose_file(&file.0, Timestamp::default()));
+    let sink = |block: &Block<'_>| {
+        each(block);
+        ControlFlow::Continue(())
+    };
+    read_file(bytes, file, settings, ReadOptions::default(), sink).map(drop)
 }
 
-fn seconds(mut work: impl FnMut() -> Result<(), ReadError>) -> Result<f64, ReadError> {
-    (0..3).try_fold(f64::MAX, |best, _| {
-        let start = Instant::now();
-        work().map(|()| best.min(start.elapsed().as_secs_f64()))
-    })
+fn seconds<T>(items: &[T], mut work: impl FnMut(&T) -> Result<(), ReadError>) -> Result<f64, ReadError> {
+    const ROUNDS: usize = 5;
+    let mut best = vec![f64::MAX; items.len()];
+    for _ in 0..ROUNDS {
+        for (item, best) in items.iter().zip(&mut best) {
+            let start = Instant::now();
+            work(item)?;
+            *best = best.min(start.elapsed().as_secs_f64());
+        }
+    }
+    Ok(best.iter().sum())
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
@@ -46,24 +46,24 @@ fn main() -> Result<(), Box<dyn Error>> {
     let files = files.collect::<Result<Vec<_>, _>>()?;
 
     let (mut blocks, mut parser, mut parsing) = (Vec::new(), Parser::default(), 0.0);
-    read_all(&files, &settings, |file, block| {
-        blocks.push((file, block.info(TimeRange::ALL), block.sidecar().to_vec()));
-        let parse = || {
-            for raw in block.records() {
-                let record = parser.parse(block, raw);
-                black_box((record.time(), record.text()));
-            }
-            Ok(())
-        };
-        parsing += seconds(parse).expect("parsing cannot fail");
-    })?;
-    let streaming = seconds(|| read_all(&files, &settings, |_, block| _ = black_box(block.record_count())))?;
+    for file in &files {
+        read(file, &settings, |block| {
+            blocks.push((&file.1, block.info(TimeRange::ALL), block.sidecar().to_vec()));
+            let parse = |block: &&Block<'_>| {
+                for raw in block.records() {
+                    let record = parser.parse(block, raw);
+                    black_box((record.time(), record.text()));
+                }
+                Ok(())
+            };
+            parsing += seconds(&[block], parse).expect("parsing cannot fail");
+        })?;
+    }
+    let streaming =
+        seconds(&files, |file| read(file, &settings, |block| _ = black_box(block.record_count())))?;
     let mut reader = BlockReader::default();
-    let reopening = seconds(|| {
-        blocks.iter().try_for_each(|(file, info, sidecar)| {
-            let raw = &files[*file].1[info.raw.start as usize..info.raw.end as usize];
-            reader.open(info, raw, sidecar).map(drop)
-        })
+    let reopening = seconds(&blocks, |(file, info, sidecar)| {
+        reader.open(info, &file[info.raw.start as usize..info.raw.end as usize], sidecar).map(drop)
     })?;
 
     let count = blocks.len() as f64;

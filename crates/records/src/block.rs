@@ -6,9 +6,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use spoor_model::{BlockInfo, FileRef, TimeRange};
 
-use crate::codec::Entry;
+use crate::codec::{Checksum, Entry};
 use crate::fields::Span;
-use crate::formats::{self, Layout};
+use crate::formats::Layout;
 use crate::framing::Framer;
 use crate::time::{TimeRules, TimeSettings};
 use crate::{Decoding, ReadError};
@@ -34,8 +34,7 @@ pub(crate) struct Context {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Resume {
     pub entry: Entry,
-    /// CRC-32 of the block's bytes.
-    pub checksum: [u8; 4],
+    pub checksum: Checksum,
     /// As it stood at the start of the block.
     pub framer: Framer,
     /// Splitting at line ends gives the same records as `framer`, and is quicker.
@@ -58,10 +57,6 @@ impl Resume {
                 Err(ReadError::Refused(format!("block format {version} is not known to this version")))
             }
         }
-    }
-
-    pub fn checksum(bytes: &[u8]) -> [u8; 4] {
-        crc32fast::hash(bytes).to_le_bytes()
     }
 }
 
@@ -126,14 +121,7 @@ impl<'a> Block<'a> {
 
     /// The greatest of any record's. One quick pass over the block.
     pub fn decoding(&self) -> Decoding {
-        let layout = &self.context.layout;
-        if formats::has_coded_characters(self.bytes) {
-            Decoding::Any
-        } else if self.records().any(|record| formats::may_decode(layout, record.bytes)) {
-            Decoding::Punctuation
-        } else {
-            Decoding::None
-        }
+        Decoding::of_all(&self.context.layout, self.bytes, self.records().map(|record| record.bytes))
     }
 
     /// A copy that can be handed to another thread.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use spoor_model::{FileId, FileRef, FileVersion, ReadSettings, SourceId, Timestamp};
 
 use crate::block::{Context, Resume};
-use crate::codec::Content;
+use crate::codec::{Content, checksum};
 use crate::fields::Span;
 use crate::formats::{self, Layout};
 use crate::framing::{Framer, Progress};
@@ -99,7 +99,7 @@ fn read_blocks(
             let bytes = &content.bytes()[..length];
             let resume = Resume {
                 entry,
-                checksum: Resume::checksum(bytes),
+                checksum: checksum(bytes),
                 framer: framer_at_start,
                 plain_lines: progress.plain_lines,
                 time: context.time.settings.clone(),

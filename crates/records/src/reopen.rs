@@ -26,10 +26,7 @@ impl BlockReader {
         sidecar: &[u8],
     ) -> Result<Block<'a>, ReadError> {
         let Resume { entry, checksum, mut framer, plain_lines, time } = Resume::decode(&info.resume)?;
-        let bytes = self.reopener.decode(entry, raw, sidecar, info.bytes as usize)?;
-        if Resume::checksum(bytes) != checksum {
-            return Err(ReadError::Damaged("the block's bytes are not those that were indexed".into()));
-        }
+        let bytes = self.reopener.decode(entry, raw, sidecar, info.bytes as usize, checksum)?;
 
         self.spans.clear();
         if plain_lines {

@@ -16,6 +16,8 @@ use crate::ReadError;
 const STEP_BYTES: usize = 128 << 10;
 /// A block is copied if more than this would have to be decoded and thrown away to reach it.
 const SKIP_BYTES_MAX: u64 = 2 << 20;
+/// Fetching and decoding this much takes about as long as the request's own latency.
+const WHOLE_FRAME_BYTES_MAX: usize = 16 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Access {
@@ -114,7 +116,7 @@ impl<'a> Content<'a> {
     pub fn next_cut(&mut self) -> Result<usize, ReadError> {
         if matches!(self.access, Access::Gzip | Access::Zstd) {
             let start = self.position();
-            let (earliest, latest) = (self.block_bytes - self.block_bytes / 8, self.block_bytes * 3 / 2);
+            let (earliest, latest) = (self.block_bytes - self.block_bytes / 8, self.block_bytes_max());
             loop {
                 match self.layer.map.point_at_or_after(start + earliest as u64) {
                     Some(point) if point.output - start <= latest as u64 => {
@@ -130,6 +132,16 @@ impl<'a> Content<'a> {
         }
         self.fill(self.block_bytes)?;
         Ok(self.block_bytes)
+    }
+
+    /// A zstd frame can only be entered at its start, so one of ordinary size stays whole and needs no copy.
+    fn block_bytes_max(&self) -> usize {
+        let usual = self.block_bytes * 3 / 2;
+        if self.access == Access::Zstd && self.seek_point().is_some() {
+            usual.max(WHOLE_FRAME_BYTES_MAX.min(self.block_bytes * 16))
+        } else {
+            usual
+        }
     }
 
     /// Says how to get the first `length` of `bytes` back and what to fetch for that, and makes the sidecar.

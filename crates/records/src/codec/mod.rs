@@ -6,6 +6,7 @@ mod inflate;
 mod layers;
 mod seek;
 mod sniff;
+mod splice;
 mod window;
 mod zstandard;
 
@@ -34,11 +35,19 @@ pub(crate) enum Entry {
     Copy,
 }
 
+/// CRC-32 of a block's bytes. An array, so that it is not stored as a variable-length integer.
+pub(crate) type Checksum = [u8; 4];
+
+pub(crate) fn checksum(bytes: &[u8]) -> Checksum {
+    crc32fast::hash(bytes).to_le_bytes()
+}
+
 /// Decodes blocks from their entries, reusing its buffers.
 #[derive(Default)]
 pub(crate) struct Reopener {
+    splicer: splice::Splicer,
     inflater: Option<Inflater>,
-    unzstd: zstandard::Unpacker,
+    unpacker: zstandard::Unpacker,
     window: Vec<u8>,
     output: Vec<u8>,
 }
@@ -50,30 +59,51 @@ impl Reopener {
         raw: &'a [u8],
         sidecar: &[u8],
         length: usize,
+        expected: Checksum,
     ) -> Result<&'a [u8], ReadError> {
-        let skip = match entry {
-            Entry::Plain => return Ok(raw),
-            Entry::Gzip { skip, .. } | Entry::Zstd { skip } => skip as usize,
-            Entry::Copy => 0,
-        };
-        let end = skip + length;
-        if end > 4 * limits::RECORD_BYTES {
-            return Err(ReadError::Damaged(format!("no block is {end} bytes long")));
-        }
-        if self.output.len() < end {
-            self.output.resize(end, 0);
-        }
-        let output = &mut self.output[..end];
-        match entry {
-            Entry::Gzip { bit, .. } => {
+        let bytes = match entry {
+            Entry::Plain => raw,
+            Entry::Copy => self.unpack(sidecar, 0, length)?,
+            Entry::Zstd { skip } => self.unpack(raw, skip as usize, length)?,
+            Entry::Gzip { bit, skip } => {
                 self.window.resize(gzip::WINDOW_BYTES, 0);
-                let window_length = self.unzstd.whole(sidecar, &mut self.window)?;
+                let window_length = self.unpacker.whole(sidecar, &mut self.window)?;
+                let window = &self.window[..window_length];
+                let block = window_length + skip as usize..window_length + skip as usize + length;
+                self.splicer.inflate(
+                    window,
+                    raw,
+                    bit,
+                    room(&mut self.output, block.end + splice::OUTPUT_SLACK_BYTES)?,
+                );
+                if checksum(&self.output[block.clone()]) == expected {
+                    return Ok(&self.output[block]);
+                }
+                // The block spans members, or is damaged.
                 let inflater = self.inflater.get_or_insert_with(Inflater::new);
-                gzip::resume(inflater, raw, bit, &self.window[..window_length], output)?;
+                gzip::resume(inflater, raw, bit, window, &mut self.output[window_length..block.end])?;
+                &self.output[block]
             }
-            Entry::Zstd { .. } => self.unzstd.prefix(raw, output)?,
-            Entry::Copy | Entry::Plain => self.unzstd.prefix(sidecar, output)?,
+        };
+        if checksum(bytes) != expected {
+            return Err(ReadError::Damaged("the block's bytes are not those that were indexed".into()));
         }
+        Ok(bytes)
+    }
+
+    fn unpack(&mut self, input: &[u8], skip: usize, length: usize) -> Result<&[u8], ReadError> {
+        let output = room(&mut self.output, skip + length)?;
+        self.unpacker.prefix(input, output)?;
         Ok(&output[skip..])
     }
+}
+
+fn room(buffer: &mut Vec<u8>, length: usize) -> Result<&mut [u8], ReadError> {
+    if length > 4 * limits::RECORD_BYTES {
+        return Err(ReadError::Damaged(format!("no block is {length} bytes long")));
+    }
+    if buffer.len() < length {
+        buffer.resize(length, 0);
+    }
+    Ok(&mut buffer[..length])
 }

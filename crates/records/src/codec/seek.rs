@@ -11,6 +11,9 @@ pub(super) struct SeekPoint {
     pub window: usize,
 }
 
+/// Beyond this the map grows coarser instead of larger, as for a huge record that was flushed byte by byte.
+const ENTRIES_MAX: usize = 1 << 16;
+
 /// Filled in by a decoder as it goes.
 #[derive(Default)]
 pub(super) struct SeekMap {
@@ -24,12 +27,14 @@ pub(super) struct SeekMap {
 
 impl SeekMap {
     pub fn add_point(&mut self, point: SeekPoint) {
-        self.points.pop_back_if(|last| last.output == point.output);
+        let is_full = self.points.len() == ENTRIES_MAX;
+        self.points.pop_back_if(|last| is_full || last.output == point.output);
         self.points.push_back(point);
     }
 
     pub fn add_mark(&mut self, output: u64, input: u64) {
         if self.marks.back().is_none_or(|&(last, _)| last < output) {
+            self.marks.truncate(ENTRIES_MAX);
             self.marks.push_back((output, input));
         }
     }

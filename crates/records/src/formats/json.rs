@@ -11,9 +11,10 @@ use super::escapes::hex;
 use crate::fields::{Fields, KeyHome, Kind, NO_CHARACTER, Node, Span, Table, signature};
 use crate::limits;
 
-pub(super) fn starts_file(head: &Head<'_>) -> bool {
-    let Some(first) = head.lines.first() else { return false };
-    match head.bytes[first.start as usize..].trim_ascii_start() {
+/// Whether a file's JSON starts at this line.
+pub(super) fn starts_at(head: &Head<'_>, index: usize) -> bool {
+    let Some(line) = head.lines.get(index) else { return false };
+    match head.bytes[line.start as usize..].trim_ascii_start() {
         [b'{', rest @ ..] => matches!(rest.trim_ascii_start().first(), Some(b'"' | b'}')),
         [b'[', rest @ ..] => match rest.trim_ascii_start() {
             [b'{', ..] => true,
@@ -108,9 +109,6 @@ impl<'a> JsonParser<'a> {
     /// Reads from after `{` to after `}`. `prefix_length` is that of the path so far, with its dot.
     fn members(&mut self, position: usize, parent: u32, prefix_length: usize, depth: usize) -> Option<usize> {
         let (mut position, mut byte) = self.token(position)?;
-        if byte == b'}' {
-            return Some(position + 1);
-        }
         while byte == b'"' && self.table.nodes.len() < limits::FIELDS {
             let (key, after_key) = self.string(position + 1)?;
             let last = match after_key - 1 {
@@ -125,10 +123,11 @@ impl<'a> JsonParser<'a> {
             match self.token(after_value)? {
                 (comma, b',') => (position, byte) = self.token(comma + 1)?,
                 (brace, b'}') => return Some(brace + 1),
-                _ => break,
+                _ => return None,
             }
         }
-        None
+        // The object is empty, or has a comma after its last member.
+        (byte == b'}').then_some(position + 1)
     }
 
     /// Reads from `[` to after `]`.

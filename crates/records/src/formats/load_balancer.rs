@@ -153,10 +153,8 @@ fn add_endpoint(fields: &mut Fields<'_>, line: &[u8], [address_name, port_name]:
 }
 
 fn add_request(fields: &mut Fields<'_>, request: &[u8]) {
-    let Some((verb, url, protocol)) = request_parts(request) else { return };
-    fields.add("request_verb", verb);
-    fields.add("request_url", url);
-    if let Some(protocol) = protocol {
-        fields.add("request_proto", protocol);
+    let parts = request_parts(request).into_iter().flatten();
+    for (name, part) in ["request_verb", "request_url", "request_proto"].into_iter().zip(parts) {
+        fields.add(name, part);
     }
 }

@@ -8,6 +8,7 @@ mod cef;
 mod csv;
 mod escapes;
 mod header;
+mod iis;
 mod json;
 mod key_value;
 mod load_balancer;
@@ -27,7 +28,6 @@ use std::sync::LazyLock;
 use memchr::{memchr, memmem};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use escapes::has_coded_characters;
 pub(crate) use header::{Head, Header, HeaderLine};
 
 use crate::block::Context;
@@ -52,6 +52,7 @@ const LINE_FORMATS: &[LineFormat] = &[
     panos::FORMAT,
     syslog::FORMAT,
     load_balancer::CLASSIC,
+    iis::FORMAT,
     web_error::FORMAT,
     web_access::FORMAT,
     key_value::FORMAT,
@@ -105,7 +106,7 @@ pub(crate) fn check_name(format: Option<&str>) -> Result<(), ReadError> {
 
 /// Gives the layout, and how many bytes come before the first record.
 pub(crate) fn detect(head: &Head<'_>, only: Option<&str>) -> (Layout, usize) {
-    if only == Some(JSON) || only.is_none() && json::starts_file(head) {
+    if only == Some(JSON) || only.is_none() && json::starts_at(head, 0) {
         return (Layout::Json, 0);
     }
     for (index, format) in HEADER_FORMATS.iter().enumerate() {
@@ -114,6 +115,11 @@ pub(crate) fn detect(head: &Head<'_>, only: Option<&str>) -> (Layout, usize) {
         {
             return (Layout::Columns(Header { format: index as u8, ..header }), preamble);
         }
+    }
+    // A comment, or the tail of a record that was cut in two, may come first.
+    let mut leading = (0..3).take_while(|&index| head.line(index).is_some_and(|line| !is_log_line(line)));
+    if only.is_none() && leading.any(|index| json::starts_at(head, index + 1)) {
+        return (Layout::Json, 0);
     }
     (Layout::Lines { only: only.map(String::from) }, 0)
 }
@@ -191,20 +197,38 @@ pub enum Decoding {
 }
 
 impl Decoding {
+    /// The greatest of any of the records, which lie in `bytes`.
+    pub(crate) fn of_all<'a>(
+        layout: &Layout,
+        bytes: &[u8],
+        mut records: impl Iterator<Item = &'a [u8]>,
+    ) -> Self {
+        if escapes::has_coded_characters(bytes) {
+            return Self::Any;
+        }
+        let decodes = if memchr(b'\\', bytes).is_some() || DOUBLED_QUOTE.find(bytes).is_some() {
+            records.any(|record| may_decode(layout, record))
+        } else {
+            records.any(load_balancer::may_split_ipv6)
+        };
+        if decodes { Self::Punctuation } else { Self::None }
+    }
+
     #[inline]
     pub(crate) fn of(layout: &Layout, record: &[u8]) -> Self {
         match may_decode(layout, record) {
             false => Self::None,
-            true if has_coded_characters(record) => Self::Any,
+            true if escapes::has_coded_characters(record) => Self::Any,
             true => Self::Punctuation,
         }
     }
 }
 
+static DOUBLED_QUOTE: LazyLock<memmem::Finder<'static>> = LazyLock::new(|| memmem::Finder::new(b"\"\""));
+
 /// Whether any format could add to this record's text.
 #[inline]
 pub(crate) fn may_decode(layout: &Layout, record: &[u8]) -> bool {
-    static DOUBLED_QUOTE: LazyLock<memmem::Finder<'static>> = LazyLock::new(|| memmem::Finder::new(b"\"\""));
     if memchr(b'\\', record).is_some() {
         return true;
     }

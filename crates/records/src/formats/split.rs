@@ -202,13 +202,12 @@ pub(super) fn is_number(text: &[u8]) -> bool {
 
 /// The three parts of `GET /path HTTP/1.1`. The protocol may be missing.
 #[inline]
-pub(super) fn request_parts(request: &[u8]) -> Option<(&[u8], &[u8], Option<&[u8]>)> {
+pub(super) fn request_parts(request: &[u8]) -> Option<impl Iterator<Item = &[u8]>> {
     let (method, rest) =
         split_once(request, b' ').filter(|(method, _)| method.iter().all(u8::is_ascii_uppercase))?;
-    Some(match rest.iter().rposition(|&byte| byte == b' ') {
-        Some(space) if rest[space + 1..].starts_with(b"HTTP/") => {
-            (method, &rest[..space], Some(&rest[space + 1..]))
-        }
-        _ => (method, rest, None),
-    })
+    let (target, protocol) = match rest.iter().rposition(|&byte| byte == b' ') {
+        Some(space) if rest[space + 1..].starts_with(b"HTTP/") => (&rest[..space], Some(&rest[space + 1..])),
+        _ => (rest, None),
+    };
+    Some([method, target].into_iter().chain(protocol))
 }

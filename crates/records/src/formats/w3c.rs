@@ -1,8 +1,8 @@
 //! The W3C extended log format, which IIS, proxies and CloudFront write.
 
-use super::csv;
 use super::header::{Head, Header, HeaderFormat, HeaderLine};
 use super::split::{Words, plain};
+use super::{csv, iis};
 use crate::fields::Fields;
 use crate::time::{self, Written};
 
@@ -43,6 +43,11 @@ fn parse(header: &Header, line: &[u8], fields: &mut Fields<'_>) {
     } else if memchr::memchr(b'\t', line).is_some() {
         header.add_all(fields, plain(line, b'\t'));
     } else {
+        // A file that was joined from others may hold lines that its latest header is not about.
+        let is_foreign = plain(line, b' ').count() < header.columns.len();
+        if is_foreign && fields.attempt(|fields| iis::parse(line, fields)).is_some() {
+            return;
+        }
         header.add_all(fields, Words(line));
     }
     if header.columns.first().is_some_and(|name| name == "date") {

@@ -37,10 +37,10 @@ fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
         if has_escapes { add_unescaped(fields, name, value, byte_escape) } else { fields.add(name, value) }
     };
     add(b"request", request);
-    if let Some((method, uri, protocol)) = request_parts(request) {
-        add(b"method", method);
-        add(b"uri", uri);
-        protocol.into_iter().for_each(|protocol| add(b"protocol", protocol));
+    for (name, part) in
+        ["method", "uri", "protocol"].into_iter().zip(request_parts(request).into_iter().flatten())
+    {
+        add(name.as_bytes(), part);
     }
     let names = if is_ssl_log { &AFTER_REQUEST[1..2] } else { AFTER_REQUEST };
     for (index, value) in words.enumerate() {

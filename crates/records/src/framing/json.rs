@@ -142,6 +142,9 @@ impl State {
                 *self = Self::Start;
                 Ok(Step::skip_to(brace + 1))
             }
+            Some((comma, b',')) if matches!(token(window, comma + 1)?, Some((_, b'}'))) => {
+                Ok(Step::skip_to(comma + 1))
+            }
             Some((comma, b',')) => match member_end(window, comma + 1)? {
                 Some(end) => Ok(Step::skip_to(end)),
                 None => self.give_up(window, comma),

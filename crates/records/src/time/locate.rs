@@ -1,7 +1,5 @@
 //! Which part of a record is its time.
 
-use memchr::memmem;
-
 use super::epoch::spreadsheet_serial;
 use super::{TimeRules, Written, epoch_millis, scan, scan_date_and_clock, whole};
 use crate::block::Context;
@@ -103,8 +101,10 @@ fn in_usual_field(view: View<'_>, rules: &TimeRules) -> Option<Written> {
 fn in_field(view: View<'_>, name: &str, rules: &TimeRules) -> Option<Written> {
     let value = first_value(view, name)?;
     let found = rules.by_layout(value).or_else(|| whole(value));
-    let found = found
-        .or_else(|| (view.table.format == "csv" && name != "start").then(|| spreadsheet_serial(value))?)?;
+    let found = found.or_else(|| {
+        (view.table.format == "csv" && (name == "date" || value.contains(&b'.')))
+            .then(|| spreadsheet_serial(value))?
+    })?;
     Some(if name == "UtcTime" { found.in_utc() } else { with_separate_clock(view, found) })
 }
 
@@ -124,10 +124,15 @@ fn in_any_column(view: View<'_>, rules: &TimeRules) -> Option<Written> {
     for (index, node) in view.table.nodes.iter().enumerate() {
         let value = view.value(index).bytes;
         let is_named_so = || {
+            let is_word =
+                |word: &[u8]| word.eq_ignore_ascii_case(b"time") || word.eq_ignore_ascii_case(b"date");
+            // Not `uptime` or `time-taken`, whose numbers are durations.
             let name = view.key(node);
-            ["time", "Time", "TIME", "date", "Date", "DATE"]
-                .iter()
-                .any(|word| memmem::find(name, word.as_bytes()).is_some())
+            let last_word = name.rsplit(|byte| !byte.is_ascii_alphabetic()).next().unwrap_or(name);
+            is_word(last_word)
+                || name.ends_with(b"Time")
+                || name.ends_with(b"Date")
+                || name.ends_with(b"stamp")
         };
         match rules.by_layout(value).or_else(|| whole(value)) {
             Some(found @ Written::Civil(civil)) if civil.has_clock || rules.settings.format.is_some() => {
@@ -135,6 +140,10 @@ fn in_any_column(view: View<'_>, rules: &TimeRules) -> Option<Written> {
             }
             Some(found @ Written::Civil(_)) => date_alone = date_alone.or(Some(found)),
             Some(found) if is_named_so() => return Some(found),
+            None if date_alone.is_none() => {
+                // A number with few decimals is more likely a duration.
+                date_alone = spreadsheet_serial(value).filter(|_| value.len() > 9 && is_named_so());
+            }
             _ => {}
         }
     }

@@ -10,6 +10,12 @@ type Case = (&'static str, &'static str, &'static str, &'static [(&'static str, 
 
 pub const CASES: &[Case] = &[
     (
+        "2026-03-01 10:00:00 10.0.0.1 GET / - 443 - 192.0.2.1 curl/8 - 401 0 0 5",
+        "w3c",
+        "2026-03-01T10:00:00Z",
+        &[("c-ip", "192.0.2.1"), ("sc-status", "401")],
+    ),
+    (
         r#"{"eventTime":"2026-03-01T10:00:00Z","a":{"b":[{"c":"x\ny"}]},"n":-1.5e3}"#,
         "json",
         "2026-03-01T10:00:00Z",

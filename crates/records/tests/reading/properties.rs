@@ -237,7 +237,7 @@ fn a_block_reopened_from_mangled_parts_is_an_error_or_has_its_bytes() {
 
 fn large_text() -> String {
     let mut random = StdRng::seed_from_u64(1);
-    (0..6000)
+    (0..20_000)
         .map(|n| {
             format!(
                 "line {n} {:x} {}\n",
@@ -275,6 +275,8 @@ fn only_what_cannot_be_reached_is_copied() {
     };
     let frames: Vec<u8> = text.as_bytes().chunks(1 << 20).flat_map(zstd).collect();
     assert!(!copied(&frames, CopyPolicy::Auto).contains(&true));
+    let ordinary_frames: Vec<u8> = text.as_bytes().chunks(15 << 20).flat_map(zstd).collect();
+    assert_eq!(copied(&ordinary_frames, CopyPolicy::Auto), [false, false]);
     assert!(!copied(&frames, CopyPolicy::Always).contains(&false));
-    assert!(matches!(copied(&zstd(text.as_bytes()), CopyPolicy::Auto)[..], [false, .., true]));
+    assert!(matches!(copied(&zstd(text.as_bytes()), CopyPolicy::Auto)[..], [_, _, _, true, .., true]));
 }

@@ -40,6 +40,8 @@ fn spellings() {
         );
     }
     assert_eq!(one("Date,User\n46102.75,ann\n").time, time("2026-03-21T18:00:00Z"));
+    assert_eq!(one("Event Time,User\n46102.916666667,ann\n").time, time("2026-03-21T22:00:00Z"));
+    assert!(one("Response Time,time,User\n46102.5,46102,ann\n").time_is_guessed);
     assert_eq!(one("Date,Time,User\n21/03/2026,22:00:00,ann\n").time, time("2026-03-21T22:00:00Z"));
 }
 
