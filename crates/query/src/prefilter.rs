@@ -81,7 +81,11 @@ impl Prefilter {
 fn as_raw(required: &Required) -> Required {
     match required {
         Required::All(terms) => Required::all(terms.iter().map(as_raw)),
-        Required::Any(terms) => Required::any(terms.iter().map(as_raw)),
+        // Nearly every record has one of several single bytes, and finding that out is slow.
+        Required::Any(terms) => match Required::any(terms.iter().map(as_raw)) {
+            any if rarity(&any) < 2 => Required::NOTHING,
+            any => any,
+        },
         Required::Network(_) => required.clone(),
         Required::Literal(Literal { text, starts_word, ends_word }) => {
             let may_differ = |c: char| matches!(c, '"' | '\\' | '/') || c.is_ascii_control();

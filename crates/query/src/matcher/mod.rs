@@ -51,8 +51,9 @@ enum Node {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 enum Scope {
     Pieces,
-    /// Every piece, for tests that the raw bytes can settle when no decoding changes them.
-    PiecesOrRaw {
+    /// Every piece, for tests that pass on the record's whole text whenever they pass on a piece. The reverse
+    /// holds too, if nothing was decoded and no match can span JSON's punctuation.
+    PiecesInText {
         spans_json: bool,
     },
     Values(FieldPath),
@@ -125,15 +126,21 @@ fn scope_of(Leaf { field, test }: &Leaf) -> Scope {
         (Some(field), _) if anchored => Scope::Values(field.clone()),
         (Some(field), _) => Scope::Inside(field.clone()),
         (None, _) if anchored => Scope::Pieces,
-        (None, Test::Pattern(pattern)) => Scope::PiecesOrRaw {
+        (None, Test::Pattern(pattern)) => Scope::PiecesInText {
             spans_json: pattern
                 .as_literal()
                 .is_none_or(|text| text.is_empty() || text.contains(is_json_syntax)),
         },
-        (None, Test::Domain(name)) => Scope::PiecesOrRaw { spans_json: name.contains(is_json_syntax) },
-        (None, Test::Network { .. }) => Scope::PiecesOrRaw { spans_json: false },
+        (None, Test::Domain(name)) => Scope::PiecesInText { spans_json: name.contains(is_json_syntax) },
+        (None, Test::Network { .. }) => Scope::PiecesInText { spans_json: false },
+        (None, Test::Regex(regex)) if ignores_surroundings(regex) => Scope::PiecesInText { spans_json: true },
         (None, _) => Scope::Pieces,
     }
+}
+
+/// It has no `^`, `$` or `\b`.
+fn ignores_surroundings(regex: &str) -> bool {
+    regex_syntax::parse(regex).is_ok_and(|hir| hir.properties().look_set().is_empty())
 }
 
 fn names_null(test: &Test) -> bool {
@@ -197,10 +204,11 @@ impl Scope {
         mut passes: impl FnMut(&[u8]) -> bool,
     ) -> bool {
         match self {
-            Self::PiecesOrRaw { spans_json } if record.decoding() == Decoding::None => {
-                passes(record.raw()) && (!spans_json || record.pieces().any(passes))
+            Self::PiecesInText { spans_json } => {
+                passes(record.text())
+                    && ((!spans_json && record.decoding() == Decoding::None) || record.pieces().any(passes))
             }
-            Self::Pieces | Self::PiecesOrRaw { .. } => record.pieces().any(passes),
+            Self::Pieces => record.pieces().any(passes),
             Self::Values(field) | Self::Inside(field) => {
                 let mut holds_object = false;
                 let found = record.get(field).any(|value| match value.kind {

@@ -1,7 +1,12 @@
 //! For random expressions and records, the prefilter and matcher agree with the plainest reading of the rules.
 
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::rc::Rc;
+
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use regex::bytes::Regex;
 use spoor_query::text::{Network, find_addresses, fold, parse_address};
 use spoor_query::{Edge, Expr, Leaf, Part, Pattern, Test};
 use spoor_records::Record;
@@ -50,6 +55,7 @@ fn random_leaf(random: &mut StdRng, field: Option<&str>) -> Expr {
                 Network::parse(pick(random, &["10.1.2.3", "10.0.0.0/8", "fe80::1", "fe80::/10"])).unwrap();
             Test::Network { network, whole: random.random_bool(0.2) }
         }
+        2 => Test::Domain(pick(random, &["evil.com", "a.b", "ab"]).to_owned()),
         1 => Test::Regex(joined(
             random,
             &["a", "b", "(?i)", "é", "[ab]", "(ab|n)", "a?", "b+", "^", r"\.", ".", r"\n", "/", "1*"],
@@ -97,6 +103,13 @@ fn plainly_matches(expr: &Expr, record: &Record<'_>) -> bool {
     }
 }
 
+fn compiled(regex: &str) -> Rc<Regex> {
+    thread_local!(static KNOWN: RefCell<HashMap<String, Rc<Regex>>> = RefCell::default());
+    KNOWN.with_borrow_mut(|known| {
+        known.entry(regex.to_owned()).or_insert_with(|| Regex::new(regex).unwrap().into()).clone()
+    })
+}
+
 fn passes(test: &Test, text: &[u8]) -> bool {
     match test {
         Test::Pattern(pattern) => {
@@ -133,12 +146,16 @@ fn passes(test: &Test, text: &[u8]) -> bool {
             }
             places.iter().any(|&at| allows(pattern.end, text.get(at)))
         }
-        Test::Regex(regex) => regex::bytes::Regex::new(regex).unwrap().is_match(text),
+        Test::Regex(regex) => compiled(regex).is_match(text),
         Test::Network { network, whole: true } => parse_address(text).is_some_and(|it| network.contains(it)),
         Test::Network { network, whole: false } => {
             let mut found = false;
             find_addresses(text, |it| found |= network.contains(it.address));
             found
+        }
+        Test::Domain(name) => {
+            let edges = format!(r"(^|[^\pL\pN_-]){}($|[^\pL\pN._-]|[._-]($|[^\pL\pN]))", regex::escape(name));
+            compiled(&edges).is_match(fold(str::from_utf8(text).unwrap()).as_bytes())
         }
         _ => unreachable!(),
     }

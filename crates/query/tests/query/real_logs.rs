@@ -1,5 +1,7 @@
 //! In every real format, the prefilter keeps each record for any value, word or address that it holds.
 
+use std::collections::BTreeSet;
+use std::io::Read;
 use std::ops::ControlFlow;
 use std::path::PathBuf;
 
@@ -26,29 +28,48 @@ fn searches_that_must_find(record: &Record<'_>) -> Vec<Expr> {
     searches
 }
 
+/// Returns how many searches it made.
+fn check_start_of(name: &str, file: impl Read) -> usize {
+    let (mut parser, mut buffers, mut blocks, mut checked) = (Parser::default(), Default::default(), 0, 0);
+    let options = ReadOptions { block_bytes: 4_000 };
+    read_file(file, loose_file(name, Timestamp(0)), &Default::default(), options, |block| {
+        for (index, raw) in block.records().enumerate().take(3) {
+            let record = parser.parse(block, raw);
+            for search in searches_that_must_find(&record) {
+                let kept = Prefilter::new(&search).candidates(block, &mut buffers).any(|it| it == index);
+                let matched = Matcher::new(&search).unwrap().matches(&record);
+                assert!(kept && matched, "{name} record {}: {search} (kept: {kept})", raw.number);
+                checked += 1;
+            }
+        }
+        blocks += 1;
+        if blocks < 30 { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    })
+    .unwrap_or_else(|error| panic!("{name}: {error}"));
+    checked
+}
+
 #[test]
 #[ignore = "needs SPOOR_TEST_DATA"]
 fn a_record_is_found_by_each_of_its_values() {
     let logs = PathBuf::from(std::env::var_os("SPOOR_TEST_DATA").unwrap()).join("logs");
     let manifest = std::fs::read_to_string(logs.join("MANIFEST.tsv")).unwrap();
-    let (mut parser, mut buffers, mut checked) = (Parser::default(), Default::default(), 0);
-    for name in manifest.lines().skip(1).filter_map(|line| line.split('\t').next()) {
-        let (file, mut blocks) = (std::fs::File::open(logs.join(name)).unwrap(), 0);
-        let options = ReadOptions { block_bytes: 4_000 };
-        // The manifest also lists files that are not logs, which have no records to check.
-        let _ = read_file(file, loose_file(name, Timestamp(0)), &Default::default(), options, |block| {
-            for (index, raw) in block.records().enumerate().take(3) {
-                let record = parser.parse(block, raw);
-                for search in searches_that_must_find(&record) {
-                    let kept = Prefilter::new(&search).candidates(block, &mut buffers).any(|it| it == index);
-                    let matched = Matcher::new(&search).unwrap().matches(&record);
-                    assert!(kept && matched, "{name} record {}: {search} (kept: {kept})", raw.number);
-                    checked += 1;
-                }
+    let names: BTreeSet<&str> = manifest.lines().skip(1).filter_map(|line| line.split('\t').next()).collect();
+    let mut checked = 0;
+    for name in names {
+        let file = std::fs::File::open(logs.join(name)).unwrap();
+        if !name.ends_with(".tar.gz") {
+            checked += check_start_of(name, file);
+            continue;
+        }
+        for member in
+            tar::Archive::new(flate2::read::GzDecoder::new(file)).entries().unwrap().map(Result::unwrap)
+        {
+            let path = member.path().unwrap().display().to_string();
+            if manifest.contains(&format!("{name}\t{path}\t")) {
+                checked += check_start_of(&path, member);
             }
-            blocks += 1;
-            if blocks < 30 { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-        });
+        }
     }
     println!("{checked} searches");
     assert!(checked > 100_000);
