@@ -6,7 +6,7 @@ use std::time::Duration;
 pub struct Config {
     /// How long `commit` keeps trying, through failovers.
     pub commit_timeout: Duration,
-    /// How long a read of the bucket keeps trying.
+    /// How long a read of the head keeps trying.
     pub read_timeout: Duration,
     /// How long the pins of a silent node still hold.
     pub pin_lease: Duration,

@@ -128,6 +128,9 @@ fn wave_delay(node: &Node, leader: Option<&Holder>) -> Duration {
 }
 
 async fn wait_for_failure(node: &Arc<Node>, epoch: u64, holder: &Holder) -> Arc<View> {
+    if holder.address == node.me.address && holder.incarnation != node.incarnation {
+        tracing::warn!(holder.address, "another node of this index advertises the same address");
+    }
     // The first heartbeat to a new leader is on its way.
     sleep(POLL_FIRST_WAVES).await;
     loop {

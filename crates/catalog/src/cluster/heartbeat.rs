@@ -1,11 +1,12 @@
 //! Each node reports itself and its pins to the leader, and learns how the member list has changed.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use spoor_model::Seq;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::node::{Contact, Node, Question};
 use super::roster::{News, Report};
@@ -13,6 +14,8 @@ use super::roster::{News, Report};
 pub const INTERVAL: Duration = Duration::from_millis(500);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 const TIME_LIMIT: Duration = Duration::from_secs(2);
+const STORE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+const STORE_CHECK_LIMIT: Duration = Duration::from_secs(5);
 
 #[derive(Serialize, Deserialize)]
 pub struct Heartbeat {
@@ -69,7 +72,11 @@ impl Node {
 
     fn heartbeat(&self, floor: Seq, roster: Option<(u64, u64)>) -> Heartbeat {
         let floor = self.pins.oldest().map_or(floor, |pinned| pinned.min(floor));
-        let report = Report { member: self.me.clone(), listed: !self.is_leaving(), floor };
+        let report = Report {
+            member: self.me.clone(),
+            listed: !self.is_leaving() && !self.lacks_store.load(Relaxed),
+            floor,
+        };
         let epoch = self.office().epoch;
         let roster_version = roster.filter(|(of, _)| *of == epoch).map(|(_, version)| version);
         Heartbeat { report, epoch, roster_version }
@@ -103,5 +110,17 @@ pub async fn run(node: Arc<Node>) {
             () = node.beat_now.notified() => {}
             () = node.pause(epoch, pause - node.jitter(pause / 10)) => {}
         }
+    }
+}
+
+/// A node that reaches its peers but not the store must leave the member list, or its duties would stall.
+pub async fn watch_store(node: Arc<Node>) {
+    loop {
+        sleep(STORE_CHECK_INTERVAL - node.jitter(STORE_CHECK_INTERVAL / 2)).await;
+        let before = node.replica.view().head.write;
+        let reached = matches!(timeout(STORE_CHECK_LIMIT, node.replica.confirm()).await, Ok(Ok(_)));
+        // If the leader's writes have stopped too, the store is down for all and the list should stay.
+        let others_reach_it = node.replica.view().head.write > before + 1;
+        node.lacks_store.store(!reached && others_reach_it, Relaxed);
     }
 }

@@ -49,6 +49,7 @@ pub struct Node {
     pub leading: Mutex<Option<Arc<Leader>>>,
     pub beat_now: Notify,
     pub stop: CancellationToken,
+    pub lacks_store: AtomicBool,
     has_peers: AtomicBool,
     leaving: AtomicBool,
 }
@@ -75,6 +76,7 @@ impl Node {
             leading: Mutex::default(),
             beat_now: Notify::new(),
             stop: CancellationToken::new(),
+            lacks_store: false.into(),
             has_peers: false.into(),
             leaving: false.into(),
         });
@@ -85,6 +87,7 @@ impl Node {
         node.offer::<feed::Announcement>(services);
         feed::offer(&node, services);
         node.spawn(heartbeat::run(node.clone()));
+        node.spawn(heartbeat::watch_store(node.clone()));
         node.spawn(feed::follow(node.clone()));
         node.spawn(election::run(node.clone()));
         node

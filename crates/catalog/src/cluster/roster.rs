@@ -18,7 +18,7 @@ const CHANGES_KEPT: usize = 1_024;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
     pub member: Member,
-    /// False once the node is draining.
+    /// False if the node is draining, or cannot reach the store.
     pub listed: bool,
     /// The node uses no snapshot before this.
     pub floor: Seq,

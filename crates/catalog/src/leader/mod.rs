@@ -100,16 +100,21 @@ pub async fn lead(node: &Arc<Node>, won: StoredHead, inherited: Vec<Member>) -> 
     tracing::info!(epoch, "leading the catalog");
     *node.leading.lock() = Some(leader.clone());
     node.beat_now.notify_one();
-    let term = async {
-        node.replica.absorb(won).await?;
-        tokio::select! {
-            biased;
-            ended = sequencer::run(node, &leader, queue) => ended,
-            () = node.epoch_ends(epoch) => Ok(()),
-        }
-    };
-    let ended = term.await;
-    *node.leading.lock() = None;
-    tracing::info!(epoch, "no longer leading the catalog");
-    ended
+    let _term = Term(node);
+    node.replica.absorb(won).await?;
+    tokio::select! {
+        biased;
+        ended = sequencer::run(node, &leader, queue) => ended,
+        () = node.epoch_ends(epoch) => Ok(()),
+    }
+}
+
+/// However the term ends, the node must stop answering heartbeats, or nobody would replace it.
+struct Term<'a>(&'a Node);
+
+impl Drop for Term<'_> {
+    fn drop(&mut self) {
+        *self.0.leading.lock() = None;
+        tracing::info!("no longer leading the catalog");
+    }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, FuturesUnordered};
 use futures::{StreamExt, TryStreamExt};
-use spoor_model::{ObjectId, ObjectKind, SourceId};
+use spoor_model::{ObjectId, ObjectKind, SegmentId, SourceId};
 
 use super::filter;
 use super::scan::{self, Blocks};
@@ -72,6 +72,16 @@ impl Ledger {
             return stream::iter(recent).map(|value| codec::decode(&value)).boxed();
         }
         self.values(keys, |_, value| codec::decode(value))
+    }
+
+    /// The segment of this ledger's snapshot that merges have made of `id`; `None` if it was dropped.
+    pub async fn live_segment(&self, mut id: SegmentId) -> Result<Option<SegmentId>, CatalogError> {
+        while self.snapshot().segment(id).is_none() {
+            let Some(forward) = self.get(&Table::Forwards.object_key(id)).await? else { return Ok(None) };
+            let Some(successor) = codec::decode(&forward)? else { return Ok(None) };
+            id = successor;
+        }
+        Ok(Some(id))
     }
 
     /// Those of `candidates` that the catalog does not name, live or retired, and never can, because

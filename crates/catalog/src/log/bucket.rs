@@ -205,10 +205,10 @@ impl Bucket {
         put_immutable(self.store(), &path(name, part), bytes).await.map_err(unavailable)
     }
 
+    /// Has no deadline beyond the store's own, because a slow consumer may leave a read-ahead unpolled.
     pub async fn get(&self, name: Name, part: u32, range: Range<u64>) -> Result<Bytes, CatalogError> {
         let path = path(name, part);
-        let read = timeout(self.read_timeout, self.reader.range(&path, range, None)).await;
-        read.map_err(|_| unavailable("the store does not answer"))?.map_err(|error| match error {
+        self.reader.range(&path, range, None).await.map_err(|error| match error {
             ReadError::Missing => CatalogError::Missing(path.to_string()),
             other => unavailable(other),
         })

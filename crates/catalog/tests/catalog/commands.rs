@@ -74,6 +74,7 @@ async fn a_replaced_file_is_hidden_wherever_merges_take_it() {
     catalog.commit(publish("b", 4, Some(2))).await.unwrap();
     catalog.commit(merge(&[11], 12, &[1])).await.unwrap();
     assert_eq!(hidden(&catalog, 12), [2]);
+    assert_eq!(catalog.ledger().live_segment(object(1)).await.unwrap(), Some(object(12)));
     assert_eq!(refusal(&catalog, merge(&[3, 11], 13, &[])).await, Refusal::SegmentGone(object(11)));
 
     let entry = catalog.ledger().file(SOURCE, "a").await.unwrap().unwrap();

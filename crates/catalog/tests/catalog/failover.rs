@@ -117,6 +117,7 @@ async fn a_store_that_is_slow_or_down_for_everyone_deposes_nobody() {
     for faults in [slow, Faults::s3(), cut_off(), Faults::s3()] {
         nodes.iter().for_each(|node| node.store.set_faults(faults));
         seconds(40.0).await;
+        assert_eq!(nodes[4].members().len(), 5);
     }
     assert!(!leader.has_changed().unwrap());
     commits_soon(&nodes[4]).await;
@@ -185,4 +186,14 @@ async fn lost_replies_apply_no_command_twice() {
         tokio::join!(client.commit(command), heal).0.unwrap();
     }
     assert_eq!(nodes[0].confirmed().await.unwrap().alert_position(), 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_without_the_store_gives_up_its_duties_until_it_is_back() {
+    let nodes = Cluster::new().start_all(3).await;
+    for (faults, members) in [(cut_off(), 2), (Faults::s3(), 3)] {
+        nodes[1].store.set_faults(faults);
+        seconds(12.0).await;
+        assert!(nodes.iter().all(|node| node.members().len() == members));
+    }
 }

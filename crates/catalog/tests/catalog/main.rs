@@ -3,4 +3,5 @@
 mod commands;
 mod failover;
 mod fixture;
+mod format;
 mod storage;
