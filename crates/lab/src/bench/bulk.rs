@@ -76,11 +76,10 @@ pub async fn sweep(bench: &mut Bench) -> anyhow::Result<()> {
     ensure!(answer.summary.status == "complete", "the sweep is partial: {:?}", answer.summary.uncovered);
     let counts =
         answer.rows.iter().map(|row| Some((row["indicator"].as_str()?.to_string(), row["count"].as_u64()?)));
-    let mut found: BTreeMap<String, u64> =
-        counts.collect::<Option<_>>().context("a sweep's row has no count")?;
+    let found: BTreeMap<String, u64> = counts.collect::<Option<_>>().context("a sweep's row has no count")?;
     for (indicator, hits) in &expected {
-        let count = found.remove(indicator).unwrap_or(0);
-        ensure!(count == *hits, "the sweep counted {indicator} {count} times, not {hits}");
+        let count = found.get(indicator);
+        ensure!(count == Some(hits), "the sweep counted {indicator} {count:?} times, not {hits}");
     }
     let reads = cost.store.sum("", &[Kind::Get]);
     let figures = [

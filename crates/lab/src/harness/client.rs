@@ -46,6 +46,7 @@ pub struct SearchStats {
 #[derive(Debug)]
 pub struct Answer {
     pub lines: Vec<Line>,
+    /// Of an aggregate or a sweep.
     pub rows: Vec<Value>,
     pub summary: Summary,
     /// From sending the request to the last byte.
@@ -59,6 +60,7 @@ enum Event {
     Row {
         values: Value,
     },
+    Indicator(Value),
     Summary(Summary),
     #[serde(other)]
     Other,
@@ -123,7 +125,7 @@ impl Client {
             ensure!(summary.is_none(), "the summary is not last");
             match event? {
                 Event::Line(line) => lines.push(line),
-                Event::Row { values } => rows.push(values),
+                Event::Row { values } | Event::Indicator(values) => rows.push(values),
                 Event::Summary(last) => summary = Some(last),
                 Event::Other => {}
             }
