@@ -29,7 +29,8 @@ fn main() {
     let mut libdeflate = libdeflater::Decompressor::new();
     measure("libdeflate", &mut |input, output| libdeflate.deflate_decompress(input, output).unwrap());
     measure("miniz_oxide", &mut |input, output| {
-        miniz_oxide::inflate::decompress_slice_iter_to_slice(output, [input].into_iter(), false, true).unwrap()
+        miniz_oxide::inflate::decompress_slice_iter_to_slice(output, [input].into_iter(), false, true)
+            .unwrap()
     });
     println!();
 }

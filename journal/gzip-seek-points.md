@@ -1,0 +1,50 @@
+# Entering a gzip file in the middle
+
+## The problem
+
+To resume inflating takes a bit position at a deflate block boundary and the 32 KiB before it. Those windows, packed
+with zstd, were 0.38 to 0.82% of the logs: a sixth of the index's whole budget. And inflating is most of a scan.
+
+Figures are from the `measure` example of `spoor-records` on 77 to 192 MB of each generated source, on one core of a
+busy AMD EPYC. Repeated runs differed by up to a third under load; where there were two, the better is given.
+
+## Where blocks end
+
+A block ends with the record that crosses the first deflate boundary after 7/8 MiB. The next block then starts less
+than a record after its seek point, and a scan fetches each byte about once (a test holds it under 1.05 times).
+
+## Smaller windows
+
+Only a fifth of a window's bytes (20.3% over 1,083 windows) is ever referred to. zlib does not say which. Inflating
+the next 32 KiB twice, with windows that spell out their own positions, does (`codec/window.rs`).
+
+| Stored for 1,083 windows, in MB | zstd 1 | zstd 3 | zstd 19 |
+|---|---|---|---|
+| The whole window | 5.86 | 5.79 | 5.16 |
+| **Unused bytes blanked** | **2.62** | 2.59 | 2.36 |
+| Blanked, with runs coded by hand | 2.53 | 2.49 | 2.36 |
+| Only the used bytes, with no positions | 2.09 | 2.06 | 1.94 |
+
+Blanking brings windows to 0.18 to 0.32% of the logs, and slows streaming by 1 to 10%. The last row would save
+another 0.05% of the logs, but every search would have to work the positions out again.
+
+## Quicker inflating
+
+| MB/s | CloudTrail | Sysmon | Okta | Zeek | flow | firewall | web | syslog |
+|---|---|---|---|---|---|---|---|---|
+| Whole files (`experiments/inflate`): miniz_oxide | 2,076 | 1,507 | 2,533 | 1,235 | 1,198 | 1,130 | 1,647 | 764 |
+| zlib-rs | 2,454 | 1,851 | 3,222 | 1,405 | 1,356 | 1,234 | 1,852 | 923 |
+| libdeflate | 3,966 | 3,069 | 4,679 | 2,419 | 2,814 | 2,444 | 3,251 | 1,697 |
+| Reopening blocks, with checksum and framing: zlib-rs | 1,905 | 1,807 | 3,052 | 1,470 | 1,435 | 1,277 | 1,841 | 978 |
+| **libdeflate** | 2,345 | 2,372 | 3,713 | 1,866 | 2,083 | 1,762 | 2,332 | 1,257 |
+
+We had assumed that libdeflate could serve only whole small files, since it takes no dictionary and no bit offset.
+But both can be said in deflate itself: a stored block that holds the window, then empty blocks whose lengths add up
+to the offset (`codec/splice.rs`). Reopening is 22 to 45% quicker. Why that is less than the gain on whole files, we
+did not find out.
+
+The catch is that a block's range stops in mid-stream, and libdeflate does not promise what its output holds after an
+error. Every block has a CRC-32 in any case, so that decides, and zlib-rs takes over when it fails, as it does for a
+block that spans gzip members. A unit test notices if an upgrade loses the quick way.
+
+Indexing stays on zlib-rs, because only it reports block boundaries. ISA-L was not tried.

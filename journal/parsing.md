@@ -1,0 +1,49 @@
+# Framing and parsing records
+
+## The problem
+
+Indexing has 5 ms of CPU for each MB, for inflating, parsing, tokenising and thousands of rules. A rule looks up many
+fields, most of them absent. And the index is only right if it sees all the text that the matcher will see.
+
+## A parser of our own
+
+`experiments/json-parsers`, MB/s on one core of a busy AMD EPYC, best of five for each block:
+
+| | CloudTrail | Sysmon | Okta | Zeek | real Windows | real CloudTrail |
+|---|---|---|---|---|---|---|
+| serde_json, to a tree | 317 | 422 | 231 | 167 | 616 | 442 |
+| simd-json, to a reused tape | 1,688 | 1,851 | 1,198 | 845 | 2,087 | 2,120 |
+| **Ours** | 2,895 | 2,887 | 1,951 | 1,291 | 3,358 | 3,696 |
+
+Ours does less: it neither checks UTF-8 nor converts numbers. That is also why it is needed, since one invalid byte
+must not cost a record its fields. We had planned simdjson's two stages; one pass that uses vectors only to find the
+end of each string was already ahead. Zeek, with its short values, is below the 1,500 we aimed for.
+
+- **Escapes.** The pass writes a decoded copy of the record once it meets a backslash. Fields point into that copy and
+  the index tokenises it, so the two cannot disagree.
+- **Lookups.** A path's signature is its length and last character. Both are known while parsing, with no hashing,
+  and a dotted key gets the same one as nested objects.
+- **Columns.** The first CSV parser ran at about 500 MB/s, a fifth of the speed of JSON, which we had expected to be
+  the slow one. Finding delimiters 64 bytes at a time, not copying column names and a short cut for ISO dates brought
+  it to about 1,050. Syslog is now the slowest at 530 to 740, much of it spent finding `key=value` pairs.
+
+## Framing twice
+
+Storing each record's offset would cost a byte or two a record, 1% of a flow log. So a block is framed again at search
+time, when the bytes after it are not there. The rule that makes both runs agree: framing may look past a record only
+to give up on a brace or quote, and running out of bytes gives up in the same way. The tests reopen every block that
+they read; 300,000 mangled files with block sizes from one byte up found no disagreement.
+
+## Recognising formats line by line
+
+Real files mix formats. In the samples, CEF and firewall lines come with and without a syslog prefix, and an audit log
+holds 119 lines of garbage. So only formats with a header are decided per file. Even a header can be wrong: one IIS
+sample has 15-column lines under a 22-column header, which put the user agent in `cs-username` until short lines
+were tried against IIS's default columns first.
+
+## Day and month
+
+`01/02/2026` is settled by the setting, or by a clear date in the file. With neither, we could guess (silently wrong
+half the time), fail the file (its lines vanish from hunts and rules, and one planted line could do that to any text
+log), or give the record the file's time and warn. We do the last. The cost is that a search bounded by time can miss
+such a record until the setting is made and the file is indexed again.
