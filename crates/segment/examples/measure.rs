@@ -3,7 +3,8 @@
 //!
 //! `cargo run --release -p spoor-segment --example measure -- LOGS STORE_DIRECTORY [QUERY]...`
 //!
-//! `RAYON_NUM_THREADS=1` makes the times those of one core.
+//! `RAYON_NUM_THREADS=1` makes the times those of one core. A small `TASK_BYTES` gives as many parts as a
+//! far larger segment has.
 
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
@@ -22,7 +23,6 @@ use spoor_store::{Reader, object_path, put_immutable};
 /// Of compressed logs in a fresh segment.
 const BATCH_BYTES: u64 = 16 << 20;
 const FAN_IN: usize = 32;
-const TASK_BYTES: u64 = 512 << 20;
 
 /// As in the product.
 #[global_allocator]
@@ -76,8 +76,9 @@ async fn merge(
     reader: &Reader,
     environment: &Environment,
 ) -> Result<Option<SegmentMeta>> {
+    let task_bytes = std::env::var("TASK_BYTES").map_or(Ok(512 << 20), |bytes| bytes.parse())?;
     let inputs = segments.iter().map(|meta| MergeInput { meta: meta.clone(), hidden: Vec::new() }).collect();
-    let (plan, mut outputs) = (MergePlan::new(reader, inputs, &[], TASK_BYTES, 0).await?, Vec::new());
+    let (plan, mut outputs) = (MergePlan::new(reader, inputs, &[], task_bytes, 0).await?, Vec::new());
     for task in 0..plan.tasks() {
         outputs.push(plan.run(task, reader, environment).await?);
     }
@@ -154,7 +155,10 @@ async fn main() -> Result<()> {
     for (table, bytes) in SegmentReader::new(reader.clone(), meta)?.bytes_by_table() {
         print!("{table} {:.3}%  ", bytes as f64 / meta.log_bytes as f64 * 100.0);
     }
-    println!("layout {} B, {} objects, {} blocks", meta.layout.len(), meta.objects.len(), meta.blocks);
+    let record = postcard::to_stdvec(meta)?;
+    let (plain, compressed) = (record.len(), zstd::bulk::compress(&record, 0)?.len());
+    println!("\n{} blocks, {} objects, layout {} B", meta.blocks, meta.objects.len(), meta.layout.len());
+    println!("catalog record {plain} B, {compressed} B compressed");
     for text in queries {
         ask(text, meta, &reader).await?;
     }

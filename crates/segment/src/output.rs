@@ -7,10 +7,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use spoor_model::{BlockInfo, Environment, ObjectId, SegmentMeta, Seq, SourceId, TimeRange};
 
-use crate::codec::blocks::{BlockWriter, Totals, ZONE_BLOCKS};
+use crate::codec::blocks::{BlockWriter, Totals};
 use crate::codec::entries::EntryWriter;
 use crate::codec::postings::{ListCodec, Postings};
-use crate::table::{Key, Layout, Packer, Part, Table, TableWriter};
+use crate::table::{Key, Layout, Packer, Part, Share, Table, TableWriter};
 use crate::terms::FILE_KEYS;
 
 /// What one task wrote.
@@ -44,9 +44,6 @@ impl Written {
             all.bytes += task.bytes;
             all.files += task.files;
         }
-        if blocks <= ZONE_BLOCKS {
-            all.parts[Table::Zones as usize].clear();
-        }
         Some(SegmentMeta {
             id: *all.objects.first()?,
             objects: all.objects,
@@ -74,20 +71,16 @@ impl Output {
         Self { packer: Packer::new(environment, born, part_bytes), written: Written::default() }
     }
 
-    /// `shares` is how many parts the whole table is expected to have.
-    pub fn postings(&mut self, table: Table, codec: ListCodec, shares: usize) -> PostingsOutput<'_> {
+    pub fn postings(&mut self, table: Table, codec: ListCodec, share: Share) -> PostingsOutput<'_> {
         PostingsOutput {
             output: self,
             table,
-            entries: EntryWriter::new(TableWriter::new(table, shares), codec),
+            entries: EntryWriter::new(TableWriter::new(table, share), codec),
         }
     }
 
-    pub fn blocks(&mut self, first: u32, shares: usize) -> BlocksOutput<'_> {
-        BlocksOutput {
-            output: self,
-            blocks: BlockWriter::new(TableWriter::new(Table::Blocks, shares), first),
-        }
+    pub fn blocks(&mut self, share: Share) -> BlocksOutput<'_> {
+        BlocksOutput { output: self, blocks: BlockWriter::new(share) }
     }
 
     /// The objects that are complete, to be uploaded.

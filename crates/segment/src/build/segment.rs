@@ -7,7 +7,7 @@ use super::builder::{IndexedBlock, IndexedBlocks, Sighting};
 use super::sort::sort_in_pieces;
 use crate::codec::postings::{ListCodec, Postings};
 use crate::output::{Output, Written};
-use crate::table::{Key, PART_BYTES_MAX, Table};
+use crate::table::{Key, PART_BYTES_MAX, Share, Table};
 use crate::terms::{TERM_BITS, file_key, source_key};
 
 /// A term and its block are sorted as one word.
@@ -38,7 +38,8 @@ pub fn build_segment(
     let mut output = Output::new(environment, born, PART_BYTES_MAX);
 
     for table in Table::OF_POSTINGS {
-        let mut writer = output.postings(table, ListCodec::new(count, span, table.holds_addresses()), 1);
+        let mut writer =
+            output.postings(table, ListCodec::new(count, span, table.holds_addresses()), Share::WHOLE);
         let push = |key, postings: &Postings| writer.push(key, postings);
         match table {
             Table::Terms => invert_terms(&blocks, |block| &block.terms, push),
@@ -49,7 +50,7 @@ pub fn build_segment(
         }
         writer.finish();
     }
-    let mut writer = output.blocks(0, 1);
+    let mut writer = output.blocks(Share::WHOLE);
     blocks.into_iter().for_each(|block| writer.push(block.info, &block.sidecar));
     writer.finish();
 

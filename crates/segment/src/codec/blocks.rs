@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use spoor_model::{BlockInfo, FileRef, SourceId, TimeRange, Timestamp};
 
 use crate::error::{Malformed, ensure};
-use crate::table::{Frame, Key, Table, TableWriter};
+use crate::table::{Frame, Key, Share, Table, TableWriter};
 use crate::{Candidate, Sidecar};
 
 pub const ZONE_BLOCKS: u32 = 256;
@@ -99,7 +99,8 @@ pub struct WrittenBlocks {
 }
 
 impl BlockWriter {
-    pub fn new(table: TableWriter, first: u32) -> Self {
+    pub fn new(share: Share) -> Self {
+        let (first, table) = (*share.keys.start() as u32, TableWriter::new(Table::Blocks, share));
         let (rows, sidecars, file, expected, zones, sources, compressor) = Default::default();
         let first_zone = first / ZONE_BLOCKS;
         Self { table, next: first, rows, sidecars, file, expected, first_zone, zones, sources, compressor }
@@ -156,7 +157,7 @@ impl BlockWriter {
 
     pub fn finish(mut self) -> WrittenBlocks {
         self.end_frame();
-        let mut zone_table = TableWriter::new(Table::Zones, 1);
+        let mut zone_table = TableWriter::new(Table::Zones, Share::WHOLE);
         let mut totals = Totals::default();
         let mut first = Key::from(self.first_zone);
         for zones in self.zones.chunks(FRAME_ZONES) {

@@ -1,6 +1,6 @@
 //! What frames hold. Nothing here does I/O or knows where a frame is stored.
 
-mod bits;
+pub mod bits;
 pub mod blocks;
 pub mod entries;
 pub mod postings;

@@ -1,7 +1,5 @@
 //! Decides what a merge leaves out, and cuts it into tasks.
 
-use std::ops::Range;
-
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use spoor_model::{Environment, FileId, SegmentMeta, Seq, SourceId, TimeRange, Timestamp};
@@ -14,14 +12,18 @@ use super::{OpenInput, upload};
 use crate::codec::blocks::ZONE_BLOCKS;
 use crate::codec::postings::ListCodec;
 use crate::output::{Output, Written};
-use crate::table::{Key, Keys, Layout, PART_BYTES_MAX, Table, Tables};
-use crate::terms::{TERM_BITS, file_key, source_key};
+use crate::table::{Key, Layout, PART_BYTES_MAX, Share, Table, Tables};
+use crate::terms::{SOURCE_KEYS, TERM_BITS, file_key, source_key};
 use crate::{BlockSet, Candidate, SegmentError, SegmentReader};
 
 /// The most blocks in a segment, some 30 TB of logs. A merge holds one whole list in memory.
 pub const MAX_BLOCKS: u32 = 1 << 25;
+/// It leaves room below the size of a part for a range that is fuller than the others.
+const JOB_BYTES_MAX: u64 = PART_BYTES_MAX as u64 / 16 * 15;
+/// Beyond about this many, tasks grow instead: each names its objects afresh, which the catalog must store.
+const TASKS_ENOUGH: u64 = 48;
 /// Small inputs are read whole, in one request each, while they fit in this together.
-const HELD_BYTES_TOTAL: u64 = 192 << 20;
+const HELD_BYTES_TOTAL: u64 = 128 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MergeInput {
@@ -30,19 +32,14 @@ pub struct MergeInput {
     pub hidden: Vec<FileId>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-enum Work {
-    /// The output's numbers.
-    Blocks(Range<u32>),
-    Postings(Table, Keys),
-}
-
+/// Merges one range of one table, which normally gives one part.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Job {
-    work: Work,
-    /// Roughly what it reads, and into how many parts its table is cut in all.
+    table: Table,
+    /// For blocks, the output's numbers.
+    share: Share,
+    /// Roughly what it reads.
     bytes: u64,
-    shares: usize,
 }
 
 /// A merge, cut into tasks that may run on different machines, in any order and more than once.
@@ -81,10 +78,11 @@ impl MergePlan {
 
         let layouts: Vec<Layout> =
             inputs.iter().map(|(meta, _)| Layout::decode(meta)).collect::<Result<_, _>>()?;
-        let task_bytes = task_bytes.max(1);
-        let part_bytes = task_bytes.saturating_mul(2).min(PART_BYTES_MAX as u64);
-        let tasks = into_tasks(jobs(&layouts, blocks, task_bytes, part_bytes), task_bytes);
-        Ok(Self { inputs, blocks, tasks, part_bytes: part_bytes as usize, born })
+        let job_bytes = task_bytes.clamp(1, JOB_BYTES_MAX);
+        let jobs = jobs(&layouts, blocks, job_bytes);
+        let task_bytes = task_bytes.max(jobs.iter().map(|job| job.bytes).sum::<u64>() / TASKS_ENOUGH);
+        let part_bytes = PART_BYTES_MAX.min(2 * job_bytes as usize);
+        Ok(Self { inputs, blocks, tasks: into_tasks(jobs, task_bytes), part_bytes, born })
     }
 
     /// Zero if no block is left.
@@ -106,17 +104,14 @@ impl MergePlan {
     ) -> Result<Written, SegmentError> {
         let (inputs, store) = (self.open_inputs(reader).await?, reader.store());
         let mut output = Output::new(environment, self.born, self.part_bytes);
-        for Job { work, shares, .. } in &self.tasks[task] {
-            match work.clone() {
-                Work::Blocks(numbers) => {
-                    let blocks = output.blocks(numbers.start, *shares);
-                    copy_blocks(&inputs, numbers, blocks, store).await?;
-                }
-                Work::Postings(table, keys) => {
-                    let codec = ListCodec::new(self.blocks, self.span(), table.holds_addresses());
-                    merge_postings(&inputs, table, keys, output.postings(table, codec, *shares), store)
-                        .await?;
-                }
+        for Job { table, share, .. } in self.tasks[task].iter().cloned() {
+            let keys = share.keys.clone();
+            if table == Table::Blocks {
+                let numbers = *keys.start() as u32..*keys.end() as u32 + 1;
+                copy_blocks(&inputs, numbers, output.blocks(share), store).await?;
+            } else {
+                let codec = ListCodec::new(self.blocks, self.span(), table.holds_addresses());
+                merge_postings(&inputs, table, keys, output.postings(table, codec, share), store).await?;
             }
             upload(store, output.take_objects()).await?;
         }
@@ -174,34 +169,26 @@ async fn dropped_blocks(
 }
 
 /// Each table in key order, cut into even ranges.
-fn jobs(inputs: &[Layout], blocks: u32, task_bytes: u64, part_bytes: u64) -> Vec<Job> {
+fn jobs(inputs: &[Layout], blocks: u32, job_bytes: u64) -> Vec<Job> {
     let mut jobs = Vec::new();
     for table in [Table::Blocks].into_iter().chain(Table::OF_POSTINGS) {
         let bytes: u64 = inputs.iter().map(|layout| layout.table_bytes(table)).sum();
-        let cuts = bytes.div_ceil(task_bytes);
-        let mut add = |work, of: u64| {
-            let shares = (of * (bytes / of).div_ceil(part_bytes).max(1)) as usize;
-            jobs.push(Job { work, bytes: bytes / of, shares });
+        let (last_key, alignment) = match table {
+            _ if bytes == 0 => continue,
+            Table::Blocks | Table::Zones => (Key::from(blocks - 1), ZONE_BLOCKS.into()),
+            Table::Owners => (*SOURCE_KEYS.end(), 1),
+            Table::Terms | Table::Numbers => ((1 << TERM_BITS) - 1, 1),
+            Table::Ipv4 => (u32::MAX.into(), 1),
+            Table::Ipv6 => (Key::MAX, 1),
         };
-        let key_bits = match table {
-            _ if cuts == 0 => continue,
-            Table::Blocks | Table::Zones => {
-                let step = (u64::from(blocks).div_ceil(cuts) as u32).next_multiple_of(ZONE_BLOCKS);
-                for first in (0..blocks).step_by(step as usize) {
-                    add(Work::Blocks(first..blocks.min(first + step)), blocks.div_ceil(step).into());
-                }
-                continue;
-            }
-            Table::Owners => u64::BITS,
-            Table::Terms | Table::Numbers => TERM_BITS,
-            Table::Ipv4 => u32::BITS,
-            Table::Ipv6 => Key::BITS,
-        };
-        let step = (Key::MAX >> (Key::BITS - key_bits)) / Key::from(cuts);
-        for cut in 0..Key::from(cuts) {
-            let last = if cut + 1 == cuts.into() { Key::MAX } else { (cut + 1) * step - 1 };
-            add(Work::Postings(table, cut * step..=last), cuts);
-        }
+        // One less than the keys in a range, which may be all 2^128.
+        let width = (last_key / Key::from(bytes.div_ceil(job_bytes))) | (alignment - 1);
+        let firsts = std::iter::successors(Some(0), |first: &Key| first.checked_add(width)?.checked_add(1));
+        let firsts: Vec<Key> = firsts.take_while(|&first| first <= last_key).collect();
+        jobs.extend(firsts.iter().map(|&first| {
+            let share = Share { keys: first..=first.saturating_add(width).min(last_key), of: firsts.len() };
+            Job { table, share, bytes: bytes / firsts.len() as u64 }
+        }));
     }
     jobs
 }

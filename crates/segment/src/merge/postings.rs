@@ -14,7 +14,7 @@ use crate::output::PostingsOutput;
 use crate::table::{Key, Keys, Scan, Table};
 
 /// Shared by all inputs. Frames and heaps that wait to be merged take up to three times this.
-const READ_BYTES_TOTAL: u64 = 64 << 20;
+const READ_BYTES_TOTAL: u64 = 48 << 20;
 const READ_BYTES_MIN: u64 = 64 << 10;
 const READ_BYTES_MAX: u64 = 8 << 20;
 /// A few milliseconds of work.

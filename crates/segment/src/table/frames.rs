@@ -54,15 +54,21 @@ pub fn sectors_of(stream: Range<u64>) -> Range<u64> {
     stream.start / SECTOR_PAYLOAD..stream.end.div_ceil(SECTOR_PAYLOAD)
 }
 
+pub fn stored_bytes(stream_bytes: u64) -> u64 {
+    stream_bytes + stream_bytes.div_ceil(SECTOR_PAYLOAD) * SECTOR_OVERHEAD
+}
+
 /// Where these sectors are, counted from the first, for a stream of this length.
 pub fn stored_range(sectors: &Range<u64>, stream_bytes: u64) -> Range<u64> {
-    let total = stream_bytes + stream_bytes.div_ceil(SECTOR_PAYLOAD) * SECTOR_OVERHEAD;
+    let total = stored_bytes(stream_bytes);
     (sectors.start * SECTOR_BYTES).min(total)..(sectors.end * SECTOR_BYTES).min(total)
 }
 
 /// Covers the sector's object and place too, so that good bytes from somewhere else are refused.
 fn checksum(object_salt: u64, offset: u64, sector: &[u8]) -> [u8; 4] {
-    let mut hasher = crc32fast::Hasher::new_with_initial((object_salt ^ object_salt >> 32 ^ offset) as u32);
+    let mut hasher = crc32fast::Hasher::new_with_initial(
+        (object_salt.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32 ^ offset) as u32,
+    );
     hasher.update(sector);
     hasher.finalize().to_le_bytes()
 }
@@ -81,9 +87,7 @@ impl<'a> SectorWriter<'a> {
 
     /// Pads the stream up to `start`, and puts the frame there.
     pub fn write(&mut self, start: u64, frame: &[u8]) {
-        while self.position < start {
-            self.append(&[0; 256][..(start - self.position).min(256) as usize]);
-        }
+        self.pad_to(start);
         let within = (self.position % SECTOR_PAYLOAD) as usize;
         let header = self.object.len() - if within == 0 { 0 } else { within + 2 };
         self.append(&frame[..1]);
@@ -91,6 +95,12 @@ impl<'a> SectorWriter<'a> {
             self.object[header..header + 2].copy_from_slice(&(within as u16).to_le_bytes());
         }
         self.append(&frame[1..]);
+    }
+
+    fn pad_to(&mut self, position: u64) {
+        while self.position < position {
+            self.append(&[0; 256][..(position - self.position).min(256) as usize]);
+        }
     }
 
     fn append(&mut self, mut bytes: &[u8]) {
@@ -109,13 +119,13 @@ impl<'a> SectorWriter<'a> {
         }
     }
 
-    /// Fills in the checksums.
-    pub fn finish(self) {
+    /// Pads the stream to its length, and fills in the checksums.
+    pub fn finish(mut self, stream_bytes: u64) {
+        self.pad_to(stream_bytes);
         if !self.position.is_multiple_of(SECTOR_PAYLOAD) {
             self.object.extend_from_slice(&[0; 4]);
         }
-        let stored = stored_range(&sectors_of(0..self.position), self.position).end;
-        let start = self.object.len() - stored as usize;
+        let start = self.object.len() - stored_bytes(self.position) as usize;
         let offsets = (start as u64..).step_by(SECTOR_BYTES as usize);
         for (sector, offset) in self.object[start..].chunks_mut(SECTOR_BYTES as usize).zip(offsets) {
             let (covered, slot) = sector.split_last_chunk_mut().expect("room was left");

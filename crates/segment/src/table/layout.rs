@@ -1,13 +1,15 @@
 //! `SegmentMeta::layout`: a version byte, where each table's parts are, and a checksum.
 
+use std::mem;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use spoor_model::{SegmentMeta, TimeRange};
+use spoor_model::{SegmentMeta, TimeRange, Timestamp};
 
 use super::placement::Piece;
 use super::{Key, Keys, Table};
 use crate::SegmentError;
+use crate::codec::bits::{BitReader, BitWriter};
 use crate::error::Malformed;
 
 /// Also stands for the rules in `terms`: a plan finds nothing in a segment built by other rules.
@@ -15,7 +17,6 @@ const VERSION: u8 = 1;
 
 /// A range of one table's keys, stored in one object as a heap and then a stream of frames.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(into = "StoredPart", try_from = "StoredPart")]
 pub struct Part {
     /// An index into the segment's objects.
     pub object: u32,
@@ -41,73 +42,7 @@ impl Part {
     }
 }
 
-/// Differences make short varints, and every node holds thousands of layouts.
-#[derive(Serialize, Deserialize)]
-struct StoredPart {
-    object: u32,
-    heap_start: u32,
-    heap_bytes: u32,
-    pieces: Vec<StoredPiece>,
-}
-
-#[derive(Serialize, Deserialize)]
-struct StoredPiece {
-    key_gap: Key,
-    key_width: Key,
-    bytes: u32,
-    spread_over_bytes: i32,
-    before: u32,
-    after: u32,
-}
-
-impl From<Part> for StoredPart {
-    fn from(part: Part) -> Self {
-        let narrow = |bytes: u64| u32::try_from(bytes).expect("objects are far smaller than 4 GiB");
-        let mut key = 0;
-        let store = |piece: &Piece| {
-            let bytes = narrow(piece.stream.end - piece.stream.start);
-            StoredPiece {
-                key_gap: piece.keys.start() - std::mem::replace(&mut key, *piece.keys.end()),
-                key_width: piece.keys.end() - piece.keys.start(),
-                bytes,
-                spread_over_bytes: narrow(piece.spread).wrapping_sub(bytes) as i32,
-                before: narrow(piece.before),
-                after: narrow(piece.after),
-            }
-        };
-        Self {
-            object: part.object,
-            heap_start: narrow(part.heap.start),
-            heap_bytes: narrow(part.heap.end - part.heap.start),
-            pieces: part.pieces.iter().map(store).collect(),
-        }
-    }
-}
-
-impl TryFrom<StoredPart> for Part {
-    type Error = &'static str;
-
-    fn try_from(part: StoredPart) -> Result<Self, Self::Error> {
-        let (mut key, mut position): (Key, u64) = (0, 0);
-        let restore = |piece: &StoredPiece| {
-            let (first, start) = (key.checked_add(piece.key_gap)?, position);
-            (key, position) = (first.checked_add(piece.key_width)?, start + u64::from(piece.bytes));
-            Some(Piece {
-                keys: first..=key,
-                stream: start..position,
-                spread: piece.bytes.wrapping_add_signed(piece.spread_over_bytes).into(),
-                before: piece.before.into(),
-                after: piece.after.into(),
-            })
-        };
-        let pieces: Option<Vec<Piece>> = part.pieces.iter().map(restore).collect();
-        let heap = part.heap_start.into()..u64::from(part.heap_start) + u64::from(part.heap_bytes);
-        let pieces = pieces.filter(|pieces| !pieces.is_empty()).ok_or("a part has no valid keys")?;
-        Ok(Self { object: part.object, heap, pieces })
-    }
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Layout {
     /// What the times of addresses are relative to. It covers the segment's time.
     pub span: TimeRange,
@@ -115,9 +50,129 @@ pub struct Layout {
     pub parts: [Vec<Part>; Table::COUNT],
 }
 
+/// The numbers of a layout. Each is stored as its difference from the last in the same column, without
+/// trailing zero bits. A large segment's parts are alike and their sizes round, so each takes a few bytes.
+#[derive(Clone, Copy)]
+enum Column {
+    Count,
+    Time,
+    ObjectStep,
+    HeapStart,
+    HeapBytes,
+    Pieces,
+    KeyGap,
+    Keys,
+    StreamBytes,
+    Spread,
+    Before,
+    After,
+}
+
+type Previous = [Key; Column::After as usize + 1];
+
+#[derive(Default)]
+struct ColumnWriter {
+    bits: BitWriter,
+    previous: Previous,
+}
+
+impl ColumnWriter {
+    fn put(&mut self, column: Column, value: impl Into<Key>) {
+        let value = value.into();
+        let change = value.wrapping_sub(mem::replace(&mut self.previous[column as usize], value)) as i128;
+        self.bits.put(u64::from(change != 0), 1);
+        if change != 0 {
+            let zeros = change.trailing_zeros();
+            let odd = change.unsigned_abs() >> zeros;
+            self.bits.put(u64::from(change < 0), 1);
+            self.bits.put_rice(zeros.into(), 3);
+            self.bits.put_rice(odd.ilog2().into(), 2);
+            self.bits.put_wide((odd ^ 1 << odd.ilog2()) >> 1, odd.ilog2().saturating_sub(1));
+        }
+    }
+
+    fn put_table(&mut self, parts: &[Part]) {
+        self.put(Column::Count, parts.len() as u64);
+        let (mut object, mut next_key) = (0, 0);
+        for part in parts {
+            self.put(Column::ObjectStep, part.object - mem::replace(&mut object, part.object));
+            self.put(Column::HeapStart, part.heap.start);
+            self.put(Column::HeapBytes, part.heap.end - part.heap.start);
+            self.put(Column::Pieces, part.pieces.len() as u64);
+            for Piece { keys, stream, spread, before, after } in &part.pieces {
+                self.put(
+                    Column::KeyGap,
+                    keys.start() - mem::replace(&mut next_key, keys.end().wrapping_add(1)),
+                );
+                self.put(Column::Keys, keys.end() - keys.start());
+                self.put(Column::StreamBytes, stream.end - stream.start);
+                self.put(Column::Spread, *spread);
+                self.put(Column::Before, *before);
+                self.put(Column::After, *after);
+            }
+        }
+    }
+}
+
+struct ColumnReader<'a> {
+    bits: BitReader<'a>,
+    previous: Previous,
+}
+
+impl ColumnReader<'_> {
+    fn take<T: TryFrom<Key>>(&mut self, column: Column) -> Option<T> {
+        let value = &mut self.previous[column as usize];
+        if self.bits.take(1) == 1 {
+            let negative = self.bits.take(1) == 1;
+            let [zeros, top] = [3, 2].map(|width| self.bits.take_rice(width).min(127) as u32);
+            let size = (1 << top | self.bits.take_wide(top.saturating_sub(1)) << 1 | 1) << zeros;
+            *value = if negative { value.wrapping_sub(size) } else { value.wrapping_add(size) };
+        }
+        T::try_from(*value).ok().filter(|_| !self.bits.overran())
+    }
+
+    /// Objects are far smaller than 4 GiB, and refusing more keeps all later sums from overflowing.
+    fn take_size(&mut self, column: Column) -> Option<u64> {
+        self.take::<u32>(column).map(u64::from)
+    }
+
+    fn take_table(&mut self, objects: usize) -> Option<Vec<Part>> {
+        let (mut parts, mut object, mut next_key) = (Vec::new(), 0u32, Some(0));
+        for _ in 0..self.take_size(Column::Count)? {
+            object =
+                object.checked_add(self.take(Column::ObjectStep)?).filter(|&at| (at as usize) < objects)?;
+            let heap_start = self.take_size(Column::HeapStart)?;
+            let heap = heap_start..heap_start + self.take_size(Column::HeapBytes)?;
+            let (mut pieces, mut position) = (Vec::new(), 0);
+            for _ in 0..self.take_size(Column::Pieces).filter(|&count| count > 0)? {
+                let first = Key::checked_add(next_key?, self.take(Column::KeyGap)?)?;
+                let keys = first..=first.checked_add(self.take(Column::Keys)?)?;
+                let stream = position..position + self.take_size(Column::StreamBytes)?;
+                (next_key, position) = (keys.end().checked_add(1), stream.end);
+                let [spread, before, after] =
+                    [Column::Spread, Column::Before, Column::After].map(|of| self.take_size(of));
+                pieces.push(Piece { keys, stream, spread: spread?, before: before?, after: after? });
+            }
+            parts.push(Part { object, heap, pieces });
+        }
+        Some(parts)
+    }
+
+    fn take_layout(&mut self, objects: usize) -> Option<Layout> {
+        let [from, to] = [(); 2].map(|()| self.take::<u64>(Column::Time).map(|time| Timestamp(time as i64)));
+        let tables: Vec<Vec<Part>> =
+            (0..Table::COUNT).map(|_| self.take_table(objects)).collect::<Option<_>>()?;
+        Some(Layout { span: TimeRange { from: from?, to: to? }, parts: tables.try_into().ok()? })
+    }
+}
+
 impl Layout {
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = postcard::to_extend(self, vec![VERSION]).expect("a layout is plain data");
+        let mut columns = ColumnWriter::default();
+        columns.put(Column::Time, self.span.from.0 as u64);
+        columns.put(Column::Time, self.span.to.0 as u64);
+        self.parts.iter().for_each(|parts| columns.put_table(parts));
+        let mut bytes = [&[VERSION], columns.bits.bytes()].concat();
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
         bytes
     }
@@ -125,14 +180,16 @@ impl Layout {
     pub fn decode(meta: &SegmentMeta) -> Result<Self, SegmentError> {
         let damaged = || Malformed("its layout does not decode").of(meta.id);
         let (covered, checksum) = meta.layout.split_last_chunk().ok_or_else(damaged)?;
-        let layout: Self = match covered {
-            _ if crc32fast::hash(covered).to_le_bytes() != *checksum => return Err(damaged()),
-            [VERSION, rest @ ..] => postcard::from_bytes(rest).map_err(|_| damaged())?,
-            &[version, ..] => return Err(SegmentError::Unsupported { segment: meta.id, version }),
-            [] => return Err(damaged()),
-        };
-        let in_objects = |part: &Part| (part.object as usize) < meta.objects.len();
-        if layout.parts.iter().flatten().all(in_objects) { Ok(layout) } else { Err(damaged()) }
+        match covered {
+            _ if crc32fast::hash(covered).to_le_bytes() != *checksum => Err(damaged()),
+            [VERSION, rest @ ..] => {
+                let mut columns =
+                    ColumnReader { bits: BitReader::new(rest, 0), previous: Previous::default() };
+                columns.take_layout(meta.objects.len()).ok_or_else(damaged)
+            }
+            &[version, ..] => Err(SegmentError::Unsupported { segment: meta.id, version }),
+            [] => Err(damaged()),
+        }
     }
 
     pub fn table(&self, table: Table) -> &[Part] {

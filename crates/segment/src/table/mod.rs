@@ -13,7 +13,7 @@ pub use frames::Frame;
 pub use layout::{Layout, Part};
 pub use reader::{Scan, Tables};
 use serde::{Deserialize, Serialize};
-pub use writer::{PART_BYTES_MAX, Packer, TableWriter};
+pub use writer::{PART_BYTES_MAX, Packer, Share, TableWriter};
 
 pub type Key = u128;
 pub type Keys = std::ops::RangeInclusive<Key>;

@@ -7,6 +7,8 @@
 
 use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
+
 use super::{Key, Keys};
 
 const SLACK_DIVISOR: u64 = 50;
@@ -15,8 +17,17 @@ const WINDOW_BYTES_GOOD: u64 = 12 << 10;
 /// Each piece takes room in every node's segment map, so it must stand for at least this much.
 const PIECE_BYTES_MIN: u64 = 128 << 10;
 
+fn round_up(value: u64, significant_bits: u32) -> u64 {
+    value.next_multiple_of(1 << (u64::BITS - value.leading_zeros()).saturating_sub(significant_bits))
+}
+
+/// At most 0.4% more, and far shorter to store in the layout.
+pub fn round_size(bytes: u64) -> u64 {
+    if bytes < PIECE_BYTES_MIN { bytes } else { round_up(bytes, 9) }
+}
+
 /// A range of keys whose frames are spread evenly enough.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Piece {
     pub keys: Keys,
     /// Its place in the part's stream, padding included.
@@ -64,11 +75,14 @@ impl Fit {
         let (first, last) = (&spans[0], &spans[spans.len() - 1]);
         let (origin, bytes) = (first.packed.start, last.packed.end - first.packed.start);
         let slack = if bytes > WINDOW_BYTES_GOOD { bytes / SLACK_DIVISOR } else { 0 };
+        let spread = round_size(bytes + slack);
+        let slack = spread - bytes;
         let keys = *first.keys.start()..=*last.keys.end();
-        let mut piece = Piece { keys, stream: 0..0, spread: bytes + slack, before: 0, after: 0 };
+        let mut piece = Piece { keys, stream: 0..0, spread, before: 0, after: 0 };
         // Where keys are uneven, padding every frame up to its home could double the size.
         let padding = |span: &Span| piece.home(*span.keys.end()).saturating_sub(span.packed.start - origin);
         piece.before = spans.iter().map(padding).max().unwrap_or(0).saturating_sub(slack + slack / 8);
+        piece.before = round_up(piece.before, 4);
         let mut starts = Vec::with_capacity(spans.len());
         for span in spans {
             let start = piece.stream.end.max(piece.home(*span.keys.end()).saturating_sub(piece.before));
@@ -76,6 +90,7 @@ impl Fit {
             piece.after = piece.after.max(piece.stream.end.saturating_sub(piece.home(*span.keys.start())));
             starts.push(start);
         }
+        (piece.after, piece.stream.end) = (round_up(piece.after, 3), round_size(piece.stream.end));
         Self { frames, piece, starts }
     }
 
@@ -153,7 +168,7 @@ mod tests {
     fn the_window_stays_small_in_a_large_even_table() {
         let mut random = StdRng::seed_from_u64(1);
         let (widest, growth) = check(|| (0, random.random_range(800..1200), 1000), 200_000);
-        assert!(widest < 12 << 10 && growth < 1.03, "{widest} {growth}");
+        assert!(widest < 12 << 10 && growth < 1.035, "{widest} {growth}");
     }
 
     #[test]
@@ -162,7 +177,7 @@ mod tests {
         for count in [1, 2, 3, 50, 5000] {
             let mut wild = || random.random::<u128>() >> random.random_range(16..128);
             let (_, growth) = check(|| (wild(), wild(), 1 + wild() as u64 % 9000), count);
-            assert!(growth < 1.03, "{growth}");
+            assert!(growth < 1.035, "{growth}");
         }
     }
 }

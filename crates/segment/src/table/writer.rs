@@ -3,29 +3,55 @@
 use std::mem;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use spoor_model::{Environment, ObjectId, Seq};
 
-use super::frames::{SectorWriter, write_frame};
-use super::placement::{Span, place};
-use super::{Keys, Part, Table};
+use super::frames::{SectorWriter, stored_bytes, write_frame};
+use super::placement::{Span, place, round_size};
+use super::{Key, Keys, Part, Table};
 
 /// A part is placed in memory and an object is one upload, so this bounds a merge's memory.
-pub const PART_BYTES_MAX: usize = 192 << 20;
+pub const PART_BYTES_MAX: usize = 256 << 20;
+
+/// The part of a table that one writer is given.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Share {
+    pub keys: Keys,
+    /// How many writers the table has.
+    pub of: usize,
+}
+
+impl Share {
+    pub const WHOLE: Self = Self { keys: 0..=Key::MAX, of: 1 };
+
+    /// Widens the frames at either end to the share's bounds, where those are too near to matter. The
+    /// parts of an even table then all have the same width, which the layout stores once.
+    fn widen(&self, spans: &mut [Span]) {
+        let last = spans.len() - 1;
+        let near = (spans[last].keys.end() - spans[0].keys.start()) / spans.len() as Key / 8;
+        if spans[0].keys.start() - self.keys.start() <= near {
+            spans[0].keys = *self.keys.start()..=*spans[0].keys.end();
+        }
+        if self.keys.end() - spans[last].keys.end() <= near {
+            spans[last].keys = *spans[last].keys.start()..=*self.keys.end();
+        }
+    }
+}
 
 /// The frames of one table that are in no object yet. Takes them in key order.
 pub struct TableWriter {
     table: Table,
-    pieces_max: usize,
+    share: Share,
+    /// Its share has turned out too large for one part.
+    is_cut: bool,
     heap: Vec<u8>,
     frames: Vec<u8>,
     spans: Vec<Span>,
 }
 
 impl TableWriter {
-    /// `shares` is how many parts the table is expected to have.
-    pub fn new(table: Table, shares: usize) -> Self {
-        let pieces_max = table.pieces_max().div_ceil(shares);
-        Self { table, pieces_max, heap: Vec::new(), frames: Vec::new(), spans: Vec::new() }
+    pub fn new(table: Table, share: Share) -> Self {
+        Self { table, share, is_cut: false, heap: Vec::new(), frames: Vec::new(), spans: Vec::new() }
     }
 
     pub fn push(&mut self, keys: Keys, body: &[u8], heap: &[u8]) {
@@ -60,15 +86,15 @@ impl Packer {
         Self { part_bytes, first_id: ObjectId::new(environment, born), open, ids, bytes, closed, parts }
     }
 
-    /// Names that differ only at their ends compress in the catalog, and still spread over key prefixes.
+    /// Consecutive names compress in the catalog.
     fn open_id(&self) -> ObjectId {
-        let step = (self.ids.len() as u64).wrapping_mul(157 << 56 | 1);
-        ObjectId { random: self.first_id.random.wrapping_add(step), ..self.first_id }
+        ObjectId { random: self.first_id.random.wrapping_add(self.ids.len() as u64), ..self.first_id }
     }
 
     #[inline]
     pub fn pack_if_full(&mut self, table: &mut TableWriter) {
         if table.bytes() >= self.part_bytes {
+            table.is_cut = true;
             self.pack(table);
         }
     }
@@ -79,27 +105,31 @@ impl Packer {
             return;
         }
         let (heap, frames) = (mem::take(&mut table.heap), mem::take(&mut table.frames));
-        let spans = mem::take(&mut table.spans);
-        let (pieces, starts) = place(&spans, table.pieces_max);
-        let heap_range = self.open.len() as u64..(self.open.len() + heap.len()) as u64;
+        let mut spans = mem::take(&mut table.spans);
+        if !table.is_cut {
+            table.share.widen(&mut spans);
+        }
+        let (pieces, starts) = place(&spans, table.table.pieces_max().div_ceil(table.share.of));
+        let heap_start = self.open.len() as u64;
+        let heap_range = heap_start..heap_start + round_size(heap.len() as u64);
+        let part = Part { object: self.ids.len() as u32, heap: heap_range, pieces };
+
         if self.open.is_empty() {
             self.open = heap;
         } else {
             self.open.extend(heap);
         }
-        self.open.reserve_exact(frames.len() + frames.len() / 30 + 64);
+        let end = part.heap.end + stored_bytes(part.stream_bytes());
+        self.open.reserve_exact(end as usize - self.open.len());
+        self.open.resize(part.heap.end as usize, 0);
         let salt = self.open_id().random;
         let mut sectors = SectorWriter::new(&mut self.open, salt);
         for (span, start) in spans.iter().zip(starts) {
             sectors.write(start, &frames[span.packed.start as usize..span.packed.end as usize]);
         }
-        sectors.finish();
-        self.parts[table.table as usize].push(Part {
-            object: self.ids.len() as u32,
-            heap: heap_range,
-            pieces,
-        });
-        if self.open.len() >= self.part_bytes / 3 {
+        sectors.finish(part.stream_bytes());
+        self.parts[table.table as usize].push(part);
+        if self.open.len() >= self.part_bytes / 4 {
             self.close();
         }
     }
