@@ -59,8 +59,6 @@ static KEEP: [Slot; SHORT_BYTES_MAX + 1] = {
 /// but no text, however chosen, can make a new chunk pass for an old one.
 pub struct Chunker {
     text: Vec<u8>,
-    /// The text with ASCII in small letters.
-    folded: Vec<u8>,
     /// Alternately the start and the end of a chunk.
     edges: Vec<u32>,
     fresh: Vec<[u32; 2]>,
@@ -75,8 +73,8 @@ pub struct Chunker {
 impl Default for Chunker {
     fn default() -> Self {
         let short = vec![Slot::default(); 1 << SHORT_SLOT_BITS].try_into().ok().expect("the length is right");
-        let (text, folded, edges, fresh, long_text) = Default::default();
-        Self { text, folded, edges, fresh, short, epoch: 1, long: Box::new([0; LONG_SLOTS]), long_text }
+        let (text, edges, fresh, long_text) = Default::default();
+        Self { text, edges, fresh, short, epoch: 1, long: Box::new([0; LONG_SLOTS]), long_text }
     }
 }
 
@@ -112,29 +110,28 @@ impl Chunker {
     fn drain_with(&mut self, in_chunk: impl Fn(&[u8; STRIDE]) -> u64, emitter: &mut Emitter) {
         let padded = self.text.len().next_multiple_of(STRIDE);
         self.text.resize(padded + STRIDE, 0);
-        self.folded.clear();
-        self.folded.extend(self.text.iter().map(u8::to_ascii_lowercase));
+        self.text.make_ascii_lowercase();
         let edges = self.find_edges(padded, in_chunk);
         self.keep_fresh(edges);
         for &[start, end] in &self.fresh {
             let chunk = start as usize..end as usize;
             let is_ascii = if chunk.len() <= SHORT_BYTES_MAX {
-                let (classes, own) = (Classes::at(&self.folded, chunk.start), first_bits(chunk.len()));
+                let (classes, own) = (Classes::at(&self.text, chunk.start), first_bits(chunk.len()));
                 let long_numbers =
                     (1..DIGITS_MIN).fold(classes.digit, |runs, shift| runs & classes.digit >> shift);
-                let (slot, place) = Slot::of(&self.folded[chunk.start..], chunk.len(), self.epoch);
+                let (slot, place) = Slot::of(&self.text[chunk.start..], chunk.len(), self.epoch);
                 // Small numbers are cached too, or each would come this far every time.
                 let is_new = mem::replace(&mut self.short[place], slot).differs(&slot);
                 if !is_new | ((classes.letter | long_numbers) & own == 0) {
                     continue;
                 }
                 classes.beyond_ascii & own == 0
-            } else if note_long(&mut self.long, &mut self.long_text, &self.folded[chunk.clone()]) {
-                self.folded[chunk.clone()].iter().fold(0, |bits, byte| bits | byte) < 0x80
+            } else if note_long(&mut self.long, &mut self.long_text, &self.text[chunk.clone()]) {
+                self.text[chunk.clone()].iter().fold(0, |bits, byte| bits | byte) < 0x80
             } else {
                 continue;
             };
-            emitter.add_chunk(&self.text, &self.folded, chunk, is_ascii);
+            emitter.add_chunk(&self.text, chunk, is_ascii);
         }
         emitter.flush();
         self.text.clear();
@@ -172,7 +169,7 @@ impl Chunker {
     /// It neither branches on the cache nor writes to it, so many loads can be under way at once.
     #[inline(always)]
     fn keep_fresh(&mut self, edges: usize) {
-        let (text, short, epoch) = (&self.folded[..], &*self.short, self.epoch);
+        let (text, short, epoch) = (&self.text[..], &*self.short, self.epoch);
         self.fresh.clear();
         for group in self.edges[..edges].as_chunks::<2>().0.chunks(64) {
             let mut fresh = 0u64;

@@ -5,12 +5,12 @@ use std::ops::Range;
 
 use super::TERM_BITS;
 use super::rules::{Chain, fraction_term, noise_term};
-use super::text::{Lanes, Token, Tokens, first_bits, normalise};
+use super::text::{Token, Tokens, normalise};
 
-const NOISE_BYTES_MIN: usize = 8;
-/// While a block has no more than this in tokens that look random, they are indexed as words, and even a
-/// substring of four letters can rule the block out.
-const NOISE_ALLOWANCE_BYTES: usize = 2048;
+/// Tokens this long are mostly encoded data, nearly every gram of which is new.
+const NOISE_BYTES_MIN: usize = 24;
+/// Past this much of it in a block, such tokens give samples, so that base64 cannot swell the index.
+const NOISE_ALLOWANCE_BYTES: usize = 64 << 10;
 const KNOWN_TOKEN_SLOTS: usize = 1 << 12;
 const RECENT_TERM_SLOTS: usize = 1 << 14;
 
@@ -52,13 +52,13 @@ impl Emitter {
         }
     }
 
-    /// `folded` is `original` in small letters, and both are padded. Call [`Self::flush`] after some chunks.
+    /// `text` is padded, and its ASCII is in small letters. Call [`Self::flush`] after some chunks.
     #[inline(always)]
-    pub fn add_chunk(&mut self, original: &[u8], folded: &[u8], chunk: Range<usize>, is_ascii: bool) {
+    pub fn add_chunk(&mut self, text: &[u8], chunk: Range<usize>, is_ascii: bool) {
         if is_ascii {
-            self.add_tokens(original, Tokens { text: folded, rest: chunk });
+            self.add_tokens(Tokens { text, rest: chunk });
         } else {
-            self.add_beyond_ascii(&original[chunk]);
+            self.add_beyond_ascii(&text[chunk]);
         }
     }
 
@@ -67,12 +67,12 @@ impl Emitter {
         let mut text = mem::take(&mut self.scratch);
         text.clear();
         let rest = normalise(chunk, &mut text);
-        self.add_tokens(&text, Tokens { text: &text, rest });
+        self.add_tokens(Tokens { text: &text, rest });
         self.scratch = text;
     }
 
     #[inline(always)]
-    fn add_tokens(&mut self, original: &[u8], tokens: Tokens<'_>) {
+    fn add_tokens(&mut self, tokens: Tokens<'_>) {
         let mut chain = Chain::default();
         for token in tokens {
             if let Some(term) = token.bridge_term() {
@@ -88,7 +88,7 @@ impl Emitter {
             if token.may_be_fraction() && matches!(token.around[..token.start], [.., b'0'..=b'9', b'.']) {
                 self.pending.push(fraction_term(&token));
             } else if token.is_hex || self.note_token(&token, hash) {
-                self.add_own_terms(original, &token, hash);
+                self.add_own_terms(&token, hash);
             }
         }
     }
@@ -102,7 +102,7 @@ impl Emitter {
     }
 
     #[inline(always)]
-    fn add_own_terms(&mut self, original: &[u8], token: &Token<'_>, hash: u64) {
+    fn add_own_terms(&mut self, token: &Token<'_>, hash: u64) {
         if let Some(term) = token.term(hash) {
             self.pending.push(term);
         }
@@ -112,7 +112,7 @@ impl Emitter {
         if token.is_hex {
             return;
         }
-        if token.len() >= NOISE_BYTES_MIN && looks_random(original, token) {
+        if token.len() >= NOISE_BYTES_MIN {
             self.noise_bytes += token.len();
             if self.noise_bytes > NOISE_ALLOWANCE_BYTES {
                 self.pending.push(noise_term());
@@ -147,17 +147,4 @@ pub fn select<T: Copy>(items: &[T], mut bits: u64) -> impl Iterator<Item = T> {
         bits &= bits - 1;
         items[at as usize]
     })
-}
-
-/// Counts what words seldom do: change between letters and digits, rise in case, and go three letters
-/// without a vowel. A wrong guess costs size or pruning, never a match, since queries allow for both.
-#[inline(always)]
-fn looks_random(original: &[u8], token: &Token<'_>) -> bool {
-    let (folded, own) = (Lanes::at(token.around, token.start), first_bits(token.len()));
-    let digits = folded.within(b'0', b'9');
-    let capitals = Lanes::at(original, token.start).within(b'A', b'Z');
-    let consonants = folded.within(b'a', b'z') & !folded.among(b"aeiouy");
-    let changes = ((digits ^ digits << 1) | capitals & !(capitals << 1)) & !1;
-    let oddities = (changes | consonants & consonants << 1 & consonants << 2) & own;
-    oddities.count_ones() * 3 >= own.count_ones()
 }

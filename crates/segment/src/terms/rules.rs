@@ -12,7 +12,7 @@ pub const JOINERS: &[u8; 6] = b".-_@\\/";
 pub const DIGITS_MIN: usize = 6;
 const CHAIN_TOKENS_MAX: usize = 4;
 const GRAM_BYTES: usize = 4;
-/// A random-looking token is found by any this many letters in a row.
+/// A token that gave samples is found by any this many letters in a row.
 const SAMPLE_WINDOW: usize = 7;
 /// Shorter hex tokens are the groups of UUIDs and the like, whose beginnings nobody searches for.
 const HEX_HEAD_TOKEN_BYTES: usize = 13;
@@ -191,7 +191,7 @@ fn term(kind: Kind, value: u64) -> u64 {
     mix(value ^ (kind as u64) << 56) >> (64 - TERM_BITS)
 }
 
-/// The block has a token that looks random, and so gave samples in place of grams.
+/// Some token of the block gave samples in place of grams.
 pub fn noise_term() -> u64 {
     term(Kind::Noise, 0)
 }

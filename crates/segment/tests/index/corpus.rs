@@ -205,7 +205,7 @@ impl Texts {
         match self.0.random_range(0..14) {
             0 => self.letters("0123456789abcdefABC", 1..16),
             1 => self.letters("0aF7", 28..70),
-            2 => self.letters("abcdefghkmqxzABCDEGHKQXZ0123", 4..40),
+            2 => self.letters("abcdefghkmqxzABCDEGHKQXZ0123", 4..70),
             3 => self.letters("bcdfghkqXZ", 6..14),
             4 => self.letters("äÄßẞσςΣжЖ語İıK٣ak1", 1..9),
             5 => self.letters("0123", 1..11) + self.pick(&["", "Z", "T12"]),
@@ -236,9 +236,9 @@ impl Texts {
         for _ in 0..lines {
             time += self.0.random_range(-1..4i64) * unit;
             let (time, a, b, number) = (Timestamp(time), self.text(), self.text(), self.number());
-            // It uses up the block's allowance, so that later tokens that look random give samples.
-            let is_noisy = self.0.random_ratio(1, 12);
-            let a = if is_noisy { format!("{} {a}", self.letters("0123QXZ", 2100..2101)) } else { a };
+            // It uses up the block's allowance for long tokens, so that later ones give samples.
+            let filler = if self.0.random_ratio(1, 60) { "0".repeat(66_000) + "q " } else { String::new() };
+            let (a, plain_a) = (filler + &a, a);
             let line = match format {
                 0 => format!("{time},\"{}\",\"{}\",{number}", a.replace('"', "\"\""), b.replace('"', "\"\"")),
                 1 => format!("{time} {a} port={number} {b}").replace('\n', " "),
@@ -253,7 +253,7 @@ impl Texts {
                 text.extend(b"\xc3evil\xff");
             }
             text.push(b'\n');
-            values.extend([a[if is_noisy { 2090 } else { 0 }..].to_owned(), b, number]);
+            values.extend([plain_a, b, number]);
         }
         let block_bytes = self.pick(&[1, 1, 400, 8000]);
         LogFile::new(&mut self.0, source, text, block_bytes)

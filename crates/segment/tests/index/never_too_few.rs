@@ -213,6 +213,7 @@ async fn known_traps_offer_just_the_right_blocks() {
         r#"{"user":"ann","op":"put","EventID":"4688"}"#,
         r#"{"m":"ПРИВЕТ мир","Image":"C:\\Temp\\evil.exe"}"#,
         r#"{"m":"pay.secure-login.com Invoke-MimiKatzDump","Image":"C:\\Tmp\\a.exe evil"}"#,
+        &format!(r#"{{"m":"{}q {}mimikatz+evil{0}"}}"#, "0".repeat(66_000), "Z9x8".repeat(9)),
         r#"{"m":"secure-login.net login.com q7Xk2mimikatzZ9x8K3w1Q"}"#,
     ];
     let mut bucket = Bucket::new(1);
@@ -231,8 +232,8 @@ async fn known_traps_offer_just_the_right_blocks() {
         ("привет", &[8]),
         (r#"*"\Temp\evil"*"#, &[8]),
         ("domain(secure-login.com)", &[9]),
-        ("domain(login.com)", &[10]),
-        ("*mimikatz*", &[9, 10]),
+        ("domain(login.com)", &[11]),
+        ("*mimikatz*", &[9, 10, 11]),
         ("/Invoke-Mimi(Katz|Dogz)/", &[9]),
     ];
     for (text, records) in cases {
