@@ -1,8 +1,7 @@
 //! The S3 operations. Every bucket exists, and requests for an object arrive only at its owner.
 
 use std::collections::{BTreeMap, HashMap};
-use std::fs::File;
-use std::io::{self, Read, Seek, SeekFrom};
+use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -14,12 +13,11 @@ use s3s::dto::*;
 use s3s::{S3, S3Error, S3Request, S3Response, S3Result, s3_error};
 use tempfile::TempPath;
 
-use super::disk::{Disk, Meta};
+use super::disk::{Disk, Meta, Wait, read_chunk};
 use super::listing::{Query, position_after};
 use super::request::{decode, key_of};
 use super::shards::Shards;
 
-const READ_CHUNK: u64 = 512 << 10;
 const SMALLEST_PART: u64 = 5 << 20;
 const MOST_KEYS: usize = 1_000;
 
@@ -103,47 +101,47 @@ async fn chunks_of(body: Option<StreamingBlob>) -> S3Result<impl Iterator<Item =
     Ok(chunks.into_iter().map(Ok))
 }
 
-fn read_chunk(file: &mut io::Take<File>) -> io::Result<Bytes> {
-    let length = file.limit().min(READ_CHUNK);
-    let mut chunk = vec![0; length as usize];
-    file.read_exact(&mut chunk)?;
-    Ok(chunk.into())
-}
-
-/// The first chunk is read along with opening the file, which for most reads is all there is.
-fn stream_from(first: Bytes, rest: io::Take<File>) -> StreamingBlob {
-    if rest.limit() == 0 {
-        return s3s::Body::from(first).into();
-    }
-    let later = futures::stream::try_unfold(rest, |mut file| async move {
-        let next = move || read_chunk(&mut file).map(|chunk| (!chunk.is_empty()).then_some((chunk, file)));
+/// Reads the first chunk along with opening the file, which for most reads is all there is.
+fn get(disk: &Disk, input: &GetObjectInput, wait: Wait) -> io::Result<S3Result<GetObjectOutput>> {
+    let Some((meta, file)) = disk.read(&format!("{}/{}", input.bucket, input.key), wait)? else {
+        return Ok(Err(s3_error!(NoSuchKey)));
+    };
+    let conditions =
+        Conditions { if_match: input.if_match.clone(), if_none_match: input.if_none_match.clone() };
+    let span = || Ok(input.range.map_or(Ok(0..meta.size), |range| range.check(meta.size))?);
+    let span = match conditions.check_read(meta).and_then(|()| span()) {
+        Ok(span) => span,
+        Err(refusal) => return Ok(Err(refusal)),
+    };
+    let mut rest = span.clone();
+    let first = read_chunk(&file, &mut rest, wait)?;
+    let later = futures::stream::try_unfold((file, rest), |(file, mut rest)| async move {
+        if rest.is_empty() {
+            return Ok(None);
+        }
+        let next =
+            move || read_chunk(&file, &mut rest, Wait::Allowed).map(|chunk| Some((chunk, (file, rest))));
         tokio::task::spawn_blocking(next).await?
     });
-    StreamingBlob::wrap(futures::stream::iter([Ok(first)]).chain(later))
+    Ok(Ok(GetObjectOutput {
+        body: Some(StreamingBlob::wrap(futures::stream::iter([Ok(first)]).chain(later))),
+        content_length: Some((span.end - span.start) as i64),
+        content_range: input.range.map(|_| format!("bytes {}-{}/{}", span.start, span.end - 1, meta.size)),
+        e_tag: etag(meta),
+        last_modified: modified(meta),
+        ..Default::default()
+    }))
 }
 
 #[async_trait::async_trait]
 impl S3 for Api {
     async fn get_object(&self, request: S3Request<GetObjectInput>) -> Reply<GetObjectOutput> {
-        let GetObjectInput { bucket, key, range, if_match, if_none_match, .. } = request.input;
-        let conditions = Conditions { if_match, if_none_match };
-        let read = move |disk: &Disk| {
-            let found = disk.read(&format!("{bucket}/{key}")).map_err(internal)?;
-            let (meta, mut file) = found.ok_or_else(|| s3_error!(NoSuchKey))?;
-            conditions.check_read(meta)?;
-            let span = range.map_or(Ok(0..meta.size), |range| range.check(meta.size))?;
-            file.seek(SeekFrom::Start(span.start)).map_err(internal)?;
-            let mut file = file.take(span.end - span.start);
-            Ok(S3Response::new(GetObjectOutput {
-                body: Some(stream_from(read_chunk(&mut file).map_err(internal)?, file)),
-                content_length: Some((span.end - span.start) as i64),
-                content_range: range.map(|_| format!("bytes {}-{}/{}", span.start, span.end - 1, meta.size)),
-                e_tag: etag(meta),
-                last_modified: modified(meta),
-                ..Default::default()
-            }))
+        // Handing a read to another thread costs more than a cached read itself.
+        let output = match get(&self.shards.disk, &request.input, Wait::Never) {
+            Ok(output) => output,
+            Err(_) => self.on_disk(move |disk| get(disk, &request.input, Wait::Allowed)).await?,
         };
-        self.on_disk(move |disk| Ok(read(disk))).await?
+        output.map(S3Response::new)
     }
 
     async fn head_object(&self, request: S3Request<HeadObjectInput>) -> Reply<HeadObjectOutput> {

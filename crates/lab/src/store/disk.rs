@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
@@ -14,11 +15,14 @@ use anyhow::Context;
 use bytes::Bytes;
 use parking_lot::RwLock;
 use rayon::prelude::*;
+use rustix::io::ReadWriteFlags;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_128};
 
 use super::listing::{self, Page, Query};
+
+const READ_CHUNK: u64 = 512 << 10;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Meta {
@@ -36,6 +40,13 @@ impl Meta {
 pub struct Object {
     pub meta: Meta,
     preloaded_from: Option<Box<Path>>,
+}
+
+/// Whether a read may block on the disk or on a write. One that may not fails instead.
+#[derive(Clone, Copy)]
+pub enum Wait {
+    Allowed,
+    Never,
 }
 
 pub struct Disk {
@@ -94,8 +105,11 @@ impl Disk {
     }
 
     /// The file stays this version whatever is written later.
-    pub fn read(&self, name: &str) -> io::Result<Option<(Meta, File)>> {
-        let _unchanging = self.lock(name).read();
+    pub fn read(&self, name: &str, wait: Wait) -> io::Result<Option<(Meta, File)>> {
+        let _unchanging = match wait {
+            Wait::Allowed => self.lock(name).read(),
+            Wait::Never => self.lock(name).try_read().ok_or(io::ErrorKind::WouldBlock)?,
+        };
         let found = self.objects.read().get(name).map(|object| (object.meta, object.preloaded_from.clone()));
         let Some((meta, preloaded_from)) = found else { return Ok(None) };
         Ok(Some((meta, File::open(preloaded_from.map_or_else(|| self.path(name), PathBuf::from))?)))
@@ -162,6 +176,22 @@ impl Disk {
     fn path(&self, name: &str) -> PathBuf {
         self.directory.join(format!("{:032x}", xxh3_128(name.as_bytes())))
     }
+}
+
+/// Takes the next chunk off the front of `span`.
+pub fn read_chunk(file: &File, span: &mut Range<u64>, wait: Wait) -> io::Result<Bytes> {
+    let mut chunk = vec![0; (span.end - span.start).min(READ_CHUNK) as usize];
+    match wait {
+        Wait::Allowed => file.read_exact_at(&mut chunk, span.start)?,
+        Wait::Never => {
+            let buffers = &mut [io::IoSliceMut::new(&mut chunk)];
+            if rustix::io::preadv2(file, buffers, span.start, ReadWriteFlags::NOWAIT)? < chunk.len() {
+                return Err(io::ErrorKind::WouldBlock.into());
+            }
+        }
+    }
+    span.start += chunk.len() as u64;
+    Ok(chunk.into())
 }
 
 fn read_trailer(path: &Path) -> anyhow::Result<(String, Meta)> {

@@ -105,3 +105,22 @@ pub fn unsign(request: &mut Parts, mut body: Bytes) -> anyhow::Result<Bytes> {
         body.advance(body.len().min(length + 2));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn chunked_uploads_lose_their_framing() {
+        let unframed = |body: &'static str| {
+            let request =
+                hyper::Request::put("/b/k").header("x-amz-content-sha256", "STREAMING-ANY").body(());
+            unsign(&mut request.unwrap().into_parts().0, body.into()).ok()
+        };
+        let whole =
+            "3;chunk-signature=ab\r\na\r\n\r\nA\r\n0123456789\r\n0\r\nx-amz-checksum-crc32:AAAAAA==\r\n\r\n";
+        assert_eq!(unframed(whole).unwrap(), "a\r\n0123456789");
+        assert_eq!(unframed("5\r\nabc"), None);
+        assert_eq!(unframed("3\r\nabc\r\n"), None);
+    }
+}
