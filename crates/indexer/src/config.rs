@@ -4,14 +4,13 @@ use std::ffi::OsString;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use object_store::aws::{AmazonS3ConfigKey, AwsCredentialProvider};
+use object_store::aws::AmazonS3Builder;
 use spoor_net::NodeAddress;
 use spoor_records::ReadOptions;
 use spoor_store::{OpenError, Store};
 
 pub type OpenSource = Arc<dyn Fn(&str) -> Result<Store, OpenError> + Send + Sync>;
-/// Gives the credentials, and the region for a queue whose URL names none.
-pub type QueueCredentials = Arc<dyn Fn() -> Result<(AwsCredentialProvider, String), String> + Send + Sync>;
+pub type S3Settings = Arc<dyn Fn() -> Result<AmazonS3Builder, OpenError> + Send + Sync>;
 
 pub struct Config {
     pub me: NodeAddress,
@@ -32,7 +31,8 @@ pub struct Config {
     /// A local directory, the same after a restart, that names the files being read when the node died.
     pub breadcrumbs: Option<PathBuf>,
     pub open: OpenSource,
-    pub queue_credentials: QueueCredentials,
+    /// For what a [`Store`] cannot do: reading a queue, and listing around keys that it cannot name.
+    pub s3_settings: S3Settings,
 }
 
 impl Config {
@@ -48,14 +48,7 @@ impl Config {
             trial_command: None,
             breadcrumbs: None,
             open: Arc::new(spoor_store::open),
-            queue_credentials: Arc::new(|| bucket_credentials().map_err(|error| error.to_string())),
+            s3_settings: Arc::new(spoor_store::s3_settings),
         }
     }
-}
-
-fn bucket_credentials() -> Result<(AwsCredentialProvider, String), OpenError> {
-    let settings = spoor_store::s3_settings()?;
-    let region = settings.get_config_value(&AmazonS3ConfigKey::Region).unwrap_or_else(|| "us-east-1".into());
-    // Only a whole client gives its credentials away. It is never used, so any bucket will do.
-    Ok((settings.with_bucket_name("unused").build()?.credentials().clone(), region))
 }

@@ -25,7 +25,7 @@ mod sources;
 mod status;
 mod task;
 
-pub use config::{Config, OpenSource, QueueCredentials};
+pub use config::{Config, OpenSource, S3Settings};
 pub use error::Error;
 pub use indexer::Indexer;
 pub use pipeline::trial_main;

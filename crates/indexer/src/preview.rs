@@ -11,7 +11,7 @@ use tokio::time::Instant;
 use crate::Error;
 use crate::discovery::{ListedFile, Lister};
 use crate::node::Node;
-use crate::pipeline::{Fetcher, FileInput};
+use crate::pipeline::{Fetcher, FileInput, Origin};
 
 const FILES: usize = 5;
 const RECORDS_PER_FILE: usize = 3;
@@ -35,12 +35,12 @@ pub(crate) async fn preview(
     let lister = Lister::new(node, url).map_err(Error::Invalid)?;
     let page =
         lister.page("", None, Instant::now()).await.map_err(|cause| Error::cannot_list(url, &cause))?;
-    let reader = node.reader(url).map_err(Error::invalid)?;
+    let origin = Origin::of(node, url).map_err(Error::invalid)?;
     let files = varied(page.files).into_iter().map(|ListedFile { key, version }| {
         Arc::new(FileRef { id: FileId(0), source: SourceId(0), key, version })
     });
     let files: Vec<_> = files.collect();
-    let inputs = Fetcher::new(1).start(files.iter().map(|file| (reader.clone(), file.clone())));
+    let inputs = Fetcher::new(1).start(files.iter().map(|file| (origin.clone(), file.clone())));
     let settings = settings.clone();
     let read =
         move || files.into_iter().zip(inputs).map(|(file, input)| read(input, file, &settings)).collect();

@@ -93,7 +93,9 @@ impl Walker {
                 fs::metadata(folder.join(name)).and_then(|metadata| walk.add(&key, &metadata))
             };
             match visited {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                // Gone since its folder was read, or a link that leads nowhere.
+                Err(error)
+                    if matches!(error.raw_os_error(), Some(libc::ENOENT | libc::ENOTDIR | libc::ELOOP)) => {}
                 Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
                     walk.page.skipped = Some(format!("cannot list {key}: {error}"));
                 }

@@ -144,6 +144,8 @@ impl Discoverer {
     fn on_session(&mut self, event: SessionEvent, now: Instant) {
         match event {
             SessionEvent::Opened => {
+                // Offers that were handed to the old session would be lost.
+                self.ready_to_report = None;
                 self.pending.offer_all_again();
                 self.report_due = true;
             }

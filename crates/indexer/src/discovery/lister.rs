@@ -6,15 +6,17 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use object_store::{ObjectMeta, ObjectStoreExt};
 use spoor_model::{FileVersion, Timestamp};
-use spoor_store::{Hedger, Location, ReadError, Store, object_path};
+use spoor_store::{Hedger, Location, OpenError, ReadError, Store, object_path};
 use tokio::time::{Instant, timeout};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::directory::{self, Walker};
+use super::odd_keys;
+use crate::S3Settings;
 use crate::node::Node;
 
 /// What S3 gives for one request.
-const S3_PAGE_FILES: usize = 1_000;
+pub(super) const S3_PAGE_FILES: usize = 1_000;
 const DIRECTORY_PAGE_FILES: usize = 5_000;
 const LISTING_TIMEOUT: Duration = Duration::from_secs(30);
 /// Tells the hedger that a listing takes longer than a small read.
@@ -53,6 +55,8 @@ pub(crate) struct Page {
 
 pub(crate) struct Lister {
     store: Store,
+    location: Location,
+    s3_settings: S3Settings,
     hedger: Hedger,
     /// A directory store lists in no order, and cannot start in the middle.
     walker: Option<Arc<Walker>>,
@@ -69,11 +73,12 @@ impl Lister {
             return Err(format!("{location} is the index area itself"));
         }
         let store = (node.config.open)(url).map_err(|error| error.to_string())?;
-        let walker = match location {
-            Location::Directory(root) => Some(Arc::new(Walker::new(root, index_area.clone()))),
+        let walker = match &location {
+            Location::Directory(root) => Some(Arc::new(Walker::new(root.clone(), index_area.clone()))),
             Location::S3 { .. } => None,
         };
-        Ok(Self { store, hedger: Hedger::default(), walker, index_area })
+        let s3_settings = node.config.s3_settings.clone();
+        Ok(Self { store, location, s3_settings, hedger: Hedger::default(), walker, index_area })
     }
 
     pub fn page_files(&self) -> usize {
@@ -107,7 +112,22 @@ impl Lister {
         Ok(page)
     }
 
-    async fn bucket_page(&self, after: &str, through: Option<&str>) -> object_store::Result<Page> {
+    async fn bucket_page(&self, after: &str, through: Option<&str>) -> Result<Page, OpenError> {
+        let mut page = match (self.usual_page(after, through).await, &self.location) {
+            (Err(object_store::Error::InvalidPath { .. }), Location::S3 { bucket, prefix }) => {
+                let bucket = (self.s3_settings)()?.with_bucket_name(bucket).build()?;
+                odd_keys::page(&bucket, format!("{prefix}/").trim_start_matches('/'), after, through).await?
+            }
+            (page, _) => page?,
+        };
+        page.files.retain(|file| *file.key > *after && !self.in_index_area(&file.key));
+        drop_folder_markers(&mut page.files);
+        page.files.sort_by(|a, b| a.key.cmp(&b.key));
+        page.files.dedup_by(|a, b| a.key == b.key);
+        Ok(page)
+    }
+
+    async fn usual_page(&self, after: &str, through: Option<&str>) -> object_store::Result<Page> {
         let list = |after: &str| match after {
             "" => self.store.list(None),
             _ => self.store.list_with_offset(None, &object_path(after)),
@@ -121,7 +141,7 @@ impl Lister {
                 if !std::mem::replace(&mut jumped, true) {
                     listing = list(&format!("{}~", self.index_area.as_deref().unwrap_or_default()));
                 }
-            } else if *file.key > *after {
+            } else {
                 page.files.push(file);
             }
             if page.files.len() == S3_PAGE_FILES {
@@ -129,9 +149,6 @@ impl Lister {
                 break;
             }
         }
-        drop_folder_markers(&mut page.files);
-        page.files.sort_by(|a, b| a.key.cmp(&b.key));
-        page.files.dedup_by(|a, b| a.key == b.key);
         Ok(page)
     }
 

@@ -4,6 +4,7 @@ mod baseline;
 mod directory;
 mod discoverer;
 mod lister;
+mod odd_keys;
 mod pending;
 mod ranges;
 mod reconcile;

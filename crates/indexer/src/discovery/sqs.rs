@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::{self, select_all};
 use object_store::ClientOptions;
-use object_store::aws::{AwsAuthorizer, AwsCredentialProvider};
+use object_store::aws::{AmazonS3ConfigKey, AwsAuthorizer, AwsCredentialProvider};
 use object_store::client::{HttpClient, HttpConnector, HttpRequestBody, ReqwestConnector};
 use parking_lot::Mutex;
 use serde::Deserialize;
@@ -25,6 +25,8 @@ const LONG_POLL: Duration = Duration::from_secs(20);
 const VISIBILITY: Duration = Duration::from_secs(120);
 const PAUSE_AFTER_ERROR: Duration = Duration::from_secs(2);
 const ERROR_TEXT_MAX: usize = 300;
+
+type AnyError = Box<dyn std::error::Error + Send + Sync>;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct QueueHealth {
@@ -68,26 +70,20 @@ pub(crate) fn check_queue_url(url: &str) -> Result<(String, Option<String>), Str
 }
 
 impl Queue {
-    fn open(node: &Node, url: &str) -> Result<Self, String> {
+    fn open(node: &Node, url: &str) -> Result<Self, AnyError> {
         let (endpoint, region) = check_queue_url(url)?;
-        let (credentials, usual_region) = (node.config.queue_credentials)()?;
+        let settings = (node.config.s3_settings)()?;
+        let region =
+            region.or(settings.get_config_value(&AmazonS3ConfigKey::Region)).unwrap_or("us-east-1".into());
+        // Only a whole client gives its credentials away. It is never used, so any bucket will do.
+        let credentials = settings.with_bucket_name("unused").build()?.credentials().clone();
         let options =
             ClientOptions::new().with_allow_http(endpoint.starts_with("http:")).with_timeout(LONG_POLL * 2);
-        let client = ReqwestConnector::default().connect(&options).map_err(|error| error.to_string())?;
-        Ok(Self {
-            url: url.to_owned(),
-            endpoint,
-            region: region.unwrap_or(usual_region),
-            credentials,
-            client,
-        })
+        let client = ReqwestConnector::default().connect(&options)?;
+        Ok(Self { url: url.to_owned(), endpoint, region, credentials, client })
     }
 
-    async fn call(
-        &self,
-        action: &str,
-        mut request: Value,
-    ) -> Result<Value, Box<dyn std::error::Error + Send + Sync>> {
+    async fn call(&self, action: &str, mut request: Value) -> Result<Value, AnyError> {
         request["QueueUrl"] = self.url.as_str().into();
         let mut request = http::Request::post(&self.endpoint)
             .header("content-type", "application/x-amz-json-1.0")
@@ -128,7 +124,7 @@ impl Queue {
 pub(super) async fn consume(node: Arc<Node>, url: String, health: Arc<Mutex<QueueHealth>>) {
     let queue = match Queue::open(&node, &url) {
         Ok(queue) => queue,
-        Err(cause) => return health.lock().error = Some(cause),
+        Err(cause) => return health.lock().error = Some(cause.to_string()),
     };
     let receive = || async {
         let received = queue.receive().await;

@@ -10,8 +10,8 @@ use futures::{StreamExt, stream};
 use spoor_alerts::RecordedIds;
 use spoor_catalog::Ledger;
 use spoor_model::{FileId, FileRef, Source, SourceId};
-use spoor_store::Reader;
 
+use super::input::Origin;
 use crate::dispatch::LeasedFile;
 use crate::failure::{Need, need};
 use crate::node::Node;
@@ -33,13 +33,13 @@ pub(super) struct Admitted {
     pub position: usize,
     pub leased: LeasedFile,
     pub item: Arc<Item>,
-    pub reader: Reader,
+    pub origin: Origin,
     pub replaces: Option<FileId>,
 }
 
 impl Admitted {
-    pub fn input(&self) -> (Reader, Arc<FileRef>) {
-        (self.reader.clone(), self.item.file.clone())
+    pub fn input(&self) -> (Origin, Arc<FileRef>) {
+        (self.origin.clone(), self.item.file.clone())
     }
 }
 
@@ -49,18 +49,18 @@ pub(super) async fn admit(
     ledger: &Ledger,
     files: Vec<LeasedFile>,
 ) -> Vec<Result<Admitted, Outcome>> {
-    let mut sources: HashMap<SourceId, Result<(Arc<Source>, Reader), Outcome>> = HashMap::new();
+    let mut sources: HashMap<SourceId, Result<(Arc<Source>, Origin), Outcome>> = HashMap::new();
     for id in files.iter().map(|leased| leased.task.source) {
         sources.entry(id).or_insert_with(|| {
             let source = ledger.snapshot().source(id).ok_or(Outcome::Stale)?.source.clone();
-            let reader = node.reader(&source.url).map_err(trouble)?;
-            Ok((source, reader))
+            let origin = Origin::of(node, &source.url).map_err(trouble)?;
+            Ok((source, origin))
         });
     }
     let sources = &sources;
     let admit_one = |(position, leased): (usize, LeasedFile)| async move {
         let task = &leased.task;
-        let (source, reader) = sources[&task.source].clone()?;
+        let (source, origin) = sources[&task.source].clone()?;
         let entry = ledger.file(task.source, &task.key).await.map_err(trouble)?;
         let replaces = entry.as_ref().map(|entry| entry.file.id);
         let recorded = match (task.reason, &entry) {
@@ -80,7 +80,7 @@ pub(super) async fn admit(
             version: task.version.clone(),
         });
         let item = Arc::new(Item { file, source, historical: task.reason == Reason::Historical, recorded });
-        Ok(Admitted { position, leased, item, reader, replaces })
+        Ok(Admitted { position, leased, item, origin, replaces })
     };
     stream::iter(files.into_iter().enumerate()).map(admit_one).buffered(LOOKUPS_AT_ONCE).collect().await
 }

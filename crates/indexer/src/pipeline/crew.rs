@@ -18,12 +18,12 @@ use spoor_store::ReadError;
 use tokio::sync::mpsc;
 
 use super::admit::Item;
-use super::fetch::FileInput;
+use super::input::FileInput;
 use super::pass::Pass;
 use super::pool::Pool;
 
 const HELPERS_MAX: usize = 7;
-const BLOCKS_WAITING_MAX: usize = 6;
+const WAITING_BYTES_MAX: usize = 6 << 20;
 /// A helper's tables cost more than it saves on less than this.
 const BYTES_BEFORE_HELP: u64 = 4 << 20;
 /// Each takes about twice the size at which segments are cut.
@@ -165,11 +165,12 @@ impl Crew {
     /// False if the reader has to index the block itself.
     fn pass_on(self: &Arc<Self>, at: usize, block: &Block<'_>) -> bool {
         let mut state = self.state.lock();
-        if state.helpers < HELPERS_MAX && (state.helpers == 0 || state.blocks.len() > 1) {
+        if state.helpers < HELPERS_MAX && (state.helpers == 0 || !state.blocks.is_empty()) {
             let crew = self.clone();
             state.helpers += usize::from(self.plan.pool.run_if_idle(move || crew.help()));
         }
-        if state.helpers == 0 || state.blocks.len() >= BLOCKS_WAITING_MAX {
+        let waiting: usize = state.blocks.iter().map(|(_, block)| block.as_block().bytes().len()).sum();
+        if state.helpers == 0 || waiting >= WAITING_BYTES_MAX {
             return false;
         }
         drop(state);

@@ -1,6 +1,5 @@
 //! Fetches files ahead of the thread that reads them, in ranges that are conditional on their version.
 
-use std::io::{self, Read};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,6 +10,8 @@ use spoor_store::{ReadError, Reader, object_path};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
+
+use super::input::{FileInput, Origin};
 
 /// A broken download costs no more than this, and several ranges of one file travel at once.
 const RANGE_BYTES: u64 = 4 << 20;
@@ -26,13 +27,10 @@ type Fetching = (AbortOnDropHandle<Result<Bytes, ReadError>>, OwnedSemaphorePerm
 #[derive(Clone)]
 pub(crate) struct Fetcher(Arc<Semaphore>);
 
-/// One file's bytes, for a thread outside the runtime. Dropping it skips the rest of the file.
-pub(crate) struct FileInput {
+/// One file's ranges, for a thread outside the runtime. Dropping it skips the rest of the file.
+pub(super) struct Download {
     ranges: mpsc::UnboundedReceiver<Fetching>,
     current: Bytes,
-    left: u64,
-    finished: bool,
-    error: Option<ReadError>,
 }
 
 impl Fetcher {
@@ -41,42 +39,40 @@ impl Fetcher {
     }
 
     /// The inputs must be read, or dropped, in order.
-    pub fn start(&self, files: impl IntoIterator<Item = (Reader, Arc<FileRef>)>) -> Vec<FileInput> {
-        let (inputs, files): (_, Vec<_>) = (files.into_iter())
-            .map(|(reader, file)| {
+    pub fn start(&self, files: impl IntoIterator<Item = (Origin, Arc<FileRef>)>) -> Vec<FileInput> {
+        let mut downloads = Vec::new();
+        let input = |(origin, file): (Origin, Arc<FileRef>)| match origin {
+            Origin::Directory(root) => FileInput::local(root, file),
+            Origin::Bucket(reader) => {
                 let (sender, ranges) = mpsc::unbounded_channel();
-                let input = FileInput {
-                    ranges,
-                    current: Bytes::new(),
-                    left: file.version.size,
-                    finished: false,
-                    error: None,
-                };
-                (input, (reader, file, sender))
-            })
-            .unzip();
-        let requests = self.0.clone();
-        tokio::spawn(async move {
-            let window = Arc::new(Semaphore::new(WINDOW_BYTES as usize));
-            for (reader, file, sender) in files {
-                for start in (0..file.version.size.max(1)).step_by(RANGE_BYTES as usize) {
-                    let end = file.version.size.min(start + RANGE_BYTES);
-                    let space = window
-                        .clone()
-                        .acquire_many_owned((end - start).max(RANGE_COST_MIN) as u32)
-                        .await
-                        .ok()?;
-                    if sender.is_closed() {
-                        break;
-                    }
-                    let request = requests.clone().acquire_owned().await.ok()?;
-                    let fetch = fetch(reader.clone(), file.clone(), start..end, request);
-                    let _ = sender.send((AbortOnDropHandle::new(tokio::spawn(fetch)), space));
-                }
+                downloads.push((reader, file.clone(), sender));
+                FileInput::downloaded(Download { ranges, current: Bytes::new() }, file)
             }
-            Some(())
-        });
+        };
+        let inputs = files.into_iter().map(input).collect();
+        tokio::spawn(self.clone().download(downloads));
         inputs
+    }
+
+    async fn download(
+        self,
+        files: Vec<(Reader, Arc<FileRef>, mpsc::UnboundedSender<Fetching>)>,
+    ) -> Option<()> {
+        let window = Arc::new(Semaphore::new(WINDOW_BYTES as usize));
+        for (reader, file, sender) in files {
+            for start in (0..file.version.size.max(1)).step_by(RANGE_BYTES as usize) {
+                let end = file.version.size.min(start + RANGE_BYTES);
+                let space =
+                    window.clone().acquire_many_owned((end - start).max(RANGE_COST_MIN) as u32).await.ok()?;
+                if sender.is_closed() {
+                    break;
+                }
+                let request = self.0.clone().acquire_owned().await.ok()?;
+                let fetch = fetch(reader.clone(), file.clone(), start..end, request);
+                let _ = sender.send((AbortOnDropHandle::new(tokio::spawn(fetch)), space));
+            }
+        }
+        Some(())
     }
 }
 
@@ -100,32 +96,12 @@ async fn fetch(
     if bytes.len() as u64 == wanted { Ok(bytes) } else { Err(ReadError::Changed) }
 }
 
-impl FileInput {
-    /// Why a read failed. Decompressors wrap and reword errors, so the cause is kept here.
-    pub fn take_error(&mut self) -> Option<ReadError> {
-        self.error.take()
-    }
-
-    fn next_range(&mut self) -> Result<Bytes, ReadError> {
-        let stopped = || ReadError::Unavailable("the node is stopping".into());
-        let (fetching, _space) = self.ranges.blocking_recv().ok_or_else(stopped)?;
-        futures::executor::block_on(fetching).map_err(|_| stopped())?
-    }
-}
-
-impl Read for FileInput {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        if self.current.is_empty() && !self.finished && self.error.is_none() {
-            match self.next_range() {
-                Ok(bytes) => {
-                    self.left -= bytes.len() as u64;
-                    (self.current, self.finished) = (bytes, self.left == 0);
-                }
-                Err(error) => self.error = Some(error),
-            }
-        }
-        if let Some(error) = &self.error {
-            return Err(io::Error::other(error.clone()));
+impl Download {
+    pub fn read(&mut self, buffer: &mut [u8]) -> Result<usize, ReadError> {
+        if self.current.is_empty() {
+            let stopped = || ReadError::Unavailable("the node is stopping".into());
+            let (fetching, _space) = self.ranges.blocking_recv().ok_or_else(stopped)?;
+            self.current = futures::executor::block_on(fetching).map_err(|_| stopped())??;
         }
         let length = buffer.len().min(self.current.len());
         self.current.copy_to_slice(&mut buffer[..length]);

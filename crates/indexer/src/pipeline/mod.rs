@@ -7,12 +7,14 @@ mod admit;
 mod breadcrumbs;
 mod crew;
 mod fetch;
+mod input;
 mod job;
 mod pass;
 mod pool;
 mod trial;
 mod worker;
 
-pub(crate) use fetch::{Fetcher, FileInput};
+pub(crate) use fetch::Fetcher;
+pub(crate) use input::{FileInput, Origin};
 pub use trial::trial_main;
 pub(crate) use worker::Worker;

@@ -22,6 +22,7 @@ struct State {
 pub(super) struct Pool {
     name: &'static str,
     threads: usize,
+    /// Added to that of the process.
     niceness: i32,
     state: Mutex<State>,
     wake: Condvar,
@@ -104,7 +105,10 @@ impl Pool {
 /// Only on Linux does niceness belong to a thread; elsewhere it would slow the whole node.
 fn lower_priority(niceness: i32) {
     if cfg!(target_os = "linux") {
-        // SAFETY: takes no pointers, and a failure only leaves the priority as it was.
-        unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, niceness) };
+        // SAFETY: these take no pointers, and a failure only leaves the priority as it was.
+        unsafe {
+            let main_thread = libc::getpriority(libc::PRIO_PROCESS, std::process::id());
+            libc::setpriority(libc::PRIO_PROCESS, 0, main_thread + niceness);
+        }
     }
 }

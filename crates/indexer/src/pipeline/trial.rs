@@ -17,7 +17,7 @@ use spoor_segment::build_segment;
 use spoor_store::ReadError;
 
 use super::admit::Item;
-use super::fetch::FileInput;
+use super::input::FileInput;
 use super::pass::Pass;
 use super::pool::STACK_BYTES;
 

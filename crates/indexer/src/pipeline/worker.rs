@@ -89,7 +89,7 @@ impl Worker {
         let threads = self.node.config.threads;
         let pool = CloseOnDrop(match lane {
             Lane::Fresh => Pool::new("index-fresh", threads, 5),
-            Lane::Bulk => Pool::new("index-bulk", threads, 15),
+            Lane::Bulk => Pool::new("index-bulk", threads, 10),
         });
         let tools = Tools {
             pool: pool.0.clone(),

@@ -10,7 +10,7 @@ use spoor_catalog::{Command, FileOutcome, PublishedFile};
 use spoor_model::{FileId, FileRef, FileVersion, TimeRange};
 use spoor_store::testing::{Faults, FaultyStore};
 
-use crate::cluster::{Cluster, eventually, lines};
+use crate::cluster::{Cluster, LOGS, eventually, lines};
 
 const STALLED: Faults = Faults {
     read_latency: Duration::ZERO,
@@ -164,4 +164,23 @@ async fn a_node_that_restarts_suspects_what_it_was_reading() {
     cluster.kill(victim);
     cluster.kill(0);
     only_the_poison_fails(cluster, Some(&dead)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_that_takes_over_at_once_is_offered_every_pending_file() {
+    let mut cluster = Cluster::of(0).await;
+    for _ in 0..2 {
+        cluster.add_node(|config| config.threads = 0).await;
+    }
+    cluster.put("a", "x").await;
+    let indexer = &cluster.node().indexer;
+    for n in 0..12 {
+        indexer.add_source(&format!("source{n}"), LOGS, Default::default()).await.unwrap();
+    }
+    eventually(async || indexer.pending_files().await.unwrap().len() == 12).await;
+    // Lets every discoverer fall idle, waiting to report to the old leader.
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    cluster.nodes[0].catalog.shut_down().await;
+    cluster.kill(0);
+    eventually(async || indexer.pending_files().await.unwrap().len() == 12).await;
 }

@@ -67,28 +67,21 @@ impl Moto {
         (count("ApproximateNumberOfMessages"), count("ApproximateNumberOfMessagesNotVisible"))
     }
 
-    fn bucket(&self) -> object_store::aws::AmazonS3 {
-        let builder = AmazonS3Builder::new()
-            .with_endpoint(&self.endpoint)
-            .with_allow_http(true)
-            .with_region("us-east-1");
-        builder
-            .with_bucket_name("bucket")
-            .with_access_key_id("test")
-            .with_secret_access_key("test")
-            .build()
-            .unwrap()
+    fn settings(&self) -> AmazonS3Builder {
+        let builder = AmazonS3Builder::new().with_endpoint(&self.endpoint).with_allow_http(true);
+        builder.with_region("us-east-1").with_access_key_id("test").with_secret_access_key("test")
     }
 
     /// Also gives the store through which its one node uploads.
     async fn cluster(&self) -> (Cluster, FaultyStore) {
         self.send("s3", self.put("bucket")).await;
-        let mut cluster = Cluster::empty(Arc::new(self.bucket()));
+        let mut cluster =
+            Cluster::empty(Arc::new(self.settings().with_bucket_name("bucket").build().unwrap()));
         let uploads = FaultyStore::new(cluster.index.clone(), 1, Faults::default());
-        let credentials = self.bucket().credentials().clone();
+        let settings = self.settings();
         let configure = |config: &mut spoor_indexer::Config| {
             config.index = Arc::new(uploads.clone());
-            config.queue_credentials = Arc::new(move || Ok((credentials.clone(), "us-east-1".into())));
+            config.s3_settings = Arc::new(move || Ok(settings.clone()));
         };
         cluster.add_node(configure).await;
         (cluster, uploads)
@@ -146,4 +139,26 @@ async fn markers_are_no_files_the_same_bytes_are_one_file_and_an_archived_file_w
     cluster.put("cold", "x").await;
     cluster.settle().await;
     assert_eq!(cluster.ledger().await["cold"], Ok(1));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs SPOOR_TEST_MOTO"]
+async fn a_key_that_cannot_be_read_is_reported_and_hides_no_other() {
+    let moto = Moto::start().await;
+    let (cluster, _) = moto.cluster().await;
+    for key in ["", "a", "b/", "b//1", "b//2", "b/3", "c//1", "d"] {
+        moto.send(
+            "s3",
+            moto.put(&format!("bucket/logs/{key}")).body(if key.ends_with('/') { "" } else { "x" }),
+        )
+        .await;
+    }
+    cluster.add_source().await;
+    cluster.settle().await;
+    assert_eq!(cluster.ledger().await.keys().collect::<Vec<_>>(), ["a", "b/3", "d"]);
+    let status = cluster.node().indexer.status().await;
+    assert!(
+        status.sources[0].listing_error.as_ref().is_some_and(|error| error.contains("c//1")),
+        "{status:?}"
+    );
 }
