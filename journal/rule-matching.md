@@ -28,9 +28,22 @@ Ours are the best of 25 passes in each of two runs; rsigma's of 4 passes in each
 rsigma ran as a library on `serde_json` values, with one engine per log source chosen outside it. Its bloom and
 cross-rule Aho-Corasick options were both slower than its default, so the default is shown.
 
-Added to what indexing reads anyway, in ns a byte: Sysmon 1.0, generated Sysmon with short events 2.6, process events
-alone 3.2, Apache 3.1, auth.log 3.3, generated CloudTrail 0.7, records with no route 0.3 to 0.4. So a stream of only
-process events, web or syslog lines is a little over the 2.7 that a 250 MB/s indexer would allow.
+The table predates the last two changes below, which took process events to 322 MB/s against rsigma's 65 in that run.
+
+The whole pass on one thread (gunzip, parse, index, build the segment; no store), in MB/s:
+
+| Input | No detector | No rules (log sources are still recognised) | All rules | Kept of each |
+|---|---|---|---|---|
+| Generated, eight kinds mixed | 268 | 242 | 187 | 70%, 77% |
+| Real Windows events | 534 | 466 | 315 | 59%, 68% |
+| Their Sysmon events | 492 | 428 | 312 | 63%, 73% |
+| Generated Sysmon (short events, a fifth of them processes) | 347 | 304 | 189 | 54%, 62% |
+| Real Apache log | 225 | 218 | 135 | 60%, 62% |
+| Real auth.log | 244 | 205 | 129 | 53%, 63% |
+| Generated firewall CSV (no route) | 189 | 184 | 184 | 97%, 100% |
+
+So 60% holds against the product with no rules saved, and is missed on three inputs against a pass with no detector.
+Recognising log sources is what lets `rule list` say at once whether a new rule is fed; it costs up to a sixth.
 
 ## What mattered
 
@@ -43,6 +56,9 @@ process events, web or syslog lines is a little over the 2.7 that a 250 MB/s ind
   long and that few rules ask for, the others are now left to the matcher: 4.8 to 3.4 ns a byte on Apache.
 - **Addresses as clues.** The public rules hid this. Of 3,000 generated native rules, 375 were a bare address with no
   literal, so each scanned every record: 6 MB/s. One address scan and a table lookup gave 282 MB/s.
+- **One pass for small sets.** Literals of three to six bytes share a table when they are few: 3.3 to 2.7 ns a byte on Apache.
+- **Non-ASCII as a clue.** The look-alike-letter rules had no ASCII to look for, so ran on every process event: 3.3 to
+  2.7 ns a byte.
 
 ## Wrong guesses
 
@@ -50,6 +66,7 @@ process events, web or syslog lines is a little over the 2.7 that a 250 MB/s ind
   logs, and lost a little on Sysmon, where fields are short. Left out; the patch is in the experiment.
 - An empty memo key looked free. `memcmp` took 9% of the web profile until the key got one byte, probably because of a
   masked load from a dangling pointer.
+- Confirming literals was a tenth of the Sysmon profile, but comparing by whole words changed nothing measurable.
 
 ## Still slow
 

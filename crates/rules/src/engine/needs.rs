@@ -15,6 +15,7 @@ pub enum Clue {
     Number(Number),
     /// An address of this network.
     Address(Network),
+    NonAscii,
     Present,
 }
 
@@ -87,7 +88,13 @@ impl<'a> Need<'a> {
         let field = field.as_ref();
         let need = match test {
             Test::Null | Test::Format(_) => return Self::NOTHING,
-            Test::Pattern(pattern) => Self::of_pattern(field, pattern),
+            Test::Pattern(pattern) => match Self::of_pattern(field, pattern) {
+                // Rules against look-alike letters list dozens, and nearly every value is plain ASCII.
+                need if need.is_nothing() && pattern.as_literal().is_some_and(|text| !text.is_ascii()) => {
+                    Self::Clue(field, Clue::NonAscii)
+                }
+                need => need,
+            },
             Test::Compare(Comparison::Equal, number) if field.is_some() => {
                 Self::Clue(field, Clue::Number(*number))
             }

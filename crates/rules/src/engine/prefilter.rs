@@ -35,6 +35,7 @@ struct Clues {
     networks: HashMap<Network, u32>,
     /// Each length that the networks have.
     prefixes: Vec<u8>,
+    non_ascii: Option<u32>,
     present: Option<u32>,
 }
 
@@ -109,6 +110,9 @@ impl Prefilter {
 
     fn scan(&self, clues: &Clues, value: &[u8], scratch: &mut Scratch) {
         clues.literals.scan(value, |counter| self.raise(counter, scratch));
+        if let Some(counter) = clues.non_ascii.filter(|_| !value.is_ascii()) {
+            self.raise(counter, scratch);
+        }
         if !clues.numbers.is_empty()
             && let Some(&counter) =
                 Number::parse(value.trim_ascii()).and_then(|number| clues.numbers.get(&number))
@@ -149,12 +153,14 @@ impl Prefilter {
 impl Clues {
     fn new(clues: HashMap<&Clue, u32>) -> Self {
         let mut literals: Vec<(Literal, u32)> = Vec::new();
-        let (mut numbers, mut networks, mut present) = (HashMap::default(), HashMap::default(), None);
+        let (mut numbers, mut networks) = (HashMap::default(), HashMap::default());
+        let (mut non_ascii, mut present) = (None, None);
         for (clue, counter) in clues {
             match clue {
                 Clue::Literal(literal) => literals.push((literal.clone(), counter)),
                 Clue::Number(number) => numbers.extend([(*number, counter)]),
                 Clue::Address(network) => networks.extend([(*network, counter)]),
+                Clue::NonAscii => non_ascii = Some(counter),
                 Clue::Present => present = Some(counter),
             }
         }
@@ -164,6 +170,7 @@ impl Clues {
             numbers,
             networks,
             prefixes: prefixes.into_iter().collect(),
+            non_ascii,
             present,
         }
     }
