@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 use crate::cluster::Node;
 use crate::ledger::{RunRef, RunWriter, choose_compaction, compact};
-use crate::log::{CheckpointRef, ChunkRef, Group, Head, Layout, Name, View};
+use crate::log::{Bucket, CheckpointRef, ChunkRef, Group, Head, Layout, Name, View};
 use crate::{CatalogError, Config, codec};
 
 const COMPACTIONS_AT_ONCE: usize = 3;
@@ -122,7 +122,9 @@ impl Housekeeping {
                 .filter_map(|job| if let Job::Checkpoint(run) = job { Some(run) } else { None });
             let keep = layout.names().chain(self.jobs.keys().chain(runs).copied()).collect();
             let condemned = std::mem::take(&mut self.condemned);
-            self.start(Job::Sweep, |node, name| sweep(node, name.epoch, keep, condemned));
+            self.start(Job::Sweep, |node, name| async move {
+                sweep(&node.replica.bucket, name.epoch, keep, condemned).await.map(Product::Listing)
+            });
         }
     }
 
@@ -215,13 +217,31 @@ async fn write_checkpoint(
 /// An object that was listed earlier, and is now neither named nor being written, can never be named:
 /// earlier leaders are fenced, and this one has given it up. That holds even if this one is fenced too.
 async fn sweep(
-    node: Arc<Node>,
+    bucket: &Bucket,
     epoch: u64,
     keep: BTreeSet<Name>,
     condemned: Vec<(Name, Path)>,
-) -> Result<Product, CatalogError> {
+) -> Result<Vec<(Name, Path)>, CatalogError> {
     let unnamed = |(name, _): &(Name, Path)| name.epoch <= epoch && !keep.contains(name);
-    let bucket = &node.replica.bucket;
     bucket.delete(condemned.into_iter().filter(unnamed).map(|(_, path)| path).collect()).await;
-    Ok(Product::Listing(bucket.list().await?.into_iter().filter(unnamed).collect()))
+    Ok(bucket.list().await?.into_iter().filter(unnamed).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::memory::InMemory;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_sweep_spares_what_has_been_named_since_and_all_of_later_leaders() {
+        let bucket = Bucket::new(Arc::new(InMemory::new()), Duration::from_secs(1));
+        let names = [(1, 1), (2, 2), (2, 3), (3, 4)].map(|(epoch, random)| Name { epoch, random });
+        for name in names {
+            bucket.put(name, 0, "x".into()).await.unwrap();
+        }
+        let condemned = sweep(&bucket, 2, BTreeSet::new(), Vec::new()).await.unwrap();
+        sweep(&bucket, 2, [names[2]].into(), condemned).await.unwrap();
+        assert!(bucket.list().await.unwrap().into_iter().map(|(name, _)| name).eq([names[2], names[3]]));
+    }
 }

@@ -5,6 +5,8 @@ mod command;
 mod decide;
 pub mod rows;
 mod snapshot;
+#[cfg(test)]
+mod tests;
 
 pub use change::{Commit, State};
 pub use command::{Command, Committed, FileOutcome, PublishedFile, Refusal, RegisterChange, RegisterUpdate};

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use spoor_alerts::ListedAlert;
 use spoor_catalog::{FileEntry, Snapshot};
 use spoor_model::{BlockInfo, FileId, Seq};
@@ -21,8 +21,8 @@ pub struct History {
     pub acknowledged: BTreeSet<FileId>,
     /// The newest acknowledged version of each file.
     pub saved: Versions,
-    /// Marks appended to one register, by whether the append was acknowledged or refused.
-    pub marks: BTreeMap<u64, bool>,
+    /// Registers that were to be created, by whether that was acknowledged or refused.
+    pub marks: BTreeMap<String, bool>,
     pub delivered: BTreeSet<String>,
     snapshots: BTreeMap<Seq, Arc<Snapshot>>,
 }
@@ -32,6 +32,10 @@ impl History {
         let (name, version) = self.attempts[&id];
         self.acknowledged.insert(id);
         self.saved.entry(name).and_modify(|saved| *saved = version.max(*saved)).or_insert(version);
+    }
+
+    pub fn newest_seen(&self) -> Seq {
+        self.snapshots.keys().next_back().copied().unwrap_or(0)
     }
 
     /// There is one order of commits.
@@ -103,15 +107,11 @@ impl History {
         recorded.first().map_or(Ok(()), |stray| bail!("recorded without a published match: {stray}"))
     }
 
-    pub fn check_marks(&self, register: &[u8]) -> Result<()> {
-        let mut held = BTreeSet::new();
-        for mark in register.as_chunks().0 {
-            held.insert(u64::from_le_bytes(*mark)).then_some(()).context("a change was applied twice")?;
-        }
+    pub fn check_marks(&self, snapshot: &Snapshot) -> Result<()> {
         for (mark, &acknowledged) in &self.marks {
             let fault =
                 if acknowledged { "an acknowledged change was lost" } else { "a refused change took effect" };
-            ensure!(held.contains(mark) == acknowledged, fault);
+            ensure!(snapshot.register(mark).is_some() == acknowledged, fault);
         }
         Ok(())
     }

@@ -41,7 +41,7 @@ fn strike(world: &Arc<World>) {
     let (Some(victim), alive) = (victim(world), world.alive()) else { return };
     let (usual, address) = (world.usual_faults(), &victim.address);
     let for_all = |faults| alive.iter().for_each(|machine| machine.link.set_faults(faults));
-    let fault = match world.below(14) {
+    let fault = match world.below(15) {
         0 | 1 => {
             victim.process.set_after_steps(world.below(STEPS_MAX), Status::Crashed);
             "crashes at some step"
@@ -89,6 +89,10 @@ fn strike(world: &Arc<World>) {
         12 => {
             tokio::spawn(drain(victim.clone()));
             "shuts down in good order"
+        }
+        13 => {
+            for_all(Faults { write_latency: world.up_to(3.0), ..usual });
+            "and the others find writes slow"
         }
         _ => {
             alive

@@ -14,7 +14,7 @@ use spoor_simulation::Status;
 use tokio::time::{sleep, timeout};
 
 use crate::logs::{FileName, RULES, START, Version};
-use crate::workload::{MARKS, every_file, every_line};
+use crate::workload::{every_file, every_line};
 use crate::world::{Machine, Node, World};
 use crate::{Plant, nemesis};
 
@@ -129,13 +129,13 @@ async fn settled(world: &World, node: &Node) -> Result<()> {
     landed.retain(|name, _| snapshot.source(name.source).is_some());
     let (blocks, entries) = (every_line(node, snapshot).await?, every_file(&ledger).await?);
     let alerts: Vec<_> = node.alerts.list(Default::default()).await?.try_collect().await?;
-    let marks = node.catalog.confirmed().await?.register(MARKS).cloned();
+    let newest = node.catalog.confirmed().await?;
     {
         let history = world.history.lock();
         let visible = history.check_answer(&landed, snapshot, &blocks)?;
         history.check_ledger(&entries, &visible)?;
         history.check_alerts(&alerts, &visible)?;
-        history.check_marks(&marks.map(|marks| marks.value).unwrap_or_default())?;
+        history.check_marks(&newest)?;
     }
     ensure!(snapshot.segments().all(|segment| segment.damaged.is_none()), "a segment is marked as damaged");
 

@@ -1,4 +1,4 @@
-//! What every node does besides its real duties: index, search, and append to one register.
+//! What every node does besides its real duties: index, search, confirm, and contend for a lock.
 //!
 //! There are no leases, so nodes race for the same files all the time.
 
@@ -26,7 +26,7 @@ use crate::history::Versions;
 use crate::logs::{COMMON_WORD, FileName, START, Version};
 use crate::world::{Node, ORPHAN_AGE, PIN_LEASE, World};
 
-pub const MARKS: &str = "simulation/marks";
+const LOCK: &str = "simulation/lock";
 /// Two or three lines.
 const BLOCK_BYTES: usize = 200;
 
@@ -35,7 +35,8 @@ pub async fn run(world: &World, node: &Node) {
         repeat(world, 1.0, || index(world, node)),
         repeat(world, 2.0, || search(world, node)),
         repeat(world, 3.0, || search(world, node)),
-        repeat(world, 3.0, || append_mark(world, node)),
+        repeat(world, 1.0, || leave_mark(world, node)),
+        repeat(world, 2.0, || confirm(world, node)),
         follow(world, node),
     );
 }
@@ -252,13 +253,29 @@ pub async fn every_file(ledger: &Ledger) -> Result<Vec<FileEntry>> {
     Ok(entries)
 }
 
-async fn append_mark(world: &World, node: &Node) -> Result<()> {
-    let (old, mark) = (node.catalog.latest().register(MARKS).cloned(), node.environment.random());
-    let value = [old.as_ref().map_or(&[][..], |old| &old.value), &mark.to_le_bytes()].concat();
-    let registers = vec![RegisterUpdate::set(MARKS, old.map(|old| old.version), value)];
-    match node.catalog.commit(Command::Transact { registers, alerts: Vec::new() }).await {
+/// A refusal here turns into a success once the lock is free, if a late copy of the request is let in.
+async fn leave_mark(world: &World, node: &Node) -> Result<()> {
+    let transact = |registers| node.catalog.commit(Command::Transact { registers, alerts: Vec::new() });
+    if let Some(lock) = node.catalog.latest().register(LOCK).filter(|_| world.one_in(2)).cloned() {
+        let _ = transact(vec![RegisterUpdate::delete(LOCK, lock.version)]).await;
+        return Ok(());
+    }
+    let mark = format!("simulation/mark/{}", node.environment.random());
+    match transact([LOCK, &mark].map(|name| RegisterUpdate::set(name, None, "")).into()).await {
         Err(CommitError::Unknown(_)) => {}
         answer => _ = world.history.lock().marks.insert(mark, answer.is_ok()),
     }
     Ok(())
+}
+
+/// Overlapping confirmations, each of which must hold all that any node had seen when it began.
+async fn confirm(world: &World, node: &Node) -> Result<()> {
+    let once = async || {
+        sleep(world.up_to(0.05)).await;
+        let seen = world.history.lock().newest_seen();
+        let confirmed = node.catalog.confirmed().await?.seq();
+        ensure!(confirmed >= seen, "commit {confirmed} was confirmed after commit {seen} had been seen");
+        Ok(())
+    };
+    tokio::try_join!(once(), once(), once()).map(drop)
 }
