@@ -112,6 +112,18 @@ async fn ask(text: &str, meta: &SegmentMeta, reader: &Reader) -> Result<()> {
     Ok(())
 }
 
+async fn sweep(count: usize, meta: &SegmentMeta, reader: &Reader, environment: &Environment) -> Result<()> {
+    let absent = |_| Ok(Plan::new(&spoor_query::parse(&format!("{:016x}", environment.random()))?.filter));
+    let plans: Vec<Plan> = (0..count).map(absent).collect::<Result<_>>()?;
+    let (before, start) = (reader.totals(), Instant::now());
+    let sets = SegmentReader::new(reader.clone(), meta)?.probe_many(&plans, &Scope::ALL).await?;
+    let (time, blocks) = (start.elapsed(), sets.iter().map(|set| set.len()).sum::<usize>());
+    let (requests, bytes) =
+        (reader.totals().requests - before.requests, reader.totals().bytes - before.bytes);
+    println!("{count} absent terms: {requests} requests, {bytes} B, {time:.0?}, {blocks} false blocks");
+    Ok(())
+}
+
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
@@ -159,6 +171,9 @@ async fn main() -> Result<()> {
     let (plain, compressed) = (record.len(), zstd::bulk::compress(&record, 0)?.len());
     println!("\n{} blocks, {} objects, layout {} B", meta.blocks, meta.objects.len(), meta.layout.len());
     println!("catalog record {plain} B, {compressed} B compressed");
+    for count in [1, 10_000, 100_000] {
+        sweep(count, meta, &reader, &environment).await?;
+    }
     for text in queries {
         ask(text, meta, &reader).await?;
     }

@@ -49,6 +49,7 @@ impl Plan {
 pub enum Rarity {
     Numbers,
     Fragment,
+    Noise,
     Word { bytes: u8 },
     Network,
     Chain { tokens: u8 },
@@ -163,6 +164,7 @@ impl Need {
             Self::Lookup(Lookup::Network(network), _) => network.to_string(),
             Self::Lookup(_, Rarity::Numbers) => "number range".to_owned(),
             Self::Lookup(_, Rarity::Fragment) => "word fragment".to_owned(),
+            Self::Lookup(_, Rarity::Noise) => "encoded data".to_owned(),
             Self::Lookup(_, Rarity::Chain { tokens }) => format!("name of {tokens} words"),
             Self::Lookup(_, Rarity::Identifier { .. }) => "identifier".to_owned(),
             Self::Lookup(..) => "word".to_owned(),

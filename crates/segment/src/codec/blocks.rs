@@ -74,7 +74,7 @@ impl Totals {
         self.time = self.time.hull(other.time);
         self.records += other.records;
         self.log_bytes += other.log_bytes;
-        self.compressed_bytes += other.compressed_bytes;
+        self.compressed_bytes = self.compressed_bytes.saturating_add(other.compressed_bytes);
     }
 }
 

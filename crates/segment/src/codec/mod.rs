@@ -3,4 +3,6 @@
 pub mod bits;
 pub mod blocks;
 pub mod entries;
+#[cfg(test)]
+mod fuzz;
 pub mod postings;

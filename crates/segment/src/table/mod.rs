@@ -10,6 +10,8 @@ mod writer;
 
 pub use fetch::{Extent, Fetcher};
 pub use frames::Frame;
+#[cfg(test)]
+pub use frames::{FrameParser, SectorWriter, write_frame};
 pub use layout::{Layout, Part};
 pub use reader::{Scan, Tables};
 use serde::{Deserialize, Serialize};

@@ -83,9 +83,8 @@ fn fragment_need(fragment: &Token<'_>, starts_token: bool) -> Need {
     let (mut as_word, mut as_noise) = (Vec::new(), Vec::new());
     fragment.grams(&mut as_word);
     fragment.samples(&mut as_noise);
-    if as_noise.is_empty() {
-        as_noise.push(noise_term());
-    }
+    // Most segments have no noise, so its term is asked for first and the samples only if it is there.
+    let as_noise = Need::all([Need::term(noise_term(), Rarity::Noise), all_of(as_noise)]);
     let head = fragment.head_term().filter(|_| starts_token);
-    Need::all([all_of(head.into_iter().collect()), Need::any([all_of(as_word), all_of(as_noise)])])
+    Need::all([all_of(head.into_iter().collect()), Need::any([all_of(as_word), as_noise])])
 }

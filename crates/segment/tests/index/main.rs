@@ -5,3 +5,4 @@ mod damage;
 mod never_too_few;
 mod requests;
 mod sightings;
+mod traps;

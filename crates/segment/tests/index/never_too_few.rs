@@ -8,7 +8,7 @@ use spoor_query::text::{Network, Number};
 use spoor_query::{Comparison, Edge, Expr, Part, Pattern, Test};
 use spoor_segment::{BlockSet, Plan, Scope, Sidecar};
 
-use crate::corpus::{Bucket, FIELDS, LogFile, START, Texts, name_of, query, scan, seeds};
+use crate::corpus::{Bucket, FIELDS, LogFile, START, Texts, name_of, scan, seeds};
 
 /// Mostly cut from the logs, so that it matches something.
 fn leaf(texts: &mut Texts, values: &[String]) -> Expr {
@@ -197,53 +197,5 @@ async fn a_merge_keeps_blocks_and_sidecars_and_describes_only_what_is_left() {
         assert_eq!(merged.time, infos().fold(TimeRange::EMPTY, |time, info| time.hull(info.time)));
         assert!(merged.sources.iter().eq(&infos().map(|info| info.file.source).collect::<BTreeSet<_>>()));
         assert_eq!(bucket.try_merge(&segments[..1], &hidden, &[], 1 << 30).await, Ok(None));
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn known_traps_offer_just_the_right_blocks() {
-    let (hash, long) = ("9f86d081".repeat(8), "xy".repeat(2500));
-    let lines = [
-        &format!(r#"{{"m":"{hash} {long}"}}"#),
-        r#"{"m":"10.0.0.1"}"#,
-        r#"{"m":"10.0.0.11 1.0.0.10"}"#,
-        r#"{"m":"\nsrc=10.0.0.1:443"}"#,
-        r#"{"ip":"2001:DB8:0:0:0:0:0:1"}"#,
-        r#"{"ip":"s3.amazonaws.com","EventID":1102}"#,
-        r#"{"user":"ann","op":"put","EventID":"4688"}"#,
-        r#"{"m":"ПРИВЕТ мир","Image":"C:\\Temp\\evil.exe"}"#,
-        r#"{"m":"pay.secure-login.com Invoke-MimiKatzDump","Image":"C:\\Tmp\\a.exe evil"}"#,
-        &format!(r#"{{"m":"{}q {}mimikatz+evil{0}"}}"#, "0".repeat(66_000), "Z9x8".repeat(9)),
-        r#"{"m":"secure-login.net login.com q7Xk2mimikatzZ9x8K3w1Q"}"#,
-    ];
-    let mut bucket = Bucket::new(1);
-    let meta = bucket.index(&[LogFile::new(&mut Texts::new(1).0, 0, lines.join("\n").into(), 1)]).await;
-    let cases: [(&str, &[u64]); 16] = [
-        (&hash, &[1]),
-        (&long, &[1]),
-        ("9f86d0819f86d0*", &[1]),
-        ("10.0.0.1", &[2, 4]),
-        ("10.0.0.0/8", &[2, 3, 4]),
-        ("2001:db8::/32", &[5]),
-        ("domain(amazonaws.com)", &[6]),
-        ("user=ann AND (op=put OR host=x)", &[7]),
-        ("EventID=1102", &[6]),
-        ("eventid>2000", &[7]),
-        ("привет", &[8]),
-        (r#"*"\Temp\evil"*"#, &[8]),
-        ("domain(secure-login.com)", &[9]),
-        ("domain(login.com)", &[11]),
-        ("*mimikatz*", &[9, 10, 11]),
-        ("/Invoke-Mimi(Katz|Dogz)/", &[9]),
-    ];
-    for (text, records) in cases {
-        let mut offered: Vec<u64> = bucket
-            .candidates(&meta, &query(text), &Scope::ALL)
-            .await
-            .iter()
-            .map(|block| block.info.first_record)
-            .collect();
-        offered.sort_unstable();
-        assert_eq!(offered, records, "{text}");
     }
 }

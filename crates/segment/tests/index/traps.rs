@@ -1,0 +1,81 @@
+//! Faults that users of other engines reported, on a fresh segment and on one that is kept in the repository.
+
+use spoor_model::{ObjectKind, SegmentMeta};
+use spoor_segment::Scope;
+use spoor_store::{object_path, put_immutable};
+
+use crate::corpus::{Bucket, LogFile, Texts, query};
+
+fn hash_and_long_token() -> (String, String) {
+    ("9f86d081".repeat(8), "xy".repeat(2500))
+}
+
+async fn offers_just_the_right_blocks(bucket: &Bucket, meta: &SegmentMeta) {
+    let (hash, long) = hash_and_long_token();
+    let cases: [(&str, &[u64]); 16] = [
+        (&hash, &[1]),
+        (&long, &[1]),
+        ("9f86d0819f86d0*", &[1]),
+        ("10.0.0.1", &[2, 4]),
+        ("10.0.0.0/8", &[2, 3, 4]),
+        ("2001:db8::/32", &[5]),
+        ("domain(amazonaws.com)", &[6]),
+        ("user=ann AND (op=put OR host=x)", &[7]),
+        ("EventID=1102", &[6]),
+        ("eventid>2000", &[7]),
+        ("привет", &[8]),
+        (r#"*"\Temp\evil"*"#, &[8]),
+        ("domain(secure-login.com)", &[9]),
+        ("domain(login.com)", &[11]),
+        ("*mimikatz*", &[9, 10, 11]),
+        ("/Invoke-Mimi(Katz|Dogz)/", &[9]),
+    ];
+    for (text, records) in cases {
+        let mut offered: Vec<u64> = bucket
+            .candidates(meta, &query(text), &Scope::ALL)
+            .await
+            .iter()
+            .map(|block| block.info.first_record)
+            .collect();
+        offered.sort_unstable();
+        assert_eq!(offered, records, "{text}");
+    }
+}
+
+/// `SPOOR_TEST_SAVE_SEGMENT` names a file to keep it in, for when the format gets a new version.
+#[tokio::test(start_paused = true)]
+async fn a_fresh_segment_avoids_them() {
+    let (hash, long) = hash_and_long_token();
+    let lines = [
+        &format!(r#"{{"m":"{hash} {long}"}}"#),
+        r#"{"m":"10.0.0.1"}"#,
+        r#"{"m":"10.0.0.11 1.0.0.10"}"#,
+        r#"{"m":"\nsrc=10.0.0.1:443"}"#,
+        r#"{"ip":"2001:DB8:0:0:0:0:0:1"}"#,
+        r#"{"ip":"s3.amazonaws.com","EventID":1102}"#,
+        r#"{"user":"ann","op":"put","EventID":"4688"}"#,
+        r#"{"m":"ПРИВЕТ мир","Image":"C:\\Temp\\evil.exe"}"#,
+        r#"{"m":"pay.secure-login.com Invoke-MimiKatzDump","Image":"C:\\Tmp\\a.exe evil"}"#,
+        &format!(r#"{{"m":"{}q {}mimikatz+evil{0}"}}"#, "0".repeat(66_000), "Z9x8".repeat(9)),
+        r#"{"m":"secure-login.net login.com q7Xk2mimikatzZ9x8K3w1Q"}"#,
+    ];
+    let mut bucket = Bucket::new(1);
+    let meta = bucket.index(&[LogFile::new(&mut Texts::new(1).0, 0, lines.join("\n").into(), 1)]).await;
+    offers_just_the_right_blocks(&bucket, &meta).await;
+    if let Ok(file) = std::env::var("SPOOR_TEST_SAVE_SEGMENT") {
+        let object = bucket.reader.whole(&object_path(&meta.id.key(ObjectKind::Segment))).await.unwrap();
+        std::fs::write(file, postcard::to_stdvec(&(meta, &object[..])).unwrap()).unwrap();
+    }
+}
+
+/// A change to the rules for terms passes every other test, and silently loses lines in stored segments.
+#[tokio::test(start_paused = true)]
+async fn a_stored_segment_of_format_1_still_answers() {
+    let (meta, object): (SegmentMeta, &[u8]) =
+        postcard::from_bytes(include_bytes!("format-1.segment")).unwrap();
+    let bucket = Bucket::new(1);
+    put_immutable(&bucket.store, &object_path(&meta.id.key(ObjectKind::Segment)), object.into())
+        .await
+        .unwrap();
+    offers_just_the_right_blocks(&bucket, &meta).await;
+}
