@@ -80,7 +80,7 @@ pub fn write_hex(out: &mut Vec<u8>, random: &mut Random, digits: usize) {
     }));
 }
 
-/// Never holds eight letters in a row, so even terabytes of these cannot spell a planted substring.
+/// Never holds seven letters in a row, so even terabytes of these cannot spell a planted substring.
 pub fn write_identifier(out: &mut Vec<u8>, random: &mut Random, alphabet: &[u8], length: usize) {
     let mut letters = 0;
     out.extend((0..length).map(|_| {
