@@ -1,4 +1,4 @@
-//! Times queries over log files on one thread, as a search worker runs them.
+//! Times queries over log files on one thread, in CPU time, as a search worker runs them.
 //!
 //! `cargo run --release -p spoor-query --example scan -- QUERIES FILE...`, with one query a line in QUERIES.
 //! The lines `!open`, `!addresses` and `!sweep N` time decompression alone, the address finder and a sweep.
@@ -6,8 +6,9 @@
 
 use std::error::Error;
 use std::ops::ControlFlow;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use cpu_time::ThreadTime;
 use spoor_model::{BlockInfo, TimeRange, Timestamp};
 use spoor_query::text::find_addresses;
 use spoor_query::{Expr, IndicatorList, IndicatorMatcher, Matcher, Origin, Partial, Prefilter, parse};
@@ -46,10 +47,10 @@ fn main() -> Outcome<()> {
     println!("{megabytes:.0} MB. MB/s with decompression, MB/s without, found, query");
     for line in queries.lines() {
         let (mut work, mut reader) = (work_for(line)?, BlockReader::default());
-        let (started, mut working, mut found) = (Instant::now(), Duration::ZERO, 0);
+        let (started, mut working, mut found) = (ThreadTime::now(), Duration::ZERO, 0);
         for StoredBlock { info, raw, sidecar } in &blocks {
             let block = reader.open(info, raw, sidecar)?;
-            let opened = Instant::now();
+            let opened = ThreadTime::now();
             found += work(&block);
             working += opened.elapsed();
         }

@@ -4,12 +4,14 @@
 //! that class, so "a dot, digits, a dot, digits, a dot" is two additions for the whole chunk.
 
 const CHUNK: usize = 64;
+/// Four colons of an address span no more. Chunks overlap by this, which is cheaper than carrying between them.
+const OVERLAP: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Landmark {
     /// The third dot of three that only digits separate.
     ThirdDot,
-    /// The second colon of `::`, or the sixth of six that only hex digits separate.
+    /// The second colon of `::`, or the fourth of four that only hex digits separate.
     Colon,
 }
 
@@ -40,32 +42,29 @@ pub(super) fn for_each_landmark(bytes: &[u8], visit: impl FnMut(Landmark, usize)
 
 #[inline(always)]
 fn scan(bytes: &[u8], classify: impl Fn(&[u8]) -> Classes, mut visit: impl FnMut(Landmark, usize)) {
-    let (mut dot_carries, mut colon_carries, mut colon_before) = ([0; 2], [0; 5], 0);
-    for (index, chunk) in bytes.chunks(CHUNK).enumerate() {
-        let Classes { digit, hex, dot, colon } = classify(chunk);
-        let third_dots = chain(dot, digit, &mut dot_carries);
-        let colons = chain(colon, hex, &mut colon_carries) | (colon & (colon << 1 | colon_before));
-        colon_before = colon >> 63;
-        let mut marks = third_dots | colons;
+    let (mut start, mut unseen) = (0, u64::MAX);
+    loop {
+        let end = bytes.len().min(start + CHUNK);
+        let Classes { digit, hex, dot, colon } = classify(&bytes[start..end]);
+        let third_dots = chain::<2>(dot, digit);
+        let mut marks = (third_dots | chain::<3>(colon, hex) | (colon & colon << 1)) & unseen;
         while marks != 0 {
             let bit = marks.trailing_zeros();
             let kind = if third_dots >> bit & 1 == 1 { Landmark::ThirdDot } else { Landmark::Colon };
-            visit(kind, index * CHUNK + bit as usize);
+            visit(kind, start + bit as usize);
             marks &= marks - 1;
         }
+        if end == bytes.len() {
+            return;
+        }
+        (start, unseen) = (end - OVERLAP, u64::MAX << OVERLAP);
     }
 }
 
-/// Marks each separator that follows `N` others with only a run between each and the next.
+/// Marks each separator that follows `N` others with at most a run between each and the next.
 #[inline(always)]
-fn chain<const N: usize>(separator: u64, run: u64, carries: &mut [u64; N]) -> u64 {
-    let mut marks = separator;
-    for carry in carries {
-        let (moved, overflowed) = ((marks << 1 & run) | *carry).overflowing_add(run);
-        *carry = marks >> 63 | u64::from(overflowed);
-        marks = moved & separator;
-    }
-    marks
+fn chain<const N: usize>(separator: u64, run: u64) -> u64 {
+    (0..N).fold(separator, |marks, _| (marks << 1).wrapping_add(run) & separator)
 }
 
 fn classify_portably(chunk: &[u8]) -> Classes {

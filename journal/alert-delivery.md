@@ -1,0 +1,67 @@
+# Delivering alerts when one rule matches a million lines
+
+## The problem
+
+The first design was one durable cursor per destination over the batches in commit order. That delivers at
+least once, but everything waits behind a storm. With a receiver that takes 100 ms, a million alerts need 254 s
+(measured below), and a rare rule recorded just after them would wait about as long, against a target of 30 s.
+A message that the receiver always rejects would stop the destination for good. We did not build it.
+
+## Options
+
+| | Rare rule behind a storm | State in the catalog |
+|---|---|---|
+| One cursor per destination | waits for the storm | one number |
+| A cursor per destination and rule | does not wait | 3,754 numbers for each destination, all moving with each batch |
+| A queue entry per alert | does not wait | a million entries |
+| **One cursor, and a lane only for each rule that is behind** | does not wait | one number, and a few dozen bytes a lane |
+
+A lane holds a place and a count, and no list of what is waiting, so a destination that is dead for a week
+takes no more memory than one dead for a minute. Its turn finds its alerts again from the batch summaries in
+the catalog. The price is that after a long outage each lane walks those summaries separately.
+
+This works because a batch is cut into sections of one rule, listed in its summary. Delivery never reads the
+noisy rule's bytes to reach the rare one, and any node can compute a backlog without reading an alert.
+Historical alerts are lanes too, whose count is withheld until a replay.
+
+## Accounting for every ID
+
+A webhook lists them all, 400 a message, which is what fits with some evidence in the 20 kB that Standard
+Webhooks advises. Slack takes one message a second, so listing a million IDs there would take hours whatever
+the layout. Those messages name a range instead, with the command that lists it. The test lists each message's
+range, and checks that together they give each recorded ID once.
+
+## Measured
+
+Simulated time, the real catalog on a store with S3-like latency and 1% errors, a receiver that answers in
+100 ms. One rule matches 1,000,000 lines in 20 files, and then a rare rule matches once.
+
+    SPOOR_STORM=1000000 cargo test -p spoor-alerts a_storm -- --nocapture
+
+| Destination | Messages | Rare rule sent, after its commit | Last message sent |
+|---|---|---|---|
+| Webhook | 2,501 | 0.03 s | 254 s |
+| Slack | 5 | 0.88 s | 3.9 s |
+| PagerDuty | 5, as 2 incidents | 0.33 s | 3.8 s |
+
+One rule sends one webhook at a time, so the storm itself drains at 4,000 alerts a second here. Sending a
+turn's messages together would be quicker, and harder on a receiver that is already being flooded.
+
+## Backing off
+
+Backing off per destination lets one rejected message delay every rule. Backing off per lane lets a thousand
+lanes hammer a dead receiver. So lanes that have failed share one wait, and a lane that has not ignores it.
+
+## Counting
+
+Delivery may repeat, so its cursor is saved lazily, beside sending, and an election holds nothing up. Counting
+may not, so its cursor, windows and alerts are one conditional commit, and a node that loses the race throws
+its work away. The test runs two sets of duties on every node, kills nodes, and expects an alert for three
+failures and none for two: a lost or doubled count shows either way.
+
+## The rule book
+
+All rules are one compressed blob behind one register, so a save of any size is one upload and one commit, and
+an indexer learns that nothing changed from its snapshot alone. Saving the 3,754 public Sigma rules took 0.33 s,
+and another node listed them 0.21 s later (test build, S3-like latency, a busy machine). The old text of a rule
+is not kept; an alert records the version number.
