@@ -10,6 +10,7 @@ use spoor_catalog::{Command, FileOutcome, Ledger, Segment};
 use spoor_model::{FileRef, SegmentId, SourceId};
 use spoor_segment::{SegmentError, SegmentReader};
 use spoor_store::{ReadError, Reader};
+use std::collections::hash_map::Entry;
 use tokio::time::{Instant, sleep};
 
 use crate::Error;
@@ -82,7 +83,7 @@ async fn current_files(node: &Node, id: SegmentId) -> Result<Vec<FileRef>, Error
 
 /// Reads every entry of the segment's sources, which is slow but needs nothing of the segment.
 async fn from_ledger(ledger: &Ledger, segment: &Segment) -> Result<Vec<FileRef>, Error> {
-    let mut files = Vec::new();
+    let (mut files, mut merged_into_it) = (Vec::new(), HashMap::new());
     for &source in &segment.meta.sources {
         let mut entries = ledger.files(source, (Unbounded, Unbounded));
         while let Some(entry) = entries.try_next().await? {
@@ -90,7 +91,12 @@ async fn from_ledger(ledger: &Ledger, segment: &Segment) -> Result<Vec<FileRef>,
             {
                 continue;
             }
-            files.extend((entry.seq <= segment.added).then_some(entry.file));
+            for &first in &entry.segments {
+                if let Entry::Vacant(unknown) = merged_into_it.entry(first) {
+                    unknown.insert(ledger.live_segment(first).await? == Some(segment.meta.id));
+                }
+            }
+            files.extend(entry.segments.iter().any(|first| merged_into_it[first]).then_some(entry.file));
         }
     }
     Ok(files)

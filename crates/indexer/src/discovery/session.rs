@@ -16,6 +16,9 @@ use crate::task::Task;
 const PATIENCE: Duration = Duration::from_secs(5);
 /// Gathers the results of listings that end together into one report.
 const BETWEEN_REPORTS: Duration = Duration::from_millis(25);
+/// A report walks every pending file, so a large backlog is reported less often.
+const BETWEEN_REPORTS_PER_FILE: Duration = Duration::from_nanos(500);
+const BETWEEN_REPORTS_MAX: Duration = Duration::from_millis(250);
 
 pub(super) enum SessionEvent {
     /// The dispatcher may know nothing of this source.
@@ -62,9 +65,10 @@ async fn converse(
             let (ready, report) = oneshot::channel();
             events.send(SessionEvent::ReadyToReport(ready)).ok()?;
             let (offers, health) = report.await.ok()?;
+            let pause = BETWEEN_REPORTS_PER_FILE.mul_f64(health.files_pending as f64);
             let allowance = node.ask_dispatcher(&Report { watch, offers, health }, PATIENCE).await?;
             events.send(SessionEvent::Reported(allowance)).ok()?;
-            sleep(BETWEEN_REPORTS).await;
+            sleep(pause.clamp(BETWEEN_REPORTS, BETWEEN_REPORTS_MAX)).await;
         }
     };
     tokio::select! {

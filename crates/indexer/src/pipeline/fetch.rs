@@ -1,6 +1,7 @@
 //! Fetches files ahead of the thread that reads them, in ranges that are conditional on their version.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
@@ -14,11 +15,13 @@ use tokio_util::task::AbortOnDropHandle;
 use super::input::{FileInput, Origin};
 
 /// A broken download costs no more than this, and several ranges of one file travel at once.
-const RANGE_BYTES: u64 = 4 << 20;
-/// How far one job fetches ahead.
-const WINDOW_BYTES: u64 = 32 << 20;
+const RANGE_BYTES: u64 = 2 << 20;
+/// How far one job fetches ahead at first. A wide start would make every job wait for all the others'.
+const WINDOW_BYTES: usize = 6 << 20;
+/// The window grows up to this while the reader has to wait.
+const WINDOW_BYTES_MAX: usize = 48 << 20;
 /// What the smallest file takes of the window, which bounds a job's requests in flight.
-const RANGE_COST_MIN: u64 = WINDOW_BYTES / 256;
+const RANGE_COST_MIN: u64 = 32 << 10;
 const RANGE_TIMEOUT: Duration = Duration::from_secs(60);
 
 type Fetching = (AbortOnDropHandle<Result<Bytes, ReadError>>, OwnedSemaphorePermit);
@@ -31,6 +34,8 @@ pub(crate) struct Fetcher(Arc<Semaphore>);
 pub(super) struct Download {
     ranges: mpsc::UnboundedReceiver<Fetching>,
     current: Bytes,
+    /// By how much the job's window may still grow.
+    growth_left: Arc<AtomicUsize>,
 }
 
 impl Fetcher {
@@ -41,12 +46,16 @@ impl Fetcher {
     /// The inputs must be read, or dropped, in order.
     pub fn start(&self, files: impl IntoIterator<Item = (Origin, Arc<FileRef>)>) -> Vec<FileInput> {
         let mut downloads = Vec::new();
+        let growth_left = Arc::new(AtomicUsize::new(WINDOW_BYTES_MAX - WINDOW_BYTES));
         let input = |(origin, file): (Origin, Arc<FileRef>)| match origin {
             Origin::Directory(root) => FileInput::local(root, file),
             Origin::Bucket(reader) => {
                 let (sender, ranges) = mpsc::unbounded_channel();
                 downloads.push((reader, file.clone(), sender));
-                FileInput::downloaded(Download { ranges, current: Bytes::new() }, file)
+                FileInput::downloaded(
+                    Download { ranges, current: Bytes::new(), growth_left: growth_left.clone() },
+                    file,
+                )
             }
         };
         let inputs = files.into_iter().map(input).collect();
@@ -58,7 +67,7 @@ impl Fetcher {
         self,
         files: Vec<(Reader, Arc<FileRef>, mpsc::UnboundedSender<Fetching>)>,
     ) -> Option<()> {
-        let window = Arc::new(Semaphore::new(WINDOW_BYTES as usize));
+        let window = Arc::new(Semaphore::new(WINDOW_BYTES));
         for (reader, file, sender) in files {
             for start in (0..file.version.size.max(1)).step_by(RANGE_BYTES as usize) {
                 let end = file.version.size.min(start + RANGE_BYTES);
@@ -100,7 +109,12 @@ impl Download {
     pub fn read(&mut self, buffer: &mut [u8]) -> Result<usize, ReadError> {
         if self.current.is_empty() {
             let stopped = || ReadError::Unavailable("the node is stopping".into());
-            let (fetching, _space) = self.ranges.blocking_recv().ok_or_else(stopped)?;
+            let (fetching, space) = self.ranges.blocking_recv().ok_or_else(stopped)?;
+            let take_growth = |left: usize| left.checked_sub(space.num_permits());
+            if !fetching.is_finished() && self.growth_left.fetch_update(Relaxed, Relaxed, take_growth).is_ok()
+            {
+                space.semaphore().add_permits(space.num_permits());
+            }
             self.current = futures::executor::block_on(fetching).map_err(|_| stopped())??;
         }
         let length = buffer.len().min(self.current.len());

@@ -173,6 +173,7 @@ async fn a_leader_that_takes_over_at_once_is_offered_every_pending_file() {
         cluster.add_node(|config| config.threads = 0).await;
     }
     cluster.put("a", "x").await;
+    eventually(async || cluster.nodes.iter().all(|node| node.catalog.members().len() == 2)).await;
     let indexer = &cluster.node().indexer;
     for n in 0..12 {
         indexer.add_source(&format!("source{n}"), LOGS, Default::default()).await.unwrap();
@@ -180,7 +181,7 @@ async fn a_leader_that_takes_over_at_once_is_offered_every_pending_file() {
     eventually(async || indexer.pending_files().await.unwrap().len() == 12).await;
     // Lets every discoverer fall idle, waiting to report to the old leader.
     tokio::time::sleep(Duration::from_millis(200)).await;
-    cluster.nodes[0].catalog.shut_down().await;
-    cluster.kill(0);
+    cluster.nodes[0].catalog.leave().await;
+    eventually(async || cluster.node().catalog.is_leader()).await;
     eventually(async || indexer.pending_files().await.unwrap().len() == 12).await;
 }
