@@ -10,7 +10,7 @@ use crate::position::Position;
 
 /// A small block still costs a request, which is worth about this many bytes of reading.
 const LEAST_BLOCK_WEIGHT: u64 = 128 << 10;
-/// Makes 32 lookups a fair share for a worker, as 12 MiB of blocks are.
+/// A lookup is two or three requests.
 pub const LOOKUP_WEIGHT: u64 = 384 << 10;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -10,7 +10,7 @@ use spoor_model::TimeRange;
 use spoor_net::{Services, Transport, serve_stream};
 use spoor_query::IndicatorList;
 use spoor_segment::Plan;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::coordinator::{Events, Gather, Outlet, Question, answer, source_named};
@@ -22,6 +22,8 @@ use crate::site::{SERVICE, Site};
 use crate::worker::{Launcher, Pool};
 use crate::{Config, ContextRequest, Event, Explanation, Metrics, SearchError, SearchRequest, SweepRequest};
 
+/// Readers that have stalled keep their slots, so a turn may never come.
+const LONGEST_WAIT: Duration = Duration::from_secs(120);
 const MOST_CONTEXT_LINES: u64 = 1_000;
 /// A line's neighbours are looked for this near its time first.
 const CONTEXT_SPAN: Duration = Duration::from_secs(600);
@@ -156,7 +158,7 @@ impl Searcher {
 
     async fn ask(&self, question: Question, started: Instant) -> Result<Events, SearchError> {
         let queue = if question.lane == Lane::Hunt { &self.hunts } else { &self.scans };
-        let Ok(slot) = queue.enter(&question.principal).await else {
+        let Ok(Ok(slot)) = timeout(LONGEST_WAIT, queue.enter(&question.principal)).await else {
             self.counters.queries.lock().refused += 1;
             return Err(SearchError::Overloaded);
         };

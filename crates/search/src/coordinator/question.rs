@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use spoor_catalog::{Snapshot, SourceState};
 use spoor_model::{SegmentMeta, SourceId, TimeRange, Timestamp};
-use spoor_query::{Expr, Function, Indicator, Matcher, Pipeline, Query};
+use spoor_query::{Expr, Indicator, Matcher, Origin, Partial, Pipeline, Query};
 use spoor_segment::Plan;
 
 use crate::api::Scope;
@@ -22,6 +22,7 @@ use crate::{ContextRequest, Cost, SearchError, SearchRequest, SweepRequest, Tuni
 const SCAN_BYTES_PER_CORE_SECOND: f64 = 800e6;
 /// A sweep of more is bulk work, and gives way to hunts.
 const MOST_INDICATORS_OF_A_HUNT: usize = 100;
+const MOST_LINES_OF_A_HUNT: u64 = 10_000;
 
 pub struct Question {
     /// As the caller wrote it.
@@ -106,12 +107,15 @@ impl Question {
             pipeline => Goal::Aggregate {
                 pipeline: pipeline.clone(),
                 counted_address: match &filters[..] {
-                    [filter] if only_counts(pipeline) => single_address(filter),
+                    [filter] if needs_no_lines(pipeline) => single_address(filter),
                     _ => None,
                 },
             },
         };
-        let must_scan = filters.iter().any(|filter| Plan::new(filter).must_scan());
+        // The newest lines of all are found in the first blocks read.
+        let is_glance = filters == [Expr::TRUE]
+            && matches!(goal, Goal::Lines(LineGoal { limit: Some(..=MOST_LINES_OF_A_HUNT), .. }));
+        let must_scan = !is_glance && filters.iter().any(|filter| Plan::new(filter).must_scan());
         let question = Self {
             text: request.query,
             cursor,
@@ -229,9 +233,12 @@ fn distinct_filters(by_source: BTreeMap<SourceId, Expr>, also: &Expr) -> Result<
     Ok((filters, Some(places)))
 }
 
-fn only_counts(pipeline: &Pipeline) -> bool {
-    matches!(pipeline, Pipeline::Aggregate { aggregate, .. }
-        if aggregate.by.is_empty() && aggregate.measures.iter().all(|measure| measure.function == Function::Count))
+/// Whether the number of matching lines, and the times of the first and last, make the whole table.
+fn needs_no_lines(pipeline: &Pipeline) -> bool {
+    let takes_a_count =
+        |mut partial: Partial| partial.add_unread(1, TimeRange::ALL, Origin::default()) == Ok(true);
+    matches!(pipeline, Pipeline::Aggregate { aggregate, .. } if aggregate.by.is_empty())
+        && Partial::new(pipeline).is_some_and(takes_a_count)
 }
 
 impl Selection {

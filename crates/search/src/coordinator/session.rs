@@ -84,8 +84,8 @@ impl<'a> Session<'a> {
         if let Some(refusal) = outcome.refusal {
             return Err(Halt::Failed(refusal));
         }
+        self.examine(&outcome.unread).await?;
         for unread in std::mem::take(&mut outcome.unread) {
-            self.examine(&unread).await?;
             self.coverage.add(&self.gather.selection, &unread);
         }
         Ok(Some(outcome))
@@ -93,25 +93,28 @@ impl<'a> Session<'a> {
 
     /// Tells a segment that was collected from one that is lost, and reports the lost and the damaged so that
     /// they are rebuilt.
-    async fn examine(&mut self, unread: &Unread) -> Result<(), Halt> {
-        let segment = unread.segment;
-        if !matches!(unread.cause, Cause::IndexMissing | Cause::IndexDamaged(_))
-            || !self.examined.insert(segment)
-        {
+    async fn examine(&mut self, unread: &[Unread]) -> Result<(), Halt> {
+        let is_news = |unread: &&Unread| {
+            matches!(unread.cause, Cause::IndexMissing | Cause::IndexDamaged(_))
+                && self.examined.insert(unread.segment)
+        };
+        let unreadable: Vec<_> = unread.iter().filter(is_news).collect();
+        if unreadable.is_empty() {
             return Ok(());
         }
-        let catalog = self.site.catalog.clone();
-        let Ok(snapshot) = catalog.confirmed().await else { return Ok(()) };
-        if snapshot.segment(segment).is_some() {
-            let cause = unread.cause.detail();
-            tokio::spawn(async move {
-                if let Err(error) = catalog.commit(Command::MarkDamaged { segment, cause }).await {
-                    tracing::warn!(%segment, %error, "cannot mark a segment as damaged");
-                }
-            });
-        } else if self.may_start_again && self.sent == 0 {
-            self.outlet.spent = self.stats();
-            return Err(Halt::StartAgain);
+        let Ok(snapshot) = self.site.catalog.confirmed().await else { return Ok(()) };
+        for &&Unread { segment, ref cause, .. } in &unreadable {
+            if snapshot.segment(segment).is_some() {
+                let (catalog, cause) = (self.site.catalog.clone(), cause.detail());
+                tokio::spawn(async move {
+                    if let Err(error) = catalog.commit(Command::MarkDamaged { segment, cause }).await {
+                        tracing::warn!(%segment, %error, "cannot mark a segment as damaged");
+                    }
+                });
+            } else if self.may_start_again && self.sent == 0 {
+                self.outlet.spent = self.stats();
+                return Err(Halt::StartAgain);
+            }
         }
         Ok(())
     }

@@ -7,13 +7,13 @@ use super::placement::FAN_OUT;
 
 const MIB: f64 = (1 << 20) as f64;
 /// Less than this is done sooner by a worker that is already running than by one more.
-const LEAST_SHARE: f64 = 12.0 * MIB;
+const LEAST_SHARE: f64 = 7.0 * MIB;
 /// More than this would make a lost or slow slice costly.
 const MOST_SHARE: f64 = 48.0 * MIB;
 const OUTPUT_PER_WORKER: f64 = 3.0 * MIB;
-const OUTPUT_UNDER_WAY: f64 = 96.0 * MIB;
+const OUTPUT_UNDER_WAY: f64 = 48.0 * MIB;
 /// Bytes of output for each byte read, until one slice has shown better.
-const ASSUMED_YIELD: f64 = 0.125;
+const ASSUMED_YIELD: f64 = 0.0625;
 const FIRST_READS_UNDER_A_LIMIT: f64 = 24.0 * MIB;
 const FIRST_PROBES_WHEN_WARY: u64 = 64;
 
@@ -99,8 +99,9 @@ impl Pace {
         }
     }
 
+    /// Each worker costs some processor time and saves some waiting, which is best balanced at a square root.
     pub fn workers_for(&self, weight: u64, pieces: usize, lookups: bool) -> usize {
-        let share = LEAST_SHARE.min(self.share(lookups) as f64);
+        let share = (weight as f64 * MIB).sqrt().max(LEAST_SHARE).min(self.share(lookups) as f64);
         if self.forced { pieces } else { ((weight as f64 / share).ceil() as usize).min(pieces) }
     }
 
@@ -132,7 +133,8 @@ mod tests {
     fn fan_out_follows_the_work_and_stays_bounded() {
         let pace = Pace::new(5_000, false, false);
         assert_eq!(pace.workers_for(3 << 20, 3, false), 1);
-        assert_eq!(pace.workers_for(1_200 << 20, 1_200, false), 100);
+        assert_eq!(pace.workers_for(900 << 20, 900, false), 30);
+        assert_eq!(pace.workers_for(48_000 << 20, 48_000, false), 1_000);
         assert_eq!(pace.slices_for(20, FAN_OUT, 32), 20);
         assert_eq!(pace.slices_for(5_000, FAN_OUT, 32), 71);
     }
@@ -144,7 +146,7 @@ mod tests {
             pace.has_read(10 << 20, 10, output_bytes);
             pace.read_window(Demand::All) >> 20
         };
-        assert_eq!(window_after(10 << 20), 96);
+        assert_eq!(window_after(10 << 20), 48);
         assert_eq!(window_after(1_000), 48_000);
     }
 }

@@ -6,6 +6,7 @@ use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 use std::process::Stdio;
 
+use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, SinkExt, StreamExt};
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, setpriority_process, setrlimit};
@@ -84,14 +85,24 @@ impl Link {
         Self(LengthDelimitedCodec::builder().max_frame_length(LARGEST_FRAME_BYTES).new_framed(stream))
     }
 
-    /// If this is dropped midway, the rest goes out with the next message.
     pub async fn send(&mut self, message: &impl Serialize) -> io::Result<()> {
+        self.queue(message).await?;
+        self.flush().await
+    }
+
+    /// Leaves the sending to the next `send` or `receive`, so it does not wait for a paused peer.
+    pub async fn queue(&mut self, message: &impl Serialize) -> io::Result<()> {
         let frame = postcard::to_stdvec(message).map_err(io::Error::other)?;
-        self.0.send(bytes::Bytes::from(frame)).await
+        self.0.feed(Bytes::from(frame)).await
+    }
+
+    async fn flush(&mut self) -> io::Result<()> {
+        SinkExt::<Bytes>::flush(&mut self.0).await
     }
 
     /// Safe to drop midway.
     pub async fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        self.flush().await?;
         let frame = self.0.next().await.ok_or(io::ErrorKind::UnexpectedEof)??;
         postcard::from_bytes(&frame).map_err(io::Error::other)
     }

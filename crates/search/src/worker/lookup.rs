@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use futures::future::try_join_all;
 use spoor_model::{SegmentMeta, TimeRange};
 use spoor_query::text::Address;
-use spoor_query::{Origin, Partial, Pipeline};
-use spoor_segment::{BlockSet, Candidate, Scope, SegmentError, SegmentReader};
+use spoor_query::{Function, Origin, Partial, Pipeline};
+use spoor_segment::{BlockSet, Candidate, Scope, SegmentError, SegmentReader, Sightings};
 use spoor_store::Reader;
 
 use super::compiled::Compiled;
@@ -69,18 +69,31 @@ impl<'a> Lookup<'a> {
     }
 
     async fn count(&mut self, address: Address, pipeline: &Pipeline) -> Result<(), SegmentError> {
+        let needs_times = matches!(pipeline, Pipeline::Aggregate { aggregate, .. }
+            if aggregate.measures.iter().any(|measure| measure.function != Function::Count));
+        let segment = &self.segment;
+        let sight = |scope| async move {
+            match needs_times {
+                true => Ok(segment.sightings(&[address], scope).await?.remove(0)),
+                false => segment.count_address(address, scope).await.map(|(lines, unread)| Sightings {
+                    lines,
+                    unread,
+                    ..Sightings::default()
+                }),
+            }
+        };
         let scopes = self.exact_scopes();
-        let counts = scopes.values().map(|scope| self.segment.count_address(address, scope));
-        let mut counted = 0;
-        for (lines, unread) in try_join_all(counts).await? {
-            counted += lines;
+        let sightings = try_join_all(scopes.values().map(sight)).await?;
+        self.outcome.partial = Partial::new(pipeline);
+        for Sightings { lines, seen, unread, .. } in sightings {
+            let add = |partial: &mut Partial| {
+                partial.add_unread(lines, seen.unwrap_or(TimeRange::EMPTY), Origin::default())
+            };
+            assert_eq!(self.outcome.partial.as_mut().map(add), Some(Ok(true)), "the table needs no lines");
             self.outcome
                 .next
                 .extend(unread.into_iter().map(|block| Piece::read(self.meta.id, block, Vec::new())));
         }
-        self.outcome.partial = Partial::new(pipeline);
-        let add = |partial: &mut Partial| partial.add_unread(counted, self.meta.time, Origin::default());
-        assert_eq!(self.outcome.partial.as_mut().map(add), Some(Ok(true)), "a plain count needs no lines");
         Ok(())
     }
 

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
@@ -12,6 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::launch::{Launcher, Link};
 use crate::Config;
 use crate::metrics::Counters;
+use crate::piece::Piece;
 use crate::protocol::{Lane, Order, Reply, Report, Task, Vitals};
 use crate::schedule::cpu_share::CpuShare;
 use crate::schedule::fair::{FairQueue, Limits, Slot};
@@ -20,6 +22,8 @@ use crate::schedule::fair::{FairQueue, Limits, Slot};
 const CANCEL_WITHIN: Duration = Duration::from_millis(500);
 /// A worker that is silent for this long gives up its slot, which the hedge of its slice may be waiting for.
 const SET_ASIDE_AFTER: Duration = Duration::from_secs(1);
+/// With the worker that probes, enough to read the blocks of a small hunt.
+const SPARE_WORKERS: usize = 2;
 const WAITING_SLICES_PER_PRINCIPAL: usize = 10_000;
 
 pub struct Pool {
@@ -87,21 +91,20 @@ impl Pool {
             return Reply::Refused("too many slices are waiting".into());
         };
         self.cpu_share.wait_for_turn().await;
-        let idle = self.lane(lane).idle.lock().pop();
-        let mut worker = match idle {
-            Some((_, worker)) => worker,
+        let mut worker = match self.take_idle(lane) {
+            Some(worker) => worker,
             None => match self.launch(lane).await {
                 Ok(worker) => worker,
                 Err(error) => return Reply::Refused(format!("cannot start a worker: {error}")),
             },
         };
         vitals.set_queued(false);
+        self.start_spares(&task);
 
-        let mut reply = Reply::Crashed;
-        if worker.link.send(&Order::Run(task)).await.is_ok() {
-            let mut busy = Busy { pool: self.clone(), lane, worker: Some(worker) };
-            reply = busy.finish(slot, &vitals).await;
-        }
+        let reply = match worker.link.queue(&Order::Run(task)).await {
+            Ok(()) => Busy { pool: self.clone(), lane, worker: Some(worker) }.finish(slot, &vitals).await,
+            Err(error) => Reply::Refused(format!("cannot pass the slice to a worker: {error}")),
+        };
         if matches!(reply, Reply::Crashed) {
             self.counters.worker_crashes.fetch_add(1, Relaxed);
         }
@@ -127,10 +130,37 @@ impl Pool {
         }
     }
 
+    /// An idle worker has nothing to say, so one whose link is readable has died. That is no slice's fault.
+    fn take_idle(&self, lane: Lane) -> Option<Worker> {
+        let mut idle = self.lane(lane).idle.lock();
+        std::iter::from_fn(|| idle.pop()).find_map(|(_, mut worker)| {
+            worker.link.receive::<Report>().now_or_never().is_none().then_some(worker)
+        })
+    }
+
     async fn launch(&self, lane: Lane) -> std::io::Result<Worker> {
         let launched = self.launcher.launch(lane).await?;
         let id = self.first_id.wrapping_add(self.counters.workers_started.fetch_add(1, Relaxed));
         Ok(Worker { id, link: Link::new(launched.stream), _handle: launched.handle })
+    }
+
+    /// On a quiet node, starts the workers for a hunt's reads while its probes wait for the store.
+    fn start_spares(self: &Arc<Self>, task: &Task) {
+        let is_probe = task.terms.lane == Lane::Hunt && task.pieces.iter().all(Piece::is_lookup);
+        if !is_probe || self.hunts.slots.held() > 1 || self.idle_for.is_zero() {
+            return;
+        }
+        for _ in self.hunts.idle.lock().len()..SPARE_WORKERS {
+            // A slice with no pieces makes the worker read the job and open the store.
+            let (pool, order) = (self.clone(), Order::Run(Task::new(task.terms.clone(), Vec::new(), 1, 0)));
+            tokio::spawn(timeout(SET_ASIDE_AFTER, async move {
+                let mut worker = pool.launch(Lane::Hunt).await?;
+                worker.link.send(&order).await?;
+                while !matches!(worker.link.receive().await?, Report::Spent { outcome: Some(_), .. }) {}
+                pool.keep(Lane::Hunt, worker);
+                std::io::Result::Ok(())
+            }));
+        }
     }
 
     fn keep(&self, lane: Lane, worker: Worker) {

@@ -58,6 +58,11 @@ async fn lines_and_counts_equal_a_scan_for_any_range_sources_limit_and_width() {
         let counted = rig.search(SearchRequest { query: format!("{query} | count"), ..asked.clone() }).await;
         assert_eq!(counted.rows, [json!({"count": expected.len()})], "{query}");
 
+        let stats = format!("{query} | stats count as n, min(@time) as first, max(@time) as last");
+        let (first, last) = (expected.last().map(|line| line.0), expected.first().map(|line| line.0));
+        let seen = rig.search(SearchRequest { query: stats, ..asked.clone() }).await;
+        assert_eq!(seen.rows, [json!({"n": expected.len(), "first": first, "last": last})], "{query}");
+
         let limit = [1, expected.len().max(1), random.random_range(1..300)][random.random_range(0..3)];
         let limited = rig.search(SearchRequest { limit: Some(limit as u64), ..asked }).await;
         if limit >= expected.len() {

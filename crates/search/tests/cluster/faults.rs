@@ -206,3 +206,15 @@ async fn paused_workers_cannot_hold_the_slots_that_their_hedges_need() {
     let answer = tokio::time::timeout(Duration::from_secs(10), Answer::of(events)).await.unwrap();
     answer.assert_exact(&scan(&rig.entries, |_| true));
 }
+
+#[tokio::test(start_paused = true)]
+async fn workers_that_died_while_idle_are_not_blamed_on_a_slice() {
+    let mut rig = Rig::new(1).await;
+    rig.publish(vec![vec![file(0, 200, 0..100)]]).await;
+    rig.search(SearchRequest { tuning: Tuning { workers: Some(30), hedging: true }, ..request(BUSY) }).await;
+    sleep(Duration::from_secs(1)).await;
+    assert!(rig.nodes[0].searcher.metrics().workers_idle >= 20);
+    rig.mishaps.lock().started.iter().for_each(|worker| worker.abort());
+    sleep(Duration::from_millis(1)).await;
+    rig.search(request(BUSY)).await.assert_exact(&busy(&rig));
+}

@@ -23,6 +23,7 @@ use spoor_search::*;
 use spoor_segment::{Builder, build_segment};
 use spoor_store::testing::{Faults, FaultyStore};
 use spoor_store::{Store, object_path};
+use tokio::task::AbortHandle;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -54,6 +55,7 @@ pub struct Mishaps {
     pub killed: f64,
     pub paused: f64,
     random: StdRng,
+    pub started: Vec<AbortHandle>,
 }
 
 struct Tasks {
@@ -71,7 +73,7 @@ impl Launcher for Tasks {
             }
             Ok(Arc::new(PrefixStore::new(store.clone(), url)))
         });
-        let Mishaps { killed, paused, ref mut random } = *self.mishaps.lock();
+        let Mishaps { killed, paused, ref mut random, ref mut started } = *self.mishaps.lock();
         let (fate, after) = (random.random::<f64>(), Duration::from_millis(random.random_range(0..60)));
         let worker = tokio::spawn(async move {
             let mut serving = serve_worker(Box::new(theirs), opener).boxed();
@@ -82,6 +84,7 @@ impl Launcher for Tasks {
                 std::future::pending::<()>().await;
             }
         });
+        started.push(worker.abort_handle());
         let launched = Launched { stream: Box::new(ours), handle: Box::new(AbortOnDropHandle::new(worker)) };
         futures::future::ready(Ok(launched)).boxed()
     }
@@ -154,8 +157,12 @@ impl Rig {
         let (bucket, network): (Store, _) = (Arc::new(InMemory::new()), Network::default());
         network.set_delay(Duration::from_millis(1));
         let faulty = FaultyStore::new(bucket.clone(), 1, Faults::s3());
-        let mishaps =
-            Arc::new(Mutex::new(Mishaps { killed: 0.0, paused: 0.0, random: StdRng::seed_from_u64(2) }));
+        let mishaps = Arc::new(Mutex::new(Mishaps {
+            killed: 0.0,
+            paused: 0.0,
+            random: StdRng::seed_from_u64(2),
+            started: Vec::new(),
+        }));
         let environment = Environment::seeded(3, Arc::new(Stopped));
         let start = async |number: usize| {
             let (address, services) = (format!("node{number:04}"), Services::default());
