@@ -1,5 +1,44 @@
 //! The web page, served from inside the binary.
 
-pub(crate) fn router<S: Clone + Send + Sync + 'static>() -> axum::Router<S> {
-    axum::Router::new()
+use axum::Router;
+use axum::http::header::CONTENT_TYPE;
+use axum::routing::get;
+
+macro_rules! files {
+    ($($name:literal),* $(,)?) => { [$((concat!("/page/", $name), include_str!(concat!("../page/src/", $name)))),*] };
+}
+
+pub(crate) fn router<S: Clone + Send + Sync + 'static>() -> Router<S> {
+    let parts = files![
+        "alerts.js",
+        "api.js",
+        "app.js",
+        "dom.js",
+        "export.js",
+        "format.js",
+        "health.js",
+        "histogram.js",
+        "icon.svg",
+        "line.js",
+        "query-box.js",
+        "query-text.js",
+        "results.js",
+        "route.js",
+        "rules.js",
+        "scope.js",
+        "search.js",
+        "style.css",
+        "timeline.js",
+        "values.js"
+    ];
+    let files = parts.into_iter().chain([("/", include_str!("../page/src/index.html"))]);
+    files.fold(Router::new(), |router, (path, text)| {
+        let content_type = match path.rsplit('.').next() {
+            Some("js") => "text/javascript; charset=utf-8",
+            Some("css") => "text/css; charset=utf-8",
+            Some("svg") => "image/svg+xml",
+            _ => "text/html; charset=utf-8",
+        };
+        router.route(path, get(async move || ([(CONTENT_TYPE, content_type)], text)))
+    })
 }

@@ -67,7 +67,9 @@ pub async fn show_answer(mut events: Lines, format: Format, stats: bool) -> Resu
                 }
                 _ => printer.row(&[], &Value::Object(values))?,
             },
-            Event::Indicator(report) => printer.row(&[], &json!(report))?,
+            Event::Indicator(report) => {
+                printer.row(&["indicator", "count", "first_seen", "last_seen", "sources"], &json!(report))?
+            }
         }
     }
 }

@@ -51,6 +51,8 @@ pub struct Line {
 pub struct IndicatorReport {
     /// As it was given.
     pub indicator: String,
+    /// The search that finds its lines.
+    pub query: String,
     pub count: u64,
     pub first_seen: Option<Timestamp>,
     pub last_seen: Option<Timestamp>,

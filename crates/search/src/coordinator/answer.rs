@@ -135,6 +135,7 @@ async fn reports(mut session: Session<'_>, indicators: &[Indicator]) -> Result<S
         let time = seen.map(|seen| seen.time).filter(|time| !time.is_empty());
         let report = IndicatorReport {
             indicator: indicator.text.clone(),
+            query: indicator.to_expr().to_string(),
             count: seen.map_or(0, |seen| seen.lines),
             first_seen: time.map(|time| time.from),
             last_seen: time.map(|time| Position::above(time).time),

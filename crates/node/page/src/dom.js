@@ -1,0 +1,92 @@
+// Builds elements. Strings always become text nodes, so log text can never become markup.
+
+/** @typedef {Node | string | null | undefined | false} Child */
+
+/**
+ * @template {keyof HTMLElementTagNameMap} Tag
+ * @param {Tag} tag
+ * @param {string | Partial<Omit<HTMLElementTagNameMap[Tag], "style">>} [properties] or class names
+ * @param {Child[]} children
+ * @returns {HTMLElementTagNameMap[Tag]}
+ */
+export function h(tag, properties = {}, ...children) {
+  const element = document.createElement(tag);
+  Object.assign(
+    element,
+    typeof properties === "string" ? properties && { className: properties } : properties,
+  );
+  fill(element, ...children);
+  return element;
+}
+
+/** @param {Element} element @param {Child[]} children */
+export function fill(element, ...children) {
+  element.replaceChildren(.../** @type {(Node | string)[]} */ (children.filter(Boolean)));
+}
+
+/** @param {Child} label @param {(event: MouseEvent) => unknown} onclick @param {string} [className] */
+export function button(label, onclick, className = "") {
+  return h("button", { type: "button", className, onclick }, label);
+}
+
+/** Ends a list, and goes away once used. @param {string} label @param {() => unknown} load */
+export function moreButton(label, load) {
+  const bar = h("div", "bar", button(label, load));
+  bar.onclick = (event) => event.target === bar || bar.remove();
+  return bar;
+}
+
+/** @param {string} label @param {[string, string][]} options values and their texts @param {string} value */
+export function select(label, options, value) {
+  const element = h(
+    "select",
+    { ariaLabel: label },
+    ...options.map(([value, text]) => h("option", { value }, text)),
+  );
+  element.value = value;
+  return element;
+}
+
+/** @param {string[]} columns @param {Child[][]} rows */
+export function table(columns, rows) {
+  const head = h("thead", {}, h("tr", {}, ...columns.map((column) => h("th", {}, column))));
+  return h(
+    "table",
+    {},
+    head,
+    h("tbody", {}, ...rows.map((cells) => h("tr", {}, ...cells.map((cell) => h("td", {}, cell))))),
+  );
+}
+
+/** A row that builds its body when first opened. @param {Child[]} summary @param {() => Child[]} body */
+export function row(summary, body) {
+  const element = h("details", "row", h("summary", {}, ...summary));
+  element.addEventListener("toggle", () => element.append(h("div", "body", ...body())), { once: true });
+  return element;
+}
+
+/** @param {Element} anchor @param {[string, () => void][]} choices */
+export function menu(anchor, choices) {
+  const element = h("div", { className: "menu", popover: "auto" });
+  /** @param {() => void} act */
+  const choose = (act) => () => {
+    element.remove();
+    act();
+  };
+  fill(element, ...choices.map(([label, act]) => button(label, choose(act), "plain")));
+  element.addEventListener("toggle", () => element.matches(":popover-open") || element.remove());
+  document.body.append(element);
+  element.showPopover();
+  const { left, bottom } = anchor.getBoundingClientRect();
+  element.style.left = `${Math.min(left, innerWidth - element.offsetWidth)}px`;
+  element.style.top = `${Math.min(bottom, innerHeight - element.offsetHeight)}px`;
+  element.querySelector("button")?.focus();
+}
+
+/** Shows a failure in `place`. Leaving a view cancels its requests, which is none. @param {Element} place */
+export function showFailure(place) {
+  return (/** @type {Error} */ error) => {
+    if (error.name !== "AbortError")
+      fill(place, h("pre", { className: "bad", role: "alert" }, error.message));
+  };
+}

@@ -1,0 +1,33 @@
+// Numbers and times for people. Times are always UTC.
+
+/** @param {number} value */
+export function count(value) {
+  return value.toLocaleString("en");
+}
+
+/** @param {number} value */
+export function bytes(value) {
+  const power = Math.floor(Math.log10(Math.max(value, 1)) / 3);
+  return `${(value / 1000 ** power).toFixed(power && 1)} ${["B", "kB", "MB", "GB", "TB", "PB", "EB"][power]}`;
+}
+
+/** @param {number} seconds */
+export function duration(seconds) {
+  if (seconds < 1) return `${Math.round(seconds * 1000)} ms`;
+  if (seconds < 120) return `${seconds.toFixed(1)} s`;
+  if (seconds < 7200) return `${Math.round(seconds / 60)} min`;
+  return seconds < 172800 ? `${(seconds / 3600).toFixed(1)} h` : `${Math.round(seconds / 86400)} days`;
+}
+
+/** @param {string | number | null | undefined} value */
+export function time(value) {
+  return value === null || value === undefined
+    ? ""
+    : new Date(value).toISOString().replace("T", " ").slice(0, -1);
+}
+
+/** A field's value as text. @param {unknown} value @returns {string} */
+export function text(value) {
+  if (Array.isArray(value)) return value.map(text).join(", ");
+  return value !== null && typeof value === "object" ? JSON.stringify(value) : String(value ?? "");
+}
