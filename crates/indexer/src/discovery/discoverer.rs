@@ -257,7 +257,8 @@ impl Discoverer {
     }
 
     fn on_scanned(&mut self, scan: &Scan, scanned: Scanned, now: Instant) {
-        let landed = scan.only_new_files && !scanned.missing.tasks.is_empty();
+        let Missing { tasks, as_of } = &scanned.missing;
+        let landed = scan.only_new_files && tasks.iter().any(|task| self.pending.lacks(task, *as_of));
         let owed = self.admit(scanned.missing, now);
         self.last_file_at = self.last_file_at.max(scanned.newest);
         self.skipped

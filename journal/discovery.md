@@ -1,0 +1,61 @@
+# Finding files by key range
+
+## The problem
+
+A new file must be noticed in a second or two with no set-up, none may ever be missed, and a full listing of 730 million
+keys is over 730,000 requests. A bookmark by time or by key skips files, as users of other log shippers have reported.
+
+## Options
+
+Only the last was built. The others were rejected by reasoning, not by measurement.
+
+| Option | Why not |
+|---|---|
+| Relist everything | 4,000 requests a round for one source of 3.65 million keys. |
+| Watch recently active folders, and their parents for new ones | A flat folder at 230 files a second has 400,000 keys after half an hour, and the client's folder listing cannot stop early. A parallel sweep needs a second mechanism. |
+| List from the last key seen | Fails with several writers in one folder, and with late files. |
+| **Ranges of one page, polled by how recently a file landed** | A new date prefix sorts right after the old one, so it falls into a range that is already polled. The same ranges are the units of the sweep, of parallel listing and of backpressure. |
+
+Measured by running the real policy against a model bucket (`ranges_tests.rs`):
+
+| | Result |
+|---|---|
+| A new file, a new day, a new year; 5 streams, 168,000 keys | Found in the next round |
+| A late file in that bucket | Found within 120 rounds |
+| 4 writers in one flat folder, 230 files a second, 10 minutes | Found within 2 rounds |
+| First listing of about 300 pages: dated keys, 4 streams | 40 dependent round trips, 418 requests |
+| The same: one stream | 39 round trips, 361 requests |
+| The same: random keys | 66 round trips, 401 requests |
+| An idle source of 336 keys, and of 1 million | 1.0 and 2.4 requests a second |
+
+A plain first listing would take 300 round trips and 300 requests. Ours guesses at later keys, and pays 20 to 40% more
+requests for it. Nothing above a million keys has been run.
+
+With real processes (4 nodes, 8 sources, the stand-in store with S3's latency and 1% errors, no notifications), 230 files a
+second for 5 minutes: from landing to commit p50 1.1 s, p99 1.8 s; reported lag p99 2.1 s; all 69,000 files and 3,000
+alerts once.
+
+## Backpressure without blindness
+
+If a full queue stopped the listing, a long backfill would hide new files for days, and `status` could not say how much is
+left. So listing never stops. A range remembers only how many files did not fit, and is listed again when there is room.
+
+## What is historical
+
+Comparing a file's time with the time of `source add` is wrong in four ways: S3's times have one-second steps, the node's
+clock is not the store's, a multipart upload is dated by its start, and `mv` keeps a time. Each would withhold a real alert.
+So `source add` lists the source and stores 8 bytes a file. Only if that takes over two seconds does a time decide: the
+store's own, read from an object written to the index area, after which `source add` waits out the second. That case was
+measured at 3.3 s for `source add`, against 0.3 s for 2,000 files.
+
+## What went wrong
+
+- **Offers lost on a quick change of session.** A discoverer offers everything again when its session with the dispatcher
+  reopens. It handed that report to a channel of the session that had just closed, so files stayed pending and `status --wait`
+  never returned. A test that killed the leader passed, because during a slow election the periodic report used the stale
+  channel up. The first regression test passed without the fix for what seemed the same reason; the one that stands hands the leadership
+  on at once, and hung in three runs of three without the fix.
+- **One key with `//` stopped a source.** The S3 client rejects the whole page. The lister now corners such a key by halving
+  the page size and goes on above it. The file itself still cannot be read.
+- **A node that wakes from a pause reports its old ages once**, as far as we can tell. After a 15 s pause the lag peaked at 17 s although no sampled file took more
+  than 6.1 s. It errs on the safe side, and is left.
