@@ -1,8 +1,8 @@
 //! Addresses as exact keys.
 //!
-//! In plain order, real addresses bunch so tightly that no short formula finds one. Hashed, a network is
-//! scattered. So the middle bits are shuffled and both ends kept: keys are spread evenly within each IPv4
-//! /8, and every /8 and /24 (in IPv6, every /48 and /64) is still one range of keys.
+//! An IPv4 address is its own key, so a network is one range. IPv6 addresses bunch too tightly for any short
+//! formula to find one, so their bits are shuffled in three fields: keys are spread evenly, and every /48 and
+//! /64 is still one range.
 
 use spoor_query::text::{Address, Network};
 
@@ -16,60 +16,50 @@ const FACTOR: u64 = 0x9e37_79b9_7f4a_7c15;
 const INVERSE: u64 = 0xf1de_83e1_9937_733d;
 const _: () = assert!(FACTOR.wrapping_mul(INVERSE) == 1);
 
-/// Multiplies a field of the value by an odd number, which permutes it.
-#[inline]
-fn shuffle(value: u128, lowest_bit: u32, width: u32, factor: u64) -> u128 {
-    let mask = u64::MAX >> (64 - width);
-    let field = (value >> lowest_bit) as u64 & mask;
-    value ^ u128::from(field ^ field.wrapping_mul(factor) & mask) << lowest_bit
-}
+/// The prefix lengths at which an IPv6 network is one range of keys.
+const FIELD_BOUNDS: [u8; 4] = [0, 48, 64, 128];
 
+/// Multiplies each field by an odd number, which permutes it.
 #[inline]
-fn shuffle_ipv6(value: u128, factor: u64) -> u128 {
-    [(80, 48), (64, 16), (0, 64)]
-        .into_iter()
-        .fold(value, |value, (bit, width)| shuffle(value, bit, width, factor))
+fn shuffle(value: u128, factor: u64) -> u128 {
+    FIELD_BOUNDS.array_windows().fold(0, |shuffled, &[start, end]| {
+        let (lowest_bit, mask) = (128 - end, u64::MAX >> (64 - (end - start)));
+        shuffled | u128::from(((value >> lowest_bit) as u64).wrapping_mul(factor) & mask) << lowest_bit
+    })
 }
 
 #[inline]
 pub fn address_key(address: Address) -> (Table, Key) {
     if address >> 32 == IPV4_BASE >> 32 {
-        (Table::Ipv4, shuffle(address - IPV4_BASE, 8, 16, FACTOR))
+        (Table::Ipv4, address - IPV4_BASE)
     } else {
-        (Table::Ipv6, shuffle_ipv6(address, FACTOR))
+        (Table::Ipv6, shuffle(address, FACTOR))
     }
 }
 
 pub fn key_address(table: Table, key: Key) -> Address {
-    match table {
-        Table::Ipv4 => IPV4_BASE | shuffle(key, 8, 16, INVERSE),
-        _ => shuffle_ipv6(key, INVERSE),
-    }
+    if table == Table::Ipv4 { IPV4_BASE | key } else { shuffle(key, INVERSE) }
 }
 
 /// Ranges that hold the key of every address in the network, and perhaps others.
 pub fn network_ranges(network: Network) -> Vec<(Table, Keys)> {
-    // The prefix lengths at which a network is one range.
-    let unbroken: &[u8] = if network.is_ipv4() { &[96, 104, 120, 128] } else { &[0, 48, 64, 128] };
+    if network.is_ipv4() {
+        return vec![(Table::Ipv4, network.first() - IPV4_BASE..=network.last() - IPV4_BASE)];
+    }
     let prefix = network.prefix();
-    let in_kept_bits = network.is_ipv4() && (prefix <= 104 || prefix >= 120);
-    let finer = unbroken.iter().copied().find(|&length| length >= prefix).expect("128 is the longest");
-    let coarser =
-        unbroken.iter().copied().rfind(|&length| length <= prefix).expect("the first is the shortest");
+    let finer = FIELD_BOUNDS.into_iter().find(|&length| length >= prefix).expect("128 is the longest");
+    let coarser = FIELD_BOUNDS.into_iter().rfind(|&length| length <= prefix).expect("0 is the shortest");
     let (length, count) = match finer - prefix {
-        _ if in_kept_bits => (prefix, 1),
         split_bits @ ..=SPLIT_BITS_MAX => (finer, 1 << split_bits),
         _ => (coarser, 1),
     };
     let host_bits = Key::MAX.unbounded_shr(length.into());
     let range = |index: u128| {
-        let first = network.first() + index.unbounded_shl(128 - u32::from(length));
-        let (table, key) =
-            if network.is_ipv4() { address_key(first) } else { (Table::Ipv6, shuffle_ipv6(first, FACTOR)) };
-        (table, key & !host_bits..=key | host_bits)
+        let key = shuffle(network.first() + index.unbounded_shl(128 - u32::from(length)), FACTOR);
+        (Table::Ipv6, key & !host_bits..=key | host_bits)
     };
-    let holds_all_of_ipv4 = !network.is_ipv4() && network.contains(IPV4_BASE);
-    (0..count).map(range).chain(holds_all_of_ipv4.then_some((Table::Ipv4, 0..=u32::MAX.into()))).collect()
+    let all_of_ipv4 = network.contains(IPV4_BASE).then_some((Table::Ipv4, 0..=u32::MAX.into()));
+    (0..count).map(range).chain(all_of_ipv4).collect()
 }
 
 #[cfg(test)]

@@ -13,7 +13,7 @@ use spoor_model::{FileId, SourceId};
 
 use crate::table::{Key, Keys};
 
-/// A year of 30 TB a day holds about 2^46 postings, so a hunt over it reads some dozens of blocks in vain.
+/// A hunt over a year of 30 TB a day reads tens or hundreds of blocks in vain, beside its 5,000 lookups.
 pub const TERM_BITS: u32 = 40;
 
 pub const FILE_KEYS: Keys = 0..=u64::MAX as Key;

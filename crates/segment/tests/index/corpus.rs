@@ -197,6 +197,7 @@ impl Texts {
             1 => format!("-{}", self.0.random_range(0..50)),
             2 => format!("{}.{}", self.0.random_range(0..9), self.letters("059", 1..10)),
             3 => self.letters("019", 1..22),
+            4 => self.0.random_range(0..9000).to_string(),
             _ => self.0.random_range(0..200).to_string(),
         }
     }
@@ -217,7 +218,22 @@ impl Texts {
         }
     }
 
+    /// Like a domain, and like many others.
+    pub fn name(&mut self, joiners: &[&str]) -> String {
+        let words = ["evil", "com", "a", "web01", "cafe", "ж", "7"];
+        let mut name = self.pick(&words).to_owned();
+        for _ in 0..self.0.random_range(1..5) {
+            name = name + self.pick(joiners) + self.pick(&words);
+        }
+        name
+    }
+
     pub fn text(&mut self) -> String {
+        if self.0.random_ratio(1, 4) {
+            return self.name(&[".", ".", "-"])
+                + self.pick(&[".", "-", "_", "@", "..", "—"])
+                + &self.name(&[".", "_"]);
+        }
         let mut text = self.token();
         for _ in 0..self.0.random_range(0..7) {
             let between =
@@ -239,10 +255,12 @@ impl Texts {
             // It uses up the block's allowance for long tokens, so that later ones give samples.
             let filler = if self.0.random_ratio(1, 60) { "0".repeat(66_000) + "q " } else { String::new() };
             let (a, plain_a) = (filler + &a, a);
+            let many: Vec<u32> =
+                (0..self.pick(&[0, 1, 40])).map(|_| self.0.random_range(1000..1100)).collect();
             let line = match format {
                 0 => format!("{time},\"{}\",\"{}\",{number}", a.replace('"', "\"\""), b.replace('"', "\"\"")),
                 1 => format!("{time} {a} port={number} {b}").replace('\n', " "),
-                _ => serde_json::json!({"time": time, "a": a, "n": {"x": number}, "list": [b, self.0.random_range(0..99)]})
+                _ => serde_json::json!({"time": time, "a": a, "n": {"x": number}, "list": [b, self.0.random_range(0..99)], "many": many})
                     .to_string()
                     .replace('ä', "\\u00e4")
                     .replace("mimi", "m\\u0069mi"),

@@ -38,7 +38,7 @@ fn leaf(texts: &mut Texts, values: &[String]) -> Expr {
         Comparison::GreaterOrEqual,
         Comparison::Greater,
     ];
-    let test = match texts.0.random_range(0..14) {
+    let test = match texts.0.random_range(0..16) {
         0 => {
             let network = Network::parse(&texts.address()).unwrap();
             let prefix = texts.pick(&[0, 32, 45, 48, 64, 96, 100, 104, 112, 117, 120, 125, 128, 128, 128]);
@@ -53,8 +53,11 @@ fn leaf(texts: &mut Texts, values: &[String]) -> Expr {
             return Expr::field(texts.pick(&["N.X", "port", "list"]).into(), test);
         }
         2 => return Expr::field(texts.pick(&FIELDS).into(), Test::Pattern(Pattern::whole(&whole))),
-        3 => {
-            Test::Domain(texts.pick(&["evil.com", "temp.evil.com", "a-evil.com", "web01.cafe", "com"]).into())
+        3 => Test::Domain(texts.name(&[".", ".", "-"])),
+        7 => Test::Pattern(Pattern::word(&texts.name(&[".", ".", "-", "_"]))),
+        8 => {
+            let number = Number::from(texts.pick(&[999u64, 1000, 1003, 1050, 1095, 1099]));
+            return Expr::field("many".into(), Test::Compare(texts.pick(&comparisons), number));
         }
         4 => {
             let escaped: String = text.chars().map(|c| format!("\\x{{{:x}}}", u32::from(c))).collect();
@@ -151,6 +154,7 @@ async fn random_filters_find_every_block_before_and_after_merges() {
 
 #[tokio::test(start_paused = true)]
 async fn a_merge_keeps_blocks_and_sidecars_and_describes_only_what_is_left() {
+    let mut sidecars_kept = 0;
     for seed in seeds(6) {
         let (mut texts, mut bucket) = (Texts::new(seed), Bucket::new(seed));
         let files: Vec<LogFile> = (0..18).map(|at| texts.file(at % 3, 120, &mut Vec::new())).collect();
@@ -186,7 +190,7 @@ async fn a_merge_keeps_blocks_and_sidecars_and_describes_only_what_is_left() {
             _ => info.time.to > bound,
         });
         assert_eq!(contents(std::slice::from_ref(&merged)).await, kept);
-        assert!(kept.iter().any(|(_, sidecar)| !sidecar.is_empty()));
+        sidecars_kept += kept.iter().filter(|(_, sidecar)| !sidecar.is_empty()).count();
 
         let infos = || kept.iter().map(|(info, _)| info);
         let kept_files: BTreeSet<FileId> = infos().map(|info| info.file.id).collect();
@@ -198,4 +202,5 @@ async fn a_merge_keeps_blocks_and_sidecars_and_describes_only_what_is_left() {
         assert!(merged.sources.iter().eq(&infos().map(|info| info.file.source).collect::<BTreeSet<_>>()));
         assert_eq!(bucket.try_merge(&segments[..1], &hidden, &[], 1 << 30).await, Ok(None));
     }
+    assert!(sidecars_kept > 100, "{sidecars_kept}");
 }
