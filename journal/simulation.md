@@ -1,0 +1,56 @@
+# The deterministic simulation
+
+## The problem
+
+The dangerous faults in commits, merges, pins and collection need a crash or a lost reply at one exact step.
+Real processes reach few such steps a minute, and never the same one twice.
+
+## Options
+
+| | For | Against |
+|---|---|---|
+| turmoil (not tried) | a runtime for each host, so a pause stops its timers too | simulates sockets, while our seams are the store and the transport |
+| madsim (not tried) | controls everything | needs substitutes for Tokio and other crates |
+| **One paused Tokio thread, with a gate on every request and reply** | the product's code and build are unchanged | a paused node's timers still fire |
+
+Paused time alone is not deterministic. Tokio picks the order of `select!` and of `watch` wake-ups at
+random, and seeding it needs an unstable flag for the whole build. The simulation program instead defines
+`getrandom` itself, which fixes hash maps too, and runs each seed in its own process. `spawn_blocking` work
+runs only while the main thread is parked and waiting for it. Of 300 seeds run twice, all gave the same
+digest of events and their times.
+
+The indexer's pipeline and the searcher use threads and processes, so a stand-in drives the real reader,
+segment builder, rule engine and probe. Discovery, leases and hedged slices are therefore **not** covered.
+
+## Results
+
+5,000 seeds passed: 168 simulated hours, 95,838 faults, 47,608 crashes, 33,140 takeovers, 346,975 publishes
+and 821,829 checked searches. 1,076 publishes met the upload fence. 520 searches lost their snapshot, each
+during an outage longer than the pin lease. A seed takes about a third of a second of processor time.
+
+It found no fault in the product; the catalog's own tests had found theirs before. A pass means little
+unless broken code fails, so `experiments/planted-faults` disables one safeguard at a time.
+
+| Safeguard disabled | Failing seeds of 100, first version | Of 200, now |
+|---|---|---|
+| Ledger check | 81 | 163 |
+| Upload fence | 19 | 38 |
+| A resent request gets its first answer | 57 | 98 |
+| A refusal is remembered | **0** | 37 |
+| A merge inherits hidden files | 79 | 142 |
+| Hiding follows merges | 100 | 200 |
+| A confirmation joins only an unsent read | **0** | 35 |
+| A lost reply is resolved by the head's nonce | 61 | 104 |
+| The sweep spares work in progress | 1 | 7 |
+| A new leader waits out unknown pins | 11 | 20 |
+| The collector respects pins | 64 | 140 |
+| Retired objects are not orphans | 92 | 187 |
+| Rows read before a flush are read again | **0** | **0** |
+| An old leader spares a newer one's objects | **0** | **0** |
+
+The first version's 1,500 clean seeds hid four blind spots. Its refusals were all permanent, so a late copy
+could never succeed; nodes now contend for a lock. Its searches were too far apart to overlap; nodes now
+also confirm in bursts. The last two races are still too narrow for it, and have unit tests instead.
+
+Four faults can be planted from the command line, and the tests require each to be caught. Failing seeds of
+50: an unconfirmed snapshot 22, no pin 29, a store that ignores conditions 50, alerting again on a grown file 50.
