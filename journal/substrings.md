@@ -25,7 +25,7 @@ window reads every block with one random token. We had estimated 4-grams of rand
 the classifier first. They cost 0.3% more, so the classifier went.
 
 The choice is closer on real logs. On 123 MB of them in one segment, the index was 0.90% with no substring terms,
-1.72% with minimisers and 2.96% with 4-grams. Zeek TSV, which is mostly connection IDs, went from 2.0% to 4.0% to
+1.72% with minimisers and 2.96% with 4-grams. Zeek TSV, with a random ID in most of its short lines, went from 2.0% to 4.0% to
 7.5%. Those segments are small, so keys weigh more than they would after merging; we have no real logs large enough
 to say by how much.
 

@@ -27,7 +27,7 @@ overwrites on a clash, and the sort removes the repeats that get through. An epo
 
 - An iterator chain inside the AVX2 function was compiled without AVX2 and not inlined. It was a fifth of all time.
 - The profile blamed the load from the chunk cache, and one run with a quarter of the slots looked much quicker. Run side
-  by side, 1,024, 2,048 and 8,192 slots were within 5% of each other: the difference had been the machine's load.
+  by side, 1,024, 2,048 and 8,192 slots were within 7% of each other: the difference had been the machine's load.
 - Making that loop read-only, to spare it waiting on its own stores, gained nothing that we could measure.
 
 Tokenising is still a quarter of all time, about twice what inflating takes.

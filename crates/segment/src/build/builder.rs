@@ -88,9 +88,7 @@ impl Builder {
     pub fn add_record(&mut self, record: &Record<'_>) {
         let text = record.text();
         self.addresses.add(text, record.time());
-        if self.chunker.push(text) {
-            self.chunker.drain(&mut self.terms);
-        }
+        self.chunker.add(text, &mut self.terms);
         for field in record.fields() {
             self.numbers.add(field.value.bytes, || field.name());
         }

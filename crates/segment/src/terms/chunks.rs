@@ -79,17 +79,28 @@ impl Default for Chunker {
 }
 
 impl Chunker {
-    /// True when it is time to call [`Self::drain`].
+    /// Some of the text may wait for [`Self::drain`].
     #[inline]
-    pub fn push(&mut self, text: &[u8]) -> bool {
-        self.text.extend_from_slice(text);
-        self.text.push(b'\n');
-        self.text.len() >= BATCH_BYTES
+    pub fn add(&mut self, mut text: &[u8], emitter: &mut Emitter) {
+        while !text.is_empty() {
+            // A huge record is cut between chunks, as the buffers take many times a batch's size.
+            let between_chunks =
+                |byte: &u8| byte.is_ascii() && !byte.is_ascii_alphanumeric() && !JOINERS.contains(byte);
+            let beyond = text.get(BATCH_BYTES..).and_then(|rest| rest.iter().position(between_chunks));
+            let piece;
+            (piece, text) = text.split_at(beyond.map_or(text.len(), |beyond| BATCH_BYTES + beyond));
+            self.text.extend_from_slice(piece);
+            self.text.push(b'\n');
+            if self.text.len() >= BATCH_BYTES {
+                self.drain(emitter);
+            }
+        }
     }
 
     /// Forgets the text that waits and every chunk seen.
     pub fn reset(&mut self) {
         self.text.clear();
+        self.text.shrink_to(4 * BATCH_BYTES);
         self.long_text.clear();
         self.epoch = self.epoch.checked_add(1).unwrap_or_else(|| {
             self.short.fill(Slot::default());

@@ -11,6 +11,8 @@ use super::text::{Token, Tokens, normalise};
 const NOISE_BYTES_MIN: usize = 24;
 /// Past this much of it in a block, such tokens give samples, so that base64 cannot swell the index.
 const NOISE_ALLOWANCE_BYTES: usize = 64 << 10;
+/// Room for more is given back, so that one huge record does not burden a thread for good.
+const KEPT_TERMS_MAX: usize = 1 << 18;
 const KNOWN_TOKEN_SLOTS: usize = 1 << 12;
 const RECENT_TERM_SLOTS: usize = 1 << 14;
 
@@ -45,6 +47,8 @@ impl Emitter {
 
     pub fn reset(&mut self) {
         self.terms.clear();
+        self.terms.shrink_to(KEPT_TERMS_MAX);
+        self.pending.shrink_to(KEPT_TERMS_MAX);
         self.noise_bytes = 0;
         match self.epoch.checked_add(1) {
             Some(epoch) => self.epoch = epoch,
