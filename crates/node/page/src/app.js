@@ -59,7 +59,7 @@ function signIn() {
 async function showLag() {
   const status = document.hidden ? undefined : await call("status").catch(() => null);
   if (status !== undefined) {
-    const failed = status?.files_failed ? `, ${status.files_failed} failed files` : "";
+    const failed = status?.files_failed ? `, failed files: ${status.files_failed}` : "";
     fill(find("#lag"), status ? `lag ${duration(status.lag_seconds)}${failed}` : "lag unknown");
     find("#lag").className =
       status?.current && !failed && status.lag_seconds < LAG_SECONDS_WORRYING ? "quiet" : "bad";

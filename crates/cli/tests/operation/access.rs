@@ -1,0 +1,178 @@
+use std::time::Duration;
+
+use serde_json::{Value, json};
+use spoor_lab::harness::{Cluster, wait_for};
+
+use crate::{add_log, add_rules, http, request, setup};
+
+async fn create_token(cluster: &Cluster, args: &[&str]) -> String {
+    cluster.run(&[&["token", "create"], args].concat()).await.unwrap().trim().to_owned()
+}
+
+#[tokio::test]
+async fn a_limited_token_learns_nothing_of_other_sources() {
+    let scratch = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(setup(scratch.path()), 2).await.unwrap();
+    add_rules(&cluster, "id: any\ntitle: Any\nquery: 10.1.2.3").await;
+    add_log(&cluster, "web", "2026-03-01T00:00:00Z 10.1.2.3 user=visitor\n").await;
+    add_log(&cluster, "payroll", "2026-03-01T00:00:00Z 10.1.2.3 user=payroll\n").await;
+    cluster.wait_until_indexed().await.unwrap();
+    let admin = create_token(&cluster, &["ada", "--role", "admin"]).await;
+    let limited = create_token(&cluster, &["desk", "--source=web", "--source=gone", "--token", &admin]).await;
+
+    let server = cluster.client(1).url();
+    let calls = [
+        ("POST /api/v1/search", json!({ "query": "10.1.2.3" })),
+        ("POST /api/v1/search", json!({ "query": "10.1.2.3 | count by user, @source" })),
+        ("POST /api/v1/sweep", json!({ "indicators": ["10.1.2.3"] })),
+        ("POST /api/v1/explain", json!({ "query": "10.1.2.3" })),
+        ("POST /api/v1/backtests", json!({ "id": "any" })),
+        ("GET /api/v1/alerts", Value::Null),
+        ("GET /api/v1/status", Value::Null),
+        ("GET /api/v1/files", Value::Null),
+        ("GET /api/v1/sources", Value::Null),
+        ("GET /api/v1/rules", Value::Null),
+        ("GET /metrics", Value::Null),
+    ];
+    for (call, body) in calls {
+        let (_, shown) = request(server, Some(&limited), call, body.clone()).await;
+        assert!(shown.contains("web") && !shown.contains("payroll"), "{call}: {shown}");
+        assert!(request(server, Some(&admin), call, body).await.1.contains("payroll"), "{call}");
+    }
+    assert_eq!(cluster.run(&["search", "10.1.2.3 | count", "--token", &limited]).await.unwrap(), "1\n");
+    for source in ["payroll", "_audit"] {
+        let naming = [
+            ("POST /api/v1/search".to_owned(), json!({ "query": "*", "sources": [source] })),
+            ("POST /api/v1/sweep".to_owned(), json!({ "indicators": ["10.1.2.3"], "sources": [source] })),
+            ("POST /api/v1/context".to_owned(), json!({ "source": source, "file": "a.log", "record": 1 })),
+            ("POST /api/v1/backtests".to_owned(), json!({ "id": "any", "sources": [source] })),
+            (format!("GET /api/v1/alerts?source={source}"), Value::Null),
+            (format!("GET /api/v1/files?source={source}"), Value::Null),
+        ];
+        for (call, body) in naming {
+            assert_eq!(request(server, Some(&limited), &call, body).await.0, 404, "{call}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn every_described_call_exists_and_needs_its_role() {
+    let scratch = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(setup(scratch.path()), 1).await.unwrap();
+    let admin = create_token(&cluster, &["ada", "--role", "admin"]).await;
+    let reader = create_token(&cluster, &["rea", "--token", &admin]).await;
+    let author = create_token(&cluster, &["aut", "--role", "author", "--token", &admin]).await;
+    let server = cluster.client(0).url();
+    let (_, description) = request(server, None, "GET /api/v1/openapi.json", Value::Null).await;
+    let description: Value = serde_json::from_str(&description).unwrap();
+
+    let mut checked = 0;
+    for (path, methods) in description["paths"].as_object().unwrap() {
+        for (method, operation) in methods.as_object().unwrap() {
+            let call = format!("{} /api/v1{}", method.to_uppercase(), path.replace(['{', '}'], ""));
+            let body =
+                least_valid(&description, &operation["requestBody"]["content"]["application/json"]["schema"]);
+            assert_eq!(request(server, None, &call, body.clone()).await.0, 401, "{call}");
+            let mut allowed = false;
+            for (role, token) in [("reader", &reader), ("author", &author), ("admin", &admin)] {
+                allowed |= operation["description"].as_str().unwrap().contains(role);
+                let (status, text) = request(server, Some(token), &call, body.clone()).await;
+                assert_eq!(status != 403, allowed, "{call} as {role}: {text}");
+                assert!(status < 500 && status != 405 && !text.contains("no such path"), "{call}: {text}");
+            }
+            checked += 1;
+        }
+    }
+    assert!(checked >= 27);
+}
+
+fn least_valid(description: &Value, schema: &Value) -> Value {
+    if let Some(reference) = schema["$ref"].as_str() {
+        return least_valid(description, description.pointer(&reference[1..]).unwrap());
+    }
+    match schema["type"].as_str() {
+        Some("object") => {
+            let required =
+                schema["required"].as_array().into_iter().flatten().map(|name| name.as_str().unwrap());
+            required.map(|name| (name, least_valid(description, &schema["properties"][name]))).collect()
+        }
+        Some("array") => json!([]),
+        Some("integer") => json!(1),
+        Some(_) => schema["enum"].get(0).cloned().unwrap_or(json!("x")),
+        None => Value::Null,
+    }
+}
+
+#[tokio::test]
+async fn tokens_are_hashed_revocable_and_audited() {
+    let scratch = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(setup(scratch.path()), 2).await.unwrap();
+    let admin = create_token(&cluster, &["ada", "--role", "admin"]).await;
+    let reader = create_token(&cluster, &["bob", "--token", &admin]).await;
+    let search = cluster.try_run(&["search", "203.0.113.9", "--token", &reader]).await.unwrap();
+    assert_eq!(search.status.code(), Some(1));
+    cluster.run(&["token", "revoke", "bob", "--token", &admin]).await.unwrap();
+    let refused = || async {
+        let (status, _) =
+            request(cluster.client(1).url(), Some(&reader), "GET /api/v1/whoami", Value::Null).await;
+        Ok((status == 401).then_some(()))
+    };
+    wait_for("the other node to refuse the token", Duration::from_secs(60), refused).await.unwrap();
+
+    cluster.run(&["status", "--wait", "--token", &admin]).await.unwrap();
+    let audit =
+        async |query| cluster.run(&["search", "--source=_audit", query, "--token", &admin]).await.unwrap();
+    assert_eq!(audit("user=bob action=search details.query=203.0.113.9 | count").await, "1\n");
+    assert_eq!(audit("action=token.* | count").await, "3\n");
+    let hunt = cluster.try_run(&["search", "203.0.113.9", "--token", &admin]).await.unwrap();
+    assert_eq!(hunt.status.code(), Some(1), "a hunt must not find earlier hunts");
+
+    let export = scratch.path().join("export");
+    cluster
+        .run(&["catalog", "export", "--index", &cluster.setup.index, export.to_str().unwrap()])
+        .await
+        .unwrap();
+    for file in walkdir::WalkDir::new(scratch.path()).into_iter().flatten() {
+        let bytes = std::fs::read(file.path()).unwrap_or_default();
+        assert!(!String::from_utf8_lossy(&bytes).contains(&reader), "{file:?} holds a token");
+    }
+}
+
+#[tokio::test]
+async fn a_page_of_another_origin_cannot_use_an_open_node() {
+    let scratch = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(setup(scratch.path()), 1).await.unwrap();
+    let (client, server) = (http().build().unwrap(), cluster.client(0).url());
+    for (header, value, status) in
+        [("origin", server, 200), ("origin", "https://evil.example", 403), ("host", "evil.example", 403)]
+    {
+        let search =
+            client.post(format!("{server}/api/v1/search")).header(header, value).body(r#"{"query":"a"}"#);
+        assert_eq!(search.send().await.unwrap().status(), status, "{header}: {value}");
+    }
+}
+
+#[tokio::test]
+async fn a_node_off_loopback_refuses_to_start_without_a_token() {
+    let scratch = tempfile::tempdir().unwrap();
+    let setup = setup(scratch.path());
+    let args = ["node", "--index", &setup.index, "--listen", "0.0.0.0:0", "--advertise", "127.0.0.1:0"];
+    let output = setup.command().args(args).output().unwrap();
+    assert_eq!(output.status.code(), Some(2));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("SPOOR_TOKEN"));
+}
+
+#[tokio::test]
+async fn https_works_for_a_client_that_trusts_the_cluster_and_no_other() {
+    let scratch = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(setup(scratch.path()), 1).await.unwrap();
+    let (authority, server) =
+        (scratch.path().join("ca.pem"), cluster.client(0).url().replace("http", "https"));
+    std::fs::write(
+        &authority,
+        cluster.run(&["catalog", "ca", "--index", &cluster.setup.index]).await.unwrap(),
+    )
+    .unwrap();
+    cluster.run(&["status", "--server", &server, "--ca-file", authority.to_str().unwrap()]).await.unwrap();
+    assert!(cluster.run(&["status", "--server", &server]).await.is_err());
+}

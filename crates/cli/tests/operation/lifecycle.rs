@@ -1,0 +1,63 @@
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::json;
+use spoor_lab::harness::{Client, Cluster};
+
+use crate::{add_log, http, setup};
+
+#[tokio::test]
+async fn a_search_under_way_outlasts_sigterm() {
+    const LINES: usize = 200_000;
+    let scratch = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(setup(scratch.path()), 2).await.unwrap();
+    add_log(
+        &cluster,
+        "app",
+        &"2026-03-01T00:00:00Z a line that is long enough to fill every buffer\n".repeat(LINES),
+    )
+    .await;
+    cluster.wait_until_indexed().await.unwrap();
+
+    let search = http().build().unwrap().post(format!("{}/api/v1/search", cluster.client(0).url()));
+    let unread = search.json(&json!({ "query": "line" })).send().await.unwrap();
+    let (stopped, answer) = tokio::join!(biased; cluster.nodes[0].process.terminate(), unread.text());
+    stopped.unwrap();
+    let answer = answer.unwrap();
+    assert_eq!(answer.matches(r#""type":"line""#).count(), LINES);
+    assert!(answer.lines().last().unwrap().contains(r#""status":"complete""#));
+    assert_eq!(cluster.client(1).search("line | count").await.unwrap().count().unwrap(), LINES as u64);
+}
+
+#[tokio::test]
+async fn up_adds_its_logs_once_and_stops_its_nodes() {
+    let scratch = tempfile::tempdir().unwrap();
+    std::fs::write(scratch.path().join("a.log"), "hello 10.1.2.3\n").unwrap();
+    for signal in [Signal::TERM, Signal::INT] {
+        // The index lands inside the logs, as it does for someone who runs this in their log folder.
+        let mut command = setup(scratch.path()).command();
+        command.current_dir(scratch.path()).args([
+            "up",
+            ".",
+            "--nodes=2",
+            "--listen=127.0.0.1:0",
+            "--",
+            "--cores=2",
+        ]);
+        let mut up = command.stdout(Stdio::piped()).spawn().unwrap();
+        let ready = BufReader::new(up.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+        let client = Client::new(ready.replace("listening on ", ""));
+        let outcome =
+            async { anyhow::Ok((client.get("status?wait=true").await?, client.search("10.1.2.3").await?)) }
+                .await;
+        kill_process(Pid::from_child(&up), signal).unwrap();
+        assert!(up.wait().unwrap().success());
+
+        let (status, hunt) = outcome.unwrap();
+        assert_eq!((&status[0]["files_indexed"], hunt.complete_lines().unwrap().len()), (&json!(1), 1));
+        for node in status[0]["nodes"].as_array().unwrap() {
+            assert!(std::net::TcpStream::connect(node["address"].as_str().unwrap()).is_err());
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! Every release must open what earlier ones stored.
+//!
+//! Each folder under `fixtures/` is an index with its logs, as a release wrote them. Never change one.
+//! After a change of format, add another: `SPOOR_WRITE_FIXTURE=VERSION cargo test -p spoor --test operation stored`.
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use futures::TryStreamExt;
+use object_store::ObjectStoreExt;
+use spoor_lab::harness::{Cluster, Node, Setup, bucket, wait_for};
+use spoor_lab::store::{Args, Server};
+use spoor_store::{Store, object_path};
+
+use crate::{add_rules, setup};
+
+const RULES: &str = "id: root\ntitle: Root\nquery: user=root action=sudo\n---\n\
+    id: burst\ntitle: Burst\nquery: 'action=denied | count by ip | where count >= 3'\nwindow: 5m\n";
+const PATIENCE: std::time::Duration = std::time::Duration::from_secs(120);
+
+fn fixtures() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures")
+}
+
+/// A store of its own, since a source's URL must not depend on where the test runs.
+struct Site {
+    scratch: tempfile::TempDir,
+    server: Server,
+}
+
+impl Site {
+    async fn new() -> Self {
+        let scratch = tempfile::tempdir().unwrap();
+        Self { server: Server::start(Args::local(scratch.path().join("store"))).await.unwrap(), scratch }
+    }
+
+    fn bucket(&self) -> Store {
+        bucket(&self.server.endpoint(), "site").unwrap()
+    }
+
+    async fn start(&self) -> Cluster {
+        let (index, s3_endpoint) = ("s3://site/index".to_owned(), Some(self.server.endpoint()));
+        let node_args = vec!["--cores=2".into(), "--block-bytes=40000".into()];
+        let setup = Setup { index, s3_endpoint, node_args, ..setup(self.scratch.path()) };
+        Cluster { nodes: vec![Node::start(&setup).await.unwrap()], setup }
+    }
+
+    async fn put(&self, key: &str, bytes: impl Into<Vec<u8>>) {
+        self.bucket().put(&object_path(key), bytes.into().into()).await.unwrap();
+    }
+}
+
+fn event(second: u32, user: &str, action: &str, ip: &str) -> String {
+    let time = jiff::Timestamp::from_second(1_772_323_200 + i64::from(second)).unwrap();
+    format!(
+        "{}\n",
+        serde_json::json!({ "time": time, "user": user, "action": action, "ip": ip, "n": second })
+    )
+}
+
+async fn write_fixture(folder: &Path) {
+    let site = Site::new().await;
+    let cluster = site.start().await;
+    add_rules(&cluster, RULES).await;
+    let mut gzip = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::default());
+    for second in 0..1500 {
+        gzip.write_all(
+            event(second, "ann", "read", &format!("10.0.{}.{}", second / 250, second % 250)).as_bytes(),
+        )
+        .unwrap();
+        // Each flush ends a deflate block, where a seek point can lie.
+        if second % 100 == 0 {
+            gzip.flush().unwrap();
+        }
+    }
+    site.put("app/many.json.gz", gzip.finish().unwrap()).await;
+    site.put("app/grown.json", event(1, "root", "sudo", "2001:db8::1")).await;
+    site.put("copied/a.csv", "time,host,tool\n2026-03-01T00:00:00Z,www.evil.example,xmimikatzx\n").await;
+    cluster.add_source("app", "s3://site/app").await.unwrap();
+    cluster.run(&["source", "add", "copied", "s3://site/copied", "--copy=always"]).await.unwrap();
+    cluster.wait_until_indexed().await.unwrap();
+    let denied = event(2, "bob", "denied", "203.0.113.9");
+    site.put("app/grown.json", event(1, "root", "sudo", "2001:db8::1") + &denied + &denied).await;
+    cluster.wait_until_indexed().await.unwrap();
+    // Nothing listens on port 9, and it takes only a level that no rule here has.
+    cluster
+        .run(&["destination", "add", "hook", "http://127.0.0.1:9/", "--min-level=critical"])
+        .await
+        .unwrap();
+    let token = cluster.run(&["token", "create", "ada", "--role=admin"]).await.unwrap();
+    // Time for counting to store its window and for the segments to be merged.
+    tokio::time::sleep(std::time::Duration::from_secs(8)).await;
+    cluster.nodes[0].process.terminate().await.unwrap();
+
+    for object in site.bucket().list(None).try_collect::<Vec<_>>().await.unwrap() {
+        let (key, bytes) =
+            (&object.location, site.bucket().get(&object.location).await.unwrap().bytes().await.unwrap());
+        if !key.as_ref().starts_with("index/cluster/") && !key.as_ref().starts_with("copied/") {
+            let path = folder.join(key.as_ref());
+            std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+            std::fs::write(path, bytes).unwrap();
+        }
+    }
+    std::fs::write(folder.join("token"), token.trim()).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_stored_index_opens_whole_and_takes_more() {
+    if let Some(version) = std::env::var_os("SPOOR_WRITE_FIXTURE") {
+        assert!(!fixtures().join(&version).exists(), "a fixture is never rewritten");
+        write_fixture(&fixtures().join(version)).await;
+    }
+    let folders: Vec<_> = std::fs::read_dir(fixtures()).unwrap().map(|entry| entry.unwrap().path()).collect();
+    assert!(!folders.is_empty());
+    for folder in folders {
+        let site = Site::new().await;
+        for file in
+            walkdir::WalkDir::new(&folder).into_iter().flatten().filter(|entry| entry.path().is_file())
+        {
+            let key = file.path().strip_prefix(&folder).unwrap().to_str().unwrap();
+            site.put(key, std::fs::read(file.path()).unwrap()).await;
+        }
+        check(&site, &std::fs::read_to_string(folder.join("token")).unwrap()).await;
+    }
+}
+
+async fn check(site: &Site, token: &str) {
+    let cluster = site.start().await;
+    let run = async |args: &[&str]| cluster.run(&[args, &["--token", token]].concat()).await.unwrap();
+    let lines = async |args: &[&str]| run(args).await.lines().count();
+    let hunts = [
+        ("*", 1504),
+        ("10.0.5.249", 1),
+        ("10.0.4.0/24", 250),
+        ("2001:DB8:0:0:0:0:0:1", 1),
+        ("n>=1400", 100),
+        ("user=bob", 2),
+        ("domain(evil.example)", 1),
+        ("*mimikatz*", 1),
+    ];
+    for (query, expected) in hunts {
+        assert_eq!(lines(&["search", query]).await, expected, "{query}");
+    }
+    assert_eq!(lines(&["rule", "list", "-ojsonl"]).await, 2);
+    assert_eq!(lines(&["destination", "list", "-ojsonl"]).await, 1);
+    assert_eq!(lines(&["alerts", "-ojsonl"]).await, 1);
+
+    // The third denial completes a window that the earlier release left open.
+    site.put("app/new.json", event(3, "bob", "denied", "203.0.113.9")).await;
+    run(&["status", "--wait"]).await;
+    assert_eq!(lines(&["search", "*"]).await, 1505);
+    let counted = || async { Ok((lines(&["alerts", "-ojsonl", "--rule=burst"]).await == 1).then_some(())) };
+    wait_for("the counting rule", PATIENCE, counted).await.unwrap();
+    assert_eq!(lines(&["alerts", "-ojsonl"]).await, 2);
+}
