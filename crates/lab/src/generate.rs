@@ -86,7 +86,7 @@ impl Share {
     pub const ALL: Share = Share { index: 0, of: 1 };
 }
 
-fn parse_size(text: &str) -> Result<u64, parse_size::Error> {
+pub(crate) fn parse_size(text: &str) -> Result<u64, parse_size::Error> {
     parse_size::parse_size(text)
 }
 

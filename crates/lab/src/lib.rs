@@ -3,7 +3,10 @@
 pub mod bench;
 pub mod generate;
 pub mod harness;
+pub mod load;
 pub mod oracle;
+mod questions;
+mod report;
 pub mod scan;
 pub mod store;
 pub mod truth;

@@ -1,5 +1,5 @@
 use clap::Parser;
-use spoor_lab::{bench, generate, scan, store};
+use spoor_lab::{bench, generate, load, scan, store};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -16,6 +16,8 @@ enum Command {
     Scan(scan::Args),
     /// Index a corpus and time hunts, scans, a sweep and an export, checking every answer
     Bench(bench::Args),
+    /// Put a running cluster under hunts, landing files and scans, checking every answer and alert
+    Load(Box<load::Args>),
 }
 
 #[tokio::main]
@@ -25,5 +27,6 @@ async fn main() -> anyhow::Result<()> {
         Command::Store(args) => store::run(args).await,
         Command::Scan(args) => scan::run(args),
         Command::Bench(args) => bench::run(args).await,
+        Command::Load(args) => load::run(*args).await,
     }
 }

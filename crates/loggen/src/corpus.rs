@@ -23,7 +23,8 @@ pub struct PlannedFile {
     pub key: String,
     /// Uncompressed, roughly.
     pub bytes: u64,
-    pub(crate) start_micros: i64,
+    /// Its lines are at most three days older than this, and at most an hour newer.
+    pub start_micros: i64,
     pub(crate) duration_micros: u64,
     /// In order of offset.
     pub(crate) plants: Vec<Plant>,
@@ -42,6 +43,11 @@ impl PlannedFile {
     /// Relative to the corpus.
     pub fn path(&self) -> String {
         format!("{}/{}", self.source.name(), self.key)
+    }
+
+    /// For each planted line, its position in [`Corpus::indicators`].
+    pub fn hits(&self) -> impl Iterator<Item = usize> {
+        self.plants.iter().filter(|plant| !plant.near_miss).map(|plant| plant.indicator)
     }
 }
 

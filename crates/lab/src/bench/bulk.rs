@@ -1,33 +1,23 @@
 //! Searches that read or return a great deal.
 
-use std::collections::BTreeMap;
-use std::net::Ipv4Addr;
-
 use anyhow::{Context, ensure};
 use serde_json::json;
 use spoor_loggen::IndicatorKind;
 
 use super::{Bench, Cost};
 use crate::harness::Answer;
+use crate::questions::{ThreatFeed, unprunable_regex};
 use crate::store::Kind;
 
-const SWEPT_INDICATORS: usize = 10_000;
 const EXPORTED_LINES: u64 = 1_000_000;
 
 /// Two searches that no index can prune: one looks at the text, the other parses every record.
 pub async fn scan(bench: &mut Bench) -> anyhow::Result<()> {
     let planted =
         bench.truth.select(IndicatorKind::Substring, 1).next().context("the corpus has no substrings")?;
-    // With these letters left open no three in a row are known, yet only planted substrings can match.
-    let letters = bench.truth.indicators[planted].value.chars().enumerate();
-    let pattern: String = letters
-        .map(|(at, letter)| if [1, 3, 5, 8, 10].contains(&at) { "[a-z]".into() } else { letter.to_string() })
-        .collect();
-    let regex = regex::Regex::new(&pattern)?;
-    let matching = bench.truth.indicators.iter().filter(|indicator| regex.is_match(&indicator.value));
-    let expected: u64 = matching.map(|indicator| indicator.hits).sum();
-    let (answer, cost) =
-        bench.cost_of(bench.cluster.client(0).search(&format!("/(?i){pattern}/ | count"))).await?;
+    let (pattern, matching) = unprunable_regex(&bench.truth.indicators, planted)?;
+    let expected: u64 = matching.iter().map(|&at| bench.truth.indicators[at].hits).sum();
+    let (answer, cost) = bench.cost_of(bench.cluster.client(0).search(&format!("{pattern} | count"))).await?;
     ensure!(answer.count()? == expected, "the scan for {pattern} counted {:?}, not {expected}", answer.rows);
     report_scan(bench, "regex", &answer, &cost);
 
@@ -55,36 +45,15 @@ fn report_scan(bench: &mut Bench, name: &str, answer: &Answer, cost: &Cost) {
     bench.report.row("scans", name, &figures);
 }
 
-/// As in a threat feed, most indicators are absent: one in twenty has a hit and one in a hundred has 20.
 pub async fn sweep(bench: &mut Bench) -> anyhow::Result<()> {
-    let mut expected = BTreeMap::new();
-    for kind in [IndicatorKind::Ipv4, IndicatorKind::Ipv6, IndicatorKind::Hash, IndicatorKind::Domain] {
-        for (hits, most) in [(0, usize::MAX), (1, SWEPT_INDICATORS / 80), (20, SWEPT_INDICATORS / 400)] {
-            let indicators = bench.truth.select(kind, hits).take(most.min(SWEPT_INDICATORS / 8));
-            expected.extend(indicators.map(|at| (bench.truth.indicators[at].value.clone(), hits)));
-        }
-    }
-    for nth in expected.len()..SWEPT_INDICATORS {
-        let bits = xxhash_rust::xxh3::xxh3_128(&nth.to_le_bytes());
-        // No generated address starts with 200 to 215.
-        let address = Ipv4Addr::from((200 << 24) + (bits as u32 >> 4));
-        expected
-            .insert(if nth % 2 == 0 { address.to_string() } else { format!("{bits:032x}{:032x}", !bits) }, 0);
-    }
-    let indicators: Vec<String> = expected.keys().cloned().collect();
+    let feed = ThreatFeed::new(&bench.truth.indicators);
+    let indicators = feed.indicators();
     let (answer, cost) = bench.cost_of(bench.cluster.client(0).sweep(&indicators)).await?;
-    ensure!(answer.summary.status == "complete", "the sweep is partial: {:?}", answer.summary.uncovered);
-    let counts =
-        answer.rows.iter().map(|row| Some((row["indicator"].as_str()?.to_string(), row["count"].as_u64()?)));
-    let found: BTreeMap<String, u64> = counts.collect::<Option<_>>().context("a sweep's row has no count")?;
-    for (indicator, hits) in &expected {
-        let count = found.get(indicator);
-        ensure!(count == Some(hits), "the sweep counted {indicator} {count:?} times, not {hits}");
-    }
+    feed.check(&answer)?;
     let reads = cost.store.sum("", &[Kind::Get]);
     let figures = [
         ("indicators", indicators.len() as f64),
-        ("hits", expected.values().sum::<u64>() as f64),
+        ("hits", feed.hits() as f64),
         ("wait_seconds", answer.wait.as_secs_f64()),
         ("cpu_seconds", cost.cpu_seconds),
         ("requests", reads.requests as f64),

@@ -7,9 +7,9 @@ use futures::FutureExt;
 use serde_json::json;
 use spoor_loggen::IndicatorKind;
 
-use super::report::Figure;
 use super::{Bench, percentile};
 use crate::harness::{Answer, wait_for};
+use crate::report::Figure;
 use crate::store::{Kind, Latency};
 
 #[derive(Clone, Copy)]

@@ -3,7 +3,6 @@
 mod bulk;
 mod hunts;
 mod indexing;
-mod report;
 mod traffic;
 
 use std::collections::BTreeSet;
@@ -14,9 +13,9 @@ use anyhow::ensure;
 
 use crate::generate::{CorpusArgs, reuse_or_generate};
 use crate::harness::{Answer, Cluster, Setup};
+use crate::report::{Report, percentile};
 use crate::store::{self, Admin, Faults, Latency, Server, Stats};
 use crate::truth::{LineId, Truth};
-use report::Report;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -151,10 +150,4 @@ impl Bench {
         );
         Ok(())
     }
-}
-
-/// The value that `share` of the others are below.
-fn percentile(mut values: Vec<f64>, share: f64) -> f64 {
-    values.sort_by(f64::total_cmp);
-    values.get((values.len() as f64 * share) as usize).copied().unwrap_or(f64::NAN)
 }

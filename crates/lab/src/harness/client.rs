@@ -12,6 +12,7 @@ use crate::truth::LineId;
 #[derive(Clone)]
 pub struct Client {
     url: String,
+    token: Option<String>,
     http: reqwest::Client,
 }
 
@@ -33,11 +34,15 @@ pub struct Summary {
     pub stats: SearchStats,
 }
 
-#[derive(Clone, Copy, Debug, Deserialize)]
+#[derive(Clone, Copy, Debug, Deserialize, serde::Serialize)]
 pub struct SearchStats {
     pub segments: u64,
     pub workers: u64,
     pub hedges: u64,
+    pub retries: u64,
+    pub blocks: u64,
+    pub scanned_bytes: u64,
+    pub worker_cpu_seconds: f64,
     pub store_requests: u64,
     pub index_bytes: u64,
     pub raw_bytes: u64,
@@ -96,7 +101,11 @@ impl Answer {
 impl Client {
     /// `url` is what `--server` takes.
     pub fn new(url: String) -> Client {
-        Client { url, http: crate::http_client() }
+        Client { url, token: None, http: crate::http_client() }
+    }
+
+    pub fn with_token(self, token: Option<String>) -> Client {
+        Client { token, ..self }
     }
 
     pub fn url(&self) -> &str {
@@ -118,7 +127,7 @@ impl Client {
 
     async fn answer(&self, call: &str, request: &Value) -> anyhow::Result<Answer> {
         let started = Instant::now();
-        let body = send(self.http.post(format!("{}/api/v1/{call}", self.url)).json(request)).await?;
+        let body = self.post(call, request).await?;
         let wait = started.elapsed();
         let (mut lines, mut rows, mut summary) = (Vec::new(), Vec::new(), None);
         for event in serde_json::Deserializer::from_slice(&body).into_iter() {
@@ -139,14 +148,37 @@ impl Client {
 
     /// The JSON lines of `GET /api/v1/{call}`.
     pub async fn get(&self, call: &str) -> anyhow::Result<Vec<Value>> {
-        let body = send(self.http.get(format!("{}/api/v1/{call}", self.url))).await?;
+        let body = self.send(self.http.get(format!("{}/api/v1/{call}", self.url))).await?;
         Ok(serde_json::Deserializer::from_slice(&body).into_iter().collect::<Result<_, _>>()?)
+    }
+
+    pub async fn post(&self, call: &str, request: &Value) -> anyhow::Result<bytes::Bytes> {
+        self.send(self.http.post(format!("{}/api/v1/{call}", self.url)).json(request)).await
+    }
+
+    pub async fn delete(&self, call: &str) -> anyhow::Result<()> {
+        self.send(self.http.delete(format!("{}/api/v1/{call}", self.url))).await.map(drop)
+    }
+
+    pub async fn is_ready(&self) -> bool {
+        self.send(self.http.get(format!("{}/readyz", self.url))).await.is_ok()
+    }
+
+    async fn send(&self, mut request: reqwest::RequestBuilder) -> anyhow::Result<bytes::Bytes> {
+        if let Some(token) = &self.token {
+            request = request.bearer_auth(token);
+        }
+        let response = request.send().await?;
+        let (status, body) = (response.status(), response.bytes().await?);
+        ensure!(status.is_success(), Refused { status, text: String::from_utf8_lossy(&body).into() });
+        Ok(body)
     }
 }
 
-async fn send(request: reqwest::RequestBuilder) -> anyhow::Result<bytes::Bytes> {
-    let response = request.send().await?;
-    let (status, body) = (response.status(), response.bytes().await?);
-    ensure!(status.is_success(), "{status}: {}", String::from_utf8_lossy(&body));
-    Ok(body)
+/// The error for any status but 2xx.
+#[derive(Debug, thiserror::Error)]
+#[error("{status}: {text}")]
+pub struct Refused {
+    pub status: reqwest::StatusCode,
+    text: String,
 }

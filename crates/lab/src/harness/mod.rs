@@ -12,7 +12,7 @@ use anyhow::Context;
 use object_store::RetryConfig;
 use object_store::aws::AmazonS3Builder;
 
-pub use client::{Answer, Client, Line, SearchStats, Summary};
+pub use client::{Answer, Client, Line, Refused, SearchStats, Summary};
 pub use cluster::{Cluster, Node, Setup};
 pub use minio::Minio;
 pub use process::{Process, Usage};

@@ -1,0 +1,74 @@
+//! Stands in for the load balancer in front of a cluster.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use anyhow::Context;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use crate::harness::{Client, Refused};
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const CHECK_PATIENCE: Duration = Duration::from_secs(1);
+const PAUSE_BEFORE_RETRY: Duration = Duration::from_millis(20);
+const PATIENCE: Duration = Duration::from_secs(300);
+
+pub struct Balancer {
+    nodes: Vec<(Client, watch::Receiver<bool>)>,
+    turn: AtomicUsize,
+    _checks: JoinSet<()>,
+}
+
+impl Balancer {
+    pub fn start(urls: Vec<String>, token: Option<String>) -> Balancer {
+        let mut checks = JoinSet::new();
+        let watched = |url| {
+            let (client, (health, healthy)) =
+                (Client::new(url).with_token(token.clone()), watch::channel(true));
+            checks.spawn(check_health(client.clone(), health));
+            (client, healthy)
+        };
+        let nodes = urls.into_iter().map(watched).collect();
+        Balancer { nodes, turn: AtomicUsize::new(0), _checks: checks }
+    }
+
+    /// Calls the next healthy node, and another if that one is lost before it has answered.
+    pub async fn call<T, Call: Future<Output = anyhow::Result<T>>>(
+        &self,
+        call: impl Fn(Client) -> Call,
+    ) -> anyhow::Result<T> {
+        let attempts = async {
+            loop {
+                if let Some((client, mut healthy)) = self.next_healthy() {
+                    tokio::select! {
+                        answer = call(client) => if !answer.as_ref().is_err_and(node_is_lost) { return answer },
+                        _ = healthy.wait_for(|healthy| !healthy) => {}
+                    }
+                }
+                sleep(PAUSE_BEFORE_RETRY).await;
+            }
+        };
+        timeout(PATIENCE, attempts).await.context("no node answered")?
+    }
+
+    fn next_healthy(&self) -> Option<(Client, watch::Receiver<bool>)> {
+        let in_turn = |_| &self.nodes[self.turn.fetch_add(1, Ordering::Relaxed) % self.nodes.len()];
+        (0..self.nodes.len()).map(in_turn).find(|(_, healthy)| *healthy.borrow()).cloned()
+    }
+}
+
+fn node_is_lost(error: &anyhow::Error) -> bool {
+    error.is::<reqwest::Error>()
+        || error.downcast_ref::<Refused>().is_some_and(|refused| refused.status == 503)
+}
+
+/// One slow check is often only a slow read of the bucket, so it takes two in a row.
+async fn check_health(client: Client, health: watch::Sender<bool>) {
+    let passes = || async { timeout(CHECK_PATIENCE, client.is_ready()).await.unwrap_or(false) };
+    loop {
+        health.send_replace(passes().await || passes().await);
+        sleep(CHECK_INTERVAL).await;
+    }
+}

@@ -1,0 +1,104 @@
+//! Hunts that start when they are due, however many are still waiting.
+
+use std::sync::Arc;
+
+use serde::Serialize;
+use serde_json::json;
+use spoor_loggen::IndicatorKind;
+use tokio::time::sleep_until;
+
+use super::Run;
+use super::key::{ALL_TIME, AnswerKey};
+use super::outcome::{Outcome, Verdict, count, mean};
+use super::schedule::{Arrival, Traffic};
+use crate::report::{Report, percentile};
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Args {
+    #[command(flatten)]
+    pub traffic: Traffic,
+    /// Spread each hunt over this many workers
+    #[arg(long, value_name = "N")]
+    workers: Option<usize>,
+    #[arg(long)]
+    no_hedging: bool,
+}
+
+#[derive(Serialize)]
+pub struct Hunt {
+    stage: usize,
+    kind: IndicatorKind,
+    hits: u64,
+    first_time: bool,
+    in_burst: bool,
+    #[serde(flatten)]
+    pub outcome: Outcome,
+}
+
+pub async fn run(
+    run: &Arc<Run>,
+    key: &Arc<AnswerKey>,
+    args: &Args,
+    arrivals: Vec<Arrival>,
+) -> anyhow::Result<Vec<Hunt>> {
+    let tuning = json!({ "workers": args.workers, "hedging": !args.no_hedging });
+    let hunts = arrivals.into_iter().map(|Arrival { due, stage, in_burst, indicator, first_time }| {
+        let (run, key, due) = (run.clone(), key.clone(), run.started + due);
+        let request = json!({ "query": key.indicators()[indicator].query, "tuning": tuning });
+        tokio::spawn(async move {
+            sleep_until(due).await;
+            let request = &request;
+            let answer = run.nodes.call(|node| async move { node.search_with(request).await }).await;
+            let outcome =
+                Outcome::judge(&run, due, answer, |answer| key.check(&[indicator], ALL_TIME, answer));
+            let planted = &key.indicators()[indicator];
+            Hunt { stage, kind: planted.kind, hits: planted.hits, first_time, in_burst, outcome }
+        })
+    });
+    Ok(futures::future::try_join_all(hunts).await?)
+}
+
+pub fn report(report: &mut Report, args: &Args, hunts: &[Hunt]) {
+    for (stage, rate) in args.traffic.hunts_per_second.iter().enumerate() {
+        let mut row = |name: &str, wanted: &dyn Fn(&Hunt) -> bool| {
+            let chosen = hunts.iter().filter(|hunt| hunt.stage == stage && wanted(hunt));
+            let outcomes: Vec<_> = chosen.map(|hunt| &hunt.outcome).collect();
+            if !outcomes.is_empty() {
+                add_row(report, &format!("stage_{stage}_{rate}_per_second"), name, &outcomes);
+            }
+        };
+        row("all", &|_| true);
+        row("first_time", &|hunt| hunt.first_time);
+        row("in_burst", &|hunt| hunt.in_burst);
+        for &(hits, _) in &args.traffic.mix {
+            row(&format!("{hits}_lines"), &|hunt| hunt.hits == hits);
+        }
+    }
+}
+
+/// Hunts that got no right answer count as slower than all others.
+fn add_row(report: &mut Report, table: &str, name: &str, outcomes: &[&Outcome]) {
+    let wait = |outcome: &&Outcome| match outcome.verdict {
+        Verdict::Right => outcome.wait_seconds * 1e3,
+        _ => f64::INFINITY,
+    };
+    let waits: Vec<f64> = outcomes.iter().map(wait).collect();
+    let figures = [
+        ("hunts", outcomes.len() as f64),
+        ("p50_ms", percentile(waits.clone(), 0.5)),
+        ("p90_ms", percentile(waits.clone(), 0.9)),
+        ("p99_ms", percentile(waits, 0.99)),
+        ("partial", count(outcomes, Verdict::Partial)),
+        ("refused", count(outcomes, Verdict::Refused)),
+        ("failed", count(outcomes, Verdict::Failed)),
+        ("segments", mean(outcomes, |stats| stats.segments as f64)),
+        ("blocks", mean(outcomes, |stats| stats.blocks as f64)),
+        ("workers", mean(outcomes, |stats| stats.workers as f64)),
+        ("hedges", mean(outcomes, |stats| stats.hedges as f64)),
+        ("requests", mean(outcomes, |stats| stats.store_requests as f64)),
+        ("read_mb", mean(outcomes, |stats| (stats.index_bytes + stats.raw_bytes) as f64 / 1e6)),
+        ("cpu_ms", mean(outcomes, |stats| stats.worker_cpu_seconds * 1e3)),
+    ];
+    report.row(table, name, &figures);
+}

@@ -1,0 +1,156 @@
+//! New files that land at a steady rate: generated logs, one-line canaries, and perhaps a storm.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use futures::future::try_join_all;
+use jiff::Timestamp;
+use object_store::ObjectStoreExt;
+use serde_json::json;
+use spoor_loggen::{Compression, Corpus, Source, Spec};
+use spoor_store::Store;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep_until};
+
+use super::Run;
+use super::alerts::{Alerts, Receiver};
+use super::balancer::Balancer;
+use crate::generate::parse_size;
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Args {
+    /// Write new files under this s3://bucket/prefix or directory, and add its folders as sources
+    #[arg(long, value_name = "URL")]
+    land: Option<String>,
+    #[arg(long, default_value_t = 70.0, value_name = "RATE")]
+    files_per_second: f64,
+    /// Their mean size, uncompressed
+    #[arg(long, default_value = "15MB", value_parser = parse_size, value_name = "SIZE")]
+    file_size: u64,
+    /// Halfway, land a file with this many lines that all match one rule
+    #[arg(long, default_value_t = 0, value_name = "N")]
+    storm_lines: usize,
+    /// The webhook listens here, and the nodes must reach it by this name
+    #[arg(long, default_value = "127.0.0.1:0", value_name = "HOST:PORT")]
+    webhook: String,
+}
+
+/// Each is a folder, a rule, and the word that the rule looks for.
+pub const CANARY: &str = "canary";
+pub const STORM: &str = "storm";
+const CANARIES_PER_SECOND: f64 = 4.0;
+/// Cheap to write, and within a fifth of the usual level's size.
+const COMPRESSION: Compression = Compression::Gzip { level: 3 };
+
+/// When each file's upload was acknowledged, by source and key.
+pub type Landed = HashMap<(String, String), Instant>;
+
+pub fn source_name(folder: &str) -> String {
+    format!("live-{folder}")
+}
+
+pub fn folders() -> impl Iterator<Item = &'static str> {
+    Source::ALL.into_iter().map(Source::name).chain([CANARY])
+}
+
+pub struct Landing {
+    args: Args,
+    store: Store,
+    receiver: Receiver,
+}
+
+impl Landing {
+    /// Adds the sources and rules that are missing, and a destination. None if no files are to land.
+    pub async fn prepare(args: Args, nodes: &Balancer, run: u64) -> anyhow::Result<Option<Landing>> {
+        let Some(url) = &args.land else { return Ok(None) };
+        try_join_all(folders().chain([STORM]).map(|folder| add_source(nodes, url, folder))).await?;
+        let rule = |id| {
+            let text =
+                format!("id: {id}\ntitle: {id}\nlevel: high\nsources: [{}]\nquery: {id}\n", source_name(id));
+            json!({ "name": id, "text": text })
+        };
+        let rules = &json!({ "files": [rule(CANARY), rule(STORM)] });
+        nodes.call(|node| async move { node.post("rules", rules).await }).await?;
+        let receiver = Receiver::start(&args.webhook, nodes, run).await?;
+        Ok(Some(Landing { store: spoor_store::open(url)?, args, receiver }))
+    }
+
+    pub async fn run(self, run: &Run) -> anyhow::Result<Alerts> {
+        let canaries = (0..(run.length.as_secs_f64() * CANARIES_PER_SECOND) as usize).map(|nth| {
+            self.land_marked(run, CANARY, Duration::from_secs_f64(nth as f64 / CANARIES_PER_SECOND), 1)
+        });
+        let storm = (self.args.storm_lines > 0)
+            .then(|| self.land_marked(run, STORM, run.length / 2, self.args.storm_lines));
+        let ((mut landed, bytes), marked) =
+            tokio::try_join!(self.land_logs(run), try_join_all(canaries.chain(storm)))?;
+        landed.extend(marked);
+        self.receiver.settle(run, &landed, bytes, self.args.storm_lines).await
+    }
+
+    /// Also gives their uncompressed size.
+    async fn land_logs(&self, run: &Run) -> anyhow::Result<(Landed, u64)> {
+        let files = (run.length.as_secs_f64() * self.args.files_per_second) as usize;
+        let corpus = Arc::new(Corpus::new(Spec {
+            seed: run.number,
+            files,
+            start: Timestamp::now().as_second(),
+            span_seconds: run.length.as_secs(),
+            compression: COMPRESSION,
+            variety: 0,
+            ..Spec::sized(files as u64 * self.args.file_size)
+        }));
+        let cores = Semaphore::new(std::thread::available_parallelism()?.get());
+        let land = async |nth: usize| {
+            sleep_until(run.started + run.length.mul_f64(nth as f64 / files as f64)).await;
+            let (core, corpus) = (cores.acquire().await?, corpus.clone());
+            let write = move || {
+                let mut bytes = Vec::new();
+                corpus.write_file(nth, &mut bytes).map(|written| (written, bytes))
+            };
+            let (written, bytes) = tokio::task::spawn_blocking(write).await??;
+            drop(core);
+            self.upload(written.source.name(), written.key, bytes).await
+        };
+        Ok((try_join_all((0..files).map(land)).await?.into_iter().collect(), corpus.spec().bytes))
+    }
+
+    async fn land_marked(
+        &self,
+        run: &Run,
+        word: &str,
+        due: Duration,
+        lines: usize,
+    ) -> anyhow::Result<((String, String), Instant)> {
+        sleep_until(run.started + due).await;
+        let now = Timestamp::now();
+        let key = format!("{}-{}-{}.log", now.strftime("%Y/%m/%d/%H%M%S"), run.number, due.as_millis());
+        self.upload(word, key, format!("{now} {word}\n").repeat(lines).into()).await
+    }
+
+    async fn upload(
+        &self,
+        folder: &str,
+        key: String,
+        bytes: Vec<u8>,
+    ) -> anyhow::Result<((String, String), Instant)> {
+        let path = spoor_store::object_path(&format!("{folder}/{key}"));
+        self.store.put(&path, bytes.into()).await.with_context(|| format!("landing {path}"))?;
+        Ok(((source_name(folder), key), Instant::now()))
+    }
+}
+
+/// Another process of the same run may have added it already.
+async fn add_source(nodes: &Balancer, url: &str, folder: &str) -> anyhow::Result<()> {
+    if !url.starts_with("s3://") {
+        std::fs::create_dir_all(format!("{url}/{folder}"))?;
+    }
+    let source = &json!({ "name": source_name(folder), "url": format!("{url}/{folder}") });
+    let Err(error) = nodes.call(|node| async move { node.post("sources", source).await }).await else {
+        return Ok(());
+    };
+    let sources = nodes.call(|node| async move { node.get("sources").await }).await?;
+    if sources.iter().any(|other| other["name"] == source["name"]) { Ok(()) } else { Err(error) }
+}
