@@ -8,8 +8,8 @@ use spoor_segment::{BlockSet, Candidate};
 
 use crate::position::Position;
 
-/// A small block still costs a request, which is worth about this many bytes of reading.
-const LEAST_BLOCK_WEIGHT: u64 = 128 << 10;
+/// A small block still costs a request, and a worker should have no more of them than it makes at once.
+const LEAST_BLOCK_WEIGHT: u64 = 384 << 10;
 /// A lookup is two or three requests.
 pub const LOOKUP_WEIGHT: u64 = 384 << 10;
 

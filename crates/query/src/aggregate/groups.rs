@@ -99,15 +99,20 @@ impl Groups {
         Ok(())
     }
 
-    pub fn only_counts(&self) -> bool {
+    fn needs_no_lines(&self) -> bool {
         let known_unread =
             |key: &Key| matches!(key, Key::Bucket(_) | Key::Value(Input::Source | Input::File));
         self.aggregate.by.iter().all(known_unread)
-            && self.aggregate.measures.iter().all(|measure| measure.function == Function::Count)
+            && self.aggregate.measures.iter().all(|measure| {
+                matches!(
+                    measure.function,
+                    Function::Count | Function::Min(Input::Time) | Function::Max(Input::Time)
+                )
+            })
     }
 
     pub fn add_unread(&mut self, lines: u64, time: TimeRange, origin: Origin<'_>) -> bool {
-        if !self.only_counts() {
+        if !self.needs_no_lines() {
             return false;
         }
         if lines == 0 {
@@ -126,7 +131,7 @@ impl Groups {
             encode(value, &mut key);
         }
         let group = self.group(&key, u64::MAX);
-        self.columns.iter_mut().for_each(|column| column.count(group, lines));
+        self.columns.iter_mut().for_each(|column| column.add_unread(group, lines, time, &mut self.bytes));
         true
     }
 

@@ -4,6 +4,7 @@ use std::cmp::Ordering;
 
 use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
+use spoor_model::{TimeRange, Timestamp};
 use spoor_records::Record;
 
 use super::Origin;
@@ -79,9 +80,22 @@ impl Column {
     }
 
     #[inline]
-    pub fn count(&mut self, group: usize, lines: u64) {
+    fn count(&mut self, group: usize, lines: u64) {
         if let Self::Counts(counts) = self {
             counts[group] += lines;
+        }
+    }
+
+    /// For a count, or the least or greatest of the lines' own times.
+    pub fn add_unread(&mut self, group: usize, lines: u64, time: TimeRange, bytes: &mut usize) {
+        self.count(group, lines);
+        if let Self::Extremes { values, greatest } = self
+            && !time.is_empty()
+        {
+            let value = Scalar::Time(if *greatest { Timestamp(time.to.0 - 1) } else { time.from });
+            if beats(value, &values[group], *greatest) {
+                replace(&mut values[group], value.to_cell(), bytes);
+            }
         }
     }
 

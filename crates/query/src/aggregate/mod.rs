@@ -87,19 +87,15 @@ impl Partial {
         self.check_size()
     }
 
-    /// Adds lines that were counted but not read, all with times in `time`. Returns false, having added
-    /// nothing, if the table depends on more than that: a count or a histogram often does not.
+    /// Adds lines that were counted but not read. `time` runs from the first to just after the last, or is
+    /// empty if, in a table with no groups, an earlier and a later line are added otherwise. Returns false,
+    /// having added nothing, if the table depends on more than that: a count or a histogram often does not.
     pub fn add_unread(&mut self, lines: u64, time: TimeRange, origin: Origin<'_>) -> Result<bool, TooLarge> {
         let added = match &mut self.state {
             State::Groups(groups, _) => groups.add_unread(lines, time, origin),
             State::Sorted(_) => false,
         };
         self.check_size().map(|()| added)
-    }
-
-    /// Whether [`Self::add_unread`] can ever succeed.
-    pub fn only_counts(&self) -> bool {
-        matches!(&self.state, State::Groups(groups, _) if groups.only_counts())
     }
 
     /// `other` must come from the same pipeline.

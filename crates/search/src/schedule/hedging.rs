@@ -138,27 +138,27 @@ impl Watch {
             }
             let Some(last) = slice.attempts.last().filter(|_| self.hedging) else { continue };
             let backoff = 1 << (slice.attempts.len() - 1).min(16);
+            // A relay hedges its own workers, so it gets the time to do that before all their work is repeated.
+            let slack = if slice.kind.relayed { 3 } else { 1 };
             let stalled_for = self.now - slice.progressed.max(last.started);
             if self.now - last.heard > silence * backoff && stalled_for > silence {
                 actions.push(Action::Replace(id, last.id));
-            } else if stalled_for > stall * backoff {
+            } else if stalled_for > stall * backoff * slack {
                 stragglers.push((true, stalled_for, id));
             } else if let Some(&(latency, weight)) = usual.get(&slice.kind) {
-                // A relay hedges its own workers, which makes it late for a good reason.
-                let slack = if slice.kind.relayed { 4.0 } else { 1.5 };
                 let size = (slice.weight as f64 / weight.max(1) as f64).max(1.0);
-                if self.now - last.started > LEAST_AGE.max(latency.mul_f64(slack * size)) * backoff {
+                if self.now - last.started > LEAST_AGE.max(latency.mul_f64(1.5 * size)) * backoff * slack {
                     stragglers.push((false, stalled_for, id));
                 }
             }
         }
 
         stragglers.sort_unstable_by(|a, b| b.cmp(a));
-        let budget =
-            HEDGES_AT_ONCE + HEDGED_SHARE * self.launched as f64 + HEDGES_PER_SECOND * self.now.as_secs_f64();
+        let earned = HEDGED_SHARE * self.launched as f64 + HEDGES_PER_SECOND * self.now.as_secs_f64();
         for (stalled, _, id) in stragglers {
-            // Half is kept for attempts that have stopped, since those may never finish.
-            if (self.hedged + 1) as f64 <= if stalled { budget } else { budget / 2.0 } {
+            // An attempt that has stopped may never finish. One that is only late mostly waits for its last
+            // request, and gets no advance, which each of a query's many relays would take.
+            if (self.hedged + 1) as f64 <= if stalled { HEDGES_AT_ONCE + earned } else { earned / 2.0 } {
                 self.hedged += 1;
                 actions.push(Action::Hedge(id));
             }
@@ -264,9 +264,9 @@ mod tests {
 
     #[test]
     fn a_slow_slice_is_hedged_once_most_have_finished() {
-        let mut watch = watching(10, true);
+        let mut watch = watching(30, true);
         run(&mut watch, 2, |_| Some(true));
-        (1..10).for_each(|slice| watch.finished(slice, slice));
+        (1..30).for_each(|slice| watch.finished(slice, slice));
         assert_eq!(run(&mut watch, 1, |_| Some(true)), []);
         assert_eq!(run(&mut watch, 1, |_| Some(true)), [Action::Hedge(0)]);
     }

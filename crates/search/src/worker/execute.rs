@@ -14,7 +14,7 @@ use crate::outcome::{Cause, Outcome, Unread};
 use crate::piece::{Piece, Step};
 
 const LOOKUPS_AT_ONCE: usize = 128;
-const BATCHES_AT_ONCE: usize = 64;
+const BATCHES_AT_ONCE: usize = 128;
 /// Each read has been retried already. These further tries go to other nodes.
 const MOST_STORE_FAILURES: u8 = 2;
 

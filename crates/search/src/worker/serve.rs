@@ -58,11 +58,15 @@ struct Worker {
 
 impl Worker {
     async fn obey(&mut self) -> io::Result<()> {
-        let report = match self.link.receive().await? {
+        let order = self.link.receive().await?;
+        let is_warm_up = matches!(&order, Order::Run(task) if task.pieces.is_empty());
+        let report = match order {
             Order::Run(task) => self.run(task).await?,
             Order::Cancel => Report::Cancelled,
         };
-        self.cpu_reported = cpu_seconds();
+        if !is_warm_up {
+            self.cpu_reported = cpu_seconds();
+        }
         self.link.send(&report).await
     }
 
@@ -77,7 +81,7 @@ impl Worker {
                 return finished(Outcome { refusal: Some(refusal), ..Outcome::default() }, Stats::default());
             }
         };
-        let reads = match self.stores.reads(&compiled.job.index_url, task.terms.hedging) {
+        let reads = match self.stores.reads(&compiled.job.index_url, &task.terms) {
             Ok(reads) => reads,
             Err(error) => {
                 return finished(Outcome::unread(&task.pieces, &Cause::Other(error)), Stats::default());

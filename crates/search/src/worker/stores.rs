@@ -6,6 +6,8 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use spoor_store::{Hedger, Location, Path, ReadCounters, Reader, Store, object_path};
 
+use crate::protocol::{Lane, Terms};
+
 /// Opens the store at a URL.
 pub type Opener = Arc<dyn Fn(&str) -> Result<Store, String> + Send + Sync>;
 
@@ -19,7 +21,7 @@ pub struct Stores {
 /// The reads of one slice.
 pub struct Reads<'a> {
     stores: &'a Stores,
-    hedger: Arc<Hedger>,
+    log_hedger: Arc<Hedger>,
     pub index: Reader,
     pub log_counters: Arc<ReadCounters>,
 }
@@ -29,10 +31,13 @@ impl Stores {
         Self { opener, by_url: Mutex::default(), hedger: Arc::default() }
     }
 
-    pub fn reads(&self, index_url: &str, hedging: bool) -> Result<Reads<'_>, String> {
-        let hedger = if hedging { self.hedger.clone() } else { Arc::new(Hedger::new(false)) };
-        let index = Reader::new(self.open(index_url)?, hedger.clone(), Arc::default());
-        Ok(Reads { stores: self, hedger, index, log_counters: Arc::default() })
+    pub fn reads(&self, index_url: &str, terms: &Terms) -> Result<Reads<'_>, String> {
+        let hedger = |hedging| if hedging { self.hedger.clone() } else { Arc::new(Hedger::new(false)) };
+        let index = Reader::new(self.open(index_url)?, hedger(terms.hedging), Arc::default());
+        // A scan's large reads are late because the worker is busy, and sending them again only adds to that.
+        // One that really stalls gets its slice hedged.
+        let log_hedger = hedger(terms.hedging && terms.lane == Lane::Hunt);
+        Ok(Reads { stores: self, log_hedger, index, log_counters: Arc::default() })
     }
 
     fn open(&self, url: &str) -> Result<Store, String> {
@@ -54,6 +59,6 @@ impl Reads<'_> {
             }
             _ => (self.stores.open(source_url)?, object_path(key)),
         };
-        Ok((Reader::new(store, self.hedger.clone(), self.log_counters.clone()), path))
+        Ok((Reader::new(store, self.log_hedger.clone(), self.log_counters.clone()), path))
     }
 }

@@ -126,6 +126,10 @@ async fn a_limit_and_an_address_count_read_little_of_many_segments() {
     let counted = rig.search(request(&format!("{BUSY} | count"))).await;
     assert_eq!((counted.rows, counted.summary.stats.blocks), (vec![json!({"count": expected.len()})], 0));
 
+    let seen = rig.search(request(&format!("{BUSY} | stats min(@time) as first, max(@time) as last"))).await;
+    let times = json!({"first": expected.last().unwrap().0, "last": expected[0].0});
+    assert_eq!((seen.rows, seen.summary.stats.blocks), (vec![times], 0));
+
     let absent = rig.search(request("10.9.9.9")).await.summary.stats;
     assert!(absent.segments == 1000 && absent.store_requests <= 1200, "{absent:?}");
 }
@@ -169,6 +173,7 @@ async fn a_sweep_gives_what_a_hunt_for_each_indicator_would() {
             let lines = scan(&rig.entries, |entry| matches(entry) && seconds.contains(&entry.second));
             Event::Indicator(IndicatorReport {
                 indicator: indicator.to_string(),
+                query: spoor_query::Indicator::parse(indicator).unwrap().to_expr().to_string(),
                 count: lines.len() as u64,
                 first_seen: lines.last().map(|line| line.0),
                 last_seen: lines.first().map(|line| line.0),

@@ -1,0 +1,48 @@
+"""Times one hunt forced onto many workers while some of them are killed or paused.
+
+usage: width.py PID_OF_SPOOR_UP SERVER QUERY WORKERS ROUNDS
+"""
+import json, os, random, signal, statistics, subprocess, sys, threading, time, urllib.request
+
+up, server, query, width, rounds = sys.argv[1], sys.argv[2], sys.argv[3], int(sys.argv[4]), int(sys.argv[5])
+random.seed(1)
+
+
+def children(parents):
+    return subprocess.run(["pgrep", "-P", ",".join(parents)], capture_output=True, text=True).stdout.split()
+
+
+def send(pids, number):
+    for pid in pids:
+        try:
+            os.kill(int(pid), number)
+        except ProcessLookupError:
+            pass
+
+
+def hunt(hedging, faults):
+    workers = children(children([up]))
+    killed, paused = (len(workers) * n // 1000 if faults else 0 for n in (5, 20))
+    victims = random.sample(workers, killed + paused)
+    harm = threading.Timer(0.05, lambda: (send(victims[:killed], signal.SIGKILL), send(victims[killed:], signal.SIGSTOP)))
+    body = json.dumps({"query": query, "tuning": {"workers": width, "hedging": hedging}}).encode()
+    harm.start()
+    reply = urllib.request.urlopen(urllib.request.Request(server + "/api/v1/search", body, {"content-type": "application/json"}))
+    events = [json.loads(line) for line in reply]
+    harm.join()
+    time.sleep(1)
+    send(victims[killed:], signal.SIGCONT)
+    return [(e["source"], e["file"], e["record"]) for e in events if e["type"] == "line"], events[-1]
+
+
+expected = [hunt(True, False) for _ in range(3)][0][0]
+cases = {"healthy": (True, False), "faults, hedged": (True, True)}
+results = {name: [] for name in cases}
+for _ in range(rounds):
+    for name, case in cases.items():
+        results[name].append(hunt(*case))
+results["faults, not hedged"] = [hunt(False, True)]
+for name, runs in results.items():
+    stats = lambda key: [summary["stats"][key] for _, summary in runs]
+    medians = {key: round(statistics.median(stats(key)), 2) for key in ("elapsed_seconds", "workers", "hedges", "retries", "store_requests")}
+    print(name, f"exact {sum(lines == expected for lines, _ in runs)}/{len(runs)}", runs[-1][1]["status"], medians, f"slowest {max(stats('elapsed_seconds')):.2f}")
