@@ -19,7 +19,10 @@ gzip members and zstd frames end at random bytes, and blocks are 300 or 1,000 by
 |---|---|
 | `2001:db8:1::443true` | The oracle found `2001:db8:1::`, although a digit adjoins it. The oracle was wrong. |
 | `10.7.2.3:2001:db8:1::443` | The oracle took the `3` into the run of groups and found nothing. Spoor's reading is the useful one. |
-| `2001:db8:0:0:0:dead:0:1:10.3.2.0` | Spoor takes the dotted end into the run, which is then no address. The oracle fell back to the eight groups. |
+| `2001:db8:0:0:0:dead:0:1:10.3.2.0` | Spoor took the dotted end into the run, which was then no address. The oracle fell back to the eight groups. Spoor was wrong. |
 
-The oracle was changed in all three. The third is a choice of definition rather than a proof that Spoor is right: an
-IPv6 address joined directly to a following IPv4 address is not found. After that, 12 corpora and 3,600 queries agreed.
+At first the oracle was changed in all three, and then 12 corpora and 3,600 queries agreed. A second reading, from
+"that address anywhere, in any spelling", upheld the first two changes and not the third: it had made the oracle agree
+with a lost line. The oracle has its fallback again, and both now go further than it did. `2001:db8::1:10.3.2.0` is
+a valid address and also two joined ones, so both readings are found, since an extra line costs a hunter less than a
+missing one. Only `::ffff:10.3.2.0` is never split.

@@ -15,8 +15,8 @@ use crate::{Expr, Literal, Required};
 const FEW_ENOUGH: usize = 32;
 /// A conjunction is narrowed by at most this many of its terms.
 const MAX_PASSES: usize = 3;
-/// No spelling of an address is longer, with a port and the byte after it.
-const LONGEST_ADDRESS: usize = 64;
+/// No spelling of an address is longer, with a port, a joined IPv4 address and the character after them.
+const LONGEST_ADDRESS: usize = 72;
 
 /// Never drops a record that matches. Share it between threads freely.
 #[derive(Debug)]

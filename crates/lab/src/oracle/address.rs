@@ -50,16 +50,22 @@ pub fn find_all(text: &str) -> Vec<u128> {
         // The last octet of an IPv4 address does not start a run.
         start += usize::from(start.checked_sub(6).and_then(dotted).is_some());
         let end = start + tokens[start..].iter().take_while(|token| in_run(token)).count();
-        if end - start >= 2 {
-            let end = if dotted(end - 1).is_some() { end + 6 } else { end };
-            let is_word = |at: Option<usize>| {
-                at.and_then(|at| tokens.get(at)?.chars().next()).is_some_and(char::is_alphanumeric)
-            };
-            found.extend(run_as_address(
-                &tokens[start..end].concat(),
-                is_word(start.checked_sub(1)),
-                is_word(Some(end)),
-            ));
+        let is_word = |at: Option<usize>| {
+            at.and_then(|at| tokens.get(at)?.chars().next()).is_some_and(char::is_alphanumeric)
+        };
+        let up_to = |end: usize| {
+            run_as_address(&tokens[start..end].concat(), is_word(start.checked_sub(1)), is_word(Some(end)))
+        };
+        if end - start >= 2 && dotted(end - 1).is_none() {
+            found.extend(up_to(end));
+        } else if end - start >= 2 {
+            let with_dotted_end = up_to(end + 6);
+            found.extend(with_dotted_end);
+            // Unless it spells IPv4, this may also be two addresses with a colon or a dot between them.
+            if with_dotted_end.is_none_or(|address| Ipv6Addr::from(address).to_ipv4_mapped().is_none()) {
+                found.extend(up_to(end - 1));
+                found.extend(dotted(end + 1).filter(|_| tokens[end] == ".").and_then(|_| up_to(end)));
+            }
         }
         start = end + 1;
     }

@@ -16,16 +16,22 @@ pub struct Found {
 /// Reports every address in the text, some perhaps twice. None is adjoined by a letter or digit.
 ///
 /// IPv4 is every window of four dotted decimal octets, so `10.1.2.3.443` holds 10.1.2.3. IPv6 is a whole run
-/// of hex groups and colons, less a port if it is no address with it, so `::1:2` does not hold `::1`.
+/// of hex groups and colons, less a port if it is no address with it, so `::1:2` does not hold `::1`. A run that
+/// ends in dotted octets is read both as one address and as an IPv6 address joined to an IPv4 address.
 #[inline]
 pub fn find_addresses(bytes: &[u8], mut report: impl FnMut(Found)) {
     let mut examined_to = 0;
     for_each_landmark(bytes, |landmark, at| match landmark {
         Landmark::ThirdDot => ipv4_around(bytes, at).into_iter().for_each(&mut report),
         Landmark::Colon if at >= examined_to => {
-            let run = colon_run(bytes, at);
+            let (run, tail) = colon_run(bytes, at);
             examined_to = run.end;
-            ipv6_in(bytes, run).into_iter().for_each(&mut report);
+            let whole = ipv6_in(bytes, run.clone());
+            let is_mapped = whole.as_ref().is_some_and(|found| found.address >> 32 == IPV4_BASE >> 32);
+            whole.into_iter().for_each(&mut report);
+            if let Some(tail) = tail.filter(|_| !is_mapped) {
+                ipv6_before_ipv4(bytes, run.start, tail).for_each(&mut report);
+            }
         }
         Landmark::Colon => {}
     });
@@ -96,8 +102,9 @@ fn octet_before(bytes: &[u8], end: usize) -> Option<(u32, usize)> {
     (value <= 255).then_some((value, end - 3))
 }
 
-/// The colons and whole hex groups around the colon at `at`, with a dotted tail if there is one.
-fn colon_run(bytes: &[u8], at: usize) -> Range<usize> {
+/// The colons and whole hex groups around the colon at `at`, with a dotted tail if there is one, and where
+/// that tail starts.
+fn colon_run(bytes: &[u8], at: usize) -> (Range<usize>, Option<usize>) {
     let mut start = at;
     while start > 0 {
         let group = bytes[..start].iter().rev().take(4).take_while(|byte| byte.is_ascii_hexdigit()).count();
@@ -115,14 +122,22 @@ fn colon_run(bytes: &[u8], at: usize) -> Range<usize> {
         if bytes[end] == b':' {
             end += 1;
         } else if let Some((_, tail_end)) = ipv4_at(bytes, end).filter(|&(_, end)| !word_at(bytes, end)) {
-            return start..tail_end;
+            return (start..tail_end, Some(end));
         } else if group > 0 && !word_at(bytes, end + group) {
             end += group;
         } else {
             break;
         }
     }
-    start..end
+    (start..end, None)
+}
+
+/// The colon before `tail` may join two addresses. So may the tail's first dot, if four more octets follow it.
+#[cold]
+fn ipv6_before_ipv4(bytes: &[u8], start: usize, tail: usize) -> impl Iterator<Item = Found> {
+    let has_ipv4_after = |&dot: &usize| ipv4_at(bytes, dot + 1).is_some_and(|(_, end)| !word_at(bytes, end));
+    let joining_dot = octet_at(bytes, tail).map(|(_, dot)| dot).filter(has_ipv4_after);
+    [tail].into_iter().chain(joining_dot).filter_map(move |end| ipv6_in(bytes, start..end))
 }
 
 /// Whether the group at `at` is the last octet of an IPv4 address, as in `10.1.2.3:2001:db8::1`.
