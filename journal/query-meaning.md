@@ -22,8 +22,8 @@ choice here that we like least.
 ## IPv6 in text
 
 Taking every window of groups, as we do with IPv4's octets, would find `::1` in `fe80::1:2`, and nine addresses
-in a 16-byte key fingerprint. We take whole runs. The known loss is a full address joined by a colon to an IPv4
-address, which the oracle's random records turned up. A load balancer's `2001:db8::1:443` is ambiguous as text,
+in a 16-byte key fingerprint. We take whole runs. That lost an address joined by a colon to an IPv4
+address, which the oracle's random records turned up, so a run with a dotted end is now read both ways. A load balancer's `2001:db8::1:443` is ambiguous as text,
 so the record's format splits it, and the block prefilter has to try each IPv6 address without its last group.
 The first prefilter did not; reading the format's code showed it, not a test.
 
@@ -38,8 +38,9 @@ stays a letter.
 For a hunter the worst answer is a clean "no hits" to a query that did not mean what they thought. So
 `evil[.]com`, `'two words'`, `status:>500`, `n:[1 TO 5]`, `10.0.0.0/33` and `f=/a.*b/` are errors that give the
 fix, though each could be read as text. URLs, Windows paths and ARNs are read as text and not as `field:value`
-for the same reason. One trap remains: `file not found` is `file AND NOT found`, since operators are accepted
-in any case.
+for the same reason. `file not found` at first read as `file AND NOT found`, which leaves out exactly the lines
+meant. Taking lower-case operators for words would spring the same trap on those who type `error not user=bob`, so
+only the doubtful case is an error: a lower-case `not` before a plain word, with no `and` or `or` before it.
 
 ## Numbers
 

@@ -38,11 +38,14 @@ struct Operand {
 
 fn sequence(cursor: &mut Cursor<'_>, context: Context<'_>) -> Parsed<Expr> {
     let mut operands: Vec<Operand> = Vec::new();
-    let mut follows_or = false;
+    let (mut follows_or, mut follows_keyword) = (false, false);
     loop {
         cursor.skip_space();
         let start = cursor.at;
         let expr = operand(cursor, context)?;
+        if !follows_keyword {
+            check_not_prose(cursor.text, operands.last(), start..cursor.at)?;
+        }
         operands.push(Operand { expr, span: start..cursor.text[..cursor.at].trim_end().len(), follows_or });
         cursor.skip_space();
         for (symbol, keyword) in [("||", "OR"), ("&&", "AND")] {
@@ -55,13 +58,34 @@ fn sequence(cursor: &mut Cursor<'_>, context: Context<'_>) -> Parsed<Expr> {
         if matches!(cursor.peek(), None | Some(')' | '|')) {
             break;
         }
-        follows_or = !cursor.eat_keyword("and") && cursor.eat_keyword("or");
+        let follows_and = cursor.eat_keyword("and");
+        follows_or = !follows_and && cursor.eat_keyword("or");
+        follows_keyword = follows_and || follows_or;
     }
     if operands[1..].iter().any(|operand| operand.follows_or != follows_or) {
         return Err(mixed_operators(cursor.text, &operands));
     }
     let terms = operands.into_iter().map(|operand| operand.expr);
     Ok(if follows_or { Expr::any(terms) } else { Expr::all(terms) })
+}
+
+/// `file not found`, read as `file AND NOT found`, would leave out the very lines that were meant.
+fn check_not_prose(text: &str, previous: Option<&Operand>, operand: Range<usize>) -> Parsed<()> {
+    let Some((not, word)) = text[operand.clone()].trim_end().split_once(char::is_whitespace) else {
+        return Ok(());
+    };
+    let is_word = |word: &str| word.trim_end_matches(['.', ',', '!']).chars().all(char::is_alphabetic);
+    let word = word.trim_start();
+    if !matches!(not, "not" | "Not") || !is_word(word) {
+        return Ok(());
+    }
+    let before = previous.map(|operand| &text[operand.span.clone()]).filter(|before| is_word(before));
+    let before = before.map_or(String::new(), |before| format!("{before} "));
+    Err(ParseError::new(
+        operand.start..operand.start + not.len(),
+        format!("`{not}` may be a word or an operator here"),
+    )
+    .suggest(format!("write `\"{before}{not} {word}\"` for the phrase, or `{before}NOT {word}` to exclude")))
 }
 
 /// Products disagree on which of the two binds tighter, so neither does.

@@ -1,5 +1,6 @@
 //! Indicators for sweeps: reading a list of them, and finding them all in one pass.
 
+mod layout;
 mod list;
 mod matcher;
 mod tokens;

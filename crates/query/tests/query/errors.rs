@@ -11,6 +11,8 @@ fn errors_point_at_the_place_and_suggest_the_fix() {
     for (query, place, advice) in [
         ("a b OR c", "a b OR c", "`(a AND b) OR c` or `a AND (b OR c)`"),
         ("x (a OR b AND NOT c)", "a OR b AND NOT c", "`a OR (b AND NOT c)` or `(a OR b) AND NOT c`"),
+        ("file not found", "not", "`\"file not found\"` for the phrase, or `file NOT found`"),
+        ("status=404 Not Found", "Not", "`\"Not Found\"`"),
         ("a || b", "||", "`OR`"),
         ("OR a", "OR", "\"OR\""),
         ("a AND", "", "missing"),

@@ -142,7 +142,9 @@ fn numbers() {
 #[test]
 fn booleans() {
     check("user=ann AND (op=put OR host=x)", &[r#"{"user":"ann","op":"put"}"#], &[r#"{"user":"ann"}"#]);
-    check("a b not c", &["b a"], &["a", "a b c"]);
+    check("a b NOT c", &["b a"], &["a", "a b c"]);
+    check("a b and not c", &["b a"], &["a", "a b c"]);
+    check("a not f=c", &["a f=b"], &["a f=c"]);
     check("NOT (NOT a or NOT b)", &["a b"], &["a"]);
     check("a | where b", &["a b"], &["a"]);
 }

@@ -23,6 +23,7 @@ fn each_indicator_is_read_as_what_it_is() {
         ("*.Evil(dot)com.", "domain(evil.com)"),
         ("hxxps[://]evil [.] com/", "domain(evil.com)"),
         ("hXXp://evil[.]com/a?b", "\"evil.com/a?b\""),
+        ("hXXp://evil[.]com/a?b,c", "\"evil.com/a?b,c\""),
         ("bob[at]evil.com", "\"bob@evil.com\""),
         ("evil.exe", "\"evil.exe\""),
         ("D41D8CD98F00B204E9800998ECF8427E", "\"d41d8cd98f00b204e9800998ecf8427e\""),
@@ -46,11 +47,33 @@ fn a_list_is_read_however_it_was_saved() {
         "IOCs\n10.1.2.3\nevil.com",
         "Weekly report\ntype;IOC Value;reference\nip;10.1.2.3;blog.example.com\ndomain;\"evil.com\";\"a; b\"",
         "# \"first_seen\",\"ioc_value\"\n\"2026-01-01\", \"10.1.2.3\"\n\"2026-01-01\", \"evil.com\"",
+        "note,ioc\n\"seen\n# twice, \"\"here\"\"\",10.1.2.3\na 5\" disk,evil.com",
         "10.1.2.3,high,2026-01-01\nevil.com,low,2026-01-02",
         "[\"10.1.2.3\", \"evil.com\"]",
     ];
     for file in files.map(str::as_bytes).into_iter().chain([&utf16[..]]) {
         assert_eq!(searches(file), ["10.1.2.3", "domain(evil.com)"], "{}", String::from_utf8_lossy(file));
+    }
+}
+
+#[test]
+fn a_url_keeps_its_commas_and_semicolons() {
+    for file in [
+        "10.1.2.3\nhttp://evil.com/a,b;c=1",
+        "10.1.2.3,http://evil.com/a,b;c=1",
+        "10.1.2.3, http://evil.com/a,b;c=1, seen twice",
+        "url\n10.1.2.3 # scanner\nhttp://evil.com/a,b;c=1",
+        "10.1.2.3,high\n\"http://evil.com/a,b;c=1\",low",
+        "type\tvalue\nip\t10.1.2.3\nurl\thttp://evil.com/a,b;c=1",
+    ] {
+        assert_eq!(searches(file.as_bytes()), ["10.1.2.3", "\"evil.com/a,b;c=1\""], "{file}");
+    }
+    for table in [
+        "http://evil.com/a;b,high\n10.1.2.3,low",
+        "note,ioc\nx;y,http://evil.com/a;b\nz,10.1.2.3",
+        "http://evil.com/a;b,10.1.2.3",
+    ] {
+        assert_eq!(searches(table.as_bytes()), ["\"evil.com/a;b\"", "10.1.2.3"], "{table}");
     }
 }
 
