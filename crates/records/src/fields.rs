@@ -120,6 +120,8 @@ pub(crate) struct Table {
     pub json_nodes: Option<usize>,
     /// The message of a CloudWatch event gave fields of its own.
     pub has_inner_record: bool,
+    /// The line without its colour codes, if it has any.
+    pub plain_line: Option<Span>,
     /// The time at the place that the format gives it.
     pub time: Option<Written>,
 }
@@ -135,6 +137,7 @@ impl Default for Table {
             format: "",
             json_nodes: None,
             has_inner_record: false,
+            plain_line: None,
             time: None,
         }
     }
@@ -147,6 +150,7 @@ impl Table {
         self.names.clear();
         self.json_nodes = None;
         self.has_inner_record = false;
+        self.plain_line = None;
     }
 
     /// Forgets what a format added before it found that the line was not its own.

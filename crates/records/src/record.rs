@@ -131,7 +131,8 @@ impl<'a> Record<'a> {
     }
 
     pub(crate) fn written_time(&self) -> Option<time::Written> {
-        time::locate(self.view(), self.raw, self.context)
+        let view = self.view();
+        time::locate(view, view.table.plain_line.map_or(self.raw, |line| line.of(view.text)), self.context)
     }
 
     #[inline]

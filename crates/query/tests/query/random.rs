@@ -26,6 +26,9 @@ pub fn random_file(random: &mut StdRng) -> String {
         joined(random, if style < 2 { &plain } else { &FRAGMENTS }, 6)
     };
     let line = |random: &mut StdRng| {
+        if style == 4 && random.random_range(0..8) == 0 {
+            return format!("log f=\x1b[1m{}\x1b[0m{}\n", text(random), text(random));
+        }
         if style == 0 || style == 4 {
             return format!("log f={} {}\n", text(random), text(random));
         }

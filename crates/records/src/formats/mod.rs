@@ -5,6 +5,7 @@
 
 mod auditd;
 mod cef;
+mod colour;
 mod csv;
 mod escapes;
 mod header;
@@ -25,14 +26,15 @@ mod zeek;
 use std::cell::Cell;
 use std::sync::LazyLock;
 
-use memchr::{memchr, memmem};
+use memchr::{memchr, memchr2, memmem};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use header::{Head, Header, HeaderLine};
 
 use crate::block::Context;
-use crate::fields::{Fields, Node, Table};
+use crate::fields::{Fields, Node, Span, Table};
 use crate::{Kind, ReadError};
+use colour::ESCAPE;
 use header::HeaderFormat;
 
 /// `parse` gives None for a line of another format. It should find that out quickly.
@@ -143,6 +145,7 @@ pub(crate) fn parse(context: &Context, raw: &[u8], table: &mut Table, scratch: &
             }
         }
         _ if json::starts_record(raw) => TEXT,
+        _ if memchr(ESCAPE, raw).is_some() => parse_coloured(raw, table, scratch),
         _ => parse_line(raw, &mut fields),
     };
 }
@@ -157,6 +160,20 @@ fn parse_line(line: &[u8], fields: &mut Fields<'_>) -> &'static str {
         key_value::add_pairs(line, fields);
         TEXT
     })
+}
+
+/// The line without its colours is one more field, and gives the other fields and the time.
+#[cold]
+fn parse_coloured(raw: &[u8], table: &mut Table, scratch: &Cell<Vec<u8>>) -> &'static str {
+    let mut line = scratch.take();
+    line.clear();
+    colour::strip(raw, &mut line);
+    Fields::new(table, raw, raw, 0).add_decoded("plain_text", |out| out.extend_from_slice(&line));
+    let span = Span::new(table.text.len() - line.len(), table.text.len());
+    table.plain_line = Some(span);
+    let format = parse_line(&line, &mut Fields::new(table, raw, &line, span.start as usize));
+    scratch.set(line);
+    format
 }
 
 /// The message of a CloudWatch event is another program's record.
@@ -203,10 +220,11 @@ impl Decoding {
         bytes: &[u8],
         mut records: impl Iterator<Item = &'a [u8]>,
     ) -> Self {
-        if escapes::has_coded_characters(bytes) {
+        let has_escapes = memchr2(b'\\', ESCAPE, bytes).is_some();
+        if has_escapes && hides_characters(bytes) {
             return Self::Any;
         }
-        let decodes = if memchr(b'\\', bytes).is_some() || DOUBLED_QUOTE.find(bytes).is_some() {
+        let decodes = if has_escapes || DOUBLED_QUOTE.find(bytes).is_some() {
             records.any(|record| may_decode(layout, record))
         } else {
             records.any(load_balancer::may_split_ipv6)
@@ -218,10 +236,15 @@ impl Decoding {
     pub(crate) fn of(layout: &Layout, record: &[u8]) -> Self {
         match may_decode(layout, record) {
             false => Self::None,
-            true if escapes::has_coded_characters(record) => Self::Any,
+            true if hides_characters(record) => Self::Any,
             true => Self::Punctuation,
         }
     }
+}
+
+#[inline]
+fn hides_characters(bytes: &[u8]) -> bool {
+    escapes::has_coded_characters(bytes) || memchr(ESCAPE, bytes).is_some()
 }
 
 static DOUBLED_QUOTE: LazyLock<memmem::Finder<'static>> = LazyLock::new(|| memmem::Finder::new(b"\"\""));
@@ -229,7 +252,7 @@ static DOUBLED_QUOTE: LazyLock<memmem::Finder<'static>> = LazyLock::new(|| memme
 /// Whether any format could add to this record's text.
 #[inline]
 pub(crate) fn may_decode(layout: &Layout, record: &[u8]) -> bool {
-    if memchr(b'\\', record).is_some() {
+    if memchr2(b'\\', ESCAPE, record).is_some() {
         return true;
     }
     let is_json = layout.header().is_none() && json::starts_record(record);

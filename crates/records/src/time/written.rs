@@ -45,7 +45,7 @@ impl Written {
 /// Reads a value that is nothing but a time.
 #[inline]
 pub(crate) fn whole(text: &[u8]) -> Option<Written> {
-    let text = text.trim_ascii();
+    let text = trim(text);
     if let Some((civil, length)) = scan(text) {
         // A zone that is not understood, or one repeated in brackets, may follow.
         return (length == text.len() || civil.has_clock && matches!(text[length], b' ' | b'['))
@@ -55,6 +55,14 @@ pub(crate) fn whole(text: &[u8]) -> Option<Written> {
     match text.strip_prefix(b"/Date(") {
         Some(rest) => epoch::epoch_millis(rest.split(|byte| !byte.is_ascii_digit()).next()?),
         None => epoch::epoch(text),
+    }
+}
+
+#[inline]
+fn trim(text: &[u8]) -> &[u8] {
+    match text.trim_ascii() {
+        [0xc2, 0xa0, rest @ ..] | [rest @ .., 0xc2, 0xa0] => rest.trim_ascii(),
+        text => text,
     }
 }
 
@@ -194,11 +202,11 @@ impl<'a> Scanner<'a> {
     #[inline]
     fn year_first(&mut self, year: &[u8]) -> Option<()> {
         self.civil.year = Some(value(year) as i16);
-        let separator = self.one_of(b"-/. ")?;
+        let separator = self.date_separator()?;
         let is_named = self.rest.first()?.is_ascii_alphabetic();
         self.civil.month =
             if is_named || separator == b' ' { self.name(&MONTHS)? } else { self.number(1, 2)? as u8 };
-        self.one_of(&[separator])?;
+        self.date_separator().filter(|&next| next == separator)?;
         self.civil.day = self.number(1, 2)? as u8;
         Some(())
     }
@@ -206,7 +214,7 @@ impl<'a> Scanner<'a> {
     /// `01/Mar/2026`, `1 March 2026`, `01.03.2026`, `3/1/26`
     fn year_last(&mut self, first: &[u8]) -> Option<()> {
         let first = value(first) as u8;
-        let separator = self.one_of(b"-/. ")?;
+        let separator = self.date_separator()?;
         let is_named = self.rest.first()?.is_ascii_alphabetic();
         (self.civil.day, self.civil.month) = match separator {
             _ if is_named => (first, self.name(&MONTHS)?),
@@ -218,7 +226,7 @@ impl<'a> Scanner<'a> {
                 (self.number(1, 2)? as u8, first)
             }
         };
-        self.one_of(&[separator])?;
+        self.date_separator().filter(|&next| next == separator)?;
         let year = self.run(u8::is_ascii_digit);
         self.civil.year = Some(match year.len() {
             4 => value(year) as i16,
@@ -255,7 +263,7 @@ impl<'a> Scanner<'a> {
         self.one_of(b",");
         self.spaces()?;
         self.civil.year = Some(self.number(4, 4).filter(|year| (1970..2100).contains(year))? as i16);
-        matches!(self.rest.first(), None | Some(b' ' | b']' | b',' | b':')).then_some(())
+        matches!(self.rest.first(), None | Some(b' ' | b']' | b',' | b':' | 0xc2)).then_some(())
     }
 
     /// `20260301T100000Z`, `20260301100000`
@@ -307,16 +315,14 @@ impl<'a> Scanner<'a> {
     }
 
     fn meridiem(&mut self) -> Option<bool> {
-        // Recent versions of Windows and Java put a narrow no-break space here.
-        self.rest = self.rest.strip_prefix("\u{202f}".as_bytes()).unwrap_or(self.rest);
-        self.one_of(b" ");
+        self.space();
         let letter = self.one_of(b"APap")?;
         self.one_of(b"Mm")?;
         self.at_word_end().then_some(letter | 0x20 == b'p')
     }
 
     fn zone(&mut self) -> Option<i32> {
-        let is_spaced = self.one_of(b" ").is_some();
+        let is_spaced = self.space().is_some();
         if !self.rest.first()?.is_ascii_uppercase() {
             return self.offset(!is_spaced);
         }
@@ -361,7 +367,23 @@ impl<'a> Scanner<'a> {
 
     #[inline]
     fn spaces(&mut self) -> Option<()> {
-        (!self.run(|&byte| byte == b' ').is_empty()).then_some(())
+        self.space()?;
+        while self.space().is_some() {}
+        Some(())
+    }
+
+    /// Spreadsheets write no-break spaces, and recent versions of Windows and Java a narrow one before `PM`.
+    #[inline]
+    fn space(&mut self) -> Option<()> {
+        let ([b' ', rest @ ..] | [0xc2, 0xa0, rest @ ..] | [0xe2, 0x80, 0xaf, rest @ ..]) = self.rest else {
+            return None;
+        };
+        self.rest = rest;
+        Some(())
+    }
+
+    fn date_separator(&mut self) -> Option<u8> {
+        self.one_of(b"-/.").or_else(|| self.space().map(|()| b' '))
     }
 
     #[inline]

@@ -1,7 +1,7 @@
 use spoor_model::{DateOrder, ReadSettings};
 use spoor_records::check_settings;
 
-use crate::harness::{FILE_TIME, Reading, one, read, time};
+use crate::harness::{FILE_TIME, Reading, one, read, time, values};
 
 #[test]
 fn spellings() {
@@ -23,6 +23,9 @@ fn spellings() {
         "March 21, 2026 10:00 pm",
         "Sat Mar 21 22:00:00 UTC 2026",
         "Mar 21, 2026 @ 22:00:00.000",
+        "2026-03-21\u{a0}22:00:00\u{a0}",
+        "21\u{a0}Mar\u{a0}2026\u{a0}23:00\u{a0}CET",
+        "March\u{a0}21,\u{a0}2026\u{a0}10:00\u{202f}PM",
         "20260321T220000Z",
         "20260321220000",
         "1774130400",
@@ -113,4 +116,12 @@ fn settings_choose_the_field_layout_and_zone() {
         check_settings(&ReadSettings { time_format: Some("yyyy-MM-dd".into()), ..ReadSettings::default() })
             .is_err()
     );
+}
+
+#[test]
+fn colour_codes_hide_neither_the_time_nor_the_fields() {
+    let record = one("\x1b[2m2026-03-21 22:00:00\x1b[0m \x1b[1;31mERROR\x1b[0m \x1b[3muser\x1b[0m=ann");
+    assert_eq!(record.time, time("2026-03-21T22:00:00Z"));
+    assert_eq!(values(&record, "user"), ["ann"]);
+    assert_eq!(values(&record, "plain_text"), ["2026-03-21 22:00:00 ERROR user=ann"]);
 }
