@@ -9,7 +9,8 @@ use crate::{
     Aggregate, Edge, Expr, Input, Key, Leaf, Measure, Part, Pattern, Pipeline, Query, SortKey, Step, Test,
 };
 
-pub(crate) fn quote(text: &str) -> String {
+/// The text as a query writes a literal or a field's name.
+pub fn quote(text: &str) -> String {
     format!("\"{}\"", text.replace('"', "\"\""))
 }
 

@@ -12,7 +12,8 @@ mod required;
 mod sweep;
 pub mod text;
 
-pub use aggregate::{MEMORY_LIMIT, Origin, Partial, Row, TooLarge, project};
+pub use aggregate::{MEMORY_LIMIT, Origin, Partial, Row, TooLarge, project, project_field};
+pub use display::quote;
 pub use expr::{Comparison, Expr, Leaf, Relation, Test, TimeUnit};
 pub use matcher::{InvalidRegex, Matcher};
 pub use parse::{MAX_NESTING, MAX_QUERY_BYTES, ParseError, parse, parse_duration};

@@ -3,8 +3,10 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use serde_json::Value;
 use spoor_model::{LogSource, RuleInfo, Source};
-use spoor_records::{FieldPath, Kind, Record};
+use spoor_query::project_field;
+use spoor_records::{FieldPath, Record};
 
 use crate::engine::Scratch;
 use crate::routing::{Memo, Names};
@@ -45,7 +47,6 @@ impl Detector {
             scratch: Scratch::default(),
             format: "",
             families: Vec::new(),
-
             matched: Vec::new(),
         }
     }
@@ -58,7 +59,7 @@ impl Detector {
         let mut report = |index: usize, names: &Names| {
             if !matched.contains(&index) {
                 matched.push(index);
-                let read = |name: &str| field_text(record, &names.places(name));
+                let read = |name: &str| field_text(&names.places(name), |place| project_field(place, record));
                 if let Some(matched) = rules.match_of(index, read) {
                     found(matched);
                 }
@@ -106,11 +107,15 @@ impl RuleSet {
     }
 }
 
-/// What counting rules read of a field: the first of these places that has a value, an array's joined.
-pub fn field_text(record: &Record<'_>, places: &[FieldPath]) -> Option<String> {
-    places.iter().find_map(|place| {
-        let values = record.get(place).filter(|value| value.kind != Kind::Null);
-        let texts: Vec<_> = values.map(|value| String::from_utf8_lossy(value.bytes)).collect();
-        (!texts.is_empty()).then(|| texts.join(", "))
-    })
+/// What counting rules read of a field: the first of its places that has a value, an array's joined. `value` gives
+/// what `| fields` shows, so that live detection and a backtest, which has only search results, cannot differ.
+pub(crate) fn field_text(places: &[FieldPath], value: impl Fn(&FieldPath) -> Value) -> Option<String> {
+    fn text(value: Value) -> String {
+        match value {
+            Value::String(text) => text,
+            Value::Array(values) => values.into_iter().map(text).collect::<Vec<_>>().join(", "),
+            other => other.to_string(),
+        }
+    }
+    places.iter().map(value).find(|value| !value.is_null()).map(text)
 }

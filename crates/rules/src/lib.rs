@@ -16,7 +16,7 @@ mod trial;
 mod yaml;
 
 pub use counting::{Correlator, CountedAlert, Tally, Window};
-pub use detector::{Detector, Match, field_text};
+pub use detector::{Detector, Match};
 pub use id::alert_id;
 pub use rule::{Refusal, Rule, RuleKind, load};
 pub use set::RuleSet;

@@ -5,10 +5,12 @@ use std::io::Read;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
+use serde_json::Value;
 use spoor_model::{Alert, AlertId, FileRef, LogSource, Source, SourceId, Timestamp};
 use spoor_query::Expr;
 use spoor_records::{FieldPath, FileSummary, Parser, ReadError, ReadOptions, read_file};
 
+use crate::detector::field_text;
 use crate::routing::Names;
 use crate::{Correlator, CountedAlert, Detector, Match, Rule, RuleKind, RuleSet, Window, alert_id};
 
@@ -160,7 +162,7 @@ pub struct CountingBacktest {
 pub struct BacktestSearch {
     pub source: SourceId,
     pub filter: Expr,
-    /// Needed of each line, as [`crate::field_text`] gives them.
+    /// Needed of each line, as `| fields` shows them.
     pub fields: Vec<FieldPath>,
     base_rule: usize,
     names: Names,
@@ -193,9 +195,9 @@ impl CountingBacktest {
     }
 
     /// `search` is a position in `searches()`, and `value` reads one of its `fields` from this line.
-    pub fn feed(&mut self, search: usize, line: FoundLine<'_>, value: impl Fn(&FieldPath) -> Option<String>) {
+    pub fn feed(&mut self, search: usize, line: FoundLine<'_>, value: impl Fn(&FieldPath) -> Value) {
         let search = &self.searches[search];
-        let read = |name: &str| search.names.places(name).iter().find_map(&value);
+        let read = |name: &str| field_text(&search.names.places(name), &value);
         let Some(matched) = self.rules.match_of(search.base_rule, read) else { return };
         let alert = alert(&matched, search.source, line);
         if self.counted.insert(alert.id) {

@@ -97,7 +97,7 @@ impl Node {
     }
 }
 
-/// Undoes what editors add: a byte order mark, UTF-16 and CRLF.
+/// Undoes what editors add: a byte order mark, UTF-16, and CRLF or CR.
 pub fn decode(bytes: &[u8]) -> Result<String, String> {
     let utf16 = |rest: &[u8], unit: fn([u8; 2]) -> u16| {
         let (pairs, odd) = rest.as_chunks();
@@ -110,7 +110,12 @@ pub fn decode(bytes: &[u8]) -> Result<String, String> {
         _ => String::from_utf8(bytes.to_vec()).ok(),
     };
     let text = text.ok_or("the file is neither UTF-8 nor UTF-16 text")?;
-    Ok(text.replace("\r\n", "\n").replace("\n\u{feff}", "\n").trim_start_matches('\u{feff}').to_owned())
+    Ok(text
+        .replace("\r\n", "\n")
+        .replace('\r', "\n")
+        .replace("\n\u{feff}", "\n")
+        .trim_start_matches('\u{feff}')
+        .to_owned())
 }
 
 /// Each document with the number of lines before it. Cut ahead of parsing, so one error spoils only one.

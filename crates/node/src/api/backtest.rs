@@ -7,10 +7,10 @@ use axum::extract::State;
 use futures::channel::mpsc;
 use futures::{SinkExt, StreamExt, stream};
 use serde::Deserialize;
-use serde_json::{Value, json};
+use serde_json::{Map, Value, json};
 use spoor_model::{Source, Timestamp};
 use spoor_rules::{CountingBacktest, FoundLine, Rule, RuleKind, RuleSet};
-use spoor_search::{Event, Line, SearchRequest, Status, Summary, Uncovered};
+use spoor_search::{Event, SearchRequest, Status, Summary, Uncovered};
 
 use super::body::Input;
 use super::search::{answer, on_behalf_of};
@@ -19,8 +19,24 @@ use crate::access::Caller;
 use crate::node::Node;
 use crate::rule_trial::{describe, load_rules};
 
-/// A counting rule's windows are held in memory.
-const COUNTED_LINES_MAX: u64 = 2_000_000;
+/// A counting rule's windows are held in memory, each match with its line.
+const COUNTED_BYTES_MAX: usize = 1 << 30;
+const BYTES_PER_MATCH: usize = 300;
+
+/// A row of a counting rule's search.
+#[derive(Deserialize)]
+struct Counted {
+    #[serde(rename = "@time")]
+    time: Timestamp,
+    #[serde(rename = "@file")]
+    file: String,
+    #[serde(rename = "@record")]
+    record: u64,
+    #[serde(rename = "@raw")]
+    raw: String,
+    #[serde(flatten)]
+    fields: Map<String, Value>,
+}
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -153,31 +169,31 @@ async fn feed(
         lag_seconds: 0.0,
         stats: Default::default(),
     };
-    let mut lines = 0;
+    let mut held_bytes = 0;
     for index in 0..counting.searches().len() {
         let search = &counting.searches()[index];
+        let fields: String =
+            search.fields.iter().map(|field| format!(", {}", spoor_query::quote(field.as_str()))).collect();
         let request = SearchRequest {
+            query: format!("* | fields @time, @file, @record, @raw{fields}"),
             filters: Some([(search.source, search.filter.clone())].into()),
-            fields: true,
             ..request.clone()
         };
         let mut events = node.searcher.search(request).await.map_err(|error| error.to_string())?;
         while let Some(event) = events.next().await {
             match event {
-                Event::Line(_) if lines == COUNTED_LINES_MAX => {
-                    return Err(format!(
-                        "the rule counts over {COUNTED_LINES_MAX} lines here; choose a shorter time range"
-                    ));
+                Event::Row { .. } if held_bytes > COUNTED_BYTES_MAX => {
+                    return Err(
+                        "the rule counts over 1 GiB of lines here; choose a shorter time range".into()
+                    );
                 }
-                Event::Line(line) => {
-                    lines += 1;
-                    let found = FoundLine {
-                        file: &line.file,
-                        record: line.record,
-                        time: line.time,
-                        raw: line.raw.as_bytes(),
-                    };
-                    counting.feed(index, found, |path| field_text(&line, path.as_str()));
+                Event::Row { values } => {
+                    let Counted { time, file, record, raw, fields } =
+                        serde_json::from_value(values.into()).map_err(|error| error.to_string())?;
+                    held_bytes += BYTES_PER_MATCH + file.len() + raw.len();
+                    let found = FoundLine { file: &file, record, time, raw: raw.as_bytes() };
+                    counting
+                        .feed(index, found, |path| fields.get(path.as_str()).cloned().unwrap_or_default());
                 }
                 Event::Summary(summary) => {
                     total.stats += summary.stats;
@@ -189,16 +205,4 @@ async fn feed(
         }
     }
     Ok(total)
-}
-
-/// As `spoor_rules::field_text` reads it from a record.
-fn field_text(line: &Line, path: &str) -> Option<String> {
-    let fields = line.fields.as_ref()?;
-    let value = fields
-        .get(path)
-        .or_else(|| Some(fields.iter().find(|(name, _)| name.eq_ignore_ascii_case(path))?.1))?;
-    let values = value.as_array().map_or(std::slice::from_ref(value), Vec::as_slice);
-    let text = |value: &Value| value.as_str().map_or_else(|| value.to_string(), str::to_owned);
-    let texts: Vec<_> = values.iter().filter(|value| !value.is_null()).map(text).collect();
-    (!texts.is_empty()).then(|| texts.join(", "))
 }

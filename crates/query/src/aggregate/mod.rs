@@ -9,7 +9,7 @@ mod sum;
 
 use serde::{Deserialize, Serialize};
 use spoor_model::TimeRange;
-use spoor_records::Record;
+use spoor_records::{FieldPath, Record};
 
 use self::cell::Cell;
 use self::groups::Groups;
@@ -129,6 +129,11 @@ pub fn project(fields: &[Input], record: &Record<'_>, origin: Origin<'_>) -> Row
         .iter()
         .map(|input| (input.name().to_owned(), Cell::read(input, record, origin).to_json()))
         .collect()
+}
+
+/// One value of that row.
+pub fn project_field(field: &FieldPath, record: &Record<'_>) -> serde_json::Value {
+    Cell::read(&Input::Field(field.clone()), record, Origin { source: "", file: "" }).to_json()
 }
 
 struct Table {

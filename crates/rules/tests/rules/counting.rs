@@ -9,7 +9,7 @@ use spoor_model::{Alert, Timestamp};
 use spoor_query::Matcher;
 use spoor_records::{Parser, loose_file};
 use spoor_rules::{
-    Correlator, CountedAlert, CountingBacktest, Detector, FoundLine, RuleSet, Trial, alert_id, field_text,
+    Correlator, CountedAlert, CountingBacktest, Detector, FoundLine, RuleSet, Trial, alert_id,
 };
 
 use crate::{for_each_record, rule_set, source};
@@ -47,10 +47,9 @@ fn windows(set: &RuleSet, events: &[Event<'_>]) -> Vec<(String, f64)> {
             if matcher.matches(record) {
                 let line =
                     FoundLine { file: "f", record: record.number(), time: record.time(), raw: record.raw() };
-                let asked = |field: &_| {
-                    fields.contains(field).then(|| field_text(record, std::slice::from_ref(field)))
-                };
-                backtest.feed(search, line, |field| asked(field)?);
+                let asked =
+                    |field: &_| fields.contains(field).then(|| spoor_query::project_field(field, record));
+                backtest.feed(search, line, |field| asked(field).unwrap_or_default());
             }
         });
     }

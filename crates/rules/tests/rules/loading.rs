@@ -13,7 +13,8 @@ fn files_load_as_editors_save_them() {
     let windows = format!("\u{feff}---\n{RULE}").replace('\n', "\r\n");
     let utf16: Vec<u8> = windows.encode_utf16().flat_map(u16::to_le_bytes).collect();
     let framed = format!("%YAML 1.2\n---\n{RULE}...\n# the end\n---\n");
-    for bytes in [RULE.as_bytes(), windows.as_bytes(), &utf16, framed.as_bytes()] {
+    let old_mac = framed.replace('\n', "\r");
+    for bytes in [RULE.as_bytes(), windows.as_bytes(), &utf16, framed.as_bytes(), old_mac.as_bytes()] {
         let [Ok(rule)] = &load(bytes)[..] else { panic!("{:?}", load(bytes)) };
         assert_eq!(rule.text(), RULE);
         let info = Rule::restore(rule.text(), 3).unwrap().info().clone();
