@@ -13,15 +13,17 @@ use spoor_model::{Alert, ObjectKind, Seq, Timestamp};
 use spoor_rules::{Correlator, RuleSet};
 
 use crate::batch::{Entry, READ_AHEAD, Section, SectionRef, sections_of};
-use crate::error::Result;
-use crate::stored::{Backend, compute, decode, encode, pack, unpack};
+use crate::error::{AlertsError, Result};
+use crate::stored::{Backend, compute, decode, encode, pack};
 use crate::{BatchWriter, Config, Failure, RuleBook};
 
 pub(crate) const REGISTER: &str = "counting";
+const LOSS_REGISTER: &str = "counting-loss";
 /// Bounds the memory of a round, and how long a storm keeps other rules' alerts waiting.
 const MATCHES_PER_ROUND: u64 = 100_000;
 /// Batches with nothing to count are passed over in memory. This bounds how many a new owner passes again.
 const UNSAVED_BATCHES: u64 = 5_000;
+const LOSS_SHOWN_FOR: Duration = Duration::from_secs(7 * 86_400);
 
 /// The register's value. Its one blob holds the windows.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -37,15 +39,19 @@ pub struct CountingStatus {
     pub forgotten_early: BTreeMap<String, u64>,
     /// What is holding counting up. No match is skipped meanwhile.
     pub last_error: Option<Failure>,
+    /// Stored matches or windows were damaged, and counting went on without them. Shown for a week.
+    pub last_loss: Option<Failure>,
 }
 
 fn progress(snapshot: &Snapshot) -> Result<Progress> {
     snapshot.register(REGISTER).map_or(Ok(Progress::default()), |register| decode(&register.value))
 }
 
-pub(crate) fn status(snapshot: &Snapshot) -> Result<CountingStatus> {
+pub(crate) fn status(snapshot: &Snapshot, now: Timestamp) -> Result<CountingStatus> {
     let Progress { overflow, last_error, .. } = progress(snapshot)?;
-    Ok(CountingStatus { forgotten_early: overflow.into_iter().collect(), last_error })
+    let last_loss = snapshot.register(LOSS_REGISTER).map(|it| decode::<Failure>(&it.value)).transpose()?;
+    let last_loss = last_loss.filter(|loss| now.since(loss.at) < LOSS_SHOWN_FOR);
+    Ok(CountingStatus { forgotten_early: overflow.into_iter().collect(), last_error, last_loss })
 }
 
 /// Returns when another node has changed the state.
@@ -89,6 +95,7 @@ async fn count(backend: &Backend, book: &RuleBook, config: &Config) -> Result<()
         if !sections.is_empty()
             || is_due
             || counter.has_error
+            || counter.unsaved_loss.is_some()
             || counter.read_through > counter.saved_through + UNSAVED_BATCHES
         {
             let rules = book.for_snapshot(ledger.snapshot()).await?;
@@ -113,23 +120,37 @@ struct Counter {
     saved_through: AlertPosition,
     read_through: AlertPosition,
     has_error: bool,
+    unsaved_loss: Option<Failure>,
 }
 
 impl Counter {
     async fn load(backend: &Backend) -> Result<Self> {
         let snapshot = backend.catalog.confirmed().await?;
         let (progress, register) = (progress(&snapshot)?, snapshot.register(REGISTER));
-        let windows = match register.and_then(|register| register.blobs.first()) {
-            Some(blob) => unpack(&backend.read(ObjectKind::Blob, *blob, None).await?)?,
-            None => Correlator::default(),
-        };
-        Ok(Self {
+        let mut counter = Self {
             version: register.map(|register| register.version),
-            windows,
+            windows: Correlator::default(),
             saved_through: progress.counted_through,
             read_through: progress.counted_through,
             has_error: progress.last_error.is_some(),
-        })
+            unsaved_loss: None,
+        };
+        if let Some(blob) = register.and_then(|register| register.blobs.first()) {
+            match backend.read_packed(ObjectKind::Blob, *blob, None).await {
+                Ok(windows) => counter.windows = windows,
+                Err(error) => counter.go_on_without("its open windows", error, backend)?,
+            }
+        }
+        Ok(counter)
+    }
+
+    /// Waiting for damaged data would stop every counting rule for ever. Any other error may pass.
+    fn go_on_without(&mut self, what: &str, error: AlertsError, backend: &Backend) -> Result<()> {
+        let AlertsError::Damaged(_) = error else { return Err(error) };
+        let message = format!("Counting went on without {what}, so it may have missed alerts; {error}");
+        tracing::error!("{message}");
+        self.unsaved_loss = Some(Failure { at: backend.environment.now(), message });
+        Ok(())
     }
 
     /// Whole batches only, since the cursor cannot point inside one.
@@ -160,10 +181,13 @@ impl Counter {
         // While behind, time stands at the last match read: later ones may still belong in an open window.
         let is_behind = self.read_through < snapshot.alert_position();
         let now = sections.last().filter(|_| is_behind).map_or(now, |last| last.recorded_at);
-        let mut reads =
-            stream::iter(sections).map(|section| section.read(backend.clone())).buffered(READ_AHEAD);
-        while let Some((place, section)) = reads.try_next().await? {
-            self.observe(&rules, &place, section);
+        let read = |place: SectionRef| async move { (place.read(backend).await, place) };
+        let mut reads = stream::iter(sections).map(read).buffered(READ_AHEAD);
+        while let Some((section, place)) = reads.next().await {
+            match section {
+                Ok(section) => self.observe(&rules, &place, section),
+                Err(error) => self.go_on_without(&format!("{} matches", place.matches), error, backend)?,
+            }
         }
         let mut windows = self.windows;
         let (windows, stored, alerts) = compute(move || {
@@ -188,8 +212,12 @@ impl Counter {
             Progress { counted_through: self.read_through, overflow: windows.overflow(), last_error: None };
         let change = RegisterChange::Set { value: encode(&progress).into(), blobs: vec![blob] };
         let update = RegisterUpdate { name: REGISTER.to_owned(), expected: self.version, change };
-        let version =
-            backend.transact(vec![update], batch.into_iter().map(|batch| batch.meta).collect()).await?;
+        let loss = self.unsaved_loss.take().map(|loss| {
+            let expected = snapshot.register(LOSS_REGISTER).map(|register| register.version);
+            RegisterUpdate::set(LOSS_REGISTER, expected, encode(&loss))
+        });
+        let updates = [update].into_iter().chain(loss).collect();
+        let version = backend.transact(updates, batch.into_iter().map(|batch| batch.meta).collect()).await?;
         Ok(version.map(|_| Self {
             version,
             windows,

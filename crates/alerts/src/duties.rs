@@ -69,7 +69,7 @@ fn start(duty: &str, backend: &Backend, rules: &RuleBook, config: &Config) -> Du
     let task = tokio::spawn(async move {
         while !stopped.is_cancelled() {
             let outcome = match duty.strip_prefix(destination::PREFIX) {
-                Some(name) => delivery::run(&backend, name, &config, &stopped).await,
+                Some(name) => delivery::run(&backend, &rules, name, &config, &stopped).await,
                 None => stopped
                     .run_until_cancelled(counting::run(&backend, &rules, &config))
                     .await

@@ -111,7 +111,7 @@ impl Alerts {
 
     /// Holds every alert recorded before the call. With `follow` the stream never ends.
     pub async fn list(&self, filter: AlertFilter) -> Result<BoxStream<'static, Result<ListedAlert>>> {
-        listing::list(self.backend.clone(), filter).await
+        listing::list(self.backend.clone(), self.rules.clone(), filter).await
     }
 
     /// As this node last heard it, so it works while the catalog has no leader.
@@ -120,7 +120,7 @@ impl Alerts {
         Ok(AlertsStatus {
             alerts_recorded: ledger.snapshot().alert_count(),
             destinations: destination::statuses(&self.backend, &ledger).await?,
-            counting: counting::status(ledger.snapshot())?,
+            counting: counting::status(ledger.snapshot(), self.backend.environment.now())?,
         })
     }
 

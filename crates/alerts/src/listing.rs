@@ -1,6 +1,6 @@
 //! Reading recorded alerts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::stream::BoxStream;
@@ -10,11 +10,11 @@ use spoor_catalog::{AlertPosition, Catalog, Ledger, RecordedBatch, Snapshot};
 use spoor_model::{Level, SourceId, Timestamp};
 use spoor_rules::Window;
 
-use crate::DeliveryState;
 use crate::batch::{Entry, Place, RuleKey, Section, SectionRef, sections_of};
 use crate::destination::Stored;
 use crate::error::{AlertsError, Result};
 use crate::stored::Backend;
+use crate::{DeliveryState, RuleBook};
 
 /// Going backwards, the ledger is read this many batches at a time.
 const PAGE_OF_BATCHES: u64 = 512;
@@ -25,7 +25,7 @@ const SECTIONS_AHEAD: usize = 8;
 #[serde(default, deny_unknown_fields)]
 pub struct AlertFilter {
     pub rule: Option<String>,
-    /// By name. An empty list allows none.
+    /// By name, removed sources included. An empty list allows none.
     pub sources: Option<Vec<String>>,
     pub min_level: Option<Level>,
     pub historical: Option<bool>,
@@ -39,6 +39,12 @@ pub struct AlertFilter {
     pub limit: Option<u64>,
     /// After the alerts recorded so far, wait for more.
     pub follow: bool,
+}
+
+impl AlertFilter {
+    fn allows_source(&self, name: &str) -> bool {
+        self.sources.as_ref().is_none_or(|names| names.iter().any(|allowed| allowed == name))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -115,7 +121,8 @@ fn parse_mark(text: &str, otherwise: usize) -> Result<Mark> {
 struct Selection {
     filter: AlertFilter,
     rule: Option<RuleKey>,
-    sources: Option<Vec<SourceId>>,
+    /// Sources known not to be wanted. The name of any other is only in its sections, as it may have been removed.
+    other_sources: BTreeSet<SourceId>,
     /// Both included, but for `skipped`.
     first: Mark,
     last: Mark,
@@ -138,12 +145,16 @@ impl Selection {
             Some(mark) => first = first.max(mark),
             None => {}
         }
-        let id_of = |name: &String| {
-            let source = snapshot.source_named(name).map(|state| state.source.id);
-            source.ok_or_else(|| AlertsError::NotFound(format!("there is no source `{name}`")))
-        };
-        let sources = filter.sources.as_ref().map(|names| names.iter().map(id_of).collect()).transpose()?;
-        Ok(Self { rule: filter.rule.as_deref().map(RuleKey::of), sources, first, last, skipped, filter })
+        let others = snapshot.sources().filter(|state| !filter.allows_source(&state.source.name));
+        let other_sources = others.map(|state| state.source.id).collect();
+        Ok(Self {
+            rule: filter.rule.as_deref().map(RuleKey::of),
+            other_sources,
+            first,
+            last,
+            skipped,
+            filter,
+        })
     }
 
     fn sections(&self, batch: &RecordedBatch) -> Result<Vec<SectionRef>> {
@@ -152,7 +163,7 @@ impl Selection {
             label.alerts
                 && (self.first.0..=self.last.0).contains(place)
                 && self.rule.is_none_or(|rule| rule == label.rule)
-                && self.sources.as_ref().is_none_or(|sources| sources.contains(&label.source))
+                && !self.other_sources.contains(&label.source)
                 && self.filter.min_level.is_none_or(|level| label.level >= level)
                 && self.filter.historical.is_none_or(|historical| historical == label.historical)
                 && self.filter.since.is_none_or(|since| *recorded_at >= since)
@@ -164,6 +175,9 @@ impl Selection {
     }
 
     fn alerts(&self, at: SectionRef, section: Section, destinations: &[Stored]) -> Vec<ListedAlert> {
+        if !self.filter.allows_source(&section.source) {
+            return Vec::new();
+        }
         let state =
             |it: &Stored| Some((it.destination.name.clone(), it.cursor.state_of(&at, &it.destination)?));
         let (delivery, place): (BTreeMap<_, _>, _) =
@@ -177,6 +191,7 @@ impl Selection {
 
 pub(crate) async fn list(
     backend: Backend,
+    book: RuleBook,
     filter: AlertFilter,
 ) -> Result<BoxStream<'static, Result<ListedAlert>>> {
     let ledger = backend.catalog.confirmed_ledger().await?;
@@ -195,7 +210,7 @@ pub(crate) async fn list(
         .and_then(move |batch| future::ready(picker.sections(&batch)))
         .map_ok(|sections| stream::iter(sections).map(Ok))
         .try_flatten()
-        .map_ok(move |section: SectionRef| section.read(backend.clone()))
+        .map_ok(move |section: SectionRef| section.read_or_stand_in(backend.clone(), book.clone()))
         .try_buffered(SECTIONS_AHEAD)
         .map_ok(move |(at, section)| stream::iter(selection.alerts(at, section, &destinations)).map(Ok))
         .try_flatten()

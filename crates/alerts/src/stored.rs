@@ -4,11 +4,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use object_store::ObjectStoreExt;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use spoor_catalog::{Catalog, Command, CommitError, Refusal, RegisterUpdate};
 use spoor_model::{AlertBatchMeta, Environment, ObjectId, ObjectKind, Seq};
-use spoor_store::{Reader, Store, object_path, put_immutable};
+use spoor_store::{ReadError, Reader, Store, object_path, put_immutable};
 
 use crate::error::{AlertsError, Result};
 
@@ -25,7 +26,11 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
         [FORMAT, body @ ..] => {
             postcard::from_bytes(body).map_err(|error| AlertsError::Damaged(error.to_string()))
         }
-        _ => Err(AlertsError::Damaged("it is not in a format that this version reads".to_owned())),
+        // Not damage, which would be passed over: a newer node can read it.
+        [newer, ..] if *newer > FORMAT => Err(AlertsError::Unavailable(format!(
+            "alert data of format {newer} needs a newer version of Spoor"
+        ))),
+        _ => Err(AlertsError::Damaged("it is in no known format".to_owned())),
     }
 }
 
@@ -64,13 +69,37 @@ impl Backend {
         ObjectId::new(&self.environment, self.catalog.latest().seq())
     }
 
+    /// An object that is gone or cut short is `Damaged`, since waiting will not bring it back.
     pub async fn read(&self, kind: ObjectKind, id: ObjectId, range: Option<Range<u64>>) -> Result<Bytes> {
-        let path = object_path(&id.key(kind));
+        let (path, end) = (object_path(&id.key(kind)), range.as_ref().map_or(0, |range| range.end));
         let bytes = match range {
             Some(range) => self.reader.range(&path, range, None).await,
             None => self.reader.whole(&path).await,
         };
-        bytes.map_err(|error| AlertsError::Unavailable(format!("cannot read {path}: {error}")))
+        match bytes {
+            Ok(bytes) => Ok(bytes),
+            Err(ReadError::Missing) => Err(AlertsError::Damaged(format!("{path} is missing"))),
+            Err(_) if self.reader.store().head(&path).await.is_ok_and(|object| object.size < end) => {
+                Err(AlertsError::Damaged(format!("{path} is cut short")))
+            }
+            Err(error) => Err(AlertsError::Unavailable(format!("cannot read {path}: {error}"))),
+        }
+    }
+
+    /// Bytes that fail their checksum are fetched once more, in case they were spoilt on the way.
+    pub async fn read_packed<T: DeserializeOwned>(
+        &self,
+        kind: ObjectKind,
+        id: ObjectId,
+        range: Option<Range<u64>>,
+    ) -> Result<T> {
+        if let Ok(value) = unpack(&self.read(kind, id, range.clone()).await?) {
+            return Ok(value);
+        }
+        unpack(&self.read(kind, id, range).await?).map_err(|error| match error {
+            AlertsError::Damaged(cause) => AlertsError::Damaged(format!("{}: {cause}", id.key(kind))),
+            error => error,
+        })
     }
 
     pub async fn upload(&self, kind: ObjectKind, id: ObjectId, bytes: Bytes) -> Result<()> {

@@ -3,13 +3,14 @@
 //! A batch is a row of zstd frames, each a *section* of one rule's matches in one source. Its summary, which
 //! the catalog keeps, lists them, so a reader fetches only the rule that it wants and can count without reading.
 
+mod stand_in;
 mod writer;
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use foldhash::HashSet;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use spoor_catalog::{AlertPosition, FileEntry, RecordedBatch};
 use spoor_model::{AlertId, Level, ObjectId, ObjectKind, RuleInfo, SourceId, Timestamp};
@@ -21,6 +22,7 @@ use crate::stored::{Backend, decode, unpack};
 
 /// How many sections or batches one reader fetches at a time.
 pub(crate) const READ_AHEAD: usize = 16;
+const FRAME_START: [u8; 4] = zstd::zstd_safe::MAGICNUMBER.to_le_bytes();
 
 /// Stands for a rule's ID where space matters.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -105,13 +107,13 @@ pub(crate) fn sections_of(batch: &RecordedBatch) -> Result<Vec<SectionRef>> {
 }
 
 impl SectionRef {
-    pub async fn read(self, backend: Backend) -> Result<(Self, Section)> {
-        let frame = backend.read(ObjectKind::Alerts, self.object, Some(self.bytes.clone())).await?;
-        let section: Section = unpack(&frame)?;
+    pub async fn read(&self, backend: &Backend) -> Result<Section> {
+        let section: Section =
+            backend.read_packed(ObjectKind::Alerts, self.object, Some(self.bytes.clone())).await?;
         if section.entries.len() as u64 != self.matches || RuleKey::of(&section.rule.id) != self.label.rule {
             return Err(AlertsError::Damaged(format!("batch {} differs from its summary", self.object)));
         }
-        Ok((self, section))
+        Ok(section)
     }
 }
 
@@ -124,23 +126,34 @@ impl RecordedIds {
         self.0.contains(&id)
     }
 
+    /// Passes over what is damaged, so those matches are recorded afresh and the file is not held up.
     pub(crate) async fn read(backend: &Backend, entry: &FileEntry) -> Result<Self> {
         let read = |object| backend.read(ObjectKind::Alerts, object, None);
         let mut objects = stream::iter(entry.alerts.clone()).map(read).buffer_unordered(READ_AHEAD);
         let mut ids = HashSet::default();
-        while let Some(object) = objects.try_next().await? {
+        while let Some(object) = objects.next().await {
+            let object = unless_damaged(object)?.unwrap_or_default();
             let mut rest = &object[..];
-            while !rest.is_empty() {
-                let length = zstd::zstd_safe::find_frame_compressed_size(rest).map_err(|_| {
-                    AlertsError::Damaged(format!("a batch with alerts of {} is cut short", entry.file.key))
-                })?;
-                let frame;
-                (frame, rest) = rest.split_at(length);
-                let entries = unpack::<Section>(frame)?.entries.into_iter();
+            while let Some(start) = rest.windows(FRAME_START.len()).position(|it| it == FRAME_START) {
+                rest = &rest[start..];
+                let length = zstd::zstd_safe::find_frame_compressed_size(rest).unwrap_or_default();
+                let section = unless_damaged(unpack::<Section>(&rest[..length]))?;
+                rest = &rest[if section.is_some() { length } else { FRAME_START.len() }..];
+                let entries = section.into_iter().flat_map(|section| section.entries);
                 ids.extend(entries.filter(|it| it.file == entry.file.key).map(|it| it.id));
             }
         }
         Ok(Self(ids))
+    }
+}
+
+fn unless_damaged<T>(outcome: Result<T>) -> Result<Option<T>> {
+    match outcome {
+        Err(error @ AlertsError::Damaged(_)) => {
+            tracing::warn!(%error, "a file's earlier alerts are unreadable, and may be recorded again");
+            Ok(None)
+        }
+        outcome => outcome.map(Some),
     }
 }
 

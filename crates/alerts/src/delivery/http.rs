@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use reqwest::header::{CONTENT_TYPE, RETRY_AFTER};
-use reqwest::{Client, Response, redirect};
+use reqwest::{Client, Response, StatusCode, redirect};
 
 use crate::destination::guard::{check_address, check_url};
 
@@ -105,7 +105,19 @@ fn refusal(response: &Response) -> Outcome {
     let advice =
         if status.is_redirection() { "; redirects are not followed, so give the final URL" } else { "" };
     let retry_after = response.headers().get(RETRY_AFTER).and_then(|value| wait_asked(value.to_str().ok()?));
+    let retry_after = retry_after.or(wait_implied(status));
     Outcome::Failed { reason: format!("the destination answered {status}{advice}"), retry_after }
+}
+
+/// These answers speak of the receiver and not of one message, so the other rules wait too.
+fn wait_implied(status: StatusCode) -> Option<Duration> {
+    match status {
+        StatusCode::TOO_MANY_REQUESTS => Some(Duration::from_secs(5)),
+        StatusCode::BAD_GATEWAY | StatusCode::GATEWAY_TIMEOUT => Some(Duration::from_secs(1)),
+        // It wants no more. Its alerts are still kept for it, since a 410 may be someone's mistake.
+        StatusCode::GONE => Some(LONGEST_RETRY_AFTER),
+        _ => None,
+    }
 }
 
 /// `Retry-After` is a number of seconds, or a date.
@@ -121,4 +133,22 @@ fn wait_asked(value: &str) -> Option<Duration> {
         .map(Duration::from_secs)
         .or_else(until_date)
         .map(|wait| wait.min(LONGEST_RETRY_AFTER))
+}
+
+#[test]
+fn a_receiver_that_is_overloaded_or_gone_is_left_alone() {
+    let wait = |status: u16, headers: &[(&str, &str)]| {
+        let response = axum::http::Response::builder().status(status);
+        let response =
+            headers.iter().fold(response, |response, (name, value)| response.header(*name, *value));
+        let Outcome::Failed { retry_after, .. } = refusal(&response.body("").unwrap().into()) else {
+            panic!()
+        };
+        retry_after.map(|wait| wait.as_secs())
+    };
+    assert_eq!(
+        [429, 502, 410, 400, 500].map(|status| wait(status, &[])),
+        [Some(5), Some(1), Some(3600), None, None]
+    );
+    assert_eq!(wait(429, &[("retry-after", "2")]), Some(2));
 }

@@ -12,7 +12,7 @@ use crate::batch::{READ_AHEAD, SectionRef, sections_of};
 use crate::destination::Destination;
 use crate::error::{AlertsError, Result};
 use crate::stored::Backend;
-use crate::{DestinationKind, ListedAlert};
+use crate::{DestinationKind, ListedAlert, RuleBook};
 
 /// A webhook's turn ends once it has this many alerts or sections, so that a noisy rule soon gives way.
 const ALERTS_PER_TURN: u64 = 2_000;
@@ -20,6 +20,7 @@ const SECTIONS_PER_TURN: usize = 64;
 
 pub(super) struct Job {
     pub backend: Backend,
+    pub rules: RuleBook,
     pub sender: Arc<dyn Sender>,
     pub destination: Arc<Destination>,
     pub key: LaneKey,
@@ -52,8 +53,9 @@ impl Job {
     async fn deliver(&self) -> Result<Report> {
         let Load { alerts: count, sections, last } = self.gather().await?;
         let first = sections[0].place;
-        let reads =
-            stream::iter(sections).map(|section| section.read(self.backend.clone())).buffered(READ_AHEAD);
+        let reads = stream::iter(sections)
+            .map(|section| section.read_or_stand_in(self.backend.clone(), self.rules.clone()))
+            .buffered(READ_AHEAD);
         let alerts: Vec<ListedAlert> = reads
             .map_ok(|(at, section)| section.into_alerts(at).map(without_bulk).collect::<Vec<_>>())
             .try_concat()

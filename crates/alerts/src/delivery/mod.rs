@@ -26,21 +26,22 @@ pub use self::cursor::{DeliveryState, Failure};
 pub use self::http::{HttpSender, Outcome, Request, Sender};
 use self::job::{Job, Report};
 use self::schedule::{Next, Pace, Schedule};
-use crate::Config;
 use crate::destination::{Destination, Stored, cursor_register, settings_register};
 use crate::error::{AlertsError, Result};
 use crate::stored::{Backend, decode, encode};
+use crate::{Config, RuleBook};
 
 /// Returns when told to stop, or when someone else has changed the cursor.
 pub(crate) async fn run(
     backend: &Backend,
+    rules: &RuleBook,
     name: &str,
     config: &Config,
     stop: &CancellationToken,
 ) -> Result<()> {
     let mut changes = backend.catalog.changes();
     let Some(stored) = Stored::find(&*backend.catalog.confirmed().await?, name)? else { return Ok(()) };
-    let mut courier = Courier::new(backend, config, stored);
+    let mut courier = Courier::new(backend, rules, config, stored);
     let (mut save_at, mut saving) = (Instant::now(), None);
     changes.mark_changed();
     loop {
@@ -77,6 +78,7 @@ pub(crate) async fn run(
 
 struct Courier<'a> {
     backend: &'a Backend,
+    rules: &'a RuleBook,
     config: &'a Config,
     destination: Arc<Destination>,
     version: Seq,
@@ -88,7 +90,7 @@ struct Courier<'a> {
 }
 
 impl<'a> Courier<'a> {
-    fn new(backend: &'a Backend, config: &'a Config, stored: Stored) -> Self {
+    fn new(backend: &'a Backend, rules: &'a RuleBook, config: &'a Config, stored: Stored) -> Self {
         let Stored { destination, version, cursor, cursor_version } = stored;
         let schedule = Schedule::new(
             Pace::of(destination.kind),
@@ -99,6 +101,7 @@ impl<'a> Courier<'a> {
         let destination = Arc::new(destination);
         Self {
             backend,
+            rules,
             config,
             destination,
             version,
@@ -141,11 +144,15 @@ impl<'a> Courier<'a> {
                 Next::WaitUntil(instant) => return Some(instant),
                 Next::Idle => return None,
             };
-            let (backend, sender, destination) =
-                (self.backend.clone(), self.config.sender.clone(), self.destination.clone());
-            self.jobs.spawn(
-                Job { backend, sender, destination, key, lane: self.cursor.lanes[&key].clone() }.run(),
-            );
+            let job = Job {
+                backend: self.backend.clone(),
+                rules: self.rules.clone(),
+                sender: self.config.sender.clone(),
+                destination: self.destination.clone(),
+                key,
+                lane: self.cursor.lanes[&key].clone(),
+            };
+            self.jobs.spawn(job.run());
         }
     }
 

@@ -23,10 +23,9 @@ pub(super) struct Message {
     body: Vec<u8>,
 }
 
-/// The same alerts always give the same messages.
+/// Takes the alerts of one rule. The same alerts always give the same messages.
 pub(super) fn messages(alerts: &[ListedAlert]) -> impl Iterator<Item = Message> {
-    let same_rule = alerts.chunk_by(|a, b| (&a.rule, a.rule_version) == (&b.rule, b.rule_version));
-    same_rule.flat_map(|alerts| alerts.chunks(IDS_PER_MESSAGE)).map(message)
+    alerts.chunks(IDS_PER_MESSAGE).map(message)
 }
 
 fn message(alerts: &[ListedAlert]) -> Message {

@@ -4,10 +4,10 @@ use spoor_alerts::{AlertFilter, DestinationKind};
 
 use crate::fixture::{Cluster, seconds};
 
-const RULE: &str =
+pub const RULE: &str =
     "id: guessing\ntitle: Guessing\nwindow: 5m\nquery: 'failed | count by user | where count >= 3'\n";
 
-fn failure(user: &str, second: usize) -> String {
+pub fn failure(user: &str, second: usize) -> String {
     format!("{{\"time\":\"2026-03-01T10:00:{second:02}Z\",\"user\":\"{user}\",\"outcome\":\"failed\"}}\n")
 }
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use futures::future::BoxFuture;
+use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
 use parking_lot::Mutex;
 use serde_json::Value;
@@ -103,6 +104,15 @@ impl Cluster {
             node.environment.clone(),
             self.config.clone(),
         )
+    }
+
+    /// Rewrites an object, or with None deletes it.
+    pub async fn damage(&self, key: &str, change: fn(Vec<u8>) -> Option<Vec<u8>>) {
+        let path = object_path(key);
+        match change(self.bucket.get(&path).await.unwrap().bytes().await.unwrap().into()) {
+            Some(bytes) => drop(self.bucket.put(&path, bytes.into()).await.unwrap()),
+            None => self.bucket.delete(&path).await.unwrap(),
+        }
     }
 
     pub fn kill(&self, node: &Node) {

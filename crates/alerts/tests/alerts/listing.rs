@@ -2,6 +2,7 @@
 
 use futures::{StreamExt, TryStreamExt};
 use spoor_alerts::{AlertFilter, AlertsError, ListedAlert};
+use spoor_catalog::Command;
 
 use crate::fixture::{Cluster, lines, word_rule};
 
@@ -65,4 +66,18 @@ async fn following_sees_old_alerts_and_then_new_ones_from_any_node() {
     let (followed, ()) =
         tokio::join!(followed.take(9_002).try_collect::<Vec<_>>(), first.land("b.log", &later));
     assert_eq!(followed.unwrap(), first.list(AlertFilter::default()).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_source_that_is_gone_keeps_its_alerts_and_spoils_no_filter() {
+    let node = Cluster::new(4).start("a").await;
+    node.add_rules([word_rule("evil")]).await;
+    node.land_in("logs", "a.log", "evil\n", false).await;
+    node.land_in("other", "a.log", "evil\nevil\n", false).await;
+    let other = node.catalog.latest().source_named("other").unwrap().source.id;
+    node.catalog.commit(Command::RemoveSource { id: other }).await.unwrap();
+    for (names, expected) in [(["logs", "never"], 1), (["other", "never"], 2), (["logs", "other"], 3)] {
+        let filter = AlertFilter { sources: Some(names.map(String::from).into()), ..Default::default() };
+        assert_eq!(node.list(filter).await.len(), expected, "{names:?}");
+    }
 }

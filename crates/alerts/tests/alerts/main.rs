@@ -2,6 +2,7 @@
 
 mod book;
 mod counting;
+mod damage;
 mod delivery;
 mod fixture;
 mod http;

@@ -107,6 +107,9 @@ fn show(status: &Value) -> std::io::Result<()> {
     {
         say(&format!("Alerting is held up: {problem}"))?;
     }
+    if let Some(loss) = status["counting"]["last_loss"]["message"].as_str() {
+        say(loss)?;
+    }
     for (rule, matches) in status["counting"]["forgotten_early"].as_object().into_iter().flatten() {
         say(&format!("Rule {rule} outgrew its memory and forgot {matches} matches early."))?;
     }

@@ -40,6 +40,7 @@ function problems(status) {
     !status.current &&
       "The cluster did not answer just now; these are the last figures that this node heard.",
     status.alerting_error ?? status.counting?.last_error?.message,
+    status.counting?.last_loss?.message,
     ...forgotten.map(
       ([rule, matches]) => `Rule ${rule} outgrew its memory and forgot ${matches} matches early.`,
     ),

@@ -10,6 +10,7 @@ use spoor_model::{Level, Timestamp};
 use super::body::{self, Params};
 use super::{ApiError, Reply, Shared};
 use crate::access::Caller;
+use crate::node::Node;
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -41,6 +42,9 @@ pub(super) async fn list(State(node): Shared, caller: Caller, Params(params): Pa
     } = params;
     node.audit.note(&caller, "alerts", json!({ "rule": rule, "source": source }));
     caller.check_sources(&source)?;
+    if let Some(name) = &source {
+        check_known(&node, name).await?;
+    }
     let sources =
         source.map(|source| vec![source]).or_else(|| Some(caller.sources.clone()?.into_iter().collect()));
     let filter = AlertFilter {
@@ -64,4 +68,12 @@ pub(super) async fn list(State(node): Shared, caller: Caller, Params(params): Pa
     } else {
         body::lines(alerts)
     })
+}
+
+/// Alerts outlive their source, so a name is a mistake only if it has none either.
+async fn check_known(node: &Node, name: &str) -> Reply<()> {
+    let filter = AlertFilter { sources: Some(vec![name.to_owned()]), ..AlertFilter::default() };
+    let is_known = node.catalog.confirmed().await?.source_named(name).is_some()
+        || node.alerts.list(filter).await?.try_next().await?.is_some();
+    if is_known { Ok(()) } else { Err(ApiError::no_such("source", name)) }
 }
