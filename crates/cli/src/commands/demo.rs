@@ -57,8 +57,13 @@ async fn tour(client: &Client, logs: &Path, address: &str) -> Result<()> {
     }
     settle(client).await?;
     note(&format!("\n$ spoor search {address}"));
-    show_answer(client.post(&["search"], &json!({ "query": address })).lines().await?, Format::Raw, false)
-        .await?;
+    show_answer(
+        client.post(&["search"], &json!({ "query": address })).lines().await?,
+        "",
+        Format::Raw,
+        false,
+    )
+    .await?;
     note(
         "\nIn another terminal, try:\n  spoor search 'eventName=* | top 5 eventName'\n  spoor alerts\n  spoor status\n",
     );

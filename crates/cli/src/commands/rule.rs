@@ -73,6 +73,7 @@ pub async fn run(command: Command, client: Client) -> Result<ExitCode> {
             }
             return show_answer(
                 client.post(&["backtests"], &request).lines().await?,
+                &pipeline.unwrap_or_default(),
                 shown.output,
                 shown.stats,
             )

@@ -59,12 +59,19 @@ pub struct ContextArgs {
 pub async fn run(args: Args, client: Client) -> Result<ExitCode> {
     let request =
         args.scope.apply(json!({ "query": args.query, "limit": args.limit, "cursor": args.cursor }));
-    show_answer(client.post(&["search"], &request).lines().await?, args.shown.output, args.shown.stats).await
+    show_answer(
+        client.post(&["search"], &request).lines().await?,
+        &args.query,
+        args.shown.output,
+        args.shown.stats,
+    )
+    .await
 }
 
 pub async fn context(args: ContextArgs, client: Client) -> Result<ExitCode> {
     let request = json!({ "source": args.source, "file": args.file, "record": args.record, "before": args.lines, "after": args.lines });
-    show_answer(client.post(&["context"], &request).lines().await?, args.shown.output, args.shown.stats).await
+    show_answer(client.post(&["context"], &request).lines().await?, "", args.shown.output, args.shown.stats)
+        .await
 }
 
 pub async fn explain(args: ExplainArgs, client: Client) -> Result<()> {

@@ -31,8 +31,12 @@ pub async fn run(args: Args, client: Client) -> Result<ExitCode> {
     }
     let indicators: Vec<_> = indicators.into_iter().map(|indicator| indicator.text).collect();
     let request = args.scope.apply(json!({ "indicators": indicators }));
-    let code =
-        show_answer(client.post(&["sweep"], &request).lines().await?, args.shown.output, args.shown.stats)
-            .await?;
+    let code = show_answer(
+        client.post(&["sweep"], &request).lines().await?,
+        "",
+        args.shown.output,
+        args.shown.stats,
+    )
+    .await?;
     Ok(if rejected.is_empty() { code } else { EXIT_PARTIAL.into() })
 }

@@ -7,6 +7,7 @@ use base64::Engine;
 use futures::FutureExt;
 use serde_json::{Value, json};
 use spoor_model::Timestamp;
+use spoor_query::{Function, Measure, Pipeline, Row};
 use spoor_search::{Event, Line, Summary, Uncovered};
 
 use super::{Format, Printer, ProgressLine, bytes, duration, note};
@@ -16,9 +17,10 @@ pub const EXIT_NO_MATCH: u8 = 1;
 pub const EXIT_PARTIAL: u8 = 3;
 const UNCOVERED_SHOWN_MAX: usize = 20;
 
-pub async fn show_answer(mut events: Lines, format: Format, stats: bool) -> Result<ExitCode> {
+/// `query` tells what its rows mean, and may be empty.
+pub async fn show_answer(mut events: Lines, query: &str, format: Format, stats: bool) -> Result<ExitCode> {
     let (mut printer, mut progress) = (Printer::new(format), ProgressLine::default());
-    let mut nothing_counted = false;
+    let (totals, mut nothing_counted) = (totals(query), false);
     loop {
         // Output is flushed only when the node has nothing more for now.
         let event = match events.next().now_or_never() {
@@ -32,7 +34,7 @@ pub async fn show_answer(mut events: Lines, format: Format, stats: bool) -> Resu
         };
         let event = event?.context("the answer was cut short")?;
         progress.clear();
-        nothing_counted |= matches!(&event, Event::Row { values } if values.get("count") == Some(&json!(0)));
+        nothing_counted |= matches!(&event, Event::Row { values } if sum_up_nothing(&totals, values));
         match event {
             Event::Error { error } => bail!(error),
             Event::Scan(cost) => note(&format!(
@@ -72,6 +74,24 @@ pub async fn show_answer(mut events: Lines, format: Format, stats: bool) -> Resu
             }
         }
     }
+}
+
+/// The measures of an aggregate with no `by`, which gives a row even if no line matches.
+fn totals(query: &str) -> Vec<Measure> {
+    match spoor_query::parse(query).map(|query| query.pipeline) {
+        Ok(Pipeline::Aggregate { aggregate, .. }) if aggregate.by.is_empty() => aggregate.measures,
+        _ => Vec::new(),
+    }
+}
+
+fn sum_up_nothing(totals: &[Measure], row: &Row) -> bool {
+    let is_empty = |(name, value): (&String, &Value)| {
+        totals.iter().find(|total| total.name == *name).is_some_and(|total| match total.function {
+            Function::Count | Function::CountOf(_) | Function::Distinct(_) => *value == 0,
+            _ => value.is_null(),
+        })
+    };
+    row.iter().all(is_empty)
 }
 
 fn print_line(printer: &mut Printer, line: Line) -> Result<()> {

@@ -1,9 +1,14 @@
 //! Real `spoor` processes, judged by an oracle that shares no code with them.
 
 mod buckets;
+mod changes;
+mod commands;
+mod detection;
+mod pitfalls;
 mod random_logs;
 mod random_queries;
 mod real_logs;
+mod user;
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};

@@ -1,0 +1,80 @@
+//! Files, sources and segments that change under a running node.
+
+use std::fs;
+
+use crate::user::{User, eventually};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_grows_changes_and_is_deleted() {
+    let user = User::new().await;
+    user.add_rules("id: evil\nquery: evil").await;
+    user.land("a.log", "evil one\n").await;
+    user.land("a.log", "evil one\nevil two\n").await;
+    assert_eq!(user.search(&["evil"]).await, ["evil two", "evil one"]);
+    assert_eq!(user.alerts("evil", 0).await.len(), 2);
+    user.land("a.log", "evil three\n").await;
+    assert_eq!(user.search(&["evil"]).await, ["evil three"]);
+    assert_eq!(user.search(&["* | count"]).await, ["1"]);
+    assert_eq!(user.alerts("evil", 0).await.len(), 3);
+
+    fs::remove_file(user.path("logs/a.log")).unwrap();
+    let ran = user.run(&["search", "evil"]).await;
+    assert!(ran.code == 3 && ran.out.is_empty() && ran.err.contains("a.log: deleted"), "{}", ran.err);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_that_cannot_be_read_is_named_and_makes_answers_partial() {
+    let user = User::new().await;
+    user.write("logs/good.log", "fine\n");
+    user.write("logs/long.log", "x".repeat(33 << 20));
+    user.land("table.parquet", b"PAR1\x15\x04\x15\0\0\0\0PAR1").await;
+    let failed = user.json(&["files", "--state=failed"]).await;
+    let errors: Vec<_> = failed.iter().map(|file| file["error"].as_str().unwrap()).collect();
+    assert!(
+        matches!(errors[..], [long, table] if long.contains("32 MiB") && table.contains("Parquet")),
+        "{errors:?}"
+    );
+    let ran = user.run(&["search", "fine"]).await;
+    assert_eq!((ran.code, &*ran.out), (3, "fine\n"));
+
+    fs::remove_file(user.path("logs/long.log")).unwrap();
+    user.land("table.parquet", "mended\n").await;
+    assert_eq!(user.search(&["fine OR mended"]).await.len(), 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_corrupted_segment_gives_a_partial_answer_and_is_rebuilt() {
+    let mut user = User::new().await;
+    user.add_rules("id: evil\nquery: evil").await;
+    user.land("a.log", "evil from 10.1.2.3\n").await;
+    user.cluster.nodes.remove(0).process.terminate().await.unwrap();
+    for entry in walkdir::WalkDir::new(user.path("index/segments")).into_iter().map(Result::unwrap) {
+        if entry.path().is_file() {
+            let bytes: Vec<u8> = fs::read(entry.path()).unwrap().iter().map(|byte| !byte).collect();
+            fs::write(entry.path(), bytes).unwrap();
+        }
+    }
+    user.cluster = crate::start_cluster(user.scratch.path(), None, 1, 1_000).await;
+    eventually("the rebuild", async || {
+        let ran = user.run(&["search", "10.1.2.3"]).await;
+        assert!(ran.code == 3 || (ran.code, &*ran.out) == (0, "evil from 10.1.2.3\n"), "{}", ran.err);
+        ran.code == 0
+    })
+    .await;
+    assert_eq!(user.alerts("evil", 0).await.len(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_removed_source_takes_its_lines_and_leaves_its_alerts() {
+    let user = User::new().await;
+    user.add_rules("id: evil\nquery: evil").await;
+    user.land("a.log", "evil\n").await;
+    user.ok(&["source", "remove", "logs"]).await;
+    assert!(user.search(&["evil"]).await.is_empty() && user.json(&["source", "list"]).await.is_empty());
+    assert_eq!(user.json(&["alerts", "--source=logs"]).await.len(), 1);
+    assert_eq!(user.run(&["alerts", "--source=lgos"]).await.code, 2);
+
+    user.cluster.add_source("logs", user.path("logs").to_str().unwrap()).await.unwrap();
+    user.cluster.wait_until_indexed().await.unwrap();
+    assert_eq!(user.search(&["evil"]).await, ["evil"]);
+}
