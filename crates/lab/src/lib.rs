@@ -1,6 +1,7 @@
 //! Spoor's test bench: everything needed to judge the product from outside.
 
 pub mod bench;
+pub mod check;
 pub mod generate;
 pub mod harness;
 pub mod load;

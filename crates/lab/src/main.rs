@@ -1,5 +1,5 @@
 use clap::Parser;
-use spoor_lab::{bench, generate, load, scan, store};
+use spoor_lab::{bench, check, generate, load, scan, store};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -18,6 +18,8 @@ enum Command {
     Bench(bench::Args),
     /// Put a running cluster under hunts, landing files and scans, checking every answer and alert
     Load(Box<load::Args>),
+    /// Record clients under load and faults, and judge what they got against each promise
+    Check(check::Args),
 }
 
 #[tokio::main]
@@ -28,5 +30,6 @@ async fn main() -> anyhow::Result<()> {
         Command::Scan(args) => scan::run(args),
         Command::Bench(args) => bench::run(args).await,
         Command::Load(args) => load::run(*args).await,
+        Command::Check(args) => check::run(args).await,
     }
 }

@@ -1,0 +1,250 @@
+//! What the clients sent and got back: all that passes from the recording to the judge.
+//!
+//! One process records everything on one monotonic clock, so "before" needs no node's clock.
+
+use std::fs::File;
+use std::io::{BufReader, Write};
+use std::path::Path;
+use std::time::Instant;
+
+use jiff::Timestamp;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::logs::{Content, Term};
+
+/// Since the recording began.
+pub type Seconds = f64;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Entry {
+    pub start: Seconds,
+    pub end: Seconds,
+    pub event: Event,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Event {
+    /// The nodes' setting, which is how long a cursor lasts.
+    Began {
+        retired_grace: Seconds,
+    },
+    Uploaded {
+        source: String,
+        file: String,
+        content: Content,
+    },
+    Deleted {
+        file: String,
+    },
+    RuleSaved {
+        tag: u32,
+    },
+    Asked {
+        question: Question,
+        pages: Vec<Page>,
+    },
+    /// Rows of `/files`: under load only those not seen before, at the end all.
+    Files {
+        node: usize,
+        rows: Vec<FileRow>,
+    },
+    Status {
+        node: usize,
+        status: Status,
+    },
+    Alerts {
+        node: usize,
+        alerts: Vec<Alert>,
+    },
+    /// A notification that the receiver acknowledged.
+    Delivered {
+        ids: Vec<String>,
+        alerts: Vec<Alert>,
+    },
+    ReceiverDown,
+    /// A small change to the catalog was acknowledged.
+    Committed,
+    /// So many objects of segments left the store.
+    Collected {
+        objects: usize,
+    },
+    /// For the reader; the judge excuses nothing by it.
+    Fault {
+        what: String,
+    },
+    /// A node ended though nobody stopped it.
+    Crashed {
+        node: usize,
+        log: String,
+    },
+    /// Load and faults ended at `start`, and the cluster was given until `end`. All later calls are final.
+    Settled,
+    FinalCallFailed {
+        node: usize,
+        error: String,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Question {
+    pub shape: Shape,
+    /// One, except in a sweep.
+    pub terms: Vec<Term>,
+    pub source: Option<String>,
+    pub range_ms: Option<(i64, i64)>,
+    pub limit: Option<usize>,
+    pub workers: Option<u32>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Shape {
+    Lines,
+    Count,
+    CountByFile,
+    Sweep,
+}
+
+impl Question {
+    pub fn new(shape: Shape, term: Term) -> Question {
+        Question { shape, terms: vec![term], source: None, range_ms: None, limit: None, workers: None }
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Page {
+    pub node: usize,
+    pub start: Seconds,
+    pub end: Seconds,
+    pub lines: Vec<SeenLine>,
+    pub counts: Vec<Count>,
+    pub summary: Option<Summary>,
+    /// Why there is no summary.
+    pub failure: Option<Failure>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Failure {
+    pub http_status: Option<u16>,
+    pub message: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SeenLine {
+    pub source: String,
+    pub file: String,
+    pub record: u32,
+    pub time_ms: i64,
+    pub digest: u32,
+}
+
+/// A row of an aggregate, or an indicator of a sweep.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Count {
+    #[serde(default, alias = "@file", alias = "indicator")]
+    pub of: String,
+    pub count: usize,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Summary {
+    pub status: String,
+    pub lines: usize,
+    pub uncovered: Vec<Uncovered>,
+    pub cursor: Option<String>,
+    pub lag_seconds: f64,
+    pub stats: Stats,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Stats {
+    pub hedges: u64,
+    pub retries: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Uncovered {
+    pub source: String,
+    pub from: Timestamp,
+    pub to: Timestamp,
+    pub reason: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FileRow {
+    pub file: String,
+    pub state: String,
+    #[serde(default)]
+    pub records: u32,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Status {
+    pub lag_seconds: f64,
+    pub current: bool,
+    pub files_pending: usize,
+    pub files_indexed: usize,
+    pub files_failed: usize,
+    pub segments: usize,
+    pub nodes: Vec<Member>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Member {
+    pub address: String,
+    pub leader: bool,
+}
+
+impl Status {
+    pub fn leader(&self) -> Option<&str> {
+        self.nodes.iter().find(|member| member.leader).map(|member| member.address.as_str())
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Alert {
+    pub id: String,
+    pub rule: String,
+    pub file: String,
+    pub record: u32,
+    pub raw: String,
+    pub historical: bool,
+    pub cursor: Option<String>,
+}
+
+/// Writes a history as JSON lines under zstd.
+pub struct Recorder {
+    began: Instant,
+    output: Mutex<zstd::Encoder<'static, File>>,
+}
+
+impl Recorder {
+    pub fn create(path: &Path) -> anyhow::Result<Recorder> {
+        Ok(Recorder {
+            began: Instant::now(),
+            output: Mutex::new(zstd::Encoder::new(File::create(path)?, 3)?),
+        })
+    }
+
+    pub fn now(&self) -> Seconds {
+        self.began.elapsed().as_secs_f64()
+    }
+
+    /// For something that began at `start` and has just ended.
+    pub fn record(&self, start: Seconds, event: Event) {
+        let mut line =
+            serde_json::to_vec(&Entry { start, end: self.now(), event }).expect("it is plain data");
+        line.push(b'\n');
+        // A history with a hole would accuse the product falsely.
+        self.output.lock().write_all(&line).expect("the history must be written");
+    }
+
+    pub fn finish(&self) -> anyhow::Result<()> {
+        Ok(self.output.lock().do_finish()?)
+    }
+}
+
+pub fn read(path: &Path) -> anyhow::Result<Vec<Entry>> {
+    let input = BufReader::new(zstd::Decoder::new(File::open(path)?)?);
+    Ok(serde_json::Deserializer::from_reader(input).into_iter().collect::<Result<_, _>>()?)
+}

@@ -1,0 +1,245 @@
+//! Whether an answer equals a plain scan of some state that the catalog can have had while it was asked.
+
+use std::collections::{BTreeSet, HashMap};
+use std::ops::Range;
+
+use super::world::{File, World};
+use super::{Promise, Violation};
+use crate::check::history::{Page, Question, Seconds, SeenLine, Shape, Uncovered};
+use crate::check::logs::{SOURCES, Term, timestamp};
+
+/// Proof that a file's versions from `version` on were not yet indexed when a query began.
+pub struct Unsaved<'a> {
+    pub file: &'a File,
+    pub version: usize,
+    pub page: &'a Page,
+}
+
+pub struct Answer<'a> {
+    world: &'a World,
+    question: &'a Question,
+    pages: &'a [Page],
+    /// When its snapshot was taken.
+    span: Range<Seconds>,
+    /// `None` if it has no summary, and so claims to cover nothing.
+    uncovered: Option<Vec<&'a Uncovered>>,
+    pub violations: Vec<Violation>,
+    pub unsaved: Vec<Unsaved<'a>>,
+}
+
+/// The matching records of one version of a file.
+#[derive(Default)]
+struct Expected {
+    all: BTreeSet<u32>,
+    /// Those that no uncovered range excuses.
+    owed: BTreeSet<u32>,
+}
+
+impl<'a> Answer<'a> {
+    pub fn judge(world: &'a World, question: &'a Question, pages: &'a [Page]) -> Answer<'a> {
+        // Later pages deliver what a limit left out, so only the last one's limit is an excuse.
+        let summaries: Vec<_> = pages.iter().filter_map(|page| page.summary.as_ref()).collect();
+        let uncovered = summaries.split_last().map(|(last, earlier)| {
+            let earlier = earlier.iter().flat_map(|summary| &summary.uncovered);
+            earlier.filter(|gap| gap.reason != "limit").chain(&last.uncovered).collect()
+        });
+        let span = pages[0].start..pages[0].end;
+        let mut answer =
+            Answer { world, question, pages, span, uncovered, violations: vec![], unsaved: vec![] };
+        pages.iter().for_each(|page| answer.check_ending(page));
+        match question.shape {
+            Shape::Lines => answer.check_lines(),
+            _ if answer.uncovered.is_none() => {}
+            Shape::CountByFile => answer.check_counts_by_file(),
+            Shape::Count | Shape::Sweep => answer.check_totals(),
+        }
+        answer
+    }
+
+    fn accuse(&mut self, promise: Promise, what: String) {
+        let (node, span, question) = (self.pages[0].node, &self.span, self.question);
+        let query = question.terms[0].text();
+        let evidence = format!("{what}; node {node} was asked `{query}` during {span:.3?}, as {question:?}");
+        self.violations.push(Violation { promise, at: span.start, evidence });
+    }
+
+    fn check_ending(&mut self, page: &Page) {
+        let is_final = page.start > self.world.settled;
+        // Every segment of its snapshot was live when it began, so none may go before the grace is over.
+        let within_grace = page.end - self.span.start < self.world.retired_grace;
+        if let Some(failure) = &page.failure {
+            let refused =
+                failure.http_status.is_some_and(|status| (400..500).contains(&status) && status != 429);
+            let is_first = page.start == self.span.start;
+            if refused && !is_first && within_grace {
+                self.accuse(Promise::NothingDeletedEarly, format!("a fresh cursor was refused: {failure:?}"));
+            } else if (refused && is_first) || (is_final && (is_first || within_grace)) {
+                self.accuse(Promise::Converges, format!("no answer: {failure:?}"));
+            }
+        }
+        let Some(summary) = &page.summary else { return };
+        let is_cut = summary.uncovered.iter().any(|gap| gap.reason == "limit");
+        if (summary.status == "complete") != summary.uncovered.is_empty()
+            || is_cut != summary.cursor.is_some()
+            || (is_cut && self.question.limit != Some(page.lines.len()))
+            || self.question.limit.is_some_and(|limit| page.lines.len() > limit)
+            || (self.question.shape == Shape::Lines && summary.lines != page.lines.len())
+        {
+            self.accuse(Promise::WellFormed, format!("{} lines came with {summary:?}", page.lines.len()));
+        }
+        for gap in summary.uncovered.iter().filter(|gap| gap.reason != "limit") {
+            if gap.reason.contains("index is damaged") || (gap.reason.contains("is gone") && within_grace) {
+                self.accuse(Promise::NothingDeletedEarly, format!("{gap:?} at {:.3}", page.end));
+            } else if is_final && !self.has_lasting_cause(gap) {
+                self.accuse(Promise::Converges, format!("still partial: {gap:?}"));
+            } else if gap.reason.starts_with("log file") && !self.names_a_touched_file(gap, page) {
+                self.accuse(Promise::WellFormed, format!("it blames a file that nobody touched: {gap:?}"));
+            }
+        }
+    }
+
+    fn has_lasting_cause(&self, gap: &Uncovered) -> bool {
+        let mut files = self.world.files.iter().filter(|file| file.source == gap.source);
+        files.any(|file| file.deleted.is_some() || file.last().content.damaged)
+    }
+
+    fn names_a_touched_file(&self, gap: &Uncovered, page: &Page) -> bool {
+        let name = gap.reason.trim_start_matches("log file ").split(':').next().unwrap_or_default();
+        self.world.file(name).is_some_and(|file| {
+            file.deleted.is_some_and(|deleted| deleted < page.end)
+                || file.versions.get(1).is_some_and(|second| second.uploads[0].start < page.end)
+        })
+    }
+
+    fn expected(&self, term: Term, file: &File, version: Option<usize>) -> Expected {
+        let mut expected = Expected::default();
+        let in_source = self.question.source.as_ref().is_none_or(|source| *source == file.source);
+        let lines = version.filter(|_| in_source).map_or(&[][..], |version| &file.versions[version].lines);
+        for ((line, _), record) in lines.iter().zip(1..) {
+            let in_range = self.question.range_ms.is_none_or(|(from, to)| (from..to).contains(&line.time_ms));
+            if in_range && line.terms().contains(&term) {
+                expected.all.insert(record);
+                let time = timestamp(line.time_ms);
+                let excuses =
+                    |gap: &&Uncovered| gap.source == file.source && (gap.from..gap.to).contains(&time);
+                if self.uncovered.as_ref().is_some_and(|gaps| !gaps.iter().any(excuses)) {
+                    expected.owed.insert(record);
+                }
+            }
+        }
+        expected
+    }
+
+    fn check_lines(&mut self) {
+        let lines = || self.pages.iter().flat_map(|page| &page.lines);
+        let rank = |source: &str| SOURCES.iter().position(|&added| added == source);
+        let order = |line: &'a SeenLine| (line.time_ms, rank(&line.source), &line.file, line.record);
+        let mut by_file: HashMap<&str, Vec<&SeenLine>> = HashMap::new();
+        lines().for_each(|line| by_file.entry(&line.file).or_default().push(line));
+        if !lines().map(order).is_sorted_by(|earlier, later| earlier >= later) {
+            self.accuse(Promise::WellFormed, "the lines are out of order".into());
+        }
+        for file in self.world.files_with(self.question.terms[0]) {
+            self.check_lines_of(file, &by_file.remove(file.name.as_str()).unwrap_or_default());
+        }
+        if let Some(lines) = by_file.values().next() {
+            self.accuse(Promise::OnlyRealLines, format!("this file has no match: {:?}", lines[0]));
+        }
+    }
+
+    fn check_lines_of(&mut self, file: &'a File, lines: &[&SeenLine]) {
+        let records: BTreeSet<_> = lines.iter().map(|line| line.record).collect();
+        if records.len() < lines.len() {
+            let (name, distinct) = (&file.name, records.len());
+            self.accuse(Promise::NeverTwice, format!("{} lines of {name}, {distinct} distinct", lines.len()));
+        }
+        let is_real = |version: Option<usize>, expected: &Expected| {
+            lines.iter().all(|seen| {
+                let line = version.and_then(|version| file.versions[version].line(seen.record));
+                line.is_some_and(|(line, digest)| (line.time_ms, *digest) == (seen.time_ms, seen.digest))
+                    && expected.all.contains(&seen.record)
+                    && seen.source == file.source
+            })
+        };
+        let term = self.question.terms[0];
+        let with_expected = |version| (version, self.expected(term, file, version));
+        let real: Vec<_> = (file.possible_versions(&self.span).map(with_expected))
+            .filter(|(version, expected)| is_real(*version, expected))
+            .collect();
+        if let Some((newest, _)) = real.iter().rfind(|(_, expected)| expected.owed.is_subset(&records)) {
+            let version = newest.map_or(0, |version| version + 1);
+            if file.versions.get(version).is_some_and(|next| next.uploads[0].end < self.span.start) {
+                self.unsaved.push(Unsaved { file, version, page: &self.pages[0] });
+            }
+        } else if let Some((version, expected)) = real.first() {
+            let missing: Vec<_> = expected.owed.difference(&records).take(10).collect();
+            let what = format!("records {missing:?} of version {version:?} are missing: {}", describe(file));
+            self.accuse(Promise::SavedIsVisible, what);
+        } else {
+            let mut every_version = (0..file.versions.len()).map(Some).map(with_expected);
+            let is_stale = every_version.any(|(version, expected)| is_real(version, &expected));
+            let promise = if is_stale { Promise::SavedIsVisible } else { Promise::OnlyRealLines };
+            self.accuse(
+                promise,
+                format!("no current version has {:?} and the rest: {}", lines[0], describe(file)),
+            );
+        }
+    }
+
+    /// The least and the most that the file can add to a count, for each version it may be in.
+    fn count_bounds(&self, term: Term, file: &File) -> Vec<(usize, usize)> {
+        let expected = file.possible_versions(&self.span).map(|version| self.expected(term, file, version));
+        expected.map(|expected| (expected.owed.len(), expected.all.len())).collect()
+    }
+
+    fn check_counts_by_file(&mut self) {
+        let rows = &self.pages[0].counts;
+        let mut counts: HashMap<_, _> = rows.iter().map(|row| (row.of.as_str(), row.count)).collect();
+        if counts.len() < rows.len() {
+            self.accuse(Promise::NeverTwice, "a file has two rows".into());
+        }
+        let term = self.question.terms[0];
+        for file in self.world.files_with(term) {
+            let count = counts.remove(file.name.as_str()).unwrap_or(0);
+            self.check_count(count, &self.count_bounds(term, file), || describe(file));
+        }
+        if !counts.is_empty() {
+            self.accuse(Promise::OnlyRealLines, format!("these files have no match: {counts:?}"));
+        }
+    }
+
+    fn check_totals(&mut self) {
+        for &term in &self.question.terms {
+            let (mut least, mut most) = (0, 0);
+            for bounds in
+                self.world.files_with(term).map(|file| self.count_bounds(term, file)).collect::<Vec<_>>()
+            {
+                least += bounds.iter().map(|bound| bound.0).min().unwrap_or(0);
+                most += bounds.iter().map(|bound| bound.1).max().unwrap_or(0);
+            }
+            let name = if self.question.shape == Shape::Sweep { term.text() } else { String::new() };
+            match self.pages[0].counts.iter().filter(|row| row.of == name).collect::<Vec<_>>()[..] {
+                [row] => self.check_count(row.count, &[(least, most)], || term.text()),
+                ref rows => {
+                    self.accuse(Promise::WellFormed, format!("{} has the rows {rows:?}", term.text()))
+                }
+            }
+        }
+    }
+
+    fn check_count(&mut self, count: usize, bounds: &[(usize, usize)], of: impl Fn() -> String) {
+        if !bounds.iter().any(|&(least, most)| (least..=most).contains(&count)) {
+            let too_many = bounds.iter().all(|&(_, most)| count > most);
+            let promise = if too_many { Promise::NeverTwice } else { Promise::SavedIsVisible };
+            self.accuse(promise, format!("the count {count} is outside {bounds:?} for {}", of()));
+        }
+    }
+}
+
+pub fn describe(file: &File) -> String {
+    let versions = file.versions.iter().map(|version| {
+        let (records, uploads, saved) = (version.lines.len(), &version.uploads, version.known_saved);
+        format!(" [{records} records, uploaded {uploads:.3?}, known saved at {saved:.3}]")
+    });
+    format!("{}/{}{}, deleted {:.3?}", file.source, file.name, versions.collect::<String>(), file.deleted)
+}

@@ -1,0 +1,147 @@
+//! Judges a history against each promise. It does no I/O, and knows nothing of how Spoor works.
+
+mod alerts;
+mod answers;
+mod figures;
+mod lag;
+#[cfg(test)]
+mod tests;
+mod world;
+
+use std::collections::{BTreeMap, HashMap};
+use std::fmt;
+
+use rayon::prelude::*;
+
+use super::history::{Entry, Event, FileRow, Seconds};
+use answers::{Answer, describe};
+use world::World;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Promise {
+    /// A query sees every matching line of every file saved before it began, or names what it lacks.
+    SavedIsVisible,
+    NeverTwice,
+    OnlyRealLines,
+    /// Order, limits and the summary agree with the lines.
+    WellFormed,
+    NothingDeletedEarly,
+    OneAlertPerMatch,
+    AlertsDelivered,
+    LagReported,
+    /// After the faults, every node is up, every file is accounted for and answers are complete.
+    Converges,
+    /// Of the run, not the product: it did enough to mean something.
+    Exercised,
+}
+
+struct Violation {
+    promise: Promise,
+    at: Seconds,
+    evidence: String,
+}
+
+#[derive(Default)]
+pub struct Verdict {
+    violations: Vec<Violation>,
+    figures: Vec<(String, String)>,
+}
+
+impl Verdict {
+    pub fn is_clean(&self) -> bool {
+        self.violations.is_empty()
+    }
+
+    fn accuse(&mut self, promise: Promise, at: Seconds, evidence: String) {
+        self.violations.push(Violation { promise, at, evidence });
+    }
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        const SHOWN: usize = 8;
+        for (name, figure) in &self.figures {
+            writeln!(f, "{name:<52} {figure}")?;
+        }
+        let mut by_promise = BTreeMap::<_, Vec<_>>::new();
+        self.violations
+            .iter()
+            .for_each(|violation| by_promise.entry(violation.promise).or_default().push(violation));
+        for (promise, violations) in by_promise {
+            writeln!(f, "\nBROKEN {promise:?}, {} times", violations.len())?;
+            for Violation { at, evidence, .. } in violations.iter().step_by(violations.len().div_ceil(SHOWN))
+            {
+                writeln!(f, "  at {at:.3}: {evidence}")?;
+            }
+        }
+        write!(f, "\n{} violations", self.violations.len())
+    }
+}
+
+pub fn judge(history: &[Entry]) -> Verdict {
+    let (world, mut verdict) = (World::new(history), Verdict::default());
+    let answers: Vec<_> = (history.par_iter())
+        .filter_map(|entry| match &entry.event {
+            Event::Asked { question, pages } => Some(Answer::judge(&world, question, pages)),
+            _ => None,
+        })
+        .collect();
+    let mut unsaved = Vec::new();
+    for answer in answers {
+        verdict.violations.extend(answer.violations);
+        unsaved.extend(answer.unsaved);
+    }
+    let compared = lag::judge(&unsaved, history, &mut verdict);
+    verdict.figures.push(("lag reports compared with a waiting file".into(), compared.to_string()));
+    alerts::judge(&world, history, &mut verdict);
+    history.iter().for_each(|entry| check_bookkeeping(&world, entry, &mut verdict));
+    figures::count(&world, history, &mut verdict);
+    figures::time(&world, history, &mut verdict);
+    verdict.violations.sort_by(|a, b| a.at.total_cmp(&b.at));
+    verdict
+}
+
+fn check_bookkeeping(world: &World, entry: &Entry, verdict: &mut Verdict) {
+    let is_final = entry.start > world.settled;
+    let mut accuse =
+        |promise, node: &usize, what| verdict.accuse(promise, entry.start, format!("node {node}: {what}"));
+    match &entry.event {
+        Event::Crashed { node, log } => {
+            accuse(Promise::Converges, node, format!("it ended by itself: {log}"))
+        }
+        Event::FinalCallFailed { node, error } => accuse(Promise::Converges, node, error.clone()),
+        Event::Status { node, status } if is_final && (!status.current || status.files_pending > 0) => {
+            accuse(Promise::Converges, node, format!("{status:?}"));
+        }
+        Event::Files { node, rows } => {
+            for row in rows.iter().filter(|row| !describes_a_version(world, row)) {
+                let file = world.file(&row.file).map(describe);
+                accuse(Promise::WellFormed, node, format!("{row:?} fits no version of {file:?}"));
+            }
+            if is_final {
+                let listed: HashMap<_, _> = rows.iter().map(|row| (&row.file, row)).collect();
+                if listed.len() < rows.len() {
+                    accuse(Promise::NeverTwice, node, "a file is listed twice".into());
+                }
+                for file in world.files.iter().filter(|file| file.deleted.is_none()) {
+                    let row = listed.get(&file.name);
+                    if !row.is_some_and(|row| describes(row, file.last())) {
+                        accuse(Promise::Converges, node, format!("{row:?} is listed for {}", describe(file)));
+                    }
+                }
+            }
+        }
+        _ => {}
+    }
+}
+
+fn describes_a_version(world: &World, row: &FileRow) -> bool {
+    world.file(&row.file).is_some_and(|file| {
+        row.state == "pending" || file.versions.iter().any(|version| describes(row, version))
+    })
+}
+
+fn describes(row: &FileRow, version: &world::Version) -> bool {
+    let state = if version.content.damaged { "failed" } else { "indexed" };
+    row.state == state && row.records as usize == version.lines.len()
+}

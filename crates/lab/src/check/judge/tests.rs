@@ -1,0 +1,157 @@
+//! The judge, on histories written by hand: it must pass the legal ones and name what is wrong in the rest.
+
+use super::{Promise, judge};
+use crate::check::history::{
+    Alert, Count, Entry, Event, FileRow, Page, Question, Seconds, SeenLine, Shape, Summary, Uncovered,
+};
+use crate::check::logs::{Content, Format, Term, digest, tag_name, timestamp};
+
+const SHORT: Content =
+    Content { batch: 7, format: Format::Json, start_ms: 0, records: 300, burst: None, damaged: false };
+const GROWN: Content = Content { records: 320, ..SHORT };
+
+fn at(start: Seconds, event: Event) -> Entry {
+    Entry { start, end: start + 0.5, event }
+}
+
+fn upload(content: Content) -> Event {
+    Event::Uploaded { source: "s".into(), file: "f".into(), content }
+}
+
+fn listed(content: Content) -> Event {
+    let row = FileRow { file: "f".into(), state: "indexed".into(), records: content.records };
+    Event::Files { node: 0, rows: vec![row] }
+}
+
+fn lines_of(content: Content) -> Vec<SeenLine> {
+    let seen = content.lines().zip(1..).map(|(line, record)| {
+        let digest = digest(&line.text(content.format));
+        SeenLine { source: "s".into(), file: "f".into(), record, time_ms: line.time_ms, digest }
+    });
+    let mut lines: Vec<_> = seen.collect();
+    lines.sort_by_key(|line| std::cmp::Reverse((line.time_ms, line.record)));
+    lines
+}
+
+fn answer(start: Seconds, lines: Vec<SeenLine>, change: impl FnOnce(&mut Summary)) -> Entry {
+    let mut summary =
+        Summary { status: "complete".into(), lines: lines.len(), lag_seconds: 60.0, ..Summary::default() };
+    change(&mut summary);
+    let page = Page { start, end: start + 0.5, lines, summary: Some(summary), ..Page::default() };
+    at(start, Event::Asked { question: Question::new(Shape::Lines, Term::Everything), pages: vec![page] })
+}
+
+fn partial(from_ms: i64, to_ms: i64, reason: &str) -> impl FnOnce(&mut Summary) {
+    let (from, to) = (timestamp(from_ms), timestamp(to_ms));
+    move |summary| {
+        summary.status = "partial".into();
+        summary.uncovered = vec![Uncovered { source: "s".into(), from, to, reason: reason.into() }];
+    }
+}
+
+/// The file lands at 1 and is seen saved at 10. It grows at 20, which is seen saved at 30.
+fn broken(more: impl IntoIterator<Item = Entry>) -> Vec<Promise> {
+    let mut history = vec![
+        at(0.0, Event::Began { retired_grace: 5.0 }),
+        at(0.0, Event::RuleSaved { tag: 0 }),
+        at(1.0, upload(SHORT)),
+        at(10.0, listed(SHORT)),
+        at(20.0, upload(GROWN)),
+        at(30.0, listed(GROWN)),
+        at(40.0, Event::Settled),
+    ];
+    history.extend(more);
+    history.sort_by(|a, b| a.end.total_cmp(&b.end));
+    let mut promises: Vec<_> = judge(&history).violations.iter().map(|violation| violation.promise).collect();
+    promises.retain(|&promise| promise != Promise::Exercised);
+    promises.dedup();
+    promises
+}
+
+#[test]
+fn either_state_is_right_until_the_newer_is_known_to_be_saved() {
+    for (start, lines) in
+        [(5.0, vec![]), (5.0, lines_of(SHORT)), (25.0, lines_of(SHORT)), (25.0, lines_of(GROWN))]
+    {
+        assert_eq!(broken([answer(start, lines, |_| {})]), []);
+    }
+    assert_eq!(broken([answer(15.0, vec![], |_| {})]), [Promise::SavedIsVisible]);
+    assert_eq!(broken([answer(35.0, lines_of(SHORT), |_| {})]), [Promise::SavedIsVisible]);
+}
+
+#[test]
+fn one_answer_binds_the_next() {
+    let answers = [answer(4.0, lines_of(SHORT), |_| {}), answer(5.0, vec![], |_| {})];
+    assert_eq!(broken(answers), [Promise::SavedIsVisible]);
+}
+
+#[test]
+fn a_line_must_come_once_and_be_real() {
+    let with = |change: fn(&mut Vec<SeenLine>)| {
+        let mut lines = lines_of(SHORT);
+        change(&mut lines);
+        broken([answer(15.0, lines, |_| {})])
+    };
+    assert_eq!(with(|lines| lines.insert(3, lines[3].clone())), [Promise::NeverTwice]);
+    assert_eq!(with(|lines| drop(lines.remove(3))), [Promise::SavedIsVisible]);
+    assert_eq!(with(|lines| lines[3].digest ^= 1), [Promise::OnlyRealLines]);
+    assert_eq!(with(|lines| lines.reverse()), [Promise::WellFormed]);
+}
+
+#[test]
+fn a_partial_answer_excuses_only_what_it_names() {
+    let (mut lines, down) = (lines_of(SHORT), "the store is unavailable");
+    let lost = lines.remove(3).time_ms;
+    assert_eq!(broken([answer(15.0, lines.clone(), partial(lost, lost + 1, down))]), []);
+    assert_eq!(broken([answer(15.0, lines.clone(), partial(0, lost, down))]), [Promise::SavedIsVisible]);
+    let gone = partial(lost, lost + 1, "part of the index is gone");
+    assert_eq!(broken([answer(15.0, lines, gone)]), [Promise::NothingDeletedEarly]);
+    assert_eq!(broken([answer(45.0, lines_of(GROWN), partial(0, 1, down))]), [Promise::Converges]);
+}
+
+#[test]
+fn a_count_must_be_exact() {
+    for (count, expected) in
+        [(299, vec![Promise::SavedIsVisible]), (300, vec![]), (301, vec![Promise::NeverTwice])]
+    {
+        let mut entry = answer(15.0, vec![], |_| {});
+        let Event::Asked { question, pages } = &mut entry.event else { unreachable!() };
+        (question.shape, pages[0].counts) = (Shape::Count, vec![Count { of: String::new(), count }]);
+        assert_eq!(broken([entry]), expected);
+    }
+}
+
+#[test]
+fn lag_must_cover_a_file_that_is_still_missing() {
+    assert_eq!(broken([answer(9.0, vec![], |summary| summary.lag_seconds = 7.0)]), []);
+    assert_eq!(broken([answer(9.0, vec![], |summary| summary.lag_seconds = 1.0)]), [Promise::LagReported]);
+}
+
+#[test]
+fn each_match_has_one_alert_and_it_is_delivered() {
+    let matches = GROWN.lines().zip(1..).filter(|(line, _)| line.tag == Some(0));
+    let alert = |(line, record): (crate::check::logs::Line, u32)| Alert {
+        id: format!("id{record}"),
+        rule: tag_name(0),
+        file: "f".into(),
+        record,
+        raw: line.text(GROWN.format),
+        historical: false,
+        cursor: None,
+    };
+    let all: Vec<_> = matches.map(alert).collect();
+    let with = |recorded: &[Alert], delivered: &[Alert]| {
+        let ids = delivered.iter().map(|alert| alert.id.clone()).collect();
+        broken([
+            at(35.0, Event::Delivered { ids, alerts: delivered.to_vec() }),
+            at(45.0, Event::Alerts { node: 0, alerts: recorded.to_vec() }),
+        ])
+    };
+    let repeated = [&all[..], &all[..1]].concat();
+    let renamed = [&all[..], &[Alert { id: "other".into(), ..all[0].clone() }]].concat();
+    assert_eq!(with(&all, &repeated), []);
+    assert_eq!(with(&all, &all[1..]), [Promise::AlertsDelivered]);
+    assert_eq!(with(&all[1..], &all[1..]), [Promise::OneAlertPerMatch]);
+    assert_eq!(with(&repeated, &all), [Promise::OneAlertPerMatch]);
+    assert_eq!(with(&renamed, &renamed), [Promise::OneAlertPerMatch]);
+}

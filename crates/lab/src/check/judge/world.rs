@@ -1,0 +1,154 @@
+//! What was really in the store, and when each version was known to be saved.
+
+use std::collections::HashMap;
+use std::ops::Range;
+
+use crate::check::history::{Alert, Entry, Event, Seconds};
+use crate::check::logs::{Content, Line, Term, digest};
+
+pub struct Version {
+    pub content: Content,
+    /// With the digests of their text. Record 1 is first.
+    pub lines: Vec<(Line, u32)>,
+    /// The same bytes may be uploaded many times.
+    pub uploads: Vec<Range<Seconds>>,
+    /// When a client first heard, by any call, that this version was indexed. Infinite if never.
+    pub known_saved: Seconds,
+}
+
+impl Version {
+    pub fn line(&self, record: u32) -> Option<&(Line, u32)> {
+        self.lines.get((record as usize).checked_sub(1)?)
+    }
+
+    pub fn holds(&self, record: u32, digest: u32) -> bool {
+        self.line(record).is_some_and(|line| line.1 == digest)
+    }
+}
+
+pub struct File {
+    pub source: String,
+    pub name: String,
+    pub versions: Vec<Version>,
+    pub deleted: Option<Seconds>,
+}
+
+impl File {
+    pub fn last(&self) -> &Version {
+        &self.versions[self.versions.len() - 1]
+    }
+
+    pub fn first_holding(&self, record: u32, digest: u32) -> Option<usize> {
+        self.versions.iter().position(|version| version.holds(record, digest))
+    }
+
+    /// The versions that a snapshot taken during `span` may hold, oldest first. `None` is "not yet indexed".
+    pub fn possible_versions(&self, span: &Range<Seconds>) -> impl Iterator<Item = Option<usize>> + use<> {
+        let saved = self.versions.iter().rposition(|version| version.known_saved < span.start);
+        let sent = self.versions.partition_point(|version| version.uploads[0].start < span.end);
+        saved.is_none().then_some(None).into_iter().chain((saved.unwrap_or(0)..sent).map(Some))
+    }
+}
+
+#[derive(Default)]
+pub struct World {
+    /// A name is used in one source only.
+    pub files: Vec<File>,
+    by_name: HashMap<String, usize>,
+    by_term: HashMap<Term, Vec<usize>>,
+    pub retired_grace: Seconds,
+    /// Calls that start later are final.
+    pub settled: Seconds,
+}
+
+impl World {
+    pub fn new(history: &[Entry]) -> World {
+        let mut world = World { settled: f64::INFINITY, ..World::default() };
+        for entry in history {
+            match &entry.event {
+                Event::Began { retired_grace } => world.retired_grace = *retired_grace,
+                Event::Uploaded { source, file, content } => world.add_upload(source, file, content, entry),
+                Event::Deleted { file } => world.files[world.by_name[file]].deleted = Some(entry.start),
+                Event::Settled => world.settled = entry.end,
+                _ => {}
+            }
+        }
+        history.iter().for_each(|entry| world.learn_what_is_saved(entry));
+        for (number, file) in world.files.iter().enumerate() {
+            for term in
+                file.versions.iter().flat_map(|version| &version.lines).flat_map(|line| line.0.terms())
+            {
+                let files = world.by_term.entry(term).or_default();
+                if files.last() != Some(&number) {
+                    files.push(number);
+                }
+            }
+        }
+        world
+    }
+
+    pub fn file(&self, name: &str) -> Option<&File> {
+        self.by_name.get(name).map(|&number| &self.files[number])
+    }
+
+    pub fn files_with(&self, term: Term) -> impl Iterator<Item = &File> {
+        self.by_term.get(&term).into_iter().flatten().map(|&number| &self.files[number])
+    }
+
+    fn add_upload(&mut self, source: &str, name: &str, content: &Content, entry: &Entry) {
+        let number = *self.by_name.entry(name.into()).or_insert_with(|| {
+            self.files.push(File {
+                source: source.into(),
+                name: name.into(),
+                versions: vec![],
+                deleted: None,
+            });
+            self.files.len() - 1
+        });
+        let (versions, upload) = (&mut self.files[number].versions, entry.start..entry.end);
+        match versions.last_mut().filter(|last| last.content == *content) {
+            Some(same) => same.uploads.push(upload),
+            None => versions.push(Version {
+                content: *content,
+                lines: content.lines().map(|line| (line, digest(&line.text(content.format)))).collect(),
+                uploads: vec![upload],
+                known_saved: f64::INFINITY,
+            }),
+        }
+    }
+
+    /// A file, its lines and its alerts appear in one commit, so any of them proves the rest.
+    fn learn_what_is_saved(&mut self, entry: &Entry) {
+        match &entry.event {
+            Event::Files { rows, .. } => {
+                for row in rows.iter().filter(|row| row.state == "indexed") {
+                    self.note_saved(&row.file, entry.end, |version| {
+                        version.lines.len() == row.records as usize
+                    });
+                }
+            }
+            Event::Asked { pages, .. } => {
+                for page in pages {
+                    for line in &page.lines {
+                        self.note_saved(&line.file, page.end, |version| {
+                            version.holds(line.record, line.digest)
+                        });
+                    }
+                }
+            }
+            Event::Alerts { alerts, .. } | Event::Delivered { alerts, .. } => {
+                for Alert { file, record, raw, .. } in alerts {
+                    self.note_saved(file, entry.end, |version| version.holds(*record, digest(raw)));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn note_saved(&mut self, name: &str, heard: Seconds, fits: impl Fn(&Version) -> bool) {
+        let versions = self.by_name.get(name).map(|&number| &mut self.files[number].versions);
+        if let Some(version) = versions.into_iter().flatten().find(|version| fits(version)) {
+            version.known_saved = version.known_saved.min(heard);
+        }
+    }
+}

@@ -1,0 +1,167 @@
+//! A store and nodes on this machine, with a proxy on every link.
+
+mod faults;
+mod proxy;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::try_join_all;
+use nix::unistd::Pid;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use super::Args;
+use super::history::{Event, Recorder};
+use crate::harness::{Client, Node, Setup, wait_for};
+use crate::store::{self, Faults, Latency};
+use proxy::Proxy;
+
+pub struct Cluster {
+    machines: Vec<Machine>,
+    store: store::Server,
+    recorder: Arc<Recorder>,
+    /// The longest fault, which outlasts the grace for retired segments and uncommitted uploads.
+    longest_fault: f64,
+    _objects: tempfile::TempDir,
+}
+
+/// What the proxies must know of a machine.
+#[derive(Default)]
+struct Host {
+    node: Mutex<Option<Node>>,
+    cut_from_peers: watch::Sender<bool>,
+    cut_from_store: watch::Sender<bool>,
+}
+
+impl Host {
+    /// The node first, then its workers.
+    fn processes(&self) -> Vec<Pid> {
+        self.node.lock().as_ref().map_or(Vec::new(), |node| node.process.family())
+    }
+}
+
+struct Machine {
+    host: Arc<Host>,
+    setup: Setup,
+    for_peers: Proxy,
+    /// Never cut, so that a node that is cut off still has to answer. It also outlives restarts.
+    for_clients: Proxy,
+    _to_store: Proxy,
+}
+
+impl Machine {
+    async fn new(own: usize, hosts: &[Arc<Host>], store: &str, args: &Args) -> anyhow::Result<Machine> {
+        let (host, hosts) = (hosts[own].clone(), hosts.to_vec());
+        let for_peers = Proxy::start(move |from, to| {
+            let hosts = hosts.clone();
+            let cuts = tokio::task::spawn_blocking(move || {
+                let families: Vec<_> = hosts.iter().map(|host| host.processes()).collect();
+                let ends = proxy::caller(from, to, &families).into_iter().chain([own]);
+                ends.map(|end| hosts[end].cut_from_peers.subscribe()).collect()
+            });
+            cuts.map(Result::unwrap_or_default).boxed()
+        })
+        .await?;
+        let for_clients = Proxy::start(|_, _| std::future::ready(Vec::new()).boxed()).await?;
+        let cut = host.cut_from_store.subscribe();
+        let to_store = Proxy::start(move |_, _| std::future::ready(vec![cut.clone()]).boxed()).await?;
+        to_store.lead_to(store)?;
+        let setup = Setup {
+            spoor: args.spoor.clone().unwrap_or(std::env::current_exe()?.with_file_name("spoor")),
+            index: "s3://index/spoor".into(),
+            s3_endpoint: Some(format!("http://{}", to_store.address)),
+            node_args: vec![
+                format!("--advertise={}", for_peers.address),
+                format!("--retired-grace={}s", args.retired_grace),
+                format!("--orphan-age={}s", args.retired_grace),
+                "--cores=2".into(),
+                "--block-bytes=4096".into(),
+            ],
+            logs: args.out.join(format!("node-{own}")),
+        };
+        std::fs::create_dir_all(&setup.logs)?;
+        Ok(Machine { host, setup, for_peers, for_clients, _to_store: to_store })
+    }
+
+    /// As a service manager would, it tries again if the node gives up on a misbehaving store.
+    async fn boot(&self) -> anyhow::Result<()> {
+        let mut started = Node::start(&self.setup).await;
+        for _ in 0..10 {
+            if started.is_err() {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+                started = Node::start(&self.setup).await;
+            }
+        }
+        let node = started?;
+        self.for_peers.lead_to(node.client.url())?;
+        self.for_clients.lead_to(node.client.url())?;
+        *self.host.node.lock() = Some(node);
+        Ok(())
+    }
+
+    fn kill(&self) {
+        self.for_peers.lead_nowhere();
+        self.for_clients.lead_nowhere();
+        self.host.node.lock().take();
+    }
+
+    fn client(&self) -> Client {
+        Client::new(format!("http://{}", self.for_clients.address))
+    }
+}
+
+fn healthy_store() -> Faults {
+    Faults { latency: Latency::S3, ..Faults::default() }
+}
+
+impl Cluster {
+    pub async fn start(args: &Args, recorder: &Arc<Recorder>) -> anyhow::Result<Cluster> {
+        let objects = tempfile::tempdir_in(&args.out)?;
+        let settings = store::Args { faults: healthy_store(), ..store::Args::local(objects.path().into()) };
+        let store = store::Server::start(settings).await?;
+        let (hosts, endpoint) =
+            ((0..args.nodes).map(|_| Arc::default()).collect::<Vec<_>>(), store.endpoint());
+        let machines =
+            try_join_all((0..args.nodes).map(|own| Machine::new(own, &hosts, &endpoint, args))).await?;
+        let longest_fault = 2.5 * f64::from(args.retired_grace);
+        let cluster =
+            Cluster { machines, store, recorder: recorder.clone(), longest_fault, _objects: objects };
+        try_join_all(cluster.machines.iter().map(Machine::boot)).await?;
+        wait_for("a leader", Duration::from_secs(60), || cluster.leader().map(Ok)).await?;
+        Ok(cluster)
+    }
+
+    pub fn servers(&self) -> Vec<String> {
+        self.machines.iter().map(|machine| machine.client().url().into()).collect()
+    }
+
+    pub fn store(&self) -> String {
+        self.store.endpoint()
+    }
+
+    /// In the first node's opinion.
+    async fn leader(&self) -> Option<usize> {
+        let client = self.machines[0].client();
+        let status = tokio::time::timeout(Duration::from_secs(2), client.status()).await.ok()?.ok()?;
+        let leader = status["nodes"].as_array()?.iter().find(|member| member["leader"] == true)?;
+        let address = leader["address"].as_str()?.parse().ok()?;
+        self.machines.iter().position(|machine| machine.for_peers.address == address)
+    }
+
+    pub fn record_crashes(&self) {
+        for (node, machine) in self.machines.iter().enumerate() {
+            if let Some(ended) = machine.host.node.lock().take_if(|node| !node.process.is_running()) {
+                self.recorder
+                    .record(self.recorder.now(), Event::Crashed { node, log: ended.process.log_tail() });
+            }
+        }
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.machines.iter().for_each(Machine::kill);
+    }
+}

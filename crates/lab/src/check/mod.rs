@@ -1,0 +1,114 @@
+//! `spoor-lab check`: holds a cluster to its promises, from outside.
+//!
+//! `record` uses the cluster as clients would and writes a `history`; `judge` reads nothing but that
+//! history. `local` supplies a cluster and its faults when the caller brings none.
+
+mod history;
+mod judge;
+mod local;
+mod logs;
+mod record;
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::ensure;
+use tokio_util::sync::CancellationToken;
+
+use history::{Event, Recorder};
+pub use judge::Verdict;
+
+#[derive(Clone, clap::Parser)]
+pub struct Args {
+    /// Where the history and the nodes' logs go
+    #[arg(long, value_name = "DIR")]
+    pub out: PathBuf,
+    /// Only judge the history that is already in --out
+    #[arg(long)]
+    pub judge_only: bool,
+    /// Seeds the load and the faults; their timing is the machine's
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// How long load and faults last
+    #[arg(long, default_value_t = 120.0)]
+    pub seconds: f64,
+    /// How long the cluster then has to catch up
+    #[arg(long, default_value_t = 180.0, value_name = "SECONDS")]
+    pub patience: f64,
+    #[arg(long, default_value_t = 8.0, value_name = "N")]
+    pub files_per_second: f64,
+    /// Besides those that follow new files
+    #[arg(long, default_value_t = 10.0, value_name = "N")]
+    pub queries_per_second: f64,
+    /// The nodes' --retired-grace; nodes started here also get it as --orphan-age
+    #[arg(long, default_value_t = 5, value_name = "SECONDS")]
+    pub retired_grace: u32,
+
+    /// The program to start [default: spoor, beside this one]
+    #[arg(long, help_heading = "A cluster started here")]
+    pub spoor: Option<PathBuf>,
+    #[arg(long, default_value_t = 4, help_heading = "A cluster started here")]
+    pub nodes: usize,
+    /// Inject no faults into nodes, network or store
+    #[arg(long, help_heading = "A cluster started here")]
+    pub calm: bool,
+
+    /// Its nodes. They must use the empty index s3://index/spoor, and faults are yours to inject
+    #[arg(long, value_name = "URL,...", value_delimiter = ',', requires = "store", help_heading = EXISTING)]
+    pub servers: Vec<String>,
+    /// Its S3 endpoint, with the buckets `index` and `logs`
+    #[arg(long, value_name = "URL", requires = "servers", help_heading = EXISTING)]
+    pub store: Option<String>,
+    /// An administrator's token
+    #[arg(long, requires = "servers", help_heading = EXISTING)]
+    pub token: Option<String>,
+    /// Where to receive webhooks
+    #[arg(long, default_value = "127.0.0.1:0", value_name = "ADDR", help_heading = EXISTING)]
+    pub webhook_listen: SocketAddr,
+    /// How the nodes reach that [default: the listening address]
+    #[arg(long, value_name = "URL", help_heading = EXISTING)]
+    pub webhook_url: Option<String>,
+}
+
+const EXISTING: &str = "An existing cluster";
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let verdict = check(&args).await?;
+    println!("{verdict}");
+    ensure!(verdict.is_clean(), "the check failed; the history is in {}", args.out.display());
+    Ok(())
+}
+
+/// An error means that the check could not be run, and says nothing of the promises.
+pub async fn check(args: &Args) -> anyhow::Result<Verdict> {
+    let path = args.out.join("history.jsonl.zst");
+    if !args.judge_only {
+        std::fs::create_dir_all(&args.out)?;
+        let recorder = Arc::new(Recorder::create(&path)?);
+        recorder.record(0.0, Event::Began { retired_grace: args.retired_grace.into() });
+        record_history(args, &recorder).await?;
+        recorder.finish()?;
+    }
+    Ok(judge::judge(&history::read(&path)?))
+}
+
+async fn record_history(args: &Args, recorder: &Arc<Recorder>) -> anyhow::Result<()> {
+    if let Some(store) = &args.store {
+        let session = record::Session::prepare(args, args.servers.clone(), store, recorder).await?;
+        session.load().await?;
+        return session.settle().await;
+    }
+    let cluster = local::Cluster::start(args, recorder).await?;
+    let session = record::Session::prepare(args, cluster.servers(), &cluster.store(), recorder).await?;
+    let faults = async { if args.calm { Ok(()) } else { cluster.torment(args, &session.load_ended).await } };
+    tokio::try_join!(session.load(), faults)?;
+    session.settle().await?;
+    cluster.record_crashes();
+    Ok(())
+}
+
+/// False if it was cut short by `ended`.
+async fn pause(seconds: f64, ended: &CancellationToken) -> bool {
+    ended.run_until_cancelled(tokio::time::sleep(std::time::Duration::from_secs_f64(seconds))).await.is_some()
+}

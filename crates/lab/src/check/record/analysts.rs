@@ -1,0 +1,94 @@
+//! The clients that search.
+
+use futures::future::join_all;
+use rand::RngExt;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+
+use super::Session;
+use super::producers::event_time_ms;
+use crate::check::history::{Event, Question, Shape};
+use crate::check::logs::{Content, SOURCES, Term, USERS, skewed_address};
+use crate::check::pause;
+
+const MOST_PAGES: usize = 8;
+
+impl Session {
+    pub(super) fn draw_question(&self, random: &mut SmallRng) -> Question {
+        let batch = self.producers.lock().batches.choose(random).copied().unwrap_or_default();
+        let now_ms = event_time_ms(self.recorder.now());
+        // On the lines' own grid, so that bounds often fall exactly on a line.
+        let mut recent = |span: i64| {
+            let from = now_ms - random.random_range(0..3_600) * 500;
+            Some((from, from + span))
+        };
+        let (minutes, hour) = (recent(300_000), recent(3_600_000));
+        let mut address = |from_bit| Term::Address(skewed_address(random, from_bit));
+        let (any, busy, rare) = (address(0), address(2), address(6));
+        let mut question = match random.random_range(0..100) {
+            0..35 => Question::new(Shape::Lines, rare),
+            35..43 => Question::new(Shape::Lines, Term::Batch(batch)),
+            43..48 => Question::new(Shape::Lines, Term::User(random.random_range(0..USERS))),
+            48..51 => Question { range_ms: hour, ..Question::new(Shape::Lines, Term::InsideBatch(batch)) },
+            51..56 => Question { range_ms: minutes, ..Question::new(Shape::Lines, any) },
+            56..62 => {
+                Question { limit: Some(random.random_range(1..30)), ..Question::new(Shape::Lines, busy) }
+            }
+            62..68 => Question {
+                limit: Some(random.random_range(20..200)),
+                range_ms: minutes,
+                ..Question::new(Shape::Lines, Term::Everything)
+            },
+            68..78 => Question::new(Shape::Count, any),
+            78..82 => Question { range_ms: hour, ..Question::new(Shape::Count, any) },
+            82..88 => Question { range_ms: hour, ..Question::new(Shape::CountByFile, busy) },
+            88..94 => Question { range_ms: hour, ..Question::new(Shape::CountByFile, Term::Everything) },
+            _ => {
+                let first = skewed_address(random, 0).min(60_000);
+                let terms = (first..first + 20).map(Term::Address).chain([Term::Batch(batch)]).collect();
+                Question { terms, ..Question::new(Shape::Sweep, any) }
+            }
+        };
+        if random.random_ratio(1, 3) {
+            question.source = SOURCES.choose(random).map(|source| source.to_string());
+        }
+        // These logs are small, and would otherwise seldom be spread over several workers.
+        if question.shape != Shape::Sweep && random.random_ratio(1, 3) {
+            question.workers = Some(random.random_range(2..12));
+        }
+        question
+    }
+
+    /// Follows cursors, from node to node and at leisure. Gives the number of lines.
+    pub(super) async fn ask(&self, mut node: usize, question: Question, mut random: SmallRng) -> usize {
+        let start = self.recorder.now();
+        let mut pages = vec![self.api.page(node, &question, None, &self.recorder).await];
+        while let Some(cursor) = pages.last().and_then(|page| page.summary.as_ref()?.cursor.clone())
+            && pages.len() < MOST_PAGES
+        {
+            pause(random.random_range(0.0..f64::from(self.args.retired_grace) / 3.0), &self.load_ended).await;
+            node = self.any_node(&mut random);
+            pages.push(self.api.page(node, &question, Some(&cursor), &self.recorder).await);
+        }
+        let lines = pages.iter().map(|page| page.lines.len()).sum();
+        self.recorder.record(start, Event::Asked { question, pages });
+        lines
+    }
+
+    /// Hunts for a new file until one node has it, then asks every node at once: a stale snapshot shows
+    /// only in that moment. The hunts that come too early bound the true lag from below.
+    pub(super) async fn chase(&self, content: Content, mut random: SmallRng) {
+        let hunt = |node, random: &mut SmallRng| {
+            self.ask(node, Question::new(Shape::Lines, Term::Batch(content.batch)), super::fork(random))
+        };
+        for attempt in 0..20 {
+            if !pause(0.2 * 1.25f64.powi(attempt), &self.load_ended).await {
+                return;
+            }
+            if hunt(self.any_node(&mut random), &mut random).await >= content.records as usize {
+                join_all((0..self.api.nodes()).map(|node| hunt(node, &mut random))).await;
+                return;
+            }
+        }
+    }
+}

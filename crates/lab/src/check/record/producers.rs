@@ -1,0 +1,116 @@
+//! Decides which files land, grow, return and vanish.
+//!
+//! A damaged, changed or deleted file rightly makes answers partial, which would excuse any loss near it.
+//! So each kind of trouble has a source of its own, and the steady sources have no excuse.
+
+use std::collections::BTreeMap;
+
+use rand::RngExt;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+
+use crate::check::history::Seconds;
+use crate::check::logs::{
+    BURST_THRESHOLD, Burst, Content, DAMAGED, Format, GROWING, REWRITTEN, SOURCES, VANISHING, timestamp,
+};
+
+const HOUR_MS: i64 = 3_600_000;
+
+/// From 1 March 2026, an hour a minute, so that date prefixes roll over during a run.
+pub fn event_time_ms(now: Seconds) -> i64 {
+    1_772_323_200_000 + (now * 60.0) as i64 * 1_000
+}
+
+#[derive(Clone)]
+pub struct LogFile {
+    pub source: &'static str,
+    pub name: String,
+    pub content: Content,
+}
+
+pub enum Action {
+    Upload(LogFile),
+    Delete(LogFile),
+}
+
+#[derive(Default)]
+pub struct Producers {
+    /// Those in the store that nobody is writing, by name. A key has one writer at a time.
+    pub resting: BTreeMap<String, LogFile>,
+    /// Of every file made, oldest first.
+    pub batches: Vec<u64>,
+    /// Groups that reach the counting rule's threshold.
+    pub full_groups: usize,
+    burst: Option<Burst>,
+    burst_lines: usize,
+}
+
+impl Producers {
+    /// Give an uploaded file back to `resting` when it has landed.
+    pub fn next(&mut self, now: Seconds, random: &mut SmallRng) -> Action {
+        let change = match random.random_range(0..100) {
+            0..10 => self.take(random, |_| true).map(Action::Upload),
+            10..24 => self.take(random, |file| file.source == GROWING).map(|mut file| {
+                file.content.records += random.random_range(1..40);
+                Action::Upload(file)
+            }),
+            24..28 => self.take(random, |file| file.source == REWRITTEN).map(|mut file| {
+                // The count of records tells the judge which version `/files` speaks of.
+                file.content.records += 1;
+                file.content.batch = self.new_batch(random);
+                Action::Upload(file)
+            }),
+            28..30 => self.take(random, |file| file.content.damaged).map(|mut file| {
+                file.content.damaged = false;
+                Action::Upload(file)
+            }),
+            30..33 => self.take(random, |file| file.source == VANISHING).map(Action::Delete),
+            _ => None,
+        };
+        change.unwrap_or_else(|| Action::Upload(self.new_file(now, random)))
+    }
+
+    /// Half the time one of the newest, which may still be on its way into the index.
+    fn take(&mut self, random: &mut SmallRng, suits: impl Fn(&LogFile) -> bool) -> Option<LogFile> {
+        let among = if random.random() { 3 } else { usize::MAX };
+        let suitable: Vec<_> = self.resting.values().rev().filter(|file| suits(file)).take(among).collect();
+        let name = suitable.choose(random)?.name.clone();
+        self.resting.remove(&name)
+    }
+
+    fn new_batch(&mut self, random: &mut SmallRng) -> u64 {
+        *self.batches.push_mut(random.random())
+    }
+
+    fn new_file(&mut self, now: Seconds, random: &mut SmallRng) -> LogFile {
+        let source = SOURCES[[0, 0, 0, 0, 0, 1, 1, 2, 3, 4, 5][random.random_range(0..11)]];
+        let damaged = source == DAMAGED && random.random();
+        let lateness = if random.random_ratio(1, 10) { random.random_range(2..2_000) * HOUR_MS } else { 0 };
+        let start_ms = event_time_ms(now) - lateness;
+        let formats = [(Format::Json, "json"), (Format::Csv, "csv"), (Format::Text, "log")];
+        let (format, extension) = formats[random.random_range(0..3)];
+        let compression = [".gz", ".zst", ""][random.random_range(0..if damaged { 2 } else { 3 })];
+        let most_records = if random.random_ratio(1, 30) { 1_500 } else { 80 };
+        let records = random.random_range(5..most_records);
+        let keeps_its_lines = SOURCES[..3].contains(&source);
+        let burst = keeps_its_lines.then(|| self.next_burst_line(now));
+        let batch = self.new_batch(random);
+        let folder = timestamp(start_ms).strftime("%Y/%m/%d/%H");
+        let name = format!("{folder}/{:06}.{extension}{compression}", self.batches.len());
+        LogFile { source, name, content: Content { batch, format, start_ms, records, burst, damaged } }
+    }
+
+    /// Groups alternately stop one short of the threshold and just reach it, so that a line counted twice
+    /// raises a false alert and a lost line leaves one out.
+    fn next_burst_line(&mut self, now: Seconds) -> Burst {
+        let is_over = |burst: &Burst| self.burst_lines == BURST_THRESHOLD - burst.group as usize % 2;
+        let burst = self.burst.filter(|burst| !is_over(burst)).unwrap_or_else(|| {
+            self.burst_lines = 0;
+            Burst { group: self.burst.map_or(0, |burst| burst.group + 1), time_ms: event_time_ms(now) }
+        });
+        self.burst = Some(burst);
+        self.burst_lines += 1;
+        self.full_groups += usize::from(self.burst_lines == BURST_THRESHOLD);
+        Burst { time_ms: burst.time_ms - 7_000 * self.burst_lines as i64, ..burst }
+    }
+}
