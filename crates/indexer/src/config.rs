@@ -3,6 +3,7 @@
 use std::ffi::OsString;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use object_store::aws::AmazonS3Builder;
 use spoor_net::NodeAddress;
@@ -28,6 +29,8 @@ pub struct Config {
     pub queued_files_max: u64,
     /// A program and its arguments that run [`crate::trial_main`]. Without one, only panics are isolated.
     pub trial_command: Option<Vec<OsString>>,
+    /// A thread that works for this long without asking for more of its file is taken to hang.
+    pub stall_limit: Duration,
     /// A local directory, the same after a restart, that names the files being read when the node died.
     pub breadcrumbs: Option<PathBuf>,
     pub open: OpenSource,
@@ -46,6 +49,7 @@ impl Config {
             segment_memory_bytes: 96 << 20,
             queued_files_max: 400_000,
             trial_command: None,
+            stall_limit: Duration::from_secs(60),
             breadcrumbs: None,
             open: Arc::new(spoor_store::open),
             s3_settings: Arc::new(spoor_store::s3_settings),

@@ -39,6 +39,6 @@ pub(crate) fn need(entry: Option<&FileEntry>, version: &FileVersion, settings: &
         Some(FileOutcome::Indexed { .. }) => Need::Nothing,
         Some(FileOutcome::Failed { tag: UNREADABLE, .. }) => Need::IndexingIfReadable,
         Some(FileOutcome::Failed { tag, .. }) if *tag == settings_tag(settings) => Need::Nothing,
-        Some(FileOutcome::Failed { .. }) | None => Need::Indexing,
+        Some(FileOutcome::Failed { .. } | FileOutcome::Forgotten) | None => Need::Indexing,
     }
 }

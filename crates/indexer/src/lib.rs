@@ -28,6 +28,6 @@ mod task;
 pub use config::{Config, OpenSource, S3Settings};
 pub use error::Error;
 pub use indexer::Indexer;
-pub use pipeline::trial_main;
+pub use pipeline::{BEFORE_EACH_BLOCK, trial_main};
 pub use preview::FilePreview;
 pub use status::{Notified, PendingFile, SourceStatus, Status, Totals};

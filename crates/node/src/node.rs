@@ -110,7 +110,12 @@ impl RunningNode {
             Searcher::start(catalog.clone(), transport.clone(), &services, &index_url, workers, search);
         let merge_runtime = BackgroundRuntime::new(config.cores)?;
         let merge_policy = config.upkeep.policy.clone();
-        let upkeep = spoor_upkeep::Config { merge_runtime: Some(merge_runtime.handle()), ..config.upkeep };
+        let directory = match Location::parse(&index_url)? {
+            Location::Directory(directory) => Some(directory),
+            Location::S3 { .. } => None,
+        };
+        let upkeep =
+            spoor_upkeep::Config { merge_runtime: Some(merge_runtime.handle()), directory, ..config.upkeep };
         let upkeep =
             Upkeep::start(catalog.clone(), store.clone(), transport, &services, environment.clone(), upkeep);
         let audit = Audit::start(catalog.clone(), store, &index_url, environment.clone());

@@ -55,13 +55,14 @@ impl Directory {
     async fn check_version(&self, location: &Path, expected: &str) -> Result<()> {
         match self.0.head(location).await {
             Ok(meta) if meta.e_tag.as_deref() == Some(expected) => Ok(()),
-            Ok(_) | Err(Error::NotFound { .. }) => Err(Error::Precondition {
-                path: location.to_string(),
-                source: "it has another version".into(),
-            }),
+            Ok(_) | Err(Error::NotFound { .. }) => Err(another_version(location)),
             Err(error) => Err(error),
         }
     }
+}
+
+fn another_version(location: &Path) -> Error {
+    Error::Precondition { path: location.to_string(), source: "it has another version".into() }
 }
 
 async fn blocking<T: Send + 'static>(work: impl FnOnce() -> io::Result<T> + Send + 'static) -> Result<T> {
@@ -133,6 +134,39 @@ pub fn directory_e_tag(metadata: &fs::Metadata) -> io::Result<String> {
     Ok(format!("\"{inode:x}-{:x}-{:x}\"", modified.as_micros(), metadata.len()))
 }
 
+/// Whether two versions that a directory store reported are of one inode, and the second is longer.
+/// Its old bytes may have been overwritten all the same.
+pub fn has_grown(from: &str, to: &str) -> bool {
+    fn inode_and_size(e_tag: &str) -> Option<(&str, u64)> {
+        let mut parts = e_tag.trim_matches('"').split('-');
+        Some((parts.next()?, u64::from_str_radix(parts.nth(1)?, 16).ok()?))
+    }
+    inode_and_size(from).zip(inode_and_size(to)).is_some_and(|(from, to)| from.0 == to.0 && from.1 < to.1)
+}
+
+/// Deletes the `name#digits` files under `folder` that were last written over `age` ago. Listings pass
+/// over them, so nothing else finds those that a crash left. A writer that was only paused starts again.
+pub fn remove_staged_files(folder: &std::path::Path, age: Duration) -> io::Result<()> {
+    let visit = |entry: fs::DirEntry| {
+        if entry.file_type()?.is_dir() {
+            return remove_staged_files(&entry.path(), age);
+        }
+        let is_old = || io::Result::Ok(entry.metadata()?.modified()?.elapsed().is_ok_and(|idle| idle >= age));
+        if entry.file_name().to_str().is_some_and(is_staged) && is_old()? {
+            fs::remove_file(entry.path())?;
+        }
+        Ok(())
+    };
+    let visit_all =
+        |mut entries: fs::ReadDir| entries.try_for_each(|it| unless_missing(visit(it?)).map(drop));
+    unless_missing(fs::read_dir(folder).and_then(visit_all)).map(drop)
+}
+
+/// Whether a directory store writes under this name before it renames.
+pub fn is_staged(name: &str) -> bool {
+    name.rsplit_once('#').is_some_and(|(_, n)| !n.is_empty() && n.bytes().all(|b| b.is_ascii_digit()))
+}
+
 impl fmt::Display for Directory {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.fmt(f)
@@ -158,8 +192,21 @@ impl ObjectStore for Directory {
         self.0.put_multipart_opts(to, options).await
     }
 
-    async fn get_opts(&self, location: &Path, options: GetOptions) -> Result<GetResult> {
-        self.0.get_opts(location, options).await
+    /// A range of one version is also served from a file that has grown since, or a live log could never
+    /// be searched. Whoever reads it verifies the block's checksum.
+    async fn get_opts(&self, location: &Path, mut options: GetOptions) -> Result<GetResult> {
+        let Some(expected) = options.if_match.take_if(|_| options.range.is_some()) else {
+            return self.0.get_opts(location, options).await;
+        };
+        let accepts = |meta: &ObjectMeta| {
+            meta.e_tag.as_ref().is_some_and(|e_tag| *e_tag == expected || has_grown(&expected, e_tag))
+        };
+        match self.0.get_opts(location, options).await {
+            Ok(reply) if accepts(&reply.meta) => Ok(reply),
+            // The range may lie past the end of another version.
+            Err(error) if accepts(&self.0.head(location).await?) => Err(error),
+            _ => Err(another_version(location)),
+        }
     }
 
     fn delete_stream(&self, locations: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
@@ -222,6 +269,38 @@ mod tests {
         });
         futures::future::try_join_all(writers).await.unwrap();
         assert_eq!(store.get(&path).await.unwrap().bytes().await.unwrap()[..], 150u64.to_le_bytes());
+    }
+
+    #[tokio::test]
+    async fn a_range_of_a_version_is_served_after_an_append_but_not_after_a_truncation_or_a_rename() {
+        let folder = tempfile::tempdir().unwrap();
+        let reader = crate::Reader::from(crate::open(folder.path().to_str().unwrap()).unwrap());
+        let (file, path) = (folder.path().join("log"), Path::from("log"));
+        fs::write(&file, "one\ntwo\n").unwrap();
+        let e_tag = reader.store().head(&path).await.unwrap().e_tag;
+        let read = || reader.range(&path, 4..7, e_tag.as_deref());
+        File::options().append(true).open(&file).unwrap().write_all(b"three\n").unwrap();
+        assert_eq!(read().await.unwrap(), "two");
+        fs::write(&file, "1").unwrap();
+        assert_eq!(read().await, Err(crate::ReadError::Changed));
+        reader.store().put(&path, "one\ntwo\nthree\n".into()).await.unwrap();
+        assert_eq!(read().await, Err(crate::ReadError::Changed));
+    }
+
+    #[test]
+    fn only_old_staged_files_are_removed() {
+        let (folder, hour) = (tempfile::tempdir().unwrap(), Duration::from_secs(3600));
+        fs::create_dir(folder.path().join("00")).unwrap();
+        let files = [("00/a#1", 2, false), ("head#0123", 2, false), ("00/b#1", 0, true), ("00/c", 2, true)];
+        for (name, hours, _) in files {
+            let file = File::create(folder.path().join(name)).unwrap();
+            file.set_modified(SystemTime::now() - hour * hours).unwrap();
+        }
+        remove_staged_files(folder.path(), hour).unwrap();
+        remove_staged_files(&folder.path().join("none"), hour).unwrap();
+        for (name, _, stays) in files {
+            assert_eq!(folder.path().join(name).exists(), stays, "{name}");
+        }
     }
 
     #[tokio::test]

@@ -10,7 +10,7 @@ mod writer;
 
 use std::sync::Arc;
 
-pub use directory::directory_e_tag;
+pub use directory::{directory_e_tag, has_grown, is_staged, remove_staged_files};
 pub use hedge::Hedger;
 pub use object_store::path::Path;
 pub use open::{Location, OpenError, open, s3_settings};

@@ -31,6 +31,8 @@ pub struct Faults {
     /// Every request fails, and none is applied.
     pub cut_off: bool,
     pub ignores_conditions: bool,
+    /// Objects can be listed but not read.
+    pub denies_reads: bool,
 }
 
 impl Faults {
@@ -131,6 +133,9 @@ impl ObjectStore for FaultyStore {
     }
 
     async fn get_opts(&self, location: &Path, options: GetOptions) -> Result<GetResult> {
+        if self.state.lock().0.denies_reads {
+            return Err(Error::PermissionDenied { path: location.to_string(), source: "injected".into() });
+        }
         self.read(self.inner.get_opts(location, options)).await
     }
 

@@ -10,7 +10,7 @@ use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use spoor_catalog::{Command, RegisterUpdate};
 use spoor_model::{ObjectId, ObjectKind, Timestamp};
-use spoor_store::{Path, object_path};
+use spoor_store::{Path, object_path, remove_staged_files};
 
 use crate::Context;
 
@@ -62,6 +62,7 @@ async fn collect_orphans(context: &Context) -> Result<()> {
             for kind in ObjectKind::ALL {
                 sweep(context, kind).await?;
             }
+            sweep_staged_files(context).await?;
         }
     }
     let value = postcard::to_stdvec(&context.environment.now())?;
@@ -78,6 +79,16 @@ async fn sweep(context: &Context, kind: ObjectKind) -> Result<()> {
             page.iter().filter_map(|object| ObjectId::from_key(object.location.as_ref())).collect();
         let orphans = context.catalog.ledger().orphans(kind, &candidates).await?;
         delete(context, orphans.into_iter().map(|id| object_path(&id.key(kind))).collect()).await?;
+    }
+    Ok(())
+}
+
+async fn sweep_staged_files(context: &Context) -> Result<()> {
+    let Some(directory) = &context.config.directory else { return Ok(()) };
+    // Only Spoor's own folders, since the directory may hold other things.
+    for folder in ObjectKind::ALL.map(ObjectKind::folder).into_iter().chain(["catalog", "audit"]) {
+        let (folder, age) = (directory.join(folder), context.config.orphan_age);
+        tokio::task::spawn_blocking(move || remove_staged_files(&folder, age)).await??;
     }
     Ok(())
 }

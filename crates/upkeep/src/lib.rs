@@ -9,6 +9,7 @@ pub mod policy;
 mod retention;
 mod slots;
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,6 +31,8 @@ pub struct Config {
     pub retired_grace: Duration,
     /// How long an upload may wait for its commit before it counts as abandoned.
     pub orphan_age: Duration,
+    /// The index area, if it is a directory. A crash leaves half-written files there that no listing shows.
+    pub directory: Option<PathBuf>,
 }
 
 impl Default for Config {
@@ -40,6 +43,7 @@ impl Default for Config {
             merge_runtime: None,
             retired_grace: Duration::from_secs(15 * 60),
             orphan_age: Duration::from_secs(6 * 3600),
+            directory: None,
         }
     }
 }

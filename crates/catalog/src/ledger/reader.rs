@@ -13,7 +13,7 @@ use super::filter;
 use super::scan::{self, Blocks};
 use crate::log::{Replica, View};
 use crate::state::rows::{self, Key, Table};
-use crate::{AlertPosition, CatalogError, FileEntry, RecordedBatch, Snapshot, codec};
+use crate::{AlertPosition, CatalogError, FileEntry, FileOutcome, RecordedBatch, Snapshot, codec};
 
 const LOOKUPS_IN_FLIGHT: usize = 256;
 
@@ -45,9 +45,9 @@ impl Ledger {
         source: SourceId,
         keys: (Bound<&str>, Bound<&str>),
     ) -> BoxStream<'static, Result<FileEntry, CatalogError>> {
-        self.values(Table::Files.file_range(source, keys), move |key, value| {
-            FileEntry::decode(source, key, value)
-        })
+        let keys = Table::Files.file_range(source, keys);
+        let entries = self.values(keys, move |key, value| FileEntry::decode(source, key, value));
+        entries.try_filter(|entry| std::future::ready(entry.outcome != FileOutcome::Forgotten)).boxed()
     }
 
     /// Reads only the failed files, however many others there are.

@@ -36,6 +36,7 @@ pub enum Command {
         alerts: Vec<AlertBatchMeta>,
     },
     /// Takes a file out of the ledger and hides its lines, if the ledger still holds it under `id`.
+    /// One that has alerted stays as [`FileOutcome::Forgotten`].
     ForgetFile {
         source: SourceId,
         key: String,
@@ -97,6 +98,8 @@ pub enum FileOutcome {
         /// The indexer's fingerprint of the settings that it failed under.
         tag: u64,
     },
+    /// Kept only for its alert history, in case the key comes back. Listings leave it out.
+    Forgotten,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -289,7 +289,8 @@ impl<'a> Draft<'a> {
             return Err(Refusal::FilesChanged(vec![id]).into());
         }
         self.hide([&entry].into_iter())?;
-        self.write_entry(source, key, Some(&entry), None);
+        let history = FileEntry { outcome: FileOutcome::Forgotten, segments: Vec::new(), ..entry.clone() };
+        self.write_entry(source, key, Some(&entry), Some(&history).filter(|_| !entry.alerts.is_empty()));
         let mut totals = self.source(source)?.totals;
         totals.replace(Some(&entry), None);
         self.changes.push(Change::PutTotals(source, totals));
@@ -407,8 +408,10 @@ impl SourceTotals {
                 self.log_bytes = step(self.log_bytes, *log_bytes);
                 self.stored_bytes = step(self.stored_bytes, file.version.size);
             }
-            Some(_) => self.files_failed = step(self.files_failed, 1),
-            None => {}
+            Some(FileEntry { outcome: FileOutcome::Failed { .. }, .. }) => {
+                self.files_failed = step(self.files_failed, 1)
+            }
+            Some(FileEntry { outcome: FileOutcome::Forgotten, .. }) | None => {}
         };
         count(old, u64::saturating_sub);
         count(new, u64::saturating_add);

@@ -8,17 +8,15 @@ use std::{fs, io};
 
 use parking_lot::Mutex;
 use spoor_model::{FileVersion, Timestamp};
-use spoor_store::directory_e_tag;
+use spoor_store::{directory_e_tag, is_staged};
 use tokio::time::Instant;
 
 use super::lister::{ListedFile, Page};
 
 /// Programs write under such names and then rename, which would show the same lines twice.
 pub(super) fn is_ignored(name: &str) -> bool {
-    let staged =
-        name.rsplit_once('#').is_some_and(|(_, n)| !n.is_empty() && n.bytes().all(|b| b.is_ascii_digit()));
     name.starts_with('.')
-        || staged
+        || is_staged(name)
         || [".tmp", ".part", ".partial", ".crdownload"].iter().any(|end| name.ends_with(end))
 }
 

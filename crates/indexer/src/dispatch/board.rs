@@ -29,6 +29,10 @@ pub(crate) const TICK: Duration = Duration::from_millis(500);
 const LOSSES_UNTIL_SUSPECT: u8 = 2;
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 const RETRY_DOUBLINGS_MAX: u8 = 5;
+/// A file that changes is indexed again whole. Resting it between versions keeps a large log that never
+/// stops growing from taking a core.
+const REST_WORK_PER_SECOND: u64 = 16 * MIB;
+const REST_SECONDS_MAX: u64 = 30;
 
 /// Each lane has threads of its own, so a backfill never stands in front of a new file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -110,6 +114,7 @@ pub(crate) struct Board {
     entries: BTreeMap<FileKey, Entry>,
     queues: [Queue; 2],
     paused: BTreeMap<Instant, Vec<FileKey>>,
+    resting_until: HashMap<FileKey, Instant>,
     leases: BTreeMap<LeaseId, Held>,
     virtual_time: u64,
     virtual_times: HashMap<SourceId, u64>,
@@ -138,7 +143,10 @@ impl Board {
         };
         let file = LeasedFile { task, suspect: false, troubles: 0 };
         self.entries.insert(key.clone(), Entry { file, losses: 0, lane, rank });
-        self.enqueue(key);
+        match self.resting_until.get(&key) {
+            Some(&until) => self.paused.entry(until).or_default().push(key),
+            None => self.enqueue(key),
+        }
     }
 
     fn enqueue(&mut self, key: FileKey) {
@@ -214,6 +222,10 @@ impl Board {
                     self.paused.entry(now + pause).or_default().push(key);
                 }
                 Outcome::Done | Outcome::Stale => {
+                    let rest = (entry.file.task.work() / REST_WORK_PER_SECOND).min(REST_SECONDS_MAX);
+                    if rest > 0 && outcome == Outcome::Done && entry.file.task.reason == Reason::Fresh {
+                        self.resting_until.insert(key.clone(), now + Duration::from_secs(rest));
+                    }
                     news.extend(self.entries.remove(&key).map(|entry| (entry.file.task, outcome)));
                 }
             }
@@ -223,6 +235,7 @@ impl Board {
 
     /// To be called every [`TICK`].
     pub fn tick(&mut self, now: Instant) {
+        self.resting_until.retain(|_, until| now < *until);
         let lost = self.leases.extract_if(.., |_, held| {
             held.silent_ticks += 1;
             held.silent_ticks > TICKS_UNTIL_LOST
@@ -309,6 +322,21 @@ mod tests {
             batches,
             ["larger", "large", "a/2026/01/02 b/2026/01/02", "c/2020/01/01", "a/2026/01/01 b/2026/01/01"]
         );
+    }
+
+    #[test]
+    fn a_large_file_rests_between_its_versions_and_a_small_one_does_not() {
+        let (mut board, now) = (Board::default(), Instant::now());
+        let mut round = |seconds, growth| {
+            let now = now + Duration::from_secs(seconds);
+            board.offer(example(1, "large", 48 * MIB + growth, Reason::Fresh));
+            board.offer(example(1, "small", growth, Reason::Fresh));
+            board.tick(now);
+            let lease = board.lease(Lane::Fresh, LeaseId(seconds), 1, now).unwrap();
+            board.finish(lease.id, vec![Outcome::Done; lease.files.len()], now);
+            lease.files.len()
+        };
+        assert_eq!([round(0, 1), round(1, 2), round(2, 3), round(3, 4)], [2, 1, 1, 2]);
     }
 
     #[test]

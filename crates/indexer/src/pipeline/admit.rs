@@ -9,13 +9,14 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 use spoor_alerts::RecordedIds;
 use spoor_catalog::Ledger;
-use spoor_model::{FileId, FileRef, Source, SourceId};
+use spoor_model::{FileId, FileRef, FileVersion, Source, SourceId};
+use spoor_store::directory_e_tag;
 
 use super::input::Origin;
 use crate::dispatch::LeasedFile;
 use crate::failure::{Need, need};
 use crate::node::Node;
-use crate::task::{Outcome, Reason};
+use crate::task::{Outcome, Reason, Task};
 
 const LOOKUPS_AT_ONCE: usize = 64;
 
@@ -72,6 +73,9 @@ pub(super) async fn admit(
                 _ => Some(node.rules.recorded_ids(entry).await.map_err(trouble)?),
             },
         };
+        if entry.is_some_and(|entry| is_later(&entry.file.version, &task.version)) {
+            check_is_current(&origin, task).await?;
+        }
         let id = FileId(node.environment.random());
         let file = Arc::new(FileRef {
             id,
@@ -83,6 +87,20 @@ pub(super) async fn admit(
         Ok(Admitted { position, leased, item, origin, replaces })
     };
     stream::iter(files.into_iter().enumerate()).map(admit_one).buffered(LOOKUPS_AT_ONCE).collect().await
+}
+
+fn is_later(version: &FileVersion, other: &FileVersion) -> bool {
+    (version.modified, version.size) > (other.modified, other.size)
+}
+
+/// An old version of a local log can still be read after it has grown, so that read proves nothing.
+async fn check_is_current(origin: &Origin, task: &Task) -> Result<(), Outcome> {
+    let Origin::Directory(root) = origin else { return Ok(()) };
+    let metadata = tokio::fs::metadata(root.join(&*task.key)).await;
+    match metadata.and_then(|metadata| directory_e_tag(&metadata)) {
+        Ok(etag) if etag == task.version.etag => Ok(()),
+        _ => Err(Outcome::Stale),
+    }
 }
 
 pub(super) fn trouble(cause: impl ToString) -> Outcome {

@@ -153,6 +153,7 @@ impl Crew {
         });
         let read = match input.take_error() {
             Some(error) => Err(Fault::Store(error)),
+            None if input.has_grown() && matches!(read, Ok(Err(_))) => Err(Fault::Store(ReadError::Changed)),
             None => read.and_then(|read| read.map_err(|error| Fault::Content(error.to_string()))),
         };
         let harvest = &mut self.state.lock().harvest;

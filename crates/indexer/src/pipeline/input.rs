@@ -1,14 +1,15 @@
 //! One version of a log file, as a stream for a thread outside the runtime.
 
-use std::fs::File;
 use std::io::{self, Read};
 use std::path::Path;
 use std::sync::Arc;
 
 use spoor_model::FileRef;
-use spoor_store::{Location, OpenError, ReadError, Reader, directory_e_tag};
+use spoor_store::{Location, OpenError, ReadError, Reader};
 
 use super::fetch::Download;
+use super::local::LocalFile;
+use super::pulse::Pulse;
 use crate::node::Node;
 
 /// Where a source's files are read from.
@@ -34,25 +35,40 @@ impl Origin {
 enum Supply {
     Download(Download),
     Unopened(Arc<Path>),
-    Open(File),
+    Open(LocalFile),
 }
 
-/// Gives only bytes of the file's version, and all of them or an error.
+/// Gives only bytes of the file's version, and all of them or an error. Of a local file that has grown
+/// since, it leaves out an unfinished last line.
 pub(crate) struct FileInput {
     file: Arc<FileRef>,
     supply: Supply,
     /// `None` until the first read, which even an empty file needs, to show that it is there.
     left: Option<u64>,
     error: Option<ReadError>,
+    pulse: Pulse,
 }
 
 impl FileInput {
     pub(super) fn local(root: Arc<Path>, file: Arc<FileRef>) -> Self {
-        Self { file, supply: Supply::Unopened(root), left: None, error: None }
+        Self::new(file, Supply::Unopened(root))
     }
 
     pub(super) fn downloaded(download: Download, file: Arc<FileRef>) -> Self {
-        Self { file, supply: Supply::Download(download), left: None, error: None }
+        Self::new(file, Supply::Download(download))
+    }
+
+    fn new(file: Arc<FileRef>, supply: Supply) -> Self {
+        Self { file, supply, left: None, error: None, pulse: Pulse::default() }
+    }
+
+    pub(super) fn beating(self, pulse: &Pulse) -> Self {
+        Self { pulse: pulse.clone(), ..self }
+    }
+
+    /// Whether the file is still being written, so that it may only look damaged.
+    pub(super) fn has_grown(&self) -> bool {
+        matches!(&self.supply, Supply::Open(file) if file.grown)
     }
 
     /// Why a read failed. Decompressors wrap and reword errors, so the cause is kept here.
@@ -64,26 +80,11 @@ impl FileInput {
         match &mut self.supply {
             Supply::Download(download) => download.read(buffer),
             Supply::Unopened(root) => {
-                self.supply = Supply::Open(File::open(root.join(&self.file.key)).map_err(local_error)?);
+                self.supply = Supply::Open(LocalFile::open(&root.join(&self.file.key), &self.file.version)?);
                 self.supply(buffer)
             }
-            Supply::Open(file) => {
-                let length = file.read(buffer).map_err(local_error)?;
-                let etag =
-                    file.metadata().and_then(|metadata| directory_e_tag(&metadata)).map_err(local_error)?;
-                if etag == self.file.version.etag { Ok(length) } else { Err(ReadError::Changed) }
-            }
+            Supply::Open(file) => file.read(buffer),
         }
-    }
-}
-
-fn local_error(error: io::Error) -> ReadError {
-    match error.kind() {
-        io::ErrorKind::NotFound | io::ErrorKind::NotADirectory | io::ErrorKind::IsADirectory => {
-            ReadError::Missing
-        }
-        io::ErrorKind::PermissionDenied => ReadError::Denied(error.to_string()),
-        _ => ReadError::Unavailable(error.to_string()),
     }
 }
 
@@ -93,7 +94,11 @@ impl Read for FileInput {
             return Ok(0);
         }
         let left = self.left.unwrap_or(self.file.version.size);
-        match self.error.take().map_or_else(|| self.supply(buffer), Err) {
+        self.pulse.beat();
+        let supplied = self.error.take().map_or_else(|| self.supply(buffer), Err);
+        self.pulse.beat();
+        let left = if matches!(&self.supply, Supply::Open(file) if file.is_at_end()) { 0 } else { left };
+        match supplied {
             Ok(length) if length > 0 || left == 0 => {
                 self.left = Some(left.saturating_sub(length as u64));
                 Ok(length)

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use spoor_catalog::{Command, CommitError, FileOutcome, PublishedFile, Refusal, Snapshot};
 use spoor_model::{AlertBatchMeta, FileId, ObjectId, ObjectKind, SegmentMeta};
 use spoor_records::ReadOptions;
@@ -17,6 +17,7 @@ use super::admit::{Admitted, admit, trouble};
 use super::crew::{self, Fault, Harvest, Plan, Product};
 use super::fetch::Fetcher;
 use super::pool::Pool;
+use super::pulse::Pulse;
 use super::trial::{Setup, Trial, Verdict};
 use crate::dispatch::LeasedFile;
 use crate::failure::Failure;
@@ -85,11 +86,21 @@ impl Job {
         }
         self.try_suspects(ledger.snapshot()).await?;
         drop(ledger);
+        let mut tried_all = false;
         // Segments and alert batches mix files, so leaving one out means reading the others again.
         // Each round decides at least one file.
         while !self.to_read.is_empty() || !self.failed.is_empty() {
-            let (harvest, uploaded) = self.read(rules.clone()).await?;
-            self.conclude(harvest, uploaded).await?;
+            match self.read(rules.clone()).await? {
+                Some((harvest, uploaded)) => self.conclude(harvest, uploaded).await?,
+                None if tried_all || self.node.config.trial_command.is_none() => {
+                    return Err(trouble("indexing hung or panicked"));
+                }
+                None => {
+                    tried_all = true;
+                    self.to_read.iter_mut().for_each(|admitted| admitted.leased.suspect = true);
+                    self.try_suspects(&self.node.catalog.latest()).await?;
+                }
+            }
         }
         Ok(())
     }
@@ -104,6 +115,7 @@ impl Job {
                 rules: node.rules.encoded(snapshot).await.map_err(trouble)?,
                 block_bytes: node.config.block_bytes,
                 segment_memory_bytes: node.config.segment_memory_bytes,
+                stall_limit: node.config.stall_limit,
             };
             let items: Vec<_> = suspects.iter().map(|admitted| admitted.item.clone()).collect();
             let (command, inputs) =
@@ -135,9 +147,10 @@ impl Job {
         Ok(())
     }
 
-    async fn read(&mut self, rules: RuleSet) -> Result<(Harvest, Uploaded), Outcome> {
+    /// `None` if a thread hung or panicked, and no file is known to be the cause.
+    async fn read(&mut self, rules: RuleSet) -> Result<Option<(Harvest, Uploaded)>, Outcome> {
         if self.to_read.is_empty() {
-            return Ok(Default::default());
+            return Ok(Some(Default::default()));
         }
         let (node, catalog) = (&self.node, self.node.catalog.clone());
         let (products, receiver) = mpsc::channel(1);
@@ -153,18 +166,22 @@ impl Job {
         };
         let (inputs, turn) =
             (self.tools.fetcher.start(self.to_read.iter().map(Admitted::input)), self.turn.take());
-        let index = self.tools.pool.run(move || {
-            let _turn = turn;
+        let (pulse, pool) = (Pulse::default(), &self.tools.pool);
+        let (inputs, started) = (inputs.into_iter().map(|it| it.beating(&pulse)).collect(), pulse.clone());
+        let work = move || {
+            started.beat();
             crew::index(plan, inputs)
-        });
-        let (harvest, uploaded) = tokio::join!(index, upload(node, receiver));
+        };
+        let index = async {
+            let _turn = turn;
+            pool.run_until(pulse.stalled(node.config.stall_limit), work).await.ok_or(())
+        };
+        let Ok((harvest, uploaded)) = tokio::try_join!(index, upload(node, receiver).map(Ok)) else {
+            return Ok(None);
+        };
         let uploaded = uploaded.map_err(|error| trouble(format!("cannot write to the index: {error}")))?;
-        match harvest {
-            Some(harvest) if !harvest.spoiled || harvest.files.iter().any(|file| file.read.is_err()) => {
-                Ok((harvest, uploaded))
-            }
-            _ => Err(trouble("building the segment panicked")),
-        }
+        let explained = !harvest.spoiled || harvest.files.iter().any(|file| file.read.is_err());
+        Ok(explained.then_some((harvest, uploaded)))
     }
 
     /// Publishes what was read, unless a file that failed midway has spoilt it.

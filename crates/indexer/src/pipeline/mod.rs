@@ -9,12 +9,15 @@ mod crew;
 mod fetch;
 mod input;
 mod job;
+mod local;
 mod pass;
 mod pool;
+mod pulse;
 mod trial;
 mod worker;
 
 pub(crate) use fetch::Fetcher;
 pub(crate) use input::{FileInput, Origin};
+pub use pass::BEFORE_EACH_BLOCK;
 pub use trial::trial_main;
 pub(crate) use worker::Worker;

@@ -1,6 +1,7 @@
 //! One thread's single pass over blocks: each record is parsed once, for the index and for the rules.
 
 use std::collections::HashMap;
+use std::sync::OnceLock;
 
 use spoor_alerts::{BatchWriter, MatchedLine};
 use spoor_model::{SourceId, TimeRange};
@@ -9,6 +10,10 @@ use spoor_rules::{Detector, RuleSet};
 use spoor_segment::Builder;
 
 use super::admit::Item;
+
+/// Given each block's file key. Tests set it to stand for a record that panics or hangs.
+#[doc(hidden)]
+pub static BEFORE_EACH_BLOCK: OnceLock<fn(&str)> = OnceLock::new();
 
 pub(super) struct Pass {
     rules: RuleSet,
@@ -28,6 +33,7 @@ impl Pass {
     pub fn index(&mut self, item: &Item, block: &Block<'_>) -> TimeRange {
         let Self { rules, parser, builder, detectors, alerts } = self;
         let Item { file, source, historical, recorded } = item;
+        BEFORE_EACH_BLOCK.get().inspect(|trap| trap(&file.key));
         let mut detection = recorded.as_ref().map(|recorded| {
             (detectors.entry(source.id).or_insert_with(|| Detector::new(rules, source)), recorded)
         });

@@ -16,6 +16,8 @@ struct State {
     started: usize,
     /// Queued or running.
     unfinished: usize,
+    /// Threads that were given up on. They cannot be killed, so others take their place.
+    lost: usize,
     closed: bool,
 }
 
@@ -44,10 +46,34 @@ impl Pool {
         result.await.ok()
     }
 
+    /// As [`Self::run`], but also `None` once `stalled` ends.
+    pub async fn run_until<T: Send + 'static>(
+        self: &Arc<Self>,
+        stalled: impl Future<Output = ()>,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Option<T> {
+        let pool = self.clone();
+        let mut running = Box::pin(async move { pool.run(work).await });
+        tokio::select! {
+            biased;
+            result = &mut running => return result,
+            () = stalled => {}
+        }
+        let mut state = self.state.lock();
+        state.lost += 1;
+        self.start_thread_if_needed(&mut state);
+        let pool = self.clone();
+        tokio::spawn(async move {
+            running.await;
+            pool.state.lock().lost -= 1;
+        });
+        None
+    }
+
     /// False, and nothing runs, unless a thread is free.
     pub fn run_if_idle(self: &Arc<Self>, work: impl FnOnce() + Send + 'static) -> bool {
         let mut state = self.state.lock();
-        let idle = state.unfinished < self.threads;
+        let idle = state.unfinished < self.threads + state.lost;
         if idle {
             self.push(&mut state, Box::new(work));
         }
@@ -55,7 +81,8 @@ impl Pool {
     }
 
     pub fn has_waiting_work(&self) -> bool {
-        self.state.lock().unfinished > self.threads
+        let state = self.state.lock();
+        state.unfinished > self.threads + state.lost
     }
 
     /// Threads end once the queue is empty.
@@ -70,7 +97,12 @@ impl Pool {
         }
         state.queue.push_back(work);
         state.unfinished += 1;
-        if state.started < state.unfinished.min(self.threads) {
+        self.start_thread_if_needed(state);
+        self.wake.notify_one();
+    }
+
+    fn start_thread_if_needed(self: &Arc<Self>, state: &mut State) {
+        if state.started < state.unfinished.min(self.threads + state.lost) {
             let pool = self.clone();
             match std::thread::Builder::new()
                 .name(self.name.into())
@@ -81,7 +113,6 @@ impl Pool {
                 Err(error) => tracing::error!(%error, "cannot start an indexing thread"),
             }
         }
-        self.wake.notify_one();
     }
 
     fn serve(&self) {

@@ -1,11 +1,13 @@
-//! Reads suspected files in a child process first, so that one which aborts the process is found out
+//! Reads suspected files in a child process first, so that one which aborts or hangs it is found out
 //! without costing another node, and files that were only beside it are cleared.
 
 use std::ffi::OsString;
 use std::io::{self, BufReader, Read, Write};
 use std::ops::ControlFlow;
+use std::os::unix::process::ExitStatusExt;
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
@@ -28,6 +30,7 @@ pub(super) struct Setup {
     pub rules: Bytes,
     pub block_bytes: usize,
     pub segment_memory_bytes: usize,
+    pub stall_limit: Duration,
 }
 
 /// The file's bytes follow it.
@@ -61,12 +64,16 @@ impl Trial {
     pub fn read(&mut self, item: &Item, mut input: FileInput) -> Verdict {
         let case =
             Case { file: item.file.clone(), source: serde_json::to_vec(&item.source).unwrap_or_default() };
-        match (self.exchange(&case, &mut input), input.take_error()) {
+        // The child counts on the full size, and a log that has grown may end sooner.
+        let mut bytes = input.by_ref().chain(io::repeat(b'\n')).take(item.file.version.size);
+        match (self.exchange(&case, &mut bytes), input.take_error()) {
             (Ok(()), _) => Verdict::Survived,
             (Err(_), Some(error)) => Verdict::Unread(error),
-            (Err(_), None) => Verdict::Died(
-                self.0.wait().map_or_else(|error| error.to_string(), |status| status.to_string()),
-            ),
+            (Err(_), None) => Verdict::Died(match self.0.wait() {
+                Ok(status) if status.signal() == Some(libc::SIGALRM) => "it hangs".into(),
+                Ok(status) => status.to_string(),
+                Err(error) => error.to_string(),
+            }),
         }
     }
 
@@ -104,6 +111,7 @@ pub fn trial_main() -> io::Result<()> {
 fn serve(mut input: impl Read) -> io::Result<()> {
     let survived = || io::stdout().write_all(&[SURVIVED]).and_then(|()| io::stdout().flush());
     let setup: Setup = receive(&mut input)?;
+    let mut input = Watched { input, limit: setup.stall_limit };
     let (mut pass, environment) =
         (Pass::new(RuleBook::decode(&setup.rules).map_err(io::Error::other)?), Environment::system());
     let discard = |pass: &mut Pass| {
@@ -123,6 +131,7 @@ fn serve(mut input: impl Read) -> io::Result<()> {
         let options = ReadOptions { block_bytes: setup.block_bytes };
         // Damage is for the real pass to report.
         let _ = read_file(&mut bytes, item.file.clone(), &item.source.settings.read, options, |block| {
+            die_after(setup.stall_limit);
             pass.index(&item, block);
             if pass.builder.memory_bytes() + pass.alerts.memory_bytes() >= setup.segment_memory_bytes {
                 discard(&mut pass);
@@ -132,6 +141,25 @@ fn serve(mut input: impl Read) -> io::Result<()> {
         discard(&mut pass);
         io::copy(&mut bytes, &mut io::sink())?;
     }
+}
+
+/// Ends the process if it works for too long between two reads.
+struct Watched<R> {
+    input: R,
+    limit: Duration,
+}
+
+impl<R: Read> Read for Watched<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        die_after(Duration::ZERO);
+        self.input.read(buffer).inspect(|_| die_after(self.limit))
+    }
+}
+
+/// Replaces the last limit. Zero means never.
+fn die_after(limit: Duration) {
+    // SAFETY: it takes no pointers.
+    unsafe { libc::alarm(limit.as_secs_f64().ceil() as u32) };
 }
 
 fn receive<T: DeserializeOwned>(input: &mut impl Read) -> io::Result<T> {

@@ -20,6 +20,7 @@ const STALLED: Faults = Faults {
     stall: Duration::from_secs(1_000),
     cut_off: false,
     ignores_conditions: false,
+    denies_reads: false,
 };
 
 /// A leader that indexes nothing, and has queued these files.
@@ -116,10 +117,56 @@ async fn lag_grows_on_a_node_that_is_cut_off() {
     eventually(async || cluster.node().indexer.lag_seconds(|_| true) > 3.0).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_denied_file_is_failed_and_is_indexed_once_it_can_be_read() {
+    let cluster = Cluster::of(1).await;
+    cluster.put("a", "x").await;
+    cluster.node().logs.set_faults(Faults { denies_reads: true, ..Faults::default() });
+    cluster.add_source().await;
+    cluster.settle().await;
+    assert!(cluster.ledger().await["a"].as_ref().is_err_and(|cause| cause.contains("access denied")));
+    let seq = cluster.node().catalog.latest().seq();
+    cluster.settle().await;
+    assert_eq!(cluster.node().catalog.latest().seq(), seq, "it is not failed again and again");
+    cluster.node().logs.set_faults(Faults::default());
+    cluster.settle().await;
+    assert_eq!(cluster.ledger().await["a"], Ok(1));
+}
+
+fn set_traps() {
+    spoor_indexer::BEFORE_EACH_BLOCK.get_or_init(|| {
+        |key| match key {
+            "b-panics" => panic!("trapped"),
+            "b-hangs" => std::thread::sleep(Duration::MAX),
+            _ => {}
+        }
+    });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_that_panics_or_hangs_the_only_thread_fails_alone() {
+    set_traps();
+    let script = r#"SPOOR_TEST_TRIAL_CHILD=1 exec "$0" --exact faults::trial_child"#;
+    let command = vec!["sh".into(), "-c".into(), script.into(), std::env::current_exe().unwrap().into()];
+    for (key, cause) in [("b-panics", "trapped"), ("b-hangs", "it hangs")] {
+        let mut cluster = queued(&[("a", "evil"), (key, "evil"), ("c", "evil")]).await;
+        let configure = |config: &mut spoor_indexer::Config| {
+            (config.threads, config.trial_command) = (1, Some(command.clone()));
+            config.stall_limit = Duration::from_secs(2);
+        };
+        cluster.add_node(configure).await;
+        cluster.settle().await;
+        let ledger = cluster.ledger().await;
+        assert!(ledger[key].as_ref().is_err_and(|error| error.contains(cause)), "{ledger:?}");
+        assert_eq!(cluster.alerts().await, [("a".to_owned(), 1, true), ("c".to_owned(), 1, true)]);
+    }
+}
+
 /// Runs only as the child of the tests below.
 #[test]
 fn trial_child() {
     if std::env::var_os("SPOOR_TEST_TRIAL_CHILD").is_some() {
+        set_traps();
         std::process::exit(spoor_indexer::trial_main().map_or(1, |()| 0));
     }
 }

@@ -1,5 +1,9 @@
 //! What becomes of files that are old, new, changed or damaged.
 
+use std::io::Write;
+use std::sync::mpsc::RecvTimeoutError;
+use std::time::Duration;
+
 use object_store::ObjectStoreExt;
 use spoor_catalog::Command;
 use spoor_model::{ObjectKind, SourceSettings};
@@ -70,6 +74,58 @@ async fn a_damaged_file_fails_alone_until_it_changes_or_vanishes() {
     cluster.settle().await;
     let ledger = cluster.ledger().await;
     assert_eq!((&ledger["b-cut.gz"], ledger.get("d-cut.gz")), (&Ok(200_001), None));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_line_alerts_once_though_its_file_fails_vanishes_and_comes_back() {
+    let cluster = Cluster::of(1).await;
+    cluster.add_rule("evil").await;
+    cluster.add_source().await;
+    for bytes in [gzip("evil\n"), gzip("evil\n")[..12].to_vec()] {
+        cluster.put("a.gz", bytes).await;
+        cluster.settle().await;
+    }
+    cluster.bucket.delete(&object_path("logs/a.gz")).await.unwrap();
+    cluster.settle().await;
+    assert!(cluster.ledger().await.is_empty());
+    assert!(cluster.node().catalog.latest().sources().all(|state| state.totals.files_failed == 0));
+    cluster.put("a.gz", gzip("evil\nevil\n")).await;
+    cluster.settle().await;
+    assert_eq!(cluster.ledger().await["a.gz"], Ok(2));
+    assert_eq!(cluster.alerts().await, [alert("a.gz", 1, false), alert("a.gz", 2, false)]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_is_appended_to_without_pause_is_indexed_and_each_line_alerts_once() {
+    let (cluster, folder) = (Cluster::of(2).await, tempfile::tempdir().unwrap());
+    cluster.add_rule("evil").await;
+    let url = folder.path().to_str().unwrap();
+    cluster.node().indexer.add_source("logs", url, Default::default()).await.unwrap();
+    let mut log = std::fs::File::create(folder.path().join("syslog")).unwrap();
+    let (stop, stopped) = std::sync::mpsc::channel::<()>();
+    let writer = std::thread::spawn(move || {
+        let mut written = 0;
+        while stopped.recv_timeout(Duration::from_millis(1)) == Err(RecvTimeoutError::Timeout) {
+            log.write_all(format!("evil {written}\n").as_bytes()).unwrap();
+            written += 1;
+        }
+        written
+    });
+    let mut indexed = 0;
+    for _ in 0..3 {
+        eventually(async || {
+            let records = cluster.ledger().await.remove("syslog").map_or(0, Result::unwrap);
+            assert!(records >= indexed, "lines were lost");
+            records > std::mem::replace(&mut indexed, records)
+        })
+        .await;
+    }
+    cluster.settle().await;
+    drop(stop);
+    let written = writer.join().unwrap();
+    cluster.settle().await;
+    assert_eq!(cluster.ledger().await["syslog"], Ok(written));
+    assert_eq!(cluster.alerts().await, (1..=written).map(|n| alert("syslog", n, false)).collect::<Vec<_>>());
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -207,6 +207,7 @@ fn describe(source: &str, entry: FileEntry) -> Value {
     let mut file = json!({ "source": source, "file": entry.file.key, "state": "failed", "records": 0, "size": entry.file.version.size });
     match entry.outcome {
         FileOutcome::Failed { cause, .. } => file["error"] = cause.into(),
+        FileOutcome::Forgotten => {}
         FileOutcome::Indexed { records, warning, .. } => {
             (file["state"], file["records"]) = ("indexed".into(), records.into());
             if let Some(warning) = warning {

@@ -1,0 +1,139 @@
+//! Reads one version of a file in a directory, which may be appended to meanwhile.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+
+use spoor_model::FileVersion;
+use spoor_store::{ReadError, directory_e_tag, has_grown};
+use xxhash_rust::xxh3::Xxh3Default;
+
+const CHUNK_BYTES: u64 = 64 << 10;
+
+pub(super) struct LocalFile {
+    file: File,
+    etag: String,
+    position: u64,
+    /// The version's size or, once the file has grown, the end of that version's last whole line.
+    end: u64,
+    pub grown: bool,
+    given: Box<Xxh3Default>,
+}
+
+impl LocalFile {
+    pub fn open(path: &Path, version: &FileVersion) -> Result<Self, ReadError> {
+        // A pipe may have taken the file's place, and opening that would wait for ever.
+        let file = File::options().read(true).custom_flags(libc::O_NONBLOCK).open(path).map_err(explain)?;
+        let (etag, end) = (version.etag.clone(), version.size);
+        Ok(Self { file, etag, position: 0, end, grown: false, given: Box::default() })
+    }
+
+    /// The last bytes are given only once all are known to be of one version.
+    pub fn read(&mut self, buffer: &mut [u8]) -> Result<usize, ReadError> {
+        let wanted = (self.end - self.position).min(buffer.len() as u64) as usize;
+        let read = self.file.read(&mut buffer[..wanted]);
+        self.check_version()?;
+        let length = read.map_err(explain)?.min((self.end - self.position) as usize);
+        self.given.update(&buffer[..length]);
+        self.position += length as u64;
+        let intact = match self.position == self.end {
+            true => !self.grown || self.hash_again().map_err(explain)? == self.given.digest(),
+            false => length > 0,
+        };
+        if intact { Ok(length) } else { Err(ReadError::Changed) }
+    }
+
+    pub fn is_at_end(&self) -> bool {
+        self.position == self.end
+    }
+
+    fn check_version(&mut self) -> Result<(), ReadError> {
+        let etag = self.file.metadata().and_then(|metadata| directory_e_tag(&metadata)).map_err(explain)?;
+        if etag == self.etag {
+            return Ok(());
+        }
+        if !has_grown(&self.etag, &etag) {
+            return Err(ReadError::Changed);
+        }
+        if !std::mem::replace(&mut self.grown, true) {
+            // Half a line would alert now, and again when it is whole.
+            let end = self.end_of_last_line().map_err(explain)?;
+            self.end = end.filter(|&end| end >= self.position).ok_or(ReadError::Changed)?;
+        }
+        Ok(())
+    }
+
+    fn end_of_last_line(&self) -> io::Result<Option<u64>> {
+        let start = self.end.saturating_sub(CHUNK_BYTES);
+        let mut tail = vec![0; (self.end - start) as usize];
+        self.file.read_exact_at(&mut tail, start)?;
+        let newline = tail.iter().rposition(|&byte| byte == b'\n');
+        // In little-endian UTF-16 the zero belongs to the newline.
+        Ok(newline.map(|at| start + at as u64 + if tail.get(at + 1) == Some(&0) { 2 } else { 1 }))
+    }
+
+    /// A longer file may also be one that was truncated and written anew while it was read.
+    fn hash_again(&self) -> io::Result<u64> {
+        let (mut hash, mut chunk) = (Xxh3Default::new(), vec![0; CHUNK_BYTES as usize]);
+        for start in (0..self.end).step_by(chunk.len()) {
+            let chunk = &mut chunk[..(self.end - start).min(CHUNK_BYTES) as usize];
+            self.file.read_exact_at(chunk, start)?;
+            hash.update(chunk);
+        }
+        Ok(hash.digest())
+    }
+}
+
+fn explain(error: io::Error) -> ReadError {
+    match error.kind() {
+        io::ErrorKind::NotFound | io::ErrorKind::NotADirectory | io::ErrorKind::IsADirectory => {
+            ReadError::Missing
+        }
+        io::ErrorKind::UnexpectedEof => ReadError::Changed,
+        io::ErrorKind::PermissionDenied => ReadError::Denied(error.to_string()),
+        _ => ReadError::Unavailable(error.to_string()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    /// Reads `first` bytes of `before`, writes `after` in place, and reads on.
+    fn read_across(before: &str, first: usize, after: &str) -> Result<String, ReadError> {
+        let path = tempfile::NamedTempFile::new().unwrap().into_temp_path();
+        fs::write(&path, before).unwrap();
+        let etag = directory_e_tag(&fs::metadata(&path).unwrap()).unwrap();
+        let version = FileVersion { etag, size: before.len() as u64, modified: Default::default() };
+        let (mut file, mut text) = (LocalFile::open(&path, &version)?, vec![0; 100]);
+        let mut length = file.read(&mut text[..first])?;
+        fs::write(&path, after).unwrap();
+        while !file.is_at_end() {
+            length += file.read(&mut text[length..length + 3])?;
+        }
+        Ok(String::from_utf8_lossy(&text[..length]).into())
+    }
+
+    #[test]
+    fn a_file_that_grows_gives_the_whole_lines_of_its_version() {
+        assert_eq!(read_across("one\ntwo\n", 2, "one\ntwo\nthree\n").unwrap(), "one\ntwo\n");
+        assert_eq!(read_across("one\ntw", 2, "one\ntwo\n").unwrap(), "one\n");
+        assert_eq!(read_across("one\ntw", 4, "one\ntwo\n").unwrap(), "one\n");
+        assert_eq!(read_across("a\0\n\0b", 1, "a\0\n\0b\0").unwrap(), "a\0\n\0");
+    }
+
+    #[test]
+    fn bytes_of_two_versions_and_half_lines_are_never_given() {
+        for (before, first, after) in [
+            ("one\ntwo\n", 2, "ONE\ntwo\nthree\n"),
+            ("one\ntwo\n", 2, "one\n"),
+            ("one\ntwo", 5, "one\ntwo more\n"),
+            ("one", 1, "one more"),
+        ] {
+            assert_eq!(read_across(before, first, after), Err(ReadError::Changed), "{after}");
+        }
+    }
+}
