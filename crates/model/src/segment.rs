@@ -11,6 +11,7 @@ pub type SegmentId = ObjectId;
 pub struct SegmentMeta {
     pub id: SegmentId,
     /// Every object of the segment, all of kind `Segment`.
+    #[serde(with = "runs")]
     pub objects: Vec<ObjectId>,
     pub time: TimeRange,
     /// Sorted.
@@ -29,4 +30,35 @@ pub struct SegmentMeta {
     pub level: u8,
     /// Where things are inside the objects. Only `spoor-segment` reads it.
     pub layout: Vec<u8>,
+}
+
+/// A large segment has hundreds of objects, which its writers name consecutively, so each run of names is
+/// stored as its first and how many follow.
+mod runs {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use crate::ObjectId;
+
+    fn later(first: ObjectId, steps: u8) -> ObjectId {
+        ObjectId { random: first.random.wrapping_add(steps.into()), ..first }
+    }
+
+    pub fn serialize<S: Serializer>(objects: &[ObjectId], serializer: S) -> Result<S::Ok, S::Error> {
+        let mut runs: Vec<(ObjectId, u8)> = Vec::new();
+        for &object in objects {
+            match runs.last_mut() {
+                Some((first, more)) if *more < u8::MAX && later(*first, *more + 1) == object => *more += 1,
+                _ => runs.push((object, 0)),
+            }
+        }
+        runs.serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<ObjectId>, D::Error> {
+        let runs = Vec::<(ObjectId, u8)>::deserialize(deserializer)?;
+        Ok(runs
+            .into_iter()
+            .flat_map(|(first, more)| (0..=more).map(move |steps| later(first, steps)))
+            .collect())
+    }
 }

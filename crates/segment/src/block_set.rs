@@ -43,6 +43,19 @@ impl BlockSet {
         Self(sets.into_iter().map(|set| set.0).union())
     }
 
+    pub(crate) fn add_rising(&mut self, numbers: &[u32]) {
+        match numbers {
+            [only] => _ = self.0.insert(*only),
+            _ => self.0 |= RoaringBitmap::from_sorted_iter(numbers.iter().copied()).expect("lists rise"),
+        }
+    }
+
+    /// Each `n` for which the set has a number from `n * size` to just before `(n + 1) * size`.
+    pub(crate) fn groups(&self, size: u32) -> Self {
+        let next = |&group: &u32| Some(self.0.range((group + 1).checked_mul(size)?..).next()? / size);
+        std::iter::successors(self.0.min().map(|first| first / size), next).collect()
+    }
+
     pub(crate) fn within(&self, numbers: Range<u32>) -> impl Iterator<Item = u32> + '_ {
         self.0.range(numbers)
     }

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use spoor_query::text::{Network, Number};
 use spoor_query::{Comparison, Edge, Expr, Leaf, Required, Test};
 
-use crate::table::{Key, Keys};
+use crate::table::{Key, Keys, Table};
+use crate::terms::addresses::{has_few_members, member_ranges, network_ranges};
 use crate::terms::numbers::comparison_need;
 use crate::terms::require::{Context, literal_need};
 
@@ -61,7 +62,21 @@ pub enum Rarity {
 pub enum Lookup {
     Terms(u64, u64),
     Numbers(Key, Key),
+    /// Its blocks, and those of its neighbours if it is narrower than the networks that are indexed.
     Network(Network),
+    /// Each of its few addresses.
+    Members(Network),
+}
+
+impl Lookup {
+    pub fn ranges(&self) -> Vec<(Table, Keys)> {
+        match *self {
+            Self::Terms(first, last) => vec![(Table::Terms, first.into()..=last.into())],
+            Self::Numbers(first, last) => vec![(Table::Numbers, first..=last)],
+            Self::Network(network) => network_ranges(network),
+            Self::Members(network) => member_ranges(network),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -88,10 +103,13 @@ impl Need {
     }
 
     pub fn network(network: Network) -> Self {
-        Self::Lookup(
-            Lookup::Network(network),
-            if network.is_single() { Rarity::Address } else { Rarity::Network },
-        )
+        if network.is_single() {
+            return Self::Lookup(Lookup::Members(network), Rarity::Address);
+        }
+        // They take many requests, so they rank last and are asked for only if many blocks remain.
+        let members =
+            has_few_members(network).then_some(Self::Lookup(Lookup::Members(network), Rarity::Fragment));
+        Self::all([Self::Lookup(Lookup::Network(network), Rarity::Network)].into_iter().chain(members))
     }
 
     pub fn all(needs: impl IntoIterator<Item = Self>) -> Self {
@@ -136,17 +154,13 @@ impl Need {
         }
     }
 
-    /// With `rarest_only`, a conjunction gives just its first member, unless none is likely to be rare.
-    pub fn lookups<'a>(&'a self, rarest_only: bool, into: &mut Vec<&'a Lookup>) {
+    /// A conjunction gives just its first member, unless none is likely to be rare.
+    pub fn first_lookups<'a>(&'a self, into: &mut Vec<&'a Lookup>) {
         match self {
             Self::Anything => {}
             Self::Lookup(lookup, _) => into.push(lookup),
-            Self::All(needs) if rarest_only && self.rarity() > Rarity::Fragment => {
-                needs[0].lookups(true, into)
-            }
-            Self::All(needs) | Self::Any(needs) => {
-                needs.iter().for_each(|need| need.lookups(rarest_only, into))
-            }
+            Self::All(needs) if self.rarity() > Rarity::Fragment => needs[0].first_lookups(into),
+            Self::All(needs) | Self::Any(needs) => needs.iter().for_each(|need| need.first_lookups(into)),
         }
     }
 
@@ -161,7 +175,8 @@ impl Need {
         };
         match self {
             Self::Anything => "anything".to_owned(),
-            Self::Lookup(Lookup::Network(network), _) => network.to_string(),
+            Self::Lookup(Lookup::Members(_), Rarity::Fragment) => "one of its addresses".to_owned(),
+            Self::Lookup(Lookup::Network(network) | Lookup::Members(network), _) => network.to_string(),
             Self::Lookup(_, Rarity::Numbers) => "number range".to_owned(),
             Self::Lookup(_, Rarity::Fragment) => "word fragment".to_owned(),
             Self::Lookup(_, Rarity::Noise) => "encoded data".to_owned(),

@@ -86,6 +86,9 @@ const FILE_BYTES: u64 = 15_000_000;
 const FILES_PER_SECOND: f64 = 2e6 / DAY as f64;
 /// Index bytes that the cluster's merge tasks get through; four cores' worth in each lane.
 const MERGE_BYTES_PER_SECOND: u64 = 200_000_000;
+const MERGE_TASKS: u64 = 56;
+/// 7 were measured.
+const LAYOUT_BYTES_PER_OBJECT: usize = 8;
 
 struct Simulated {
     meta: SegmentMeta,
@@ -191,12 +194,20 @@ fn a_year_with_bursts_an_outage_and_a_backfill_stays_within_bounds() {
         }
     }
 
-    // A final segment as the catalog holds it: all 200 sources, its objects, and its layout.
-    let full = |segment: &Simulated| SegmentMeta {
-        sources: (0..200).map(SourceId).collect(),
-        objects: vec![segment.meta.id; 1 + (segment.meta.index_bytes >> 29) as usize],
-        layout: vec![0; 1024],
-        ..segment.meta.clone()
+    // Every segment is counted as a final one, as `examples/large.rs` of `spoor-segment` measures it: all 200
+    // sources, an object for each 240 MiB, a run of names for each task, and the layout.
+    let full = |segment: &Simulated| {
+        let objects = 16 + segment.meta.index_bytes / (240 << 20);
+        let name = |at: u64| ObjectId {
+            born: 1 << 30,
+            random: (1 << 63) + ((at * MERGE_TASKS / objects) << 32) + at,
+        };
+        SegmentMeta {
+            sources: (0..200).map(SourceId).collect(),
+            objects: (0..objects).map(name).collect(),
+            layout: vec![0; LAYOUT_BYTES_PER_OBJECT * objects as usize],
+            ..segment.meta.clone()
+        }
     };
     let live = || year.finished.iter().chain(year.open.values());
     let map_bytes: usize = live().map(|segment| postcard::to_stdvec(&full(segment)).unwrap().len()).sum();

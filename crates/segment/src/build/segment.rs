@@ -1,5 +1,7 @@
 //! Inverts indexed blocks into a segment.
 
+use std::mem;
+
 use bytes::Bytes;
 use spoor_model::{Environment, ObjectId, SegmentMeta, Seq, TimeRange};
 
@@ -8,6 +10,7 @@ use super::sort::sort_in_pieces;
 use crate::codec::postings::{ListCodec, Postings};
 use crate::output::{Output, Written};
 use crate::table::{Key, PART_BYTES_MAX, Share, Table};
+use crate::terms::addresses::{IPV4_NETWORK_KEY_MAX, ipv4_network_keys, ipv6_network_key, key_address};
 use crate::terms::{TERM_BITS, file_key, source_key};
 
 /// A term and its block are sorted as one word.
@@ -46,6 +49,8 @@ pub fn build_segment(
             Table::Numbers => invert_terms(&blocks, |block| &block.numbers, push),
             Table::Ipv4 => invert_ipv4(&blocks, push),
             Table::Ipv6 => invert_ipv6(&blocks, push),
+            Table::Ipv4Networks => invert_ipv4_networks(&blocks, push),
+            Table::Ipv6Networks => invert_ipv6_networks(&blocks, push),
             _ => invert_owners(&blocks, push),
         }
         writer.finish();
@@ -58,15 +63,11 @@ pub fn build_segment(
     Some(BuiltSegment { meta: Written::into_meta(vec![written], count, span, 0)?, objects })
 }
 
-fn numbered(blocks: &[IndexedBlock]) -> impl Iterator<Item = (&IndexedBlock, u32)> {
+fn numbered<B>(blocks: &[B]) -> impl Iterator<Item = (&B, u32)> {
     blocks.iter().zip(0..)
 }
 
-fn invert_terms(
-    blocks: &[IndexedBlock],
-    terms_of: impl Fn(&IndexedBlock) -> &[u64],
-    mut push: impl FnMut(Key, &Postings),
-) {
+fn invert_terms<B>(blocks: &[B], terms_of: impl Fn(&B) -> &[u64], mut push: impl FnMut(Key, &Postings)) {
     let count = blocks.iter().map(|block| terms_of(block).len()).sum();
     let words = || {
         numbered(blocks).flat_map(|(block, number)| {
@@ -121,17 +122,45 @@ fn invert_ipv6(blocks: &[IndexedBlock], mut push: impl FnMut(Key, &Postings)) {
     }
 }
 
-fn invert_owners(blocks: &[IndexedBlock], mut push: impl FnMut(Key, &Postings)) {
-    let mut all: Vec<(Key, u32)> = numbered(blocks)
-        .flat_map(|(block, number)| {
-            [(file_key(block.info.file.id), number), (source_key(block.info.file.source), number)]
-        })
-        .collect();
-    all.sort_unstable();
-    for same in all.chunk_by(|a, b| a.0 == b.0) {
-        push(
-            same[0].0,
-            &Postings { blocks: same.iter().map(|&(_, number)| number).collect(), ..Postings::default() },
-        );
+fn invert_ipv4_networks(blocks: &[IndexedBlock], mut push: impl FnMut(Key, &Postings)) {
+    /// The sort wants keys to fill a term's bits.
+    const SHIFT: u32 = TERM_BITS - IPV4_NETWORK_KEY_MAX.ilog2() - 1;
+    let keys_of = |block: &IndexedBlock| {
+        let (mut keys, mut octets_seen) = (Vec::with_capacity(block.ipv4.len()), [false; 256]);
+        for sighting in &block.ipv4 {
+            let [narrow, wide] = ipv4_network_keys(key_address(Table::Ipv4, sighting.key.into()));
+            keys.push((narrow as u64) << SHIFT);
+            if !mem::replace(&mut octets_seen[wide as u8 as usize], true) {
+                keys.push((wide as u64) << SHIFT);
+            }
+        }
+        keys
+    };
+    let keys: Vec<Vec<u64>> = blocks.iter().map(keys_of).collect();
+    invert_terms(&keys, |keys| keys, |key, postings| push(key >> SHIFT, postings));
+}
+
+fn invert_ipv6_networks(blocks: &[IndexedBlock], push: impl FnMut(Key, &Postings)) {
+    let pairs = numbered(blocks).flat_map(|(block, number)| {
+        block.ipv6.iter().map(move |one| (ipv6_network_key(key_address(Table::Ipv6, one.key)), number))
+    });
+    invert_pairs(pairs.collect(), push);
+}
+
+fn invert_owners(blocks: &[IndexedBlock], push: impl FnMut(Key, &Postings)) {
+    let pairs = numbered(blocks).flat_map(|(block, number)| {
+        [(file_key(block.info.file.id), number), (source_key(block.info.file.source), number)]
+    });
+    invert_pairs(pairs.collect(), push);
+}
+
+fn invert_pairs(mut pairs: Vec<(Key, u32)>, mut push: impl FnMut(Key, &Postings)) {
+    pairs.sort_unstable();
+    pairs.dedup();
+    let mut postings = Postings::default();
+    for same in pairs.chunk_by(|a, b| a.0 == b.0) {
+        postings.blocks.clear();
+        postings.blocks.extend(same.iter().map(|&(_, number)| number));
+        push(same[0].0, &postings);
     }
 }

@@ -15,6 +15,9 @@ const FRAME_ZONES: usize = 64;
 /// Enough for the keys and formats of neighbours to compress each other.
 const FRAME_BLOCKS: usize = 32;
 const FRAME_HEAP_BYTES: usize = 512 << 10;
+/// Rows differ from source to source, too slowly to even out. They are so small a part of the index that
+/// padding can do it, at up to 0.012% of the logs' size.
+const LOG_BYTES_PER_SPARE_BYTE: u32 = 8 << 10;
 /// Far above 32 blocks with the longest keys and headers.
 const FRAME_PLAIN_BYTES_MAX: usize = 256 << 20;
 
@@ -117,6 +120,7 @@ impl BlockWriter {
             log_bytes: info.bytes.into(),
             compressed_bytes: if raw_bytes > 0 { raw_bytes } else { sidecar.len() as u64 },
         });
+        self.table.spare_bytes += u64::from(info.bytes / LOG_BYTES_PER_SPARE_BYTE);
         self.sources.insert(info.file.source);
 
         let new_file = self.file.replace(info.file.clone()).is_none_or(|file| file != info.file);

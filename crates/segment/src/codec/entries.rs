@@ -2,9 +2,10 @@
 //!
 //! ```text
 //! gamma(entries)  rice width: 7 bits  rice(gap - 1) for each key but the first  entry...
-//! entry: gamma(postings)  [seen]  list                              up to 8 postings
-//!        gamma(postings)  [seen]  0 list  |  1 gamma(heap bytes)    more
-//! heap:  list  crc32
+//! entry: gamma(postings)  [seen]  blocks [lines]                    up to 8 postings
+//!        gamma(postings)  [seen]  0 blocks [lines]                  more
+//!        gamma(postings)  [seen]  1 gamma(bytes of blocks) [gamma(bytes of lines) rice(all lines)]
+//! heap:  blocks  crc32  [lines  crc32]
 //! ```
 
 use std::ops::Range;
@@ -25,6 +26,7 @@ const FRAME_ENTRIES: usize = 256;
 const FRAME_PAYLOAD_BITS: usize = 5000;
 /// A merge holds at least one frame of each input, with its heap.
 const FRAME_HEAP_BYTES: usize = 128 << 10;
+const TOTAL_LINES_RICE_WIDTH: u32 = 8;
 
 /// Takes keys in rising order.
 pub struct EntryWriter {
@@ -34,12 +36,13 @@ pub struct EntryWriter {
     payload: BitWriter,
     heap: Vec<u8>,
     scratch: BitWriter,
+    scratch_lines: BitWriter,
 }
 
 impl EntryWriter {
     pub fn new(table: TableWriter, codec: ListCodec) -> Self {
-        let (keys, payload, heap, scratch) = Default::default();
-        Self { table, codec, keys, payload, heap, scratch }
+        let (keys, payload, heap, scratch, scratch_lines) = Default::default();
+        Self { table, codec, keys, payload, heap, scratch, scratch_lines }
     }
 
     /// `postings` must not be empty.
@@ -52,7 +55,8 @@ impl EntryWriter {
             self.codec.write_seen(&mut self.payload, postings.seen);
         }
         if count <= ALWAYS_INLINE {
-            self.codec.write_list(&mut self.payload, postings);
+            self.codec.write_blocks(&mut self.payload, postings);
+            self.codec.write_lines(&mut self.payload, postings);
         } else {
             self.push_long_list(key, postings);
         }
@@ -66,16 +70,27 @@ impl EntryWriter {
 
     fn push_long_list(&mut self, key: Key, postings: &Postings) {
         self.scratch.clear();
-        self.codec.write_list(&mut self.scratch, postings);
-        let inline = self.scratch.bits() <= INLINE_BITS && postings.blocks.len() <= INLINE_POSTINGS as usize;
+        self.scratch_lines.clear();
+        self.codec.write_blocks(&mut self.scratch, postings);
+        self.codec.write_lines(&mut self.scratch_lines, postings);
+        let inline = self.scratch.bits() + self.scratch_lines.bits() <= INLINE_BITS
+            && postings.blocks.len() <= INLINE_POSTINGS as usize;
         self.payload.put(u64::from(!inline), 1);
         if inline {
-            return self.payload.append(&self.scratch);
+            self.payload.append(&self.scratch);
+            return self.payload.append(&self.scratch_lines);
         }
-        let list = self.scratch.bytes();
-        self.payload.put_gamma(list.len() as u32 + 4);
-        self.heap.extend_from_slice(list);
-        self.heap.extend_from_slice(&list_checksum(key, list));
+        let mut seal = |list: &[u8]| {
+            self.payload.put_gamma(list.len() as u32 + 4);
+            self.heap.extend_from_slice(list);
+            self.heap.extend_from_slice(&list_checksum(key, list));
+        };
+        seal(self.scratch.bytes());
+        if self.codec.has_lines {
+            seal(self.scratch_lines.bytes());
+            let total: u64 = postings.lines.iter().map(|&lines| u64::from(lines)).sum();
+            self.payload.put_rice(total.into(), TOTAL_LINES_RICE_WIDTH);
+        }
     }
 
     fn end_frame(&mut self) {
@@ -109,22 +124,33 @@ fn list_checksum(key: Key, list: &[u8]) -> [u8; 4] {
     hasher.finalize().to_le_bytes()
 }
 
-/// A list that is too long for its frame.
+/// A list that is too long for its frame. An address's counts of lines are most of its list, so its blocks
+/// can be read without them, and their sum without either.
 #[derive(Clone, Debug)]
 pub struct HeapList {
-    key: Key,
-    count: u32,
+    pub key: Key,
+    pub count: u32,
+    pub total_lines: u64,
     /// Within the frame's heap.
     pub bytes: Range<u64>,
+    /// How many of those hold the blocks.
+    pub blocks_bytes: u64,
 }
 
 impl HeapList {
+    /// `stored` is all of its bytes, or just those of its blocks.
     pub fn read(&self, codec: &ListCodec, stored: &[u8], into: &mut Postings) -> Result<(), Malformed> {
-        let (list, checksum) = stored.split_last_chunk().ok_or(Malformed("a list is cut short"))?;
-        ensure(*checksum == list_checksum(self.key, list), "a list fails its checksum")?;
-        let mut bits = BitReader::new(list, 0);
-        codec.read_list(&mut bits, self.count, into);
-        ensure(!bits.overran(), "a list is cut short")
+        const SHORT: Malformed = Malformed("a list is cut short");
+        let mut read = |sealed: &[u8], decode: fn(&ListCodec, &mut BitReader<'_>, u32, &mut Postings)| {
+            let (list, checksum) = sealed.split_last_chunk().ok_or(SHORT)?;
+            ensure(*checksum == list_checksum(self.key, list), "a list fails its checksum")?;
+            let mut bits = BitReader::new(list, 0);
+            decode(codec, &mut bits, self.count, into);
+            ensure(!bits.overran(), SHORT.0)
+        };
+        let (blocks, lines) = stored.split_at_checked(self.blocks_bytes as usize).ok_or(SHORT)?;
+        read(blocks, ListCodec::read_blocks)?;
+        if lines.is_empty() { Ok(()) } else { read(lines, ListCodec::read_lines) }
     }
 }
 
@@ -177,12 +203,18 @@ impl EntryReader {
         let mut outside = None;
         if count <= ALWAYS_INLINE || bits.take(1) == 0 {
             ensure(count <= INLINE_POSTINGS, "a list is too long for its frame")?;
-            codec.read_list(&mut bits, count, into);
+            codec.read_blocks(&mut bits, count, into);
+            codec.read_lines(&mut bits, count, into);
         } else {
-            let start = self.heap_used;
-            self.heap_used += u64::from(bits.take_gamma());
+            let (start, blocks_bytes, mut total_lines) = (self.heap_used, bits.take_gamma().into(), 0);
+            self.heap_used += blocks_bytes;
+            if codec.has_lines {
+                self.heap_used += u64::from(bits.take_gamma());
+                total_lines = bits.take_rice(TOTAL_LINES_RICE_WIDTH) as u64;
+            }
             ensure(self.heap_used <= self.heap_bytes, "a list lies outside its heap")?;
-            outside = Some(HeapList { key: self.keys[self.next], count, bytes: start..self.heap_used });
+            let (key, bytes) = (self.keys[self.next], start..self.heap_used);
+            outside = Some(HeapList { key, count, total_lines, bytes, blocks_bytes });
         }
         ensure(!bits.overran(), "a frame is cut short")?;
         (self.position, self.next) = (bits.position, self.next + 1);

@@ -65,19 +65,23 @@ impl ListCodec {
 
     /// The length is not written.
     #[inline(always)]
-    pub fn write_list(&self, out: &mut BitWriter, postings: &Postings) {
+    pub fn write_blocks(&self, out: &mut BitWriter, postings: &Postings) {
         match postings.blocks[..] {
             [only] => out.put_below(only, self.blocks),
             _ => write_between(out, &postings.blocks, 0, self.blocks),
         }
+    }
+
+    #[inline(always)]
+    pub fn write_lines(&self, out: &mut BitWriter, postings: &Postings) {
         if self.has_lines {
             postings.lines.iter().for_each(|&lines| out.put_gamma(lines));
         }
     }
 
-    /// Appends `count` postings, which must be from 1 to the number of blocks. Any bits give a valid list.
+    /// Appends `count` blocks, which must be from 1 to the number of blocks. Any bits give a valid list.
     #[inline(always)]
-    pub fn read_list(&self, bits: &mut BitReader<'_>, count: u32, into: &mut Postings) {
+    pub fn read_blocks(&self, bits: &mut BitReader<'_>, count: u32, into: &mut Postings) {
         if count == 1 {
             into.blocks.push(bits.take_below(self.blocks));
         } else {
@@ -85,6 +89,10 @@ impl ListCodec {
             into.blocks.resize(start + count as usize, 0);
             read_between(bits, &mut into.blocks[start..], 0, self.blocks);
         }
+    }
+
+    #[inline(always)]
+    pub fn read_lines(&self, bits: &mut BitReader<'_>, count: u32, into: &mut Postings) {
         if self.has_lines {
             into.lines.extend((0..count).map(|_| bits.take_gamma()));
         }

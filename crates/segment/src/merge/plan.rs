@@ -13,6 +13,7 @@ use crate::codec::blocks::ZONE_BLOCKS;
 use crate::codec::postings::ListCodec;
 use crate::output::{Output, Written};
 use crate::table::{Key, Layout, PART_BYTES_MAX, Share, Table, Tables};
+use crate::terms::addresses::IPV4_NETWORK_KEY_MAX;
 use crate::terms::{SOURCE_KEYS, TERM_BITS, file_key, source_key};
 use crate::{BlockSet, Candidate, SegmentError, SegmentReader};
 
@@ -180,6 +181,8 @@ fn jobs(inputs: &[Layout], blocks: u32, job_bytes: u64) -> Vec<Job> {
             Table::Terms | Table::Numbers => ((1 << TERM_BITS) - 1, 1),
             Table::Ipv4 => (u32::MAX.into(), 1),
             Table::Ipv6 => (Key::MAX, 1),
+            Table::Ipv4Networks => (IPV4_NETWORK_KEY_MAX, 1),
+            Table::Ipv6Networks => (u64::MAX.into(), 1),
         };
         // One less than the keys in a range, which may be all 2^128.
         let width = (last_key / Key::from(bytes.div_ceil(job_bytes))) | (alignment - 1);

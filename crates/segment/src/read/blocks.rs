@@ -122,7 +122,7 @@ impl SegmentReader {
     /// One request of 30 bytes per 256 blocks, or none in a small segment.
     pub async fn zones(&self, blocks: &BlockSet, scope: &Scope) -> Result<Vec<Zone>, SegmentError> {
         let meta = &self.tables.meta;
-        let wanted: BlockSet = blocks.iter().map(|number| number / ZONE_BLOCKS).collect();
+        let wanted = blocks.groups(ZONE_BLOCKS);
         let mut totals = BTreeMap::new();
         if meta.blocks <= ZONE_BLOCKS {
             let (time, records) = (meta.time, meta.records);

@@ -20,19 +20,44 @@ fn normalised(mut ranges: Vec<Keys>) -> Vec<Keys> {
     ranges
 }
 
+/// A key whose list takes another request.
+#[derive(Clone)]
+pub struct LongList {
+    table: Table,
+    list: HeapList,
+    extent: Extent,
+    pub seen: Option<Seen>,
+}
+
+impl LongList {
+    pub fn key(&self) -> Key {
+        self.list.key
+    }
+
+    pub fn blocks(&self) -> u32 {
+        self.list.count
+    }
+
+    pub fn total_lines(&self) -> u64 {
+        self.list.total_lines
+    }
+
+    pub fn without_lines(&self) -> Self {
+        Self { extent: self.extent.slice(0..self.list.blocks_bytes), ..self.clone() }
+    }
+}
+
 impl SegmentReader {
-    /// Gives `visit` each key in the ranges that `wanted` accepts, once and in no set order. One round
-    /// trip, and one more if a list is long.
-    pub(crate) async fn postings(
+    /// One round trip. Gives `visit` each key in the ranges that has a short list, once and in no set order,
+    /// and returns the others.
+    pub(super) async fn entries(
         &self,
         table: Table,
         ranges: Vec<Keys>,
-        wanted: impl Fn(Key) -> bool,
         mut visit: impl FnMut(Key, &Postings),
-    ) -> Result<(), SegmentError> {
+    ) -> Result<Vec<LongList>, SegmentError> {
         let (ranges, codec) = (normalised(ranges), self.tables.codec(table));
-        let (mut entries, mut postings) = (EntryReader::default(), Postings::default());
-        let mut long: Vec<(Key, HeapList, Option<Seen>, Extent)> = Vec::new();
+        let (mut entries, mut postings, mut long) = (EntryReader::default(), Postings::default(), Vec::new());
         let found = self.tables.find(table, &ranges, |frame, indices| {
             entries.open(frame)?;
             for range in &ranges[indices] {
@@ -43,43 +68,64 @@ impl SegmentReader {
                     let key = entries.keys()[0];
                     postings.clear();
                     match entries.read(&codec, &mut postings)? {
-                        _ if index < before || !wanted(key) => {}
+                        _ if index < before => {}
                         None => visit(key, &postings),
                         Some(list) => {
                             let extent = frame.heap.slice(list.bytes.clone());
-                            long.push((key, list, postings.seen, extent));
+                            long.push(LongList { table, list, extent, seen: postings.seen });
                         }
                     }
                 }
             }
             Ok(())
         });
-        found.await?;
+        found.await.map(|()| long)
+    }
 
-        long.sort_unstable_by_key(|(key, ..)| *key);
-        let extents: Vec<Extent> = long.iter().map(|(.., extent)| extent.clone()).collect();
+    /// One round trip. Gives `visit` the tag and the postings of each list, in no set order.
+    pub(super) async fn read_lists<T: Copy>(
+        &self,
+        mut lists: Vec<(LongList, T)>,
+        mut visit: impl FnMut(T, &Postings),
+    ) -> Result<(), SegmentError> {
+        lists.sort_unstable_by_key(|(long, _)| (long.extent.object, long.extent.range.start));
+        let extents: Vec<Extent> = lists.iter().map(|(long, _)| long.extent.clone()).collect();
+        let mut postings = Postings::default();
         let read = self.tables.fetcher.read_each(&extents, |index, stored| {
-            let (key, list, seen, _) = &long[index];
+            let (LongList { table, list, seen, .. }, tag) = &lists[index];
             postings.clear();
             postings.seen = *seen;
-            list.read(&codec, &stored, &mut postings).map(|()| visit(*key, &postings))
+            list.read(&self.tables.codec(*table), &stored, &mut postings).map(|()| visit(*tag, &postings))
         });
         read.await
+    }
+
+    /// Gives `visit` each key of the table of owners in the ranges, once and in no set order.
+    pub(super) async fn owners(
+        &self,
+        ranges: Vec<Keys>,
+        mut visit: impl FnMut(Key, &Postings),
+    ) -> Result<(), SegmentError> {
+        let long = self.entries(Table::Owners, ranges, &mut visit).await?;
+        self.read_lists(long.into_iter().map(|long| (long.clone(), long.key())).collect(), visit).await
     }
 
     /// The blocks of these keys of the table of owners.
     pub(crate) async fn owned_by(&self, keys: impl Iterator<Item = Key>) -> Result<BlockSet, SegmentError> {
         let mut blocks = BlockSet::default();
-        let add = |_, postings: &Postings| blocks.extend(postings.blocks.iter().copied());
-        self.postings(Table::Owners, keys.map(|key| key..=key).collect(), |_| true, add).await?;
+        let add = |_, postings: &Postings| blocks.add_rising(&postings.blocks);
+        self.owners(keys.map(|key| key..=key).collect(), add).await?;
         Ok(blocks)
     }
 
-    /// The blocks of hidden files and of other sources. It makes no request if there can be none.
-    pub(crate) async fn excluded(&self, scope: &Scope) -> Result<BlockSet, SegmentError> {
+    /// The owners of the blocks that are out of scope: hidden files and other sources.
+    pub(super) fn excluded_owners(&self, scope: &Scope) -> Vec<Key> {
         let others = self.tables.meta.sources.iter().filter(|&&source| !scope.has_source(source));
-        let keys: Vec<Key> =
-            scope.hidden.iter().copied().map(file_key).chain(others.copied().map(source_key)).collect();
-        self.owned_by(keys.into_iter()).await
+        scope.hidden.iter().copied().map(file_key).chain(others.copied().map(source_key)).collect()
+    }
+
+    /// It makes no request if no block can be out of scope.
+    pub(super) async fn excluded(&self, scope: &Scope) -> Result<BlockSet, SegmentError> {
+        self.owned_by(self.excluded_owners(scope).into_iter()).await
     }
 }

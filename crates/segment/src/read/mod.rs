@@ -1,5 +1,6 @@
 //! Answers questions about one segment.
 
+mod answers;
 mod blocks;
 mod lookup;
 mod probe;

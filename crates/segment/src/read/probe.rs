@@ -1,22 +1,20 @@
-//! Evaluates plans: the rarest term of each first, and the rest only where many blocks remain.
+//! Evaluates plans: the rarest term of each first, the rest only where many blocks remain, and long lists
+//! only where they are worth their length.
 
-use std::borrow::Cow;
+use std::mem;
 
-use foldhash::HashMap;
 use futures::future::try_join_all;
-use spoor_query::text::Network;
 
+use super::answers::Answers;
+use super::lookup::LongList;
 use super::{Scope, SegmentReader};
 use crate::codec::postings::Postings;
-use crate::plan::{Lookup, Need};
+use crate::plan::Lookup;
 use crate::table::{Key, Keys, Table};
-use crate::terms::addresses::{key_address, network_ranges};
 use crate::{BlockSet, Plan, SegmentError};
 
 /// Up to this many candidates, the block table sorts out sources and files with no extra round trip.
 const UNNARROWED_MAX: usize = 256;
-
-type Answers<'a> = HashMap<&'a Lookup, BlockSet>;
 
 impl SegmentReader {
     /// The blocks that may hold a match: one round trip for an indicator, none for a scan.
@@ -32,21 +30,22 @@ impl SegmentReader {
             return Ok(vec![BlockSet::default(); plans.len()]);
         }
         let mut answers = Answers::default();
-        let mut sets = vec![None; plans.len()];
-        for rarest_only in [true, false] {
-            let open = |&at: &usize| sets[at].as_ref().is_none_or(|set: &BlockSet| set.len() > plans[at].few);
-            let open: Vec<usize> = (0..plans.len()).filter(open).collect();
-            let mut lookups = Vec::new();
-            open.iter().for_each(|&at| plans[at].need.lookups(rarest_only, &mut lookups));
-            lookups.retain(|lookup| {
-                !answers.contains_key(lookup) && answers.insert(lookup, BlockSet::default()).is_none()
-            });
-            self.look_up(lookups, &mut answers).await?;
-            open.iter().for_each(|&at| sets[at] = evaluate(&plans[at].need, &answers).map(Cow::into_owned));
+        let mut lookups = Vec::new();
+        plans.iter().for_each(|plan| plan.need.first_lookups(&mut lookups));
+        self.look_up(mem::take(&mut lookups), &mut answers).await?;
+        plans.iter().for_each(|plan| answers.further_lookups(plan, &mut lookups));
+        self.look_up(mem::take(&mut lookups), &mut answers).await?;
+        loop {
+            plans.iter().for_each(|plan| answers.lists_worth_reading(plan, &mut lookups));
+            if lookups.is_empty() {
+                break;
+            }
+            self.complete(mem::take(&mut lookups), &mut answers).await?;
         }
 
         let every_block = || BlockSet::from(0..self.tables.meta.blocks);
-        let mut sets: Vec<BlockSet> = sets.into_iter().map(|set| set.unwrap_or_else(every_block)).collect();
+        let mut sets: Vec<BlockSet> =
+            plans.iter().map(|plan| answers.blocks(plan).unwrap_or_else(every_block)).collect();
         if sets.iter().any(|set| set.len() > UNNARROWED_MAX) {
             let excluded = self.excluded(scope).await?;
             sets.iter_mut().for_each(|set| *set = set.difference(&excluded));
@@ -54,99 +53,75 @@ impl SegmentReader {
         Ok(sets)
     }
 
+    /// One round trip, which gives the short lists and the lengths of the long ones.
     async fn look_up<'a>(
         &self,
         lookups: Vec<&'a Lookup>,
         answers: &mut Answers<'a>,
     ) -> Result<(), SegmentError> {
-        let mut by_table: [Vec<Wanted<'a>>; Table::COUNT] = Default::default();
-        for lookup in lookups {
-            let mut want =
-                |table: Table, keys, network| by_table[table as usize].push(Wanted { keys, lookup, network });
-            match *lookup {
-                Lookup::Terms(first, last) => want(Table::Terms, first.into()..=last.into(), None),
-                Lookup::Numbers(first, last) => want(Table::Numbers, first..=last, None),
-                Lookup::Network(network) => {
-                    network_ranges(network)
-                        .into_iter()
-                        .for_each(|(table, keys)| want(table, keys, Some(network)));
-                }
-            }
+        let mut by_table: [Vec<(Keys, &Lookup)>; Table::COUNT] = Default::default();
+        for lookup in lookups.into_iter().filter(|lookup| answers.ask(lookup)) {
+            lookup
+                .ranges()
+                .into_iter()
+                .for_each(|(table, keys)| by_table[table as usize].push((keys, lookup)));
         }
-        let reads = Table::OF_POSTINGS
-            .map(|table| self.look_up_in(table, std::mem::take(&mut by_table[table as usize])));
-        for (lookup, blocks) in try_join_all(reads).await?.into_iter().flatten() {
-            let answer = answers.entry(lookup).or_default();
-            *answer = if answer.is_empty() { blocks } else { answer.union(&blocks) };
-        }
+        let reads: Vec<_> = Table::OF_POSTINGS
+            .into_iter()
+            .map(|table| (table, mem::take(&mut by_table[table as usize])))
+            .filter(|(_, wanted)| !wanted.is_empty())
+            .map(|(table, wanted)| self.look_up_in(table, wanted))
+            .collect();
+        try_join_all(reads).await?.into_iter().for_each(|found| answers.absorb(found));
         Ok(())
     }
 
     async fn look_up_in<'a>(
         &self,
         table: Table,
-        wanted: Vec<Wanted<'a>>,
+        wanted: Vec<(Keys, &'a Lookup)>,
     ) -> Result<Answers<'a>, SegmentError> {
-        let ranges = wanted.iter().map(|wanted| wanted.keys.clone()).collect();
-        let askers = Askers::new(table, wanted);
-        let mut answers = Answers::default();
-        let add = |key, postings: &Postings| {
-            for lookup in askers.of(key) {
-                answers.entry(lookup).or_default().extend(postings.blocks.iter().copied());
-            }
-        };
-        self.postings(table, ranges, |key| askers.of(key).next().is_some(), add).await?;
+        let ranges = wanted.iter().map(|(keys, _)| keys.clone()).collect();
+        let (askers, mut answers) = (Askers::new(wanted), Answers::default());
+        let add = |key, postings: &Postings| askers.of(key).for_each(|lookup| answers.add(lookup, postings));
+        for list in self.entries(table, ranges, add).await? {
+            askers.of(list.key()).for_each(|lookup| answers.add_long(lookup, list.without_lines()));
+        }
         Ok(answers)
     }
-}
 
-struct Wanted<'a> {
-    keys: Keys,
-    lookup: &'a Lookup,
-    /// The keys may hold addresses outside it.
-    network: Option<Network>,
+    /// One round trip, for the long lists of these lookups.
+    async fn complete<'a>(
+        &self,
+        lookups: Vec<&'a Lookup>,
+        answers: &mut Answers<'a>,
+    ) -> Result<(), SegmentError> {
+        let lists = |lookup| answers.take_long(lookup).into_iter().map(move |list| (list, lookup));
+        let lists: Vec<(LongList, &Lookup)> = lookups.into_iter().flat_map(lists).collect();
+        self.read_lists(lists, |lookup, postings| answers.add(lookup, postings)).await
+    }
 }
 
 /// Finds the lookups that want a key, among ranges that may overlap.
 struct Askers<'a> {
-    table: Table,
     /// By first key, each with the greatest last key up to it.
-    wanted: Vec<(Wanted<'a>, Key)>,
+    wanted: Vec<(Keys, &'a Lookup, Key)>,
 }
 
 impl<'a> Askers<'a> {
-    fn new(table: Table, mut wanted: Vec<Wanted<'a>>) -> Self {
-        wanted.sort_unstable_by_key(|wanted| *wanted.keys.start());
+    fn new(mut wanted: Vec<(Keys, &'a Lookup)>) -> Self {
+        wanted.sort_unstable_by_key(|(keys, _)| *keys.start());
         let mut reach = 0;
-        let with_reach = |wanted: Wanted<'a>| {
-            reach = reach.max(*wanted.keys.end());
-            (wanted, reach)
+        let with_reach = |(keys, lookup): (Keys, &'a Lookup)| {
+            reach = reach.max(*keys.end());
+            (keys, lookup, reach)
         };
-        Self { table, wanted: wanted.into_iter().map(with_reach).collect() }
+        Self { wanted: wanted.into_iter().map(with_reach).collect() }
     }
 
     fn of(&self, key: Key) -> impl Iterator<Item = &'a Lookup> {
-        let started = &self.wanted[..self.wanted.partition_point(|(wanted, _)| *wanted.keys.start() <= key)];
-        let near = started.iter().rev().take_while(move |(_, reach)| *reach >= key).map(|(wanted, _)| wanted);
-        let in_network = move |network: Network| network.contains(key_address(self.table, key));
-        near.filter(move |wanted| wanted.keys.contains(&key) && wanted.network.is_none_or(in_network))
-            .map(|wanted| wanted.lookup)
-    }
-}
-
-/// None for every block, which is also what a lookup that has not been made stands for.
-fn evaluate<'a>(need: &Need, answers: &'a Answers<'_>) -> Option<Cow<'a, BlockSet>> {
-    match need {
-        Need::Anything => None,
-        Need::Lookup(lookup, _) => answers.get(lookup).map(Cow::Borrowed),
-        Need::All(needs) => needs
-            .iter()
-            .filter_map(|need| evaluate(need, answers))
-            .reduce(|a, b| Cow::Owned(a.intersection(&b))),
-        Need::Any(needs) => {
-            let sets: Option<Vec<BlockSet>> =
-                needs.iter().map(|need| evaluate(need, answers).map(Cow::into_owned)).collect();
-            sets.map(|sets| Cow::Owned(BlockSet::union_of(sets)))
-        }
+        let started = &self.wanted[..self.wanted.partition_point(|(keys, ..)| *keys.start() <= key)];
+        let near = started.iter().rev().take_while(move |(.., reach)| *reach >= key);
+        near.filter(move |(keys, ..)| keys.contains(&key)).map(|&(_, lookup, _)| lookup)
     }
 }

@@ -8,7 +8,7 @@ use spoor_query::text::Address;
 
 use super::{Candidate, Scope, SegmentReader};
 use crate::codec::blocks::ZONE_BLOCKS;
-use crate::codec::postings::Postings;
+use crate::codec::postings::{Postings, Seen};
 use crate::table::Table;
 use crate::terms::SOURCE_KEYS;
 use crate::terms::addresses::{address_key, key_address};
@@ -33,7 +33,10 @@ pub struct Sightings {
 type Posting = (u32, u32);
 
 /// One address's postings, narrowed step by step.
+#[derive(Default)]
 struct Tally {
+    /// The lines of a long list that did not have to be read.
+    summed: u64,
     counted: Vec<Posting>,
     /// Known while no line has been left out.
     seen: Option<TimeRange>,
@@ -53,7 +56,7 @@ impl SegmentReader {
         scope: &Scope,
     ) -> Result<(u64, Vec<Candidate>), SegmentError> {
         let tally = self.tally(&[address], scope, false).await?.remove(&address);
-        Ok(tally.map(|tally| (lines(&tally.counted), tally.unread)).unwrap_or_default())
+        Ok(tally.map(|tally| (tally.summed + lines(&tally.counted), tally.unread)).unwrap_or_default())
     }
 
     /// For sweeps: one answer per address, sharing page reads.
@@ -85,7 +88,7 @@ impl SegmentReader {
         let add = |key, postings: &Postings| {
             sources.push((SourceId(key as u32), postings.blocks.iter().copied().collect()))
         };
-        self.postings(Table::Owners, vec![SOURCE_KEYS], |_| true, add).await?;
+        self.owners(vec![SOURCE_KEYS], add).await?;
         sources.sort_unstable_by_key(|&(source, _)| source);
         Ok(sources)
     }
@@ -100,15 +103,17 @@ impl SegmentReader {
         if self.is_outside(scope) {
             return Ok(HashMap::default());
         }
+        let sums_suffice = !with_times && self.excluded_owners(scope).is_empty();
         let reads =
-            try_join_all([Table::Ipv4, Table::Ipv6].map(|table| self.tally_table(table, addresses, scope)));
+            [Table::Ipv4, Table::Ipv6].map(|table| self.tally_table(table, addresses, scope, sums_suffice));
+        let reads = try_join_all(reads);
         let (tables, excluded) = try_join(reads, self.excluded(scope)).await?;
         let mut tallies: HashMap<Address, Tally> = tables.into_iter().flatten().collect();
         tallies.retain(|_, tally| {
             let before = tally.counted.len();
             tally.counted.retain(|&(number, _)| !excluded.contains(number));
             tally.seen = tally.seen.filter(|_| tally.counted.len() == before && tally.within_time);
-            !tally.counted.is_empty()
+            tally.summed > 0 || !tally.counted.is_empty()
         });
         let unsettled = |tally: &&mut Tally| !tally.within_time || with_times && tally.seen.is_none();
         self.settle_by_time(tallies.values_mut().filter(unsettled).collect(), scope.time, with_times).await?;
@@ -120,21 +125,32 @@ impl SegmentReader {
         table: Table,
         addresses: &[Address],
         scope: &Scope,
+        sums_suffice: bool,
     ) -> Result<Vec<(Address, Tally)>, SegmentError> {
         let keys = addresses.iter().copied().map(address_key).filter(|(of, _)| *of == table);
         let keys = keys.map(|(_, key)| key..=key).collect();
+        let bounds = |seen: Option<Seen>| seen.map_or(self.tables.meta.time, Seen::range);
         let mut tallies = Vec::new();
-        let add = |key, postings: &Postings| {
-            let seen = postings.seen.map(|seen| seen.range());
-            let bounds = seen.unwrap_or(self.tables.meta.time);
-            if scope.time.overlaps(bounds) {
+        let mut add = |key, postings: &Postings| {
+            if scope.time.overlaps(bounds(postings.seen)) {
                 let counted = postings.blocks.iter().copied().zip(postings.lines.iter().copied()).collect();
-                let within_time = scope.time.covers(bounds);
-                let tally = Tally { counted, seen, within_time, doubtful: Vec::new(), unread: Vec::new() };
-                tallies.push((key_address(table, key), tally));
+                let (seen, within_time) =
+                    (postings.seen.map(Seen::range), scope.time.covers(bounds(postings.seen)));
+                tallies.push((
+                    key_address(table, key),
+                    Tally { counted, seen, within_time, ..Tally::default() },
+                ));
             }
         };
-        self.postings(table, keys, |_| true, add).await?;
+        let mut long = self.entries(table, keys, &mut add).await?;
+        long.retain(|list| scope.time.overlaps(bounds(list.seen)));
+        let (summed, unsummed): (Vec<_>, Vec<_>) =
+            long.into_iter().partition(|list| sums_suffice && scope.time.covers(bounds(list.seen)));
+        self.read_lists(unsummed.into_iter().map(|list| (list.clone(), list.key())).collect(), add).await?;
+        for list in summed {
+            let tally = Tally { summed: list.total_lines(), within_time: true, ..Tally::default() };
+            tallies.push((key_address(table, list.key()), tally));
+        }
         Ok(tallies)
     }
 

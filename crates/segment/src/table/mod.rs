@@ -32,11 +32,21 @@ pub enum Table {
     Numbers,
     Ipv4,
     Ipv6,
+    Ipv4Networks,
+    Ipv6Networks,
 }
 
 impl Table {
-    pub const COUNT: usize = 7;
-    pub const OF_POSTINGS: [Self; 5] = [Self::Owners, Self::Terms, Self::Numbers, Self::Ipv4, Self::Ipv6];
+    pub const COUNT: usize = 9;
+    pub const OF_POSTINGS: [Self; 7] = [
+        Self::Owners,
+        Self::Terms,
+        Self::Numbers,
+        Self::Ipv4,
+        Self::Ipv6,
+        Self::Ipv4Networks,
+        Self::Ipv6Networks,
+    ];
 
     pub fn holds_addresses(self) -> bool {
         matches!(self, Self::Ipv4 | Self::Ipv6)
@@ -45,9 +55,9 @@ impl Table {
     /// The most pieces worth their room in the catalog, where a table's keys are not spread evenly.
     pub fn pieces_max(self) -> usize {
         match self {
-            Self::Ipv4 => 48,
-            Self::Blocks | Self::Ipv6 => 12,
-            Self::Zones | Self::Owners | Self::Terms | Self::Numbers => 4,
+            Self::Ipv4Networks => 32,
+            Self::Blocks | Self::Ipv6Networks => 12,
+            Self::Zones | Self::Owners | Self::Terms | Self::Numbers | Self::Ipv4 | Self::Ipv6 => 4,
         }
     }
 }

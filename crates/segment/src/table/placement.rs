@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Key, Keys};
 
-const SLACK_DIVISOR: u64 = 50;
+const SLACK_MIN: f64 = 0.02;
 /// Reading less would be no quicker.
 const WINDOW_BYTES_GOOD: u64 = 12 << 10;
 /// Each piece takes room in every node's segment map, so it must stand for at least this much.
@@ -70,11 +70,22 @@ struct Fit {
 }
 
 impl Fit {
-    fn new(all: &[Span], frames: Range<usize>) -> Self {
+    /// With the least slack that gives a good window, up to `spare` times the frames' own size.
+    fn new(all: &[Span], frames: Range<usize>, spare: f64) -> Self {
+        let (mut slack, mut fit) = (SLACK_MIN, Self::with_slack(all, frames.clone(), SLACK_MIN));
+        while fit.window_bytes() > WINDOW_BYTES_GOOD && slack < spare {
+            slack = spare.min(slack * 4.0);
+            let wider = Self::with_slack(all, frames.clone(), slack);
+            fit = std::cmp::min_by_key(fit, wider, Self::window_bytes);
+        }
+        fit
+    }
+
+    fn with_slack(all: &[Span], frames: Range<usize>, slack: f64) -> Self {
         let spans = &all[frames.clone()];
         let (first, last) = (&spans[0], &spans[spans.len() - 1]);
         let (origin, bytes) = (first.packed.start, last.packed.end - first.packed.start);
-        let slack = if bytes > WINDOW_BYTES_GOOD { bytes / SLACK_DIVISOR } else { 0 };
+        let slack = if bytes > WINDOW_BYTES_GOOD { (bytes as f64 * slack) as u64 } else { 0 };
         let spread = round_size(bytes + slack);
         let slack = spread - bytes;
         let keys = *first.keys.start()..=*last.keys.end();
@@ -99,7 +110,7 @@ impl Fit {
     }
 
     /// Cuts in two where the frames stray furthest from a straight line.
-    fn split(&self, all: &[Span]) -> [Self; 2] {
+    fn split(&self, all: &[Span], spare: f64) -> [Self; 2] {
         let Range { start, end } = self.frames;
         let straight =
             Piece { spread: all[end - 1].packed.end - all[start].packed.start, ..self.piece.clone() };
@@ -109,20 +120,23 @@ impl Fit {
             from_home(all[at - 1].keys.end()).max(from_home(all[*at].keys.start()))
         };
         let cut = (start + 1..end).max_by_key(stray).expect("there are two frames or more");
-        [Self::new(all, start..cut), Self::new(all, cut..end)]
+        [Self::new(all, start..cut, spare), Self::new(all, cut..end, spare)]
     }
 }
 
 /// The pieces of one part, and where in its stream each frame starts. `spans` must not be empty.
-pub fn place(spans: &[Span], pieces_max: usize) -> (Vec<Piece>, Vec<u64>) {
+///
+/// Up to `spare_bytes` of padding may be spent on shortening the window.
+pub fn place(spans: &[Span], pieces_max: usize, spare_bytes: u64) -> (Vec<Piece>, Vec<u64>) {
     let bytes = spans.last().map_or(0, |span| span.packed.end);
     let pieces_max = pieces_max.min(1 + (bytes / PIECE_BYTES_MIN) as usize);
-    let mut fits = vec![Fit::new(spans, 0..spans.len())];
+    let spare = spare_bytes as f64 / bytes as f64;
+    let mut fits = vec![Fit::new(spans, 0..spans.len(), spare)];
     while fits.len() < pieces_max {
         let poor = |(_, fit): &(usize, &Fit)| fit.frames.len() > 1 && fit.window_bytes() > WINDOW_BYTES_GOOD;
         let worst = fits.iter().enumerate().filter(poor).max_by_key(|(_, fit)| fit.window_bytes());
         let Some((at, worst)) = worst else { break };
-        let halves = worst.split(spans);
+        let halves = worst.split(spans, spare);
         fits.splice(at..=at, halves);
     }
 
@@ -151,7 +165,7 @@ mod tests {
             spans.push(Span { keys: key + gap..=key + gap + width, packed: packed..packed + bytes });
             (key, packed) = (key + gap + width + 1, packed + bytes);
         }
-        let (pieces, starts) = place(&spans, 8);
+        let (pieces, starts) = place(&spans, 8, 0);
         let mut widest = 0;
         for (span, start) in spans.iter().zip(starts) {
             for key in [*span.keys.start(), *span.keys.end()] {

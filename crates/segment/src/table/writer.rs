@@ -47,11 +47,21 @@ pub struct TableWriter {
     heap: Vec<u8>,
     frames: Vec<u8>,
     spans: Vec<Span>,
+    /// Padding that these frames can afford, where it makes their window shorter.
+    pub spare_bytes: u64,
 }
 
 impl TableWriter {
     pub fn new(table: Table, share: Share) -> Self {
-        Self { table, share, is_cut: false, heap: Vec::new(), frames: Vec::new(), spans: Vec::new() }
+        Self {
+            table,
+            share,
+            is_cut: false,
+            heap: Vec::new(),
+            frames: Vec::new(),
+            spans: Vec::new(),
+            spare_bytes: 0,
+        }
     }
 
     pub fn push(&mut self, keys: Keys, body: &[u8], heap: &[u8]) {
@@ -109,7 +119,8 @@ impl Packer {
         if !table.is_cut {
             table.share.widen(&mut spans);
         }
-        let (pieces, starts) = place(&spans, table.table.pieces_max().div_ceil(table.share.of));
+        let pieces_max = table.table.pieces_max().div_ceil(table.share.of);
+        let (pieces, starts) = place(&spans, pieces_max, mem::take(&mut table.spare_bytes));
         let heap_start = self.open.len() as u64;
         let heap_range = heap_start..heap_start + round_size(heap.len() as u64);
         let part = Part { object: self.ids.len() as u32, heap: heap_range, pieces };

@@ -1,65 +1,79 @@
-//! Addresses as exact keys.
+//! Addresses as exact keys, and the networks that they lie in.
 //!
-//! An IPv4 address is its own key, so a network is one range. IPv6 addresses bunch too tightly for any short
-//! formula to find one, so their bits are shuffled in three fields: keys are spread evenly, and every /48 and
-//! /64 is still one range.
+//! Addresses bunch too tightly for any short formula to find one among millions, so an address's key is a
+//! permutation of it. Networks need order, and have tables of their own: every /24, /8 and IPv6 /64.
 
 use spoor_query::text::{Address, Network};
 
 use crate::table::{Key, Keys, Table};
 
 const IPV4_BASE: Address = 0xffff << 32;
-/// Up to this many ranges are read one by one, rather than all that lies around them.
-const SPLIT_BITS_MAX: u8 = 6;
+/// The /8s follow the /24s. They cost next to nothing, and save `10.0.0.0/8` from reading 65,536 lists.
+const FIRST_OCTET_KEYS: Key = 1 << 24;
+pub const IPV4_NETWORK_KEY_MAX: Key = FIRST_OCTET_KEYS + 255;
+/// A network with more addresses than this is not looked up address by address.
+const MEMBERS_MAX: u128 = 128;
 
-const FACTOR: u64 = 0x9e37_79b9_7f4a_7c15;
-const INVERSE: u64 = 0xf1de_83e1_9937_733d;
-const _: () = assert!(FACTOR.wrapping_mul(INVERSE) == 1);
-
-/// The prefix lengths at which an IPv6 network is one range of keys.
-const FIELD_BOUNDS: [u8; 4] = [0, 48, 64, 128];
-
-/// Multiplies each field by an odd number, which permutes it.
-#[inline]
-fn shuffle(value: u128, factor: u64) -> u128 {
-    FIELD_BOUNDS.array_windows().fold(0, |shuffled, &[start, end]| {
-        let (lowest_bit, mask) = (128 - end, u64::MAX >> (64 - (end - start)));
-        shuffled | u128::from(((value >> lowest_bit) as u64).wrapping_mul(factor) & mask) << lowest_bit
-    })
-}
+/// Any odd number permutes by multiplication, and this one spreads neighbours evenly in 32 bits too.
+const FACTOR: u128 = 0x9e37_79b9_7f4a_7c15_f39c_c060_9e37_79b1;
+/// By Newton's method, which doubles the right bits at each step.
+const INVERSE: u128 = {
+    let mut inverse = FACTOR;
+    while inverse.wrapping_mul(FACTOR) != 1 {
+        inverse = inverse.wrapping_mul(2u128.wrapping_sub(inverse.wrapping_mul(FACTOR)));
+    }
+    inverse
+};
 
 #[inline]
 pub fn address_key(address: Address) -> (Table, Key) {
     if address >> 32 == IPV4_BASE >> 32 {
-        (Table::Ipv4, address - IPV4_BASE)
+        (Table::Ipv4, (address as u32).wrapping_mul(FACTOR as u32).into())
     } else {
-        (Table::Ipv6, shuffle(address, FACTOR))
+        (Table::Ipv6, address.wrapping_mul(FACTOR))
     }
 }
 
+#[inline]
 pub fn key_address(table: Table, key: Key) -> Address {
-    if table == Table::Ipv4 { IPV4_BASE | key } else { shuffle(key, INVERSE) }
+    let address = key.wrapping_mul(INVERSE);
+    if table == Table::Ipv4 { IPV4_BASE | Address::from(address as u32) } else { address }
 }
 
-/// Ranges that hold the key of every address in the network, and perhaps others.
+/// The keys of its /24 and its /8.
+#[inline]
+pub fn ipv4_network_keys(address: Address) -> [Key; 2] {
+    let address = Key::from(address as u32);
+    [address >> 8, FIRST_OCTET_KEYS + (address >> 24)]
+}
+
+#[inline]
+pub fn ipv6_network_key(address: Address) -> Key {
+    address >> 64
+}
+
+/// Ranges that hold a key of every block with an address in the network, and perhaps of others.
 pub fn network_ranges(network: Network) -> Vec<(Table, Keys)> {
+    let (first, last) = (network.first(), network.last());
+    let ipv4 = |first, last| {
+        let wide = usize::from(last - first >= (1 << 24) - 1);
+        (Table::Ipv4Networks, ipv4_network_keys(first)[wide]..=ipv4_network_keys(last)[wide])
+    };
     if network.is_ipv4() {
-        return vec![(Table::Ipv4, network.first() - IPV4_BASE..=network.last() - IPV4_BASE)];
+        return vec![ipv4(first, last)];
     }
-    let prefix = network.prefix();
-    let finer = FIELD_BOUNDS.into_iter().find(|&length| length >= prefix).expect("128 is the longest");
-    let coarser = FIELD_BOUNDS.into_iter().rfind(|&length| length <= prefix).expect("0 is the shortest");
-    let (length, count) = match finer - prefix {
-        split_bits @ ..=SPLIT_BITS_MAX => (finer, 1 << split_bits),
-        _ => (coarser, 1),
-    };
-    let host_bits = Key::MAX.unbounded_shr(length.into());
-    let range = |index: u128| {
-        let key = shuffle(network.first() + index.unbounded_shl(128 - u32::from(length)), FACTOR);
-        (Table::Ipv6, key & !host_bits..=key | host_bits)
-    };
-    let all_of_ipv4 = network.contains(IPV4_BASE).then_some((Table::Ipv4, 0..=u32::MAX.into()));
-    (0..count).map(range).chain(all_of_ipv4).collect()
+    let all_of_ipv4 = network.contains(IPV4_BASE).then(|| ipv4(0, u32::MAX.into()));
+    let ipv6 = (Table::Ipv6Networks, ipv6_network_key(first)..=ipv6_network_key(last));
+    [ipv6].into_iter().chain(all_of_ipv4).collect()
+}
+
+pub fn has_few_members(network: Network) -> bool {
+    network.last() - network.first() < MEMBERS_MAX
+}
+
+/// The key of each address of a network that has few.
+pub fn member_ranges(network: Network) -> Vec<(Table, Keys)> {
+    (network.first()..=network.last()).map(address_key).map(|(table, key)| (table, key..=key)).collect()
 }
 
 #[cfg(test)]
@@ -70,16 +84,22 @@ mod tests {
     use super::*;
 
     #[test]
-    fn every_network_of_an_address_has_its_key() {
+    fn every_network_of_an_address_has_one_of_its_keys() {
         let mut random = StdRng::seed_from_u64(1);
         for _ in 0..200 {
             for address in [random.random(), IPV4_BASE | u128::from(random.random::<u32>()), 1] {
                 let (table, key) = address_key(address);
                 assert_eq!(key_address(table, key), address);
-                assert_eq!(network_ranges(Network::single(address)), [(table, key..=key)]);
+                assert_eq!(member_ranges(Network::single(address)), [(table, key..=key)]);
+                let stored = match table {
+                    Table::Ipv4 => ipv4_network_keys(address).map(|key| (Table::Ipv4Networks, key)).to_vec(),
+                    _ => vec![(Table::Ipv6Networks, ipv6_network_key(address))],
+                };
                 for prefix in 0..128 {
-                    let ranges = network_ranges(Network::new(address, prefix));
-                    assert!(ranges.iter().any(|(of, keys)| *of == table && keys.contains(&key)), "/{prefix}");
+                    let is_stored = |(wanted, keys): &(Table, Keys)| {
+                        stored.iter().any(|(table, key)| table == wanted && keys.contains(key))
+                    };
+                    assert!(network_ranges(Network::new(address, prefix)).iter().any(is_stored), "/{prefix}");
                 }
             }
         }
