@@ -12,8 +12,9 @@ use crate::harness::{Client, Refused};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const CHECK_PATIENCE: Duration = Duration::from_secs(1);
-const PAUSE_BEFORE_RETRY: Duration = Duration::from_millis(20);
-const PATIENCE: Duration = Duration::from_secs(300);
+/// Overloaded nodes fail their checks too, and endless retries would keep them overloaded.
+const RETRIES: usize = 3;
+const PATIENCE: Duration = Duration::from_secs(120);
 
 pub struct Balancer {
     nodes: Vec<(Client, watch::Receiver<bool>)>,
@@ -40,22 +41,24 @@ impl Balancer {
         call: impl Fn(Client) -> Call,
     ) -> anyhow::Result<T> {
         let attempts = async {
-            loop {
-                if let Some((client, mut healthy)) = self.next_healthy() {
-                    tokio::select! {
-                        answer = call(client) => if !answer.as_ref().is_err_and(node_is_lost) { return answer },
-                        _ = healthy.wait_for(|healthy| !healthy) => {}
-                    }
+            for _ in 0..RETRIES {
+                let (client, mut healthy) = self.choose();
+                let was_healthy = *healthy.borrow();
+                tokio::select! {
+                    answer = call(client) => if !answer.as_ref().is_err_and(node_is_lost) { return answer },
+                    _ = healthy.wait_for(|healthy| !healthy), if was_healthy => {}
                 }
-                sleep(PAUSE_BEFORE_RETRY).await;
             }
+            call(self.choose().0).await
         };
-        timeout(PATIENCE, attempts).await.context("no node answered")?
+        timeout(PATIENCE, attempts).await.context("no answer came")?
     }
 
-    fn next_healthy(&self) -> Option<(Client, watch::Receiver<bool>)> {
-        let in_turn = |_| &self.nodes[self.turn.fetch_add(1, Ordering::Relaxed) % self.nodes.len()];
-        (0..self.nodes.len()).map(in_turn).find(|(_, healthy)| *healthy.borrow()).cloned()
+    /// If none is healthy, any.
+    fn choose(&self) -> (Client, watch::Receiver<bool>) {
+        let in_turn = || &self.nodes[self.turn.fetch_add(1, Ordering::Relaxed) % self.nodes.len()];
+        let mut round = std::iter::repeat_with(in_turn).take(self.nodes.len());
+        round.find(|(_, healthy)| *healthy.borrow()).unwrap_or_else(in_turn).clone()
     }
 }
 

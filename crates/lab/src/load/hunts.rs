@@ -96,6 +96,7 @@ fn add_row(report: &mut Report, table: &str, name: &str, outcomes: &[&Outcome]) 
         ("blocks", mean(outcomes, |stats| stats.blocks as f64)),
         ("workers", mean(outcomes, |stats| stats.workers as f64)),
         ("hedges", mean(outcomes, |stats| stats.hedges as f64)),
+        ("retries", mean(outcomes, |stats| stats.retries as f64)),
         ("requests", mean(outcomes, |stats| stats.store_requests as f64)),
         ("read_mb", mean(outcomes, |stats| (stats.index_bytes + stats.raw_bytes) as f64 / 1e6)),
         ("cpu_ms", mean(outcomes, |stats| stats.worker_cpu_seconds * 1e3)),
