@@ -65,3 +65,11 @@ All rules are one compressed blob behind one register, so a save of any size is 
 an indexer learns that nothing changed from its snapshot alone. Saving the 3,754 public Sigma rules took 0.33 s,
 and another node listed them 0.21 s later (test build, S3-like latency, a busy machine). The old text of a rule
 is not kept; an alert records the version number.
+
+## A batch that will never be readable
+
+Delivery retried any failed read for ever. That is right for an outage, but one damaged object then stopped its rule's
+lane, all counting, every listing past it, and the reindexing of its files. Skipping it and counting the loss in the
+status would have told only those who look there. The catalog's summary still has each section's rule, level, source
+and size, so the section is read as that many alerts titled "Evidence lost", which page as the real ones would have,
+and no cursor or total needs a special case. Counting has nothing to stand in with, so it goes on and says so.

@@ -47,3 +47,14 @@ were tried against IIS's default columns first.
 half the time), fail the file (its lines vanish from hunts and rules, and one planted line could do that to any text
 log), or give the record the file's time and warn. We do the last. The cost is that a search bounded by time can miss
 such a record until the setting is made and the file is indexed again.
+
+## What surrounds a record
+
+Coloured text lines lost more than their time: the `m` that ends a colour code adjoins the next word, so `ERROR` and
+`10.1.2.3` were not found either. Such a line is now parsed without its codes, and that text is one more piece. Codes
+inside JSON values remain a known miss.
+
+CloudWatch's `logGroup` and `logStream` stay unsearchable. As fields they would need each block to store the envelope
+that was open at its start, and a hunt would return lines whose text does not hold what was sought, though a record
+is defined as one element of `logEvents`. We did not build it; the cost is that a hunt for an instance ID that is
+only in a stream's name finds nothing.

@@ -215,6 +215,8 @@ fn check_envelope(document: &Node, section: &str) -> Result<(), String> {
     let has = |key| document.get(key).is_some();
     let problem = if has("source") && section == "query" {
         "write `sources: [name]`, not `source`"
+    } else if document.text("query")?.is_some_and(|query| query.trim().is_empty()) {
+        "`query` is empty; write `'*'` to alert on every line"
     } else if has("sources") && matches!(section, "correlation" | "filter") {
         "`sources` belongs on the rules that this one names"
     } else if has("window") && section != "query" {

@@ -5,7 +5,7 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use serde_json::{Value, json};
 use spoor_node::{RuleTrial, load_rules};
 use walkdir::WalkDir;
@@ -174,7 +174,8 @@ fn files_under(paths: &[PathBuf], wanted: impl Fn(&Path) -> bool) -> Result<Vec<
         };
         for entry in WalkDir::new(path).follow_links(true).sort_by_file_name().into_iter().filter_entry(shown)
         {
-            let entry = entry?;
+            // The error's text already holds its cause, which would otherwise be printed twice.
+            let entry = entry.map_err(|error| anyhow!("{error}"))?;
             if !entry.file_type().is_dir() && (entry.depth() == 0 || wanted(entry.path())) {
                 files.push(entry.into_path());
             }

@@ -1,6 +1,6 @@
 //! `spoor source`.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde_json::{Map, Value, json};
 use spoor_store::Location;
 
@@ -95,22 +95,32 @@ impl Settings {
             settings["sqs_queue_url"] = text_or_null(url);
         }
         if let Some(span) = &self.retention {
-            let span = (!span.is_empty())
-                .then(|| parse_span(span))
-                .transpose()
-                .map_err(anyhow::Error::msg)
-                .context("--retention")?;
-            settings["retention_days"] = json!(span.map(|span| span.as_secs().div_ceil(86_400)));
+            settings["retention_days"] = json!((!span.is_empty()).then(|| whole_days(span)).transpose()?);
         }
         if let Some(logsource) = &self.logsource {
-            settings["logsource"] =
-                if logsource.is_empty() { Value::Null } else { pairs(logsource.split(','))? };
+            settings["logsource"] = if logsource.is_empty() { Value::Null } else { log_source(logsource)? };
         }
         if !self.field_map.is_empty() {
             settings["field_map"] = pairs(self.field_map.iter().map(String::as_str))?;
         }
         Ok(settings)
     }
+}
+
+/// Never rounded: `12m`, meant as months, would become one day and drop the rest for good.
+fn whole_days(span: &str) -> Result<u64> {
+    const DAY: u64 = 86_400;
+    let seconds = parse_span(span).map(|span| span.as_secs()).ok().filter(|seconds| seconds % DAY == 0);
+    seconds.map(|seconds| seconds / DAY).context("--retention takes whole days or weeks, like 365d or 52w")
+}
+
+fn log_source(text: &str) -> Result<Value> {
+    let pairs = pairs(text.split(','))?;
+    for name in pairs.as_object().into_iter().flat_map(Map::keys) {
+        let is_known = ["product", "category", "service"].contains(&name.as_str());
+        ensure!(is_known, "--logsource takes product, category and service, not `{name}`");
+    }
+    Ok(pairs)
 }
 
 fn text_or_null(text: &str) -> Value {

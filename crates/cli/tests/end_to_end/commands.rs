@@ -101,6 +101,20 @@ async fn exit_codes_tell_matches_from_none_and_from_errors() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_slip_that_would_cost_lines_or_page_on_all_of_them_is_refused() {
+    let user = User::new().await;
+    let rule = user.write("rule.yml", "id: r\nquery: ''");
+    for (args, advice) in [
+        (&["source", "set", "logs", "--retention=12m"][..], "whole days"),
+        (&["source", "set", "logs", "--logsource=prodcut=windows"], "`prodcut`"),
+        (&["rule", "add", &rule], "`query` is empty"),
+    ] {
+        let ran = user.run(args).await;
+        assert!(ran.code == 2 && ran.err.contains(advice), "{args:?}: {}", ran.err);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn answers_have_the_promised_shapes() {
     let user = user_with_log().await;
     let answer = user.json(&["search", "bob", "--source=logs"]).await;

@@ -56,6 +56,9 @@ async fn a_test_and_a_backtest_find_what_live_detection_does() {
         let tested: Vec<_> = tested.iter().filter(|it| it["rule"] == rule).cloned().collect();
         assert_eq!(places(&tested), live, "{rule}");
     }
+    for pipeline in ["| count", "count"] {
+        assert_eq!(user.ok(&["rule", "backtest", "denied", pipeline]).await, "5\n");
+    }
 }
 
 /// A receiver's URL, and the alert IDs that it has been sent.

@@ -82,7 +82,9 @@ pub(super) async fn backtest(State(node): Shared, caller: Caller, Input(test): I
         None => {
             let filters =
                 sources.iter().filter_map(|source| Some((source.id, rules.backtest_filter(&rule, source)?)));
-            let query = test.pipeline.map(|pipeline| format!("* {pipeline}")).unwrap_or_default();
+            // Without its first bar, `count` would be a word to search for.
+            let stages = test.pipeline.as_deref().unwrap_or_default().trim().trim_start_matches('|');
+            let query = if stages.is_empty() { String::new() } else { format!("* | {stages}") };
             let request = SearchRequest {
                 query,
                 filters: Some(filters.collect()),
