@@ -27,6 +27,8 @@ pub struct Config {
     pub segment_memory_bytes: usize,
     /// Bounds the leader's memory. Sources with a backlog share it, and count the rest of their files.
     pub queued_files_max: u64,
+    /// Adding a source notes exactly which files are there, if it can list them in this time.
+    pub baseline_listing_limit: Duration,
     /// A program and its arguments that run [`crate::trial_main`]. Without one, only panics are isolated.
     pub trial_command: Option<Vec<OsString>>,
     /// A thread that works for this long without asking for more of its file is taken to hang.
@@ -34,7 +36,7 @@ pub struct Config {
     /// A local directory, the same after a restart, that names the files being read when the node died.
     pub breadcrumbs: Option<PathBuf>,
     pub open: OpenSource,
-    /// For what a [`Store`] cannot do: reading a queue, and listing around keys that it cannot name.
+    /// For what a [`Store`] cannot do: reading a queue.
     pub s3_settings: S3Settings,
 }
 
@@ -48,6 +50,7 @@ impl Config {
             block_bytes: ReadOptions::default().block_bytes,
             segment_memory_bytes: 96 << 20,
             queued_files_max: 400_000,
+            baseline_listing_limit: Duration::from_secs(10),
             trial_command: None,
             stall_limit: Duration::from_secs(60),
             breadcrumbs: None,

@@ -36,7 +36,7 @@ pub(crate) async fn preview(
     let page =
         lister.page("", None, Instant::now()).await.map_err(|cause| Error::cannot_list(url, &cause))?;
     let origin = Origin::of(node, url).map_err(Error::invalid)?;
-    let files = varied(page.files).into_iter().map(|ListedFile { key, version }| {
+    let files = varied(page.files).into_iter().map(|ListedFile { key, version, .. }| {
         Arc::new(FileRef { id: FileId(0), source: SourceId(0), key, version })
     });
     let files: Vec<_> = files.collect();
@@ -49,6 +49,7 @@ pub(crate) async fn preview(
 
 /// Prefers files whose keys differ in more than their digits, as those are the likeliest to differ inside.
 fn varied(mut files: Vec<ListedFile>) -> Vec<ListedFile> {
+    files.retain(|file| file.obstacle.is_none());
     let (mut folders, mut shapes) = (BTreeSet::new(), BTreeSet::new());
     files.sort_by_cached_key(|file| {
         let shape = file.key.replace(|c: char| c.is_ascii_digit(), "");

@@ -10,7 +10,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{BackoffConfig, ClientConfigKey, RetryConfig};
 
 use crate::directory::Directory;
-use crate::{Store, object_path};
+use crate::{Store, object_path, open_bucket};
 
 const INSTANCE_CREDENTIALS: &str = "SPOOR_INSTANCE_CREDENTIALS";
 
@@ -82,7 +82,7 @@ pub fn open(url: &str) -> Result<Store, OpenError> {
     match Location::parse(url)? {
         Location::Directory(path) => Ok(Arc::new(Directory::open(path)?)),
         Location::S3 { bucket, prefix } => {
-            let bucket = s3_settings()?.with_bucket_name(bucket).build()?;
+            let bucket = open_bucket(s3_settings()?, &bucket)?;
             Ok(Arc::new(PrefixStore::new(bucket, object_path(&prefix))))
         }
     }

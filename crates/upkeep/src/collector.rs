@@ -4,12 +4,13 @@
 //! abandoned ones. Clocks decide only when those commits are made.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use spoor_catalog::{Command, RegisterUpdate};
-use spoor_model::{ObjectId, ObjectKind, Timestamp};
+use spoor_model::{ObjectId, ObjectKind, Seq, Timestamp};
 use spoor_store::{Path, object_path, remove_staged_files};
 
 use crate::Context;
@@ -18,20 +19,34 @@ const DUTY: &str = "collector";
 /// Its version and value pair a catalog position with the time of the last sweep.
 const MARK: &str = "collector/mark";
 const ROUNDS_PER_PERIOD: u32 = 8;
+const INTERVAL_MIN: Duration = Duration::from_millis(100);
 const ORPHANS_PER_LOOKUP: usize = 1000;
 
 pub(crate) async fn run(context: Arc<Context>) {
-    let interval = |period: Duration| (period / ROUNDS_PER_PERIOD).max(Duration::from_millis(100));
+    let interval = |period: Duration| (period / ROUNDS_PER_PERIOD).max(INTERVAL_MIN);
+    let (grace, long_ago) = (context.config.retired_grace, AtomicU64::new(0));
     tokio::join!(
-        context.every(interval(context.config.retired_grace), DUTY, || collect_retired(&context)),
+        trail(&context, &long_ago),
+        context.every(interval(grace), DUTY, || collect_retired(&context, long_ago.load(Relaxed))),
         context.every(interval(context.config.orphan_age), DUTY, || collect_orphans(&context)),
     );
 }
 
-async fn collect_retired(context: &Context) -> Result<()> {
+/// Keeps `long_ago` at a commit that this node saw at least the grace period ago. Without it, one commit
+/// from a leader whose clock ran a year ahead would stop all collection for a year.
+async fn trail(context: &Context, long_ago: &AtomicU64) {
+    loop {
+        let seq = context.catalog.latest().seq();
+        tokio::time::sleep(context.config.retired_grace.max(INTERVAL_MIN)).await;
+        long_ago.store(seq, Relaxed);
+    }
+}
+
+async fn collect_retired(context: &Context, long_ago: Seq) -> Result<()> {
     let snapshot = context.catalog.latest();
     let ripe_before = context.environment.now().minus(context.config.retired_grace);
-    let Some(ripe) = snapshot.retired().take_while(|retired| retired.at <= ripe_before).last() else {
+    let ripe = snapshot.retired().take_while(|retired| retired.at <= ripe_before || retired.seq <= long_ago);
+    let Some(ripe) = ripe.last() else {
         return Ok(());
     };
     let Some(oldest_pin) = context.catalog.oldest_pin().await else { return Ok(()) };

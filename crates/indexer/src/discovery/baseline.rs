@@ -2,7 +2,8 @@
 //!
 //! Times cannot tell: S3's have one-second steps, a multipart upload is dated by its start, and a copied
 //! file may keep an old time. So adding a source lists it and keeps the fingerprints. Only for a source
-//! too large for that does a time decide, and then it is read from the store's clock.
+//! too large for that does a time decide, and then it is read from the store's clock. A file whose
+//! time leaves any doubt is not historical.
 
 use std::time::{Duration, SystemTime};
 
@@ -19,7 +20,6 @@ use super::lister::{ListedFile, Lister};
 use crate::Error;
 use crate::node::Node;
 
-const LISTING_TIME_MAX: Duration = Duration::from_secs(2);
 const FINGERPRINTS_MAX: usize = 1_000_000;
 const CLOCK_STEP: Duration = Duration::from_secs(1);
 /// S3 refuses requests from a machine whose clock is further off than this.
@@ -53,7 +53,7 @@ impl Baseline {
     pub fn holds(&self, file: &ListedFile) -> bool {
         match self {
             Self::Listed(fingerprints) => fingerprints.binary_search(&file.fingerprint()).is_ok(),
-            Self::WrittenBefore(time) => file.version.modified < *time,
+            Self::WrittenBefore(time) => file.landed_by < *time,
         }
     }
 
@@ -90,7 +90,10 @@ pub(crate) async fn record_baseline(
     url: &str,
 ) -> Result<(), Error> {
     let lister = Lister::new(node, url).map_err(Error::Invalid)?;
-    let (stored, blobs) = match list_all(&lister).await.map_err(|cause| Error::cannot_list(url, &cause))? {
+    let (stored, blobs) = match list_all(&lister, node.config.baseline_listing_limit)
+        .await
+        .map_err(|cause| Error::cannot_list(url, &cause))?
+    {
         Some(fingerprints) => {
             let bytes: Vec<u8> = fingerprints.iter().flat_map(|print| print.to_le_bytes()).collect();
             let checksum = xxh3_64(&bytes);
@@ -112,10 +115,10 @@ pub(crate) async fn record_baseline(
 }
 
 /// `None` if the source is too large.
-async fn list_all(lister: &Lister) -> Result<Option<Vec<u64>>, String> {
+async fn list_all(lister: &Lister, limit: Duration) -> Result<Option<Vec<u64>>, String> {
     let (started, mut fingerprints, mut next) = (Instant::now(), Vec::new(), Some(String::new()));
     while let Some(after) = next {
-        if started.elapsed() > LISTING_TIME_MAX || fingerprints.len() > FINGERPRINTS_MAX {
+        if started.elapsed() >= limit || fingerprints.len() > FINGERPRINTS_MAX {
             return Ok(None);
         }
         let page = lister.page(&after, None, started).await?;

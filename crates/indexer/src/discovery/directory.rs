@@ -1,6 +1,7 @@
 //! Lists a range of a directory tree in the key order of S3.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
+use std::io::ErrorKind::{InvalidFilename, PermissionDenied};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -8,7 +9,7 @@ use std::{fs, io};
 
 use parking_lot::Mutex;
 use spoor_model::{FileVersion, Timestamp};
-use spoor_store::{directory_e_tag, is_staged};
+use spoor_store::{directory_e_tag, is_staged, object_path};
 use tokio::time::Instant;
 
 use super::lister::{ListedFile, Page};
@@ -24,7 +25,8 @@ pub(super) fn is_ignored(name: &str) -> bool {
 #[derive(Default)]
 struct Names {
     sorted: Vec<String>,
-    unusable: Option<String>,
+    /// Those of `sorted` that stand, escaped, for a name that no key can hold.
+    unusable: HashSet<String>,
 }
 
 type Remembered = Arc<Mutex<Option<(Instant, Arc<Names>)>>>;
@@ -61,20 +63,23 @@ impl Walker {
         limit: usize,
     ) -> Result<Page, String> {
         let mut walk = Walk { after, through, since, limit, ancestors: Vec::new(), page: Page::default() };
-        self.visit("", &mut walk).map_err(|error| format!("cannot list {}: {error}", self.root.display()))?;
+        self.visit("", Timestamp::MIN, &mut walk)
+            .map_err(|error| format!("cannot list {}: {error}", self.root.display()))?;
         Ok(walk.page)
     }
 
-    fn visit(&self, prefix: &str, walk: &mut Walk<'_>) -> io::Result<()> {
+    /// `moved` is when a folder above was last seen to be renamed.
+    fn visit(&self, prefix: &str, moved: Timestamp, walk: &mut Walk<'_>) -> io::Result<()> {
         let folder = self.root.join(prefix);
-        let identity = fs::metadata(&folder).map(|metadata| (metadata.dev(), metadata.ino()))?;
+        let metadata = fs::metadata(&folder)?;
+        let identity = (metadata.dev(), metadata.ino());
+        // Adding a file to a folder sets both its times, while moving the folder sets only one.
+        let moved =
+            if changed(&metadata) == modified(&metadata) { moved } else { moved.max(changed(&metadata)) };
         if walk.ancestors.contains(&identity) {
             return Ok(());
         }
         let names = self.names(&folder, walk)?;
-        if let Some(name) = &names.unusable {
-            walk.page.skipped = Some(format!("cannot read {prefix}{name}: its name is not plain UTF-8 text"));
-        }
         walk.ancestors.push(identity);
         let after = walk.after.strip_prefix(prefix).unwrap_or_default();
         let passed = |name: &String| **name <= *after && !(name.ends_with('/') && after.starts_with(name));
@@ -85,17 +90,19 @@ impl Walker {
             }
             let visited = if Some(&key) == self.index_area.as_ref() {
                 Ok(())
+            } else if names.unusable.contains(name) {
+                Err(io::Error::new(InvalidFilename, "its name is not plain UTF-8 text"))
             } else if name.ends_with('/') {
-                self.visit(&key, walk)
+                self.visit(&key, moved, walk)
             } else {
-                fs::metadata(folder.join(name)).and_then(|metadata| walk.add(&key, &metadata))
+                fs::metadata(folder.join(name)).and_then(|metadata| walk.add(&key, &metadata, moved))
             };
             match visited {
                 // Gone since its folder was read, or a link that leads nowhere.
                 Err(error)
                     if matches!(error.raw_os_error(), Some(libc::ENOENT | libc::ENOTDIR | libc::ELOOP)) => {}
-                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
-                    walk.page.skipped = Some(format!("cannot list {key}: {error}"));
+                Err(error) if matches!(error.kind(), PermissionDenied | InvalidFilename) => {
+                    walk.push(ListedFile::unreadable(key, format!("cannot be listed: {error}")));
                 }
                 other => other?,
             }
@@ -124,17 +131,32 @@ impl Walker {
 }
 
 impl Walk<'_> {
-    fn add(&mut self, key: &str, metadata: &fs::Metadata) -> io::Result<()> {
+    fn add(&mut self, key: &str, metadata: &fs::Metadata, moved: Timestamp) -> io::Result<()> {
         // Reading a pipe or a device might never end.
         if metadata.is_file() {
-            let modified =
-                Timestamp(Timestamp::from_seconds(metadata.mtime()).0.saturating_add(metadata.mtime_nsec()));
-            let version = FileVersion { etag: directory_e_tag(metadata)?, size: metadata.len(), modified };
-            self.page.files.push(ListedFile { key: key.to_owned(), version });
-            self.page.rest_after = (self.page.files.len() == self.limit).then(|| key.to_owned());
+            let (etag, landed_by) = (directory_e_tag(metadata)?, changed(metadata).max(moved));
+            let version = FileVersion { etag, size: metadata.len(), modified: modified(metadata) };
+            self.push(ListedFile { key: key.to_owned(), version, landed_by, obstacle: None });
         }
         Ok(())
     }
+
+    fn push(&mut self, file: ListedFile) {
+        // A folder is entered even if its own key lies before the range.
+        if *file.key > *self.after {
+            self.page.rest_after = (self.page.files.len() + 1 == self.limit).then(|| file.key.clone());
+            self.page.files.push(file);
+        }
+    }
+}
+
+fn modified(metadata: &fs::Metadata) -> Timestamp {
+    Timestamp(Timestamp::from_seconds(metadata.mtime()).0.saturating_add(metadata.mtime_nsec()))
+}
+
+/// Unlike the modified time, moving a file sets this, and nothing can set it back.
+fn changed(metadata: &fs::Metadata) -> Timestamp {
+    Timestamp(Timestamp::from_seconds(metadata.ctime()).0.saturating_add(metadata.ctime_nsec()))
 }
 
 fn read_names(folder: &Path) -> io::Result<Names> {
@@ -143,15 +165,20 @@ fn read_names(folder: &Path) -> io::Result<Names> {
         let entry = entry?;
         match entry.file_name().into_string() {
             Ok(name) if is_ignored(&name) => {}
-            Ok(name) if !name.contains(|c: char| c.is_ascii_control()) => {
+            Ok(name) if object_path(&name).as_ref() == name => {
                 let Ok(kind) = entry.file_type() else { continue };
                 let is_folder = kind.is_dir() || (kind.is_symlink() && entry.path().is_dir());
                 names.sorted.push(if is_folder { name + "/" } else { name });
             }
-            _ => names.unusable = Some(format!("{:?}", entry.file_name())),
+            _ => {
+                let escaped = entry.file_name().as_encoded_bytes().escape_ascii().to_string();
+                names.sorted.push(escaped.clone());
+                names.unusable.insert(escaped);
+            }
         }
     }
     names.sorted.sort_unstable();
+    names.sorted.dedup();
     Ok(names)
 }
 
@@ -187,7 +214,30 @@ mod tests {
         }
         let store = spoor_store::open(root.path().to_str().unwrap()).unwrap();
         for file in walker.page("", None, Instant::now(), 100).unwrap().files {
-            assert_eq!(file, store.head(&spoor_store::object_path(&file.key)).await.unwrap().into());
+            let head = ListedFile::from(store.head(&object_path(&file.key)).await.unwrap());
+            assert_eq!((file.key, file.version), (head.key, head.version));
         }
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn a_folder_that_is_denied_is_listed_as_an_obstacle() {
+        use std::os::unix::fs::PermissionsExt;
+
+        let root = tempfile::tempdir().unwrap();
+        let permit = |path: &Path, mode| fs::set_permissions(path, fs::Permissions::from_mode(mode)).unwrap();
+        fs::create_dir(root.path().join("private")).unwrap();
+        fs::write(root.path().join("public"), "x").unwrap();
+        permit(root.path(), 0o755);
+        permit(&root.path().join("private"), 0);
+        let list = || {
+            // SAFETY: it takes no pointers. Root could read anything, so this one thread becomes nobody.
+            unsafe { libc::setfsuid(65_534) };
+            Walker::new(root.path().into(), None).page("", None, Instant::now(), 9).unwrap().files
+        };
+        let files = std::thread::scope(|scope| scope.spawn(list).join().unwrap());
+        permit(&root.path().join("private"), 0o755);
+        let listed: Vec<_> = files.iter().map(|file| (&*file.key, file.obstacle.is_some())).collect();
+        assert_eq!(listed, [("private/", true), ("public", false)]);
     }
 }

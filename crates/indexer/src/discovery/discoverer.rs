@@ -1,6 +1,5 @@
 //! One source's discovery: runs listings, offers what they find, and follows it until it is committed.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -65,8 +64,6 @@ struct Discoverer {
     last_file_at: Option<Timestamp>,
     /// The last error, and since when listings have been failing.
     failing: Option<(String, Instant)>,
-    /// What listings had to leave out, by range.
-    skipped: BTreeMap<String, String>,
     queue_health: Arc<Mutex<QueueHealth>>,
 }
 
@@ -119,7 +116,6 @@ impl Discoverer {
             all_listed_at: None,
             last_file_at: None,
             failing: None,
-            skipped: BTreeMap::new(),
             queue_health: Arc::default(),
         }
     }
@@ -261,9 +257,6 @@ impl Discoverer {
         let landed = scan.only_new_files && tasks.iter().any(|task| self.pending.lacks(task, *as_of));
         let owed = self.admit(scanned.missing, now);
         self.last_file_at = self.last_file_at.max(scanned.newest);
-        self.skipped
-            .retain(|after, _| *after < scan.after || scan.through.as_ref().is_some_and(|end| after >= end));
-        self.skipped.extend(scanned.skipped.map(|cause| (scan.after.clone(), cause)));
         let idle = scanned.newest.map(|newest| self.node.environment.now().since(newest));
         let listed = Listed {
             fingerprints: scanned.fingerprints,
@@ -357,12 +350,7 @@ impl Discoverer {
             files_pending: totals.files + owed.files,
             bytes_pending: totals.bytes + owed.bytes,
             last_file_at: self.last_file_at,
-            listing_error: self
-                .failing
-                .as_ref()
-                .map(|(cause, _)| cause)
-                .or(self.skipped.values().next())
-                .cloned(),
+            listing_error: self.failing.as_ref().map(|(cause, _)| cause.clone()),
             indexing_error: totals.trouble,
             queue_error: queue.error,
             unknown_notifications: queue.unknown_messages,

@@ -6,29 +6,43 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use object_store::{ObjectMeta, ObjectStoreExt};
 use spoor_model::{FileVersion, Timestamp};
-use spoor_store::{Hedger, Location, OpenError, ReadError, Store, object_path};
+use spoor_store::{Hedger, Location, ReadError, Store, is_addressable, object_key, object_path};
 use tokio::time::{Instant, timeout};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::directory::{self, Walker};
-use super::odd_keys;
-use crate::S3Settings;
 use crate::node::Node;
 
 /// What S3 gives for one request.
-pub(super) const S3_PAGE_FILES: usize = 1_000;
+const S3_PAGE_FILES: usize = 1_000;
 const DIRECTORY_PAGE_FILES: usize = 5_000;
 const LISTING_TIMEOUT: Duration = Duration::from_secs(30);
 /// Tells the hedger that a listing takes longer than a small read.
 const LISTING_WEIGHT_BYTES: u64 = 16 << 20;
+/// S3 dates an object by when its upload began. Few take longer than these.
+const UPLOAD_TIME: Duration = Duration::from_secs(15 * 60);
+const MULTIPART_UPLOAD_TIME: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct ListedFile {
     pub key: String,
     pub version: FileVersion,
+    /// It is unlikely to have appeared under its key any later, by the store's clock.
+    pub landed_by: Timestamp,
+    /// Why this name, which may be a folder's, cannot be read.
+    pub obstacle: Option<String>,
 }
 
 impl ListedFile {
+    pub fn unreadable(key: String, obstacle: String) -> Self {
+        let version = FileVersion { etag: String::new(), size: 0, modified: Timestamp::default() };
+        Self { key, version, landed_by: Timestamp::MAX, obstacle: Some(obstacle) }
+    }
+
+    fn is_folder_marker(&self) -> bool {
+        self.key.ends_with('/') && self.version.size == 0
+    }
+
     /// Of the key and its content. Baselines store these, so it must not change.
     pub fn fingerprint(&self) -> u64 {
         let content = xxh3_64_with_seed(self.version.etag.as_bytes(), self.version.size);
@@ -40,7 +54,11 @@ impl From<ObjectMeta> for ListedFile {
     fn from(meta: ObjectMeta) -> Self {
         let modified = Timestamp(meta.last_modified.timestamp_nanos_opt().unwrap_or_default());
         let version = FileVersion { etag: meta.e_tag.unwrap_or_default(), size: meta.size, modified };
-        Self { key: meta.location.into(), version }
+        let (key, in_parts) = (object_key(&meta.location), version.etag.contains('-'));
+        let landed_by = modified.plus(if in_parts { MULTIPART_UPLOAD_TIME } else { UPLOAD_TIME });
+        let obstacle =
+            (!is_addressable(&key)).then(|| "no URL can name a key with a `.` or `..` folder".into());
+        Self { key, version, landed_by, obstacle }
     }
 }
 
@@ -49,14 +67,10 @@ pub(crate) struct Page {
     pub files: Vec<ListedFile>,
     /// The page was full, and ends with this key.
     pub rest_after: Option<String>,
-    /// Something that had to be left out, and why.
-    pub skipped: Option<String>,
 }
 
 pub(crate) struct Lister {
     store: Store,
-    location: Location,
-    s3_settings: S3Settings,
     hedger: Hedger,
     /// A directory store lists in no order, and cannot start in the middle.
     walker: Option<Arc<Walker>>,
@@ -77,8 +91,7 @@ impl Lister {
             Location::Directory(root) => Some(Arc::new(Walker::new(root.clone(), index_area.clone()))),
             Location::S3 { .. } => None,
         };
-        let s3_settings = node.config.s3_settings.clone();
-        Ok(Self { store, location, s3_settings, hedger: Hedger::default(), walker, index_area })
+        Ok(Self { store, hedger: Hedger::default(), walker, index_area })
     }
 
     pub fn page_files(&self) -> usize {
@@ -112,22 +125,7 @@ impl Lister {
         Ok(page)
     }
 
-    async fn bucket_page(&self, after: &str, through: Option<&str>) -> Result<Page, OpenError> {
-        let mut page = match (self.usual_page(after, through).await, &self.location) {
-            (Err(object_store::Error::InvalidPath { .. }), Location::S3 { bucket, prefix }) => {
-                let bucket = (self.s3_settings)()?.with_bucket_name(bucket).build()?;
-                odd_keys::page(&bucket, format!("{prefix}/").trim_start_matches('/'), after, through).await?
-            }
-            (page, _) => page?,
-        };
-        page.files.retain(|file| *file.key > *after && !self.in_index_area(&file.key));
-        drop_folder_markers(&mut page.files);
-        page.files.sort_by(|a, b| a.key.cmp(&b.key));
-        page.files.dedup_by(|a, b| a.key == b.key);
-        Ok(page)
-    }
-
-    async fn usual_page(&self, after: &str, through: Option<&str>) -> object_store::Result<Page> {
+    async fn bucket_page(&self, after: &str, through: Option<&str>) -> object_store::Result<Page> {
         let list = |after: &str| match after {
             "" => self.store.list(None),
             _ => self.store.list_with_offset(None, &object_path(after)),
@@ -149,6 +147,9 @@ impl Lister {
                 break;
             }
         }
+        page.files.retain(|file| *file.key > *after && !file.is_folder_marker());
+        page.files.sort_by(|a, b| a.key.cmp(&b.key));
+        page.files.dedup_by(|a, b| a.key == b.key);
         Ok(page)
     }
 
@@ -156,26 +157,16 @@ impl Lister {
     pub async fn file(&self, key: &str) -> Result<Option<ListedFile>, ReadError> {
         let path = object_path(key);
         let left_out = self.walker.is_some() && key.split('/').any(directory::is_ignored);
-        if key.is_empty() || path.as_ref() != key || left_out || self.in_index_area(key) {
+        if key.is_empty() || !is_addressable(key) || left_out || self.in_index_area(key) {
             return Ok(None);
         }
         match self.hedger.run(0, |_| self.store.head(&path)).await.map_err(ReadError::from) {
-            Ok(meta) => Ok(Some(ListedFile { key: key.to_owned(), ..meta.into() })),
+            Ok(meta) => {
+                Ok(Some(ListedFile { key: key.to_owned(), ..meta.into() })
+                    .filter(|it| !it.is_folder_marker()))
+            }
             Err(ReadError::Missing) => Ok(None),
             Err(error) => Err(error),
         }
     }
-}
-
-/// The client drops the slash of the marker `a/`, so it looks like an empty file `a` just before `a/x`.
-/// The marker of an empty folder gets past this, and turns out not to exist when it is read.
-fn drop_folder_markers(files: &mut Vec<ListedFile>) {
-    let is_marker = |at: usize| {
-        let inside = |next: &ListedFile| {
-            next.key.strip_prefix(&files[at].key).is_some_and(|rest| rest.starts_with('/'))
-        };
-        files[at].version.size == 0 && files.get(at + 1).is_some_and(inside)
-    };
-    let mut markers = (0..files.len()).map(is_marker).collect::<Vec<_>>().into_iter();
-    files.retain(|_| markers.next() == Some(false));
 }

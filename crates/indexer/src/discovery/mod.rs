@@ -4,7 +4,6 @@ mod baseline;
 mod directory;
 mod discoverer;
 mod lister;
-mod odd_keys;
 mod pending;
 mod ranges;
 mod reconcile;

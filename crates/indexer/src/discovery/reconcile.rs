@@ -4,15 +4,15 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use spoor_catalog::{Command, CommitError, FileEntry, FileOutcome, Ledger};
-use spoor_model::{Source, Timestamp};
+use spoor_catalog::{Command, CommitError, FileEntry, FileOutcome, Ledger, PublishedFile};
+use spoor_model::{FileId, FileRef, Source, Timestamp};
 use spoor_store::{ReadError, Reader, object_path};
 use tokio::time::Instant;
 
 use super::baseline::Baseline;
 use super::lister::{ListedFile, Lister};
 use super::ranges::Scan;
-use crate::failure::{Need, need};
+use crate::failure::{Failure, Need, need};
 use crate::node::Node;
 use crate::task::{Reason, Task};
 
@@ -41,7 +41,6 @@ pub(super) struct Scanned {
     pub rest_after: Option<String>,
     pub newest: Option<Timestamp>,
     pub grows_at_end: bool,
-    pub skipped: Option<String>,
 }
 
 type Pair = (ListedFile, Option<FileEntry>);
@@ -82,6 +81,8 @@ impl Reconciler {
                 self.merge(files, &scan.after, page.rest_after.as_deref().or(scan.through.as_deref())).await?
             }
         };
+        let (blocked, pairs) = pairs.into_iter().partition(|(file, _)| file.obstacle.is_some());
+        self.record_obstacles(blocked).await?;
         Ok(Scanned {
             missing: Missing { tasks: self.tasks(pairs, scan.only_new_files).await, as_of },
             merged_with_ledger: seen.is_none(),
@@ -89,7 +90,6 @@ impl Reconciler {
             rest_after: page.rest_after,
             newest,
             grows_at_end,
-            skipped: page.skipped,
         })
     }
 
@@ -151,9 +151,36 @@ impl Reconciler {
         if !matches!(self.lister.file(&entry.file.key).await, Ok(None)) {
             return Ok(());
         }
-        let forget =
-            Command::ForgetFile { source: self.source.id, key: entry.file.key.clone(), id: entry.file.id };
-        match self.node.catalog.commit(forget).await {
+        self.commit(Command::ForgetFile { source: self.source.id, key: entry.file.key, id: entry.file.id })
+            .await
+    }
+
+    /// What cannot be read is a failed file, so that answers say that they lack it.
+    async fn record_obstacles(&self, blocked: Vec<Pair>) -> Result<(), String> {
+        let fail = |(ListedFile { key, version, obstacle, .. }, entry): Pair| {
+            if entry.as_ref().is_some_and(|entry| entry.outcome != FileOutcome::Forgotten) {
+                return None;
+            }
+            let file =
+                FileRef { id: FileId(self.node.environment.random()), source: self.source.id, key, version };
+            let outcome = Failure::Unreadable(obstacle?).into_outcome(&self.source.settings.read);
+            Some(PublishedFile {
+                file,
+                replaces: entry.map(|entry| entry.file.id),
+                outcome,
+                alerts: Vec::new(),
+            })
+        };
+        let files: Vec<_> = blocked.into_iter().filter_map(fail).collect();
+        if files.is_empty() {
+            return Ok(());
+        }
+        self.commit(Command::Publish { files, segments: Vec::new(), alerts: Vec::new() }).await
+    }
+
+    /// A refusal means that somebody else was quicker, and the next sweep looks again.
+    async fn commit(&self, command: Command) -> Result<(), String> {
+        match self.node.catalog.commit(command).await {
             Ok(_) | Err(CommitError::Refused(_)) => Ok(()),
             Err(error) => Err(text(error)),
         }

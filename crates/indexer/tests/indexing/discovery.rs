@@ -4,6 +4,7 @@ use std::fs;
 use std::time::{Duration, SystemTime};
 
 use futures::StreamExt;
+use object_store::ObjectStoreExt;
 use serde_json::json;
 use spoor_indexer::{Error, Notified};
 use spoor_store::testing::Faults;
@@ -62,6 +63,49 @@ async fn a_file_that_is_moved_into_a_directory_with_an_old_time_is_not_historica
     fs::rename(folder.path().join(".moved"), folder.path().join("moved.log")).unwrap();
     cluster.settle().await;
     assert_eq!(cluster.alerts().await, [("moved.log".into(), 1, false), ("there.log".into(), 1, true)]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn in_a_source_too_large_to_note_a_file_that_may_be_new_is_not_historical() {
+    let (mut cluster, folder) = (Cluster::of(0).await, tempfile::tempdir().unwrap());
+    let (logs, elsewhere) = (folder.path().join("logs"), folder.path().join("elsewhere"));
+    for file in [logs.join("there"), elsewhere.join("moved"), elsewhere.join("folder/inside")] {
+        fs::create_dir_all(file.parent().unwrap()).unwrap();
+        fs::write(file, "evil").unwrap();
+    }
+    cluster.add_node(|config| (config.threads, config.baseline_listing_limit) = (0, Duration::ZERO)).await;
+    cluster.add_rule("evil").await;
+    cluster.put("uploaded-just-now", "evil").await;
+    cluster.add_source().await;
+    cluster.node().indexer.add_source("local", logs.to_str().unwrap(), Default::default()).await.unwrap();
+    // The next discoverer meets these in its first listing.
+    cluster.kill(0);
+    ["moved", "folder"].iter().for_each(|name| fs::rename(elsewhere.join(name), logs.join(name)).unwrap());
+    cluster.add_node(|_| {}).await;
+    cluster.settle().await;
+    let expected =
+        [("folder/inside", false), ("moved", false), ("there", true), ("uploaded-just-now", false)];
+    assert_eq!(cluster.alerts().await, expected.map(|(file, historical)| (file.into(), 1, historical)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_name_that_cannot_be_read_is_a_failed_file_until_it_goes() {
+    let (cluster, folder) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
+    fs::write(folder.path().join("a\tb"), "x").unwrap();
+    cluster.put("up/../and-down", "x").await;
+    cluster.add_source().await;
+    let url = folder.path().to_str().unwrap();
+    cluster.node().indexer.add_source("local", url, Default::default()).await.unwrap();
+    cluster.settle().await;
+    let (ledger, seq) = (cluster.ledger().await, cluster.node().catalog.latest().seq());
+    assert!(ledger[r"a\tb"].is_err() && ledger["up/../and-down"].is_err(), "{ledger:?}");
+    cluster.settle().await;
+    assert_eq!(cluster.node().catalog.latest().seq(), seq);
+
+    fs::rename(folder.path().join("a\tb"), folder.path().join("ab")).unwrap();
+    cluster.bucket.delete(&spoor_store::object_path("logs/up/../and-down")).await.unwrap();
+    cluster.settle().await;
+    assert_eq!(cluster.ledger().await, [("ab".to_owned(), Ok(1))].into());
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -76,7 +76,7 @@ impl Moto {
     async fn cluster(&self) -> (Cluster, FaultyStore) {
         self.send("s3", self.put("bucket")).await;
         let mut cluster =
-            Cluster::empty(Arc::new(self.settings().with_bucket_name("bucket").build().unwrap()));
+            Cluster::empty(Arc::new(spoor_store::open_bucket(self.settings(), "bucket").unwrap()));
         let uploads = FaultyStore::new(cluster.index.clone(), 1, Faults::default());
         let settings = self.settings();
         let configure = |config: &mut spoor_indexer::Config| {
@@ -143,22 +143,15 @@ async fn markers_are_no_files_the_same_bytes_are_one_file_and_an_archived_file_w
 
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs SPOOR_TEST_MOTO"]
-async fn a_key_that_cannot_be_read_is_reported_and_hides_no_other() {
+async fn odd_keys_are_indexed_like_any_other() {
     let moto = Moto::start().await;
     let (cluster, _) = moto.cluster().await;
-    for key in ["", "a", "b/", "b//1", "b//2", "b/3", "c//1", "d"] {
-        moto.send(
-            "s3",
-            moto.put(&format!("bucket/logs/{key}")).body(if key.ends_with('/') { "" } else { "x" }),
-        )
-        .await;
+    for key in ["", "a", "b/", "b//", "b//1", "b//2 %2B", "b/3", "c%09d", "e"] {
+        let body = if key.is_empty() || key.ends_with('/') { "" } else { "x" };
+        moto.send("s3", moto.put(&format!("bucket/logs/{key}")).body(body)).await;
     }
     cluster.add_source().await;
     cluster.settle().await;
-    assert_eq!(cluster.ledger().await.keys().collect::<Vec<_>>(), ["a", "b/3", "d"]);
-    let status = cluster.node().indexer.status().await;
-    assert!(
-        status.sources[0].listing_error.as_ref().is_some_and(|error| error.contains("c//1")),
-        "{status:?}"
-    );
+    let expected = ["a", "b//1", "b//2 +", "b/3", "c\td", "e"].map(|key| (key.to_owned(), Ok(1)));
+    assert_eq!(cluster.ledger().await, expected.into());
 }

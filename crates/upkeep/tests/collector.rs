@@ -1,0 +1,81 @@
+//! Collection, with a real catalog.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::time::Duration;
+
+use object_store::ObjectStoreExt;
+use object_store::memory::InMemory;
+use spoor_catalog::{Catalog, Command, Member, RegisterChange, RegisterUpdate};
+use spoor_model::{Clock, Environment, ObjectId, ObjectKind, Timestamp};
+use spoor_net::Services;
+use spoor_net::memory::Network;
+use spoor_store::{Store, object_path};
+use spoor_upkeep::{Config, Upkeep};
+use tokio::time::{Instant, sleep};
+
+struct SkewedClock {
+    started: Instant,
+    ahead_seconds: AtomicI64,
+}
+
+impl Clock for SkewedClock {
+    fn now(&self) -> Timestamp {
+        Timestamp::from_seconds(1_800_000_000 + self.ahead_seconds.load(Relaxed)).plus(self.started.elapsed())
+    }
+}
+
+async fn start(config: Config) -> (Catalog, Store, Arc<SkewedClock>, Upkeep) {
+    let clock = Arc::new(SkewedClock { started: Instant::now(), ahead_seconds: 0.into() });
+    let (services, environment) = (Services::default(), Environment::seeded(1, clock.clone()));
+    let (store, transport): (Store, _) =
+        (Arc::new(InMemory::new()), Network::default().join("node", services.clone()));
+    let me = Member { address: "node".into(), cores: 2 };
+    let catalog = Catalog::start(
+        store.clone(),
+        transport.clone(),
+        &services,
+        me,
+        environment.clone(),
+        Default::default(),
+    );
+    let catalog = catalog.await.unwrap();
+    let upkeep = Upkeep::start(catalog.clone(), store.clone(), transport, &services, environment, config);
+    (catalog, store, clock, upkeep)
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_was_retired_while_the_clock_ran_a_year_ahead_gets_its_grace_and_is_then_deleted() {
+    let grace = Duration::from_secs(60);
+    let (catalog, store, clock, _upkeep) = start(Config { retired_grace: grace, ..Config::default() }).await;
+    let blob = ObjectId { born: 0, random: 1 };
+    let path = object_path(&blob.key(ObjectKind::Blob));
+    store.put(&path, "x".into()).await.unwrap();
+    let transact = |update| catalog.commit(Command::Transact { registers: vec![update], alerts: Vec::new() });
+    let change = RegisterChange::Set { value: "x".into(), blobs: vec![blob] };
+    let set = transact(RegisterUpdate { name: "a".into(), expected: None, change }).await.unwrap();
+    sleep(grace * 9 / 10).await;
+    clock.ahead_seconds.store(365 * 86_400, Relaxed);
+    transact(RegisterUpdate::delete("a", set.seq)).await.unwrap();
+    clock.ahead_seconds.store(0, Relaxed);
+
+    sleep(grace).await;
+    assert!(store.head(&path).await.is_ok());
+    sleep(grace * 2).await;
+    assert!(store.head(&path).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn half_written_files_go_from_the_index_folders_and_from_nowhere_else() {
+    let (directory, orphan_age) = (tempfile::tempdir().unwrap(), Duration::from_secs(60));
+    let files =
+        ["segments/00/a#1", "catalog/head#07", "notes/issue#1"].map(|name| directory.path().join(name));
+    for file in &files {
+        std::fs::create_dir_all(file.parent().unwrap()).unwrap();
+        std::fs::File::create(file).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    }
+    let _node =
+        start(Config { orphan_age, directory: Some(directory.path().into()), ..Config::default() }).await;
+    sleep(orphan_age * 3).await;
+    assert_eq!(files.map(|file| file.exists()), [false, false, true]);
+}
