@@ -6,6 +6,7 @@ use anyhow::{Context, ensure};
 use serde_json::Value;
 
 use super::Bench;
+use crate::harness::Cluster;
 use crate::store::Kind;
 
 /// Merging counts as settled once it owes nothing and the segments have not changed for this long.
@@ -32,7 +33,7 @@ pub async fn run(bench: &mut Bench) -> anyhow::Result<()> {
     };
     let ((), indexing) = bench.cost_of(index).await?;
     let searchable_after = started.elapsed();
-    let ((status, last_change), merging) = bench.cost_of(settle(bench)).await?;
+    let ((status, last_change), merging) = bench.cost_of(settle(cluster)).await?;
 
     let figure = |name: &str| status[name].as_f64().with_context(|| format!("the status has no {name}"));
     ensure!(
@@ -59,10 +60,10 @@ pub async fn run(bench: &mut Bench) -> anyhow::Result<()> {
 }
 
 /// The final status, and when the segments last changed.
-async fn settle(bench: &Bench) -> anyhow::Result<(Value, Instant)> {
+pub async fn settle(cluster: &Cluster) -> anyhow::Result<(Value, Instant)> {
     let (mut last_shape, mut last_change) = (None, Instant::now());
     loop {
-        let status = bench.cluster.client(0).status().await?;
+        let status = cluster.client(0).status().await?;
         let shape = Some((status["segments"].clone(), status["index_bytes"].clone()));
         if shape != last_shape || status["merge_debt"]["segments"] != 0 {
             (last_shape, last_change) = (shape, Instant::now());

@@ -16,6 +16,8 @@ use crate::harness::{Answer, Cluster, Setup};
 use crate::report::{Report, percentile};
 use crate::store::{self, Admin, Faults, Latency, Server, Stats};
 use crate::truth::{LineId, Truth};
+pub(crate) use indexing::settle;
+pub(crate) use traffic::Popularity;
 
 #[derive(clap::Args)]
 pub struct Args {

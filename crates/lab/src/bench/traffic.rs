@@ -9,22 +9,36 @@ use rand::{RngExt, SeedableRng};
 use spoor_loggen::IndicatorKind;
 
 use super::{Bench, percentile};
+use crate::truth::Truth;
 
 const DURATION: Duration = Duration::from_secs(4);
 
-/// Hunts for indicators with up to 20 hits, whose popularity follows Zipf's law.
+/// Indicators with up to 20 hits, whose popularity follows Zipf's law.
+pub struct Popularity(Vec<usize>);
+
+impl Popularity {
+    pub fn new(truth: &Truth, kinds: impl Iterator<Item = IndicatorKind>) -> anyhow::Result<Popularity> {
+        let mut ranked: Vec<usize> = kinds
+            .flat_map(|kind| [0, 1, 20].into_iter().flat_map(move |hits| truth.select(kind, hits)))
+            .collect();
+        anyhow::ensure!(!ranked.is_empty(), "the corpus has no indicators");
+        ranked.shuffle(&mut SmallRng::seed_from_u64(0));
+        Ok(Popularity(ranked))
+    }
+
+    pub fn draw(&self, random: &mut SmallRng) -> usize {
+        let rank = (self.0.len() as f64 + 1.0).powf(random.random()) as usize;
+        self.0[rank.min(self.0.len()) - 1]
+    }
+}
+
 pub async fn run(bench: &mut Bench) -> anyhow::Result<()> {
     let kinds = IndicatorKind::ALL.into_iter().filter(|&kind| kind != IndicatorKind::Substring);
-    let truth = &bench.truth;
-    let mut by_popularity: Vec<usize> = kinds
-        .flat_map(|kind| [0, 1, 20].into_iter().flat_map(move |hits| truth.select(kind, hits)))
-        .collect();
-    anyhow::ensure!(!by_popularity.is_empty(), "the corpus has no indicators");
-    by_popularity.shuffle(&mut SmallRng::seed_from_u64(0));
+    let popularity = Popularity::new(&bench.truth, kinds)?;
 
     for analysts in [4, 32, 128] {
         let started = Instant::now();
-        let all = (0..analysts).map(|nth| analyst(bench, &by_popularity, analysts + nth, started + DURATION));
+        let all = (0..analysts).map(|nth| analyst(bench, &popularity, analysts + nth, started + DURATION));
         let (waits, cost) = bench.cost_of(try_join_all(all)).await?;
         let waits = waits.concat();
         let figures = [
@@ -41,14 +55,13 @@ pub async fn run(bench: &mut Bench) -> anyhow::Result<()> {
 /// Each wait, in milliseconds.
 async fn analyst(
     bench: &Bench,
-    by_popularity: &[usize],
+    popularity: &Popularity,
     seed: usize,
     until: Instant,
 ) -> anyhow::Result<Vec<f64>> {
     let (mut random, mut waits) = (SmallRng::seed_from_u64(seed as u64), Vec::new());
     while Instant::now() < until {
-        let rank = (by_popularity.len() as f64 + 1.0).powf(random.random()) as usize;
-        let indicator = by_popularity[rank.min(by_popularity.len()) - 1];
+        let indicator = popularity.draw(&mut random);
         let answer = bench.cluster.client(seed).search(&bench.truth.indicators[indicator].query).await?;
         bench.check_hunt(indicator, &answer)?;
         waits.push(answer.wait.as_secs_f64() * 1e3);

@@ -168,11 +168,16 @@ impl Client {
         if let Some(token) = &self.token {
             request = request.bearer_auth(token);
         }
-        let response = request.send().await?;
-        let (status, body) = (response.status(), response.bytes().await?);
-        ensure!(status.is_success(), Refused { status, text: String::from_utf8_lossy(&body).into() });
-        Ok(body)
+        send(request).await
     }
+}
+
+/// The body of a successful response.
+pub async fn send(request: reqwest::RequestBuilder) -> anyhow::Result<bytes::Bytes> {
+    let response = request.send().await?;
+    let (status, body) = (response.status(), response.bytes().await?);
+    ensure!(status.is_success(), Refused { status, text: String::from_utf8_lossy(&body).into() });
+    Ok(body)
 }
 
 /// The error for any status but 2xx.

@@ -4,10 +4,9 @@ use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
-use anyhow::Context;
 use futures::TryStreamExt;
 
-use super::{CREDENTIAL, Process, wait_for};
+use super::{CREDENTIAL, Process, free_address, wait_for};
 
 pub struct Minio {
     pub endpoint: String,
@@ -42,11 +41,4 @@ impl Minio {
         }
         Ok(Minio { endpoint, _process: process })
     }
-}
-
-/// Below the range that the kernel hands to outgoing connections, which could take the port before the
-/// program binds it.
-fn free_address() -> anyhow::Result<std::net::SocketAddr> {
-    let bind = |_| std::net::TcpListener::bind(("127.0.0.1", rand::random_range(10_000..32_000))).ok();
-    Ok((0..100).find_map(bind).context("no free port")?.local_addr()?)
 }

@@ -12,13 +12,14 @@ use anyhow::Context;
 use object_store::RetryConfig;
 use object_store::aws::AmazonS3Builder;
 
+pub(crate) use client::send;
 pub use client::{Answer, Client, Line, Refused, SearchStats, Summary};
 pub use cluster::{Cluster, Node, Setup};
 pub use minio::Minio;
 pub use process::{Process, Usage};
 
 /// The dummy access key and secret of every store that the harness starts.
-const CREDENTIAL: &str = "spoor-lab";
+pub(crate) const CREDENTIAL: &str = "spoor-lab";
 
 /// A client for a bucket of the stand-in or of [`Minio`]. It never retries, so faults show.
 pub fn bucket(endpoint: &str, bucket: &str) -> anyhow::Result<spoor_store::Store> {
@@ -46,4 +47,11 @@ pub async fn wait_for<T, Attempt: Future<Output = anyhow::Result<Option<T>>>>(
         }
     };
     tokio::time::timeout(patience, attempts).await.with_context(|| format!("gave up waiting for {what}"))?
+}
+
+/// Below the range that the kernel hands to outgoing connections, which could take the port before the
+/// program binds it.
+pub(crate) fn free_address() -> anyhow::Result<std::net::SocketAddr> {
+    let bind = |_| std::net::TcpListener::bind(("127.0.0.1", rand::random_range(10_000..32_000))).ok();
+    Ok((0..100).find_map(bind).context("no free port")?.local_addr()?)
 }

@@ -1,0 +1,175 @@
+//! ClickHouse: a MergeTree on an S3 disk, with a text index whose tokenizer keeps addresses whole.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::TryStreamExt;
+use serde::de::IgnoredAny;
+
+use super::contender::{Blocks, Caches, Contender, HUNT_LIMIT, Indexed, Order, Searcher, Site};
+use super::logs::Logs;
+use super::service::{Service, lines, until_idle};
+use crate::harness::CREDENTIAL;
+
+/// About a million lines, the size of the parts that it likes to write.
+const INSERT_BYTES: usize = 450 << 20;
+const INSERTS_AT_ONCE: usize = 4;
+
+pub struct ClickHouse {
+    site: Site,
+    blocks: Blocks,
+}
+
+struct Server {
+    service: Service,
+    /// The `SETTINGS` of every search.
+    settings: &'static str,
+}
+
+impl ClickHouse {
+    pub fn new(site: Site, blocks: Blocks) -> ClickHouse {
+        ClickHouse { site, blocks }
+    }
+
+    fn table(&self) -> String {
+        let blocks = match self.blocks {
+            Blocks::Usual => "",
+            Blocks::Small => ", index_granularity = 512, text_index_dictionary_block_size = 1024",
+        };
+        format!(
+            "CREATE TABLE logs (
+                time DateTime64(3) CODEC(Delta, ZSTD(1)),
+                source LowCardinality(String),
+                line String CODEC(ZSTD(1)),
+                INDEX words line TYPE text(tokenizer = asciiCJK, preprocessor = lower(line)))
+            ENGINE = MergeTree ORDER BY (source, time)
+            SETTINGS storage_policy = 'bucket', old_parts_lifetime = 1, max_cleanup_delay_period = 30,
+                prewarm_mark_cache = 1, prewarm_primary_key_cache = 1, auto_statistics_types = ''{blocks}"
+        )
+    }
+
+    /// The parts' metadata stays on local disk.
+    async fn serve(&self, caches: Caches) -> anyhow::Result<Server> {
+        let Site { name, s3_endpoint, directory, .. } = &self.site;
+        let (home, cache) = (directory.display(), self.site.emptied("cache")?);
+        let cache = cache.display();
+        let configuration = format!(
+            "<clickhouse>
+              <send_crash_reports><enabled>false</enabled></send_crash_reports>
+              <background_pool_size>16</background_pool_size>
+              <query_cache><max_size_in_bytes>1073741824</max_size_in_bytes><max_entries>100000</max_entries></query_cache>
+              <filesystem_caches_path>{home}/</filesystem_caches_path>
+              <storage_configuration>
+                <disks>
+                  <bucket>
+                    <type>s3</type><endpoint>{s3_endpoint}/{name}/data/</endpoint><region>us-east-1</region>
+                    <access_key_id>{CREDENTIAL}</access_key_id><secret_access_key>{CREDENTIAL}</secret_access_key>
+                    <use_environment_credentials>false</use_environment_credentials>
+                    <metadata_path>{home}/parts/</metadata_path>
+                  </bucket>
+                  <cached><type>cache</type><disk>bucket</disk><path>{cache}/</path><max_size>16Gi</max_size></cached>
+                </disks>
+                <policies><bucket><volumes><main><disk>{disk}</disk></main></volumes></bucket></policies>
+              </storage_configuration>
+            </clickhouse>",
+            disk = if caches == Caches::All { "cached" } else { "bucket" }
+        );
+        std::fs::write(directory.join("server.xml"), configuration)?;
+        let connection = format!("{home}/database?config-file={home}/server.xml");
+        let settings = match caches {
+            Caches::Usual => "max_threads = 8",
+            Caches::All => {
+                "max_threads = 8, use_query_cache = 1, query_cache_ttl = 3600, use_text_index_dictionary_cache = 1"
+            }
+        };
+        Ok(Server { service: Service::start_sql(&self.site, &["chdb", &connection]).await?, settings })
+    }
+
+    async fn insert(&self, service: &Service, batch: Vec<u8>) -> anyhow::Result<()> {
+        let file = tempfile::NamedTempFile::new_in(&self.site.directory)?;
+        tokio::fs::write(file.path(), batch).await?;
+        let statement = format!(
+            "INSERT INTO logs SELECT fromUnixTimestamp64Milli(time), source, line
+            FROM file('{}', JSONEachRow, 'time Int64, source String, line String')
+            SETTINGS max_threads = 1, input_format_parallel_parsing = 0,
+                min_insert_block_size_rows = 0, min_insert_block_size_bytes = {}",
+            file.path().display(),
+            4 * INSERT_BYTES
+        );
+        service.sql::<IgnoredAny>(&statement).await.map(drop)
+    }
+}
+
+#[async_trait(?Send)]
+impl Contender for ClickHouse {
+    fn name(&self) -> &str {
+        &self.site.name
+    }
+
+    async fn index(&mut self, logs: &Arc<Logs>) -> anyhow::Result<Indexed> {
+        let service = self.serve(Caches::Usual).await?.service;
+        service.sql::<IgnoredAny>(&self.table()).await?;
+        let batches = logs.batches(0..logs.truth.files.len(), INSERT_BYTES);
+        batches.try_for_each_concurrent(INSERTS_AT_ONCE, |batch| self.insert(&service, batch)).await?;
+        until_idle(|| service.cpu_seconds(), Duration::from_secs(15)).await?;
+        let of_parts = async |figure| {
+            service
+                .sql_number(&format!("SELECT {figure} FROM system.parts WHERE table = 'logs' AND active"))
+                .await
+        };
+        Ok(Indexed {
+            cpu_seconds: service.cpu_seconds(),
+            records: of_parts("sum(rows)").await?,
+            stored_bytes: of_parts("sum(bytes_on_disk)").await?,
+            pieces: of_parts("count()").await?,
+        })
+    }
+
+    async fn start(&self, caches: Caches) -> anyhow::Result<Box<dyn Searcher>> {
+        let server = self.serve(caches).await?;
+        // Loading the list of parts is part of starting, as it is for the others.
+        server.service.sql::<IgnoredAny>("SYSTEM STOP MERGES logs").await?;
+        server.service.sql_number("SELECT count() FROM logs").await?;
+        if caches == Caches::All {
+            let read_all = "SELECT count() FROM logs WHERE NOT ignore(time, source, line)";
+            server.service.sql_number(read_all).await?;
+        }
+        Ok(Box::new(server))
+    }
+
+    /// To sort with a limit, it fetches the times first and the lines afterwards.
+    fn orders(&self) -> &'static [Order] {
+        &[Order::NewestFirst, Order::Any]
+    }
+
+    fn caches(&self) -> &'static [Caches] {
+        &[Caches::Usual, Caches::All]
+    }
+}
+
+#[async_trait(?Send)]
+impl Searcher for Server {
+    fn cpu_seconds(&self) -> f64 {
+        self.service.cpu_seconds()
+    }
+
+    async fn hunt(&self, value: &str, order: Order) -> anyhow::Result<Vec<String>> {
+        // Consulting the index first takes the fewest requests and the least CPU, and consulting it while
+        // reading the shortest wait. So each order shows one of its strengths.
+        let (sort, index_while_reading) =
+            if order == Order::NewestFirst { ("ORDER BY time DESC", 0) } else { ("", 1) };
+        let statement = format!(
+            "SELECT line FROM logs WHERE hasAllTokens(line, ['{}']) {sort} LIMIT {HUNT_LIMIT}
+            SETTINGS use_skip_indexes_on_data_read = {index_while_reading}, {}",
+            value.to_lowercase(),
+            self.settings
+        );
+        self.service.sql(&statement).await.map(lines)
+    }
+
+    async fn count_matches(&self, pattern: &str) -> anyhow::Result<Option<u64>> {
+        let statement = format!("SELECT count() FROM logs WHERE match(line, '{pattern}')");
+        self.service.sql_number(&statement).await.map(Some)
+    }
+}
