@@ -92,7 +92,7 @@ pub(crate) fn signature(path_length: usize, last: u8) -> u16 {
 }
 
 #[inline]
-fn signature_of(path: &[u8]) -> u16 {
+pub(crate) fn signature_of(path: &[u8]) -> u16 {
     signature(path.len(), path.last().copied().unwrap_or(NO_CHARACTER))
 }
 
@@ -167,6 +167,11 @@ impl Table {
         self.nodes.push(node);
         self.signatures.push(signature);
         self.slots_in_use[slot(signature)] = true;
+    }
+
+    #[inline]
+    pub fn signatures(&self) -> &[u16] {
+        &self.signatures[..self.nodes.len()]
     }
 
     /// Zero is no path's signature.

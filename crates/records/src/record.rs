@@ -130,6 +130,13 @@ impl<'a> Record<'a> {
         Decoding::of(&self.context.layout, self.raw)
     }
 
+    /// None if fields also answer to other paths than their own.
+    #[inline]
+    pub(crate) fn signatures(&self) -> Option<&'a [u16]> {
+        let table = self.view().table;
+        (!table.has_inner_record).then(|| table.signatures())
+    }
+
     pub(crate) fn written_time(&self) -> Option<time::Written> {
         let view = self.view();
         time::locate(view, view.table.plain_line.map_or(self.raw, |line| line.of(view.text)), self.context)

@@ -10,7 +10,7 @@ use spoor_records::{FieldPath, Record};
 
 use crate::engine::Scratch;
 use crate::routing::{Memo, Names};
-use crate::set::Tables;
+use crate::set::{FamilyTables, Tables};
 use crate::{RuleSet, Tally};
 
 /// One thread's matcher for one source.
@@ -66,10 +66,14 @@ impl Detector {
             }
         };
         rules.plain_engine(tables).matches(record, scratch, |index| report(index, &tables.plain_names));
-        for &family in families.iter().filter(|&&family| tables.families[family].claim.matches(record)) {
-            tables.families[family].router().route(record, &mut memos[family], |route| {
+        let present = tables.routing_fields.of(record);
+        for &family in
+            families.iter().filter(|&&family| tables.families[family].router.claims(record, present))
+        {
+            let FamilyTables { family: routes, router, .. } = &tables.families[family];
+            router.route(routes, record, present, &mut memos[family], |route| {
                 seen[family][route] = true;
-                let names = &tables.families[family].family.routes[route].names;
+                let names = &routes.routes[route].names;
                 rules
                     .route_engine(tables, family, route)
                     .matches(record, scratch, |index| report(index, names));

@@ -5,10 +5,11 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use spoor_model::{LogSource, Source};
-use spoor_query::{Expr, Matcher};
+use spoor_query::Expr;
+use spoor_records::FieldBits;
 
 use crate::counting::Counting;
-use crate::engine::{self, Engine};
+use crate::engine::Engine;
 use crate::link::{Linked, Output, link};
 use crate::routing::{Family, Names, Route, Router, Routing};
 use crate::{Refusal, Rule, RuleKind};
@@ -27,6 +28,7 @@ type TablesKey = (Routing, Option<String>);
 pub(crate) struct Tables {
     source: String,
     pub families: Vec<FamilyTables>,
+    pub routing_fields: FieldBits,
     /// For the rules with no log source.
     pub plain_names: Names,
     plain_rules: OnceLock<Engine>,
@@ -34,16 +36,9 @@ pub(crate) struct Tables {
 
 pub(crate) struct FamilyTables {
     pub family: Family,
-    pub claim: Matcher,
-    router: OnceLock<Router>,
+    pub router: Router,
     /// One for each route.
     rules: Vec<OnceLock<Engine>>,
-}
-
-impl FamilyTables {
-    pub fn router(&self) -> &Router {
-        self.router.get_or_init(|| Router::new(&self.family))
-    }
 }
 
 impl RuleSet {
@@ -130,15 +125,16 @@ impl RuleSet {
         let mut tables = self.tables.lock();
         let entry = tables.entry((routing, is_named.then(|| source.name.clone())));
         let build = |(routing, _): &TablesKey| {
+            let mut routing_fields = FieldBits::default();
             let families = routing.families().into_iter().map(|family| FamilyTables {
-                claim: engine::matcher(&family.claim),
-                router: OnceLock::new(),
+                router: Router::new(&family, &mut routing_fields),
                 rules: family.routes.iter().map(|_| OnceLock::new()).collect(),
                 family,
             });
             Arc::new(Tables {
                 source: source.name.clone(),
                 families: families.collect(),
+                routing_fields,
                 plain_names: routing.plain_names(),
                 plain_rules: OnceLock::new(),
             })

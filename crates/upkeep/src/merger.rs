@@ -21,6 +21,9 @@ use crate::slots::{self, Lane, Slots};
 
 const DUTY: &str = "merger";
 const PLAN_INTERVAL: Duration = Duration::from_millis(500);
+/// Each task reads from every input and writes an object of its own, so tasks are kept few and large.
+const SPREAD_MAX: usize = 12;
+const TASK_BYTES_MIN: u64 = 48 << 20;
 const TASK_ATTEMPTS: u32 = 6;
 const PAUSE_AFTER_NODE_FAILURE: Duration = Duration::from_secs(1);
 /// The inputs of a failed merge are left alone this long, so a lasting fault costs little.
@@ -108,14 +111,7 @@ impl Job<'_> {
             .filter(|(_, bound)| *bound > Timestamp::MIN)
             .collect();
         let reader = Reader::from(self.context.store.clone());
-        let plan = MergePlan::new(
-            &reader,
-            inputs,
-            &expired,
-            self.context.config.merge_task_bytes,
-            self.snapshot.seq(),
-        )
-        .await?;
+        let plan = MergePlan::new(&reader, inputs, &expired, self.task_bytes(), self.snapshot.seq()).await?;
         let outputs = try_join_all((0..plan.tasks()).map(|task| self.run_task(&plan, task))).await?;
         let output =
             plan.finish(outputs).map(|meta| spoor_model::SegmentMeta { level: self.merge.level, ..meta });
@@ -132,6 +128,12 @@ impl Job<'_> {
             "merged"
         );
         Ok(())
+    }
+
+    /// A merge that one machine could take whole is still spread over a few cores, so that hunts gain sooner.
+    fn task_bytes(&self) -> u64 {
+        let width = slots::capacity(&self.context.catalog).clamp(1, SPREAD_MAX) as u64;
+        (self.merge.index_bytes / width * 9 / 8).max(TASK_BYTES_MIN).min(self.context.config.merge_task_bytes)
     }
 
     async fn run_task(&self, plan: &MergePlan, task: usize) -> Result<MergeOutput> {
