@@ -7,20 +7,22 @@ use std::mem;
 
 use xxhash_rust::xxh3::xxh3_64;
 
+#[cfg(target_arch = "x86_64")]
+use super::edges::has_avx2;
+use super::edges::{STRIDE, lower_and_find_edges};
 use super::emit::{Emitter, select};
 use super::rules::{DIGITS_MIN, JOINERS};
-use super::text::{Classes, Lanes, first_bits};
+use super::text::{Classes, first_bits};
 
 /// Text is handled in batches that stay in the first-level cache.
 const BATCH_BYTES: usize = 12 << 10;
-const STRIDE: usize = 64;
 /// The last byte of a slot holds the epoch.
 const SHORT_BYTES_MAX: usize = 31;
 const SHORT_SLOT_BITS: u32 = 13;
 const LONG_SLOTS: usize = 1 << 12;
 const LONG_TEXT_BYTES_MAX: usize = 1 << 20;
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 #[repr(align(32))]
 struct Slot([u64; 4]);
 
@@ -34,12 +36,6 @@ impl Slot {
         let hash = (a ^ b.rotate_left(23) ^ c.rotate_left(37) ^ d.rotate_left(11))
             .wrapping_mul(0x9e37_79b9_7f4a_7c15);
         (Self([a, b, c, d | u64::from(epoch) << 56]), (hash >> (64 - SHORT_SLOT_BITS)) as usize)
-    }
-
-    #[inline(always)]
-    fn differs(&self, other: &Self) -> bool {
-        let ([a, b, c, d], [w, x, y, z]) = (self.0, other.0);
-        (a ^ w) | (b ^ x) | (c ^ y) | (d ^ z) != 0
     }
 }
 
@@ -109,20 +105,25 @@ impl Chunker {
     }
 
     pub fn drain(&mut self, emitter: &mut Emitter) {
+        let padded = self.text.len().next_multiple_of(STRIDE);
+        self.text.resize(padded + STRIDE, 0);
+        let edges = lower_and_find_edges(self.text[..padded].as_chunks_mut().0, &mut self.edges);
         #[cfg(target_arch = "x86_64")]
-        if x86::is_supported() {
+        if has_avx2() {
             // SAFETY: the processor has the features that the function is compiled for.
-            return unsafe { x86::drain(self, emitter) };
+            return unsafe { self.emit_with_avx2(edges, emitter) };
         }
-        self.drain_with(in_chunk_portably, emitter);
+        self.emit(edges, emitter);
+    }
+
+    #[cfg(target_arch = "x86_64")]
+    #[target_feature(enable = "avx2,bmi1,bmi2,popcnt")]
+    fn emit_with_avx2(&mut self, edges: usize, emitter: &mut Emitter) {
+        self.emit(edges, emitter);
     }
 
     #[inline(always)]
-    fn drain_with(&mut self, in_chunk: impl Fn(&[u8; STRIDE]) -> u64, emitter: &mut Emitter) {
-        let padded = self.text.len().next_multiple_of(STRIDE);
-        self.text.resize(padded + STRIDE, 0);
-        self.text.make_ascii_lowercase();
-        let edges = self.find_edges(padded, in_chunk);
+    fn emit(&mut self, edges: usize, emitter: &mut Emitter) {
         self.keep_fresh(edges);
         for &[start, end] in &self.fresh {
             let chunk = start as usize..end as usize;
@@ -132,7 +133,7 @@ impl Chunker {
                     (1..DIGITS_MIN).fold(classes.digit, |runs, shift| runs & classes.digit >> shift);
                 let (slot, place) = Slot::of(&self.text[chunk.start..], chunk.len(), self.epoch);
                 // Small numbers are cached too, or each would come this far every time.
-                let is_new = mem::replace(&mut self.short[place], slot).differs(&slot);
+                let is_new = mem::replace(&mut self.short[place], slot) != slot;
                 if !is_new | ((classes.letter | long_numbers) & own == 0) {
                     continue;
                 }
@@ -148,50 +149,38 @@ impl Chunker {
         self.text.clear();
     }
 
-    /// Fills `edges`, and says how far.
-    #[inline(always)]
-    fn find_edges(&mut self, bytes: usize, in_chunk: impl Fn(&[u8; STRIDE]) -> u64) -> usize {
-        let (mut count, mut carry) = (0, 0);
-        for (stride, base) in self.text[..bytes].as_chunks().0.iter().zip((0..).step_by(STRIDE)) {
-            let inside = in_chunk(stride);
-            let mut changes = inside ^ (inside << 1 | carry);
-            carry = inside >> 63;
-            if self.edges.len() < count + STRIDE {
-                self.edges.resize(2 * (count + STRIDE), 0);
-            }
-            let found = changes.count_ones() as usize;
-            // Sixteen at a time, wanted or not, is quicker than a loop whose end cannot be predicted.
-            for group in self.edges[count..count + STRIDE].as_chunks_mut::<16>().0 {
-                for edge in group {
-                    *edge = base + changes.trailing_zeros();
-                    changes &= changes.wrapping_sub(1);
-                }
-                if changes == 0 {
-                    break;
-                }
-            }
-            count += found;
-        }
-        count
-    }
-
     /// Fills `fresh` with the short chunks that are not in the cache, and all long ones.
     ///
-    /// It neither branches on the cache nor writes to it, so many loads can be under way at once.
+    /// It asks for all of a group's slots before it compares any, as most are not in the nearest cache.
     #[inline(always)]
     fn keep_fresh(&mut self, edges: usize) {
         let (text, short, epoch) = (&self.text[..], &*self.short, self.epoch);
         self.fresh.clear();
+        let (mut slots, mut places) = ([Slot::default(); 64], [0u16; 64]);
         for group in self.edges[..edges].as_chunks::<2>().0.chunks(64) {
+            for ((&[start, end], slot), place) in group.iter().zip(&mut slots).zip(&mut places) {
+                // A long chunk stands in as an empty one, which is never stored.
+                let length = Some((end - start) as usize).filter(|&length| length <= SHORT_BYTES_MAX);
+                let (own, at) = Slot::of(&text[start as usize..], length.unwrap_or(0), epoch);
+                prefetch(&short[at]);
+                (*slot, *place) = (own, at as u16);
+            }
             let mut fresh = 0u64;
-            for (at, &[start, end]) in group.iter().enumerate() {
-                let length = (end - start) as usize;
-                let long = length > SHORT_BYTES_MAX;
-                let (slot, place) = Slot::of(&text[start as usize..], if long { 0 } else { length }, epoch);
-                fresh |= u64::from(slot.differs(&short[place]) | long) << at;
+            for (slot, &place) in slots[..group.len()].iter().zip(&places).rev() {
+                fresh = fresh << 1 | u64::from(*slot != short[usize::from(place) % short.len()]);
             }
             self.fresh.extend(select(group, fresh));
         }
+    }
+}
+
+#[inline(always)]
+fn prefetch(_slot: &Slot) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: every x86-64 processor has the instruction, and it has no effect but on the cache.
+    unsafe {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(_slot).cast());
     }
 }
 
@@ -210,67 +199,4 @@ fn note_long(slots: &mut [u32; LONG_SLOTS], seen: &mut Vec<u8>, chunk: &[u8]) ->
         seen.push(b'\n');
     }
     true
-}
-
-fn in_chunk_portably(stride: &[u8; STRIDE]) -> u64 {
-    let half = |at| {
-        let lanes = Lanes::at(stride, at);
-        lanes.within(b'0', b'9')
-            | lanes.within(b'a', b'z')
-            | lanes.within(b'A', b'Z')
-            | lanes.within(0x80, 0xff)
-            | lanes.among(JOINERS)
-    };
-    u64::from(half(0)) | u64::from(half(32)) << 32
-}
-
-#[cfg(target_arch = "x86_64")]
-mod x86 {
-    use std::arch::x86_64::*;
-
-    use super::{Chunker, Emitter, STRIDE};
-
-    pub fn is_supported() -> bool {
-        is_x86_feature_detected!("avx2")
-            && is_x86_feature_detected!("bmi1")
-            && is_x86_feature_detected!("bmi2")
-            && is_x86_feature_detected!("popcnt")
-    }
-
-    #[target_feature(enable = "avx2,bmi1,bmi2,popcnt")]
-    pub fn drain(chunker: &mut Chunker, emitter: &mut Emitter) {
-        chunker.drain_with(|stride| in_chunk(stride), emitter);
-    }
-
-    #[inline]
-    #[target_feature(enable = "avx2")]
-    pub fn in_chunk(stride: &[u8; STRIDE]) -> u64 {
-        let splat = |byte: u8| _mm256_set1_epi8(byte as i8);
-        let within = |bytes, first: u8, last: u8| {
-            _mm256_and_si256(
-                _mm256_cmpgt_epi8(bytes, splat(first - 1)),
-                _mm256_cmpgt_epi8(splat(last + 1), bytes),
-            )
-        };
-        let half = |offset: usize| {
-            // SAFETY: 32 bytes follow either offset in an array of 64.
-            let bytes = unsafe { _mm256_loadu_si256(stride.as_ptr().add(offset).cast()) };
-            let is = |byte| _mm256_cmpeq_epi8(bytes, splat(byte));
-            let letters = _mm256_or_si256(within(bytes, b'@', b'Z'), within(bytes, b'a', b'z'));
-            let others = _mm256_or_si256(within(bytes, b'-', b'9'), _mm256_or_si256(is(b'_'), is(b'\\')));
-            // A byte beyond ASCII is its own mask.
-            let inside = _mm256_or_si256(bytes, _mm256_or_si256(letters, others));
-            u64::from(_mm256_movemask_epi8(inside) as u32) << offset
-        };
-        half(0) | half(32)
-    }
-
-    #[test]
-    fn classifies_as_the_portable_code_does() {
-        let bytes: Vec<u8> = (0..=255).collect();
-        for stride in bytes.array_windows().filter(|_| is_supported()) {
-            // SAFETY: the feature was just detected.
-            assert_eq!(unsafe { in_chunk(stride) }, super::in_chunk_portably(stride));
-        }
-    }
 }

@@ -97,11 +97,12 @@ impl Emitter {
         }
     }
 
-    /// True if it may be new.
+    /// True if it may be new. One with a digit is mostly an identifier, and not worth a cache miss.
     #[inline(always)]
     fn note_token(&mut self, token: &Token<'_>, hash: u64) -> bool {
         let slot = token.beginning() | u128::from(self.epoch) << 120;
         token.len() > 15
+            || token.has_digit
             || mem::replace(&mut self.known_tokens[(hash >> 40) as usize % KNOWN_TOKEN_SLOTS], slot) != slot
     }
 

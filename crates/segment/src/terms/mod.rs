@@ -3,6 +3,7 @@
 
 pub mod addresses;
 pub mod chunks;
+mod edges;
 pub mod emit;
 pub mod numbers;
 pub mod require;

@@ -53,6 +53,8 @@ fn rank_of_text(text: &[u8]) -> Option<u32> {
         digits.fold((0, 0), |(length, value), byte| (length + 1, value * 10 + i64::from(byte - b'0')));
     match text[length..] {
         [] => Some(rank(integer as f64)),
+        // An address or a version.
+        [b'.', _, b'.', ..] | [b'.', _, _, b'.', ..] | [b'.', _, _, _, b'.', ..] => None,
         [b'0'..=b'9' | b'.' | b'e' | b'E', ..] => Number::parse(text).map(|number| rank(number.to_f64())),
         _ if length == 0 => Number::parse(text).map(|number| rank(number.to_f64())),
         _ => None,
