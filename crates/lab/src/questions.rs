@@ -27,6 +27,11 @@ pub struct ThreatFeed(BTreeMap<String, u64>);
 
 impl ThreatFeed {
     pub fn new(planted: &[Indicator]) -> ThreatFeed {
+        Self::padded(planted, SWEPT_INDICATORS)
+    }
+
+    /// With more absent indicators, to make `size` in all.
+    pub fn padded(planted: &[Indicator], size: usize) -> ThreatFeed {
         let mut expected = BTreeMap::new();
         for kind in [IndicatorKind::Ipv4, IndicatorKind::Ipv6, IndicatorKind::Hash, IndicatorKind::Domain] {
             for (hits, one_in) in [(0, 8), (1, 80), (20, 400)] {
@@ -36,7 +41,7 @@ impl ThreatFeed {
                 expected.extend(chosen.map(|indicator| (indicator.value.clone(), hits)));
             }
         }
-        for nth in expected.len()..SWEPT_INDICATORS {
+        for nth in expected.len()..size {
             let bits = xxhash_rust::xxh3::xxh3_128(&nth.to_le_bytes());
             // No generated address starts with 200 to 215.
             let address = Ipv4Addr::from((200 << 24) + (bits as u32 >> 4));

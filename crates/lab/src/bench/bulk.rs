@@ -9,9 +9,9 @@ use crate::harness::Answer;
 use crate::questions::{ThreatFeed, unprunable_regex};
 use crate::store::Kind;
 
-const EXPORTED_LINES: u64 = 1_000_000;
+pub const EXPORTED_LINES: u64 = 1_000_000;
 
-/// Two searches that no index can prune: one looks at the text, the other parses every record.
+/// Searches that no index can prune. The first looks at the text, and the others parse most records.
 pub async fn scan(bench: &mut Bench) -> anyhow::Result<()> {
     let planted =
         bench.truth.select(IndicatorKind::Substring, 1).next().context("the corpus has no substrings")?;
@@ -21,14 +21,24 @@ pub async fn scan(bench: &mut Bench) -> anyhow::Result<()> {
     ensure!(answer.count()? == expected, "the scan for {pattern} counted {:?}, not {expected}", answer.rows);
     report_scan(bench, "regex", &answer, &cost);
 
-    let (answer, cost) = bench.cost_of(bench.cluster.client(0).search("* | count by action")).await?;
-    let counted: Option<u64> = answer.rows.iter().map(|row| row["count"].as_u64()).sum();
+    for (name, query) in [
+        ("count_by_field", "* | count by action"),
+        ("histogram", "* | histogram 1h"),
+        ("stats", "* | stats count, distinct(src_ip), sum(bytes) by action"),
+    ] {
+        let (answer, cost) = bench.cost_of(bench.cluster.client(0).search(query)).await?;
+        let counted: Option<u64> = answer.rows.iter().map(|row| row["count"].as_u64()).sum();
+        ensure!(counted == Some(bench.truth.records()), "the groups of {query} add up to {counted:?}");
+        report_scan(bench, name, &answer, &cost);
+    }
+
+    let (inside, cost) = bench.cost_of(bench.cluster.client(0).search("10.0.0.0/8 | count")).await?;
+    let outside = bench.cluster.client(0).search("NOT 10.0.0.0/8 | count").await?;
     ensure!(
-        counted == Some(bench.truth.records()),
-        "the groups do not add up to all records: {:?}",
-        answer.rows
+        inside.count()? + outside.count()? == bench.truth.records(),
+        "a network and its rest do not add up"
     );
-    report_scan(bench, "count_by_field", &answer, &cost);
+    report_scan(bench, "busy_network", &inside, &cost);
     Ok(())
 }
 
@@ -45,21 +55,25 @@ fn report_scan(bench: &mut Bench, name: &str, answer: &Answer, cost: &Cost) {
     bench.report.row("scans", name, &figures);
 }
 
-pub async fn sweep(bench: &mut Bench) -> anyhow::Result<()> {
-    let feed = ThreatFeed::new(&bench.truth.indicators);
+pub async fn sweeps(bench: &mut Bench) -> anyhow::Result<()> {
+    sweep(bench, 10_000).await?;
+    sweep(bench, 100_000).await
+}
+
+async fn sweep(bench: &mut Bench, size: usize) -> anyhow::Result<()> {
+    let feed = ThreatFeed::padded(&bench.truth.indicators, size);
     let indicators = feed.indicators();
     let (answer, cost) = bench.cost_of(bench.cluster.client(0).sweep(&indicators)).await?;
     feed.check(&answer)?;
     let reads = cost.store.sum("", &[Kind::Get]);
     let figures = [
-        ("indicators", indicators.len() as f64),
         ("hits", feed.hits() as f64),
         ("wait_seconds", answer.wait.as_secs_f64()),
         ("cpu_seconds", cost.cpu_seconds),
         ("requests", reads.requests as f64),
         ("read_mb", reads.bytes_out as f64 / 1e6),
     ];
-    bench.report.section("sweep", &figures);
+    bench.report.row("sweeps", &format!("{size}_indicators"), &figures);
     Ok(())
 }
 

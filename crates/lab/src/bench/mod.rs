@@ -1,6 +1,7 @@
 //! `spoor-lab bench`: Spoor's figures on one machine. A wrong answer ends the run.
 
 mod bulk;
+mod commands;
 mod hunts;
 mod indexing;
 mod traffic;
@@ -34,6 +35,9 @@ pub struct Args {
     /// One more argument for each node, such as --node-arg=--cores=4
     #[arg(long = "node-arg", value_name = "ARG")]
     node_args: Vec<String>,
+    /// Save the rules in this file or folder before indexing
+    #[arg(long, value_name = "PATH")]
+    rules: Option<String>,
     /// The store's latency while searching: s3, none or a fixed time
     #[arg(long, default_value = "30ms")]
     latency: Latency,
@@ -41,7 +45,7 @@ pub struct Args {
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..))]
     repeats: u16,
     /// What to measure after indexing
-    #[arg(long, value_delimiter = ',', default_value = "hunts,traffic,scan,sweep,export")]
+    #[arg(long, value_delimiter = ',', default_value = "hunts,traffic,scan,sweep,export,commands")]
     only: Vec<Part>,
     /// Also write the figures to this file
     #[arg(long, value_name = "FILE")]
@@ -57,6 +61,7 @@ enum Part {
     Scan,
     Sweep,
     Export,
+    Commands,
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
@@ -82,6 +87,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         truth,
         report: Report::default(),
     };
+    if let Some(rules) = &args.rules {
+        bench.save_rules(rules).await?;
+    }
     let measured = bench.measure_all(&args.only, args.repeats.into()).await;
     if measured.is_err() {
         bench.cluster.print_logs();
@@ -118,10 +126,20 @@ impl Bench {
                 Part::Hunts => hunts::run(self, repeats).await?,
                 Part::Traffic => traffic::run(self).await?,
                 Part::Scan => bulk::scan(self).await?,
-                Part::Sweep => bulk::sweep(self).await?,
+                Part::Sweep => bulk::sweeps(self).await?,
                 Part::Export => bulk::export(self).await?,
+                Part::Commands => commands::run(self).await?,
             }
         }
+        Ok(())
+    }
+
+    async fn save_rules(&mut self, path: &str) -> anyhow::Result<()> {
+        // A large collection always has some that are refused, so the exit code is not zero.
+        let added = self.cluster.try_run(&["rule", "add", path]).await?;
+        let saved = self.cluster.client(0).get("rules").await?.len();
+        ensure!(saved > 0, "no rule was saved: {}", String::from_utf8_lossy(&added.stderr));
+        self.report.section("rules", &[("saved", saved as f64)]);
         Ok(())
     }
 
