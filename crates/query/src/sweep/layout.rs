@@ -24,11 +24,12 @@ pub(super) fn is_comment(line: &str) -> bool {
     line.starts_with(['#', ';']) || line.starts_with("//")
 }
 
-/// The separator that every line has. A lone line is no table.
+/// The separator that several lines have, and at least half of them, since a table may have a title.
 pub(super) fn common_separator<'a>(lines: impl Iterator<Item = &'a str> + Clone) -> Option<char> {
     let rows = lines.filter(|line| !is_comment(line));
-    rows.clone().nth(1)?;
-    SEPARATORS.into_iter().find(|&separator| rows.clone().all(|row| cells(row, separator).nth(1).is_some()))
+    let enough = rows.clone().count().div_ceil(2).max(2);
+    let rows_with = |separator| rows.clone().filter(|row| cells(row, separator).nth(1).is_some()).count();
+    SEPARATORS.into_iter().find(|&separator| rows_with(separator) >= enough)
 }
 
 /// The layout that the line announces, if it is a header.

@@ -70,6 +70,7 @@ fn a_url_keeps_its_commas_and_semicolons() {
     }
     for table in [
         "http://evil.com/a;b,high\n10.1.2.3,low",
+        "---\nhttp://evil.com/a;b,high\n10.1.2.3,low",
         "note,ioc\nx;y,http://evil.com/a;b\nz,10.1.2.3",
         "http://evil.com/a;b,10.1.2.3",
     ] {
