@@ -140,14 +140,18 @@ pub struct Lines {
 }
 
 impl Lines {
-    /// Nothing is lost if the future is dropped.
     pub async fn next<T: DeserializeOwned>(&mut self) -> Result<Option<T>> {
+        self.next_with(|line| serde_json::from_slice(line)).await
+    }
+
+    /// Nothing is lost if the future is dropped.
+    pub async fn next_with<T>(&mut self, read: impl Fn(&[u8]) -> serde_json::Result<T>) -> Result<Option<T>> {
         // The cause is passed on as text, so that a broken connection is not taken for a closed output pipe.
         self.body
             .read_until(b'\n', &mut self.line)
             .await
             .map_err(|error| anyhow!("the answer was cut short: {error}"))?;
-        let item = (!self.line.is_empty()).then(|| serde_json::from_slice(&self.line));
+        let item = (!self.line.is_empty()).then(|| read(&self.line));
         self.line.clear();
         item.transpose().context("cannot read the node's answer")
     }

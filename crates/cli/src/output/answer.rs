@@ -23,13 +23,13 @@ pub async fn show_answer(mut events: Lines, query: &str, format: Format, stats: 
     let (totals, mut nothing_counted) = (totals(query), false);
     loop {
         // Output is flushed only when the node has nothing more for now.
-        let event = match events.next().now_or_never() {
+        let event = match events.next_with(read_event).now_or_never() {
             Some(event) => event,
             None => {
                 if format != Format::Table {
                     printer.flush()?;
                 }
-                events.next().await
+                events.next_with(read_event).await
             }
         };
         let event = event?.context("the answer was cut short")?;
@@ -94,11 +94,24 @@ fn sum_up_nothing(totals: &[Measure], row: &Row) -> bool {
     row.iter().all(is_empty)
 }
 
+/// Reading a tagged enum buffers the whole object first, which is most of a large export's time.
+fn read_event(json: &[u8]) -> serde_json::Result<Event> {
+    if json.starts_with(br#"{"type":"line","#) {
+        serde_json::from_slice(json).map(Event::Line)
+    } else {
+        serde_json::from_slice(json)
+    }
+}
+
 fn print_line(printer: &mut Printer, line: Line) -> Result<()> {
     match (printer.format, &line.raw_base64) {
         (Format::Raw, None) => printer.raw(line.raw.as_bytes())?,
         (Format::Raw, Some(exact)) => printer.raw(&base64::prelude::BASE64_STANDARD.decode(exact)?)?,
-        _ => printer.row(&["time", "source", "file", "record", "raw"], &json!(line))?,
+        _ => {
+            let Line { time, source, file, record, raw, .. } = line;
+            let cells = vec![time.to_string(), source.to_string(), file.to_string(), record.to_string(), raw];
+            printer.cells_under(&["time", "source", "file", "record", "raw"], cells)?;
+        }
     }
     Ok(())
 }

@@ -54,14 +54,26 @@ impl Printer {
         if self.format == Format::Jsonl {
             return self.json(row);
         }
-        if self.columns.is_empty() {
-            self.columns = match (columns, row) {
-                ([], Value::Object(row)) => row.keys().cloned().collect(),
-                _ => columns.iter().map(|&column| column.to_owned()).collect(),
-            };
-            self.cells(self.columns.clone())?;
-        }
+        let columns = match (columns, row) {
+            ([], Value::Object(row)) => row.keys().map(String::as_str).collect(),
+            _ => columns.to_vec(),
+        };
+        self.begin(&columns)?;
         self.cells(self.columns.iter().map(|column| cell(&row[column]).into_owned()).collect())
+    }
+
+    /// A row that is already text, for CSV or a table.
+    pub fn cells_under(&mut self, columns: &[&str], cells: Vec<String>) -> io::Result<()> {
+        self.begin(columns)?;
+        self.cells(cells)
+    }
+
+    fn begin(&mut self, columns: &[&str]) -> io::Result<()> {
+        if !self.columns.is_empty() {
+            return Ok(());
+        }
+        self.columns = columns.iter().map(|&column| column.to_owned()).collect();
+        self.cells(self.columns.clone())
     }
 
     fn cells(&mut self, cells: Vec<String>) -> io::Result<()> {
