@@ -65,7 +65,7 @@ pub enum CopyPolicy {
 
 /// Sigma's description of a kind of log.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(default)]
+#[serde(default, deny_unknown_fields)]
 pub struct LogSource {
     pub product: Option<String>,
     pub category: Option<String>,

@@ -13,7 +13,7 @@ use spoor_rules::{CountingBacktest, FoundLine, Rule, RuleKind, RuleSet};
 use spoor_search::{Event, SearchRequest, Status, Summary, Uncovered};
 
 use super::body::Input;
-use super::search::{answer, on_behalf_of};
+use super::search::{answer, lag_seconds, on_behalf_of};
 use super::{ApiError, Reply, Shared};
 use crate::access::Caller;
 use crate::node::Node;
@@ -69,6 +69,7 @@ pub(super) async fn backtest(State(node): Shared, caller: Caller, Input(test): I
     let request =
         SearchRequest { from: test.from, to: test.to, sources: test.sources.clone(), ..Default::default() };
     let request = on_behalf_of(&caller, request)?;
+    let lag = lag_seconds(&node, &caller, test.sources.as_deref());
     let events = match CountingBacktest::new(&rules, &rule, &sources) {
         Some(_) if test.pipeline.is_some() => {
             return Err(ApiError::invalid("a counting rule's backtest takes no pipeline"));
@@ -95,7 +96,7 @@ pub(super) async fn backtest(State(node): Shared, caller: Caller, Input(test): I
             node.searcher.search(request).await?
         }
     };
-    Ok(answer(node, caller, test.sources, events))
+    Ok(answer(lag, events))
 }
 
 /// The saved rules with the given text laid over them, and the rule to run.

@@ -1,7 +1,5 @@
 //! Searches, sweeps and the lines around a hit.
 
-use std::sync::Arc;
-
 use axum::Json;
 use axum::extract::State;
 use axum::response::Response;
@@ -24,10 +22,10 @@ pub(super) async fn search(
 ) -> Reply {
     let details = json!({ "query": request.query, "from": request.from, "to": request.to, "sources": request.sources, "limit": request.limit });
     node.audit.note(&caller, "search", details);
-    let (query, sources) = (request.query.clone(), request.sources.clone());
+    let (query, lag) = (request.query.clone(), lag_seconds(&node, &caller, request.sources.as_deref()));
     let events =
         node.searcher.search(on_behalf_of(&caller, request)?).await.map_err(ApiError::in_query(&query))?;
-    Ok(answer(node, caller, sources, events))
+    Ok(answer(lag, events))
 }
 
 pub(super) async fn explain(
@@ -44,10 +42,11 @@ pub(super) async fn sweep(State(node): Shared, caller: Caller, Input(request): I
     let named = &request.indicators[..count.min(AUDITED_INDICATORS_MAX)];
     node.audit.note(&caller, "sweep", json!({ "count": count, "indicators": named, "from": request.from, "to": request.to, "sources": sources }));
     caller.check_sources(sources.iter().flatten())?;
+    let lag = lag_seconds(&node, &caller, sources.as_deref());
     let request =
         SweepRequest { principal: caller.name.clone(), default_sources: caller.sources.clone(), ..request };
     let events = node.searcher.sweep(request).await?;
-    Ok(answer(node, caller, sources, events))
+    Ok(answer(lag, events))
 }
 
 pub(super) async fn context(
@@ -61,9 +60,9 @@ pub(super) async fn context(
         json!({ "source": request.source, "file": request.file, "record": request.record }),
     );
     caller.check_sources([&request.source])?;
-    let sources = Some(vec![request.source.clone()]);
+    let lag = lag_seconds(&node, &caller, Some(std::slice::from_ref(&request.source)));
     let events = node.searcher.context(ContextRequest { principal: caller.name.clone(), ..request }).await?;
-    Ok(answer(node, caller, sources, events))
+    Ok(answer(lag, events))
 }
 
 pub(super) fn on_behalf_of(caller: &Caller, request: SearchRequest) -> Reply<SearchRequest> {
@@ -71,22 +70,20 @@ pub(super) fn on_behalf_of(caller: &Caller, request: SearchRequest) -> Reply<Sea
     Ok(SearchRequest { principal: caller.name.clone(), default_sources: caller.sources.clone(), ..request })
 }
 
-/// Streams the events, with the lag of the sources searched in the summary.
-pub(super) fn answer(
-    node: Arc<Node>,
-    caller: Caller,
-    sources: Option<Vec<String>>,
-    events: Events,
-) -> Response {
+/// Of the sources searched. Take it before the query takes its snapshot: a file that is committed while
+/// the query runs lowers the lag, but is not in the answer.
+pub(super) fn lag_seconds(node: &Node, caller: &Caller, sources: Option<&[String]>) -> f64 {
+    let snapshot = node.catalog.latest();
+    let searched =
+        |name: &String| sources.map_or_else(|| caller.sees_by_default(name), |named| named.contains(name));
+    node.indexer.lag_seconds(|id| snapshot.source(id).is_some_and(|state| searched(&state.source.name)))
+}
+
+/// Streams the events, with the lag in the summary.
+pub(super) fn answer(lag_seconds: f64, events: Events) -> Response {
     body::lines(events.map(move |mut event| {
         if let Event::Summary(summary) = &mut event {
-            let snapshot = node.catalog.latest();
-            let searched = |name: &String| {
-                sources.as_ref().map_or_else(|| caller.sees_by_default(name), |named| named.contains(name))
-            };
-            summary.lag_seconds = node
-                .indexer
-                .lag_seconds(|id| snapshot.source(id).is_some_and(|state| searched(&state.source.name)));
+            summary.lag_seconds = lag_seconds;
         }
         Ok(event)
     }))
