@@ -9,6 +9,7 @@ mod api;
 mod config;
 mod coordinator;
 mod job;
+mod job_cache;
 mod lines;
 mod metrics;
 mod outcome;

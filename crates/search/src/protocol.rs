@@ -7,10 +7,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::Stats;
+use crate::job_cache::JobDigest;
 use crate::piece::Piece;
-
-/// What a worker may always send back for one slice.
-pub const WORKER_OUTPUT_BYTES: usize = 4 << 20;
 
 /// Each lane has its own workers and queue, so a hunt never waits for a scan.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,6 +23,8 @@ pub enum Lane {
 pub struct Terms {
     /// An encoded `Job`, which only workers need to read.
     pub job: Bytes,
+    /// Of a large job, which is first left out in the hope that the node has it.
+    pub job_digest: Option<JobDigest>,
     pub principal: Arc<str>,
     pub lane: Lane,
     pub hedging: bool,
@@ -44,7 +44,11 @@ pub struct Task {
 impl Task {
     pub fn new(terms: Terms, pieces: Vec<Piece>, workers: usize, output_bytes: usize) -> Self {
         let workers = workers.min(pieces.len()).max(1);
-        Self { terms, pieces, workers, output_bytes: output_bytes.max(WORKER_OUTPUT_BYTES) }
+        Self { terms, pieces, workers, output_bytes }
+    }
+
+    pub fn without_large_job(&self) -> Option<Self> {
+        self.terms.job_digest.map(|_| Self { terms: Terms { job: Bytes::new(), ..self.terms.clone() }, ..self.clone() })
     }
 
     pub fn weight(&self) -> u64 {
@@ -58,6 +62,8 @@ pub enum Reply {
     Pulse { spent: Stats, progressed: bool },
     Done { outcome: Bytes, spent: Stats, workers: Vec<u64> },
     Crashed,
+    /// The job was left out, and the node does not have it.
+    JobUnknown,
     Refused(String),
 }
 

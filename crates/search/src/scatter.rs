@@ -13,7 +13,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::Stats;
 use crate::outcome::{Cause, Outcome};
 use crate::protocol::{Reply, Task, Vitals};
-use crate::schedule::hedging::{Action, AttemptId, Kind, SliceId, Watch};
+use crate::schedule::hedging::{Action, AttemptId, Kind, Role, SliceId, Watch};
 use crate::schedule::placement::{Assignment, Neighbours};
 use crate::site::Site;
 
@@ -78,13 +78,13 @@ enum News {
 
 impl Scatter {
     /// `vitals` is kept up to date for this scatter's own parent.
-    pub fn new(site: Arc<Site>, hedging: bool, vitals: Vitals) -> Self {
+    pub fn new(site: Arc<Site>, role: Role, hedging: bool, vitals: Vitals) -> Self {
         let (sender, receiver) = mpsc::unbounded_channel();
         let mut ticks = interval_at(tokio::time::Instant::now() + TICK, TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Self {
             neighbours: site.neighbours(),
-            watch: Watch::new(hedging, site.config.patience),
+            watch: Watch::new(role, hedging, site.config.patience),
             site,
             slices: BTreeMap::new(),
             settled: VecDeque::new(),
@@ -218,6 +218,9 @@ impl Scatter {
                 if outcome.done.store_failures > 0 && slice.task.workers == 1 {
                     self.site.placement.avoid(&slice.attempts[index].assignment.node);
                 }
+                for overtaken in &slice.attempts[..index] {
+                    self.site.placement.handicap(&overtaken.assignment.node);
+                }
                 self.watch.finished(slice_id, attempt_id);
                 self.vitals.note_progress(true);
                 return self.settle(slice_id, |_| *outcome);
@@ -260,7 +263,7 @@ impl Scatter {
 
 /// Makes one attempt. The last news is never a pulse.
 async fn follow(site: &Arc<Site>, node: &NodeAddress, task: &Task, tell: impl Fn(News)) {
-    let mut replies = site.call(node, task);
+    let mut replies = site.call(node, task.without_large_job().as_ref().unwrap_or(task));
     let last = loop {
         match replies.next().await {
             Some(Ok(Reply::Pulse { spent, progressed })) => tell(News::Pulse { spent, progressed }),
@@ -268,6 +271,7 @@ async fn follow(site: &Arc<Site>, node: &NodeAddress, task: &Task, tell: impl Fn
                 Ok(outcome) => break News::Done { outcome, spent, workers },
                 Err(error) => break News::Refused(format!("{node} sent a bad answer: {error}")),
             },
+            Some(Ok(Reply::JobUnknown)) => replies = site.call(node, task),
             Some(Ok(Reply::Crashed)) => break News::Crashed,
             Some(Ok(Reply::Refused(reason))) => break News::Refused(reason),
             Some(Err(error)) => break News::Refused(error.to_string()),

@@ -166,6 +166,8 @@ impl Searcher {
         let gather = match &question.cursor {
             None => Gather::confirmed(&site, &question).await?,
             Some(cursor) => {
+                // The segments are the first page's, but sources and retention are as of now.
+                site.catalog.confirmed().await?;
                 let snapshot = site.catalog.at(cursor.snapshot).await?.ok_or(SearchError::CursorExpired)?;
                 Gather::new(&site, &question, snapshot)?
             }

@@ -10,11 +10,13 @@ use spoor_catalog::{Catalog, Member};
 use spoor_net::{NetError, NodeAddress, Transport, call_stream};
 
 use crate::Config;
+use crate::job_cache::JobCache;
 use crate::outcome::Outcome;
 use crate::piece::cut;
 use crate::protocol::{Reply, Task, Vitals};
 use crate::scatter::Scatter;
-use crate::schedule::hedging::PULSE;
+use crate::schedule::hedging::{PULSE, Role};
+use crate::schedule::pace::SLICE_OUTPUT_BYTES;
 use crate::schedule::placement::{Neighbours, Peer, Placement};
 use crate::worker::Pool;
 
@@ -26,13 +28,14 @@ pub struct Site {
     pub placement: Placement,
     pub pool: Arc<Pool>,
     transport: Arc<dyn Transport>,
+    jobs: JobCache,
     neighbours: Mutex<(Arc<[Member]>, Arc<Neighbours>)>,
 }
 
 impl Site {
     pub fn new(catalog: Catalog, transport: Arc<dyn Transport>, pool: Arc<Pool>, config: Config) -> Self {
         let neighbours = Mutex::new(survey(&catalog));
-        Self { catalog, config, placement: Placement::default(), pool, transport, neighbours }
+        Self { catalog, config, placement: Placement::default(), pool, transport, jobs: JobCache::default(), neighbours }
     }
 
     pub fn neighbours(&self) -> Arc<Neighbours> {
@@ -57,6 +60,12 @@ impl Site {
 
     /// Pulses, and then the one answer. Dropping the stream cancels the work.
     pub fn run(self: Arc<Self>, mut task: Task) -> BoxStream<'static, Reply> {
+        if let Some(digest) = task.terms.job_digest {
+            match self.jobs.resolve(digest, task.terms.job) {
+                Some(job) => task.terms.job = job,
+                None => return stream::iter([Reply::JobUnknown]).boxed(),
+            }
+        }
         let vitals = Vitals::default();
         let work: BoxFuture<'static, Reply> = if task.workers > 1 {
             self.relay(task, vitals.clone()).boxed()
@@ -87,9 +96,11 @@ impl Site {
 
     async fn relay(self: Arc<Self>, task: Task, vitals: Vitals) -> Reply {
         let Task { terms, pieces, workers, output_bytes } = task;
-        let mut scatter = Scatter::new(self, terms.hedging, vitals);
+        let mut scatter = Scatter::new(self, Role::Relay, terms.hedging, vitals);
+        // Matches come in bursts, so one worker may find much more than its share.
+        let output_of_one = (output_bytes / workers).max(output_bytes.min(SLICE_OUTPUT_BYTES));
         for pieces in cut(pieces, workers) {
-            scatter.launch(Task::new(terms.clone(), pieces, 1, output_bytes / workers));
+            scatter.launch(Task::new(terms.clone(), pieces, 1, output_of_one));
         }
         let mut merged = Outcome::default();
         while let Some(settled) = scatter.next().await {

@@ -17,7 +17,7 @@ pub use directory::{directory_e_tag, has_grown, is_staged, remove_staged_files};
 pub use hedge::Hedger;
 pub use keys::{is_addressable, object_key, object_path};
 pub use object_store::path::Path;
-pub use open::{Location, OpenError, open, s3_settings};
+pub use open::{Location, OpenError, open, open_for_reader, s3_settings};
 pub use probe::{ProbeError, check_conditional_writes};
 pub use reader::{ReadCounters, ReadError, ReadTotals, Reader};
 pub use writer::put_immutable;

@@ -13,6 +13,8 @@ use crate::directory::Directory;
 use crate::{Store, object_path, open_bucket};
 
 const INSTANCE_CREDENTIALS: &str = "SPOOR_INSTANCE_CREDENTIALS";
+/// A burst of requests opens a connection for each. The client's default would keep them for 90 s.
+const CONNECTION_IDLE_FOR: &str = "15s";
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
@@ -79,10 +81,19 @@ impl fmt::Display for Location {
 
 /// Opens `s3://bucket/prefix` or an existing directory. It makes no request.
 pub fn open(url: &str) -> Result<Store, OpenError> {
+    open_with(url, s3_settings)
+}
+
+/// As [`open`], for use only through a [`Reader`](crate::Reader), which then makes and counts every retry.
+pub fn open_for_reader(url: &str) -> Result<Store, OpenError> {
+    open_with(url, || Ok(s3_settings()?.with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })))
+}
+
+fn open_with(url: &str, settings: fn() -> Result<AmazonS3Builder, OpenError>) -> Result<Store, OpenError> {
     match Location::parse(url)? {
         Location::Directory(path) => Ok(Arc::new(Directory::open(path)?)),
         Location::S3 { bucket, prefix } => {
-            let bucket = open_bucket(s3_settings()?, &bucket)?;
+            let bucket = open_bucket(settings()?, &bucket)?;
             Ok(Arc::new(PrefixStore::new(bucket, object_path(&prefix))))
         }
     }
@@ -106,6 +117,8 @@ pub fn s3_settings() -> Result<AmazonS3Builder, OpenError> {
             .with_allow_http(true)
             .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::NoSystemCertificates), "true");
     }
+    builder =
+        builder.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::PoolIdleTimeout), CONNECTION_IDLE_FOR);
     // Short, because callers retry and hedge with knowledge of what is at stake.
     let backoff = BackoffConfig {
         init_backoff: Duration::from_millis(10),

@@ -8,11 +8,13 @@ use spoor_model::SegmentId;
 
 use super::backlog::{Flight, Flights, Load, Queue};
 use super::question::{Question, Selection};
+use crate::job_cache::JobDigest;
 use crate::outcome::{Cause, Done, Outcome, Unread};
 use crate::piece::{Piece, SegmentView, Step, cut};
 use crate::position::Position;
 use crate::protocol::{Lane, Task, Terms, Vitals};
 use crate::scatter::Scatter;
+use crate::schedule::hedging::Role;
 use crate::schedule::pace::{Demand, Pace};
 use crate::schedule::placement::FAN_OUT;
 use crate::site::Site;
@@ -71,19 +73,21 @@ impl Gather {
         snapshot: Arc<Snapshot>,
     ) -> Result<Self, SearchError> {
         let (pin, selection) = (site.catalog.pin(&snapshot), question.select(snapshot)?);
-        let scatter = Scatter::new(site.clone(), question.tuning.hedging, Vitals::default());
+        let scatter =
+            Scatter::new(site.clone(), Role::Coordinator, question.tuning.hedging, Vitals::default());
         let cores = scatter.neighbours().cores;
         let workers = question.tuning.workers.unwrap_or(match question.lane {
             Lane::Hunt => (cores * HUNT_WORKERS_PER_CORE).max(LEAST_HUNT_WORKERS),
             Lane::Background => cores * site.config.background_workers_per_core,
         });
-        let wary = question.must_scan || matches!(question.first_demand(), Demand::Lines(_));
+        let limited = matches!(question.first_demand(), Demand::Lines(_));
         let mut gather = Self {
             site: site.clone(),
             question: question.clone(),
             _pin: pin,
             terms: Terms {
                 job: selection.job.clone(),
+                job_digest: JobDigest::of_large(&selection.job),
                 principal: question.principal.as_str().into(),
                 lane: question.lane,
                 hedging: question.tuning.hedging,
@@ -93,7 +97,8 @@ impl Gather {
             pace: Pace::new(
                 workers.clamp(1, site.config.most_workers),
                 question.tuning.workers.is_some(),
-                wary,
+                limited,
+                question.must_scan,
             ),
             lookups: Queue::new(question.goal.is_ordered()),
             reads: Queue::new(question.goal.is_ordered()),
@@ -220,8 +225,7 @@ impl Gather {
         let (load, weight) = (self.flights.load(), batch.iter().map(|piece| piece.weight).sum());
         let workers = self.pace.workers_for(weight, batch.len(), lookups).min(self.free_workers(load));
         if workers > 0 {
-            let free_direct = self.scatter.neighbours().direct_workers().saturating_sub(load.direct);
-            let slices = cut(batch, self.pace.slices_for(workers, FAN_OUT - load.slices, free_direct));
+            let slices = cut(batch, self.pace.slices_for(workers, FAN_OUT - load.slices, load.direct));
             let (each, extra) = (workers / slices.len(), workers % slices.len());
             for (index, pieces) in slices.into_iter().enumerate() {
                 self.launch_slice(pieces, each + usize::from(index < extra), lookups);

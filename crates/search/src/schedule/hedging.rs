@@ -37,13 +37,33 @@ pub enum Action {
     GiveUp(SliceId),
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    Coordinator,
+    Relay,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Account {
+    launched: u64,
+    hedged: u64,
+}
+
+impl Account {
+    fn earned(self, now: Duration) -> f64 {
+        HEDGED_SHARE * self.launched as f64 + HEDGES_PER_SECOND * now.as_secs_f64()
+    }
+}
+
 pub struct Watch {
+    role: Role,
     hedging: bool,
     patience: Duration,
     now: Duration,
     slices: BTreeMap<SliceId, Slice>,
-    launched: u64,
-    hedged: u64,
+    total: Account,
+    /// So that many small slices of reads do not pay for hedging the few large ones of probes.
+    by_kind: BTreeMap<Kind, Account>,
     latencies: BTreeMap<Kind, Samples<(Duration, u64)>>,
     pulse_gaps: Samples<Duration>,
     progress_gaps: Samples<Duration>,
@@ -65,14 +85,15 @@ struct Attempt {
 }
 
 impl Watch {
-    pub fn new(hedging: bool, patience: Duration) -> Self {
+    pub fn new(role: Role, hedging: bool, patience: Duration) -> Self {
         Self {
+            role,
             hedging,
             patience,
             now: Duration::ZERO,
             slices: BTreeMap::new(),
-            launched: 0,
-            hedged: 0,
+            total: Account::default(),
+            by_kind: BTreeMap::new(),
             latencies: BTreeMap::new(),
             pulse_gaps: Samples::default(),
             progress_gaps: Samples::default(),
@@ -80,7 +101,8 @@ impl Watch {
     }
 
     pub fn add(&mut self, slice: SliceId, kind: Kind, weight: u64) {
-        self.launched += 1;
+        self.total.launched += 1;
+        self.by_kind.entry(kind).or_default().launched += 1;
         self.slices.insert(slice, Slice { kind, weight, progressed: self.now, attempts: Vec::new() });
     }
 
@@ -154,12 +176,17 @@ impl Watch {
         }
 
         stragglers.sort_unstable_by(|a, b| b.cmp(a));
-        let earned = HEDGED_SHARE * self.launched as f64 + HEDGES_PER_SECOND * self.now.as_secs_f64();
         for (stalled, _, id) in stragglers {
+            let of_kind = self.by_kind.entry(self.slices[&id].kind).or_default();
+            let in_budget = (self.total.hedged + 1) as f64 <= HEDGES_AT_ONCE + self.total.earned(self.now);
             // An attempt that has stopped may never finish. One that is only late mostly waits for its last
-            // request, and gets no advance, which each of a query's many relays would take.
-            if (self.hedged + 1) as f64 <= if stalled { HEDGES_AT_ONCE + earned } else { earned / 2.0 } {
-                self.hedged += 1;
+            // request, so it gets half the budget, and no advance from each of a query's many relays.
+            let is_advance = self.role == Role::Coordinator && self.total.hedged == 0;
+            let worth_it =
+                stalled || is_advance || (of_kind.hedged + 1) as f64 <= of_kind.earned(self.now) / 2.0;
+            if in_budget && worth_it {
+                self.total.hedged += 1;
+                of_kind.hedged += 1;
                 actions.push(Action::Hedge(id));
             }
         }
@@ -215,7 +242,7 @@ mod tests {
     const PATIENCE: Duration = Duration::from_secs(30);
 
     fn watching(slices: u64, hedging: bool) -> Watch {
-        let mut watch = Watch::new(hedging, PATIENCE);
+        let mut watch = Watch::new(Role::Coordinator, hedging, PATIENCE);
         for slice in 0..slices {
             watch.add(slice, KIND, 1);
             watch.started(slice, slice);
@@ -258,17 +285,21 @@ mod tests {
         let pulse = |slice| [Some(false), None, Some(true)][slice as usize];
         assert_eq!(run(&mut watching(3, true), 4, |slice| pulse(slice).or(Some(true))), [Action::Hedge(0)]);
         let mut watch = watching(3, true);
-        watch.hedged = 100;
+        watch.total.hedged = 100;
         assert_eq!(run(&mut watch, 5, pulse), [Action::Replace(1, 1)]);
     }
 
     #[test]
     fn a_slow_slice_is_hedged_once_most_have_finished() {
-        let mut watch = watching(30, true);
-        run(&mut watch, 2, |_| Some(true));
-        (1..30).for_each(|slice| watch.finished(slice, slice));
-        assert_eq!(run(&mut watch, 1, |_| Some(true)), []);
-        assert_eq!(run(&mut watch, 1, |_| Some(true)), [Action::Hedge(0)]);
+        // A relay has to earn the hedge, which ten slices do not.
+        for (role, slices, hedges) in [(Role::Coordinator, 10, 1), (Role::Relay, 30, 1), (Role::Relay, 10, 0)]
+        {
+            let mut watch = Watch { role, ..watching(slices, true) };
+            run(&mut watch, 2, |_| Some(true));
+            (1..slices).for_each(|slice| watch.finished(slice, slice));
+            assert_eq!(run(&mut watch, 1, |_| Some(true)), []);
+            assert_eq!(run(&mut watch, 1, |_| Some(true)), vec![Action::Hedge(0); hedges]);
+        }
     }
 
     #[test]

@@ -14,15 +14,29 @@ const OUTPUT_PER_WORKER: f64 = 3.0 * MIB;
 const OUTPUT_UNDER_WAY: f64 = 48.0 * MIB;
 /// Bytes of output for each byte read, until one slice has shown better.
 const ASSUMED_YIELD: f64 = 0.0625;
+/// The same while the index has found few blocks, which then mostly hold a line or two each.
+const ASSUMED_YIELD_IF_RARE: f64 = 1.0 / 256.0;
+const RARE_BLOCKS_PER_PROBE: u64 = 16;
+const RARE_BLOCKS_IN_ALL: u64 = 2_000;
+/// What a slice may send back, however little is expected of it.
+pub const SLICE_OUTPUT_BYTES: usize = 4 << 20;
+/// The same for the many slices that start on the guess that matches are rare, in case it is wrong.
+const GUESSED_SLICE_OUTPUT_BYTES: usize = 1 << 20;
+/// With this many lines found, their density says how much more to read.
+const LINES_TO_JUDGE_BY: f64 = 8.0;
+/// A query that may grow wider than the fan-out keeps the rest of it for relays.
+const MOST_DIRECT_OF_A_WIDE_QUERY: usize = 64;
 const FIRST_READS_UNDER_A_LIMIT: f64 = 24.0 * MIB;
 const FIRST_PROBES_WHEN_WARY: u64 = 64;
 
+#[derive(Default)]
 pub struct Pace {
     workers: usize,
     /// Spread every batch as thinly as it goes.
     forced: bool,
     /// The first probes may well find more than is wanted.
     wary: bool,
+    scans: bool,
     read: f64,
     lines: f64,
     /// Both decay, so that the yield follows the part of the logs being read.
@@ -41,10 +55,8 @@ pub enum Demand {
 }
 
 impl Pace {
-    pub fn new(workers: usize, forced: bool, wary: bool) -> Self {
-        let wary = wary && !forced;
-        let (read, lines, recent_read, recent_output) = (0.0, 0.0, 0.0, 0.0);
-        Self { workers, forced, wary, read, lines, recent_read, recent_output, probes: 0, blocks_found: 0 }
+    pub fn new(workers: usize, forced: bool, limited: bool, scans: bool) -> Self {
+        Self { workers, forced, wary: (limited || scans) && !forced, scans, ..Self::default() }
     }
 
     pub fn workers(&self) -> usize {
@@ -77,13 +89,18 @@ impl Pace {
 
     /// The most reading to have under way.
     pub fn read_window(&self, demand: Demand) -> u64 {
-        let assumed = if self.forced { 0.0 } else { ASSUMED_YIELD };
+        let assumed = match self.forced {
+            true => 0.0,
+            false if self.guesses_rare() => ASSUMED_YIELD_IF_RARE,
+            false => ASSUMED_YIELD,
+        };
         let fits = (self.workers as f64 * MOST_SHARE).min(OUTPUT_UNDER_WAY / self.output_yield(assumed));
         let wanted = match demand {
             Demand::Lines(lines) if !self.forced => {
                 // Growing with what was read bounds both the waste and the number of rounds.
                 let expected = 1.25 * lines as f64 * self.read / self.lines.max(1.0);
-                expected.clamp(self.read / 2.0, self.read * 16.0).max(FIRST_READS_UNDER_A_LIMIT)
+                let growth = if self.lines >= LINES_TO_JUDGE_BY { 256.0 } else { 16.0 };
+                expected.clamp(self.read / 2.0, self.read * growth).max(FIRST_READS_UNDER_A_LIMIT)
             }
             _ => f64::MAX,
         };
@@ -107,17 +124,27 @@ impl Pace {
 
     /// Into how many slices to cut the work of `workers`. Fewer slices than workers means relays, each wide
     /// enough that the query can reach its full width within the fan-out.
-    pub fn slices_for(&self, workers: usize, free_slices: usize, free_direct: usize) -> usize {
-        if workers <= free_direct.min(free_slices) {
+    pub fn slices_for(&self, workers: usize, free_slices: usize, direct: usize) -> usize {
+        let most_direct = if self.workers <= FAN_OUT { FAN_OUT } else { MOST_DIRECT_OF_A_WIDE_QUERY };
+        if workers <= free_slices && direct + workers <= most_direct {
             workers
         } else {
             (workers / self.workers.isqrt()).max(workers.div_ceil(FAN_OUT)).min(free_slices)
         }
     }
 
-    /// What a slice of reads may send back before it stops.
+    /// What a slice that reads `weight` may send back before it stops.
     pub fn output_allowed(&self, weight: u64) -> usize {
-        (2.0 * weight as f64 * self.output_yield(0.0)) as usize
+        let (assumed, least) = match weight > 0 && self.guesses_rare() && !self.wary {
+            true => (ASSUMED_YIELD_IF_RARE, GUESSED_SLICE_OUTPUT_BYTES),
+            false => (0.0, SLICE_OUTPUT_BYTES),
+        };
+        least.max((2.0 * weight as f64 * self.output_yield(assumed)) as usize)
+    }
+
+    fn guesses_rare(&self) -> bool {
+        let few = self.blocks_found <= RARE_BLOCKS_IN_ALL.max(RARE_BLOCKS_PER_PROBE * self.probes);
+        few && self.read == 0.0 && !self.scans && !self.forced
     }
 
     fn output_yield(&self, assumed: f64) -> f64 {
@@ -131,18 +158,29 @@ mod tests {
 
     #[test]
     fn fan_out_follows_the_work_and_stays_bounded() {
-        let pace = Pace::new(5_000, false, false);
+        let pace = Pace::new(5_000, false, false, false);
         assert_eq!(pace.workers_for(3 << 20, 3, false), 1);
         assert_eq!(pace.workers_for(900 << 20, 900, false), 30);
         assert_eq!(pace.workers_for(48_000 << 20, 48_000, false), 1_000);
-        assert_eq!(pace.slices_for(20, FAN_OUT, 32), 20);
-        assert_eq!(pace.slices_for(5_000, FAN_OUT, 32), 71);
+        assert_eq!(pace.slices_for(20, FAN_OUT, 0), 20);
+        assert_eq!(pace.slices_for(5_000, FAN_OUT, 0), 71);
+    }
+
+    #[test]
+    fn a_hunt_reads_all_its_blocks_at_once_and_a_common_word_samples_first() {
+        let first_window = |probes, blocks| {
+            let mut pace = Pace::new(1_000, false, false, false);
+            pace.probed(probes, blocks);
+            pace.read_window(Demand::All) >> 20
+        };
+        assert!(first_window(3_800, 10_000) >= 10_000);
+        assert_eq!(first_window(100, 100_000), 768);
     }
 
     #[test]
     fn dense_matches_slow_the_pace_and_rare_ones_open_it() {
         let window_after = |output_bytes| {
-            let mut pace = Pace::new(1_000, false, false);
+            let mut pace = Pace::new(1_000, false, false, false);
             pace.has_read(10 << 20, 10, output_bytes);
             pace.read_window(Demand::All) >> 20
         };

@@ -1,8 +1,8 @@
 //! Which node runs a slice. One `Placement` serves all of a node's queries, so what one query learns about
 //! load and failures helps the next.
 //!
-//! A large cluster is cut into about √N groups of √N nodes. A node talks only to its own group and to one
-//! relay in each other group, so its connections grow with √N.
+//! A large cluster is cut into groups. A node talks only to its own group and to one relay in each other
+//! group: 78 nodes of 1,000. A group is large enough to do a hunt's probes without a relay.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -14,9 +14,12 @@ use tokio::time::Instant;
 
 /// The most slices that one coordinator or relay has running for one query.
 pub const FAN_OUT: usize = 100;
-/// Up to this size a cluster is one group.
-const LARGEST_SINGLE_GROUP: usize = 64;
+const LARGEST_GROUP: usize = 64;
 const AVOIDED_FOR: Duration = Duration::from_secs(10);
+/// A node whose slice lost to its hedge may be slow or may have been unlucky, so for a while it only counts
+/// as having this many more workers on each core.
+const HANDICAP: usize = 2;
+const HANDICAPPED_FOR: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Peer {
@@ -41,7 +44,7 @@ impl Neighbours {
         }
         members.sort_by(|a, b| a.address.cmp(&b.address));
         let cores = members.iter().map(|peer| peer.cores.max(1)).sum();
-        let count = if members.len() <= LARGEST_SINGLE_GROUP { 1 } else { members.len().isqrt() };
+        let count = members.len().div_ceil(LARGEST_GROUP);
         let rank = members.iter().position(|peer| peer.address == me.address).unwrap_or(0);
         let mut groups = vec![Vec::new(); count];
         for (index, peer) in members.into_iter().enumerate() {
@@ -54,11 +57,6 @@ impl Neighbours {
         groups.rotate_left(rank % count);
         Self { group: groups[0].clone(), groups: if count > 1 { groups } else { Vec::new() }, cores }
     }
-
-    /// The most workers that a query uses without relays.
-    pub fn direct_workers(&self) -> usize {
-        if self.groups.is_empty() { FAN_OUT } else { self.group.len() }
-    }
 }
 
 #[derive(Clone, Default)]
@@ -68,6 +66,11 @@ pub struct Placement(Arc<Mutex<HashMap<NodeAddress, Record>>>);
 struct Record {
     workers: usize,
     avoided_until: Option<Instant>,
+    handicapped_until: Option<Instant>,
+}
+
+fn lasts(until: Option<Instant>, now: Instant) -> bool {
+    until.is_some_and(|until| now < until)
 }
 
 /// Counts towards its node's load until dropped.
@@ -86,11 +89,14 @@ impl Placement {
         let fault = |peer: &Peer| {
             let avoided = records.get(&peer.address).and_then(|record| record.avoided_until);
             let tries = tried.iter().filter(|node| **node == peer.address).count();
-            tries + if avoided.is_some_and(|until| now < until) { 2 } else { 0 }
+            tries + if lasts(avoided, now) { 2 } else { 0 }
         };
         let rank = |peer: &&Peer| {
-            let load = records.get(&peer.address).map_or(0, |record| record.workers);
-            (fault(peer), load / peer.cores.max(1))
+            let load = |record: &Record| {
+                let handicap = if lasts(record.handicapped_until, now) { HANDICAP } else { 0 };
+                record.workers / peer.cores.max(1) + handicap
+            };
+            (fault(peer), records.get(&peer.address).map_or(0, load))
         };
         let relays =
             (neighbours.groups.iter()).filter_map(|group| group.iter().min_by_key(|peer| fault(peer)));
@@ -107,11 +113,18 @@ impl Placement {
         self.0.lock().entry(node.clone()).or_default().avoided_until = Some(Instant::now() + AVOIDED_FOR);
     }
 
+    pub fn handicap(&self, node: &NodeAddress) {
+        let until = Instant::now() + HANDICAPPED_FOR;
+        self.0.lock().entry(node.clone()).or_default().handicapped_until = Some(until);
+    }
+
     pub fn avoided(&self) -> usize {
         let now = Instant::now();
         let mut records = self.0.lock();
-        let is_avoided = |record: &Record| record.avoided_until.is_some_and(|until| now < until);
-        records.retain(|_, record| record.workers > 0 || is_avoided(record));
+        let is_avoided = |record: &Record| lasts(record.avoided_until, now);
+        records.retain(|_, record| {
+            record.workers > 0 || is_avoided(record) || lasts(record.handicapped_until, now)
+        });
         records.values().filter(|record| is_avoided(record)).count()
     }
 }
@@ -147,6 +160,17 @@ mod tests {
         let reached: BTreeSet<_> =
             relays.iter().flat_map(|relay| nodes_used(relay[1..].parse().unwrap(), 1)).collect();
         assert_eq!(reached.len(), 1000);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_lost_a_race_is_used_only_once_the_others_are_busy() {
+        let (neighbours, placement) = (cluster(2, 0), Placement::default());
+        placement.handicap(&"n0000".into());
+        let held: Vec<_> = (0..3).map(|_| placement.assign(&neighbours, 1, &[])).collect();
+        assert!(held.iter().map(|assignment| &assignment.node).eq(["n0001", "n0001", "n0000"]));
+        drop(held);
+        tokio::time::advance(HANDICAPPED_FOR).await;
+        assert_eq!(placement.assign(&neighbours, 1, &[]).node, "n0000");
     }
 
     #[tokio::test(start_paused = true)]

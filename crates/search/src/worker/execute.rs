@@ -55,7 +55,11 @@ impl Execution<'_> {
         while let Some((piece, found)) = results.next().await {
             match found {
                 _ if outcome.bytes() >= self.output_bytes => outcome.next.push(piece),
-                Ok(found) if matches!(piece.step, Step::Scan(..)) => blocks.extend(found.next),
+                Ok(found) if matches!(piece.step, Step::Scan(..)) => {
+                    for next in found.next {
+                        if next.block().is_some() { &mut *blocks } else { &mut outcome.next }.push(next);
+                    }
+                }
                 Ok(found) => outcome.absorb(found),
                 Err(error) => fail(outcome, piece, error.into()),
             }

@@ -14,7 +14,7 @@ use super::launch::{Launcher, Link};
 use crate::Config;
 use crate::metrics::Counters;
 use crate::piece::Piece;
-use crate::protocol::{Lane, Order, Reply, Report, Task, Vitals};
+use crate::protocol::{Lane, Order, Reply, Report, Task, Terms, Vitals};
 use crate::schedule::cpu_share::CpuShare;
 use crate::schedule::fair::{FairQueue, Limits, Slot};
 
@@ -49,6 +49,8 @@ struct Workers {
 
 struct Worker {
     id: u64,
+    /// Its last slice was of lookups, for which it holds many connections to the index.
+    probed: bool,
     link: Link,
     _handle: Box<dyn Any + Send>,
 }
@@ -85,13 +87,13 @@ impl Pool {
     }
 
     pub async fn run(self: Arc<Self>, task: Task, vitals: Vitals) -> Reply {
-        let lane = task.terms.lane;
+        let (lane, probes) = (task.terms.lane, task.pieces.iter().all(Piece::is_lookup));
         vitals.set_queued(true);
         let Ok(slot) = self.lane(lane).slots.enter(&task.terms.principal).await else {
             return Reply::Refused("too many slices are waiting".into());
         };
-        self.cpu_share.wait_for_turn().await;
-        let mut worker = match self.take_idle(lane) {
+        self.cpu_share.wait_for_turn(lane).await;
+        let mut worker = match self.take_idle(lane, probes) {
             Some(worker) => worker,
             None => match self.launch(lane).await {
                 Ok(worker) => worker,
@@ -99,7 +101,10 @@ impl Pool {
             },
         };
         vitals.set_queued(false);
-        self.start_spares(&task);
+        worker.probed = probes;
+        if probes && lane == Lane::Hunt {
+            self.start_spares(&task.terms);
+        }
 
         let reply = match worker.link.queue(&Order::Run(task)).await {
             Ok(()) => Busy { pool: self.clone(), lane, worker: Some(worker) }.finish(slot, &vitals).await,
@@ -130,29 +135,34 @@ impl Pool {
         }
     }
 
-    /// An idle worker has nothing to say, so one whose link is readable has died. That is no slice's fault.
-    fn take_idle(&self, lane: Lane) -> Option<Worker> {
+    /// Prefers a worker that last did the same kind of slice, since it has the connections for it.
+    fn take_idle(&self, lane: Lane, probes: bool) -> Option<Worker> {
         let mut idle = self.lane(lane).idle.lock();
-        std::iter::from_fn(|| idle.pop()).find_map(|(_, mut worker)| {
-            worker.link.receive::<Report>().now_or_never().is_none().then_some(worker)
-        })
+        loop {
+            let alike = idle.iter().rposition(|(_, worker)| worker.probed == probes);
+            let place = alike.or(idle.len().checked_sub(1))?;
+            let (_, mut worker) = idle.remove(place);
+            // An idle worker has nothing to say, so one whose link is readable has died. That is no slice's fault.
+            if worker.link.receive::<Report>().now_or_never().is_none() {
+                return Some(worker);
+            }
+        }
     }
 
     async fn launch(&self, lane: Lane) -> std::io::Result<Worker> {
         let launched = self.launcher.launch(lane).await?;
         let id = self.first_id.wrapping_add(self.counters.workers_started.fetch_add(1, Relaxed));
-        Ok(Worker { id, link: Link::new(launched.stream), _handle: launched.handle })
+        Ok(Worker { id, probed: false, link: Link::new(launched.stream), _handle: launched.handle })
     }
 
     /// On a quiet node, starts the workers for a hunt's reads while its probes wait for the store.
-    fn start_spares(self: &Arc<Self>, task: &Task) {
-        let is_probe = task.terms.lane == Lane::Hunt && task.pieces.iter().all(Piece::is_lookup);
-        if !is_probe || self.hunts.slots.held() > 1 || self.idle_for.is_zero() {
+    fn start_spares(self: &Arc<Self>, terms: &Terms) {
+        if self.hunts.slots.held() > 1 || self.idle_for.is_zero() {
             return;
         }
         for _ in self.hunts.idle.lock().len()..SPARE_WORKERS {
             // A slice with no pieces makes the worker read the job and open the store.
-            let (pool, order) = (self.clone(), Order::Run(Task::new(task.terms.clone(), Vec::new(), 1, 0)));
+            let (pool, order) = (self.clone(), Order::Run(Task::new(terms.clone(), Vec::new(), 1, 0)));
             tokio::spawn(timeout(SET_ASIDE_AFTER, async move {
                 let mut worker = pool.launch(Lane::Hunt).await?;
                 worker.link.send(&order).await?;

@@ -24,7 +24,7 @@ pub fn worker_main() -> io::Result<()> {
         return Err(io::Error::other("workers are started by a node, not by hand"));
     }
     socket.set_nonblocking(true)?;
-    let opener: Opener = Arc::new(|url| spoor_store::open(url).map_err(|error| error.to_string()));
+    let opener: Opener = Arc::new(|url| spoor_store::open_for_reader(url).map_err(|error| error.to_string()));
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let served = runtime.block_on(async {
         serve_worker(Box::new(tokio::net::UnixStream::from_std(socket)?), opener).await;

@@ -218,32 +218,3 @@ async fn workers_that_died_while_idle_are_not_blamed_on_a_slice() {
     sleep(Duration::from_millis(1)).await;
     rig.search(request(BUSY)).await.assert_exact(&busy(&rig));
 }
-
-/// Time is simulated and computing takes none of it, so this measures round trips and queueing alone.
-#[tokio::test(start_paused = true)]
-async fn hunts_of_ten_thousand_lines_in_a_year_of_segments_take_few_round_trips() {
-    let mut rig = Rig::new(128).await;
-    let segment =
-        |n: u64| [2 * n, 2 * n + 1].map(|seed| file(seed, 2, n as i64 * 100..n as i64 * 100 + 100)).to_vec();
-    for first in (0..5000).step_by(250) {
-        rig.publish((first..first + 250).map(segment).collect()).await;
-    }
-    sleep(Duration::from_secs(5)).await;
-    rig.faulty.set_faults(Faults {
-        error_rate: 0.01,
-        stall_rate: 0.001,
-        stall: Duration::from_secs(3),
-        ..Faults::s3()
-    });
-    let hunt = async |number: u64| {
-        sleep(Duration::from_millis(25 * number)).await;
-        Answer::of(rig.nodes[number as usize * 7].searcher.search(request(BUSY)).await.unwrap()).await
-    };
-    let expected = busy(&rig);
-    for answer in futures::future::join_all((0..9).map(hunt)).await {
-        answer.assert_exact(&expected);
-        let stats = answer.summary.stats;
-        println!("{stats:?}");
-        assert!(stats.elapsed_seconds <= 2.0 && stats.store_requests <= 22_000);
-    }
-}

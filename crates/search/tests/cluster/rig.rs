@@ -16,13 +16,13 @@ use rand::{RngExt, SeedableRng};
 use serde_json::Value;
 use spoor_catalog::{Catalog, Command, FileOutcome, Member, PublishedFile};
 use spoor_model::*;
-use spoor_net::Services;
+use spoor_net::{Frames, NodeAddress, Services, Transport};
 use spoor_net::memory::Network;
 use spoor_records::{Parser, ReadOptions, read_file};
 use spoor_search::*;
-use spoor_segment::{Builder, build_segment};
+use spoor_segment::{Builder, MergeInput, MergePlan, build_segment};
 use spoor_store::testing::{Faults, FaultyStore};
-use spoor_store::{Store, object_path};
+use spoor_store::{Reader, Store, object_path};
 use tokio::task::AbortHandle;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
@@ -48,6 +48,17 @@ pub struct Node {
     pub address: String,
     pub catalog: Catalog,
     pub searcher: Searcher,
+    /// The size of each slice that it has sent to another node.
+    pub slices_sent: Arc<Mutex<Vec<usize>>>,
+}
+
+struct Tap(Arc<dyn Transport>, Arc<Mutex<Vec<usize>>>);
+
+impl Transport for Tap {
+    fn open(&self, node: &NodeAddress, service: &'static str, request: bytes::Bytes) -> Frames {
+        self.1.lock().push(request.len());
+        self.0.open(node, service, request)
+    }
 }
 
 /// The shares of new workers that die or stop, at a random moment of their first 60 ms.
@@ -180,9 +191,11 @@ impl Rig {
             );
             let catalog = catalog.await.unwrap();
             let launcher = Arc::new(Tasks { store: faulty.clone(), mishaps: mishaps.clone() });
+            let slices_sent = Arc::<Mutex<_>>::default();
+            let transport = Arc::new(Tap(transport, slices_sent.clone()));
             let searcher =
                 Searcher::start(catalog.clone(), transport, &services, "index", launcher, config.clone());
-            Node { address, catalog, searcher }
+            Node { address, catalog, searcher, slices_sent }
         };
         let mut started = vec![start(0).await];
         started.extend(join_all((1..nodes).map(start)).await);
@@ -191,15 +204,24 @@ impl Rig {
         }
         let rig = Self { nodes: started, network, bucket, faulty, mishaps, entries: Vec::new(), environment };
         for name in SOURCES.into_iter().chain([POISON]) {
-            rig.commit(Command::AddSource {
-                added_at: at(0),
-                name: name.into(),
-                url: name.into(),
-                settings: Default::default(),
-            })
-            .await;
+            rig.add_source(name).await;
         }
         rig
+    }
+
+    pub async fn add_source(&self, name: &str) {
+        let (name, url) = (name.into(), name.into());
+        self.commit(Command::AddSource { added_at: at(0), name, url, settings: Default::default() }).await;
+    }
+
+    pub async fn merge(&self, inputs: &[SegmentMeta]) {
+        let reader = Reader::from(Arc::new(PrefixStore::new(self.bucket.clone(), "index")) as Store);
+        let whole = inputs.iter().map(|meta| MergeInput { meta: meta.clone(), hidden: Vec::new() }).collect();
+        let born = self.nodes[0].catalog.latest().seq();
+        let plan = MergePlan::new(&reader, whole, &[], u64::MAX, born).await.unwrap();
+        let output = plan.finish(vec![plan.run(0, &reader, &self.environment).await.unwrap()]);
+        let inputs = inputs.iter().map(|meta| meta.id).collect();
+        self.commit(Command::Merge { inputs, output, dropped: Vec::new() }).await;
     }
 
     pub async fn commit(&self, command: Command) {

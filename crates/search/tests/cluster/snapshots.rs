@@ -1,0 +1,79 @@
+//! An answer is that of one confirmed snapshot, whatever the node knew when it began.
+
+use spoor_catalog::Command;
+use spoor_search::*;
+
+use crate::answers::mixed;
+use crate::logs::{BUSY, Entry, at, file, scan};
+use crate::rig::{Answer, Rig, request};
+
+fn page(limit: u64, cursor: Option<String>) -> SearchRequest {
+    SearchRequest { limit: Some(limit), cursor, ..request(BUSY) }
+}
+
+#[tokio::test(start_paused = true)]
+async fn probes_begun_on_a_stale_catalog_are_corrected_for_every_kind_of_change() {
+    for workers in [None, Some(1), Some(150)] {
+        let mut rig = mixed(Config::default()).await;
+        let check = async |rig: &Rig| {
+            assert!(rig.nodes[2].catalog.latest().seq() < rig.nodes[0].catalog.latest().seq());
+            let asked = SearchRequest { tuning: Tuning { workers, hedging: true }, ..request(BUSY) };
+            rig.search(asked).await.assert_exact(&scan(&rig.entries, |entry| entry.address == BUSY));
+        };
+        rig.search(request(BUSY)).await;
+        rig.network.isolate(&rig.nodes[2].address);
+
+        let inputs = rig.publish(vec![vec![file(30, 50, 0..2000)], vec![file(31, 50, 0..2000)]]).await;
+        check(&rig).await;
+        rig.merge(&inputs).await;
+        check(&rig).await;
+        rig.publish(vec![vec![file(30, 20, 0..2000)]]).await;
+        check(&rig).await;
+        rig.commit(Command::Retain { source: rig.source("auth"), from: at(800) }).await;
+        rig.entries.retain(|entry| entry.source != "auth" || entry.second >= 800);
+        check(&rig).await;
+        rig.add_source("zeek").await;
+        let added = file(40, 20, 0..2000).into_iter().map(|entry| Entry { source: "zeek", ..entry });
+        rig.publish(vec![vec![added.collect()]]).await;
+        check(&rig).await;
+        rig.commit(Command::RemoveSource { id: rig.source("web") }).await;
+        rig.entries.retain(|entry| entry.source != "web");
+        check(&rig).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cursor_goes_on_across_a_merge_and_names_a_file_replaced_meanwhile() {
+    let mut rig = Rig::new(2).await;
+    let inputs = rig.publish((0..4).map(|n| vec![file(n, 40, 0..1000)]).collect()).await;
+    let expected = scan(&rig.entries, |entry| entry.address == BUSY);
+    let first = rig.search(page(30, None)).await;
+    rig.merge(&inputs).await;
+    rig.search(page(100, first.summary.cursor.clone())).await.assert_exact(&expected[30..]);
+
+    rig.publish(vec![vec![file(0, 60, 0..1000)]]).await;
+    let rest = rig.search(page(100, first.summary.cursor)).await;
+    rest.assert_honestly_partial(&expected[30..]);
+    assert!(rest.summary.uncovered.iter().all(|gap| gap.reason == "log file 00000.log: changed"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cursor_gives_nothing_of_a_source_that_is_forbidden_or_has_been_removed() {
+    let rig = mixed(Config::default()).await;
+    let cursor = rig.search(page(1, None)).await.summary.cursor;
+    let only_auth = |answer: Answer| !answer.lines.is_empty() && answer.lines.iter().all(|line| line.1 == "auth");
+    let narrowed = SearchRequest { default_sources: Some(["auth".into()].into()), ..page(5000, cursor.clone()) };
+    assert!(only_auth(rig.search(narrowed).await));
+
+    rig.network.isolate(&rig.nodes[2].address);
+    rig.commit(Command::RemoveSource { id: rig.source("web") }).await;
+    assert!(only_auth(rig.search(page(5000, cursor)).await));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_limit_names_the_older_lines_of_a_damaged_segment_too() {
+    let mut rig = Rig::new(1).await;
+    let metas = rig.publish(vec![vec![file(0, 20, 0..100)], vec![file(1, 20, 500..600)]]).await;
+    rig.commit(Command::MarkDamaged { segment: metas[0].id, cause: "a test".into() }).await;
+    rig.search(page(3, None)).await.assert_honestly_partial(&scan(&rig.entries, |entry| entry.address == BUSY));
+}
