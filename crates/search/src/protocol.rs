@@ -48,7 +48,9 @@ impl Task {
     }
 
     pub fn without_large_job(&self) -> Option<Self> {
-        self.terms.job_digest.map(|_| Self { terms: Terms { job: Bytes::new(), ..self.terms.clone() }, ..self.clone() })
+        self.terms
+            .job_digest
+            .map(|_| Self { terms: Terms { job: Bytes::new(), ..self.terms.clone() }, ..self.clone() })
     }
 
     pub fn weight(&self) -> u64 {
@@ -59,8 +61,15 @@ impl Task {
 /// From a node to its parent. `spent` is the attempt's total so far.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Reply {
-    Pulse { spent: Stats, progressed: bool },
-    Done { outcome: Bytes, spent: Stats, workers: Vec<u64> },
+    Pulse {
+        spent: Stats,
+        progressed: bool,
+    },
+    Done {
+        outcome: Bytes,
+        spent: Stats,
+        workers: Vec<u64>,
+    },
     Crashed,
     /// The job was left out, and the node does not have it.
     JobUnknown,

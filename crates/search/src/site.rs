@@ -35,7 +35,15 @@ pub struct Site {
 impl Site {
     pub fn new(catalog: Catalog, transport: Arc<dyn Transport>, pool: Arc<Pool>, config: Config) -> Self {
         let neighbours = Mutex::new(survey(&catalog));
-        Self { catalog, config, placement: Placement::default(), pool, transport, jobs: JobCache::default(), neighbours }
+        Self {
+            catalog,
+            config,
+            placement: Placement::default(),
+            pool,
+            transport,
+            jobs: JobCache::default(),
+            neighbours,
+        }
     }
 
     pub fn neighbours(&self) -> Arc<Neighbours> {

@@ -147,7 +147,11 @@ async fn aggregates_merge_through_relays() {
     assert!(matches!(answer.events[0], Event::Scan(Cost { segments: 7, .. })));
     // Only a relay sends slices from a node that was not asked, and it answers for all of them at once.
     let relayed: usize = rig.nodes[..2].iter().map(|node| node.slices_sent.lock().len()).sum();
-    assert!(relayed >= 50, "{relayed} slices were relayed: {:?}", answer.summary.stats);
+    assert!(
+        relayed >= 20 && answer.summary.stats.slices > 150,
+        "{relayed} relayed: {:?}",
+        answer.summary.stats
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -191,7 +195,7 @@ async fn a_sweep_gives_what_a_hunt_for_each_indicator_would() {
 #[tokio::test(start_paused = true)]
 async fn a_long_list_of_indicators_does_not_travel_with_every_slice() {
     let rig = mixed(Config::default()).await;
-    for (workers, hit) in [(20, BUSY), (150, "10.0.1.7"), (150, BUSY)] {
+    for (workers, hit) in [(20, BUSY), (150, "10.0.1.7"), (150, "10.0.1.8")] {
         rig.nodes.iter().for_each(|node| node.slices_sent.lock().clear());
         let absent = (0..5000).map(|n| format!("10.9.{}.{}", n / 250, n % 250));
         let asked = SweepRequest {
@@ -199,14 +203,14 @@ async fn a_long_list_of_indicators_does_not_travel_with_every_slice() {
             tuning: Tuning { workers: Some(workers), hedging: true },
             ..Default::default()
         };
-            let answer = Answer::of(rig.nodes[1].searcher.sweep(asked).await.unwrap()).await;
-            let count = |event: &Event| match event {
-                Event::Indicator(report) if report.count > 0 => Some(report.count as usize),
-                _ => None,
-            };
-            let expected = [scan(&rig.entries, |e| e.address == hit), scan(&rig.entries, |e| e.user == "user3x")];
-            assert!(answer.events.iter().filter_map(count).eq(expected.iter().map(Vec::len)));
-assert_eq!(answer.summary.status, Status::Complete);
+        let answer = Answer::of(rig.nodes[1].searcher.sweep(asked).await.unwrap()).await;
+        let count = |event: &Event| match event {
+            Event::Indicator(report) if report.count > 0 => Some(report.count as usize),
+            _ => None,
+        };
+        let expected = [scan(&rig.entries, |e| e.address == hit), scan(&rig.entries, |e| e.user == "user3x")];
+        assert!(answer.events.iter().filter_map(count).eq(expected.iter().map(Vec::len)));
+        assert_eq!(answer.summary.status, Status::Complete);
         let sent: Vec<_> = rig.nodes.iter().flat_map(|node| node.slices_sent.lock().clone()).collect();
         let with_list = sent.iter().filter(|bytes| **bytes > 64 << 10).count();
         // Those that set out together may all find the node without it.

@@ -4,5 +4,5 @@ mod answers;
 mod faults;
 mod logs;
 mod rig;
-mod year;
 mod snapshots;
+mod year;

@@ -11,17 +11,24 @@ fn page(limit: u64, cursor: Option<String>) -> SearchRequest {
     SearchRequest { limit: Some(limit), cursor, ..request(BUSY) }
 }
 
+/// A node that has been cut off for long polls the bucket, and so would not be behind.
+async fn cut_off_anew(rig: &Rig) {
+    tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+    rig.network.isolate(&rig.nodes[2].address);
+}
+
 #[tokio::test(start_paused = true)]
 async fn probes_begun_on_a_stale_catalog_are_corrected_for_every_kind_of_change() {
     for workers in [None, Some(1), Some(150)] {
         let mut rig = mixed(Config::default()).await;
         let check = async |rig: &Rig| {
             assert!(rig.nodes[2].catalog.latest().seq() < rig.nodes[0].catalog.latest().seq());
+            rig.network.heal();
             let asked = SearchRequest { tuning: Tuning { workers, hedging: true }, ..request(BUSY) };
             rig.search(asked).await.assert_exact(&scan(&rig.entries, |entry| entry.address == BUSY));
+            cut_off_anew(rig).await;
         };
-        rig.search(request(BUSY)).await;
-        rig.network.isolate(&rig.nodes[2].address);
+        cut_off_anew(&rig).await;
 
         let inputs = rig.publish(vec![vec![file(30, 50, 0..2000)], vec![file(31, 50, 0..2000)]]).await;
         check(&rig).await;
@@ -61,8 +68,10 @@ async fn a_cursor_goes_on_across_a_merge_and_names_a_file_replaced_meanwhile() {
 async fn a_cursor_gives_nothing_of_a_source_that_is_forbidden_or_has_been_removed() {
     let rig = mixed(Config::default()).await;
     let cursor = rig.search(page(1, None)).await.summary.cursor;
-    let only_auth = |answer: Answer| !answer.lines.is_empty() && answer.lines.iter().all(|line| line.1 == "auth");
-    let narrowed = SearchRequest { default_sources: Some(["auth".into()].into()), ..page(5000, cursor.clone()) };
+    let only_auth =
+        |answer: Answer| !answer.lines.is_empty() && answer.lines.iter().all(|line| line.1 == "auth");
+    let narrowed =
+        SearchRequest { default_sources: Some(["auth".into()].into()), ..page(5000, cursor.clone()) };
     assert!(only_auth(rig.search(narrowed).await));
 
     rig.network.isolate(&rig.nodes[2].address);
@@ -75,5 +84,7 @@ async fn a_limit_names_the_older_lines_of_a_damaged_segment_too() {
     let mut rig = Rig::new(1).await;
     let metas = rig.publish(vec![vec![file(0, 20, 0..100)], vec![file(1, 20, 500..600)]]).await;
     rig.commit(Command::MarkDamaged { segment: metas[0].id, cause: "a test".into() }).await;
-    rig.search(page(3, None)).await.assert_honestly_partial(&scan(&rig.entries, |entry| entry.address == BUSY));
+    rig.search(page(3, None))
+        .await
+        .assert_honestly_partial(&scan(&rig.entries, |entry| entry.address == BUSY));
 }
