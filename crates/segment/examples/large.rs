@@ -27,6 +27,10 @@ const HITS: u32 = 20;
 const BUSY: &str = "10.0.0.53";
 const PLANTED: &str = "203.0.113.7 2001:db8:1:1::7 d41d8cd98f00b204e9800998ecf8427e ann";
 
+/// As in the product.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 type Result<T> = std::result::Result<T, Box<dyn std::error::Error + Send + Sync>>;
 
 /// In one of 4,000 networks of very different sizes and popularity.

@@ -9,6 +9,7 @@ use spoor_query::{Comparison, Edge, Expr, Leaf, Required, Test};
 
 use crate::table::{Key, Keys, Table};
 use crate::terms::addresses::{has_few_members, member_ranges, network_ranges};
+use crate::terms::is_short_term;
 use crate::terms::numbers::comparison_need;
 use crate::terms::require::{Context, literal_need};
 
@@ -71,7 +72,10 @@ pub enum Lookup {
 impl Lookup {
     pub fn ranges(&self) -> Vec<(Table, Keys)> {
         match *self {
-            Self::Terms(first, last) => vec![(Table::Terms, first.into()..=last.into())],
+            Self::Terms(first, last) => {
+                let table = if is_short_term(first) { Table::ShortTerms } else { Table::Terms };
+                vec![(table, first.into()..=last.into())]
+            }
             Self::Numbers(first, last) => vec![(Table::Numbers, first..=last)],
             Self::Network(network) => network_ranges(network),
             Self::Members(network) => member_ranges(network),

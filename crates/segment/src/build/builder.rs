@@ -14,6 +14,7 @@ use crate::table::{Key, Table};
 use crate::terms::addresses::address_key;
 use crate::terms::chunks::Chunker;
 use crate::terms::emit::Emitter;
+use crate::terms::is_short_term;
 use crate::terms::numbers::NumberCollector;
 
 /// The lines of one block that hold one address.
@@ -31,6 +32,7 @@ pub(super) struct IndexedBlock {
     pub info: BlockInfo,
     pub sidecar: Box<[u8]>,
     pub terms: Box<[u64]>,
+    pub short_terms: Box<[u32]>,
     pub numbers: Box<[u64]>,
     pub ipv4: Sightings<u32>,
     pub ipv6: Sightings<Key>,
@@ -67,6 +69,7 @@ impl IndexedBlocks {
             + block.info.resume.len()
             + block.sidecar.len()
             + size_of_val(&*block.terms)
+            + size_of_val(&*block.short_terms)
             + size_of_val(&*block.numbers)
             + size_of_val(&*block.ipv4)
             + size_of_val(&*block.ipv6);
@@ -100,11 +103,12 @@ impl Builder {
         let (ipv4, ipv6) = self.addresses.take();
         let mut numbers = Vec::new();
         self.numbers.drain_into(&mut numbers);
-        let terms = self.terms.terms().into();
+        let (terms, short_terms) = part_by_length(self.terms.terms());
         self.closed.push(IndexedBlock {
             info,
             sidecar: sidecar.into(),
             terms,
+            short_terms,
             numbers: numbers.into(),
             ipv4,
             ipv6,
@@ -130,6 +134,18 @@ impl Builder {
         self.start_block();
         mem::take(&mut self.closed)
     }
+}
+
+/// The two kinds come in no pattern, so this takes no branch.
+fn part_by_length(terms: &[u64]) -> (Box<[u64]>, Box<[u32]>) {
+    let short_count = terms.iter().filter(|&&term| is_short_term(term)).count();
+    let (mut long, mut short) = (vec![0; terms.len() - short_count + 1], vec![0; short_count + 1]);
+    let mut shorts = 0;
+    for (at, &term) in terms.iter().enumerate() {
+        (long[at - shorts], short[shorts]) = (term, term as u32);
+        shorts += usize::from(is_short_term(term));
+    }
+    (long[..long.len() - 1].into(), short[..short_count].into())
 }
 
 #[derive(Default)]

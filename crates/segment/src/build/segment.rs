@@ -11,7 +11,7 @@ use crate::codec::postings::{ListCodec, Postings};
 use crate::output::{Output, Written};
 use crate::table::{Key, PART_BYTES_MAX, Share, Table};
 use crate::terms::addresses::{IPV4_NETWORK_KEY_MAX, ipv4_network_keys, ipv6_network_key, key_address};
-use crate::terms::{TERM_BITS, file_key, source_key};
+use crate::terms::{SHORT_TERM_BITS, TERM_BITS, file_key, source_key};
 
 /// A term and its block are sorted as one word.
 const BLOCK_BITS: u32 = 64 - TERM_BITS;
@@ -45,8 +45,9 @@ pub fn build_segment(
             output.postings(table, ListCodec::new(count, span, table.holds_addresses()), Share::WHOLE);
         let push = |key, postings: &Postings| writer.push(key, postings);
         match table {
-            Table::Terms => invert_terms(&blocks, |block| &block.terms, push),
-            Table::Numbers => invert_terms(&blocks, |block| &block.numbers, push),
+            Table::Terms => invert_terms(&blocks, TERM_BITS, |block| &block.terms, push),
+            Table::ShortTerms => invert_terms(&blocks, SHORT_TERM_BITS, |block| &block.short_terms, push),
+            Table::Numbers => invert_terms(&blocks, TERM_BITS, |block| &block.numbers, push),
             Table::Ipv4 => invert_ipv4(&blocks, push),
             Table::Ipv6 => invert_ipv6(&blocks, push),
             Table::Ipv4Networks => invert_ipv4_networks(&blocks, push),
@@ -67,11 +68,17 @@ fn numbered<B>(blocks: &[B]) -> impl Iterator<Item = (&B, u32)> {
     blocks.iter().zip(0..)
 }
 
-fn invert_terms<B>(blocks: &[B], terms_of: impl Fn(&B) -> &[u64], mut push: impl FnMut(Key, &Postings)) {
-    let count = blocks.iter().map(|block| terms_of(block).len()).sum();
+/// The terms have `bits` bits, at most a term's.
+fn invert_terms<B, T: Copy + Into<u64>>(
+    blocks: &[B],
+    bits: u32,
+    terms_of: impl Fn(&B) -> &[T],
+    mut push: impl FnMut(Key, &Postings),
+) {
+    let (count, shift) = (blocks.iter().map(|block| terms_of(block).len()).sum(), 64 - bits);
     let words = || {
         numbered(blocks).flat_map(|(block, number)| {
-            terms_of(block).iter().map(move |term| term << BLOCK_BITS | u64::from(number))
+            terms_of(block).iter().map(move |&term| term.into() << shift | u64::from(number))
         })
     };
     let mut postings = Postings::default();
@@ -80,7 +87,7 @@ fn invert_terms<B>(blocks: &[B], terms_of: impl Fn(&B) -> &[u64], mut push: impl
             postings.blocks.clear();
             postings.blocks.extend(same.iter().map(|word| (word % (1 << BLOCK_BITS)) as u32));
             postings.blocks.dedup();
-            push((same[0] >> BLOCK_BITS).into(), &postings);
+            push((same[0] >> shift).into(), &postings);
         }
     });
 }
@@ -122,22 +129,20 @@ fn invert_ipv6(blocks: &[IndexedBlock], mut push: impl FnMut(Key, &Postings)) {
     }
 }
 
-fn invert_ipv4_networks(blocks: &[IndexedBlock], mut push: impl FnMut(Key, &Postings)) {
-    /// The sort wants keys to fill a term's bits.
-    const SHIFT: u32 = TERM_BITS - IPV4_NETWORK_KEY_MAX.ilog2() - 1;
+fn invert_ipv4_networks(blocks: &[IndexedBlock], push: impl FnMut(Key, &Postings)) {
     let keys_of = |block: &IndexedBlock| {
         let (mut keys, mut octets_seen) = (Vec::with_capacity(block.ipv4.len()), [false; 256]);
         for sighting in &block.ipv4 {
             let [narrow, wide] = ipv4_network_keys(key_address(Table::Ipv4, sighting.key.into()));
-            keys.push((narrow as u64) << SHIFT);
+            keys.push(narrow as u32);
             if !mem::replace(&mut octets_seen[wide as u8 as usize], true) {
-                keys.push((wide as u64) << SHIFT);
+                keys.push(wide as u32);
             }
         }
         keys
     };
-    let keys: Vec<Vec<u64>> = blocks.iter().map(keys_of).collect();
-    invert_terms(&keys, |keys| keys, |key, postings| push(key >> SHIFT, postings));
+    let keys: Vec<Vec<u32>> = blocks.iter().map(keys_of).collect();
+    invert_terms(&keys, IPV4_NETWORK_KEY_MAX.ilog2() + 1, |keys| keys, push);
 }
 
 fn invert_ipv6_networks(blocks: &[IndexedBlock], push: impl FnMut(Key, &Postings)) {

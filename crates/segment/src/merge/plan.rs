@@ -14,7 +14,7 @@ use crate::codec::postings::ListCodec;
 use crate::output::{Output, Written};
 use crate::table::{Key, Layout, PART_BYTES_MAX, Share, Table, Tables};
 use crate::terms::addresses::IPV4_NETWORK_KEY_MAX;
-use crate::terms::{SOURCE_KEYS, TERM_BITS, file_key, source_key};
+use crate::terms::{SHORT_TERM_BITS, SOURCE_KEYS, TERM_BITS, file_key, source_key};
 use crate::{BlockSet, Candidate, SegmentError, SegmentReader};
 
 /// The most blocks in a segment, some 30 TB of logs. A merge holds one whole list in memory.
@@ -179,6 +179,7 @@ fn jobs(inputs: &[Layout], blocks: u32, job_bytes: u64) -> Vec<Job> {
             Table::Blocks | Table::Zones => (Key::from(blocks - 1), ZONE_BLOCKS.into()),
             Table::Owners => (*SOURCE_KEYS.end(), 1),
             Table::Terms | Table::Numbers => ((1 << TERM_BITS) - 1, 1),
+            Table::ShortTerms => ((1 << SHORT_TERM_BITS) - 1, 1),
             Table::Ipv4 => (u32::MAX.into(), 1),
             Table::Ipv6 => (Key::MAX, 1),
             Table::Ipv4Networks => (IPV4_NETWORK_KEY_MAX, 1),

@@ -29,6 +29,7 @@ pub enum Table {
     /// The blocks of each file and of each source.
     Owners,
     Terms,
+    ShortTerms,
     Numbers,
     Ipv4,
     Ipv6,
@@ -37,10 +38,11 @@ pub enum Table {
 }
 
 impl Table {
-    pub const COUNT: usize = 9;
-    pub const OF_POSTINGS: [Self; 7] = [
+    pub const COUNT: usize = 10;
+    pub const OF_POSTINGS: [Self; 8] = [
         Self::Owners,
         Self::Terms,
+        Self::ShortTerms,
         Self::Numbers,
         Self::Ipv4,
         Self::Ipv6,
@@ -57,7 +59,13 @@ impl Table {
         match self {
             Self::Ipv4Networks => 32,
             Self::Blocks | Self::Ipv6Networks => 12,
-            Self::Zones | Self::Owners | Self::Terms | Self::Numbers | Self::Ipv4 | Self::Ipv6 => 4,
+            Self::Zones
+            | Self::Owners
+            | Self::Terms
+            | Self::ShortTerms
+            | Self::Numbers
+            | Self::Ipv4
+            | Self::Ipv6 => 4,
         }
     }
 }

@@ -17,8 +17,17 @@ use crate::table::{Key, Keys};
 /// A hunt over a year of 30 TB a day reads tens or hundreds of blocks in vain, beside its 5,000 lookups.
 pub const TERM_BITS: u32 = 40;
 
+/// Terms below 2 to this power have a table of their own. They are of kinds that have only a million or two
+/// members, which stand so close there that a key costs a few bits instead of twenty.
+pub const SHORT_TERM_BITS: u32 = 22;
+
 pub const FILE_KEYS: Keys = 0..=u64::MAX as Key;
 pub const SOURCE_KEYS: Keys = 1 << 64..=(1 << 64 | u32::MAX as Key);
+
+#[inline(always)]
+pub fn is_short_term(term: u64) -> bool {
+    term >> SHORT_TERM_BITS == 0
+}
 
 pub fn file_key(file: FileId) -> Key {
     file.0.into()

@@ -1,5 +1,8 @@
 //! The numbers that each field takes in a block: every value if they are few, else the least and greatest.
 //!
+//! Small integers are judged apart from the rest, so that a service's port is listed although the same field
+//! also holds thousands of ephemeral ones. Each value is either listed or within the bounds.
+//!
 //! ```text
 //! key: hash of the field's name: 16 bits   role: 2 bits   rank of the value: 22 bits
 //! ```
@@ -14,8 +17,10 @@ const RANK_BITS: u32 = 22;
 const RANK_MAX: u32 = (1 << RANK_BITS) - 1;
 /// Bounds ignore these bits, so that a field has few distinct keys.
 const FINE_BITS: u32 = (1 << 9) - 1;
-/// Enough for the event IDs or status codes of a block.
-const VALUES_MAX: usize = 32;
+const SMALL_LIMIT: u16 = 1 << 14;
+/// Enough for the event IDs, status codes or services' ports of a block.
+const SMALL_VALUES_MAX: usize = 128;
+const OTHER_VALUES_MAX: usize = 16;
 
 #[derive(Clone, Copy)]
 enum Role {
@@ -43,32 +48,66 @@ fn rank(value: f64) -> u32 {
     (if bits >> 31 == 0 { bits | 1 << 31 } else { !bits }) >> (32 - RANK_BITS)
 }
 
+#[derive(Clone, Copy)]
+enum Value {
+    Small(u16),
+    Other { rank: u32 },
+}
+
 #[inline]
-fn rank_of_text(text: &[u8]) -> Option<u32> {
+fn value_of_text(text: &[u8]) -> Option<Value> {
     if !matches!(text.first()?, b'0'..=b'9' | b'-' | b'+' | b'.') {
         return None;
     }
     let digits = text.iter().take(16).take_while(|byte| byte.is_ascii_digit());
     let (length, integer) =
         digits.fold((0, 0), |(length, value), byte| (length + 1, value * 10 + i64::from(byte - b'0')));
-    match text[length..] {
-        [] => Some(rank(integer as f64)),
+    let number = match text[length..] {
+        [] if integer < SMALL_LIMIT.into() => return Some(Value::Small(integer as u16)),
+        [] => integer as f64,
         // An address or a version.
-        [b'.', _, b'.', ..] | [b'.', _, _, b'.', ..] | [b'.', _, _, _, b'.', ..] => None,
-        [b'0'..=b'9' | b'.' | b'e' | b'E', ..] => Number::parse(text).map(|number| rank(number.to_f64())),
-        _ if length == 0 => Number::parse(text).map(|number| rank(number.to_f64())),
-        _ => None,
+        [b'.', _, b'.', ..] | [b'.', _, _, b'.', ..] | [b'.', _, _, _, b'.', ..] => return None,
+        [b'0'..=b'9' | b'.' | b'e' | b'E', ..] => Number::parse(text)?.to_f64(),
+        _ if length == 0 => Number::parse(text)?.to_f64(),
+        _ => return None,
+    };
+    Some(Value::Other { rank: rank(number) })
+}
+
+/// Up to `MAX` distinct values, and the bounds of any number.
+struct Few<T, const MAX: usize> {
+    bounds: [T; 2],
+    /// Counts on past the maximum by one, for "many".
+    distinct: usize,
+    /// Unused places repeat the first value.
+    values: [T; MAX],
+}
+
+impl<T: Copy + Ord, const MAX: usize> Few<T, MAX> {
+    #[inline]
+    fn add(few: &mut Option<Self>, value: T) {
+        let few = few.get_or_insert_with(|| Self { bounds: [value; 2], distinct: 1, values: [value; MAX] });
+        few.bounds = [few.bounds[0].min(value), few.bounds[1].max(value)];
+        // A whole group is compared in one or two vector instructions.
+        let holds = |group: &[T; 16]| group.iter().fold(false, |found, &held| found | (held == value));
+        if few.distinct <= MAX && !few.values.as_chunks().0[..few.distinct.div_ceil(16)].iter().any(holds) {
+            few.values[few.distinct % MAX] = value;
+            few.distinct += 1;
+        }
+    }
+
+    /// Lists the values if they are few, and else gives the ranks of their bounds.
+    fn list(&self, field: u16, rank_of: impl Fn(T) -> u32, keys: &mut Vec<u64>) -> Option<[u32; 2]> {
+        let Some(values) = self.values.get(..self.distinct) else { return Some(self.bounds.map(rank_of)) };
+        keys.extend(values.iter().map(|&value| key(field, Role::Value, rank_of(value))));
+        None
     }
 }
 
 struct FieldValues {
     field: u16,
-    least: u32,
-    greatest: u32,
-    /// Counts on past the maximum by one, for "many".
-    distinct: usize,
-    /// Unused places repeat the first value.
-    values: [u32; VALUES_MAX],
+    small: Option<Few<u16, SMALL_VALUES_MAX>>,
+    other_ranks: Option<Few<u32, OTHER_VALUES_MAX>>,
 }
 
 /// One block's numbers.
@@ -87,32 +126,28 @@ impl Default for NumberCollector {
 impl NumberCollector {
     #[inline]
     pub fn add<'a>(&mut self, value: &[u8], name: impl FnOnce() -> &'a [u8]) {
-        let Some(rank) = rank_of_text(value) else { return };
+        let Some(value) = value_of_text(value) else { return };
         let field = field_hash(name());
         let place = &mut self.places[usize::from(field)];
-        let Some(seen) = self.fields.get_mut(usize::from(*place)).filter(|seen| seen.field == field) else {
+        if self.fields.get(usize::from(*place)).is_none_or(|seen| seen.field != field) {
             *place = self.fields.len() as u16;
-            let values = [rank; VALUES_MAX];
-            return self.fields.push(FieldValues { field, least: rank, greatest: rank, distinct: 1, values });
-        };
-        (seen.least, seen.greatest) = (seen.least.min(rank), seen.greatest.max(rank));
-        if seen.distinct <= VALUES_MAX
-            && !seen.values.iter().fold(false, |found, &value| found | (value == rank))
-        {
-            seen.values[seen.distinct % VALUES_MAX] = rank;
-            seen.distinct += 1;
+            self.fields.push(FieldValues { field, small: None, other_ranks: None });
+        }
+        let seen = &mut self.fields[usize::from(*place)];
+        match value {
+            Value::Small(value) => Few::add(&mut seen.small, value),
+            Value::Other { rank } => Few::add(&mut seen.other_ranks, rank),
         }
     }
 
     /// Appends the block's keys, and starts afresh.
     pub fn drain_into(&mut self, keys: &mut Vec<u64>) {
-        for seen in self.fields.drain(..) {
-            match seen.values.get(..seen.distinct) {
-                Some(values) => keys.extend(values.iter().map(|&rank| key(seen.field, Role::Value, rank))),
-                None => keys.extend([
-                    key(seen.field, Role::Least, seen.least & !FINE_BITS),
-                    key(seen.field, Role::Greatest, seen.greatest | FINE_BITS),
-                ]),
+        for FieldValues { field, small, other_ranks } in self.fields.drain(..) {
+            let small = small.and_then(|few| few.list(field, |value| rank(value.into()), keys));
+            let other = other_ranks.and_then(|few| few.list(field, |rank| rank, keys));
+            for [least, greatest] in small.into_iter().chain(other) {
+                keys.push(key(field, Role::Least, least & !FINE_BITS));
+                keys.push(key(field, Role::Greatest, greatest | FINE_BITS));
             }
         }
     }

@@ -3,8 +3,8 @@
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::TERM_BITS;
 use super::text::{Classes, Token, first_bits};
+use super::{SHORT_TERM_BITS, TERM_BITS};
 
 /// Joined tokens are indexed together, so they must be in one chunk.
 pub const JOINERS: &[u8; 6] = b".-_@\\/";
@@ -16,13 +16,12 @@ const GRAM_BYTES: usize = 4;
 const SAMPLE_WINDOW: usize = 7;
 /// Shorter hex tokens are the groups of UUIDs and the like, whose beginnings nobody searches for.
 const HEX_HEAD_TOKEN_BYTES: usize = 13;
-/// Tokens such as a UUID's first group share this many terms, which halves what each costs.
-const COARSE_BITS: u32 = 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Treatment {
     /// So few tokens are like it that most blocks of some source would hold it.
     LeftOut,
+    /// Tokens such as a UUID's first group share a million terms, which halves what each costs.
     Coarse,
     Whole,
 }
@@ -90,7 +89,7 @@ impl Token<'_> {
     pub fn term(&self, hash: u64) -> Option<u64> {
         match self.treatment() {
             Treatment::LeftOut => None,
-            Treatment::Coarse => Some(term(Kind::Coarse, hash >> (64 - COARSE_BITS))),
+            Treatment::Coarse => Some(coarse_term(hash)),
             Treatment::Whole => Some(hash >> (64 - TERM_BITS)),
         }
     }
@@ -99,8 +98,7 @@ impl Token<'_> {
     #[inline(always)]
     pub fn head_term(&self) -> Option<u64> {
         let is_word = (self.len() >= 4) & !self.is_hex & !self.starts_with_digit();
-        (is_word | (self.len() >= HEX_HEAD_TOKEN_BYTES))
-            .then(|| term(Kind::Head, u64::from(self.beginning() as u32)))
+        (is_word | (self.len() >= HEX_HEAD_TOKEN_BYTES)).then(|| head_term(self.beginning() as u32))
     }
 
     /// The term for a slash before it: two letters before the slash and three after. It ties the end of one
@@ -145,7 +143,7 @@ impl Token<'_> {
             |at| {
                 let starts_inside_a_character = (0x80..0xc0).contains(&self.around[at]);
                 if !starts_inside_a_character {
-                    terms.push(term(Kind::Gram, self.gram_at(at).into()));
+                    terms.push(gram_term(self.gram_at(at)));
                 }
             },
         );
@@ -170,11 +168,8 @@ impl Token<'_> {
 
 #[derive(Clone, Copy)]
 enum Kind {
-    Coarse = 1,
-    Chain,
-    Gram,
+    Chain = 1,
     Sample,
-    Head,
     Bridge,
     Fraction,
     Noise,
@@ -189,6 +184,27 @@ fn mix(value: u64) -> u64 {
 #[inline(always)]
 fn term(kind: Kind, value: u64) -> u64 {
     mix(value ^ (kind as u64) << 56) >> (64 - TERM_BITS)
+}
+
+// The lowest two bits of a short term tell its kind, so that their table is even whatever the mix.
+
+#[inline(always)]
+fn coarse_term(hash: u64) -> u64 {
+    hash >> (64 - SHORT_TERM_BITS) & !3
+}
+
+/// No two grams of ASCII letters have the same.
+#[inline(always)]
+fn gram_term(gram: u32) -> u64 {
+    let pairs = gram & 0x001f_001f | gram >> 3 & 0x03e0_03e0;
+    let letters = pairs & 0x3ff | pairs >> 6 & 0xf_fc00;
+    let beyond_ascii = ((gram ^ 0x6060_6060) & 0xe0e0_e0e0).wrapping_mul(0x85eb_ca6b) >> 12;
+    u64::from((letters ^ beyond_ascii).wrapping_mul(0x9e377 << 2) % (1 << SHORT_TERM_BITS) | 2)
+}
+
+#[inline(always)]
+fn head_term(head: u32) -> u64 {
+    mix(head.into()) >> (64 - SHORT_TERM_BITS) | 1
 }
 
 /// Some token of the block gave samples in place of grams.

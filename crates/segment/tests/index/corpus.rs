@@ -161,6 +161,9 @@ pub fn query(text: &str) -> Expr {
 
 pub const FIELDS: [&str; 5] = ["a", "B", "n.x", "list", "port"];
 
+/// The field `many` holds numbers a little above one of these: small, on both sides of small, and large.
+pub const MANY_FROM: [u64; 3] = [1000, 16_234, 70_000];
+
 /// Text made of every shape that the rules for terms tell apart, from few enough parts that near misses abound.
 pub struct Texts(pub StdRng);
 
@@ -255,8 +258,10 @@ impl Texts {
             // It uses up the block's allowance for long tokens, so that later ones give samples.
             let filler = if self.0.random_ratio(1, 60) { "0".repeat(66_000) + "q " } else { String::new() };
             let (a, plain_a) = (filler + &a, a);
-            let many: Vec<u32> =
-                (0..self.pick(&[0, 1, 40])).map(|_| self.0.random_range(1000..1100)).collect();
+            let least = self.pick(&MANY_FROM);
+            let many: Vec<u64> = (0..self.pick(&[0, 0, 1, 40, 40, 300]))
+                .map(|_| least + self.0.random_range(0..200))
+                .collect();
             let line = match format {
                 0 => format!("{time},\"{}\",\"{}\",{number}", a.replace('"', "\"\""), b.replace('"', "\"\"")),
                 1 => format!("{time} {a} port={number} {b}").replace('\n', " "),

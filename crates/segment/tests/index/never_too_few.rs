@@ -8,7 +8,7 @@ use spoor_query::text::{Network, Number};
 use spoor_query::{Comparison, Edge, Expr, Part, Pattern, Test};
 use spoor_segment::{BlockSet, Plan, Scope, Sidecar};
 
-use crate::corpus::{Bucket, FIELDS, LogFile, START, Texts, name_of, scan, seeds};
+use crate::corpus::{Bucket, FIELDS, LogFile, MANY_FROM, START, Texts, name_of, scan, seeds};
 
 /// Mostly cut from the logs, so that it matches something.
 fn leaf(texts: &mut Texts, values: &[String]) -> Expr {
@@ -56,7 +56,8 @@ fn leaf(texts: &mut Texts, values: &[String]) -> Expr {
         3 => Test::Domain(texts.name(&[".", ".", "-"])),
         7 => Test::Pattern(Pattern::word(&texts.name(&[".", ".", "-", "_"]))),
         8 => {
-            let number = Number::from(texts.pick(&[999u64, 1000, 1003, 1050, 1095, 1099]));
+            let number =
+                Number::from(texts.pick(&MANY_FROM) - 1 + texts.pick(&[0, 1, 4, 150, 151, 195, 200]));
             return Expr::field("many".into(), Test::Compare(texts.pick(&comparisons), number));
         }
         4 => {
@@ -200,6 +201,7 @@ async fn a_merge_keeps_blocks_and_sidecars_and_describes_only_what_is_left() {
         assert_eq!(merged.records, infos().map(|info| u64::from(info.records)).sum::<u64>());
         assert_eq!(merged.time, infos().fold(TimeRange::EMPTY, |time, info| time.hull(info.time)));
         assert!(merged.sources.iter().eq(&infos().map(|info| info.file.source).collect::<BTreeSet<_>>()));
+        assert!(merged.sources.contains(&SourceId(0)) && !merged.sources.contains(&SourceId(1)));
         assert_eq!(bucket.try_merge(&segments[..1], &hidden, &[], 1 << 30).await, Ok(None));
     }
     assert!(sidecars_kept > 100, "{sidecars_kept}");

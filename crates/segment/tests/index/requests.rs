@@ -5,6 +5,7 @@ use std::fmt::Write;
 use rand::RngExt;
 use spoor_model::{SegmentMeta, TimeRange, Timestamp};
 use spoor_query::Expr;
+use spoor_query::text::Network;
 use spoor_segment::{Plan, Scope};
 
 use crate::corpus::{Bucket, LogFile, START, Texts, query};
@@ -23,7 +24,10 @@ const ABSENT: [&str; 5] = [
     "domain(cloud-login-pay.com)",
 ];
 
-/// 80,000 lines, one a second, in 5,000 blocks. Each planted indicator is in 20 of them.
+const BUSY: &str = "192.0.2.53";
+
+/// 80,000 lines, one a second, in 5,000 blocks. Each planted indicator is in 20 of them. `BUSY` is in every
+/// tenth line, and `common` in most blocks.
 async fn large() -> (Bucket, SegmentMeta) {
     let (mut texts, mut bucket, mut segments) = (Texts::new(1), Bucket::new(1), Vec::new());
     for file in 0..20 {
@@ -34,9 +38,11 @@ async fn large() -> (Bucket, SegmentMeta) {
             let (id, [x, y, z]) = (texts.0.random::<u128>(), texts.0.random::<[u8; 3]>());
             let network = texts.pick(&[10, 10, 10, 52, 52, 185]);
             let planted = if line == 77 { PLANTED.join(" ") } else { String::new() };
+            let busy = if texts.0.random_ratio(1, 10) { "common" } else { "" };
+            let busy = if line % 10 == 0 { BUSY } else { busy };
             writeln!(
                 text,
-                "{time} {network}.{x}.{y}.{} 2001:db8:{x}::{y}:1 {id:032x} {a}-{b}.com {planted}",
+                "{time} {network}.{x}.{y}.{} 2001:db8:{x}::{y}:1 {id:032x} {a}-{b}.com {planted} {busy}",
                 z | 8
             )
             .unwrap();
@@ -67,7 +73,7 @@ async fn lookups_cost_what_the_design_promises() {
         let (found, requests, bytes) =
             cost(&bucket, bucket.candidates(&meta, &query(text), &Scope::ALL)).await;
         assert!(
-            found.is_empty() && requests <= 1 && bytes < 64 << 10,
+            found.is_empty() && requests <= 1 && bytes < 16 << 10,
             "{text}: {requests} requests, {bytes} bytes"
         );
     }
@@ -75,6 +81,14 @@ async fn lookups_cost_what_the_design_promises() {
         let (blocks, requests, _) = cost(&bucket, segment.probe(&Plan::new(&query(text)), &Scope::ALL)).await;
         assert_eq!((blocks.unwrap().len(), requests), (20, 1), "{text}");
     }
+
+    let busy = Network::parse(BUSY).unwrap().first();
+    let (count, requests, _) = cost(&bucket, segment.count_address(busy, &Scope::ALL)).await;
+    assert_eq!((count.unwrap(), requests), ((8000, Vec::new()), 1));
+    // The longer word is guessed to be the rarer, but its list is not read once the other is seen to be absent.
+    let (blocks, requests, _) =
+        cost(&bucket, segment.probe(&Plan::new(&query("common zzz")), &Scope::ALL)).await;
+    assert_eq!((blocks.unwrap().len(), requests), (0, 2));
 
     let plans: Vec<Plan> =
         (0..10_000u64).map(|at| Plan::new(&query(&format!("0123456789abcdef{at:016x}")))).collect();
