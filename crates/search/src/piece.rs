@@ -31,6 +31,13 @@ pub struct Piece {
 pub enum Step {
     /// Find the segment's blocks that may hold a match.
     Probe(SegmentView),
+    /// Probe again for the blocks that were put off: those in zones that end by the end of the piece's time.
+    Older {
+        view: SegmentView,
+        blocks: u64,
+        /// How many of them to hand out before putting the rest off again.
+        batch: u64,
+    },
     /// Look these blocks up in the block table, so that they can be read in order of time.
     List(SegmentView, BlockSet),
     /// Look these blocks up and read them at once. For answers that have no order.
@@ -76,13 +83,14 @@ impl Piece {
 
     /// Whether it reads only the index.
     pub fn is_lookup(&self) -> bool {
-        matches!(self.step, Step::Probe(_) | Step::List(..))
+        matches!(self.step, Step::Probe(_) | Step::Older { .. } | Step::List(..))
     }
 
     /// How many blocks it stands for, as far as that is known.
     pub fn blocks(&self) -> u64 {
         match &self.step {
             Step::Probe(_) => 0,
+            Step::Older { blocks, .. } => *blocks,
             Step::List(_, blocks) | Step::Scan(_, blocks) => blocks.len() as u64,
             Step::Read(_) => 1,
         }
@@ -101,7 +109,9 @@ impl Piece {
 
     pub fn view_mut(&mut self) -> Option<&mut SegmentView> {
         match &mut self.step {
-            Step::Probe(view) | Step::List(view, _) | Step::Scan(view, _) => Some(view),
+            Step::Probe(view) | Step::Older { view, .. } | Step::List(view, _) | Step::Scan(view, _) => {
+                Some(view)
+            }
             Step::Read(_) => None,
         }
     }

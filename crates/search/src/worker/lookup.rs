@@ -6,7 +6,7 @@ use futures::future::try_join_all;
 use spoor_model::{SegmentMeta, TimeRange};
 use spoor_query::text::Address;
 use spoor_query::{Function, Origin, Partial, Pipeline};
-use spoor_segment::{BlockSet, Candidate, Scope, SegmentError, SegmentReader, Sightings};
+use spoor_segment::{BlockSet, Candidate, Scope, SegmentError, SegmentReader, Sightings, Zone};
 use spoor_store::Reader;
 
 use super::compiled::Compiled;
@@ -18,6 +18,12 @@ use crate::piece::{LOOKUP_WEIGHT, Piece, SegmentView, Step};
 const MOST_BLOCKS_LISTED: usize = 256;
 const MOST_BLOCKS_LISTED_UNDER_A_LIMIT: usize = 64;
 const BLOCKS_PER_SCAN: usize = 24;
+/// A common word is in millions of a segment's blocks, and a piece for each zone of each segment would swamp
+/// the coordinator. So a probe hands out the newest, and one piece for the rest.
+const FIRST_BATCH_BLOCKS: u64 = 16 << 10;
+const FIRST_BATCH_BLOCKS_UNDER_A_LIMIT: u64 = 2 << 10;
+const BATCH_GROWTH: u64 = 8;
+const MOST_BATCH_BLOCKS: u64 = 256 << 10;
 
 pub struct Lookup<'a> {
     compiled: &'a Compiled,
@@ -33,9 +39,8 @@ impl<'a> Lookup<'a> {
         index: &Reader,
         piece: &'a Piece,
     ) -> Result<Outcome, SegmentError> {
-        let (view, listed) = match &piece.step {
-            Step::Probe(view) => (view, None),
-            Step::List(view, blocks) | Step::Scan(view, blocks) => (view, Some(blocks)),
+        let view = match &piece.step {
+            Step::Probe(view) | Step::Older { view, .. } | Step::List(view, _) | Step::Scan(view, _) => view,
             Step::Read(_) => unreachable!("a read is no lookup"),
         };
         let Some(meta) = &view.meta else {
@@ -43,9 +48,14 @@ impl<'a> Lookup<'a> {
         };
         let segment = SegmentReader::new(index.clone(), meta)?;
         let mut lookup = Self { compiled, meta, view, segment, outcome: Outcome::default() };
-        match listed {
-            Some(blocks) => lookup.list(blocks).await?,
-            None => lookup.probe().await?,
+        match piece.step {
+            Step::List(_, ref blocks) | Step::Scan(_, ref blocks) => lookup.list(blocks).await?,
+            Step::Older { batch, .. } => {
+                let mut zones = lookup.segment.zones(&lookup.candidates().await?, &lookup.scope()).await?;
+                zones.retain(|zone| zone.time.to <= piece.time.to);
+                lookup.hand_out(zones, batch);
+            }
+            _ => lookup.probe().await?,
         }
         Ok(lookup.outcome)
     }
@@ -56,16 +66,17 @@ impl<'a> Lookup<'a> {
                 self.count(address, pipeline).await?
             }
             Goal::Sweep(_) => self.sweep().await?,
-            _ => {
-                let (plans, scopes) = (&self.compiled.plans().plans, self.scopes(|source| source.filter));
-                let probes = scopes.iter().map(|(filter, scope)| self.segment.probe(&plans[*filter], scope));
-                let blocks = union(try_join_all(probes).await?);
-                self.schedule(&blocks).await?;
-            }
+            _ => self.schedule(&self.candidates().await?).await?,
         }
         self.outcome.done.segments = 1;
         self.outcome.done.blocks_found = self.outcome.next.iter().map(Piece::blocks).sum();
         Ok(())
+    }
+
+    async fn candidates(&self) -> Result<BlockSet, SegmentError> {
+        let (plans, scopes) = (&self.compiled.plans().plans, self.scopes(|source| source.filter));
+        let probes = scopes.iter().map(|(filter, scope)| self.segment.probe(&plans[*filter], scope));
+        try_join_all(probes).await.map(union)
     }
 
     async fn count(&mut self, address: Address, pipeline: &Pipeline) -> Result<(), SegmentError> {
@@ -130,9 +141,34 @@ impl<'a> Lookup<'a> {
         if blocks.len() <= if limited { MOST_BLOCKS_LISTED_UNDER_A_LIMIT } else { MOST_BLOCKS_LISTED } {
             return self.list(blocks).await;
         }
+        let batch = match goal {
+            // What a sweep leaves to read depends on its addresses too, so it cannot be probed for again.
+            Goal::Sweep(_) => u64::MAX,
+            _ if limited => FIRST_BATCH_BLOCKS_UNDER_A_LIMIT,
+            _ => FIRST_BATCH_BLOCKS,
+        };
+        self.hand_out(self.segment.zones(blocks, &self.scope()).await?, batch);
+        Ok(())
+    }
+
+    /// Makes pieces of the zones, which come newest first, as far as about `batch` blocks.
+    fn hand_out(&mut self, mut zones: Vec<Zone>, batch: u64) {
         let (id, view) = (self.meta.id, SegmentView { meta: None, hidden: self.view.hidden.clone() });
-        for zone in self.segment.zones(blocks, &self.scope()).await? {
-            if goal.is_ordered() {
+        let mut newer_blocks = 0;
+        // Zones that end at the same time stay together, since only that time says which were put off.
+        let cut = zones.array_windows().position(|[newer, older]| {
+            newer_blocks += newer.blocks.len() as u64;
+            newer_blocks >= batch && older.time.to < newer.time.to
+        });
+        if let Some(older) = cut.map(|last| zones.split_off(last + 1)) {
+            let time = older.iter().fold(TimeRange::EMPTY, |time, zone| time.hull(zone.time));
+            let blocks = older.iter().map(|zone| zone.blocks.len() as u64).sum();
+            let batch = MOST_BATCH_BLOCKS.min(batch * BATCH_GROWTH);
+            let step = Step::Older { view: view.clone(), blocks, batch };
+            self.outcome.next.push(Piece::new(id, time, LOOKUP_WEIGHT, step));
+        }
+        for zone in zones {
+            if self.compiled.job.goal.is_ordered() {
                 self.outcome.next.push(Piece::new(
                     id,
                     zone.time,
@@ -153,7 +189,6 @@ impl<'a> Lookup<'a> {
                 ));
             }
         }
-        Ok(())
     }
 
     async fn list(&mut self, blocks: &BlockSet) -> Result<(), SegmentError> {

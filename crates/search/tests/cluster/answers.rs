@@ -313,3 +313,17 @@ async fn overload_refuses_the_principal_that_causes_it() {
         answers.iter().map(|answer| matches!(answer, Err(SearchError::Overloaded))).collect();
     assert_eq!(refused, [false, false, false, false, false, true, true, false]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn blocks_that_a_probe_puts_off_are_read_once() {
+    let mut rig = Rig::with(2, Config::default()).await;
+    // Over 20,000 blocks, in zones that overlap and often end at the same second.
+    let files = (0..30).map(|n| in_time_order(file(n, 5700, n as i64 / 3 * 4..n as i64 / 3 * 4 + 9)));
+    assert!(rig.publish(vec![files.collect()]).await[0].blocks > 20_000);
+    let expected = scan(&rig.entries, |entry| entry.address == BUSY);
+    rig.search(request(BUSY)).await.assert_exact(&expected);
+    let limited = rig.search(SearchRequest { limit: Some(60_000), ..request(BUSY) }).await;
+    assert!(limited.lines == expected[..60_000]);
+    let counted = rig.search(request(&format!("ip={BUSY} | count"))).await;
+    assert_eq!(counted.rows, [json!({"count": expected.len()})]);
+}
