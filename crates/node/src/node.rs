@@ -104,8 +104,11 @@ impl RunningNode {
         );
         let workers = Arc::new(WorkerCommand::new(config.program, vec!["worker".to_owned()]));
         let watched = indexer.clone();
-        let search =
-            spoor_search::Config { indexing_has_work: Arc::new(move || watched.has_work()), ..config.search };
+        let search = spoor_search::Config {
+            recall: Some(spoor_search::real_stores()),
+            indexing_has_work: Arc::new(move || watched.has_work()),
+            ..config.search
+        };
         let searcher =
             Searcher::start(catalog.clone(), transport.clone(), &services, &index_url, workers, search);
         let merge_runtime = BackgroundRuntime::new(config.cores)?;

@@ -21,6 +21,8 @@ pub struct Config {
     pub waiting_per_principal: usize,
     /// Lines that wait to be put in order go to a temporary file beyond this.
     pub merge_memory_bytes: usize,
+    /// The way to the log files, for checking those of a repeated hunt. Without it nothing is remembered.
+    pub recall: Option<crate::Opener>,
     /// While this holds, searches leave part of the node's processor time alone.
     pub indexing_has_work: Arc<dyn Fn() -> bool + Send + Sync>,
 }
@@ -37,6 +39,7 @@ impl Default for Config {
             scans_at_once: 16,
             waiting_per_principal: 256,
             merge_memory_bytes: 128 << 20,
+            recall: None,
             indexing_has_work: Arc::new(|| false),
         }
     }

@@ -7,17 +7,17 @@ use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
-use spoor_model::{FileRef, SourceId, Timestamp};
+use spoor_model::{FileRef, SegmentId, Timestamp};
 use spoor_records::{Kind, Record};
 
 use crate::Line;
 use crate::position::Position;
 
 /// The matches of one block, packed so that no line costs an allocation.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BlockLines {
-    source: SourceId,
-    file: Arc<str>,
+    pub segment: SegmentId,
+    pub file: Arc<FileRef>,
     heads: Vec<Head>,
     text: Bytes,
 }
@@ -57,7 +57,7 @@ impl BlockLinesBuilder {
     }
 
     /// The newest `most` lines, or None if there is none.
-    pub fn finish(mut self, file: &FileRef, most: usize) -> Option<BlockLines> {
+    pub fn finish(mut self, segment: SegmentId, file: &Arc<FileRef>, most: usize) -> Option<BlockLines> {
         self.heads.sort_unstable_by_key(|head| std::cmp::Reverse((head.time, head.record)));
         if self.heads.len() > most {
             self.heads.truncate(most);
@@ -68,13 +68,7 @@ impl BlockLinesBuilder {
             }
         }
         let Self { heads, text } = self;
-        let file_key = || file.key.as_str().into();
-        (!heads.is_empty()).then(|| BlockLines {
-            source: file.source,
-            file: file_key(),
-            heads,
-            text: text.into(),
-        })
+        (!heads.is_empty()).then(|| BlockLines { segment, file: file.clone(), heads, text: text.into() })
     }
 }
 
@@ -89,9 +83,10 @@ impl BlockLines {
 
     /// Newest first.
     pub fn into_hits(self) -> Vec<Hit> {
+        let key: Arc<str> = self.file.key.as_str().into();
         let hit = |head: &Head| {
             let fields_start = head.start + head.raw_bytes;
-            let (source, file) = (self.source, self.file.clone());
+            let (source, file) = (self.file.source, key.clone());
             Hit {
                 position: Position { time: head.time, source, file, record: head.record },
                 time_guessed: head.time_guessed,

@@ -10,6 +10,7 @@ use spoor_catalog::{Catalog, Member};
 use spoor_net::{NetError, NodeAddress, Transport, call_stream};
 
 use crate::Config;
+use crate::coordinator::Recall;
 use crate::job_cache::JobCache;
 use crate::outcome::Outcome;
 use crate::piece::cut;
@@ -27,6 +28,7 @@ pub struct Site {
     pub config: Config,
     pub placement: Placement,
     pub pool: Arc<Pool>,
+    pub recall: Option<Recall>,
     transport: Arc<dyn Transport>,
     jobs: JobCache,
     neighbours: Mutex<(Arc<[Member]>, Arc<Neighbours>)>,
@@ -35,9 +37,11 @@ pub struct Site {
 impl Site {
     pub fn new(catalog: Catalog, transport: Arc<dyn Transport>, pool: Arc<Pool>, config: Config) -> Self {
         let neighbours = Mutex::new(survey(&catalog));
+        let recall = config.recall.clone().map(Recall::new);
         Self {
             catalog,
             config,
+            recall,
             placement: Placement::default(),
             pool,
             transport,

@@ -78,3 +78,39 @@ async fn a_removed_source_takes_its_lines_and_leaves_its_alerts() {
     user.cluster.wait_until_indexed().await.unwrap();
     assert_eq!(user.search(&["evil"]).await, ["evil"]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_repeated_hunt_reads_only_what_is_new_and_follows_every_change() {
+    let user = User::new().await;
+    let hunt = async || {
+        let answer = user.cluster.client(0).search("10.1.2.3").await.unwrap();
+        answer.complete_lines().unwrap();
+        let mut lines: Vec<_> = answer.lines.into_iter().map(|line| line.raw).collect();
+        lines.sort();
+        (lines.join(", ").replace("10.1.2.3 ", ""), answer.summary.stats.workers)
+    };
+    user.land("a.log", "10.1.2.3 a\n").await;
+    assert!(matches!(hunt().await, (lines, 1..) if lines == "a"));
+    assert_eq!(hunt().await, ("a".to_owned(), 0));
+    user.land("b.log", "10.1.2.3 b\n").await;
+    assert_eq!(hunt().await.0, "a, b");
+    user.land("a.log", "10.1.2.3 replaced\n").await;
+    user.land("c.log", "10.1.2.3 c\n").await;
+    user.land("d.log", "10.1.2.3 d\n").await;
+    eventually("the merge", async || {
+        assert_eq!(hunt().await.0, "b, c, d, replaced");
+        user.cluster.client(0).status().await.unwrap()["segments"].as_u64() < Some(3)
+    })
+    .await;
+    assert_eq!(hunt().await.0, "b, c, d, replaced");
+
+    fs::remove_file(user.path("logs/c.log")).unwrap();
+    for _ in 0..2 {
+        let ran = user.run(&["search", "10.1.2.3"]).await;
+        assert!(
+            ran.code == 3 && ran.out.lines().count() == 3 && ran.err.contains("c.log: deleted"),
+            "{}",
+            ran.err
+        );
+    }
+}

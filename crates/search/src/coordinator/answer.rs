@@ -92,7 +92,12 @@ async fn lines(mut session: Session<'_>, question: &Question, goal: &LineGoal) -
         let demand = goal.limit.map_or(Demand::All, |_| Demand::Lines(missing));
         match session.next(demand, merge.memory_bytes() > most_memory / 2).await? {
             Some(outcome) => outcome.lines.into_iter().for_each(|block| merge.push(block.into_hits())),
-            None if merge.lines() == 0 => return Ok(session.summary(None)),
+            None if merge.lines() == 0 => {
+                if floor.is_none() {
+                    session.gather.remember();
+                }
+                return Ok(session.summary(None));
+            }
             None => {}
         }
     }

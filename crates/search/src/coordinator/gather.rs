@@ -8,6 +8,7 @@ use spoor_model::SegmentId;
 
 use super::backlog::{Flight, Flights, Load, Queue};
 use super::question::{Question, Selection};
+use super::recall::{Found, Known, Recall};
 use crate::job_cache::JobDigest;
 use crate::outcome::{Cause, Done, Outcome, Unread};
 use crate::piece::{Piece, SegmentView, Step, cut};
@@ -49,6 +50,10 @@ pub struct Gather {
     hopeless: Option<Cause>,
     stalled_in_a_row: usize,
     crashed_pieces: usize,
+    /// Lines from an earlier run of the same job, not yet handed on.
+    recalled: Option<Outcome>,
+    spent_recalling: Stats,
+    found: Found,
 }
 
 impl Gather {
@@ -56,6 +61,12 @@ impl Gather {
     /// Nothing is accepted before the two have been reconciled.
     pub async fn confirmed(site: &Arc<Site>, question: &Arc<Question>) -> Result<Self, SearchError> {
         let mut early = Self::new(site, question, site.catalog.latest()).ok();
+        if let Some(recall) = recall_for(site, question)
+            && let Some(known) = early.as_ref().and_then(|early| recall.find(&early.selection))
+            && let Some(early) = early
+        {
+            return early.resume(recall, &known).await;
+        }
         if let Some(early) = early.as_mut().filter(|_| !question.must_scan) {
             early.dispatch(question.first_demand(), false);
         }
@@ -64,6 +75,31 @@ impl Gather {
             Some(early) if early.selection.snapshot.seq() == snapshot.seq() => Ok(early),
             Some(early) => early.reconcile(snapshot),
             None => Self::new(site, question, snapshot),
+        }
+    }
+
+    /// Takes over what is known of the older segments, and probes only the rest.
+    async fn resume(self, recall: &Recall, known: &Known) -> Result<Self, SearchError> {
+        let Self { site, question, selection, terms, .. } = self;
+        let files = recall.files_intact(known, &question.index_url, &selection, &terms);
+        let (snapshot, (intact, spent)) = tokio::join!(site.catalog.confirmed(), files);
+        let snapshot = snapshot?;
+        let mut gather = Self::new(&site, &question, snapshot.clone())?;
+        gather.spent_recalling = spent;
+        if intact && known.applies_to(&snapshot) && gather.selection.job == selection.job {
+            gather
+                .lookups
+                .retain(|piece| !snapshot.segment(piece.segment).is_some_and(|it| known.covers(it)));
+            gather.done.segments = (gather.selection.segments.len() - gather.lookups.len()) as u64;
+            gather.recalled = Some(Outcome { lines: known.lines_in(&snapshot), ..Outcome::default() });
+        }
+        Ok(gather)
+    }
+
+    /// Call it only once every piece is done and no line was cut.
+    pub fn remember(&mut self) {
+        if let Some(recall) = recall_for(&self.site, &self.question) {
+            recall.keep(&self.selection, std::mem::take(&mut self.found));
         }
     }
 
@@ -108,6 +144,9 @@ impl Gather {
             hopeless: None,
             stalled_in_a_row: 0,
             crashed_pieces: 0,
+            recalled: None,
+            spent_recalling: Stats::default(),
+            found: Found::default(),
         };
         gather.add_probes(|_| true);
         Ok(gather)
@@ -257,6 +296,15 @@ impl Gather {
 
     /// The next outcome, less its further pieces, or None once nothing is under way. Safe to drop midway.
     pub async fn next(&mut self) -> Option<Outcome> {
+        let outcome = match self.recalled.take() {
+            Some(recalled) => recalled,
+            None => self.next_from_workers().await?,
+        };
+        self.found.add(&outcome.lines, !outcome.unread.is_empty());
+        Some(outcome)
+    }
+
+    async fn next_from_workers(&mut self) -> Option<Outcome> {
         let Some(settled) = self.scatter.next().await else { return self.abandon() };
         self.flights.remove(settled.id);
         let mut outcome = settled.outcome;
@@ -302,6 +350,14 @@ impl Gather {
     pub fn stats(&self) -> Stats {
         let Done { segments, blocks, scanned_bytes, .. } = self.done;
         let workers = self.scatter.workers().len() as u64;
-        Stats { segments, blocks, scanned_bytes, workers, ..self.scatter.spent() }
+        let mut stats = Stats { segments, blocks, scanned_bytes, workers, ..self.scatter.spent() };
+        stats += self.spent_recalling;
+        stats
     }
+}
+
+/// A tuned request is a measurement of the workers, and a cursor's page is asked for once.
+fn recall_for<'a>(site: &'a Site, question: &Question) -> Option<&'a Recall> {
+    let ordinary = question.tuning.workers.is_none() && question.tuning.hedging && question.cursor.is_none();
+    site.recall.as_ref().filter(|_| ordinary && question.goal.is_ordered())
 }

@@ -7,9 +7,11 @@ mod gather;
 mod merge;
 mod outlet;
 mod question;
+mod recall;
 mod session;
 
 pub use answer::answer;
 pub use gather::Gather;
 pub use outlet::{Events, Outlet};
 pub use question::{Question, source_named};
+pub use recall::Recall;

@@ -41,7 +41,7 @@ pub struct Question {
     pub filters: Vec<Expr>,
     /// None if the first filter applies to every source.
     filter_of_source: Option<BTreeMap<SourceId, usize>>,
-    index_url: String,
+    pub index_url: String,
 }
 
 /// What a question selects of one snapshot.

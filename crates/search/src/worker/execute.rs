@@ -109,7 +109,7 @@ impl Execution<'_> {
                 let info = &read.block.info;
                 match block_reader.open(info, &fetched.raw, &fetched.sidecar) {
                     Ok(block) => {
-                        sifter.sift(&block, read, outcome)?;
+                        sifter.sift(piece.segment, &block, read, outcome)?;
                         outcome.done.blocks += 1;
                         outcome.done.scanned_bytes += u64::from(info.bytes);
                         outcome.done.weight += piece.weight;

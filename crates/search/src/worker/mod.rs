@@ -13,4 +13,4 @@ mod stores;
 pub use launch::{Duplex, Launched, Launcher, WorkerCommand};
 pub use pool::Pool;
 pub use serve::{serve_worker, worker_main};
-pub use stores::Opener;
+pub use stores::{Opener, Stores, real_stores};

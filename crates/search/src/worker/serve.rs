@@ -2,7 +2,6 @@
 
 use std::io;
 use std::os::fd::AsFd;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use rustix::time::{ClockId, clock_gettime};
@@ -11,7 +10,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval_at};
 use super::compiled::Compiled;
 use super::execute::{Execution, Tools};
 use super::launch::{Duplex, Link};
-use super::stores::{Opener, Stores};
+use super::stores::{Opener, Stores, real_stores};
 use crate::Stats;
 use crate::outcome::{Cause, Outcome};
 use crate::protocol::{Order, Report, Task};
@@ -24,10 +23,9 @@ pub fn worker_main() -> io::Result<()> {
         return Err(io::Error::other("workers are started by a node, not by hand"));
     }
     socket.set_nonblocking(true)?;
-    let opener: Opener = Arc::new(|url| spoor_store::open_for_reader(url).map_err(|error| error.to_string()));
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let served = runtime.block_on(async {
-        serve_worker(Box::new(tokio::net::UnixStream::from_std(socket)?), opener).await;
+        serve_worker(Box::new(tokio::net::UnixStream::from_std(socket)?), real_stores()).await;
         Ok(())
     });
     runtime.shutdown_background();

@@ -1,6 +1,6 @@
 //! Finds what a job wants in one block.
 
-use spoor_model::{BlockInfo, TimeRange};
+use spoor_model::{BlockInfo, SegmentId, TimeRange};
 use spoor_query::{Expr, Origin, Partial, Pipeline, PrefilterBuffers, SweepBuffers, project};
 use spoor_records::{Block, Parser, Record};
 
@@ -52,11 +52,17 @@ impl<'a> Sifter<'a> {
         }
     }
 
-    pub fn sift(&mut self, block: &Block<'_>, read: &BlockRead, outcome: &mut Outcome) -> Result<(), String> {
+    pub fn sift(
+        &mut self,
+        segment: SegmentId,
+        block: &Block<'_>,
+        read: &BlockRead,
+        outcome: &mut Outcome,
+    ) -> Result<(), String> {
         let (job, info) = (&self.compiled.job, &read.block.info);
         let Some(source) = job.sources.get(&info.file.source) else { return Ok(()) };
         match &job.goal {
-            Goal::Lines(goal) => self.lines(block, info, source, goal, outcome),
+            Goal::Lines(goal) => self.lines(segment, block, info, source, goal, outcome),
             Goal::Aggregate { pipeline, .. } => {
                 let (partial, origin) = (partial(outcome, pipeline)?, origin(source, info));
                 self.each_match(block, info, source, |record| {
@@ -90,6 +96,7 @@ impl<'a> Sifter<'a> {
 
     fn lines(
         &mut self,
+        segment: SegmentId,
         block: &Block<'_>,
         info: &BlockInfo,
         source: &JobSource,
@@ -117,7 +124,7 @@ impl<'a> Sifter<'a> {
         // One line beyond the limit shows that the limit cut something.
         let most =
             goal.limit.and_then(|limit| usize::try_from(limit).ok()?.checked_add(1)).unwrap_or(usize::MAX);
-        if let Some(lines) = lines.finish(&info.file, most) {
+        if let Some(lines) = lines.finish(segment, &info.file, most) {
             self.output_bytes += lines.bytes();
             outcome.lines.push(lines);
         }

@@ -11,6 +11,10 @@ use crate::protocol::{Lane, Terms};
 /// Opens the store at a URL.
 pub type Opener = Arc<dyn Fn(&str) -> Result<Store, String> + Send + Sync>;
 
+pub fn real_stores() -> Opener {
+    Arc::new(|url| spoor_store::open_for_reader(url).map_err(|error| error.to_string()))
+}
+
 /// Outlives slices, so that connections and what the hedger has learnt serve the next one.
 pub struct Stores {
     opener: Opener,

@@ -1,0 +1,133 @@
+//! Lets a repeated hunt skip the segments that it has already covered.
+//!
+//! A segment never changes, so what a job found in it stays true. Only its files can go: hidden ones are
+//! known from the snapshot, and the others are each asked for one byte, so that a log file that was
+//! deleted or changed makes the answer partial just as it would the first time.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+use spoor_catalog::{Segment, Snapshot};
+use spoor_model::Seq;
+
+use super::question::Selection;
+use crate::Stats;
+use crate::lines::BlockLines;
+use crate::protocol::Terms;
+use crate::worker::{Opener, Stores};
+
+const MEMORY_BYTES: u64 = 64 << 20;
+/// Larger answers are left to the workers, which spread their requests over the cluster.
+const MOST_BLOCKS: usize = 128;
+const MOST_LINE_BYTES: usize = 512 << 10;
+const OVERHEAD_BYTES: usize = 256;
+
+/// Every line that a job matches in the segments that were live at `seq`.
+pub struct Known {
+    seq: Seq,
+    lines: Vec<BlockLines>,
+}
+
+pub struct Recall {
+    by_job: Cache<Bytes, Arc<Known>, BySize>,
+    stores: Stores,
+}
+
+#[derive(Clone)]
+struct BySize;
+
+impl Weighter<Bytes, Arc<Known>> for BySize {
+    fn weight(&self, job: &Bytes, known: &Arc<Known>) -> u64 {
+        let lines: usize = known.lines.iter().map(|lines| lines.bytes() + OVERHEAD_BYTES).sum();
+        (job.len() + OVERHEAD_BYTES + lines) as u64
+    }
+}
+
+impl Recall {
+    pub fn new(opener: Opener) -> Self {
+        Self { by_job: Cache::with_weighter(1024, MEMORY_BYTES, BySize), stores: Stores::new(opener) }
+    }
+
+    pub fn find(&self, selection: &Selection) -> Option<Arc<Known>> {
+        self.by_job.get(&selection.job)
+    }
+
+    pub fn keep(&self, selection: &Selection, found: Found) {
+        if let Some(lines) = found.lines.filter(|_| selection.damaged.is_empty()) {
+            self.by_job
+                .insert(selection.job.clone(), Arc::new(Known { seq: selection.snapshot.seq(), lines }));
+        }
+    }
+
+    /// Whether every file is still as it was read, and what asking cost.
+    pub async fn files_intact(
+        &self,
+        known: &Known,
+        index_url: &str,
+        selection: &Selection,
+        terms: &Terms,
+    ) -> (bool, Stats) {
+        let Ok(reads) = self.stores.reads(index_url, terms) else { return (false, Stats::default()) };
+        let files: BTreeMap<_, _> = known.lines.iter().map(|lines| (lines.file.id, &lines.file)).collect();
+        let asked = files.into_values().map(async |file| {
+            let (reader, path) = reads.log_file(&selection.sources.get(&file.source)?.url, &file.key).ok()?;
+            reader.range(&path, 0..1, Some(&file.version.etag)).await.ok()
+        });
+        let intact = join_all(asked).await.iter().all(Option::is_some);
+        let totals = reads.log_counters.totals();
+        (intact, Stats { store_requests: totals.requests, raw_bytes: totals.bytes, ..Stats::default() })
+    }
+}
+
+impl Known {
+    /// An older snapshot may hold segments that were gone by then.
+    pub fn applies_to(&self, snapshot: &Snapshot) -> bool {
+        self.seq <= snapshot.seq()
+    }
+
+    pub fn covers(&self, segment: &Segment) -> bool {
+        segment.added <= self.seq
+    }
+
+    /// Lines of segments that were merged away are found again in their successors.
+    pub fn lines_in(&self, snapshot: &Snapshot) -> Vec<BlockLines> {
+        let stands = |lines: &&BlockLines| {
+            let segment = snapshot.segment(lines.segment);
+            segment
+                .is_some_and(|segment| segment.damaged.is_none() && !segment.hidden.contains(&lines.file.id))
+        };
+        self.lines.iter().filter(stands).cloned().collect()
+    }
+}
+
+/// A running query's lines, for as long as they are few and nothing has been missed.
+pub struct Found {
+    lines: Option<Vec<BlockLines>>,
+    bytes: usize,
+}
+
+impl Default for Found {
+    fn default() -> Self {
+        Self { lines: Some(Vec::new()), bytes: 0 }
+    }
+}
+
+impl Found {
+    pub fn add(&mut self, more: &[BlockLines], missed_some: bool) {
+        self.bytes += more.iter().map(BlockLines::bytes).sum::<usize>();
+        match &mut self.lines {
+            Some(lines)
+                if !missed_some
+                    && self.bytes <= MOST_LINE_BYTES
+                    && lines.len() + more.len() <= MOST_BLOCKS =>
+            {
+                lines.extend_from_slice(more);
+            }
+            _ => self.lines = None,
+        }
+    }
+}
