@@ -7,7 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use spoor_model::{BlockInfo, SourceId, TimeRange};
 use spoor_query::text::Address;
-use spoor_query::{Expr, Indicator, Input, Leaf, Pipeline, Test};
+use spoor_query::{Expr, Indicator, Input, Leaf, Origin, Partial, Pipeline, Test};
 
 use crate::position::Position;
 
@@ -82,6 +82,12 @@ impl Job {
             && below.as_ref().is_none_or(|below| Position::below_block(block) < *below)
             && within.as_ref().is_none_or(holds_part)
     }
+}
+
+/// Whether the table can take lines of which only the number is known, and that they lie in `time`.
+pub fn takes_unread(pipeline: &Pipeline, time: TimeRange) -> bool {
+    Partial::new(pipeline)
+        .is_some_and(|mut partial| partial.add_unread(1, time, Origin::default()) == Ok(true))
 }
 
 /// The address, if the filter asks for just one anywhere in a line. The index counts such lines.

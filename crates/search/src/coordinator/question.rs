@@ -7,11 +7,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use spoor_catalog::{Snapshot, SourceState};
 use spoor_model::{SegmentMeta, SourceId, TimeRange, Timestamp};
-use spoor_query::{Expr, Indicator, Matcher, Origin, Partial, Pipeline, Query};
+use spoor_query::{Aggregate, Expr, Function, Indicator, Input, Key, Matcher, Pipeline, Query};
 use spoor_segment::Plan;
 
 use crate::api::Scope;
-use crate::job::{Fields, Goal, Job, JobSource, LineGoal, single_address};
+use crate::job::{Fields, Goal, Job, JobSource, LineGoal, single_address, takes_unread};
 use crate::piece::LOOKUP_WEIGHT;
 use crate::position::Cursor;
 use crate::protocol::Lane;
@@ -233,12 +233,15 @@ fn distinct_filters(by_source: BTreeMap<SourceId, Expr>, also: &Expr) -> Result<
     Ok((filters, Some(places)))
 }
 
-/// Whether the number of matching lines, and the times of the first and last, make the whole table.
+/// Whether the index knows enough of an address's lines to make the table: their number, and either the
+/// times of the first and last or how they are spread over sources and time.
 fn needs_no_lines(pipeline: &Pipeline) -> bool {
-    let takes_a_count =
-        |mut partial: Partial| partial.add_unread(1, TimeRange::ALL, Origin::default()) == Ok(true);
-    matches!(pipeline, Pipeline::Aggregate { aggregate, .. } if aggregate.by.is_empty())
-        && Partial::new(pipeline).is_some_and(takes_a_count)
+    let Pipeline::Aggregate { aggregate: Aggregate { by, measures }, .. } = pipeline else { return false };
+    if by.is_empty() {
+        return takes_unread(pipeline, TimeRange::ALL);
+    }
+    by.iter().all(|key| matches!(key, Key::Bucket(_) | Key::Value(Input::Source)))
+        && measures.iter().all(|measure| measure.function == Function::Count)
 }
 
 impl Selection {

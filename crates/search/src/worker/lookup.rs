@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use futures::future::try_join_all;
 use spoor_model::{SegmentMeta, TimeRange};
 use spoor_query::text::Address;
-use spoor_query::{Function, Origin, Partial, Pipeline};
+use spoor_query::{Function, Input, Key, Origin, Partial, Pipeline};
 use spoor_segment::{BlockSet, Candidate, Scope, SegmentError, SegmentReader, Sightings, Zone};
 use spoor_store::Reader;
 
 use super::compiled::Compiled;
-use crate::job::{Goal, JobSource, LineGoal};
+use crate::job::{Goal, JobSource, LineGoal, takes_unread};
 use crate::outcome::Outcome;
 use crate::piece::{LOOKUP_WEIGHT, Piece, SegmentView, Step};
 
@@ -62,9 +62,12 @@ impl<'a> Lookup<'a> {
 
     async fn probe(&mut self) -> Result<(), SegmentError> {
         match self.compiled.job.goal {
-            Goal::Aggregate { counted_address: Some(address), ref pipeline } => {
-                self.count(address, pipeline).await?
-            }
+            Goal::Aggregate { counted_address: Some(address), ref pipeline } => match pipeline {
+                Pipeline::Aggregate { aggregate, .. } if !self.is_one_group(&aggregate.by, pipeline) => {
+                    self.count_in_groups(address, pipeline).await?
+                }
+                _ => self.count(address, pipeline).await?,
+            },
             Goal::Sweep(_) => self.sweep().await?,
             _ => self.schedule(&self.candidates().await?).await?,
         }
@@ -77,6 +80,28 @@ impl<'a> Lookup<'a> {
         let (plans, scopes) = (&self.compiled.plans().plans, self.scopes(|source| source.filter));
         let probes = scopes.iter().map(|(filter, scope)| self.segment.probe(&plans[*filter], scope));
         try_join_all(probes).await.map(union)
+    }
+
+    /// Whether all the segment's lines belong to the same row.
+    fn is_one_group(&self, by: &[Key], pipeline: &Pipeline) -> bool {
+        !by.contains(&Key::Value(Input::Source)) && takes_unread(pipeline, self.meta.time)
+    }
+
+    async fn count_in_groups(&mut self, address: Address, pipeline: &Pipeline) -> Result<(), SegmentError> {
+        let Some(mut partial) = Partial::new(pipeline) else { return Ok(()) };
+        let mut unread = Vec::new();
+        for scope in self.exact_scopes().values() {
+            let take = |source, time, lines| {
+                let source = self.compiled.job.sources.get(&source).map_or("", |source| &source.name);
+                partial.add_unread(lines, time, Origin { source, file: "" }).unwrap_or_else(|too_large| {
+                    self.outcome.refusal = Some(too_large.to_string());
+                    true
+                })
+            };
+            unread.push(self.segment.count_address_in_parts(address, scope, take).await?);
+        }
+        self.outcome.partial = Some(partial);
+        self.schedule(&union(unread)).await
     }
 
     async fn count(&mut self, address: Address, pipeline: &Pipeline) -> Result<(), SegmentError> {
@@ -98,7 +123,8 @@ impl<'a> Lookup<'a> {
         self.outcome.partial = Partial::new(pipeline);
         for Sightings { lines, seen, unread, .. } in sightings {
             let add = |partial: &mut Partial| {
-                partial.add_unread(lines, seen.unwrap_or(TimeRange::EMPTY), Origin::default())
+                let otherwise = if needs_times { TimeRange::EMPTY } else { self.meta.time };
+                partial.add_unread(lines, seen.unwrap_or(otherwise), Origin::default())
             };
             assert_eq!(self.outcome.partial.as_mut().map(add), Some(Ok(true)), "the table needs no lines");
             self.outcome

@@ -135,6 +135,35 @@ async fn a_limit_and_an_address_count_read_little_of_many_segments() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_address_is_counted_by_time_and_source_from_the_index() {
+    let mut rig = mixed(Config::default()).await;
+    let inputs = rig.publish((30..34).map(|n| vec![in_time_order(file(n, 2000, 0..2000))]).collect()).await;
+    rig.merge(&inputs).await;
+    rig.publish(vec![vec![file(31, 10, 0..2000)]]).await;
+    let mut random = StdRng::seed_from_u64(11);
+    let stages = ["count by @source", "histogram 1d", "histogram 10m", "histogram 1m", "histogram 1s"];
+    for round in 0..60 {
+        if round == 40 {
+            rig.commit(Command::Retain { source: rig.source("auth"), from: at(800) }).await;
+        }
+        let (stage, address) = (stages[round % 5], [BUSY, "10.0.1.7"][round % 2]);
+        let mut bound = |within| (round >= 10).then(|| at(random.random_range(within)));
+        let (from, to) = (bound(-200..1000), bound(1000..2200));
+        let ask = |filter| rig.search(SearchRequest { from, to, ..request(&format!("{filter} | {stage}")) });
+        // The index cannot count an address in one field.
+        let (counted, read) = (ask(address.into()).await, ask(format!("ip={address}")).await);
+        assert!(!read.rows.is_empty() && counted.rows == read.rows, "round {round}");
+        assert_eq!(counted.summary.status, Status::Complete);
+        let (counted, read) = (counted.summary.stats.blocks, read.summary.stats.blocks);
+        match round {
+            0 | 1 | 5 | 6 => assert_eq!(counted, 0),
+            2 => assert!(counted < read / 5, "{counted} of {read} blocks"),
+            _ => {}
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn aggregates_merge_through_relays() {
     let rig = mixed(Config::default()).await;
     let mut expected = BTreeMap::<_, u64>::new();

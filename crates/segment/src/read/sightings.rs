@@ -32,6 +32,15 @@ pub struct Sightings {
 /// A block's number, and its lines that hold the address.
 type Posting = (u32, u32);
 
+/// How much a caller needs to know of an address's lines.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Detail {
+    Sum,
+    Blocks,
+    /// Also the first and the last time.
+    Times,
+}
+
 /// One address's postings, narrowed step by step.
 #[derive(Default)]
 struct Tally {
@@ -55,8 +64,49 @@ impl SegmentReader {
         address: Address,
         scope: &Scope,
     ) -> Result<(u64, Vec<Candidate>), SegmentError> {
-        let tally = self.tally(&[address], scope, false).await?.remove(&address);
+        let tally = self.tally(&[address], scope, Detail::Sum).await?.remove(&address);
         Ok(tally.map(|tally| (tally.summed + lines(&tally.counted), tally.unread)).unwrap_or_default())
+    }
+
+    /// For an address's histogram. Offers `take` numbers of lines, each of one source and somewhere within a
+    /// time. What it refuses is offered again by zone and then by block. Returns the blocks that must be read:
+    /// those refused, and those that straddle a time bound.
+    pub async fn count_address_in_parts(
+        &self,
+        address: Address,
+        scope: &Scope,
+        mut take: impl FnMut(SourceId, TimeRange, u64) -> bool,
+    ) -> Result<BlockSet, SegmentError> {
+        let tally = self.tally(&[address], scope, Detail::Blocks).await?.remove(&address).unwrap_or_default();
+        let mut unread: Vec<u32> = tally.unread.iter().map(|block| block.number).collect();
+        let bounds = tally.seen.unwrap_or(self.tables.meta.time).intersect(scope.time);
+        let (counted, lines_in) = (numbers(&tally.counted), HashMap::from_iter(tally.counted));
+        let mut take = |source, time: TimeRange, blocks: &BlockSet| {
+            let lines = blocks.iter().map(|number| u64::from(lines_in[&number])).sum();
+            blocks.is_empty() || take(source, time.intersect(bounds), lines)
+        };
+
+        let sources = if counted.is_empty() { Vec::new() } else { self.blocks_by_source().await? };
+        let sources = sources.into_iter().map(|(source, blocks)| (source, blocks.intersection(&counted)));
+        let sources: Vec<_> = sources.filter(|(source, blocks)| !take(*source, bounds, blocks)).collect();
+        let mut refused = Vec::new();
+        if !sources.is_empty() {
+            let blocks = BlockSet::union_of(sources.iter().map(|(_, blocks)| blocks.clone()));
+            for zone in self.zones(&blocks, &Scope::ALL).await? {
+                let parts =
+                    sources.iter().map(|(source, blocks)| (*source, zone.blocks.intersection(blocks)));
+                refused.extend(
+                    parts.filter(|(source, part)| !take(*source, zone.time, part)).map(|(_, part)| part),
+                );
+            }
+        }
+        let offer = |Candidate { number, info, .. }| {
+            if !take(info.file.source, info.time, &BlockSet::from_iter([number])) {
+                unread.push(number);
+            }
+        };
+        self.each_block(&BlockSet::union_of(refused), offer).await?;
+        Ok(unread.into_iter().collect())
     }
 
     /// For sweeps: one answer per address, sharing page reads.
@@ -65,10 +115,10 @@ impl SegmentReader {
         addresses: &[Address],
         scope: &Scope,
     ) -> Result<Vec<Sightings>, SegmentError> {
-        let tallies = self.tally(addresses, scope, true).await?;
+        let tallies = self.tally(addresses, scope, Detail::Times).await?;
         let sources = if tallies.is_empty() { Vec::new() } else { self.blocks_by_source().await? };
         let sightings = |tally: &Tally| {
-            let counted: BlockSet = tally.counted.iter().map(|&(number, _)| number).collect();
+            let counted = numbers(&tally.counted);
             let sources = sources.iter().filter(|(_, blocks)| !blocks.intersection(&counted).is_empty());
             Sightings {
                 lines: lines(&tally.counted),
@@ -98,12 +148,13 @@ impl SegmentReader {
         &self,
         addresses: &[Address],
         scope: &Scope,
-        with_times: bool,
+        detail: Detail,
     ) -> Result<HashMap<Address, Tally>, SegmentError> {
         if self.is_outside(scope) {
             return Ok(HashMap::default());
         }
-        let sums_suffice = !with_times && self.excluded_owners(scope).is_empty();
+        let with_times = detail == Detail::Times;
+        let sums_suffice = detail == Detail::Sum && self.excluded_owners(scope).is_empty();
         let reads =
             [Table::Ipv4, Table::Ipv6].map(|table| self.tally_table(table, addresses, scope, sums_suffice));
         let reads = try_join_all(reads);
@@ -161,7 +212,6 @@ impl SegmentReader {
         time: TimeRange,
         with_times: bool,
     ) -> Result<(), SegmentError> {
-        let numbers = |postings: &[Posting]| postings.iter().map(|&(number, _)| number).collect::<BlockSet>();
         let all = BlockSet::union_of(tallies.iter().map(|tally| numbers(&tally.counted)));
         let zones = self.zones(&all, &Scope { time, ..Scope::ALL }).await?;
         let zone_times: HashMap<u32, TimeRange> = zones
@@ -184,6 +234,10 @@ impl SegmentReader {
         }
         Ok(())
     }
+}
+
+fn numbers(postings: &[Posting]) -> BlockSet {
+    postings.iter().map(|&(number, _)| number).collect()
 }
 
 fn lines(postings: &[Posting]) -> u64 {
