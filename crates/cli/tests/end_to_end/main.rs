@@ -4,6 +4,7 @@ mod buckets;
 mod changes;
 mod commands;
 mod detection;
+mod load;
 mod pitfalls;
 mod random_logs;
 mod random_queries;
