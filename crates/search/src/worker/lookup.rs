@@ -168,8 +168,8 @@ impl<'a> Lookup<'a> {
             return self.list(blocks).await;
         }
         let batch = match goal {
-            // What a sweep leaves to read depends on its addresses too, so it cannot be probed for again.
-            Goal::Sweep(_) => u64::MAX,
+            // These leave out the blocks that the index has counted, which a second probe would not.
+            Goal::Sweep(_) | Goal::Aggregate { counted_address: Some(_), .. } => u64::MAX,
             _ if limited => FIRST_BATCH_BLOCKS_UNDER_A_LIMIT,
             _ => FIRST_BATCH_BLOCKS,
         };

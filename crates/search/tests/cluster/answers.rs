@@ -164,6 +164,16 @@ async fn an_address_is_counted_by_time_and_source_from_the_index() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn blocks_counted_by_the_index_are_not_read_too_when_very_many_are_left() {
+    let mut rig = Rig::new(1).await;
+    rig.publish(vec![vec![in_time_order(file(0, 200_000, 0..28_000))]]).await;
+    let answer = rig.search(request(&format!("{BUSY} | histogram 1s"))).await;
+    let total: u64 = answer.rows.iter().map(|row| row["count"].as_u64().unwrap()).sum();
+    assert_eq!(total, 100_000);
+    assert!(answer.summary.stats.blocks > 17_000, "too few to be put off: {:?}", answer.summary.stats);
+}
+
+#[tokio::test(start_paused = true)]
 async fn aggregates_merge_through_relays() {
     let rig = mixed(Config::default()).await;
     let mut expected = BTreeMap::<_, u64>::new();
