@@ -1,0 +1,86 @@
+# Checking the promises from outside
+
+## The problem
+
+A test written by the author of the code shares its blind spots. The checker was written from the brief, the docs, the
+OpenAPI description and a few calls to a running node. Its author had also seen a page of planned crate interfaces, and
+read product code only after the checker had landed, to plant faults and to explain findings.
+
+The difficulty is that under load there is no single right answer. A file that is landing may be in a query's snapshot
+or not, and a partial answer may leave lines out. A check that is too loose passes everything.
+
+## Decisions
+
+**Judge each file against an interval of versions.** For a query, a file may be in any version from the newest that
+some client had seen saved before the query began, to the newest whose upload began before it ended. The lines must
+fit one of them exactly. No search over orders of events is needed, because the promise is stated per file. The
+alternative, comparing answers only when the cluster is quiet, cannot see a stale snapshot; it was not built. Not
+checked: that the versions of different files in one answer come from one commit.
+
+**Every reply is evidence of "saved".** `/files` is polled once a second, too slowly to catch a node that is
+milliseconds behind. So a returned line or an alert also proves its commit, and a quarter of uploads are chased: hunted
+until one node has them, then on every node at once.
+
+**Each kind of bad file has its own source.** One damaged file makes its source uncovered for all time, which would
+excuse every loss. Most answers in a run are partial for that reason (37,374 of 40,936 below, counting limits), yet are
+still judged line by line in the steady sources.
+
+**Lag is judged from searches that came too early.** A covered answer that lacks a file proves that the file was
+still waiting, with no trust in `/files` or in a node's clock.
+
+**Counting groups hold 4 or 5 lines against a threshold of 5**, one line a file, so a single doubled or lost count shows.
+
+**Lines come from a small generator of their own**, not `spoor-loggen`: a log must be able to grow, and the judge
+needs each line's fields without parsing.
+
+## Planted faults
+
+Four nodes, 90 s, seeds 1 and 2. Each fault was caught in both runs, with the checker unchanged.
+
+| Patch in `experiments/planted-faults/` | Violations, seed 1 / seed 2 |
+|---|---|
+| `no-ledger-check` | lines or counts doubled 19 / 28; alerts 5 / 12 |
+| `early-deletion` | fresh cursor refused or index gone 34 / 32 |
+| `stale-snapshot` | saved lines missing 29 / 13 |
+| `both-attempts-accepted` | lines or counts doubled 869 / 1,134; malformed answers 69 / 122; other wrong counts or lines 2 / 4 |
+
+Early deletion shows mostly through cursors. A search that has sent nothing starts again on a new snapshot, which hides it.
+
+## What it found
+
+1. **A summary understated lag.** It was read when the answer ended, so a file committed during the query lowered the lag
+   without being in the answer: 1.0 s was reported for a file that had waited 3.7 s. It showed in 5 of 10 local runs of
+   90 s or more. It is now read before the snapshot is taken, and the next nine runs (three of 240 s) had no violation.
+   The first guess, that a failover resets a pending file's age, was wrong.
+2. **Lines of equal time were not in the documented order.** Sources come last added first, where the checker had read "by
+   source, descending" as by name. The docs were changed, and the judge now demands that order just as strictly.
+3. **Deletion stalled** in the run below: 452 objects in the first 245 s, and 7 in the remaining 16 minutes. A leader's clock
+   had been 15 minutes fast for 45 s, and the collector stopped at the first retirement dated in the future. That
+   cause is inferred from the code and the timing.
+4. **Listing 15,066 alerts took 48 to 50 s**, on eight nodes at once at S3's latency.
+
+The checker's own mistake: its first 40 s run under faults saw one object deleted, because a new leader deletes nothing
+for 30 s. Runs now leave the first leader alone for up to 15 s, and rest after each round of faults.
+
+## Ten machines, 20 minutes
+
+Commit 217f08c. Eight nodes of two cores, a store and a client; grace and orphan age 10 s; 8 uploads and about 34 requests
+for answers a second. The store had S3's latency and 1% errors, with bursts of 20% errors and 30% lost replies.
+The machines' network is tunnelled, and their speeds differ.
+
+Faults: power loss 4 times (once of all nodes), 5 partitions (two of the leader, one one-way, one from the store), the leader
+killed 4 times and paused 3 times, 2 other pauses, 4 wrong clocks (±15 minutes on the leader, ±1 hour), a lossy link, 2
+replaced machines, and workers killed and paused throughout.
+
+The history was judged twice. The first judgement had 548 more violations, all of them finding 2. Under the documented
+order there remain 4, in 3 summaries, which fit finding 1. No line or alert was wrong, missing or doubled.
+
+| Seconds | p50 | p90 | p99 | Most | Of |
+|---|---|---|---|---|---|
+| Address hunt, if answered | 0.20 | 0.62 | 14.5 | 41.1 | 4,766 |
+| Landing to webhook | 0.99 | 17.3 | 37.9 | 48.3 | 5,599 |
+| The same, outside the receiver's outages | 0.85 | 2.5 | 12.1 | 30.4 | 4,615 |
+| Commits stalled at a change of leader | 3.2 | 3.6 | 4.4 | 4.4 | 11 |
+
+The hunts' p99 misses the 5 s aimed at under faults. These clients choose a node at random, even one that is paused or
+cut off, and wait for it; the hunts over 5 s cluster by node and time. The logs are tiny, so none of this measures scale.
