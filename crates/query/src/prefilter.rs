@@ -18,8 +18,8 @@ const MAX_PASSES: usize = 3;
 /// No spelling of an address is longer, with a port, a joined IPv4 address and the character after them.
 const LONGEST_ADDRESS: usize = 72;
 
-/// Never drops a record that matches. Share it between threads freely.
-#[derive(Debug)]
+/// Never drops a record that matches. Share it between threads freely. The default drops none at all.
+#[derive(Debug, Default)]
 pub struct Prefilter {
     probe: Option<Probe>,
     /// Few queries need more than ASCII folded, which is much quicker.

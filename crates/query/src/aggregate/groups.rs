@@ -35,7 +35,7 @@ pub(super) struct Groups {
     columns: Vec<Column>,
     bytes: usize,
     #[serde(skip)]
-    scratch: Scratch,
+    scratch: Option<Box<Scratch>>,
 }
 
 /// The distinct values of each key in the current line.
@@ -51,8 +51,7 @@ struct Scratch {
 impl Groups {
     pub fn new(aggregate: Aggregate) -> Self {
         let columns = aggregate.measures.iter().map(|measure| Column::new(&measure.function)).collect();
-        let mut groups =
-            Self { aggregate, index: IndexMap::default(), columns, bytes: 0, scratch: Scratch::default() };
+        let mut groups = Self { aggregate, index: IndexMap::default(), columns, bytes: 0, scratch: None };
         if groups.aggregate.by.is_empty() {
             // A count of nothing is still a row.
             groups.group(&[], 0);
@@ -78,7 +77,12 @@ impl Groups {
 
     /// The line counts once under each combination of its keys' values.
     pub fn add(&mut self, record: &Record<'_>, origin: Origin<'_>) -> Result<(), TooLarge> {
-        let mut scratch = std::mem::take(&mut self.scratch);
+        // Not only a short cut: comparing an empty key's dangling pointer is very slow with AVX-512.
+        if self.aggregate.by.is_empty() {
+            self.measure(0, record, origin);
+            return Ok(());
+        }
+        let mut scratch = self.scratch.take().unwrap_or_default();
         scratch.read(&self.aggregate.by, record, origin);
         let combinations =
             scratch.choices.iter().fold(1usize, |product, it| product.saturating_mul(it.len()));
@@ -91,12 +95,17 @@ impl Groups {
             }
             let quoted = scratch.build_key(combination);
             let group = self.group(&scratch.key, quoted);
-            for (column, measure) in self.columns.iter_mut().zip(&self.aggregate.measures) {
-                column.add(group, &measure.function, (record, origin), &mut self.bytes);
-            }
+            self.measure(group, record, origin);
         }
-        self.scratch = scratch;
+        self.scratch = Some(scratch);
         Ok(())
+    }
+
+    #[inline]
+    fn measure(&mut self, group: usize, record: &Record<'_>, origin: Origin<'_>) {
+        for (column, measure) in self.columns.iter_mut().zip(&self.aggregate.measures) {
+            column.add(group, &measure.function, (record, origin), &mut self.bytes);
+        }
     }
 
     fn needs_no_lines(&self) -> bool {

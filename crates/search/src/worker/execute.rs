@@ -14,7 +14,10 @@ use crate::outcome::{Cause, Outcome, Unread};
 use crate::piece::{Piece, Step};
 
 const LOOKUPS_AT_ONCE: usize = 128;
-const BATCHES_AT_ONCE: usize = 128;
+/// A slice of no more batches and weight than this asks for all at once, since its time is mostly waiting.
+const SMALL_SLICE: (usize, u64) = (128, 32 << 20);
+/// A larger one has many siblings, and each request takes a connection, of which a machine has only so many.
+const BATCHES_AT_ONCE: usize = 24;
 /// Each read has been retried already. These further tries go to other nodes.
 const MOST_STORE_FAILURES: u8 = 2;
 
@@ -81,13 +84,16 @@ impl Execution<'_> {
                 _ => to_read.push(piece),
             }
         }
+        let weight: u64 = to_read.iter().map(|piece| piece.weight).sum();
         let batches = batches(to_read);
+        let is_small = batches.len() <= SMALL_SLICE.0 && weight <= SMALL_SLICE.1;
+        let at_once = if is_small { SMALL_SLICE.0 } else { BATCHES_AT_ONCE };
         let mut untouched = vec![true; batches.len()];
         let fetch = |index: usize| {
             let batch = &batches[index];
             async move { (index, batch.fetch(self.reads, &self.compiled.job).await) }
         };
-        let mut fetches = stream::iter(0..batches.len()).map(fetch).buffer_unordered(BATCHES_AT_ONCE);
+        let mut fetches = stream::iter(0..batches.len()).map(fetch).buffer_unordered(at_once);
         while sifter.output_bytes() < self.output_bytes
             && let Some((index, fetched)) = fetches.next().await
         {

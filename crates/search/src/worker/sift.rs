@@ -1,7 +1,7 @@
 //! Finds what a job wants in one block.
 
 use spoor_model::{BlockInfo, SegmentId, TimeRange};
-use spoor_query::{Expr, Origin, Partial, Pipeline, PrefilterBuffers, SweepBuffers, project};
+use spoor_query::{Expr, Origin, Partial, Pipeline, Prefilter, PrefilterBuffers, SweepBuffers, project};
 use spoor_records::{Block, Parser, Record};
 
 use super::compiled::Compiled;
@@ -9,6 +9,9 @@ use crate::job::{Fields, Goal, JobSource, LineGoal};
 use crate::lines::{BlockLinesBuilder, all_fields};
 use crate::outcome::Outcome;
 use crate::piece::BlockRead;
+
+/// A prefilter that lets most of a block through only repeats the matcher's work. It rests for this many blocks.
+const PREFILTER_REST_BLOCKS: u8 = 7;
 
 #[derive(Default)]
 pub struct Buffers {
@@ -22,11 +25,13 @@ pub struct Sifter<'a> {
     compiled: &'a Compiled,
     buffers: &'a mut Buffers,
     output_bytes: usize,
+    /// How many more blocks go straight to the matcher.
+    blocks_unfiltered: u8,
 }
 
 impl<'a> Sifter<'a> {
     pub fn new(compiled: &'a Compiled, buffers: &'a mut Buffers) -> Self {
-        Self { compiled, buffers, output_bytes: 0 }
+        Self { compiled, buffers, output_bytes: 0, blocks_unfiltered: 0 }
     }
 
     /// The size of the lines found so far.
@@ -85,12 +90,20 @@ impl<'a> Sifter<'a> {
     ) -> Result<(), String> {
         let (prefilter, matcher) = &self.compiled.matchers()?[source.filter];
         let all_in_range = source.time.covers(info.time);
+        let no_prefilter = Prefilter::default();
+        let prefilter = if self.blocks_unfiltered > 0 { &no_prefilter } else { prefilter };
+        let mut candidates = 0;
         for index in prefilter.candidates(block, &mut self.buffers.prefilter) {
+            candidates += 1;
             let record = self.buffers.parser.parse(block, block.record(index));
             if matcher.matches(&record) && (all_in_range || source.time.contains(record.time())) {
                 visit(&record)?;
             }
         }
+        self.blocks_unfiltered = match self.blocks_unfiltered {
+            0 if candidates > block.record_count() * 3 / 4 => PREFILTER_REST_BLOCKS,
+            left => left.saturating_sub(1),
+        };
         Ok(())
     }
 
