@@ -23,6 +23,8 @@ pub(crate) enum Reason {
     Fresh,
     /// It was already there when its source was added.
     Historical,
+    /// It probably was, so it queues as backfill. But it may be new, so its alerts are delivered.
+    Doubtful,
     /// This attempt's segment is damaged.
     Rebuild(FileId),
 }

@@ -65,7 +65,9 @@ impl Signer {
             let provider = self.credentials.get().and_then(|provider| provider.upgrade());
             let provider = provider.ok_or_else(|| invalid("the bucket is closed"))?;
             let credential = provider.get_credential().await.map_err(invalid)?;
+            // The authorizer cannot hash an upload's body, and S3 takes one unsigned.
             AwsAuthorizer::new(&credential, "s3", &self.region)
+                .with_sign_payload(request.body().content_length() == 0)
                 .try_authorize(request, None)
                 .map_err(invalid)?;
         }

@@ -1,10 +1,14 @@
 //! One story, on the stand-in store at its worst and on a real MinIO.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
+use futures::StreamExt;
+use object_store::ObjectStoreExt;
 use spoor_lab::generate::{Destination, Share, generate};
 use spoor_lab::store::{self, Faults, Kind, Latency, Server};
 use spoor_loggen::{Source, Spec, busy_address};
+use spoor_store::object_path;
 
 use crate::{assert_answers, scan, start_cluster, start_minio, upload};
 
@@ -39,6 +43,35 @@ async fn hunts_are_exact_on_minio() {
     let scratch = tempfile::tempdir().unwrap();
     let minio = start_minio(scratch.path()).await;
     index_and_hunt(scratch.path(), minio.endpoint.clone(), async |_| {}).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keys_with_empty_segments_are_found_across_pages_and_searched() {
+    let scratch = tempfile::tempdir().unwrap();
+    let server = Server::start(store::Args::local(scratch.path().join("store"))).await.unwrap();
+    hunt_under_keys(scratch.path(), server.endpoint(), |n| format!("fire//hose//2026//a b+{n}")).await;
+}
+
+/// MinIO refuses `//`, but unlike the stand-in it checks signatures.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs SPOOR_TEST_MINIO"]
+async fn keys_with_control_characters_are_signed_as_minio_expects() {
+    let scratch = tempfile::tempdir().unwrap();
+    let minio = start_minio(scratch.path()).await;
+    hunt_under_keys(scratch.path(), minio.endpoint.clone(), |n| format!("fire/a\tb c+{n}")).await;
+}
+
+async fn hunt_under_keys(scratch: &Path, endpoint: String, key: impl Fn(usize) -> String) {
+    let bucket = spoor_lab::harness::bucket(&endpoint, "logs").unwrap();
+    let put = async |n| drop(bucket.put(&object_path(&key(n)), "odd\n".into()).await.unwrap());
+    futures::stream::iter(0..1_100).for_each_concurrent(32, put).await;
+    let cluster = start_cluster(scratch, Some(endpoint), 1, 200_000).await;
+    cluster.add_source("fire", "s3://logs/fire").await.unwrap();
+    cluster.wait_until_indexed().await.unwrap();
+    let found = cluster.run(&["search", "odd", "--limit=2000", "-ojsonl"]).await.unwrap();
+    let events = found.lines().map(|line| serde_json::from_str::<serde_json::Value>(line).unwrap());
+    let files = events.filter_map(|event| Some(format!("fire/{}", event["file"].as_str()?)));
+    assert_eq!(BTreeSet::from_iter(files), (0..1_100).map(key).collect());
 }
 
 /// Half the files are there first and half land later. At the end every node is killed and replaced.

@@ -1,6 +1,7 @@
 //! Files, sources and segments that change under a running node.
 
 use std::fs;
+use std::io::Write;
 
 use crate::user::{User, eventually};
 
@@ -20,6 +21,22 @@ async fn a_file_grows_changes_and_is_deleted() {
     fs::remove_file(user.path("logs/a.log")).unwrap();
     let ran = user.run(&["search", "evil"]).await;
     assert!(ran.code == 3 && ran.out.is_empty() && ran.err.contains("a.log: deleted"), "{}", ran.err);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn hunts_are_complete_while_a_log_is_appended_to() {
+    let user = User::new().await;
+    user.land("syslog", "needle\n").await;
+    let mut log = fs::File::options().append(true).open(user.path("logs/syslog")).unwrap();
+    for _ in 0..20 {
+        log.write_all(b"hay\n").unwrap();
+        let ran = user.run(&["search", "needle"]).await;
+        assert_eq!((ran.code, &*ran.out), (0, "needle\n"), "{}", ran.err);
+    }
+    // Longer still, but the old bytes are gone.
+    fs::write(user.path("logs/syslog"), "thread\n".repeat(99)).unwrap();
+    let ran = user.run(&["search", "needle"]).await;
+    assert!(matches!(ran.code, 1 | 3) && ran.out.is_empty(), "{}", ran.out);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -19,6 +19,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::lister::{ListedFile, Lister};
 use crate::Error;
 use crate::node::Node;
+use crate::task::Reason;
 
 const FINGERPRINTS_MAX: usize = 1_000_000;
 const CLOCK_STEP: Duration = Duration::from_secs(1);
@@ -50,10 +51,14 @@ pub(crate) fn register_name(source_name: &str) -> String {
 }
 
 impl Baseline {
-    pub fn holds(&self, file: &ListedFile) -> bool {
+    pub fn reason_for(&self, file: &ListedFile) -> Reason {
         match self {
-            Self::Listed(fingerprints) => fingerprints.binary_search(&file.fingerprint()).is_ok(),
-            Self::WrittenBefore(time) => file.landed_by < *time,
+            Self::Listed(fingerprints) if fingerprints.binary_search(&file.fingerprint()).is_ok() => {
+                Reason::Historical
+            }
+            Self::WrittenBefore(time) if file.landed_by < *time => Reason::Historical,
+            Self::WrittenBefore(time) if file.version.modified < *time => Reason::Doubtful,
+            _ => Reason::Fresh,
         }
     }
 
@@ -147,4 +152,34 @@ async fn store_time(node: &Node, url: &str) -> Result<Timestamp, Error> {
     let written =
         ListedFile::from(node.config.index.head(&path).await.map_err(Error::unavailable)?).version.modified;
     Ok(if in_bucket(&node.config.index_url) { written } else { written.minus(SIGNATURE_SKEW_MAX) })
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::ObjectMeta;
+
+    use super::*;
+
+    #[test]
+    fn an_upload_that_may_have_been_under_way_pages_but_does_not_crowd_out_new_files() {
+        let added = SystemTime::UNIX_EPOCH + Duration::from_secs(1_000_000);
+        let baseline = Baseline::WrittenBefore(Timestamp::from_seconds(1_000_000));
+        for (minutes_before, etag, reason) in [
+            (0, "ab", Reason::Fresh),
+            (10, "ab", Reason::Doubtful),
+            (60, "ab", Reason::Historical),
+            (60, "ab-7", Reason::Doubtful),
+            (2_000, "ab-7", Reason::Historical),
+        ] {
+            let last_modified = (added - Duration::from_secs(minutes_before * 60)).into();
+            let meta = ObjectMeta {
+                location: "a".into(),
+                last_modified,
+                size: 1,
+                e_tag: Some(etag.into()),
+                version: None,
+            };
+            assert_eq!(baseline.reason_for(&meta.into()), reason);
+        }
+    }
 }

@@ -123,6 +123,21 @@ fn a_first_listing_runs_in_parallel_and_misses_nothing() {
 }
 
 #[test]
+fn a_first_listing_of_many_accounts_with_long_keys_runs_in_parallel() {
+    let key = |n: u64| {
+        let (account, day) = (100_000_000_000 + n / 60_000 * 7_919, n % 60_000 / 200);
+        let folder =
+            format!("AWSLogs/{account}/CloudTrail/us-east-1/2026/{:02}/{:02}", day / 28 + 1, day % 28 + 1);
+        (format!("{folder}/{account}_CloudTrail_{:03}.json.gz", n % 200), -1)
+    };
+    let mut world = World::new((0..1_200_000).map(key));
+    let (round_trips, pages) = (world.list(), world.bucket.len() / PAGE);
+    eprintln!("{pages} pages: {round_trips} round trips, {} requests", world.requests);
+    assert_eq!(world.found.len(), world.bucket.len());
+    assert!(round_trips < pages / 8 && world.requests < pages * 2);
+}
+
+#[test]
 fn a_new_file_is_found_in_one_round_also_under_a_new_date_and_a_late_one_by_the_sweep() {
     let mut world = World::new(year(5, 100));
     world.list();

@@ -196,8 +196,7 @@ impl Reconciler {
             };
             let landed_since =
                 only_new_files && entry.is_none_or(|entry| !entry.file.version.same_content(&file.version));
-            let reason =
-                if !landed_since && self.baseline.holds(&file) { Reason::Historical } else { Reason::Fresh };
+            let reason = if landed_since { Reason::Fresh } else { self.baseline.reason_for(&file) };
             list.push(Task { source: self.source.id, key: file.key.into(), version: file.version, reason });
         }
         unreadable.sort_by_cached_key(|_| self.node.environment.random());

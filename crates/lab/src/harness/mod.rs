@@ -29,7 +29,7 @@ pub fn bucket(endpoint: &str, bucket: &str) -> anyhow::Result<spoor_store::Store
         .with_access_key_id(CREDENTIAL)
         .with_secret_access_key(CREDENTIAL)
         .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
-    Ok(Arc::new(builder.with_bucket_name(bucket).build()?))
+    Ok(Arc::new(spoor_store::open_bucket(builder, bucket)?))
 }
 
 /// Tries until `attempt` gives a value. An error ends the wait at once.
