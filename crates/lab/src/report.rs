@@ -4,7 +4,13 @@ use serde_json::{Map, Value};
 
 /// Sections of named figures. A name ends with its unit.
 #[derive(Default, serde::Serialize)]
-pub struct Report(Map<String, Value>);
+#[serde(transparent)]
+pub struct Report {
+    sections: Map<String, Value>,
+    /// Whose heading was printed last.
+    #[serde(skip)]
+    current: String,
+}
 
 pub type Figure = (&'static str, f64);
 
@@ -14,21 +20,22 @@ impl Report {
         for (name, value) in figures {
             println!("  {name:<34}{:>12}", rounded(*value));
         }
-        self.0.insert(name.into(), object(figures));
+        self.current = name.into();
+        self.sections.insert(name.into(), object(figures));
     }
 
     /// Adds a row to a table. All its rows must have the same figures.
     pub fn row(&mut self, table: &str, name: &str, figures: &[Figure]) {
-        let rows = self.0.entry(table).or_insert_with(|| {
+        if self.current != table {
+            self.current = table.into();
             println!(
                 "\n{table:<30}{}",
                 figures.iter().map(|(name, _)| format!("  {name}")).collect::<String>()
             );
-            Map::new().into()
-        });
+        }
         let cells = figures.iter().map(|(name, value)| format!("  {:>1$}", rounded(*value), name.len()));
         println!("  {name:<28}{}", cells.collect::<String>());
-        rows[name] = object(figures);
+        self.sections.entry(table).or_insert_with(|| Map::new().into())[name] = object(figures);
     }
 }
 
