@@ -7,7 +7,7 @@ use std::time::Duration;
 pub struct Config {
     /// The most workers that one query uses at once.
     pub most_workers: usize,
-    /// Hunts mostly wait for the store, so a core serves many.
+    /// Hunts mostly wait for the store, so a core serves many. A large slice counts as up to four.
     pub hunt_workers_per_core: usize,
     pub background_workers_per_core: usize,
     /// How long a worker is kept for another slice. Zero starts a process for each.

@@ -147,7 +147,7 @@ impl Searcher {
             workers_started: self.counters.workers_started.load(Relaxed),
             worker_crashes: self.counters.worker_crashes.load(Relaxed),
             workers_killed: self.counters.workers_killed.load(Relaxed),
-            queries_running: self.hunts.held() + self.scans.held(),
+            queries_running: self.hunts.holders() + self.scans.holders(),
             queries_waiting: self.hunts.waiting() + self.scans.waiting(),
             workers_busy: pool.busy_workers(),
             workers_idle: pool.idle_workers(),

@@ -24,6 +24,7 @@ pub struct FairQueue(Arc<Mutex<State>>);
 struct State {
     limits: Limits,
     held: usize,
+    holders: usize,
     arrivals: u64,
     principals: BTreeMap<Arc<str>, Principal>,
 }
@@ -31,18 +32,35 @@ struct State {
 #[derive(Default)]
 struct Principal {
     held: usize,
-    waiting: VecDeque<(u64, oneshot::Sender<Slot>)>,
+    waiting: VecDeque<Waiter>,
+}
+
+struct Waiter {
+    arrival: u64,
+    slots: usize,
+    sender: oneshot::Sender<Slot>,
 }
 
 /// Given back when dropped.
-pub struct Slot(Option<(FairQueue, Arc<str>)>);
+pub struct Slot(Option<(FairQueue, Arc<str>, usize)>);
 
 impl FairQueue {
     pub fn new(limits: Limits) -> Self {
-        Self(Arc::new(Mutex::new(State { limits, held: 0, arrivals: 0, principals: BTreeMap::new() })))
+        Self(Arc::new(Mutex::new(State {
+            limits,
+            held: 0,
+            holders: 0,
+            arrivals: 0,
+            principals: BTreeMap::new(),
+        })))
     }
 
     pub async fn enter(&self, principal: &str) -> Result<Slot, QueueFull> {
+        self.enter_for(principal, 1).await
+    }
+
+    /// Takes several slots as one. It needs only the first to be free, so small entries cannot starve it.
+    pub async fn enter_for(&self, principal: &str, slots: usize) -> Result<Slot, QueueFull> {
         let (sender, receiver) = oneshot::channel();
         {
             let mut state = self.0.lock();
@@ -50,19 +68,19 @@ impl FairQueue {
             let (arrival, most) = (state.arrivals, state.limits.waiting_per_principal);
             let waiting = &mut state.principals.entry(principal.into()).or_default().waiting;
             if waiting.len() >= most {
-                waiting.retain(|(_, sender)| !sender.is_closed());
+                waiting.retain(|waiter| !waiter.sender.is_closed());
             }
             if waiting.len() >= most {
                 return Err(QueueFull);
             }
-            waiting.push_back((arrival, sender));
+            waiting.push_back(Waiter { arrival, slots, sender });
             self.grant(&mut state);
         }
         receiver.await.map_err(|_| QueueFull)
     }
 
-    pub fn held(&self) -> usize {
-        self.0.lock().held
+    pub fn holders(&self) -> usize {
+        self.0.lock().holders
     }
 
     pub fn waiting(&self) -> usize {
@@ -74,15 +92,16 @@ impl FairQueue {
             let next = (state.principals.iter_mut())
                 .filter(|(_, principal)| principal.held < state.limits.slots_per_principal)
                 .filter_map(|(name, principal)| {
-                    Some(((principal.held, principal.waiting.front()?.0), name, principal))
+                    Some(((principal.held, principal.waiting.front()?.arrival), name, principal))
                 })
                 .min_by_key(|(turn, ..)| *turn);
             let Some((_, name, principal)) = next else { break };
-            let Some((_, sender)) = principal.waiting.pop_front() else { break };
-            match sender.send(Slot(Some((self.clone(), name.clone())))) {
+            let Some(Waiter { slots, sender, .. }) = principal.waiting.pop_front() else { break };
+            match sender.send(Slot(Some((self.clone(), name.clone(), slots)))) {
                 Ok(()) => {
-                    principal.held += 1;
-                    state.held += 1;
+                    principal.held += slots;
+                    state.held += slots;
+                    state.holders += 1;
                 }
                 // The waiter left. Disarmed, because giving the slot back would take the lock we hold.
                 Err(mut slot) => slot.0 = None,
@@ -94,11 +113,12 @@ impl FairQueue {
 
 impl Drop for Slot {
     fn drop(&mut self) {
-        let Some((queue, name)) = self.0.take() else { return };
+        let Some((queue, name, slots)) = self.0.take() else { return };
         let mut state = queue.0.lock();
-        state.held -= 1;
+        state.held -= slots;
+        state.holders -= 1;
         if let Some(principal) = state.principals.get_mut(&name) {
-            principal.held -= 1;
+            principal.held -= slots;
         }
         queue.grant(&mut state);
     }
@@ -126,6 +146,16 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_large_entry_keeps_others_waiting_until_it_leaves() {
+        let queue = queue(4, 4);
+        let large = queue.enter_for("a", 4).await;
+        let mut small = queue.enter("b").boxed();
+        assert!(poll!(&mut small).is_pending());
+        drop(large);
+        assert!(poll!(&mut small).is_ready());
+    }
+
+    #[tokio::test]
     async fn one_principal_is_refused_without_harm_to_others() {
         let queue = queue(2, 1);
         let held = queue.enter("busy").await;
@@ -136,6 +166,6 @@ mod tests {
         assert_eq!(queue.enter("busy").await.err(), Some(QueueFull));
         assert!(queue.enter("other").await.is_ok());
         drop((waiting, held));
-        assert_eq!((queue.held(), queue.waiting()), (0, 0));
+        assert_eq!((queue.holders(), queue.waiting()), (0, 0));
     }
 }

@@ -24,6 +24,9 @@ const CANCEL_WITHIN: Duration = Duration::from_millis(500);
 const SET_ASIDE_AFTER: Duration = Duration::from_secs(1);
 /// With the worker that probes, enough to read the blocks of a small hunt.
 const SPARE_WORKERS: usize = 2;
+/// Each request under way needs a connection, and a node with tens of thousands does little but open them.
+const REQUESTS_PER_HUNT_SLOT: usize = 32;
+const MOST_SLOTS_OF_A_SLICE: usize = 4;
 const WAITING_SLICES_PER_PRINCIPAL: usize = 10_000;
 
 pub struct Pool {
@@ -89,7 +92,7 @@ impl Pool {
     pub async fn run(self: Arc<Self>, task: Task, vitals: Vitals) -> Reply {
         let (lane, probes) = (task.terms.lane, task.pieces.iter().all(Piece::is_lookup));
         vitals.set_queued(true);
-        let Ok(slot) = self.lane(lane).slots.enter(&task.terms.principal).await else {
+        let Ok(slot) = self.lane(lane).slots.enter_for(&task.terms.principal, slots_for(&task)).await else {
             return Reply::Refused("too many slices are waiting".into());
         };
         self.cpu_share.wait_for_turn(lane).await;
@@ -117,7 +120,7 @@ impl Pool {
     }
 
     pub fn busy_workers(&self) -> usize {
-        self.hunts.slots.held() + self.background.slots.held()
+        self.hunts.slots.holders() + self.background.slots.holders()
     }
 
     pub fn idle_workers(&self) -> usize {
@@ -157,7 +160,7 @@ impl Pool {
 
     /// On a quiet node, starts the workers for a hunt's reads while its probes wait for the store.
     fn start_spares(self: &Arc<Self>, terms: &Terms) {
-        if self.hunts.slots.held() > 1 || self.idle_for.is_zero() {
+        if self.hunts.slots.holders() > 1 || self.idle_for.is_zero() {
             return;
         }
         for _ in self.hunts.idle.lock().len()..SPARE_WORKERS {
@@ -192,6 +195,16 @@ impl Pool {
             }
         }
     }
+}
+
+fn slots_for(task: &Task) -> usize {
+    if task.terms.lane == Lane::Background {
+        return 1;
+    }
+    // A block's log bytes and its sidecar are fetched side by side.
+    let requests: u64 =
+        task.pieces.iter().map(|piece| if piece.is_lookup() { 1 } else { 2 * piece.blocks() }).sum();
+    (requests as usize).div_ceil(REQUESTS_PER_HUNT_SLOT).clamp(1, MOST_SLOTS_OF_A_SLICE)
 }
 
 /// A worker with a slice. Dropping this cancels the slice.
