@@ -199,7 +199,7 @@ fn gram_term(gram: u32) -> u64 {
     let pairs = gram & 0x001f_001f | gram >> 3 & 0x03e0_03e0;
     let letters = pairs & 0x3ff | pairs >> 6 & 0xf_fc00;
     let beyond_ascii = ((gram ^ 0x6060_6060) & 0xe0e0_e0e0).wrapping_mul(0x85eb_ca6b) >> 12;
-    u64::from((letters ^ beyond_ascii).wrapping_mul(0x9e377 << 2) % (1 << SHORT_TERM_BITS) | 2)
+    u64::from(((letters ^ beyond_ascii).wrapping_mul(0x9e377 << 2) % (1 << SHORT_TERM_BITS)) | 2)
 }
 
 #[inline(always)]
