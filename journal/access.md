@@ -24,9 +24,9 @@ front of a hunt that takes about 110. The cost is that a crash loses those secon
 
 ## A limited token's "all sources"
 
-The first version expanded "all sources" into a list of names from the node's own copy of the catalog. That
-copy may lack a source that was added a moment ago elsewhere, and the answer would have been complete and
-wrong. The token's limit now travels with the request, and is applied to the confirmed snapshot.
+The obvious way is to expand "all sources" into a list of names from the node's own copy of the catalog. That
+copy may lack a source that was added a moment ago elsewhere, and the answer would be complete and
+wrong. So the token's limit travels with the request, and is applied to the confirmed snapshot.
 
 ## A wrong guess about lag
 

@@ -4,8 +4,8 @@
 
 Under skewed traffic Spoor lost to Quickwit: on four cores and 16 GB it answered 116 hunts a second per
 core against 142, and 162 with Quickwit's split cache. We had assumed that a hunt of three round trips
-needed no cache. The profile said otherwise: 8.3 ms of CPU a hunt, nearly all of it inflating a 1 MiB block
-for each hit. Quickwit keeps each split's result, so a popular indicator costs it almost nothing. At a
+needed no cache. It was bound by CPU: 8.3 ms a hunt with seven hits on average, and inflating a hit's block
+takes about 1 ms. Quickwit keeps each split's result, so a popular indicator costs it almost nothing. At a
 year's size the waste is larger still, since a repeat probes every one of 3,800 segments again.
 
 ## Options
