@@ -29,11 +29,25 @@ Measured by running the real policy against a model bucket (`ranges_tests.rs`):
 | An idle source of 336 keys, and of 1 million | 1.0 and 2.4 requests a second |
 
 A plain first listing would take 300 round trips and 300 requests. Ours guesses at later keys, and pays 20 to 40% more
-requests for it. Nothing above a million keys has been run.
+requests for it.
 
 With real processes (4 nodes, 8 sources, the stand-in store with S3's latency and 1% errors, no notifications), 230 files a
 second for 5 minutes: from landing to commit p50 1.1 s, p99 1.8 s; reported lag p99 2.1 s; all 69,000 files and 3,000
 alerts once.
+
+With 6 million one-line files in CloudTrail's layout (20 accounts), three nodes of two cores, 30 ms a request, one run on an
+overloaded machine:
+
+| | Result |
+|---|---|
+| First listing, while indexing | 150 s |
+| All indexed | 437 s, with 6,016,578 reads of log files |
+| `status --wait` afterwards, finding one late file | 25 s |
+| Memory of the node that led and discovered; of the others | 1.2 GB; 0.35 GB |
+
+One miss: of three files that landed during the backfill, one was found after 42 s and two not within 70 s. Every key had
+been written minutes before, so all 6,700 ranges looked equally active and shared 16 polls a second. A bucket that
+has just been copied needs notifications.
 
 ## Backpressure without blindness
 
@@ -44,9 +58,18 @@ left. So listing never stops. A range remembers only how many files did not fit,
 
 Comparing a file's time with the time of `source add` is wrong in four ways: S3's times have one-second steps, the node's
 clock is not the store's, a multipart upload is dated by its start, and `mv` keeps a time. Each would withhold a real alert.
-So `source add` lists the source and stores 8 bytes a file. Only if that takes over two seconds does a time decide: the
-store's own, read from an object written to the index area, after which `source add` waits out the second. That case was
-measured at 3.3 s for `source add`, against 0.3 s for 2,000 files.
+So `source add` lists the source and stores 8 bytes a file. Only if that takes over ten seconds does a time decide: the
+store's own, read from an object written to the index area, after which `source add` waits out the second. A local file
+then goes by its inode's change time, which `mv` sets. An object pages if its upload could have been under way. Such doubtful
+files queue as backfill, since in a bucket that was just filled they are all the files, and would leave no room for new ones.
+
+## Logs that grow
+
+A log in a directory that never paused was never indexed, because each read found another version. Indexing only the new
+tail would need a file made of several commits. Instead the old version is read from the longer file, up to its last whole
+line, and hashed again at the end in case the file was truncated and refilled. Searches need no such step, as blocks have checksums.
+This broke an argument that the commit relied on, that a version which can still be read is not older than the ledger's,
+so that is now checked. The cost is that each version is indexed whole. It has not been measured.
 
 ## What went wrong
 
@@ -55,7 +78,8 @@ measured at 3.3 s for `source add`, against 0.3 s for 2,000 files.
   never returned. A test that killed the leader passed, because during a slow election the periodic report used the stale
   channel up. The first regression test passed without the fix for what seemed the same reason; the one that stands hands the leadership
   on at once, and hung in three runs of three without the fix.
-- **One key with `//` stopped a source.** The S3 client rejects the whole page. The lister now corners such a key by halving
-  the page size and goes on above it. The file itself still cannot be read.
+- **One key with `//` stopped a source.** The S3 client rejects the whole page. Cornering such a key by halving the page size
+  saved its neighbours, but the file stayed unread and answers did not say so. Now a layer beneath the client escapes
+  such keys in listings and unescapes them in requests, and what still cannot be read is a failed file.
 - **A node that wakes from a pause reports its old ages once**, as far as we can tell. After a 15 s pause the lag peaked at 17 s although no sampled file took more
   than 6.1 s. It errs on the safe side, and is left.

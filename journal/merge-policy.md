@@ -44,6 +44,27 @@ and ten days of backfill at the full rate, 300 days old. Merging is limited to 2
 The average is well under four because a merge takes all that has piled up in its tier, and the output
 often skips one.
 
+## Half an hour for real
+
+`experiments/soak` lands 230 files of 20 lines a second in 8 sources, on four nodes of two cores, with the stand-in
+store at S3's latency and 1% errors, and no notifications. One run, on a shared machine that was at times
+overloaded many times over. `status` was sampled once a second.
+
+| Minutes | Most live segments | Lag p99, s | Most memory of a node, MB | Most merge debt, segments |
+|---|---|---|---|---|
+| 0 to 5 | 44 | 2.1 | 182 | 34 |
+| 5 to 10 | 36 | 2.4 | 286 | 33 |
+| 10 to 15 | 37 | 2.8 | 334 | 33 |
+| 15 to 20 | 43 | 3.0 | 228 | 34 |
+| 20 to 25 | 57 | 2.8 | 336 | 33 |
+| 25 to 30 | 37 | 2.7 | 230 | 33 |
+
+Over the run, reported lag had p99 2.8 s against a bound of 10 s, and peaked at 3.6 s. Of 600 files that were hunted
+from the moment they landed, the slowest was found after 2.4 s. At the end all 414,000 files, 8,280,000 lines
+and 18,000 alerts were there once. Memory is the node's own process, without its search workers.
+
+The files are tiny, so this tests counts and not bytes. Half an hour also reaches only the first two tiers.
+
 ## Small merges have their own lane
 
 A merge of terabytes is hundreds of tasks. In one queue, fresh segments would wait behind them, and the
@@ -56,6 +77,11 @@ Deleting an unreferenced object after some age is unsafe: a paused indexer can w
 object's name therefore carries the catalog position at which its writer began. The collector first
 commits a fence, after which the catalog refuses older objects, and only then deletes. A wrong clock can
 make a writer upload again, and nothing worse.
+
+The grace for retired segments first went by the leader's time stamps alone, and stopped at the first that was not
+yet due. A run on ten machines, with a leader 15 minutes fast, collected almost nothing for its last 16 minutes. The
+simulation had set clocks wrong too, without catching it. A segment is now also due once the collector itself has
+known of its retirement for that long.
 
 Retention is the one place where a clock must decide something lasting. The bound uses the earlier of the
 node's clock and the store's, so one machine set to next year cannot expire a source.

@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use spoor_alerts::RuleBook;
 use spoor_catalog::Catalog;
-use spoor_model::{Environment, ReadSettings, SourceId};
+use spoor_model::{Environment, SourceId, SourceSettings};
 use spoor_net::{Services, Transport};
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -130,8 +130,8 @@ impl Indexer {
     }
 
     /// Shows how a few files at `url` would be read.
-    pub async fn preview(&self, url: &str, settings: &ReadSettings) -> Result<Vec<FilePreview>, Error> {
-        spoor_records::check_settings(settings).map_err(Error::invalid)?;
+    pub async fn preview(&self, url: &str, settings: &SourceSettings) -> Result<Vec<FilePreview>, Error> {
+        spoor_records::check_settings(&settings.read).map_err(Error::invalid)?;
         preview::preview(&self.node, url, settings).await
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::Serialize;
-use spoor_model::{FileId, FileRef, ReadSettings, SourceId};
+use spoor_model::{FileId, FileRef, ReadSettings, SourceId, SourceSettings};
 use spoor_records::PreviewRecord;
 use tokio::time::Instant;
 
@@ -30,9 +30,9 @@ pub struct FilePreview {
 pub(crate) async fn preview(
     node: &Node,
     url: &str,
-    settings: &ReadSettings,
+    settings: &SourceSettings,
 ) -> Result<Vec<FilePreview>, Error> {
-    let lister = Lister::new(node, url).map_err(Error::Invalid)?;
+    let lister = Lister::new(node, url, &settings.exclude).map_err(Error::Invalid)?;
     let page =
         lister.page("", None, Instant::now()).await.map_err(|cause| Error::cannot_list(url, &cause))?;
     let origin = Origin::of(node, url).map_err(Error::invalid)?;
@@ -41,7 +41,7 @@ pub(crate) async fn preview(
     });
     let files: Vec<_> = files.collect();
     let inputs = Fetcher::new(1).start(files.iter().map(|file| (origin.clone(), file.clone())));
-    let settings = settings.clone();
+    let settings = settings.read.clone();
     let read =
         move || files.into_iter().zip(inputs).map(|(file, input)| read(input, file, &settings)).collect();
     tokio::task::spawn_blocking(read).await.map_err(Error::unavailable)

@@ -4,7 +4,7 @@ use spoor_catalog::{Command, Refusal, RegisterUpdate, Snapshot};
 use spoor_model::{Source, SourceSettings};
 use spoor_store::Location;
 
-use crate::discovery::{baseline_register, check_queue_url, record_baseline};
+use crate::discovery::{baseline_register, check_queue_url, compile_globs, record_baseline};
 use crate::{Error, Indexer};
 
 impl Indexer {
@@ -54,6 +54,7 @@ fn named(snapshot: &Snapshot, name: &str) -> Result<Source, Error> {
 
 fn check(url: &str, settings: &SourceSettings) -> Result<(), Error> {
     spoor_records::check_settings(&settings.read).map_err(Error::invalid)?;
+    compile_globs(&settings.exclude).map_err(Error::Invalid)?;
     match &settings.sqs_queue_url {
         Some(_) if !url.starts_with("s3:") => {
             Err(Error::invalid("only a source in a bucket can have a queue"))

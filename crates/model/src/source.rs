@@ -29,6 +29,9 @@ pub struct SourceSettings {
     /// From the name that rules use to the name in the records.
     pub field_map: BTreeMap<String, String>,
     pub sqs_queue_url: Option<String>,
+    /// Globs of keys that are not logs. `*` also matches `/`.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub exclude: Vec<String>,
 }
 
 /// Overrides for what is otherwise recognised from a file's content.

@@ -72,6 +72,9 @@ pub struct Settings {
     /// An SQS queue that carries the bucket's notifications
     #[arg(long, value_name = "URL")]
     sqs_queue_url: Option<String>,
+    /// Pass over keys that match, such as 'journal/*'; may be repeated, and replaces the earlier list
+    #[arg(long, value_name = "GLOB")]
+    exclude: Vec<String>,
 }
 
 impl Settings {
@@ -93,6 +96,9 @@ impl Settings {
         }
         if let Some(url) = &self.sqs_queue_url {
             settings["sqs_queue_url"] = text_or_null(url);
+        }
+        if !self.exclude.is_empty() {
+            settings["exclude"] = self.exclude.iter().filter(|glob| !glob.is_empty()).cloned().collect();
         }
         if let Some(span) = &self.retention {
             settings["retention_days"] = json!((!span.is_empty()).then(|| whole_days(span)).transpose()?);

@@ -60,6 +60,21 @@ async fn a_file_that_cannot_be_read_is_named_and_makes_answers_partial() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn excluding_what_is_no_log_makes_answers_complete_again() {
+    let user = User::new().await;
+    user.write("logs/a.log", "fine\n");
+    user.land("journal/x/table.parquet", b"PAR1\x15\x04\x15\0\0\0\0PAR1").await;
+    assert_eq!(user.run(&["search", "fine"]).await.code, 3);
+    assert_eq!(user.run(&["source", "set", "logs", "--exclude=a["]).await.code, 2);
+    user.ok(&["source", "set", "logs", "--exclude=journal/*", "--exclude=*.[0-9]"]).await;
+    user.land("a.log.1", "fine too\n").await;
+    assert_eq!(user.search(&["fine"]).await, ["fine"]);
+    user.ok(&["source", "set", "logs", "--exclude="]).await;
+    user.land("journal/x/table.parquet", "").await;
+    assert_eq!(user.search(&["fine"]).await.len(), 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_corrupted_segment_gives_a_partial_answer_and_is_rebuilt() {
     let mut user = User::new().await;
     user.add_rules("id: evil\nquery: evil").await;

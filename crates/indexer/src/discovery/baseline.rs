@@ -94,7 +94,7 @@ pub(crate) async fn record_baseline(
     name: &str,
     url: &str,
 ) -> Result<(), Error> {
-    let lister = Lister::new(node, url).map_err(Error::Invalid)?;
+    let lister = Lister::new(node, url, &[]).map_err(Error::Invalid)?;
     let (stored, blobs) = match list_all(&lister, node.config.baseline_listing_limit)
         .await
         .map_err(|cause| Error::cannot_list(url, &cause))?

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
+use globset::{Glob, GlobSet};
 use object_store::{ObjectMeta, ObjectStoreExt};
 use spoor_model::{FileVersion, Timestamp};
 use spoor_store::{Hedger, Location, ReadError, Store, is_addressable, object_key, object_path};
@@ -76,10 +77,16 @@ pub(crate) struct Lister {
     walker: Option<Arc<Walker>>,
     /// With its slash, if it lies inside the source.
     index_area: Option<String>,
+    excluded: GlobSet,
+}
+
+pub(crate) fn compile_globs(globs: &[String]) -> Result<GlobSet, String> {
+    let globs: Result<Vec<_>, _> = globs.iter().map(|glob| Glob::new(glob)).collect();
+    globs.and_then(GlobSet::new).map_err(|error| error.to_string())
 }
 
 impl Lister {
-    pub fn new(node: &Node, url: &str) -> Result<Self, String> {
+    pub fn new(node: &Node, url: &str, exclude: &[String]) -> Result<Self, String> {
         let locate = |url| Location::parse(url).map_err(|error| error.to_string());
         let location = locate(url)?;
         let index_area = location.prefix_of(&locate(&node.config.index_url)?).map(|prefix| prefix + "/");
@@ -91,7 +98,7 @@ impl Lister {
             Location::Directory(root) => Some(Arc::new(Walker::new(root.clone(), index_area.clone()))),
             Location::S3 { .. } => None,
         };
-        Ok(Self { store, hedger: Hedger::default(), walker, index_area })
+        Ok(Self { store, hedger: Hedger::default(), walker, index_area, excluded: compile_globs(exclude)? })
     }
 
     pub fn page_files(&self) -> usize {
@@ -122,6 +129,7 @@ impl Lister {
             page.files.truncate(kept);
             page.rest_after = page.files.last().map(|file| file.key.clone());
         }
+        page.files.retain(|file| !self.excluded.is_match(&file.key));
         Ok(page)
     }
 
@@ -157,6 +165,7 @@ impl Lister {
     pub async fn file(&self, key: &str) -> Result<Option<ListedFile>, ReadError> {
         let path = object_path(key);
         let left_out = self.walker.is_some() && key.split('/').any(directory::is_ignored);
+        let left_out = left_out || self.excluded.is_match(key);
         if key.is_empty() || !is_addressable(key) || left_out || self.in_index_area(key) {
             return Ok(None);
         }

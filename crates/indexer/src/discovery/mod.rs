@@ -13,7 +13,7 @@ mod sqs;
 mod supervisor;
 
 pub(crate) use baseline::{record_baseline, register_name as baseline_register};
-pub(crate) use lister::{ListedFile, Lister};
+pub(crate) use lister::{ListedFile, Lister, compile_globs};
 pub(crate) use remote::{Order, announce, order};
 pub(crate) use sqs::check_queue_url;
 pub(crate) use supervisor::run;

@@ -51,7 +51,8 @@ fn text(error: impl ToString) -> String {
 
 impl Reconciler {
     pub async fn new(node: Arc<Node>, source: Arc<Source>) -> Result<Self, String> {
-        let (lister, reader) = (Lister::new(&node, &source.url)?, node.reader(&source.url).map_err(text)?);
+        let lister = Lister::new(&node, &source.url, &source.settings.exclude)?;
+        let reader = node.reader(&source.url).map_err(text)?;
         let baseline = Baseline::load(&node, &node.catalog.latest(), &source).await?;
         Ok(Self { node, source, lister, reader, baseline })
     }

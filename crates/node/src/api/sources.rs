@@ -79,7 +79,7 @@ pub(super) async fn preview(State(node): Shared, caller: Caller, Input(new): Inp
     caller.require(Role::Admin)?;
     check_settings(&new.settings)?;
     node.audit.note(&caller, "source.preview", json!({ "url": new.url }));
-    Ok(body::list(node.indexer.preview(&new.url, &new.settings.read).await?))
+    Ok(body::list(node.indexer.preview(&new.url, &new.settings).await?))
 }
 
 /// Any token will do: a notification only says where to look, and the store is believed, not the message.
