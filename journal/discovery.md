@@ -43,6 +43,7 @@ overloaded machine:
 | First listing, while indexing | 150 s |
 | All indexed | 437 s, with 6,016,578 reads of log files |
 | `status --wait` afterwards, finding one late file | 25 s |
+| The same after killing the leader, with the listing started anew | 71 s |
 | Memory of the node that led and discovered; of the others | 1.2 GB; 0.35 GB |
 
 One miss: of three files that landed during the backfill, one was found after 42 s and two not within 70 s. Every key had
@@ -69,7 +70,8 @@ A log in a directory that never paused was never indexed, because each read foun
 tail would need a file made of several commits. Instead the old version is read from the longer file, up to its last whole
 line, and hashed again at the end in case the file was truncated and refilled. Searches need no such step, as blocks have checksums.
 This broke an argument that the commit relied on, that a version which can still be read is not older than the ledger's,
-so that is now checked. The cost is that each version is indexed whole. It has not been measured.
+so that is now checked. It also broke the one-byte check by which a repeated hunt trusts its earlier lines, which a test caught.
+The cost is that each version is indexed whole. It has not been measured.
 
 ## What went wrong
 

@@ -10,7 +10,10 @@ use object_store::path::Path;
 use object_store::{Error, GetOptions};
 use serde::{Deserialize, Serialize};
 
-use crate::{Hedger, Store};
+use crate::{Hedger, Store, has_grown};
+
+/// A body with its version.
+type Tagged = (Bytes, Option<String>);
 
 /// The pauses before each further try.
 pub(crate) const RETRY_PAUSES: [Duration; 5] = [
@@ -130,14 +133,22 @@ impl Reader {
             if_match: if_match.map(str::to_owned),
             ..Default::default()
         };
-        self.read(path, options, bytes).await
+        self.read(path, options, bytes).await.map(|(body, _)| body)
+    }
+
+    /// Whether a file that is not empty can be read in exactly this version. [`Self::range`] cannot tell,
+    /// since a directory also serves it from a file that has grown.
+    pub async fn has_version(&self, path: &Path, e_tag: &str) -> bool {
+        let options =
+            GetOptions { range: Some((0..1).into()), if_match: Some(e_tag.into()), ..Default::default() };
+        self.read(path, options, 1).await.is_ok_and(|(_, now)| !now.is_some_and(|now| has_grown(e_tag, &now)))
     }
 
     pub async fn whole(&self, path: &Path) -> Result<Bytes, ReadError> {
-        self.read(path, GetOptions::default(), WHOLE_OBJECT_BYTES_GUESS).await
+        self.read(path, GetOptions::default(), WHOLE_OBJECT_BYTES_GUESS).await.map(|(body, _)| body)
     }
 
-    async fn read(&self, path: &Path, options: GetOptions, bytes: u64) -> Result<Bytes, ReadError> {
+    async fn read(&self, path: &Path, options: GetOptions, bytes: u64) -> Result<Tagged, ReadError> {
         let mut pauses = RETRY_PAUSES.into_iter();
         loop {
             let result = self.hedger.run(bytes, |hedge| self.attempt(path, options.clone(), hedge)).await;
@@ -148,17 +159,18 @@ impl Reader {
         }
     }
 
-    async fn attempt(&self, path: &Path, options: GetOptions, hedge: bool) -> Result<Bytes, ReadError> {
+    async fn attempt(&self, path: &Path, options: GetOptions, hedge: bool) -> Result<Tagged, ReadError> {
         self.counters.requests.fetch_add(1, Relaxed);
         self.counters.hedges.fetch_add(hedge.into(), Relaxed);
         let reply = self.store.get_opts(path, options).await?;
         let promised = reply.range.end - reply.range.start;
+        let e_tag = reply.meta.e_tag.clone();
         let body = reply.bytes().await?;
         self.counters.bytes.fetch_add(body.len() as u64, Relaxed);
         if body.len() as u64 != promised {
             return Err(ReadError::Unavailable(format!("got {} of {promised} bytes", body.len())));
         }
-        Ok(body)
+        Ok((body, e_tag))
     }
 }
 

@@ -75,7 +75,7 @@ impl Recall {
         let files: BTreeMap<_, _> = known.lines.iter().map(|lines| (lines.file.id, &lines.file)).collect();
         let asked = files.into_values().map(async |file| {
             let (reader, path) = reads.log_file(&selection.sources.get(&file.source)?.url, &file.key).ok()?;
-            reader.range(&path, 0..1, Some(&file.version.etag)).await.ok()
+            reader.has_version(&path, &file.version.etag).await.then_some(())
         });
         let intact = join_all(asked).await.iter().all(Option::is_some);
         let totals = reads.log_counters.totals();
