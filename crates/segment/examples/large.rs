@@ -157,6 +157,10 @@ async fn main() -> Result<()> {
         (meta.objects.len(), meta.layout.len(), postcard::to_stdvec(&meta)?.len());
     println!("{objects} objects, layout {layout} B, record {record} B, {:?}", segment.bytes_by_table());
 
+    let start = Instant::now();
+    (0..1000).try_for_each(|_| SegmentReader::new(reader.clone(), &meta).map(drop))?;
+    println!("decoding the layout takes {:.0?}", start.elapsed() / 1000);
+
     let random = &mut StdRng::seed_from_u64(u64::MAX);
     windows("hash", &meta, reader, || format!("{:032x}", random.random::<u128>())).await?;
     windows("IPv4 address", &meta, reader, || ipv4(random).to_string()).await?;
