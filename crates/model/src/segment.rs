@@ -62,3 +62,22 @@ mod runs {
             .collect())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn runs_of_names_read_back() {
+        #[derive(Debug, PartialEq, Serialize, Deserialize)]
+        struct Names(#[serde(with = "runs")] Vec<ObjectId>);
+
+        let run = |born, first: u64, count| {
+            (0..count).map(move |at| ObjectId { born, random: first.wrapping_add(at) })
+        };
+        let names = Names(run(1, u64::MAX - 3, 600).chain(run(2, 596, 2)).chain(run(2, 7, 1)).collect());
+        let stored = postcard::to_stdvec(&names).unwrap();
+        assert!(stored.len() < 40);
+        assert_eq!(postcard::from_bytes::<Names>(&stored).unwrap(), names);
+    }
+}

@@ -57,15 +57,9 @@ impl Table {
     /// The most pieces worth their room in the catalog, where a table's keys are not spread evenly.
     pub fn pieces_max(self) -> usize {
         match self {
-            Self::Ipv4Networks => 32,
+            Self::Numbers | Self::Ipv4Networks => 32,
             Self::Blocks | Self::Ipv6Networks => 12,
-            Self::Zones
-            | Self::Owners
-            | Self::Terms
-            | Self::ShortTerms
-            | Self::Numbers
-            | Self::Ipv4
-            | Self::Ipv6 => 4,
+            Self::Zones | Self::Owners | Self::Terms | Self::ShortTerms | Self::Ipv4 | Self::Ipv6 => 4,
         }
     }
 }

@@ -15,7 +15,7 @@ const SLACK_MIN: f64 = 0.02;
 /// Reading less would be no quicker.
 const WINDOW_BYTES_GOOD: u64 = 12 << 10;
 /// Each piece takes room in every node's segment map, so it must stand for at least this much.
-const PIECE_BYTES_MIN: u64 = 128 << 10;
+const PIECE_BYTES_MIN: u64 = 64 << 10;
 
 fn round_up(value: u64, significant_bits: u32) -> u64 {
     value.next_multiple_of(1 << (u64::BITS - value.leading_zeros()).saturating_sub(significant_bits))

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use rand::RngExt;
-use spoor_model::{FileId, SegmentMeta, SourceId, TimeRange, Timestamp};
+use spoor_model::{BlockInfo, FileId, SegmentMeta, SourceId, TimeRange, Timestamp};
 use spoor_query::text::{Network, Number};
 use spoor_query::{Comparison, Edge, Expr, Part, Pattern, Test};
 use spoor_segment::{BlockSet, Plan, Scope, Sidecar};
@@ -155,7 +155,7 @@ async fn random_filters_find_every_block_before_and_after_merges() {
 
 #[tokio::test(start_paused = true)]
 async fn a_merge_keeps_blocks_and_sidecars_and_describes_only_what_is_left() {
-    let mut sidecars_kept = 0;
+    let (mut with_sidecars, mut expired_in_part) = (0, 0);
     for seed in seeds(6) {
         let (mut texts, mut bucket) = (Texts::new(seed), Bucket::new(seed));
         let files: Vec<LogFile> = (0..18).map(|at| texts.file(at % 3, 120, &mut Vec::new())).collect();
@@ -185,13 +185,17 @@ async fn a_merge_keeps_blocks_and_sidecars_and_describes_only_what_is_left() {
             all
         };
         let mut kept = contents(&segments).await;
+        let of_expiring =
+            |blocks: &[(BlockInfo, _)]| blocks.iter().filter(|(info, _)| info.file.source.0 == 2).count();
+        let expiring = of_expiring(&kept);
         kept.retain(|(info, _)| match info.file.source.0 {
             0 => !hidden.contains(&info.file.id),
             1 => false,
             _ => info.time.to > bound,
         });
         assert_eq!(contents(std::slice::from_ref(&merged)).await, kept);
-        sidecars_kept += kept.iter().filter(|(_, sidecar)| !sidecar.is_empty()).count();
+        with_sidecars += u64::from(kept.iter().any(|(_, sidecar)| !sidecar.is_empty()));
+        expired_in_part += u64::from((1..expiring).contains(&of_expiring(&kept)));
 
         let infos = || kept.iter().map(|(info, _)| info);
         let kept_files: BTreeSet<FileId> = infos().map(|info| info.file.id).collect();
@@ -204,5 +208,6 @@ async fn a_merge_keeps_blocks_and_sidecars_and_describes_only_what_is_left() {
         assert!(merged.sources.contains(&SourceId(0)) && !merged.sources.contains(&SourceId(1)));
         assert_eq!(bucket.try_merge(&segments[..1], &hidden, &[], 1 << 30).await, Ok(None));
     }
-    assert!(sidecars_kept > 100, "{sidecars_kept}");
+    // Chance decides which files have sidecars and which have expired, but most seeds must try both.
+    assert!(with_sidecars.min(expired_in_part) * 4 >= seeds(6).end * 3, "{with_sidecars} {expired_in_part}");
 }

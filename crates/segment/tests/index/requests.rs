@@ -107,3 +107,24 @@ async fn lookups_cost_what_the_design_promises() {
         "{requests} {bytes} {all_bytes}"
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_long_list_is_read_only_if_many_candidates_remain() {
+    let (mut texts, mut bucket) = (Texts::new(1), Bucket::new(1));
+    let lines: Vec<String> = (0..100_000)
+        .map(|line| {
+            let has = [texts.0.random_ratio(9, 10), texts.0.random_ratio(1, 10), line % 25_000 == 0];
+            let words = ["everywhere ", "often ", "few "].into_iter().zip(has).filter(|(_, has)| *has);
+            words.map(|(word, _)| word).chain(["x\n"]).collect()
+        })
+        .collect();
+    let meta = bucket.index(&[LogFile::new(&mut texts.0, 0, lines.concat().into(), 1)]).await;
+    let probe = async |text| {
+        let (segment, plan) = (bucket.open(&meta), Plan::new(&query(text)));
+        let (blocks, requests, _) = cost(&bucket, segment.probe(&plan, &Scope::ALL)).await;
+        (blocks.unwrap().len(), requests)
+    };
+    assert_eq!(probe("everywhere few").await, (4, 2));
+    let both = lines.iter().filter(|line| line.starts_with("everywhere often")).count();
+    assert_eq!(probe("everywhere often").await, (both, 4));
+}

@@ -79,3 +79,13 @@ async fn a_stored_segment_of_format_1_still_answers() {
         .unwrap();
     offers_just_the_right_blocks(&bucket, &meta).await;
 }
+
+/// Every block has all of its words, so only the term for the slash tells them apart.
+#[tokio::test(start_paused = true)]
+async fn a_path_of_common_words_is_told_from_its_near_misses() {
+    let text = "C:\\Temp\\a.exe evil\n".repeat(40) + "C:\\Temp\\evil.exe\n";
+    let mut bucket = Bucket::new(1);
+    let meta = bucket.index(&[LogFile::new(&mut Texts::new(1).0, 0, text.into(), 1)]).await;
+    let offered = bucket.candidates(&meta, &query(r#"*"\Temp\evil"*"#), &Scope::ALL).await;
+    assert_eq!(Vec::from_iter(offered.iter().map(|block| block.info.first_record)), [41]);
+}
