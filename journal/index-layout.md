@@ -20,8 +20,8 @@ from 4 to over 130 bytes.
 
 The second is a queue with 98% load, whose length does not depend on how long it runs. The writer sees a whole
 part before placing it and records the true worst case, so there is no overflow path to get wrong. With today's
-terms the window is 11 KB in parts of 240 MiB, and 7 KB when the same data is cut into 320 objects. Parts stop
-growing at that size, so a larger segment has more parts and the same window. We have not built one of a terabyte.
+terms the window is 6 KB. Parts stop growing at 240 MiB, so a larger segment has more parts and the same window.
+`index-at-size.md` tells what happened at three million blocks.
 
 The same placement serves the block table, whose rows vary as much. That is why 20 hits take three round trips.
 
@@ -39,11 +39,8 @@ address, keeping each /8 and /24 whole, and were sure that plain order would fai
 | Size of that IPv6 table | 10.1% | 16.0% |
 
 A full /24 is a lump of kilobytes, and lumps lengthen the queue more than unevenness does when the writer may
-bend its line at up to 48 places. So IPv4 is in plain order, where every network is one range, and only IPv6 is
-permuted. The price for IPv6 is that a prefix shorter than /42 reads the whole IPv6 table.
-
-Still open: for uneven IPv4 the worst window was 0.6% of the table. Extrapolated to a few hundred megabytes of
-frames in a terabyte segment, that is 1–2 MB. It stays one request, but not a small one.
+bend its line at up to 48 places. So we chose plain order for IPv4. That was wrong for large segments, where the
+windows grew to a megabyte and more. Addresses are now hashed whole, and networks have their own tables (`index-at-size.md`).
 
 Keeping each address's first and last time cost 0.23% of the logs' size (0.28% to 0.51% for both tables). Without
 it a sweep reads up to two blocks per address per segment, so we pay. A time per posting was not built. The
@@ -62,20 +59,30 @@ heap, and made 3,861 reads.
 By our count the first encoding spent about 28 bytes a part, and names 14 bytes an object: 20 KB for 3 TB of logs,
 five times the budget. Now the parts of a table have equal key ranges and sizes rounded to 9 bits, the layout
 keeps only differences, and a task's objects have consecutive names. With 320 objects, as many as 3 TB would have,
-the layout was 3,178 bytes and the whole record 6,655, or 4,141 after zstd, which the catalog applies. That was
-measured with small parts, before IPv4 went to plain order; at 16 GB that change took the layout from 893 to 430
-bytes.
+the record was then 6,655 bytes, half of it names. Storing each run of names as its first and its length, and no
+longer spending pieces on addresses, made it 3,303 bytes for 330 objects, of which the layout is 2,229.
 
 ## Fingerprints of 40 bits
 
-Each bit costs an eighth of a byte per distinct term. Two sweeps of 100,000 absent terms met 1 and 27 false blocks.
-Extrapolated to 11 PB that is 7 to 190 blocks per hunt, beside 5,000 lookups. Forty bits also leave 24 for the
-block number, so building sorts single words.
+An absent term meets, on average, the table's postings divided by 2^bits. The 16 GB corpus has 33 million hashed
+terms with 86 million postings, which predicts 7.8 false blocks for 100,000 absent terms. Three such sweeps met 1, 1
+and 94: the mean comes mostly from rare collisions with common words. Both widths were built.
+
+| | 40 bits | 44 bits |
+|---|---|---|
+| Index at 16 GB | 2.75% | 2.85% |
+| False blocks in a hunt over 11 PB (extrapolated) | 54 | 3.4 |
+| Their requests, three each, beside 3,800 lookups | 4% | 0.3% |
+| Absent hunts that meet none, and so end after one round trip (extrapolated) | none | a quarter or more |
+
+Addresses are exact and meet none. We kept 40. The false blocks put no target at risk, while the index is 2.95% at
+1 GB and would pass 3%. It is close: at ten hunts a second, all of them for hashes, the extra requests would cost more
+than the 11 TB of storage saved. Forty bits also leave 24 for the block number, so building sorts single words.
 
 ## Sweeps
 
 | Absent terms | Requests | Bytes | Time, store in memory |
 |---|---|---|---|
-| 1 | 1 | 12 KB | 0.3 ms |
-| 10,000 | 60 | 248 MB | 32 ms |
-| 100,000 | 64 | 251 MB | 122 ms |
+| 1 | 1 | 6 KB | 0.3 ms |
+| 10,000 | 38 | 155 MB | 31 ms |
+| 100,000 | 39 | 157 MB | 155 ms |

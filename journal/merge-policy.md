@@ -40,6 +40,12 @@ and ten days of backfill at the full rate, 300 days old. Merging is limited to 2
 | Live segments as the outage ends | 88,813, drained in 2.9 hours | drains |
 | Segments that a week's query touches, during the backfill | 81 | |
 | Rewrites | 3.14 on average, 4 at most | 4 |
+| Segment map, as stored and sent, before compression | 15.9 MB | 20 MB |
+
+The map counts every segment with 200 sources and the objects and layout of its size: 4.2 KB on average, where a
+record of 330 objects measured 3.3 KB (`index-at-size.md`). Our first guess at the record was too small. With the
+6.7 KB that it then really took, the map would have been 25 MB. In memory the names are spelled out, so a node
+holds about 10 KB a segment, or 39 MB (arithmetic).
 
 The average is well under four because a merge takes all that has piled up in its tier, and the output
 often skips one.

@@ -26,8 +26,8 @@ the classifier first. They cost 0.3% more, so the classifier went.
 
 The choice is closer on real logs. On 123 MB of them in one segment, the index was 0.90% with no substring terms,
 1.72% with minimisers and 2.96% with 4-grams. Zeek TSV, with a random ID in most of its short lines, went from 2.0% to 4.0% to
-7.5%. Those segments are small, so keys weigh more than they would after merging; we have no real logs large enough
-to say by how much.
+7.5%. Those segments are small, and much of that was keys: a table of short terms later took it to 4.95%
+(`index-terms.md`).
 
 Minimisers remain as a bound: past 64 KiB of long tokens in a block they replace grams, so base64 cannot fill all
 457,000 grams in every block.
