@@ -75,7 +75,7 @@ and 94: the mean comes mostly from rare collisions with common words. Both width
 | Their requests, three each, beside 3,800 lookups | 4% | 0.3% |
 | Absent hunts that meet none, and so end after one round trip (extrapolated) | none | a quarter or more |
 
-Addresses are exact and meet none. We kept 40. The false blocks put no target at risk, while the index is 2.95% at
+Addresses are exact and meet none. We kept 40. The false blocks put no target at risk, while the index is 2.94% at
 1 GB and would pass 3%. It is close: at ten hunts a second, all of them for hashes, the extra requests would cost more
 than the 11 TB of storage saved. Forty bits also leave 24 for the block number, so building sorts single words.
 

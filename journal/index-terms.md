@@ -62,7 +62,7 @@ The last column also pays for the tables of networks (`index-at-size.md`).
 |---|---|---|
 | Generated, 16 GB, fresh in segments of 165 MB | 3.57% | 3.19% |
 | The same, merged | 2.61% | 2.75%: terms 1.09, short terms 0.73, addresses 0.53, networks 0.13, blocks and windows 0.24 |
-| Generated, 1 GB, merged | 3.10% | 2.95% |
+| Generated, 1 GB, merged | 3.10% | 2.94% |
 | Generated, 100,000 files of 1.5 KB, merged | 18.3% | 16.5% |
 | Real Windows, 27 MB | 0.60% | 0.47% |
 | Real Zeek JSON, 62 MB | 3.40% | 2.35% |
