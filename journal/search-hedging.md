@@ -30,9 +30,8 @@ and the slowest faulty one 2.1 s; the cause was not established. Requests are as
 a worker stopped within 50 ms are missing, and the retries inside the S3 client are not counted.
 
 A year's shape, 5,000 segments and 10,000 lines on 128 nodes, nine hunts 25 ms apart, 1% errors and 0.1% stalls of 3 s:
-0.71 to 0.86 s, median 0.78 s, in simulated time where computing is free and blocks are tiny. **That misses the
-0.7 s median.** The wait is three rounds of the slowest of thousands of requests, so the next gain is in hedging requests
-sooner. With real processes (16 nodes on the one machine, 7,077 segments, 1% errors) an absent address took 0.53 to 0.87 s,
+0.71 to 0.86 s, median 0.78 s, in simulated time where computing is free and blocks are tiny. That missed the
+0.7 s median. We blamed the slowest requests, but the gain was in the rounds: see [search-load.md](search-load.md). With real processes (16 nodes on the one machine, 7,077 segments, 1% errors) an absent address took 0.53 to 0.87 s,
 1,000 lines 1.2 s, and the newest 1,000 of 100,000 lines 0.55 s after probing 119 segments. The coordinating node used
 46 to 190 ms of CPU a hunt.
 

@@ -45,8 +45,7 @@ Scans fetched 109% to 127% of the stored bytes under S3-like latency. Our readin
 late because its one thread is busy, and that each of about 100 workers brings its own starting budget of hedges. With
 request hedging off for a scan's log reads they fetch 101%. A read that really stalls gets its slice hedged.
 
-## Open
+## Connections
 
 A worker keeps up to 128 connections. On one machine, 140 workers exhausted the 20,000 file descriptors of a single
-stand-in process, and a 1.8 s hunt then took up to 17 s, still exact. Whether to cap idle connections needs a measurement
-against a store with TLS.
+stand-in process, and a 1.8 s hunt then took up to 17 s, still exact. [search-load.md](search-load.md) has the remedy.

@@ -20,6 +20,8 @@ const HEDGES_PER_REQUEST: f64 = 0.06;
 const HEDGES_SAVED_MAX: f64 = 20.0;
 /// Only requests that are far overdue may spend these, so the ordinary tail cannot starve a stalled one.
 const HEDGES_RESERVED: f64 = 10.0;
+/// What each of its first requests brings a hedger that starts without savings.
+const ADVANCE_PER_REQUEST: f64 = 0.2;
 const OVERDUE_FACTOR: u32 = 3;
 
 /// Sends a request again once it has outlasted nearly all recent ones. Hedges are paid from a budget
@@ -34,6 +36,8 @@ struct State {
     since_estimate: usize,
     usual: Duration,
     budget: f64,
+    /// The part of the first savings that has not been paid out yet.
+    withheld: f64,
 }
 
 impl Default for Hedger {
@@ -49,8 +53,18 @@ impl Hedger {
             since_estimate: 0,
             usual: DELAY_UNTIL_MEASURED,
             budget: HEDGES_SAVED_MAX,
+            withheld: 0.0,
         };
         Self { enabled, state: Mutex::new(state) }
+    }
+
+    /// For one of thousands, whose first savings would together double the load on a slow store. It starts
+    /// with one hedge, and gets the rest in step with its first requests.
+    pub fn one_of_many() -> Self {
+        let mut hedger = Self::default();
+        let state = hedger.state.get_mut();
+        (state.budget, state.withheld) = (1.0, HEDGES_SAVED_MAX - 1.0);
+        hedger
     }
 
     /// The first success among the attempts, or the last failure. `attempt` is told whether it is a hedge.
@@ -88,11 +102,14 @@ impl Hedger {
 
 impl State {
     fn begin(&mut self) -> Duration {
-        self.budget = (self.budget + HEDGES_PER_REQUEST).min(HEDGES_SAVED_MAX);
+        let advance = self.withheld.min(ADVANCE_PER_REQUEST);
+        self.withheld -= advance;
+        self.budget = (self.budget + advance.max(HEDGES_PER_REQUEST)).min(HEDGES_SAVED_MAX);
         self.usual
     }
 
     fn spend(&mut self, reserve: f64) -> bool {
+        let reserve = (reserve * (1.0 - self.withheld / HEDGES_SAVED_MAX)).floor();
         let affordable = self.budget >= reserve + 1.0;
         if affordable {
             self.budget -= 1.0;

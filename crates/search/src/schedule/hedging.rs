@@ -10,6 +10,7 @@ use std::time::Duration;
 pub const PULSE: Duration = Duration::from_millis(100);
 const LEAST_SILENCE: Duration = PULSE.saturating_mul(4);
 const LEAST_STALL: Duration = PULSE.saturating_mul(3);
+const MOST_EARNED_PAUSE: Duration = Duration::from_millis(1500);
 /// Below this a hedge cannot win, since it has to make the same store requests.
 const LEAST_AGE: Duration = Duration::from_millis(80);
 const HEDGES_AT_ONCE: f64 = 2.0;
@@ -163,6 +164,8 @@ impl Watch {
             // A relay hedges its own workers, so it gets the time to do that before all their work is repeated.
             let slack = if slice.kind.relayed { 3 } else { 1 };
             let stalled_for = self.now - slice.progressed.max(last.started);
+            // The last replies of a slow store come far apart, so an attempt may pause for as long as it has run.
+            let stall = stall.max((last.progressed - last.started).min(MOST_EARNED_PAUSE));
             if self.now - last.heard > silence * backoff && stalled_for > silence {
                 actions.push(Action::Replace(id, last.id));
             } else if stalled_for > stall * backoff * slack {

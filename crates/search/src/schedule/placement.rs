@@ -11,6 +11,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use spoor_net::NodeAddress;
 use tokio::time::Instant;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// The most slices that one coordinator or relay has running for one query.
 pub const FAN_OUT: usize = 100;
@@ -55,7 +56,11 @@ impl Neighbours {
             group.rotate_left(first);
         }
         groups.rotate_left(rank % count);
-        Self { group: groups[0].clone(), groups: if count > 1 { groups } else { Vec::new() }, cores }
+        let mut group = groups[0].clone();
+        // An order of its own, or nodes asked one after the other would all favour the same few.
+        let seed = xxh3_64(me.address.as_bytes());
+        group[1..].sort_by_cached_key(|peer| xxh3_64_with_seed(peer.address.as_bytes(), seed));
+        Self { group, groups: if count > 1 { groups } else { Vec::new() }, cores }
     }
 }
 
@@ -160,6 +165,17 @@ mod tests {
         let reached: BTreeSet<_> =
             relays.iter().flat_map(|relay| nodes_used(relay[1..].parse().unwrap(), 1)).collect();
         assert_eq!(reached.len(), 1000);
+    }
+
+    #[test]
+    fn hunts_on_consecutive_nodes_spread_over_the_cluster() {
+        let mut used = BTreeSet::new();
+        for me in 0..10 {
+            let (neighbours, placement) = (cluster(64, me), Placement::default());
+            let held: Vec<_> = (0..10).map(|_| placement.assign(&neighbours, 1, &[])).collect();
+            used.extend(held.iter().map(|assignment| assignment.node.clone()));
+        }
+        assert!(used.len() >= 45, "{} nodes", used.len());
     }
 
     #[tokio::test(start_paused = true)]

@@ -32,7 +32,7 @@ pub struct Reads<'a> {
 
 impl Stores {
     pub fn new(opener: Opener) -> Self {
-        Self { opener, by_url: Mutex::default(), hedger: Arc::default() }
+        Self { opener, by_url: Mutex::default(), hedger: Arc::new(Hedger::one_of_many()) }
     }
 
     pub fn reads(&self, index_url: &str, terms: &Terms) -> Result<Reads<'_>, String> {

@@ -194,6 +194,24 @@ async fn a_store_that_is_down_or_hangs_gives_a_partial_answer_in_bounded_time() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn many_new_workers_do_not_swamp_a_store_that_is_slow_for_all() {
+    let mut rig = Rig::with(16, Config { worker_idle_for: Duration::ZERO, ..Config::default() }).await;
+    rig.publish((0..1000).map(|n| vec![file(n, 2, 0..1000)]).collect()).await;
+    sleep(Duration::from_secs(5)).await;
+    rig.faulty.set_faults(Faults { read_latency: Duration::from_secs(1), ..Faults::s3() });
+    for workers in [None, Some(200)] {
+        let requests = async |hedging| {
+            let asked =
+                SearchRequest { tuning: Tuning { workers, hedging }, ..request(&format!("{BUSY} | count")) };
+            rig.search(asked).await.summary.stats.store_requests
+        };
+        let (needed, made) = (requests(false).await, requests(true).await);
+        println!("{workers:?}: {made} requests for {needed}");
+        assert!(needed >= 1000 && made as f64 <= 1.7 * needed as f64);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn paused_workers_cannot_hold_the_slots_that_their_hedges_need() {
     let mut rig = Rig::new(1).await;
     rig.publish((0..12).map(|n| vec![file(n, 50, 0..100)]).collect()).await;

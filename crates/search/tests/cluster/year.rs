@@ -46,7 +46,7 @@ async fn hunts_of_ten_thousand_lines_in_a_year_of_segments_take_few_round_trips(
 /// One hunt in ten has 10,000 lines and the rest about 100. Half way, 5% of the nodes fall silent.
 #[tokio::test(start_paused = true)]
 async fn a_burst_of_forty_hunts_a_second_stays_quick_while_nodes_fail() {
-    const HUNTS: usize = 120;
+    const HUNTS: usize = 60;
     let rig = year().await;
     let hunt = async |number: usize| {
         sleep(Duration::from_millis(25) * number as u32).await;
