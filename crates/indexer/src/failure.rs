@@ -15,6 +15,11 @@ pub(crate) enum Failure {
 }
 
 impl Failure {
+    pub fn cause(&self) -> &str {
+        let (Self::Unreadable(cause) | Self::Content(cause)) = self;
+        cause
+    }
+
     pub fn into_outcome(self, settings: &ReadSettings) -> FileOutcome {
         match self {
             Self::Unreadable(cause) => FileOutcome::Failed { cause, tag: UNREADABLE },

@@ -12,5 +12,5 @@ mod server;
 
 pub use config::Config;
 pub use identity::authority_certificate;
-pub use node::RunningNode;
+pub use node::{RunningNode, open_index};
 pub use rule_trial::{RuleTrial, load_rules};

@@ -167,8 +167,9 @@ impl RunningNode {
     }
 }
 
-/// Gives the URL in the form that means the same to every process.
-fn open_index(url: &str) -> Result<(String, Store)> {
+/// Creates the index area if it is a directory, and gives its URL in the form that means the same to every
+/// process.
+pub fn open_index(url: &str) -> Result<(String, Store)> {
     if let Location::Directory(path) = Location::parse(url)? {
         // It holds the cluster's key and parts of the logs.
         let created = std::fs::DirBuilder::new().recursive(true).mode(0o700).create(&path);

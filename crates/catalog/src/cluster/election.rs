@@ -89,7 +89,10 @@ pub async fn run(node: Arc<Node>) {
             view = opening(&node, epoch, std::mem::take(&mut starting)) => Some(view),
         };
         let Some(view) = opening.filter(|view| view.head.office.epoch == epoch) else { continue };
-        if let Err(error) = stand(&node, &view).await {
+        // A node that is stopping has its reads cancelled under it, which is no trouble to report.
+        if let Err(error) = stand(&node, &view).await
+            && !node.stop.is_cancelled()
+        {
             tracing::warn!(%error, "cannot lead the catalog");
             sleep(PATIENCE).await;
         }

@@ -44,8 +44,8 @@ pub async fn run(command: Command) -> Result<()> {
         }
         Command::Import(Transfer { index, file }) => {
             let input = File::open(&file).await.with_context(|| format!("cannot read {}", file.display()))?;
-            let seq =
-                spoor_catalog::import(spoor_store::open(&index)?, &Environment::system(), input).await?;
+            let (_, store) = spoor_node::open_index(&index)?;
+            let seq = spoor_catalog::import(store, &Environment::system(), input).await?;
             note(&format!("Imported the catalog as of commit {seq}."));
         }
         Command::Ca { index } => say(&spoor_node::authority_certificate(&spoor_store::open(&index)?).await?)?,

@@ -187,7 +187,7 @@ pub async fn run(command: Command, client: Client) -> Result<()> {
 fn show_preview(file: &Value) -> std::io::Result<()> {
     let each = |list: &'_ Value| list.as_array().cloned().unwrap_or_default();
     say(&cell(&file["file"]))?;
-    for remark in each(&file["notes"]).iter().chain([&file["error"]]).filter(|remark| !remark.is_null()) {
+    for remark in [&file["warning"], &file["error"]].into_iter().filter(|remark| !remark.is_null()) {
         say(&format!("  ! {}", cell(remark)))?;
     }
     for record in each(&file["records"]) {

@@ -37,7 +37,8 @@ async fn up_adds_its_logs_once_and_stops_its_nodes() {
     for signal in [Signal::TERM, Signal::INT] {
         // The index lands inside the logs, as it does for someone who runs this in their log folder.
         let mut command = setup(scratch.path()).command();
-        command.current_dir(scratch.path()).args([
+        let temporary = tempfile::tempdir().unwrap();
+        command.env("TMPDIR", temporary.path()).current_dir(scratch.path()).args([
             "up",
             ".",
             "--nodes=2",
@@ -54,10 +55,43 @@ async fn up_adds_its_logs_once_and_stops_its_nodes() {
         kill_process(Pid::from_child(&up), signal).unwrap();
         assert!(up.wait().unwrap().success());
 
+        assert_eq!(std::fs::read_dir(temporary.path()).unwrap().count(), 0);
+
         let (status, hunt) = outcome.unwrap();
         assert_eq!((&status[0]["files_indexed"], hunt.complete_lines().unwrap().len()), (&json!(1), 1));
         for node in status[0]["nodes"].as_array().unwrap() {
             assert!(std::net::TcpStream::connect(node["address"].as_str().unwrap()).is_err());
         }
     }
+}
+
+#[tokio::test]
+async fn an_export_is_imported_into_a_new_directory() {
+    let scratch = tempfile::tempdir().unwrap();
+    let command = |args: &str| {
+        let mut command = setup(scratch.path()).command();
+        command.current_dir(scratch.path()).args(args.split(' '));
+        command
+    };
+    let mut node = command("node --stop-with-stdin --index old --listen 127.0.0.1:0 --cores 1");
+    let mut node = node.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    BufReader::new(node.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+    assert!(node.wait().unwrap().success());
+
+    for args in ["catalog export --index old catalog.bin", "catalog import --index new/index catalog.bin"] {
+        assert!(command(args).status().unwrap().success(), "{args}");
+    }
+    assert!(scratch.path().join("new/index/catalog/head").exists());
+}
+
+#[tokio::test]
+async fn a_preview_warns_of_dates_that_read_both_ways() {
+    let scratch = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(setup(scratch.path()), 1).await.unwrap();
+    let logs = tempfile::tempdir().unwrap();
+    std::fs::write(logs.path().join("a.csv"), "time,user\n01/02/2026 10:00,ann\n").unwrap();
+    let mut command = setup(scratch.path()).command();
+    command.args(["source", "preview", "--server", cluster.client(0).url()]).arg(logs.path());
+    let shown = String::from_utf8(command.output().unwrap().stdout).unwrap();
+    assert!(shown.lines().any(|line| line.starts_with("  ! ") && line.contains("order")), "{shown}");
 }

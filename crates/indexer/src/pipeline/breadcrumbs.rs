@@ -28,8 +28,7 @@ fn fingerprint(task: &Task) -> u64 {
 impl Breadcrumbs {
     pub fn open(folder: Option<PathBuf>) -> Self {
         let mut left_behind = HashSet::new();
-        let entries =
-            folder.iter().flat_map(|folder| fs::create_dir_all(folder).and_then(|()| fs::read_dir(folder)));
+        let entries = folder.iter().flat_map(fs::read_dir);
         for path in entries.flatten().flatten().map(|entry| entry.path()) {
             if path.extension().is_some_and(|extension| extension == "crumb") {
                 let bytes = fs::read(&path).unwrap_or_default();
@@ -45,10 +44,17 @@ impl Breadcrumbs {
     }
 
     pub fn leave(&self, lease: &Lease) -> Option<Crumb> {
-        let path = self.folder.as_ref()?.join(format!("{:016x}.crumb", lease.id.0));
+        let folder = self.folder.as_ref()?;
+        fs::create_dir_all(folder).ok()?;
+        let path = folder.join(format!("{:016x}.crumb", lease.id.0));
         let bytes: Vec<u8> =
             lease.files.iter().flat_map(|file| fingerprint(&file.task).to_le_bytes()).collect();
         fs::write(&path, bytes).ok().map(|()| Crumb(path))
+    }
+
+    /// Removes the folder, unless a job that never ended left a crumb in it.
+    pub fn tidy(&self) {
+        let _ = self.folder.as_ref().map(fs::remove_dir);
     }
 }
 

@@ -258,7 +258,8 @@ impl Job {
                 self.outcomes[admitted.position] = Some(Outcome::Done)
             }
             Ok(failure) => {
-                tracing::warn!(source = admitted.item.source.name, file = ?task.key, ?failure, "cannot index a file");
+                let (source, file) = (admitted.item.source.name.as_str(), &*task.key);
+                tracing::warn!(source, file, cause = failure.cause(), "cannot index a file");
                 let outcome = failure.into_outcome(&admitted.item.source.settings.read);
                 self.failed.push((admitted.position, published(&admitted, outcome)));
             }

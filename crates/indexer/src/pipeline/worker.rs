@@ -83,6 +83,7 @@ impl Worker {
         if self.node.config.threads > 0 {
             tokio::join!(self.work_in(Lane::Fresh, &draining), self.work_in(Lane::Bulk, &draining));
         }
+        self.breadcrumbs.tidy();
     }
 
     async fn work_in(self: &Arc<Self>, lane: Lane, draining: &CancellationToken) {
