@@ -16,7 +16,7 @@ find "$scratch" -type f -print0 | xargs -0 -P 8 -n 4 sh -c 'zstd -q -3 "$@" && g
 for size in tiny ordinary huge; do
     for codec in gz zst; do
         for flag in "" --copy; do
-            echo "$size $codec ${flag:---auto} $("$measure" $flag "$scratch/$size"/*.$codec)" &
+            echo "$size $codec ${flag:---auto} $("$measure" ${flag:+"$flag"} "$scratch/$size"/*."$codec")" &
         done
     done
     wait

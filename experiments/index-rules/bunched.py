@@ -2,14 +2,19 @@
 
 Usage: bunched.py DIRECTORY [6]
 """
-import ipaddress, random, sys
+
+import ipaddress
+import random
+import sys
+from collections.abc import Iterator
 
 random.seed(1)
 # 4,000 networks from /12 to /22, a few of them very busy.
 networks = [(random.getrandbits(32), 32 - random.randint(12, 22)) for _ in range(4000)]
 weights = [random.paretovariate(0.9) for _ in networks]
 
-def addresses(count):
+
+def addresses(count: int) -> Iterator[str]:
     for base, host_bits in random.choices(networks, weights, k=count):
         address = base >> host_bits << host_bits | random.getrandbits(host_bits)
         if sys.argv[2:]:
@@ -19,7 +24,11 @@ def addresses(count):
         else:
             yield ".".join(map(str, address.to_bytes(4, "big")))
 
+
 for file in range(20):
     with open(f"{sys.argv[1]}/{file}.log", "w") as out:
-        out.writelines(f"2026-03-01T10:00:00Z from {address}\n" for address in addresses(100_000 if sys.argv[2:] else 1_000_000))
+        out.writelines(
+            f"2026-03-01T10:00:00Z from {address}\n"
+            for address in addresses(100_000 if sys.argv[2:] else 1_000_000)
+        )
 print(*addresses(200))

@@ -2,17 +2,32 @@
 
 usage: width.py PID_OF_SPOOR_UP SERVER QUERY WORKERS ROUNDS
 """
-import json, os, random, signal, statistics, subprocess, sys, threading, time, urllib.request
+
+import json
+import os
+import random
+import signal
+import statistics
+import subprocess
+import sys
+import threading
+import time
+import urllib.request
+from typing import Any
+
+Answer = tuple[list[tuple[str, str, int]], dict[str, Any]]
 
 up, server, query, width, rounds = sys.argv[1], sys.argv[2], sys.argv[3], int(sys.argv[4]), int(sys.argv[5])
 random.seed(1)
 
 
-def children(parents):
-    return subprocess.run(["pgrep", "-P", ",".join(parents)], capture_output=True, text=True).stdout.split()
+def children(parents: list[str]) -> list[str]:
+    return subprocess.run(
+        ["pgrep", "-P", ",".join(parents)], capture_output=True, text=True, check=False
+    ).stdout.split()
 
 
-def send(pids, number):
+def send(pids: list[str], number: int) -> None:
     for pid in pids:
         try:
             os.kill(int(pid), number)
@@ -20,14 +35,25 @@ def send(pids, number):
             pass
 
 
-def hunt(hedging, faults):
+def strike(killed: list[str], paused: list[str]) -> None:
+    send(killed, signal.SIGKILL)
+    send(paused, signal.SIGSTOP)
+
+
+def statistic(runs: list[Answer], key: str) -> list[float]:
+    return [summary["stats"][key] for _, summary in runs]
+
+
+def hunt(hedging: bool, faults: bool) -> Answer:
     workers = children(children([up]))
     killed, paused = (len(workers) * n // 1000 if faults else 0 for n in (5, 20))
     victims = random.sample(workers, killed + paused)
-    harm = threading.Timer(0.05, lambda: (send(victims[:killed], signal.SIGKILL), send(victims[killed:], signal.SIGSTOP)))
+    harm = threading.Timer(0.05, strike, (victims[:killed], victims[killed:]))
     body = json.dumps({"query": query, "tuning": {"workers": width, "hedging": hedging}}).encode()
     harm.start()
-    reply = urllib.request.urlopen(urllib.request.Request(server + "/api/v1/search", body, {"content-type": "application/json"}))
+    reply = urllib.request.urlopen(
+        urllib.request.Request(server + "/api/v1/search", body, {"content-type": "application/json"})
+    )
     events = [json.loads(line) for line in reply]
     harm.join()
     time.sleep(1)
@@ -35,14 +61,23 @@ def hunt(hedging, faults):
     return [(e["source"], e["file"], e["record"]) for e in events if e["type"] == "line"], events[-1]
 
 
-expected = [hunt(True, False) for _ in range(3)][0][0]
+warm_ups = [hunt(True, False) for _ in range(3)]
+expected = warm_ups[0][0]
 cases = {"healthy": (True, False), "faults, hedged": (True, True)}
-results = {name: [] for name in cases}
+results: dict[str, list[Answer]] = {name: [] for name in cases}
 for _ in range(rounds):
     for name, case in cases.items():
         results[name].append(hunt(*case))
 results["faults, not hedged"] = [hunt(False, True)]
 for name, runs in results.items():
-    stats = lambda key: [summary["stats"][key] for _, summary in runs]
-    medians = {key: round(statistics.median(stats(key)), 2) for key in ("elapsed_seconds", "workers", "hedges", "retries", "store_requests")}
-    print(name, f"exact {sum(lines == expected for lines, _ in runs)}/{len(runs)}", runs[-1][1]["status"], medians, f"slowest {max(stats('elapsed_seconds')):.2f}")
+    medians = {
+        key: round(statistics.median(statistic(runs, key)), 2)
+        for key in ("elapsed_seconds", "workers", "hedges", "retries", "store_requests")
+    }
+    print(
+        name,
+        f"exact {sum(lines == expected for lines, _ in runs)}/{len(runs)}",
+        runs[-1][1]["status"],
+        medians,
+        f"slowest {max(statistic(runs, 'elapsed_seconds')):.2f}",
+    )

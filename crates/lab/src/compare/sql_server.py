@@ -23,9 +23,7 @@ def clickhouse(connection_string: str) -> Run:
     def connect() -> Run:
         with connecting:
             connection = chdb.connect(connection_string)
-        return lambda statement: bytes(
-            connection.query(statement, "JSONEachRow").bytes()
-        )
+        return lambda statement: bytes(connection.query(statement, "JSONEachRow").bytes())
 
     def run(statement: str) -> bytes:
         try:
