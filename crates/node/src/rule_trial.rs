@@ -64,7 +64,13 @@ impl RuleTrial {
 }
 
 pub(crate) fn describe(Finding { alert, window }: Finding) -> Value {
-    let mut found = json!({ "time": alert.time, "rule": alert.rule.id, "title": alert.rule.title, "file": alert.file, "record": alert.record });
+    let mut found = json!({
+        "time": alert.time,
+        "rule": alert.rule.id,
+        "title": alert.rule.title,
+        "file": alert.file,
+        "record": alert.record,
+    });
     if let Some(window) = window {
         found["group"] = window.group.into_iter().collect();
         found["value"] = window.value.into();

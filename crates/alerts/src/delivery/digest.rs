@@ -53,7 +53,12 @@ impl Digest {
 
     /// Plain-text blocks, in which Slack makes no link, mention or markup of anything.
     pub fn for_slack(&self, destination: &Destination) -> Request {
-        let section = |text: String| json!({ "type": "section", "text": { "type": "plain_text", "text": escaped(&text), "emoji": false } });
+        let section = |text: String| {
+            json!({
+                "type": "section",
+                "text": { "type": "plain_text", "text": escaped(&text), "emoji": false },
+            })
+        };
         let sample = |alert: &ListedAlert| {
             let place = inert(&format!("{} {}", alert.source, alert.file), 300);
             let finding = alert.window.as_ref().map_or(String::new(), |window| {
@@ -85,7 +90,13 @@ impl Digest {
         blocks.push(section(format!("IDs: {}{others}", ids.join(" "))));
         blocks.push(section(self.command(destination)));
         let text = escaped(&self.headline());
-        let body = json!({ "text": text, "mrkdwn": false, "unfurl_links": false, "unfurl_media": false, "blocks": blocks });
+        let body = json!({
+            "text": text,
+            "mrkdwn": false,
+            "unfurl_links": false,
+            "unfurl_media": false,
+            "blocks": blocks,
+        });
         request(destination, &body)
     }
 

@@ -96,7 +96,11 @@ async fn add(paths: &[PathBuf], client: &Client) -> Result<ExitCode> {
     for path in rule_files(paths)? {
         match read_text(&path) {
             Ok(text) => files.push(json!({ "name": path.to_string_lossy(), "text": text })),
-            Err(error) => outcomes.push(json!({ "file": path.to_string_lossy(), "status": "refused", "reason": format!("{error:#}") })),
+            Err(error) => outcomes.push(json!({
+                "file": path.to_string_lossy(),
+                "status": "refused",
+                "reason": format!("{error:#}"),
+            })),
         }
     }
     outcomes.extend(client.post(&["rules"], &json!({ "files": files })).list().await?);

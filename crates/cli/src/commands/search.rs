@@ -69,7 +69,13 @@ pub async fn run(args: Args, client: Client) -> Result<ExitCode> {
 }
 
 pub async fn context(args: ContextArgs, client: Client) -> Result<ExitCode> {
-    let request = json!({ "source": args.source, "file": args.file, "record": args.record, "before": args.lines, "after": args.lines });
+    let request = json!({
+        "source": args.source,
+        "file": args.file,
+        "record": args.record,
+        "before": args.lines,
+        "after": args.lines,
+    });
     show_answer(client.post(&["context"], &request).lines().await?, "", args.shown.output, args.shown.stats)
         .await
 }

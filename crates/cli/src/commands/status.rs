@@ -126,8 +126,13 @@ fn show(status: &Value) -> std::io::Result<()> {
             "problem": problems.into_iter().filter(|problem| !problem.is_null()).collect::<Vec<_>>(),
         })
     });
-    let destinations = each("destinations")
-        .map(|destination| json!({ "destination": destination["name"], "backlog": destination["backlog"], "last error": destination["last_error"]["message"] }));
+    let destinations = each("destinations").map(|destination| {
+        json!({
+            "destination": destination["name"],
+            "backlog": destination["backlog"],
+            "last error": destination["last_error"]["message"],
+        })
+    });
     for table in
         [sources.collect::<Vec<_>>(), destinations.collect()].iter().filter(|table| !table.is_empty())
     {

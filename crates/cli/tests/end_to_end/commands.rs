@@ -119,7 +119,14 @@ async fn answers_have_the_promised_shapes() {
     let user = user_with_log().await;
     let answer = user.json(&["search", "bob", "--source=logs"]).await;
     let raw = LOG.lines().nth(1).unwrap();
-    let line = json!({"type": "line", "source": "logs", "file": "2026/a.json", "record": 2, "time": "2026-03-01T10:00:02Z", "raw": raw});
+    let line = json!({
+        "type": "line",
+        "source": "logs",
+        "file": "2026/a.json",
+        "record": 2,
+        "time": "2026-03-01T10:00:02Z",
+        "raw": raw,
+    });
     assert_eq!(answer[0], line);
     assert_has(&answer[1], "type status lines uncovered lag_seconds stats");
     assert_has(&answer[1]["stats"], "segments workers hedges store_requests index_bytes raw_bytes");

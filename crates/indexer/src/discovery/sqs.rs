@@ -111,7 +111,12 @@ impl Queue {
     }
 
     async fn delete(&self, messages: &[Message]) -> Result<(), String> {
-        let entry = |(n, message): (usize, &Message)| json!({"Id": n.to_string(), "ReceiptHandle": message.receipt_handle});
+        let entry = |(n, message): (usize, &Message)| {
+            json!({
+                "Id": n.to_string(),
+                "ReceiptHandle": message.receipt_handle,
+            })
+        };
         let entries: Value = messages.iter().enumerate().map(entry).collect();
         let reply = self
             .call("DeleteMessageBatch", json!({"Entries": entries}))

@@ -90,7 +90,13 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     watch::report(&mut report, &timeline);
     watch::report_store(&mut report, &store_after?.since(&store_before), length);
     if let Some(path) = args.json {
-        let all = json!({ "figures": report, "hunts": hunted, "heavy": heavy, "alerts": alerts, "timeline": timeline });
+        let all = json!({
+            "figures": report,
+            "hunts": hunted,
+            "heavy": heavy,
+            "alerts": alerts,
+            "timeline": timeline,
+        });
         std::fs::write(path, serde_json::to_vec(&all)?)?;
     }
 

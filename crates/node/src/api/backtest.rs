@@ -57,7 +57,13 @@ pub(super) struct Backtest {
 pub(super) async fn backtest(State(node): Shared, caller: Caller, Input(test): Input<Backtest>) -> Reply {
     let snapshot = node.catalog.confirmed().await?;
     let (rules, rule) = choose(node.alerts.rules().for_snapshot(&snapshot).await?, &test)?;
-    let details = json!({ "rule": rule.info().id, "text": test.text, "from": test.from, "to": test.to, "sources": test.sources });
+    let details = json!({
+        "rule": rule.info().id,
+        "text": test.text,
+        "from": test.from,
+        "to": test.to,
+        "sources": test.sources,
+    });
     node.audit.note(&caller, "backtest", details);
     let sources: Vec<Source> = match &test.sources {
         Some(names) => names

@@ -31,7 +31,12 @@ impl ApiError {
     pub fn in_query(query: &str) -> impl FnOnce(SearchError) -> Self {
         move |error| {
             let SearchError::Parse(mistake) = error else { return error.into() };
-            let body = json!({ "error": mistake.render(query), "message": mistake.message, "span": mistake.span, "suggestion": mistake.suggestion });
+            let body = json!({
+                "error": mistake.render(query),
+                "message": mistake.message,
+                "span": mistake.span,
+                "suggestion": mistake.suggestion,
+            });
             Self { status: StatusCode::BAD_REQUEST, body }
         }
     }

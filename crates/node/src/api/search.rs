@@ -20,7 +20,13 @@ pub(super) async fn search(
     caller: Caller,
     Input(request): Input<SearchRequest>,
 ) -> Reply {
-    let details = json!({ "query": request.query, "from": request.from, "to": request.to, "sources": request.sources, "limit": request.limit });
+    let details = json!({
+        "query": request.query,
+        "from": request.from,
+        "to": request.to,
+        "sources": request.sources,
+        "limit": request.limit,
+    });
     node.audit.note(&caller, "search", details);
     let (query, lag) = (request.query.clone(), lag_seconds(&node, &caller, request.sources.as_deref()));
     let events =
@@ -40,7 +46,17 @@ pub(super) async fn explain(
 pub(super) async fn sweep(State(node): Shared, caller: Caller, Input(request): Input<SweepRequest>) -> Reply {
     let (count, sources) = (request.indicators.len(), request.sources.clone());
     let named = &request.indicators[..count.min(AUDITED_INDICATORS_MAX)];
-    node.audit.note(&caller, "sweep", json!({ "count": count, "indicators": named, "from": request.from, "to": request.to, "sources": sources }));
+    node.audit.note(
+        &caller,
+        "sweep",
+        json!({
+            "count": count,
+            "indicators": named,
+            "from": request.from,
+            "to": request.to,
+            "sources": sources,
+        }),
+    );
     caller.check_sources(sources.iter().flatten())?;
     let lag = lag_seconds(&node, &caller, sources.as_deref());
     let request =

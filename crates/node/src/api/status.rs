@@ -186,7 +186,15 @@ pub(super) async fn files(State(node): Shared, caller: Caller, Params(params): P
 
     let pending: Vec<_> = pending
         .iter()
-        .filter_map(|file| Some(json!({ "source": names.get(&file.source)?, "file": file.key, "state": "pending", "records": 0, "size": file.size })))
+        .filter_map(|file| {
+            Some(json!({
+                "source": names.get(&file.source)?,
+                "file": file.key,
+                "state": "pending",
+                "records": 0,
+                "size": file.size,
+            }))
+        })
         .collect();
     let recorded = stream::iter(names).flat_map(move |(id, name)| {
         let entries: BoxStream<_> = match params.state {
@@ -204,7 +212,13 @@ pub(super) async fn files(State(node): Shared, caller: Caller, Params(params): P
 }
 
 fn describe(source: &str, entry: FileEntry) -> Value {
-    let mut file = json!({ "source": source, "file": entry.file.key, "state": "failed", "records": 0, "size": entry.file.version.size });
+    let mut file = json!({
+        "source": source,
+        "file": entry.file.key,
+        "state": "failed",
+        "records": 0,
+        "size": entry.file.version.size,
+    });
     match entry.outcome {
         FileOutcome::Failed { cause, .. } => file["error"] = cause.into(),
         FileOutcome::Forgotten => {}

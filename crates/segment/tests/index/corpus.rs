@@ -265,10 +265,16 @@ impl Texts {
             let line = match format {
                 0 => format!("{time},\"{}\",\"{}\",{number}", a.replace('"', "\"\""), b.replace('"', "\"\"")),
                 1 => format!("{time} {a} port={number} {b}").replace('\n', " "),
-                _ => serde_json::json!({"time": time, "a": a, "n": {"x": number}, "list": [b, self.0.random_range(0..99)], "many": many})
-                    .to_string()
-                    .replace('ä', "\\u00e4")
-                    .replace("mimi", "m\\u0069mi"),
+                _ => serde_json::json!({
+                    "time": time,
+                    "a": a,
+                    "n": {"x": number},
+                    "list": [b, self.0.random_range(0..99)],
+                    "many": many,
+                })
+                .to_string()
+                .replace('ä', "\\u00e4")
+                .replace("mimi", "m\\u0069mi"),
             };
             // Enough of them make a file look binary.
             text.extend(line.replace('\0', "\t").bytes());
