@@ -1,0 +1,56 @@
+# Journal
+
+One entry for each design decision: the problem, the options with their measured numbers, and what went wrong.
+The numbers are those of the day; [performance.md](../docs/performance.md) has the current ones, and
+[experiments/](../experiments/README.md) the code that lost.
+
+The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against which later versions are measured.
+
+| Reading logs | |
+|---|---|
+| [copies](copies.md) | Reading log files in place, or keeping a copy |
+| [gzip-seek-points](gzip-seek-points.md) | Entering a gzip file in the middle, and keeping the windows small |
+| [parsing](parsing.md) | A JSON parser of our own, and recognising formats line by line |
+| [discovery](discovery.md) | Finding new files by key range, and telling which are historical |
+| [indexing-batches](indexing-batches.md) | One lease, one batch, one commit; files that crash the indexer |
+
+| The index | |
+|---|---|
+| [index-terms](index-terms.md) | Which tokens are worth their bytes |
+| [substrings](substrings.md) | Finding substrings with a hashed dictionary |
+| [tokenising](tokenising.md) | What made the tokeniser faster, and what did not |
+| [index-layout](index-layout.md) | One request for each segment, whatever its size |
+| [index-at-size](index-at-size.md) | What had to change at three million blocks |
+| [merge-policy](merge-policy.md) | Which segments to merge, and deleting without trusting a clock |
+
+| The catalog | |
+|---|---|
+| [catalog](catalog.md) | A commit log of our own in the bucket, or SlateDB |
+| [failover](failover.md) | Who replaces the leader, and when |
+| [directory-store](directory-store.md) | Compare-and-swap on a directory |
+
+| Search | |
+|---|---|
+| [query-meaning](query-meaning.md) | Wildcards, word edges, IPv6, case and numbers |
+| [scanning](scanning.md) | A prefilter that scans near the speed of decompression |
+| [sweep-matching](sweep-matching.md) | Matching 100,000 indicators in short-lived workers |
+| [search-order](search-order.md) | Newest first, in bounded memory |
+| [search-workers](search-workers.md) | A process for each query, or reused; and how many |
+| [search-hedging](search-hedging.md) | Slices, stragglers and relays |
+| [repeated-hunts](repeated-hunts.md) | Remembering hunts without giving a stale answer |
+| [access](access.md) | One port, the audit log, and what is safe by default |
+
+| Detection | |
+|---|---|
+| [sigma](sigma.md) | Reading and routing Sigma, checked against another engine |
+| [rule-matching](rule-matching.md) | Thousands of rules on every record |
+| [counting-rules](counting-rules.md) | Windows when files come in any order |
+| [alert-delivery](alert-delivery.md) | Delivery when one rule matches a million lines |
+
+| Checking and measuring | |
+|---|---|
+| [generator](generator.md) | Generated logs that are hard, with answers that are known |
+| [oracle](oracle.md) | An oracle that shares no code with the product |
+| [stand-in-store](stand-in-store.md) | A stand-in for S3, and where it is kinder |
+| [simulation](simulation.md) | The deterministic simulation, and the planted faults that it catches |
+| [promise-checks](promise-checks.md) | Checking the promises from outside, on ten machines |
