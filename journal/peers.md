@@ -1,0 +1,70 @@
+# Comparing with peers fairly
+
+The table is in [docs/performance.md](../docs/performance.md#peers). This is how it was made, and what it taught.
+
+## The problem
+
+Our targets were ratios against an earlier measurement of each peer in a documented configuration: for a cold 20-hit
+hunt 254 ms, 131 MB and 0.35 CPU-s, and 16 requests for nothing found. Spoor meets all four against those figures.
+But a peer's user who cared about hunts would tune for them, so we tuned the peers too, and the margins shrank.
+
+## Tuning the peers
+
+All on 16 GB, cold, 20 hits, 30 ms a request, median of five, from the run in the table. Spoor: 119 ms, 2.7 MB, 60 ms of CPU.
+
+| Configuration | Stored | Wait, ms | MB | CPU, ms |
+|---|--:|--:|--:|--:|
+| Quickwit, 1 MB blocks, newest first | 25.9% | 212 | 175 | 337 |
+| Quickwit, 1 MB blocks, unsorted | | 155 | 3.8 | 75 |
+| Quickwit, 64 KB blocks at zstd 3, newest first | 30.4% | 293 | 174 | 361 |
+| Quickwit, 64 KB blocks, unsorted | | 154 | 3.1 | 60 |
+| ClickHouse, 8,192-row granules, newest first | 25.1% | 454 | 104 | 169 |
+| ClickHouse, 512-row granules, newest first | 25.5% | 450 | 21 | 108 |
+| ClickHouse, 512-row granules, unsorted, index read with the data | | 293 | 198 | 282 |
+
+- **Nearly all of Quickwit's bytes are the sort.** It loads each split's whole time column. A client that sorts 20 lines itself brings it level with Spoor at this size. That trick fails once there are more hits than one page.
+- Quickwit gets a one-hour commit time and an 8 GB heap, so it writes five final splits and never merges. Five indexers run at once, each with a copy of the file metastore, and their lists of splits are joined.
+- ClickHouse's `use_skip_indexes_on_data_read` is a trade. In a trial with one part, turning it off (with its Bloom filter, for the absent address) cut an absent hunt from 19 requests to 2, and a 20-hit hunt from 137 to 77 ms of CPU, but raised that wait from 286 to 368 ms. The sorted hunts turn it off and the unsorted leave it on.
+- ClickHouse's requests for nothing found are two per part, and its merges ended at one part in one run and two in the other. Against one part, "a quarter" cannot be had.
+- Granules of 512 rows cost ClickHouse 0.4 points of space and saved four fifths of its bytes.
+
+## Two runs
+
+Both were on the same corpus and a shared machine. Between them Spoor learned to remember answered hunts, and its
+index format changed.
+
+| | First (`3101c06`, load 11 to 250) | Second (`955d0bd`, load 24 to 75) |
+|---|--:|--:|
+| Indexing, MB per CPU-s: Spoor, VictoriaLogs | 153, 62 | 145, 57 |
+| Cold wait, ms: Spoor, best sorted peer | 117, 201 | 119, 212 |
+| Cold CPU, ms: Spoor, best sorted peer, best unsorted | 56, 88, 47 | 60, 108, 60 |
+| Nothing found, requests: Spoor, ClickHouse | 3, 2 | 2, 4 |
+| Hunts a second per core: Spoor, Quickwit, Quickwit with local splits | 116, 142, 339 | 228, 155, 342 |
+| Hunts per CPU-second at those steps | 121, 174, 547 | 319, 220, 426 |
+| Scan, MB per CPU-s: Spoor, ClickHouse, DuckDB for an address | 804, 621, 398 | 662, 631, 397 |
+
+Other jobs could use the four pinned cores, so the rates per core are low for everyone, and unevenly: Quickwit with
+1 MB blocks did 142 in the first run and 58 in the second. The figure per CPU-second is steadier.
+
+Against the best peer, only the stored size meets its target. The second run gives indexing 2.6 times (target 3),
+a wait of 0.56 (a half), bytes of an eighth (a twentieth), CPU of 0.56 (a quarter), requests of a half (a quarter),
+traffic of 1.5 times, or 0.67 against local splits (2), and a scan 1.7 times DuckDB's best, or 2.1 times on the same
+expression (2).
+
+In the first run a hunt under traffic cost Spoor 8 ms of CPU for 7 hits on average. We take that to be the block
+of about 1 MiB that it inflates for each hit, where Quickwit decodes 64 KB; we did not profile it here. That is the
+price of reading the user's gzip files in place, and what the 2.7% buys.
+
+## Wrong guesses
+
+- **"Raw lines are enough for the peers."** The first trial ended on a wrong answer: 18 lines for 20, from both ClickHouse and VictoriaLogs. The address followed a JSON `\n`, whose `n` joined the token. That hid 282 of 10,500 planted addresses, and Quickwit's pattern has the same flaw. The peers now get that escape as a space, free of charge.
+- **"DuckDB is the scan to beat."** ClickHouse scanning its own zstd copy is twice as fast on the same expression, and about level with Spoor.
+- **"Ready means ready."** Quickwit answers `readyz` before its searcher has joined. It also refuses hunts at 128 to 256 analysts, which ends its steps as a slow p99 would.
+
+## Limits
+
+- 16 GB is one to five pieces for all but VictoriaLogs. Quickwit's costs are per split, so this size probably flatters it; we did not measure a larger one.
+- The store's delay is fixed and it has no bandwidth limit, which flatters hunts that read 174 MB.
+- VictoriaLogs has no object storage, so it read from the page cache. Its version is old, and a year in 16 GB gives it 365 small partitions.
+- ClickHouse ran inside Python, behind a small HTTP server whose CPU time counts as its own.
+- Only IPv4 addresses, hashes and key IDs were hunted: in these configurations no peer matches IPv6 across spellings, or substrings, from its index.
