@@ -46,9 +46,12 @@ overloaded machine:
 | The same after killing the leader, with the listing started anew | 71 s |
 | Memory of the node that led and discovered; of the others | 1.2 GB; 0.35 GB |
 
-One miss: of three files that landed during the backfill, one was found after 42 s and two not within 70 s. Every key had
-been written minutes before, so all 6,700 ranges looked equally active and shared 16 polls a second. A bucket that
-has just been copied needs notifications.
+One miss: files that landed during the backfill. In two runs, none of four under a middle account was found within a minute.
+Every key had been written minutes before, so all 6,700 ranges looked equally active and shared 16 polls a second.
+Calling a page idle if its dates only rise did not help, probably because guessed cuts end a page just where a series ends.
+Comparing each range's dates with the next range's finds such a file within 5 rounds in the model. With real processes it
+found 12 of 20, one for each account, within 35 s. We do not know why that falls short of the model. A bucket that has
+just been copied still needs notifications.
 
 ## Backpressure without blindness
 

@@ -8,7 +8,7 @@ use spoor_model::{FileId, FileVersion, SourceId};
 const USUAL_COMPRESSION_RATIO: u64 = 8;
 /// Fetching and recording a file costs about as much as indexing this many bytes.
 const FILE_OVERHEAD_BYTES: u64 = 32 << 10;
-const SECONDS_PER_DAY: i64 = 86_400;
+pub(crate) const SECONDS_PER_DAY: i64 = 86_400;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Task {
@@ -65,7 +65,7 @@ impl Task {
 }
 
 /// Reads `2026/03/01`, `year=2026/month=03/day=01` and `20260301`.
-fn date_in(key: &str) -> Option<i64> {
+pub(crate) fn date_in(key: &str) -> Option<i64> {
     let runs: Vec<&str> = key.split(|c: char| !c.is_ascii_digit()).filter(|run| !run.is_empty()).collect();
     let date = (0..runs.len()).find_map(|at| {
         let (year, month, day) = match runs[at..] {

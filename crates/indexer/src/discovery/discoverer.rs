@@ -264,6 +264,8 @@ impl Discoverer {
             rest_after: scanned.rest_after,
             idle: if landed { Some(Duration::ZERO) } else { idle },
             grows_at_end: scanned.grows_at_end,
+            // Where files have come since the source was added, their times are the better guide.
+            series: scanned.series.filter(|_| !landed && scanned.newest < Some(self.source.added_at)),
             owed,
         };
         if let Some((_, ranges)) = &mut self.listing {

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use super::series::Series;
 use crate::age::Age;
 
 /// How often [`Ranges::plan`] is called, and so the shortest polling interval.
@@ -67,6 +68,8 @@ struct Range {
     idle: Option<Age>,
     /// Its newest file is its last, so the next one may fall into the next range.
     grows_at_end: bool,
+    /// Dropped once a file is seen to land here, since its dates then say nothing.
+    series: Option<Series>,
     owed: Owed,
     failing: bool,
     /// How many full pages in a row led here.
@@ -98,6 +101,7 @@ pub(crate) struct Listed {
     /// Since the newest file landed.
     pub idle: Option<Duration>,
     pub grows_at_end: bool,
+    pub series: Option<Series>,
     pub owed: Owed,
 }
 
@@ -144,7 +148,7 @@ impl Ranges {
     /// A notification told of a file here, so more may follow.
     pub fn touch(&mut self, key: &str, now: Instant) {
         if let Some((_, range)) = self.ranges.range_mut::<str, _>((Unbounded, Excluded(key))).next_back() {
-            range.idle = Some(Age::new(Duration::ZERO, now));
+            (range.idle, range.series) = (Some(Age::new(Duration::ZERO, now)), None);
         }
     }
 
@@ -168,11 +172,23 @@ impl Ranges {
         }
     }
 
+    /// For each range. One in the middle of a series of dates is as idle as its dates say.
+    fn idleness(&self, now: Instant) -> Vec<Duration> {
+        let (mut idleness, mut next) = (Vec::new(), None);
+        for range in self.ranges.values().rev() {
+            let superseded = range.series.filter(|series| series.followed_by(next).is_some());
+            let by_dates = superseded.map_or(Duration::ZERO, |series| series.over.at(now));
+            idleness.push(range.idle.map_or(Duration::MAX, |idle| idle.at(now)).max(by_dates));
+            next = if range.files > 0 { range.series } else { next };
+        }
+        idleness.reverse();
+        idleness
+    }
+
     fn due_for_poll(&self, now: Instant) -> Vec<String> {
         let mut inherited = Duration::MAX;
-        let mut by_idleness: Vec<_> = (self.ranges.iter())
-            .map(|(after, range)| {
-                let own = range.idle.map_or(Duration::MAX, |idle| idle.at(now));
+        let mut by_idleness: Vec<_> = (self.ranges.iter().zip(self.idleness(now)))
+            .map(|((after, range), own)| {
                 let idle = own.min(inherited);
                 inherited = if range.grows_at_end { own } else { Duration::MAX };
                 (idle, after, range)
@@ -263,6 +279,8 @@ impl Ranges {
                     left.idle = left.idle.into_iter().chain(range.idle).min_by_key(|idle| idle.at(now));
                     left.owed.add(range.owed, now);
                     if range.files > 0 {
+                        let joined = left.series.and_then(|series| series.followed_by(range.series));
+                        left.series = if left.files == 0 { range.series } else { joined };
                         (left.files, left.seen) = (left.files + range.files, None);
                         left.grows_at_end = range.grows_at_end;
                     }
@@ -327,6 +345,7 @@ impl Ranges {
                 .map(|merged| (listed.fingerprints.into(), merged)),
             idle: idle.min_by_key(|idle| idle.at(now)),
             grows_at_end: listed.grows_at_end,
+            series: listed.series.filter(|_| before.series.is_some() || before.listed.is_none()),
             owed: listed.owed,
             queued: before.queued,
             ..Range::default()

@@ -2,9 +2,13 @@
 
 use std::collections::HashSet;
 
+use spoor_model::Timestamp;
+
 use super::*;
 
 const PAGE: usize = 1_000;
+/// In January 2027.
+const WALL: Timestamp = Timestamp(1_799_000_000_000_000_000);
 const ROOM: Room = Room { fresh: u64::MAX, backfill: u64::MAX };
 
 struct World {
@@ -71,6 +75,7 @@ impl World {
             rest_after,
             idle: newest.map(|landed| Duration::from_secs((self.second - landed) as u64)),
             grows_at_end: page.last().map(|(_, landed)| **landed) == newest,
+            series: Series::of(page.iter().map(|(key, _)| key.as_str()), WALL, self.now()),
             owed: Owed::default(),
         };
         self.ranges.listed(scan, listed, self.now());
@@ -123,7 +128,7 @@ fn a_first_listing_runs_in_parallel_and_misses_nothing() {
 }
 
 #[test]
-fn a_first_listing_of_many_accounts_with_long_keys_runs_in_parallel() {
+fn many_accounts_that_were_just_copied_are_listed_in_parallel_and_polled_where_their_dates_end() {
     let key = |n: u64| {
         let (account, day) = (100_000_000_000 + n / 60_000 * 7_919, n % 60_000 / 200);
         let folder =
@@ -135,6 +140,10 @@ fn a_first_listing_of_many_accounts_with_long_keys_runs_in_parallel() {
     eprintln!("{pages} pages: {round_trips} round trips, {} requests", world.requests);
     assert_eq!(world.found.len(), world.bucket.len());
     assert!(round_trips < pages / 8 && world.requests < pages * 2);
+    for account in (0..20).map(|n| 100_000_000_000u64 + n * 7_919) {
+        let rounds = world.land(&format!("AWSLogs/{account}/CloudTrail/us-east-1/2026/11/21/new.json.gz"));
+        assert!(rounds <= 5, "{account}: {rounds} rounds");
+    }
 }
 
 #[test]

@@ -12,6 +12,7 @@ use tokio::time::Instant;
 use super::baseline::Baseline;
 use super::lister::{ListedFile, Lister};
 use super::ranges::Scan;
+use super::series::Series;
 use crate::failure::{Failure, Need, need};
 use crate::node::Node;
 use crate::task::{Reason, Task};
@@ -41,6 +42,7 @@ pub(super) struct Scanned {
     pub rest_after: Option<String>,
     pub newest: Option<Timestamp>,
     pub grows_at_end: bool,
+    pub series: Option<Series>,
 }
 
 type Pair = (ListedFile, Option<FileEntry>);
@@ -67,6 +69,8 @@ impl Reconciler {
         fingerprints.sort_unstable();
         let newest = page.files.iter().map(|file| file.version.modified).max();
         let grows_at_end = page.files.last().map(|file| file.version.modified) == newest;
+        let keys = page.files.iter().map(|file| file.key.as_str());
+        let series = Series::of(keys, self.node.environment.now(), Instant::now());
         // Where files were only added, looking those up is enough.
         let seen = scan
             .seen
@@ -91,6 +95,7 @@ impl Reconciler {
             rest_after: page.rest_after,
             newest,
             grows_at_end,
+            series,
         })
     }
 
