@@ -19,6 +19,7 @@ tokens (ports, the four-digit groups of a UUID) run out of new values.
 
 The margin at 16 GB is thin, and a much larger corpus probably falls a little under 3,000; that was not measured.
 By source the gzip ratio runs from 4.7 (syslog) to 12.7 (Okta). 16 GB took 5 to 6 s on 32 cores, compression included.
+In `spoor-lab load`, one core generates about 200 MB/s.
 
 ## Known answers
 

@@ -5,7 +5,7 @@
 To resume inflating takes a bit position at a deflate block boundary and the 32 KiB before it. Those windows, packed
 with zstd, were 0.38 to 0.82% of the logs: a sixth of the index's whole budget. And inflating is most of a scan.
 
-Figures are from the `measure` example of `spoor-records` on 77 to 192 MB of each generated source, on one core of a
+Figures are from the `reading` example of `spoor-records` on 77 to 192 MB of each generated source, on one core of a
 busy AMD EPYC. Repeated runs differed by up to a third under load; where there were two, the better is given.
 
 ## Where blocks end

@@ -1,4 +1,4 @@
-//! Measures reading on one core: `cargo run --release -p spoor-records --example measure [--copy] FILE...`
+//! Measures reading on one core: `cargo run --release -p spoor-records --example reading [--copy] FILE...`
 //!
 //! Files are held in memory. Speeds are of uncompressed bytes. Each file or block counts with its best time
 //! in several rounds, which keeps other work on the machine out of the figures.
