@@ -2,7 +2,7 @@
 
 ## The problem
 
-A test written by the author of the code shares its blind spots. The checker was written from the brief, the docs, the
+A test written by the author of the code shares its blind spots. The checker was written from the requirements, the docs, the
 OpenAPI description and a few calls to a running node. Its author had also seen a page of planned crate interfaces, and
 read product code only after the checker had landed, to plant faults and to explain findings.
 

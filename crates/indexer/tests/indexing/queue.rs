@@ -1,6 +1,5 @@
 //! SQS and S3 as moto serves them. `SPOOR_TEST_MOTO` is the path of `moto_server`.
 
-use std::net::{TcpListener, TcpStream};
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 
@@ -26,16 +25,18 @@ impl Drop for Moto {
 
 impl Moto {
     async fn start() -> Self {
-        let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+        // Moto picks its own port: one picked for it could be taken before it binds.
+        let log = tempfile::NamedTempFile::new().unwrap();
         let mut command = Command::new(std::env::var_os("SPOOR_TEST_MOTO").expect("SPOOR_TEST_MOTO"));
-        let process = command
-            .args(["-H", "127.0.0.1", "-p", &port.to_string()])
-            .stdout(Stdio::null())
-            .stderr(Stdio::null());
+        command.args(["-H", "127.0.0.1", "-p", "0"]).stdout(Stdio::null()).stderr(log.reopen().unwrap());
         let client = reqwest::Client::builder().no_proxy().build().unwrap();
-        let moto =
-            Self { process: process.spawn().unwrap(), endpoint: format!("http://127.0.0.1:{port}"), client };
-        eventually(async || TcpStream::connect(("127.0.0.1", port)).is_ok()).await;
+        let mut moto = Self { process: command.spawn().unwrap(), endpoint: String::new(), client };
+        let announced = || {
+            let output = std::fs::read_to_string(log.path()).unwrap();
+            Some(output.split_once("Running on ")?.1.split_once('\n')?.0.to_string())
+        };
+        eventually(async || announced().is_some()).await;
+        moto.endpoint = announced().unwrap();
         moto
     }
 

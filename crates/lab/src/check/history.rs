@@ -86,7 +86,7 @@ pub enum Event {
     },
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Question {
     pub shape: Shape,
     /// One, except in a sweep.
@@ -97,7 +97,7 @@ pub struct Question {
     pub workers: Option<u32>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Shape {
     Lines,
     Count,
@@ -158,6 +158,7 @@ pub struct Summary {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Stats {
+    pub workers: Option<u64>,
     pub hedges: u64,
     pub retries: u64,
 }

@@ -38,7 +38,7 @@ pub struct Args {
     pub patience: f64,
     #[arg(long, default_value_t = 8.0, value_name = "N")]
     pub files_per_second: f64,
-    /// Besides those that follow new files
+    /// Besides those that follow new files, and a few hunts that keep coming back
     #[arg(long, default_value_t = 10.0, value_name = "N")]
     pub queries_per_second: f64,
     /// The nodes' --retired-grace; nodes started here also get it as --orphan-age

@@ -94,6 +94,8 @@ impl<'a> Answer<'a> {
                 self.accuse(Promise::Converges, format!("still partial: {gap:?}"));
             } else if gap.reason.starts_with("log file") && !self.names_a_touched_file(gap, page) {
                 self.accuse(Promise::WellFormed, format!("it blames a file that nobody touched: {gap:?}"));
+            } else if gap.reason.contains("could not be indexed") && !self.had_a_damaged_file(gap, page) {
+                self.accuse(Promise::WellFormed, format!("no file of this source was damaged: {gap:?}"));
             }
         }
     }
@@ -101,6 +103,13 @@ impl<'a> Answer<'a> {
     fn has_lasting_cause(&self, gap: &Uncovered) -> bool {
         let mut files = self.world.files.iter().filter(|file| file.source == gap.source);
         files.any(|file| file.deleted.is_some() || file.last().content.damaged)
+    }
+
+    /// That reason excuses a whole source, so it is not taken on trust.
+    fn had_a_damaged_file(&self, gap: &Uncovered, page: &Page) -> bool {
+        let files = self.world.files.iter().filter(|file| file.source == gap.source);
+        let mut versions = files.flat_map(|file| &file.versions);
+        versions.any(|version| version.content.damaged && version.uploads[0].start < page.end)
     }
 
     fn names_a_touched_file(&self, gap: &Uncovered, page: &Page) -> bool {

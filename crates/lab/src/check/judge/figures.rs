@@ -1,6 +1,6 @@
 //! How much a run exercised, and how long things took.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use super::alerts::{alerts_of, delivered_ids};
 use super::world::World;
@@ -10,7 +10,9 @@ use crate::check::logs::{COUNTING_RULE, Term, digest};
 use crate::report::percentile;
 
 /// A run with none of any of these has proved nothing about it.
-const REQUIRED: [&str; 6] = [
+const REQUIRED: [&str; 8] = [
+    "questions new to their node",
+    "questions repeated to a node",
     "answers: complete",
     "lines returned",
     "alerts delivered",
@@ -24,7 +26,7 @@ pub fn count(world: &World, history: &[Entry], verdict: &mut Verdict) {
     let mut add = |name: &str, count: usize| *tally.entry(name.into()).or_default() += count;
     add("files", world.files.len());
     add("alerts delivered", first_deliveries(history).len());
-    let mut counted = 0;
+    let (mut counted, mut asked) = (0, HashSet::new());
     for entry in history {
         match &entry.event {
             Event::Uploaded { .. } => add("uploads", 1),
@@ -37,11 +39,16 @@ pub fn count(world: &World, history: &[Entry], verdict: &mut Verdict) {
                 add("final listings of alerts", 1);
                 counted = alerts.iter().filter(|alert| alert.rule == COUNTING_RULE).count();
             }
-            Event::Asked { pages, .. } => {
+            Event::Asked { question, pages } => {
+                let is_new = asked.insert((question, pages[0].node));
+                add(if is_new { "questions new to their node" } else { "questions repeated to a node" }, 1);
                 add("pages by cursor", pages.len() - 1);
                 for page in pages {
                     add(&format!("answers: {}", outcome(page)), 1);
                     add("lines returned", page.lines.len());
+                    if page.summary.as_ref().is_some_and(|summary| summary.stats.workers == Some(0)) {
+                        add("lines returned with no worker", page.lines.len());
+                    }
                     add("hedges", page.summary.as_ref().map_or(0, |summary| summary.stats.hedges as usize));
                     add("retries", page.summary.as_ref().map_or(0, |summary| summary.stats.retries as usize));
                 }
@@ -54,6 +61,21 @@ pub fn count(world: &World, history: &[Entry], verdict: &mut Verdict) {
         verdict.accuse(Promise::Exercised, 0.0, format!("there were no {name}"));
     }
     verdict.figures.extend(tally.into_iter().map(|(name, count)| (name, count.to_string())));
+    let quarters = collected_by_quarter(world, history);
+    verdict
+        .figures
+        .push(("segment objects collected, by quarter of the run".into(), format!("{quarters:?}")));
+}
+
+/// A total would hide that deletion stopped.
+fn collected_by_quarter(world: &World, history: &[Entry]) -> [usize; 4] {
+    let mut quarters = [0; 4];
+    for entry in history {
+        if let Event::Collected { objects } = entry.event {
+            quarters[((4.0 * entry.end / world.settled) as usize).min(3)] += objects;
+        }
+    }
+    quarters
 }
 
 fn outcome(page: &Page) -> String {
@@ -74,14 +96,21 @@ fn outcome(page: &Page) -> String {
 }
 
 pub fn time(world: &World, history: &[Entry], verdict: &mut Verdict) {
-    let hunts = history.iter().filter_map(|entry| match &entry.event {
-        Event::Asked { question: Question { shape: Shape::Lines, limit: None, terms, .. }, pages }
-            if matches!(terms[0], Term::Address(_)) && pages[0].summary.is_some() =>
+    let (mut asked, mut first_hunts, mut repeated_hunts) = (HashSet::new(), Vec::new(), Vec::new());
+    for entry in history {
+        if let Event::Asked { question, pages } = &entry.event
+            && let Question { shape: Shape::Lines, limit: None, terms, .. } = question
+            && matches!(terms[0], Term::Address(_))
+            && pages[0].summary.is_some()
         {
-            Some(pages[0].end - pages[0].start)
+            let is_new = asked.insert((question, pages[0].node));
+            let hunts = if is_new { &mut first_hunts } else { &mut repeated_hunts };
+            hunts.push(pages[0].end - pages[0].start);
         }
-        _ => None,
-    });
+    }
+    let listings = (history.iter())
+        .filter(|entry| entry.start > world.settled && matches!(entry.event, Event::Alerts { .. }))
+        .map(|entry| entry.end - entry.start);
     let journeys = alert_journeys(world, history);
     let outages: Vec<_> = history.iter().filter(|entry| matches!(entry.event, Event::ReceiverDown)).collect();
     let met_no_outage = |(landed, delivered): &&(Seconds, Seconds)| {
@@ -89,13 +118,15 @@ pub fn time(world: &World, history: &[Entry], verdict: &mut Verdict) {
     };
     let wait = |(landed, delivered): &(Seconds, Seconds)| delivered - landed;
     for (name, waits) in [
-        ("address hunt, if answered", hunts.collect()),
+        ("first address hunt, if answered", first_hunts),
+        ("repeated address hunt, if answered", repeated_hunts),
         ("landing to webhook", journeys.iter().map(wait).collect()),
         (
             "landing to webhook, outside its outages",
             journeys.iter().filter(met_no_outage).map(wait).collect(),
         ),
         ("commits stalled at a change of leader", failovers(history)),
+        ("listing every alert, on all nodes at once", listings.collect()),
     ] {
         let waits: Vec<Seconds> = waits;
         if !waits.is_empty() {

@@ -4,7 +4,7 @@ use super::{Promise, judge};
 use crate::check::history::{
     Alert, Count, Entry, Event, FileRow, Page, Question, Seconds, SeenLine, Shape, Summary, Uncovered,
 };
-use crate::check::logs::{Content, Format, Term, digest, tag_name, timestamp};
+use crate::check::logs::{Content, Format, SOURCES, Term, digest, tag_name, timestamp};
 
 const SHORT: Content =
     Content { batch: 7, format: Format::Json, start_ms: 0, records: 300, burst: None, damaged: false };
@@ -107,6 +107,31 @@ fn a_partial_answer_excuses_only_what_it_names() {
     let gone = partial(lost, lost + 1, "part of the index is gone");
     assert_eq!(broken([answer(15.0, lines, gone)]), [Promise::NothingDeletedEarly]);
     assert_eq!(broken([answer(45.0, lines_of(GROWN), partial(0, 1, down))]), [Promise::Converges]);
+}
+
+#[test]
+fn a_failed_file_is_no_excuse_in_a_source_that_had_none() {
+    let excuse = partial(0, 1_000_000, "1 files could not be indexed");
+    assert_eq!(broken([answer(15.0, vec![], excuse)]), [Promise::WellFormed]);
+}
+
+#[test]
+fn lines_of_equal_time_come_from_the_last_added_source_first() {
+    let content = Content { records: 1, ..SHORT };
+    let with = |order: [usize; 2]| {
+        let [first, second] = order.map(|source| SOURCES[source].to_string());
+        let upload = |name: &String| Event::Uploaded { source: name.clone(), file: name.clone(), content };
+        let line = |name: &String| SeenLine {
+            source: name.clone(),
+            file: name.clone(),
+            ..lines_of(content).remove(0)
+        };
+        let lines = vec![line(&first), line(&second)];
+        broken([at(2.0, upload(&first)), at(2.0, upload(&second)), answer(5.0, lines, |_| {})])
+    };
+    // The names of the first two descend, and those of the next two ascend.
+    assert_eq!([with([1, 0]), with([3, 2])], [[], []]);
+    assert_eq!([with([0, 1]), with([2, 3])], [[Promise::WellFormed], [Promise::WellFormed]]);
 }
 
 #[test]

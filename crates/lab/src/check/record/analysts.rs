@@ -8,10 +8,19 @@ use rand::seq::IndexedRandom;
 use super::Session;
 use super::producers::event_time_ms;
 use crate::check::history::{Event, Question, Shape};
-use crate::check::logs::{Content, SOURCES, Term, USERS, skewed_address};
+use crate::check::logs::{Content, GROWING, REWRITTEN, SOURCES, Term, USERS, VANISHING, skewed_address};
 use crate::check::pause;
 
 const MOST_PAGES: usize = 8;
+
+/// One of a few hunts that come again and again while their files grow, change, vanish and are merged,
+/// which is when a remembered answer would go stale.
+pub fn standing_hunt(random: &mut SmallRng) -> Question {
+    let sources = [(None, 128), (Some(GROWING), 8), (Some(REWRITTEN), 8), (Some(VANISHING), 8)];
+    let (source, busiest) = sources[random.random_range(0..sources.len())];
+    let address = Term::Address(busiest << (2 * random.random_range(0..3)));
+    Question { source: source.map(Into::into), ..Question::new(Shape::Lines, address) }
+}
 
 impl Session {
     pub(super) fn draw_question(&self, random: &mut SmallRng) -> Question {

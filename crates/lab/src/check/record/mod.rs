@@ -30,6 +30,7 @@ use receiver::Receiver;
 
 /// An empty source, whose settings are changed to see how long commits stall.
 const PROBE_SOURCE: &str = "probe";
+const STANDING_HUNTS_PER_SECOND: f64 = 6.0;
 
 pub struct Session {
     pub load_ended: CancellationToken,
@@ -89,11 +90,18 @@ impl Session {
             self.keep_calling(self.args.queries_per_second, fork(seeds), |session, mut random| async move {
                 session.ask(session.any_node(&mut random), session.draw_question(&mut random), random).await;
             });
+        let operating = self.operate(fork(seeds));
+        let repeating =
+            self.keep_calling(STANDING_HUNTS_PER_SECOND, fork(seeds), |session, mut random| async move {
+                session
+                    .ask(session.any_node(&mut random), analysts::standing_hunt(&mut random), random)
+                    .await;
+            });
         let ending = async {
             pause(self.args.seconds, &self.load_ended).await;
             self.load_ended.cancel();
         };
-        let (.., operated) = tokio::join!(landing, asking, ending, self.operate(fork(seeds)));
+        let (.., operated) = tokio::join!(landing, asking, repeating, ending, operating);
         self.calls.close();
         self.calls.wait().await;
         operated
