@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use futures::stream::BoxStream;
+use futures::stream::{BoxStream, TryReadyChunksError};
 use futures::{StreamExt, TryStreamExt, future, stream};
 use serde::{Deserialize, Serialize};
 use spoor_catalog::{AlertPosition, Catalog, Ledger, RecordedBatch, Snapshot};
@@ -18,7 +18,9 @@ use crate::{DeliveryState, RuleBook};
 
 /// Going backwards, the ledger is read this many batches at a time.
 const PAGE_OF_BATCHES: u64 = 512;
-const SECTIONS_AHEAD: usize = 8;
+/// A group is one large section, or several small ones: steady indexing leaves only a few alerts in each.
+const GROUPS_AHEAD: usize = 8;
+const SMALL_SECTIONS_IN_GROUP: usize = 8;
 
 /// The default is every alert, in the order recorded.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -208,14 +210,28 @@ pub(crate) async fn list(
     Ok(batches
         .try_take_while(move |batch| future::ok(batch.position <= through))
         .and_then(move |batch| future::ready(picker.sections(&batch)))
-        .map_ok(|sections| stream::iter(sections).map(Ok))
+        .map_ok(|sections| stream::iter(sections).map(Result::Ok))
         .try_flatten()
-        .map_ok(move |section: SectionRef| section.read_or_stand_in(backend.clone(), book.clone()))
-        .try_buffered(SECTIONS_AHEAD)
+        .try_ready_chunks(SMALL_SECTIONS_IN_GROUP)
+        .map_err(|TryReadyChunksError(_, error)| error)
+        .map_ok(|sections: Vec<SectionRef>| stream::iter(into_groups(&sections)).map(Result::Ok))
+        .try_flatten()
+        .map_ok(move |group: Vec<SectionRef>| {
+            future::try_join_all(
+                group.into_iter().map(|it| it.read_or_stand_in(backend.clone(), book.clone())),
+            )
+        })
+        .try_buffered(GROUPS_AHEAD)
+        .map_ok(|group| stream::iter(group).map(Result::Ok))
+        .try_flatten()
         .map_ok(move |(at, section)| stream::iter(selection.alerts(at, section, &destinations)).map(Ok))
         .try_flatten()
         .take(limit)
         .boxed())
+}
+
+fn into_groups(sections: &[SectionRef]) -> Vec<Vec<SectionRef>> {
+    sections.chunk_by(|a, b| a.is_small() && b.is_small()).map(<[_]>::to_vec).collect()
 }
 
 fn backwards(

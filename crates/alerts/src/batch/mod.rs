@@ -22,6 +22,7 @@ use crate::stored::{Backend, decode, unpack};
 
 /// How many sections or batches one reader fetches at a time.
 pub(crate) const READ_AHEAD: usize = 16;
+const SMALL_SECTION_BYTES: u64 = 4 << 10;
 const FRAME_START: [u8; 4] = zstd::zstd_safe::MAGICNUMBER.to_le_bytes();
 
 /// Stands for a rule's ID where space matters.
@@ -107,6 +108,10 @@ pub(crate) fn sections_of(batch: &RecordedBatch) -> Result<Vec<SectionRef>> {
 }
 
 impl SectionRef {
+    pub fn is_small(&self) -> bool {
+        self.bytes.end - self.bytes.start <= SMALL_SECTION_BYTES
+    }
+
     pub async fn read(&self, backend: &Backend) -> Result<Section> {
         let section: Section =
             backend.read_packed(ObjectKind::Alerts, self.object, Some(self.bytes.clone())).await?;
