@@ -5,3 +5,4 @@ pub mod fair;
 pub mod hedging;
 pub mod pace;
 pub mod placement;
+pub mod right_of_way;

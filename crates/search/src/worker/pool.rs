@@ -16,7 +16,8 @@ use crate::metrics::Counters;
 use crate::piece::Piece;
 use crate::protocol::{Lane, Order, Reply, Report, Task, Terms, Vitals};
 use crate::schedule::cpu_share::CpuShare;
-use crate::schedule::fair::{FairQueue, Limits, Slot};
+use crate::schedule::fair::{FairQueue, Limits};
+use crate::schedule::right_of_way::RightOfWay;
 
 /// A worker that takes longer than this to drop its slice is paused or stuck, and is killed.
 const CANCEL_WITHIN: Duration = Duration::from_millis(500);
@@ -37,6 +38,7 @@ pub struct Pool {
     /// Longer than any parent waits for a silent worker, unless its hedge is stuck in the queue.
     longest_silence: Duration,
     cpu_share: CpuShare,
+    right_of_way: RightOfWay,
     /// Makes this node's worker IDs differ from other nodes'.
     first_id: u64,
     counters: Arc<Counters>,
@@ -82,6 +84,7 @@ impl Pool {
             idle_for: config.worker_idle_for,
             longest_silence: config.patience * 2,
             cpu_share: CpuShare::new(cores, config.indexing_has_work.clone()),
+            right_of_way: RightOfWay::new(cores),
             first_id,
             counters,
         });
@@ -96,6 +99,7 @@ impl Pool {
             return Reply::Refused("too many slices are waiting".into());
         };
         self.cpu_share.wait_for_turn(lane).await;
+        let slot = (slot, self.right_of_way.enter(lane).await);
         let mut worker = match self.take_idle(lane, probes) {
             Some(worker) => worker,
             None => match self.launch(lane).await {
@@ -215,7 +219,7 @@ struct Busy {
 }
 
 impl Busy {
-    async fn finish(&mut self, slot: Slot, vitals: &Vitals) -> Reply {
+    async fn finish(&mut self, slot: impl Send, vitals: &Vitals) -> Reply {
         let (mut slot, mut aside) = (Some(slot), None);
         let (mut charged_seconds, mut silence) = (0.0, Duration::ZERO);
         while let Some(worker) = &mut self.worker {
