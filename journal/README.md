@@ -55,3 +55,4 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [stand-in-store](stand-in-store.md) | A stand-in for S3, and where it is kinder |
 | [simulation](simulation.md) | The deterministic simulation, and the planted faults that it catches |
 | [promise-checks](promise-checks.md) | Checking the promises from outside, on ten machines |
+| [scale](scale.md) | 5 TB and a year's load on 128 machines, and where it broke |

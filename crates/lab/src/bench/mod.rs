@@ -121,6 +121,10 @@ impl Bench {
         indexing::run(self).await?;
         for part in parts {
             self.set_latency(self.latency).await?;
+            if matches!(part, Part::Scan | Part::Sweep) {
+                // A node narrows these for two seconds after a hunt.
+                tokio::time::sleep(Duration::from_secs(2)).await;
+            }
             match part {
                 Part::Index => {}
                 Part::Hunts => hunts::run(self, repeats).await?,

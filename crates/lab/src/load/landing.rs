@@ -18,6 +18,7 @@ use super::Run;
 use super::alerts::{Alerts, Receiver};
 use super::balancer::Balancer;
 use crate::generate::parse_size;
+use crate::harness::wait_for;
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -142,7 +143,7 @@ impl Landing {
     }
 }
 
-/// Another process of the same run may have added it already.
+/// Another process of the same run may be adding it too.
 async fn add_source(nodes: &Balancer, url: &str, folder: &str) -> anyhow::Result<()> {
     if !url.starts_with("s3://") {
         std::fs::create_dir_all(format!("{url}/{folder}"))?;
@@ -151,6 +152,9 @@ async fn add_source(nodes: &Balancer, url: &str, folder: &str) -> anyhow::Result
     let Err(error) = nodes.call(|node| async move { node.post("sources", source).await }).await else {
         return Ok(());
     };
-    let sources = nodes.call(|node| async move { node.get("sources").await }).await?;
-    if sources.iter().any(|other| other["name"] == source["name"]) { Ok(()) } else { Err(error) }
+    let listed = || async {
+        let sources = nodes.call(|node| async move { node.get("sources").await }).await?;
+        Ok(sources.iter().any(|other| other["name"] == source["name"]).then_some(()))
+    };
+    wait_for("another process to add it", Duration::from_secs(5), listed).await.or(Err(error))
 }
