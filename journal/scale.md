@@ -40,8 +40,8 @@ time, which is nearly but not quite "the same". The third request per hit is pre
 share in a small segment. Why an absent indicator averaged 1.8 requests was not established.
 
 **A miss:** with all hits in that one segment, and three such hunts a second, 1,000 lines took 2.3 s and 10,000 lines 6.0 s at the
-median. The latter made 45,000 requests, against 28,000 when spread over a year. That looks like throttling of the few prefixes
-that hold the block table, but we did not confirm it. An incident that is confined to one day has this shape.
+median. The latter made 45,000 requests, against 28,000 when spread over a year. That looks like throttling: in this build a merge task's objects
+had consecutive names and so shared one prefix, which put the block table under about ten. We did not confirm it by a run. An incident that is confined to one day has this shape.
 
 ## A year's shape under load
 
