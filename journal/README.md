@@ -38,6 +38,7 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [search-order](search-order.md) | Newest first, in bounded memory |
 | [search-workers](search-workers.md) | A process for each query, or reused; and how many |
 | [search-hedging](search-hedging.md) | Slices, stragglers and relays |
+| [search-load](search-load.md) | The rounds of a hunt over a year, and bursts of hunts |
 | [repeated-hunts](repeated-hunts.md) | Remembering hunts without giving a stale answer |
 | [access](access.md) | One port, the audit log, and what is safe by default |
 
@@ -56,3 +57,4 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [simulation](simulation.md) | The deterministic simulation, and the planted faults that it catches |
 | [promise-checks](promise-checks.md) | Checking the promises from outside, on ten machines |
 | [scale](scale.md) | 5 TB and a year's load on 128 machines, and where it broke |
+| [peers](peers.md) | Comparing fairly with Quickwit, ClickHouse, VictoriaLogs and DuckDB |
