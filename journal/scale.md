@@ -41,7 +41,7 @@ share in a small segment. Why an absent indicator averaged 1.8 requests was not 
 
 **A miss:** with all hits in that one segment, and three such hunts a second, 1,000 lines took 2.3 s and 10,000 lines 6.0 s at the
 median. The latter made 45,000 requests, against 28,000 when spread over a year. That looks like throttling: in this build a merge task's objects
-had consecutive names and so shared one prefix, which put the block table under about ten. We did not confirm it by a run. An incident that is confined to one day has this shape.
+had consecutive names and so shared one prefix, which put the block table under about ten. The last byte of a name now picks the prefix too; no run has confirmed the cause or the cure. An incident that is confined to one day has this shape.
 
 ## A year's shape under load
 

@@ -45,9 +45,11 @@ impl ObjectId {
         Self { born, random: environment.random() }
     }
 
-    /// The key below the index area. The random part leads, because S3 limits requests per prefix.
+    /// The key below the index area. S3 limits requests per prefix, so the random part picks the folder.
+    /// Its last byte counts too, since a segment's objects are numbered consecutively.
     pub fn key(self, kind: ObjectKind) -> String {
-        format!("{}/{:02x}/{self}", kind.folder(), self.random >> 56)
+        let [first, .., last] = self.random.to_be_bytes();
+        format!("{}/{:02x}/{self}", kind.folder(), first ^ last)
     }
 
     pub fn from_key(key: &str) -> Option<Self> {
@@ -59,5 +61,16 @@ impl ObjectId {
 impl fmt::Display for ObjectId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:016x}-{}", self.random, self.born)
+    }
+}
+
+#[test]
+fn consecutive_objects_lie_under_different_prefixes() {
+    let ids = (0..256).map(|number| ObjectId { born: 7, random: 0xab00_0000_0000_0000 + number });
+    let mut folders = std::collections::BTreeSet::new();
+    for id in ids {
+        let key = id.key(ObjectKind::Segment);
+        assert_eq!(ObjectId::from_key(&key), Some(id));
+        assert!(folders.insert(key.rsplit_once('/').unwrap().0.to_owned()));
     }
 }
