@@ -43,6 +43,7 @@ Four nodes, 90 s, seeds 1 and 2. Each fault was caught in both runs, with the ch
 | `early-deletion` | fresh cursor refused or index gone 34 / 32 |
 | `stale-snapshot` | saved lines missing 29 / 13 |
 | `both-attempts-accepted` | lines or counts doubled 869 / 1,134; malformed answers 69 / 122; other wrong counts or lines 2 / 4 |
+| `stale-memory`, with the checker as it was after the review below | lines doubled 117 / 194 |
 
 Early deletion shows mostly through cursors. A search that has sent nothing starts again on a new snapshot, which hides it.
 
@@ -62,7 +63,7 @@ Early deletion shows mostly through cursors. A search that has sent nothing star
 The checker's own mistake: its first 40 s run under faults saw one object deleted, because a new leader deletes nothing
 for 30 s. Runs now leave the first leader alone for up to 15 s, and rest after each round of faults.
 
-## Ten machines, 20 minutes
+## Ten machines, the first run
 
 Commit 217f08c. Eight nodes of two cores, a store and a client; grace and orphan age 10 s; 8 uploads and about 34 requests
 for answers a second. The store had S3's latency and 1% errors, with bursts of 20% errors and 30% lost replies.
@@ -84,3 +85,27 @@ order there remain 4, in 3 summaries, which fit finding 1. No line or alert was 
 
 The hunts' p99 misses the 5 s aimed at under faults. These clients choose a node at random, even one that is paused or
 cut off, and wait for it; the hunts over 5 s cluster by node and time. The logs are tiny, so none of this measures scale.
+
+## A second pair of eyes
+
+A tester who had written neither the product nor the checker listed the promises afresh and compared.
+
+| Gap | Change |
+|---|---|
+| Nodes had begun to remember hunts, but repeats came mostly from chases, which end seconds after an upload | Twelve standing hunts, six a second in all, on top of the old load and mostly in the sources whose files change. A run without both new and repeated questions fails |
+| "N files could not be indexed" excuses a whole source, and was taken on trust until the faults ended | It is a violation unless a damaged file had been uploaded there |
+| One deleted object satisfied the check, which is how finding 3 nearly passed unseen | Deletions are shown by quarter of the run. It is a figure, not a verdict: a new leader rightly deletes nothing for 30 s |
+| Finding 4 was believed fixed, and was not: 2,700 to 3,400 alerts took 8 to 9 s | The listing is timed. Steady indexing leaves a few alerts in a section, and 8 were read at a time. Now 64 are if they are small: 759 alerts in 0.5 s instead of 2.5 s |
+
+Two tests had been changed after they failed, and both are at least as strict as before.
+
+- **The order of equal times** is still one total order, demanded of every answer and across pages. No test held the judge to
+  it, so one was added, with sources whose names sort both ways.
+- **The `many` field of the segment's property test** got more values and ranges, under the same assertions. Of nine
+  faults planted in the numeric terms (bounds left out, collapsed or rounded inward, and a cut list), the test catches
+  all nine with the new field and four with the old.
+
+A run that had ended with "Address already in use" was no race: the checker binds only port 0, and a load test was using up
+the machine's ports at about that time. The SQS test did pick a port before its server bound it, and no longer does.
+
+Five local runs of 240 s (seeds 71 to 73, 75 and 76) had no violation.
