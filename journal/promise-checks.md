@@ -109,3 +109,30 @@ A run that had ended with "Address already in use" was no race: the checker bind
 the machine's ports at about that time. The SQS test did pick a port before its server bound it, and no longer does.
 
 Five local runs of 240 s (seeds 71 to 73, 75 and 76) had no violation.
+
+## Ten machines, the second run
+
+Commit 8cd7a81, seed 77, with the first run's machines and plan of faults, the standing hunts, and one more spell of a
+leader 15 minutes fast. **The check failed, with 25 violations.** No line, alert or report of lag was wrong.
+
+All 25 were cursors refused within their grace, from 566 s to 607 s. The leader's clock was 15 minutes slow from 564 s to
+609 s. The collector takes a retirement as ripe if the leader's stamp is old enough, *or* if it saw that commit a grace ago
+itself. The second test was added for finding 3 and cures a fast clock; the first still lets a slow one cut the grace.
+The first run had the same slow clock and missed this, probably because its deletion had stalled by then: one fault hid the other.
+The collector's own test fails in the same way when its clock is set a year back, and passes with only the second test.
+
+Deletion kept going: 616, 654, 603 and 669 objects in the four quarters of the run.
+
+| Seconds | p50 | p90 | p99 | Most | Of |
+|---|---|---|---|---|---|
+| First address hunt on a node, if answered | 0.19 | 0.64 | 12.6 | 40.1 | 4,728 |
+| Repeated address hunt, if answered (busier addresses) | 0.30 | 0.94 | 14.3 | 44.0 | 6,979 |
+| Landing to webhook | 0.94 | 18.8 | 34.3 | 40.4 | 6,078 |
+| The same, outside the receiver's outages | 0.82 | 1.8 | 11.1 | 30.3 | 4,998 |
+| Commits stalled at a change of leader | 3.1 | 3.2 | 3.4 | 3.4 | 11 |
+| Listing all 16,229 alerts, on eight nodes at once | 9.2 | 9.6 | 9.6 | 9.6 | 8 |
+
+The hunts' p99 again misses the 5 s aimed at. By the tester's mistake the machines were released before the history had been
+copied, so only the printed verdict remains, and the run cannot be judged again.
+
+Three local runs of 240 s at fd0d7eb (seeds 81 to 83), after the names of stored objects had changed, had no violation.
