@@ -117,8 +117,9 @@ leader 15 minutes fast. **The check failed, with 25 violations.** No line, alert
 
 All 25 were cursors refused within their grace, from 566 s to 607 s. The leader's clock was 15 minutes slow from 564 s to
 609 s. The collector takes a retirement as ripe if the leader's stamp is old enough, *or* if it saw that commit a grace ago
-itself. The second test was added for finding 3 and cures a fast clock; the first still lets a slow one cut the grace.
+itself. The second test was added for finding 3 and cures a fast clock; the first still let a slow one cut the grace.
 The first run had the same slow clock and missed this, probably because its deletion had stalled by then: one fault hid the other.
+We then removed the test on the leader's time, so the grace is only what the collector has itself waited.
 The collector's own test fails in the same way when its clock is set a year back, and passes with only the second test.
 
 Deletion kept going: 616, 654, 603 and 669 objects in the four quarters of the run.

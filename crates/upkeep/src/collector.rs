@@ -32,8 +32,8 @@ pub(crate) async fn run(context: Arc<Context>) {
     );
 }
 
-/// Keeps `long_ago` at a commit that this node saw at least the grace period ago. Without it, one commit
-/// from a leader whose clock ran a year ahead would stop all collection for a year.
+/// Keeps `long_ago` at a commit that this node saw at least the grace period ago. A commit's own time is the
+/// leader's, whose clock may be ahead, which would stop collection, or behind, which would cut the grace.
 async fn trail(context: &Context, long_ago: &AtomicU64) {
     loop {
         let seq = context.catalog.latest().seq();
@@ -44,8 +44,7 @@ async fn trail(context: &Context, long_ago: &AtomicU64) {
 
 async fn collect_retired(context: &Context, long_ago: Seq) -> Result<()> {
     let snapshot = context.catalog.latest();
-    let ripe_before = context.environment.now().minus(context.config.retired_grace);
-    let ripe = snapshot.retired().take_while(|retired| retired.at <= ripe_before || retired.seq <= long_ago);
+    let ripe = snapshot.retired().take_while(|retired| retired.seq <= long_ago);
     let Some(ripe) = ripe.last() else {
         return Ok(());
     };

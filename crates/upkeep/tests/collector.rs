@@ -45,7 +45,12 @@ async fn start(config: Config) -> (Catalog, Store, Arc<SkewedClock>, Upkeep) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn what_was_retired_while_the_clock_ran_a_year_ahead_gets_its_grace_and_is_then_deleted() {
+async fn what_was_retired_while_the_clock_was_a_year_out_gets_its_grace_and_is_then_deleted() {
+    retire_with_clock_ahead(365 * 86_400).await;
+    retire_with_clock_ahead(-365 * 86_400).await;
+}
+
+async fn retire_with_clock_ahead(seconds: i64) {
     let grace = Duration::from_secs(60);
     let (catalog, store, clock, _upkeep) = start(Config { retired_grace: grace, ..Config::default() }).await;
     let blob = ObjectId { born: 0, random: 1 };
@@ -55,7 +60,7 @@ async fn what_was_retired_while_the_clock_ran_a_year_ahead_gets_its_grace_and_is
     let change = RegisterChange::Set { value: "x".into(), blobs: vec![blob] };
     let set = transact(RegisterUpdate { name: "a".into(), expected: None, change }).await.unwrap();
     sleep(grace * 9 / 10).await;
-    clock.ahead_seconds.store(365 * 86_400, Relaxed);
+    clock.ahead_seconds.store(seconds, Relaxed);
     transact(RegisterUpdate::delete("a", set.seq)).await.unwrap();
     clock.ahead_seconds.store(0, Relaxed);
 
