@@ -54,7 +54,15 @@ Coloured text lines lost more than their time: the `m` that ends a colour code a
 `10.1.2.3` were not found either. Such a line is now parsed without its codes, and that text is one more piece. Codes
 inside JSON values remain a known miss.
 
-CloudWatch's `logGroup` and `logStream` stay unsearchable. As fields they would need each block to store the envelope
-that was open at its start, and a hunt would return lines whose text does not hold what was sought, though a record
-is defined as one element of `logEvents`. We did not build it; the cost is that a hunt for an instance ID that is
-only in a stream's name finds nothing.
+In 0.1.0, CloudWatch's `owner`, `logGroup` and `logStream` were unsearchable, so a hunt for an instance ID that stands
+only in a stream's name found nothing. Each event now has them as fields. The price is that a hunt can return a line
+whose own text lacks what was sought. We weighed three ways:
+
+| | |
+|---|---|
+| End a block at each envelope | Firehose may write an envelope for every few events, so blocks would be tiny |
+| Make the envelope a record of its own | finds the stream, but not its events, and renumbers records |
+| **Keep the open envelope in the framer's state** | a block stores at most one, and framing meets the others again |
+
+A block of 0.1.0 has no terms for its envelopes. Reading it with them would make a scan find lines that a hunt misses, so
+its stored layout keeps the old meaning and new blocks store another.

@@ -67,6 +67,7 @@ impl Prefilter {
             let unfolded = if self.beyond_ascii { pass.fold_beyond_ascii() } else { Vec::new() };
             probe.mark(&mut pass, marks);
             unfolded.into_iter().for_each(|index| marks[index] = true);
+            block.shared_values().for_each(|(indexes, _)| marks[indexes].fill(true));
             if decoding == Decoding::Any {
                 for (mark, record) in marks.iter_mut().zip(block.records()) {
                     *mark = *mark || block.decoding_of(record) == Decoding::Any;

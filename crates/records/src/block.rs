@@ -8,7 +8,7 @@ use spoor_model::{BlockInfo, FileRef, TimeRange};
 
 use crate::codec::{Checksum, Entry};
 use crate::fields::Span;
-use crate::formats::Layout;
+use crate::formats::{Envelopes, Layout};
 use crate::framing::Framer;
 use crate::time::{TimeRules, TimeSettings};
 use crate::{Decoding, ReadError};
@@ -22,11 +22,12 @@ pub struct RawRecord<'a> {
     pub bytes: &'a [u8],
 }
 
-/// All that parsing needs beside a record's bytes. It is the same for every record of a block.
+/// All that parsing needs beside a record's bytes.
 #[derive(Clone, Default)]
 pub(crate) struct Context {
     pub layout: Layout,
     pub time: TimeRules,
+    pub envelopes: Envelopes,
 }
 
 /// The contents of `BlockInfo::resume`. Because the settings are in here, changing a source's settings
@@ -111,6 +112,12 @@ impl<'a> Block<'a> {
     pub fn index_at(&self, offset: usize) -> Option<usize> {
         let index = self.spans.partition_point(|span| span.end as usize <= offset);
         (index < self.spans.len()).then_some(index)
+    }
+
+    /// Values that are written once for a run of records and are searchable in each, as a CloudWatch envelope's.
+    pub fn shared_values(&self) -> impl Iterator<Item = (Range<usize>, &'a [u8])> {
+        let envelopes = self.context.envelopes.0.iter();
+        envelopes.flat_map(|(indexes, envelope)| envelope.values().map(|value| (indexes.clone(), value)))
     }
 
     /// Conservative, and needs no parse.

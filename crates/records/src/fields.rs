@@ -373,6 +373,13 @@ impl<'a> View<'a> {
         }
     }
 
+    /// Works before the table is sealed, unlike `find`.
+    pub fn has(self, path: &[u8]) -> bool {
+        let signature = signature_of(path);
+        let mut signatures = self.table.signatures().iter().enumerate();
+        signatures.any(|(index, &other)| other == signature && self.is_at(index, path, false))
+    }
+
     /// The indexes of the nodes at a path.
     #[inline]
     pub fn find<'p>(self, path: &'p [u8]) -> Matches<'a, 'p> {

@@ -78,7 +78,7 @@ fn read_blocks(
 ) -> Result<FileSummary, ReadError> {
     formats::check_name(settings.format.as_deref())?;
     let time = TimeRules::new(TimeSettings::from(settings), file.version.modified)?;
-    let mut context = Context { layout: Layout::default(), time };
+    let mut context = Context { layout: Layout::default(), time, envelopes: Default::default() };
     let mut content = Content::open(input, options.block_bytes.clamp(1, 16 << 20), settings.copy)?;
     let mut summary = FileSummary { encodings: content.encodings(), ..FileSummary::default() };
 
@@ -94,13 +94,14 @@ fn read_blocks(
         if !spans.is_empty() {
             let length = progress.position;
             context.layout.clone_from(&framer.layout);
+            context.envelopes = progress.envelopes;
             time::learn_date_order(&mut context, content.bytes(), &spans);
             let (entry, raw) = content.locate(length);
             let bytes = &content.bytes()[..length];
             let resume = Resume {
                 entry,
                 checksum: checksum(bytes),
-                framer: framer_at_start,
+                framer: framer_at_start.stored_for_block(&framer),
                 plain_lines: progress.plain_lines,
                 time: context.time.settings.clone(),
             };

@@ -7,6 +7,7 @@ use spoor_model::Timestamp;
 
 use crate::block::Context;
 use crate::fields::{Matches, Span, Table, View};
+use crate::formats::Envelope;
 use crate::{Block, Decoding, Field, FieldPath, Kind, RawRecord, Value, formats, time};
 
 /// Holds the buffers that parsing reuses. Keep one per thread.
@@ -22,22 +23,29 @@ impl Parser {
     /// Does no work until the record is asked something.
     #[inline]
     pub fn parse<'a>(&'a mut self, block: &'a Block<'_>, raw: RawRecord<'a>) -> Record<'a> {
-        self.begin(block.context, raw.number, raw.bytes)
+        let envelope = block.context.envelopes.of(raw.number.wrapping_sub(block.first_record) as usize);
+        self.begin(block.context, raw.number, raw.bytes, envelope)
     }
 
     /// Parses one line that is in no file, with default settings. For tests and stored alerts.
     pub fn parse_line<'a>(&'a mut self, line: &'a [u8]) -> Record<'a> {
         static LOOSE: LazyLock<Context> = LazyLock::new(Context::default);
-        self.begin(&LOOSE, 1, line)
+        self.begin(&LOOSE, 1, line, None)
     }
 
     #[inline]
-    pub(crate) fn begin<'a>(&'a mut self, context: &'a Context, number: u64, raw: &'a [u8]) -> Record<'a> {
+    pub(crate) fn begin<'a>(
+        &'a mut self,
+        context: &'a Context,
+        number: u64,
+        raw: &'a [u8],
+        envelope: Option<&'a Envelope>,
+    ) -> Record<'a> {
         if let Some(table) = self.parsed.take() {
             self.spare.set(Some(table));
         }
         self.time.take();
-        Record { parser: self, context, number, raw }
+        Record { parser: self, context, number, raw, envelope }
     }
 }
 
@@ -46,6 +54,7 @@ pub struct Record<'a> {
     context: &'a Context,
     number: u64,
     raw: &'a [u8],
+    envelope: Option<&'a Envelope>,
 }
 
 impl<'a> Record<'a> {
@@ -120,14 +129,17 @@ impl<'a> Record<'a> {
     /// One string that holds every piece and scalar, each adjoined by no letter or digit.
     #[inline]
     pub fn text(&self) -> &'a [u8] {
-        if self.parser.parsed.get().is_none() && !formats::may_decode(&self.context.layout, self.raw) {
+        if self.parser.parsed.get().is_none()
+            && self.envelope.is_none()
+            && !formats::may_decode(&self.context.layout, self.raw)
+        {
             return self.raw;
         }
         self.view().text
     }
 
     pub fn decoding(&self) -> Decoding {
-        Decoding::of(&self.context.layout, self.raw)
+        if self.envelope.is_some() { Decoding::Any } else { Decoding::of(&self.context.layout, self.raw) }
     }
 
     /// None if fields also answer to other paths than their own.
@@ -158,7 +170,7 @@ impl<'a> Record<'a> {
     fn parse(&self) -> Box<Table> {
         let mut table = self.parser.spare.take().unwrap_or_default();
         table.clear();
-        formats::parse(self.context, self.raw, &mut table, &self.parser.inner_line);
+        formats::parse(self.context, self.raw, self.envelope, &mut table, &self.parser.inner_line);
         table.seal();
         table
     }

@@ -29,18 +29,22 @@ impl BlockReader {
         let bytes = self.reopener.decode(entry, raw, sidecar, info.bytes as usize, checksum)?;
 
         self.spans.clear();
+        let mut envelopes = Default::default();
         if plain_lines {
             framing::split_lines(bytes, framer.line_end, &mut self.spans);
         } else {
-            framer.frame_block(bytes, info.records as usize, &mut self.spans);
+            envelopes = framer.frame_block(bytes, info.records as usize, &mut self.spans);
         }
         if self.spans.len() != info.records as usize {
             return Err(ReadError::Damaged("the block's records are not those that were indexed".into()));
         }
 
         self.resume.clone_from(&info.resume);
-        self.context =
-            Context { layout: framer.layout, time: TimeRules::new(time, info.file.version.modified)? };
+        self.context = Context {
+            layout: framer.layout,
+            time: TimeRules::new(time, info.file.version.modified)?,
+            envelopes,
+        };
         Ok(Block {
             file: info.file.clone(),
             first_record: info.first_record,

@@ -62,6 +62,14 @@ impl Record {
         record
     }
 
+    fn with_origin(mut self, origin: &[(String, String)]) -> Record {
+        for (name, value) in origin {
+            self.pieces.push(Text::new(value));
+            self.fields.push((name.clone(), Value::Scalar(Text::new(value))));
+        }
+        self
+    }
+
     fn add_json(&mut self, path: Option<&str>, json: &RawValue) -> serde_json::Result<()> {
         let text = json.get();
         let value = if text.starts_with('{') {
@@ -134,7 +142,10 @@ pub fn read_records(path: &Path, mut each: impl FnMut(Record)) -> anyhow::Result
         serde_json::Deserializer::from_str(&text).into_iter().collect();
     match documents.ok().filter(|_| text.trim_start().starts_with(['{', '['])) {
         Some(documents) => {
-            documents.into_iter().flat_map(unwrap).for_each(|json| each(Record::from_line(json.get())))
+            for document in documents {
+                let (records, origin) = unwrap(document);
+                records.into_iter().for_each(|json| each(Record::from_line(json.get()).with_origin(&origin)));
+            }
         }
         None => {
             text.lines().filter(|line| !line.trim().is_empty()).for_each(|line| each(Record::from_line(line)))
@@ -153,11 +164,18 @@ fn decompress(bytes: Vec<u8>) -> std::io::Result<Vec<u8>> {
     decompress(plain)
 }
 
-/// The records of an envelope or an array, or else the document itself.
-fn unwrap(document: &RawValue) -> Vec<&RawValue> {
+/// The records of an envelope or an array, or else the document itself. CloudWatch also says where they are from.
+fn unwrap(document: &RawValue) -> (Vec<&RawValue>, Vec<(String, String)>) {
     let members = serde_json::from_str::<Members>(document.get()).map_or(Vec::new(), |members| members.0);
-    let list = members.iter().find(|(key, _)| key == "Records" || key == "logEvents");
-    serde_json::from_str(list.map_or(document, |(_, list)| list).get()).unwrap_or_else(|_| vec![document])
+    let list = members.iter().position(|(key, _)| key == "Records" || key == "logEvents");
+    let Ok(records) = serde_json::from_str(list.map_or(document, |at| members[at].1).get()) else {
+        return (vec![document], Vec::new());
+    };
+    let origin = members[..list.filter(|&at| members[at].0 == "logEvents").unwrap_or(0)]
+        .iter()
+        .filter(|(key, _)| ["owner", "logGroup", "logStream"].contains(&key.as_str()))
+        .filter_map(|(key, value)| Some((key.clone(), serde_json::from_str::<String>(value.get()).ok()?)));
+    (records, origin.filter(|(_, value)| !value.is_empty()).collect())
 }
 
 fn read_csv(text: &str, mut each: impl FnMut(Record)) -> anyhow::Result<()> {

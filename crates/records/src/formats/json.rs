@@ -219,6 +219,17 @@ fn quote_or_backslash(input: &[u8], mut position: usize) -> Option<usize> {
     Some(position + input[position..].iter().position(|byte| matches!(byte, b'"' | b'\\'))?)
 }
 
+/// The contents of a string, or None if it has a bad escape.
+pub(super) fn unescape(mut rest: &[u8]) -> Option<Vec<u8>> {
+    let mut decoded = Vec::with_capacity(rest.len());
+    while let Some(position) = memchr(b'\\', rest) {
+        decoded.extend_from_slice(&rest[..position]);
+        rest = &rest[position + decode_escape(&rest[position..], &mut decoded)?..];
+    }
+    decoded.extend_from_slice(rest);
+    Some(decoded)
+}
+
 /// Gives the length of the escape.
 #[inline]
 fn decode_escape(escape: &[u8], out: &mut Vec<u8>) -> Option<usize> {

@@ -5,6 +5,7 @@
 
 mod auditd;
 mod cef;
+mod cloudwatch;
 mod colour;
 mod csv;
 mod escapes;
@@ -29,11 +30,12 @@ use std::sync::LazyLock;
 use memchr::{memchr, memchr2, memmem};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use cloudwatch::{Envelope, Envelopes};
 pub(crate) use header::{Head, Header, HeaderLine};
 
+use crate::ReadError;
 use crate::block::Context;
-use crate::fields::{Fields, Node, Span, Table};
-use crate::{Kind, ReadError};
+use crate::fields::{Fields, Span, Table};
 use colour::ESCAPE;
 use header::HeaderFormat;
 
@@ -75,9 +77,12 @@ pub(crate) enum Layout {
         only: Option<String>,
     },
     Json,
-    /// JSON whose records are CloudWatch Logs events.
-    CloudWatch,
+    /// CloudWatch Logs events as 0.1.0 indexed them. The index has no terms for their envelopes, so they must
+    /// go on being read without.
+    CloudWatchWithoutEnvelope,
     Columns(Header),
+    /// JSON whose records are CloudWatch Logs events, and the envelope that was entered last.
+    CloudWatch(Envelope),
 }
 
 impl Default for Layout {
@@ -92,6 +97,16 @@ impl Layout {
             Self::Columns(header) => Some(header),
             _ => None,
         }
+    }
+
+    #[inline]
+    pub fn is_cloudwatch(&self) -> bool {
+        matches!(self, Self::CloudWatch(_) | Self::CloudWatchWithoutEnvelope)
+    }
+
+    /// Whether records of both can share a block.
+    pub fn parses_like(&self, other: &Self) -> bool {
+        self == other || self.is_cloudwatch() && other.is_cloudwatch()
     }
 }
 
@@ -128,7 +143,13 @@ pub(crate) fn detect(head: &Head<'_>, only: Option<&str>) -> (Layout, usize) {
 
 /// `scratch` is only there to be reused.
 #[inline]
-pub(crate) fn parse(context: &Context, raw: &[u8], table: &mut Table, scratch: &Cell<Vec<u8>>) {
+pub(crate) fn parse(
+    context: &Context,
+    raw: &[u8],
+    envelope: Option<&Envelope>,
+    table: &mut Table,
+    scratch: &Cell<Vec<u8>>,
+) {
     let mut fields = Fields::new(table, raw, raw, 0);
     table.format = match &context.layout {
         Layout::Columns(header) => header.parse(raw, &mut fields).unwrap_or(TEXT),
@@ -138,8 +159,8 @@ pub(crate) fn parse(context: &Context, raw: &[u8], table: &mut Table, scratch: &
         }
         Layout::Lines { only: Some(_) } => TEXT,
         layout if json::parse_record(raw, &mut fields).is_some() => {
-            if *layout == Layout::CloudWatch {
-                parse_message(raw, table, scratch).unwrap_or(JSON)
+            if layout.is_cloudwatch() {
+                cloudwatch::parse_message(raw, table, scratch).unwrap_or(JSON)
             } else {
                 JSON
             }
@@ -148,6 +169,9 @@ pub(crate) fn parse(context: &Context, raw: &[u8], table: &mut Table, scratch: &
         _ if memchr(ESCAPE, raw).is_some() => parse_coloured(raw, table, scratch),
         _ => parse_line(raw, &mut fields),
     };
+    if let Some(envelope) = envelope {
+        envelope.add_to(raw, table);
+    }
 }
 
 #[inline]
@@ -176,24 +200,6 @@ fn parse_coloured(raw: &[u8], table: &mut Table, scratch: &Cell<Vec<u8>>) -> &'s
     format
 }
 
-/// The message of a CloudWatch event is another program's record.
-fn parse_message(raw: &[u8], table: &mut Table, scratch: &Cell<Vec<u8>>) -> Option<&'static str> {
-    let view = table.view(raw, &[]);
-    let is_message = |node: &&Node| node.parent == 0 && view.key(node) == b"message";
-    let span = table.nodes.iter().find(is_message).filter(|node| node.kind == Kind::String)?.value;
-    let mut message = scratch.take();
-    message.clear();
-    message.extend_from_slice(span.of(view.text).trim_ascii_end());
-    table.has_inner_record = true;
-    let mut fields = Fields::new(table, raw, &message, span.start as usize);
-    let format = match json::parse_embedded(&message, &mut fields) {
-        Some(()) => JSON,
-        None => parse_line(&message, &mut fields),
-    };
-    scratch.set(message);
-    (format != TEXT).then_some(format)
-}
-
 /// Whether a line has a time or a known format, and so is no title or row of column names.
 fn is_log_line(line: &[u8]) -> bool {
     crate::Parser::default().parse_line(line).format() != TEXT
@@ -201,7 +207,7 @@ fn is_log_line(line: &[u8]) -> bool {
             .is_some_and(|(civil, _)| civil.has_clock)
 }
 
-/// How far a record's searchable text may differ from its raw bytes.
+/// How far a record's searchable text may differ from its raw bytes, apart from [`crate::Block::shared_values`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Decoding {
     /// `text()` is the raw bytes.

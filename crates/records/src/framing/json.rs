@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::brackets::{Extent, extent};
 use super::{BYTE_ORDER_MARK, NeedMore, Step, Window};
 use crate::fields::Span;
-use crate::formats::Layout;
+use crate::formats::{Envelope, Layout};
 
 /// How far into an object the array of an envelope may start.
 const ENVELOPE_HEAD_BYTES: usize = 16 << 10;
@@ -79,6 +79,7 @@ impl State {
         };
         let mut position = start + 1;
         let (mut is_cloudwatch, mut is_control) = (false, false);
+        let mut envelope = Envelope::default();
         while let Some((key_start, b'"')) = token(head, position)? {
             let is_first = position == start + 1;
             let Some(key_end) = string_end(head, key_start)? else { break };
@@ -91,7 +92,7 @@ impl State {
             let layout = match key {
                 b"\"Records\"" if is_first || *self == Self::Start => Some(Layout::Json),
                 b"\"records\"" if is_first => Some(Layout::Json),
-                b"\"logEvents\"" if is_first || is_cloudwatch => Some(Layout::CloudWatch),
+                b"\"logEvents\"" if is_first || is_cloudwatch => Some(Layout::CloudWatch(envelope.clone())),
                 _ => None,
             };
             if layout.is_some()
@@ -109,6 +110,7 @@ impl State {
                 return Ok(Some(Step { layout, ..Step::skip_to(value + 1) }));
             }
             let Some(value_end) = value_end(head, value)? else { break };
+            envelope.note(key, &head.bytes[value..value_end]);
             is_cloudwatch |= matches!(key, b"\"messageType\"" | b"\"logGroup\"");
             is_control |=
                 key == b"\"messageType\"" && &head.bytes[value..value_end] == b"\"CONTROL_MESSAGE\"";

@@ -12,7 +12,7 @@ use memchr::{memchr, memchr_iter};
 use serde::{Deserialize, Serialize};
 
 use crate::fields::Span;
-use crate::formats::{self, HeaderLine, Layout};
+use crate::formats::{self, Envelopes, HeaderLine, Layout};
 
 const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 
@@ -29,11 +29,12 @@ pub(crate) struct Progress {
     pub position: usize,
     /// So far, [`split_lines`] finds the same records.
     pub plain_lines: bool,
+    pub envelopes: Envelopes,
 }
 
 impl Default for Progress {
     fn default() -> Self {
-        Self { position: 0, plain_lines: true }
+        Self { position: 0, plain_lines: true, envelopes: Envelopes::default() }
     }
 }
 
@@ -130,11 +131,16 @@ impl Framer {
             }
             let mut json = self.json;
             let Ok(step) = self.step(window, progress.position, &mut json) else { return false };
-            if let Some(layout) = step.layout.filter(|layout| *layout != self.layout) {
-                if !spans.is_empty() {
+            if let Some(layout) = step.layout {
+                if !spans.is_empty() && !layout.parses_like(&self.layout) {
                     break;
                 }
                 self.layout = layout;
+            }
+            if let (Layout::CloudWatch(envelope), json::State::InEnvelope, Some(_)) =
+                (&self.layout, json, step.record)
+            {
+                progress.envelopes.add(spans.len(), envelope);
             }
             self.json = json;
             spans.extend(step.record);
@@ -144,17 +150,40 @@ impl Framer {
         true
     }
 
+    /// What to store with the block that took the framer from here to `end`.
+    pub fn stored_for_block(self, end: &Self) -> Self {
+        match (&self.layout, &end.layout) {
+            (Layout::Json, Layout::CloudWatch(_)) => {
+                Self { layout: Layout::CloudWatch(Default::default()), ..self }
+            }
+            _ => self,
+        }
+    }
+
     /// Frames a block again. What follows its last record may be cut anywhere, so that is dropped.
-    pub fn frame_block(&mut self, bytes: &[u8], records: usize, spans: &mut Vec<Span>) {
-        self.frame(bytes, bytes.len(), true, &mut Progress::default(), spans);
+    pub fn frame_block(&mut self, bytes: &[u8], records: usize, spans: &mut Vec<Span>) -> Envelopes {
+        let (was_indexed_with_envelopes, mut progress) =
+            (matches!(self.layout, Layout::CloudWatch(_)), Progress::default());
+        self.frame(bytes, bytes.len(), true, &mut progress, spans);
         spans.truncate(records);
+        if self.layout.is_cloudwatch() && !was_indexed_with_envelopes {
+            self.layout = Layout::CloudWatchWithoutEnvelope;
+            return Envelopes::default();
+        }
+        progress.envelopes.0.retain_mut(|(indexes, _)| {
+            indexes.end = indexes.end.min(records);
+            indexes.start < records
+        });
+        progress.envelopes
     }
 
     #[inline]
     fn step(&self, window: Window<'_>, start: usize, json: &mut json::State) -> Result<Step, NeedMore> {
         let header = match &self.layout {
             Layout::Lines { .. } => return window.line(start),
-            Layout::Json | Layout::CloudWatch => return json.step(window, start),
+            Layout::Json | Layout::CloudWatch(_) | Layout::CloudWatchWithoutEnvelope => {
+                return json.step(window, start);
+            }
             Layout::Columns(header) => header,
         };
         let line = window.line(start)?;

@@ -4,7 +4,6 @@ use super::epoch::spreadsheet_serial;
 use super::{TimeRules, Written, epoch_millis, scan, scan_date_and_clock, whole};
 use crate::block::Context;
 use crate::fields::View;
-use crate::formats::Layout;
 
 /// Best first. Case does not matter. Sysmon's `UtcTime` comes before `EventTime`, which shippers write in
 /// local time.
@@ -64,7 +63,7 @@ pub(crate) fn locate(view: View<'_>, raw: &[u8], context: &Context) -> Option<Wr
     if let Some(found) = rules.settings.field.as_ref().and_then(|name| in_field(view, name, rules)) {
         return Some(found);
     }
-    if context.layout == Layout::CloudWatch
+    if context.layout.is_cloudwatch()
         && let Some(found) = first_value(view, "timestamp").and_then(epoch_millis)
     {
         return Some(found);

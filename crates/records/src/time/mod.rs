@@ -162,7 +162,7 @@ pub(crate) fn learn_date_order(context: &mut Context, bytes: &[u8], spans: &[Spa
     let mut ambiguous = None;
     let (mut needs_order, mut other_times, mut order) = (false, 0, None);
     for (index, span) in spans.iter().enumerate() {
-        match parser.begin(context, 0, span.of(bytes)).written_time() {
+        match parser.begin(context, 0, span.of(bytes), None).written_time() {
             Some(Written::Civil(civil)) if civil.may_be_day_first => {
                 (needs_order, order) = (true, civil.evident_order());
                 ambiguous = ambiguous.or((civil.month != civil.day).then_some(civil));

@@ -215,6 +215,38 @@ fn firehose_envelopes_give_events_and_no_control_messages() {
 }
 
 #[test]
+fn an_event_has_the_origin_that_its_own_envelope_gives() {
+    let file = concat!(
+        r#"{"messageType":"DATA_MESSAGE","owner":"1","logGroup":"\/aws\/a","logStream":"i-1","logEvents":["#,
+        r#"{"message":"a"},{"message":"{\"Owner\":\"ann\"}"}]}"#,
+        r#"{"messageType":"DATA_MESSAGE","logGroup":"b","logEvents":[{"message":"b"}]}"#,
+        r#"{"message":"outside"}"#
+    );
+    for block_bytes in [1, 100, 10_000] {
+        let records = Reading { block_bytes, ..Reading::default() }.run(file.as_bytes()).unwrap().records;
+        let each = |name| records.iter().map(|record| values(record, name).concat()).collect::<Vec<_>>();
+        assert_eq!(each("logGroup"), ["/aws/a", "/aws/a", "b", ""]);
+        assert_eq!(each("logStream"), ["i-1", "i-1", "", ""]);
+        assert_eq!(each("owner"), ["1", "", "", ""]);
+        assert_eq!(each("envelope.owner"), ["", "1", "", ""]);
+    }
+}
+
+#[test]
+fn a_block_that_was_indexed_without_its_envelope_is_read_without() {
+    let file = br#"{"logGroup":"g","logEvents":[{"timestamp":2000,"message":"user=ann"}]}"#;
+    let (mut info, _) = read(file).blocks.remove(0);
+    // As 0.1.0 wrote it: a version, no compression, the checksum, JSON from its start, and no time settings.
+    let checksum = crc32fast::hash(file).to_le_bytes();
+    info.resume = [&[1, 0][..], &checksum, &[1, b'\n', 0, 0, 0, 0, 0, 0]].concat();
+    let (mut reader, mut parser) = (spoor_records::BlockReader::default(), spoor_records::Parser::default());
+    let block = reader.open(&info, file, &[]).unwrap();
+    let record = spoor_records::PreviewRecord::from(&parser.parse(&block, block.record(0)));
+    assert_eq!((values(&record, "user"), values(&record, "logGroup")), (vec!["ann"], vec![]));
+    assert_eq!(record.time.seconds(), 2);
+}
+
+#[test]
 fn digests_and_empty_files_are_no_errors() {
     assert_eq!(one(r#"{"digestEndTime":"2026-01-01T00:00:00Z","logFiles":[]}"#).time, time("2026-01-01"));
     for empty in [&b""[..], b"\n\r\n", b"[]", br#"{"Records":[]}"#, &gzip(b""), &zstd(b"")] {

@@ -1,0 +1,85 @@
+//! CloudWatch Logs events: another program's record in `message`, and where it came from in an envelope.
+
+use std::cell::Cell;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use super::{JSON, TEXT, json, parse_line};
+use crate::Kind;
+use crate::fields::{Fields, Node, Table};
+
+/// The envelope's keys that say where its events came from, and their names beside an event's own field.
+const NAMES: [[&str; 2]; 3] =
+    [["owner", "envelope.owner"], ["logGroup", "envelope.logGroup"], ["logStream", "envelope.logStream"]];
+
+/// A value for each of `NAMES`, empty if the envelope has none.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Envelope([Vec<u8>; NAMES.len()]);
+
+impl Envelope {
+    /// Takes a member as it is written, quotes included.
+    pub fn note(&mut self, key: &[u8], value: &[u8]) {
+        let position = NAMES.iter().position(|[name, _]| unquoted(key) == Some(name.as_bytes()));
+        if let (Some(position), Some(value)) = (position, unquoted(value).and_then(json::unescape)) {
+            self.0[position] = value;
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.iter().all(Vec::is_empty)
+    }
+
+    pub fn values(&self) -> impl Iterator<Item = &[u8]> {
+        self.0.iter().map(Vec::as_slice).filter(|value| !value.is_empty())
+    }
+
+    pub(super) fn add_to(&self, raw: &[u8], table: &mut Table) {
+        for ([name, other_name], value) in NAMES.iter().zip(&self.0).filter(|(_, value)| !value.is_empty()) {
+            let name = if table.view(raw, &[]).has(name.as_bytes()) { other_name } else { name };
+            Fields::new(table, raw, raw, 0).add_decoded(name, |out| out.extend_from_slice(value));
+        }
+    }
+}
+
+fn unquoted(string: &[u8]) -> Option<&[u8]> {
+    string.strip_prefix(b"\"")?.strip_suffix(b"\"")
+}
+
+/// Which records of a block stand in which envelope, by their indexes, rising.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Envelopes(pub Vec<(Range<usize>, Envelope)>);
+
+impl Envelopes {
+    pub fn add(&mut self, index: usize, envelope: &Envelope) {
+        match self.0.last_mut() {
+            Some((records, last)) if records.end == index && last == envelope => records.end += 1,
+            _ if envelope.is_empty() => {}
+            _ => self.0.push((index..index + 1, envelope.clone())),
+        }
+    }
+
+    #[inline]
+    pub fn of(&self, index: usize) -> Option<&Envelope> {
+        let (records, envelope) = self.0.get(self.0.partition_point(|(records, _)| records.end <= index))?;
+        records.contains(&index).then_some(envelope)
+    }
+}
+
+/// Gives the message's format, if it has one.
+pub(super) fn parse_message(raw: &[u8], table: &mut Table, scratch: &Cell<Vec<u8>>) -> Option<&'static str> {
+    let view = table.view(raw, &[]);
+    let is_message = |node: &&Node| node.parent == 0 && view.key(node) == b"message";
+    let span = table.nodes.iter().find(is_message).filter(|node| node.kind == Kind::String)?.value;
+    let mut message = scratch.take();
+    message.clear();
+    message.extend_from_slice(span.of(view.text).trim_ascii_end());
+    table.has_inner_record = true;
+    let mut fields = Fields::new(table, raw, &message, span.start as usize);
+    let format = match json::parse_embedded(&message, &mut fields) {
+        Some(()) => JSON,
+        None => parse_line(&message, &mut fields),
+    };
+    scratch.set(message);
+    (format != TEXT).then_some(format)
+}
