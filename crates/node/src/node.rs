@@ -11,7 +11,7 @@ use spoor_catalog::{Catalog, Member};
 use spoor_indexer::Indexer;
 use spoor_model::Environment;
 use spoor_net::{Dialer, Port, Services, Transport};
-use spoor_search::{Searcher, WorkerCommand};
+use spoor_search::{OwnReads, Searcher, WorkerCommand};
 use spoor_store::{Location, Store};
 use spoor_upkeep::Upkeep;
 use spoor_upkeep::policy::Policy;
@@ -44,7 +44,8 @@ pub struct RunningNode {
     node: Arc<Node>,
     server: Server,
     upkeep: Upkeep,
-    merge_runtime: BackgroundRuntime,
+    merge_runtime: SideRuntime,
+    hunt_runtime: SideRuntime,
 }
 
 impl RunningNode {
@@ -104,14 +105,15 @@ impl RunningNode {
         );
         let workers = Arc::new(WorkerCommand::new(config.program, vec!["worker".to_owned()]));
         let watched = indexer.clone();
+        let hunt_runtime = SideRuntime::new("hunt", config.cores, 0)?;
         let search = spoor_search::Config {
-            recall: Some(spoor_search::real_stores()),
+            own_reads: Some(OwnReads { opener: spoor_search::real_stores(), runtime: hunt_runtime.handle() }),
             indexing_has_work: Arc::new(move || watched.has_work()),
             ..config.search
         };
         let searcher =
             Searcher::start(catalog.clone(), transport.clone(), &services, &index_url, workers, search);
-        let merge_runtime = BackgroundRuntime::new(config.cores)?;
+        let merge_runtime = SideRuntime::new("merge", config.cores, MERGE_NICENESS)?;
         let merge_policy = config.upkeep.policy.clone();
         let directory = match Location::parse(&index_url)? {
             Location::Directory(directory) => Some(directory),
@@ -137,7 +139,7 @@ impl RunningNode {
         });
         server.open(api::router(node.clone()));
         tracing::info!(%listening, advertised = me, index = index_url, "node started");
-        Ok(Self { node, server, upkeep, merge_runtime })
+        Ok(Self { node, server, upkeep, merge_runtime, hunt_runtime })
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -146,7 +148,7 @@ impl RunningNode {
 
     /// Takes no new work, lets what is under way finish, and hands on the node's duties.
     pub async fn drain(self) {
-        let Self { node, server, upkeep, merge_runtime } = self;
+        let Self { node, server, upkeep, merge_runtime, hunt_runtime: _until_drained } = self;
         tracing::info!("draining");
         node.draining.cancel();
         drop((upkeep, merge_runtime));
@@ -193,14 +195,14 @@ fn own_names(advertised: &str) -> Vec<String> {
     [host, "localhost", "127.0.0.1", "::1"].map(str::to_owned).into()
 }
 
-/// Threads that yield the processor to searches. Unlike a plain runtime, it may be dropped in async code.
-struct BackgroundRuntime(Option<Runtime>);
+/// Threads for work that would hold up heartbeats. Unlike a plain runtime, it may be dropped in async code.
+struct SideRuntime(Option<Runtime>);
 
-impl BackgroundRuntime {
-    fn new(threads: usize) -> Result<Self> {
-        let lower_priority = || _ = rustix::process::nice(MERGE_NICENESS);
+impl SideRuntime {
+    fn new(name: &str, threads: usize, niceness: i32) -> Result<Self> {
+        let lower_priority = move || _ = rustix::process::nice(niceness);
         let mut builder = tokio::runtime::Builder::new_multi_thread();
-        builder.worker_threads(threads).thread_name("merge").on_thread_start(lower_priority).enable_all();
+        builder.worker_threads(threads).thread_name(name).on_thread_start(lower_priority).enable_all();
         Ok(Self(Some(builder.build()?)))
     }
 
@@ -209,7 +211,7 @@ impl BackgroundRuntime {
     }
 }
 
-impl Drop for BackgroundRuntime {
+impl Drop for SideRuntime {
     fn drop(&mut self) {
         if let Some(runtime) = self.0.take() {
             runtime.shutdown_background();

@@ -21,10 +21,18 @@ pub struct Config {
     pub waiting_per_principal: usize,
     /// Lines that wait to be put in order go to a temporary file beyond this.
     pub merge_memory_bytes: usize,
-    /// The way to the log files, for checking those of a repeated hunt. Without it nothing is remembered.
-    pub recall: Option<crate::Opener>,
+    /// Without it every slice goes to a worker, and no hunt is remembered.
+    pub own_reads: Option<OwnReads>,
     /// While this holds, searches leave part of the node's processor time alone.
     pub indexing_has_work: Arc<dyn Fn() -> bool + Send + Sync>,
+}
+
+/// What a node needs to do small slices itself, and to check the log files of a repeated hunt.
+#[derive(Clone)]
+pub struct OwnReads {
+    pub opener: crate::Opener,
+    /// Slices keep its threads busy, so it should not be the one that sends heartbeats.
+    pub runtime: tokio::runtime::Handle,
 }
 
 impl Default for Config {
@@ -39,7 +47,7 @@ impl Default for Config {
             scans_at_once: 16,
             waiting_per_principal: 256,
             merge_memory_bytes: 128 << 20,
-            recall: None,
+            own_reads: None,
             indexing_has_work: Arc::new(|| false),
         }
     }

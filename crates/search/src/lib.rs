@@ -26,7 +26,7 @@ pub use api::{
     ContextRequest, Cost, Event, Explanation, IndicatorReport, Line, Progress, SearchError, SearchRequest,
     Stats, Status, Summary, SweepRequest, Tuning, Uncovered,
 };
-pub use config::Config;
+pub use config::{Config, OwnReads};
 pub use coordinator::Events;
 pub use metrics::{Metrics, QueryTotals};
 pub use protocol::Lane;

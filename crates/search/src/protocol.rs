@@ -28,6 +28,8 @@ pub struct Terms {
     pub principal: Arc<str>,
     pub lane: Lane,
     pub hedging: bool,
+    /// Even the smallest slice goes to a worker process.
+    pub only_processes: bool,
 }
 
 /// One slice. An attempt at it gives a whole outcome or nothing.

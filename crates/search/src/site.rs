@@ -21,7 +21,9 @@ use crate::schedule::pace::SLICE_OUTPUT_BYTES;
 use crate::schedule::placement::{Neighbours, Peer, Placement};
 use crate::worker::Pool;
 
-pub const SERVICE: &str = "search.slice";
+/// The number rises with every release that changes a task or a reply, so that nodes of different releases
+/// refuse each other's slices and never misread them.
+pub const SERVICE: &str = "search.slice.2";
 
 pub struct Site {
     pub catalog: Catalog,
@@ -37,7 +39,7 @@ pub struct Site {
 impl Site {
     pub fn new(catalog: Catalog, transport: Arc<dyn Transport>, pool: Arc<Pool>, config: Config) -> Self {
         let neighbours = Mutex::new(survey(&catalog));
-        let recall = config.recall.clone().map(Recall::new);
+        let recall = pool.resident().map(|resident| Recall::new(resident.stores().clone()));
         Self {
             catalog,
             config,

@@ -127,6 +127,7 @@ impl Gather {
                 principal: question.principal.as_str().into(),
                 lane: question.lane,
                 hedging: question.tuning.hedging,
+                only_processes: question.tuning.workers.is_some(),
             },
             selection,
             scatter,

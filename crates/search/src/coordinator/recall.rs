@@ -18,7 +18,7 @@ use super::question::Selection;
 use crate::Stats;
 use crate::lines::BlockLines;
 use crate::protocol::Terms;
-use crate::worker::{Opener, Stores};
+use crate::worker::Stores;
 
 const MEMORY_BYTES: u64 = 64 << 20;
 /// Larger answers are left to the workers, which spread their requests over the cluster.
@@ -34,7 +34,7 @@ pub struct Known {
 
 pub struct Recall {
     by_job: Cache<Bytes, Arc<Known>, BySize>,
-    stores: Stores,
+    stores: Arc<Stores>,
 }
 
 #[derive(Clone)]
@@ -48,8 +48,8 @@ impl Weighter<Bytes, Arc<Known>> for BySize {
 }
 
 impl Recall {
-    pub fn new(opener: Opener) -> Self {
-        Self { by_job: Cache::with_weighter(1024, MEMORY_BYTES, BySize), stores: Stores::new(opener) }
+    pub fn new(stores: Arc<Stores>) -> Self {
+        Self { by_job: Cache::with_weighter(1024, MEMORY_BYTES, BySize), stores }
     }
 
     pub fn find(&self, selection: &Selection) -> Option<Arc<Known>> {
@@ -78,8 +78,7 @@ impl Recall {
             reader.has_version(&path, &file.version.etag).await.then_some(())
         });
         let intact = join_all(asked).await.iter().all(Option::is_some);
-        let totals = reads.log_counters.totals();
-        (intact, Stats { store_requests: totals.requests, raw_bytes: totals.bytes, ..Stats::default() })
+        (intact, reads.spent())
     }
 }
 

@@ -1,4 +1,5 @@
 //! Workers, seen from the node that starts them (`launch`, `pool`) and from inside (the rest).
+//! The `resident` does the same work within the node.
 
 mod compiled;
 mod execute;
@@ -6,8 +7,10 @@ mod fetch;
 mod launch;
 mod lookup;
 mod pool;
+mod resident;
 mod serve;
 mod sift;
+mod slice;
 mod stores;
 
 pub use launch::{Duplex, Launched, Launcher, WorkerCommand};

@@ -11,10 +11,11 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::launch::{Launcher, Link};
+use super::resident::Resident;
 use crate::Config;
 use crate::metrics::Counters;
 use crate::piece::Piece;
-use crate::protocol::{Lane, Order, Reply, Report, Task, Terms, Vitals};
+use crate::protocol::{Lane, Order, Reply, Report, Task, Vitals};
 use crate::schedule::cpu_share::CpuShare;
 use crate::schedule::fair::{FairQueue, Limits};
 use crate::schedule::right_of_way::RightOfWay;
@@ -23,8 +24,6 @@ use crate::schedule::right_of_way::RightOfWay;
 const CANCEL_WITHIN: Duration = Duration::from_millis(500);
 /// A worker that is silent for this long gives up its slot, which the hedge of its slice may be waiting for.
 const SET_ASIDE_AFTER: Duration = Duration::from_secs(1);
-/// With the worker that probes, enough to read the blocks of a small hunt.
-const SPARE_WORKERS: usize = 2;
 /// Each request under way needs a connection, and a node with tens of thousands does little but open them.
 const REQUESTS_PER_HUNT_SLOT: usize = 32;
 const MOST_SLOTS_OF_A_SLICE: usize = 4;
@@ -32,6 +31,7 @@ const WAITING_SLICES_PER_PRINCIPAL: usize = 10_000;
 
 pub struct Pool {
     launcher: Arc<dyn Launcher>,
+    resident: Option<Arc<Resident>>,
     hunts: Workers,
     background: Workers,
     idle_for: Duration,
@@ -79,6 +79,7 @@ impl Pool {
         };
         let pool = Arc::new(Self {
             launcher,
+            resident: config.own_reads.clone().map(Resident::new),
             hunts: workers(config.hunt_workers_per_core),
             background: workers(config.background_workers_per_core),
             idle_for: config.worker_idle_for,
@@ -100,6 +101,16 @@ impl Pool {
         };
         self.cpu_share.wait_for_turn(lane).await;
         let slot = (slot, self.right_of_way.enter(lane).await);
+        if let Some(resident) = self.resident.as_ref().filter(|_| Resident::takes(&task)) {
+            vitals.set_queued(false);
+            let Some((outcome, spent)) = resident.run(task, vitals).await else { return self.crashed() };
+            self.cpu_share.charge(spent.worker_cpu_seconds);
+            return Reply::Done {
+                outcome: outcome.encode(),
+                spent,
+                workers: vec![self.first_id.wrapping_sub(1)],
+            };
+        }
         let mut worker = match self.take_idle(lane, probes) {
             Some(worker) => worker,
             None => match self.launch(lane).await {
@@ -109,18 +120,20 @@ impl Pool {
         };
         vitals.set_queued(false);
         worker.probed = probes;
-        if probes && lane == Lane::Hunt {
-            self.start_spares(&task.terms);
-        }
 
-        let reply = match worker.link.queue(&Order::Run(task)).await {
+        match worker.link.queue(&Order::Run(task)).await {
             Ok(()) => Busy { pool: self.clone(), lane, worker: Some(worker) }.finish(slot, &vitals).await,
             Err(error) => Reply::Refused(format!("cannot pass the slice to a worker: {error}")),
-        };
-        if matches!(reply, Reply::Crashed) {
-            self.counters.worker_crashes.fetch_add(1, Relaxed);
         }
-        reply
+    }
+
+    fn crashed(&self) -> Reply {
+        self.counters.worker_crashes.fetch_add(1, Relaxed);
+        Reply::Crashed
+    }
+
+    pub fn resident(&self) -> Option<&Resident> {
+        self.resident.as_deref()
     }
 
     pub fn busy_workers(&self) -> usize {
@@ -160,24 +173,6 @@ impl Pool {
         let launched = self.launcher.launch(lane).await?;
         let id = self.first_id.wrapping_add(self.counters.workers_started.fetch_add(1, Relaxed));
         Ok(Worker { id, probed: false, link: Link::new(launched.stream), _handle: launched.handle })
-    }
-
-    /// On a quiet node, starts the workers for a hunt's reads while its probes wait for the store.
-    fn start_spares(self: &Arc<Self>, terms: &Terms) {
-        if self.hunts.slots.holders() > 1 || self.idle_for.is_zero() {
-            return;
-        }
-        for _ in self.hunts.idle.lock().len()..SPARE_WORKERS {
-            // A slice with no pieces makes the worker read the job and open the store.
-            let (pool, order) = (self.clone(), Order::Run(Task::new(terms.clone(), Vec::new(), 1, 0)));
-            tokio::spawn(timeout(SET_ASIDE_AFTER, async move {
-                let mut worker = pool.launch(Lane::Hunt).await?;
-                worker.link.send(&order).await?;
-                while !matches!(worker.link.receive().await?, Report::Spent { outcome: Some(_), .. }) {}
-                pool.keep(Lane::Hunt, worker);
-                std::io::Result::Ok(())
-            }));
-        }
     }
 
     fn keep(&self, lane: Lane, worker: Worker) {
@@ -246,7 +241,7 @@ impl Busy {
             }
         }
         self.worker = None;
-        Reply::Crashed
+        self.pool.crashed()
     }
 }
 

@@ -2,19 +2,16 @@
 
 use std::io;
 use std::os::fd::AsFd;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
-use tokio::time::{Instant, MissedTickBehavior, interval_at};
+use tokio::sync::mpsc;
 
-use super::compiled::Compiled;
-use super::execute::{Execution, Tools};
 use super::launch::{Duplex, Link};
+use super::slice::Bench;
 use super::stores::{Opener, Stores, real_stores};
 use crate::Stats;
-use crate::outcome::{Cause, Outcome};
 use crate::protocol::{Order, Report, Task};
-use crate::schedule::hedging::PULSE;
 
 /// What `spoor worker` runs. Call it before starting any runtime or thread.
 pub fn worker_main() -> io::Result<()> {
@@ -37,9 +34,8 @@ pub async fn serve_worker(stream: Box<dyn Duplex>, opener: Opener) {
     let mut worker = Worker {
         link: Link::new(stream),
         stores: Stores::new(opener),
-        compiled: None,
-        tools: Tools::default(),
-        cpu_reported: 0.0,
+        bench: Bench::default(),
+        cpu_reported: Duration::ZERO,
     };
     while worker.obey().await.is_ok() {}
 }
@@ -47,81 +43,40 @@ pub async fn serve_worker(stream: Box<dyn Duplex>, opener: Opener) {
 struct Worker {
     link: Link,
     stores: Stores,
-    /// The last job, since a query's next slice often comes to the same worker.
-    compiled: Option<Compiled>,
-    tools: Tools,
+    bench: Bench,
     /// So that the first slice bears the cost of starting the process.
-    cpu_reported: f64,
+    cpu_reported: Duration,
 }
 
 impl Worker {
     async fn obey(&mut self) -> io::Result<()> {
-        let order = self.link.receive().await?;
-        let is_warm_up = matches!(&order, Order::Run(task) if task.pieces.is_empty());
-        let report = match order {
+        let report = match self.link.receive().await? {
             Order::Run(task) => self.run(task).await?,
             Order::Cancel => Report::Cancelled,
         };
-        if !is_warm_up {
-            self.cpu_reported = cpu_seconds();
-        }
+        self.cpu_reported = cpu_time(ClockId::ProcessCPUTime);
         self.link.send(&report).await
     }
 
     async fn run(&mut self, task: Task) -> io::Result<Report> {
-        let finished = |outcome: Outcome, spent| {
-            Ok(Report::Spent { spent, progressed: true, outcome: Some(outcome.encode()) })
+        let report = |spent, progressed, outcome| {
+            let worker_cpu_seconds = (cpu_time(ClockId::ProcessCPUTime) - self.cpu_reported).as_secs_f64();
+            Report::Spent { spent: Stats { worker_cpu_seconds, ..spent }, progressed, outcome }
         };
-        let known = self.compiled.take().filter(|compiled| compiled.encoded == task.terms.job);
-        let compiled = match known.map_or_else(|| Compiled::new(task.terms.job.clone()), Ok) {
-            Ok(compiled) => self.compiled.insert(compiled),
-            Err(refusal) => {
-                return finished(Outcome { refusal: Some(refusal), ..Outcome::default() }, Stats::default());
-            }
-        };
-        let reads = match self.stores.reads(&compiled.job.index_url, &task.terms) {
-            Ok(reads) => reads,
-            Err(error) => {
-                return finished(Outcome::unread(&task.pieces, &Cause::Other(error)), Stats::default());
-            }
-        };
-        let spent = || {
-            let (index, logs) = (reads.index.totals(), reads.log_counters.totals());
-            Stats {
-                store_requests: index.requests + logs.requests,
-                index_bytes: index.bytes,
-                raw_bytes: logs.bytes,
-                worker_cpu_seconds: cpu_seconds() - self.cpu_reported,
-                ..Stats::default()
-            }
-        };
-
-        let steps = AtomicU64::new(0);
-        let execution = Execution { compiled, reads: &reads, steps: &steps, output_bytes: task.output_bytes };
-        let mut work = std::pin::pin!(execution.run(task.pieces, &mut self.tools));
-        // Twice the node's rate, so that none of its pulses misses a report.
-        let mut checks = interval_at(Instant::now() + PULSE / 2, PULSE / 2);
-        checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (mut reported_progress, mut reported_requests) = ((0, 0, 0), 0);
+        let (tell, mut news) = mpsc::unbounded_channel();
+        let tell = |spent, progressed| _ = tell.send(report(spent, progressed, None));
+        let mut work = std::pin::pin!(self.bench.run(&self.stores, task, tell));
         loop {
             tokio::select! {
                 biased;
                 order = self.link.receive::<Order>() => return order.map(|_| Report::Cancelled),
-                _ = checks.tick() => {
-                    let spent = spent();
-                    let progress = (steps.load(Relaxed), spent.index_bytes, spent.raw_bytes);
-                    let progressed = std::mem::replace(&mut reported_progress, progress) != progress;
-                    if std::mem::replace(&mut reported_requests, spent.store_requests) != spent.store_requests || progressed {
-                        self.link.send(&Report::Spent { spent, progressed, outcome: None }).await?;
-                    }
-                }
-                outcome = &mut work => return finished(outcome, spent()),
+                Some(news) = news.recv() => self.link.send(&news).await?,
+                (outcome, spent) = &mut work => return Ok(report(spent, true, Some(outcome.encode()))),
             }
         }
     }
 }
 
-fn cpu_seconds() -> f64 {
-    let used = clock_gettime(ClockId::ProcessCPUTime);
-    used.tv_sec as f64 + used.tv_nsec as f64 / 1e9
+pub fn cpu_time(clock: ClockId) -> Duration {
+    clock_gettime(clock).try_into().unwrap_or_default()
 }

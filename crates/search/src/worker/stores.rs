@@ -6,6 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use spoor_store::{Hedger, Location, Path, ReadCounters, Reader, Store, object_path};
 
+use crate::Stats;
 use crate::protocol::{Lane, Terms};
 
 /// Opens the store at a URL.
@@ -27,7 +28,7 @@ pub struct Reads<'a> {
     stores: &'a Stores,
     log_hedger: Arc<Hedger>,
     pub index: Reader,
-    pub log_counters: Arc<ReadCounters>,
+    log_counters: Arc<ReadCounters>,
 }
 
 impl Stores {
@@ -55,6 +56,16 @@ impl Stores {
 }
 
 impl Reads<'_> {
+    pub fn spent(&self) -> Stats {
+        let (index, logs) = (self.index.totals(), self.log_counters.totals());
+        Stats {
+            store_requests: index.requests + logs.requests,
+            index_bytes: index.bytes,
+            raw_bytes: logs.bytes,
+            ..Stats::default()
+        }
+    }
+
     /// Sources in one bucket share a client, since each new one costs a worker milliseconds.
     pub fn log_file(&self, source_url: &str, key: &str) -> Result<(Reader, Path), String> {
         let (store, path) = match source_url.starts_with("s3://").then(|| Location::parse(source_url)) {

@@ -74,16 +74,19 @@ struct Tasks {
     mishaps: Arc<Mutex<Mishaps>>,
 }
 
+fn opener(store: FaultyStore) -> Opener {
+    Arc::new(move |url| {
+        if url == POISON {
+            std::panic::resume_unwind(Box::new("a poisoned record"));
+        }
+        Ok(Arc::new(PrefixStore::new(store.clone(), url)))
+    })
+}
+
 impl Launcher for Tasks {
     fn launch(&self, _: Lane) -> BoxFuture<'static, std::io::Result<Launched>> {
         let (ours, theirs) = tokio::io::duplex(1 << 16);
-        let store = self.store.clone();
-        let opener: Opener = Arc::new(move |url| {
-            if url == POISON {
-                std::panic::resume_unwind(Box::new("a poisoned record"));
-            }
-            Ok(Arc::new(PrefixStore::new(store.clone(), url)))
-        });
+        let opener = opener(self.store.clone());
         let Mishaps { killed, paused, ref mut random, ref mut started } = *self.mishaps.lock();
         let (fate, after) = (random.random::<f64>(), Duration::from_millis(random.random_range(0..60)));
         let worker = tokio::spawn(async move {
@@ -165,9 +168,23 @@ impl Rig {
     }
 
     pub async fn with(nodes: usize, config: Config) -> Self {
+        Self::configured(nodes, |_| config).await
+    }
+
+    /// Nodes do small slices themselves, and remember hunts.
+    pub async fn with_own_reads(nodes: usize) -> Self {
+        Self::configured(nodes, |opener| Config {
+            own_reads: Some(OwnReads { opener, runtime: tokio::runtime::Handle::current() }),
+            ..Config::default()
+        })
+        .await
+    }
+
+    async fn configured(nodes: usize, config: impl FnOnce(Opener) -> Config) -> Self {
         let (bucket, network): (Store, _) = (Arc::new(InMemory::new()), Network::default());
         network.set_delay(Duration::from_millis(1));
         let faulty = FaultyStore::new(bucket.clone(), 1, Faults::s3());
+        let config = config(opener(faulty.clone()));
         let mishaps = Arc::new(Mutex::new(Mishaps {
             killed: 0.0,
             paused: 0.0,

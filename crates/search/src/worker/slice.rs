@@ -1,0 +1,66 @@
+//! One slice from its job to its outcome, wherever it runs.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use tokio::time::{Instant, MissedTickBehavior, interval_at};
+
+use super::compiled::Compiled;
+use super::execute::{Execution, Tools};
+use super::stores::Stores;
+use crate::Stats;
+use crate::outcome::{Cause, Outcome};
+use crate::protocol::Task;
+use crate::schedule::hedging::PULSE;
+
+/// What is worth keeping from one slice to the next.
+#[derive(Default)]
+pub struct Bench {
+    /// The last job, since a query's next slice often comes to the same place.
+    compiled: Option<Compiled>,
+    tools: Tools,
+}
+
+impl Bench {
+    /// `report` is told, whenever there is news, what has been spent and whether the slice has progressed.
+    /// Processor time is the caller's to measure.
+    pub async fn run(
+        &mut self,
+        stores: &Stores,
+        task: Task,
+        mut report: impl FnMut(Stats, bool),
+    ) -> (Outcome, Stats) {
+        let known = self.compiled.take().filter(|compiled| compiled.encoded == task.terms.job);
+        let compiled = match known.map_or_else(|| Compiled::new(task.terms.job.clone()), Ok) {
+            Ok(compiled) => self.compiled.insert(compiled),
+            Err(refusal) => {
+                return (Outcome { refusal: Some(refusal), ..Outcome::default() }, Stats::default());
+            }
+        };
+        let reads = match stores.reads(&compiled.job.index_url, &task.terms) {
+            Ok(reads) => reads,
+            Err(error) => return (Outcome::unread(&task.pieces, &Cause::Other(error)), Stats::default()),
+        };
+
+        let steps = AtomicU64::new(0);
+        let execution = Execution { compiled, reads: &reads, steps: &steps, output_bytes: task.output_bytes };
+        let mut work = std::pin::pin!(execution.run(task.pieces, &mut self.tools));
+        // Twice the node's rate, so that none of its pulses misses a report.
+        let mut checks = interval_at(Instant::now() + PULSE / 2, PULSE / 2);
+        checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let (mut reported_progress, mut reported_requests) = ((0, 0, 0), 0);
+        loop {
+            tokio::select! {
+                biased;
+                _ = checks.tick() => {
+                    let spent = reads.spent();
+                    let progress = (steps.load(Relaxed), spent.index_bytes, spent.raw_bytes);
+                    let progressed = std::mem::replace(&mut reported_progress, progress) != progress;
+                    if std::mem::replace(&mut reported_requests, spent.store_requests) != spent.store_requests || progressed {
+                        report(spent, progressed);
+                    }
+                }
+                outcome = &mut work => return (outcome, reads.spent()),
+            }
+        }
+    }
+}
