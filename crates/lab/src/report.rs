@@ -1,5 +1,8 @@
 //! Figures, printed as they come and kept for the JSON file.
 
+use std::path::Path;
+
+use anyhow::Context;
 use serde_json::{Map, Value};
 
 /// Sections of named figures. A name ends with its unit.
@@ -29,13 +32,18 @@ impl Report {
         if self.current != table {
             self.current = table.into();
             println!(
-                "\n{table:<30}{}",
+                "\n{table:<36}{}",
                 figures.iter().map(|(name, _)| format!("  {name}")).collect::<String>()
             );
         }
         let cells = figures.iter().map(|(name, value)| format!("  {:>1$}", rounded(*value), name.len()));
-        println!("  {name:<28}{}", cells.collect::<String>());
+        println!("  {name:<34}{}", cells.collect::<String>());
         self.sections.entry(table).or_insert_with(|| Map::new().into())[name] = object(figures);
+    }
+
+    pub fn save(&self, path: &Path) -> anyhow::Result<()> {
+        std::fs::write(path, serde_json::to_vec_pretty(self)?)
+            .with_context(|| format!("writing {}", path.display()))
     }
 }
 

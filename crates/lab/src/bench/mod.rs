@@ -7,29 +7,20 @@ mod indexing;
 mod traffic;
 
 use std::collections::BTreeSet;
-use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::ensure;
 
-use crate::generate::{CorpusArgs, reuse_or_generate};
-use crate::harness::{Answer, Cluster, Setup};
+use crate::harness::{Answer, Cluster, Setup, Testbed, TestbedArgs};
 use crate::report::{Report, percentile};
-use crate::store::{self, Admin, Faults, Latency, Server, Stats};
+use crate::store::{Admin, Faults, Latency, Stats};
 use crate::truth::{LineId, Truth};
 pub(crate) use indexing::settle;
-pub(crate) use traffic::Popularity;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Keep the corpus in this directory; if one is there, it is used whatever the other options say
-    #[arg(long, value_name = "DIR")]
-    corpus: Option<PathBuf>,
     #[command(flatten)]
-    generated: CorpusArgs,
-    /// The program to measure [default: the spoor beside this one]
-    #[arg(long, value_name = "FILE")]
-    spoor: Option<PathBuf>,
+    testbed: TestbedArgs,
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
     nodes: u16,
     /// One more argument for each node, such as --node-arg=--cores=4
@@ -38,18 +29,12 @@ pub struct Args {
     /// Save the rules in this file or folder before indexing
     #[arg(long, value_name = "PATH")]
     rules: Option<String>,
-    /// The store's latency while searching: s3, none or a fixed time
-    #[arg(long, default_value = "30ms")]
-    latency: Latency,
     /// Runs of each hunt, of which the median is shown
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..))]
     repeats: u16,
     /// What to measure after indexing
     #[arg(long, value_delimiter = ',', default_value = "hunts,traffic,scan,sweep,export,commands")]
     only: Vec<Part>,
-    /// Also write the figures to this file
-    #[arg(long, value_name = "FILE")]
-    json: Option<PathBuf>,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -65,13 +50,8 @@ enum Part {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let spoor = args.spoor.unwrap_or(std::env::current_exe()?.with_file_name("spoor"));
-    ensure!(spoor.is_file(), "{} is missing: run `cargo build --release`, or give --spoor", spoor.display());
     let scratch = tempfile::tempdir()?;
-    let corpus = args.corpus.unwrap_or_else(|| scratch.path().join("logs"));
-    let truth = reuse_or_generate(&corpus, args.generated.spec()).await?;
-    let local = store::Args::local(scratch.path().join("store"));
-    let store = Server::start(store::Args { preload: vec![("logs".into(), corpus)], ..local }).await?;
+    let Testbed { spoor, truth, store, .. } = Testbed::start(&args.testbed, scratch.path()).await?;
     let setup = Setup {
         spoor,
         index: "s3://index".into(),
@@ -82,7 +62,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let mut bench = Bench {
         cluster: Cluster::start(setup, args.nodes.into()).await?,
         store: store.admin(),
-        latency: args.latency,
+        latency: args.testbed.latency,
         planted: truth.lines(),
         truth,
         report: Report::default(),
@@ -94,10 +74,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     if measured.is_err() {
         bench.cluster.print_logs();
     }
-    if let Some(path) = args.json.filter(|_| measured.is_ok()) {
-        std::fs::write(path, serde_json::to_vec_pretty(&bench.report)?)?;
-    }
-    measured
+    measured?;
+    args.testbed.json.map_or(Ok(()), |path| bench.report.save(&path))
 }
 
 struct Bench {

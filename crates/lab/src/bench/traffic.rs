@@ -18,10 +18,10 @@ const DURATION: Duration = Duration::from_secs(4);
 const FAR_FUTURE: std::ops::Range<i64> = 5_000_000_000..8_000_000_000;
 
 /// Indicators with up to 20 hits, whose popularity follows Zipf's law.
-pub struct Popularity(Vec<usize>);
+struct Popularity(Vec<usize>);
 
 impl Popularity {
-    pub fn new(truth: &Truth, kinds: impl Iterator<Item = IndicatorKind>) -> anyhow::Result<Popularity> {
+    fn new(truth: &Truth, kinds: impl Iterator<Item = IndicatorKind>) -> anyhow::Result<Popularity> {
         let mut ranked: Vec<usize> = kinds
             .flat_map(|kind| [0, 1, 20].into_iter().flat_map(move |hits| truth.select(kind, hits)))
             .collect();
@@ -30,7 +30,7 @@ impl Popularity {
         Ok(Popularity(ranked))
     }
 
-    pub fn draw(&self, random: &mut SmallRng) -> usize {
+    fn draw(&self, random: &mut SmallRng) -> usize {
         let rank = (self.0.len() as f64 + 1.0).powf(random.random()) as usize;
         self.0[rank.min(self.0.len()) - 1]
     }

@@ -103,11 +103,11 @@ impl ClickHouse {
 
 #[async_trait(?Send)]
 impl Contender for ClickHouse {
-    fn name(&self) -> &str {
-        &self.site.name
+    fn site(&self) -> &Site {
+        &self.site
     }
 
-    async fn index(&mut self, logs: &Arc<Logs>) -> anyhow::Result<Indexed> {
+    async fn index(&self, logs: &Arc<Logs>) -> anyhow::Result<Indexed> {
         let service = self.serve(Caches::Usual).await?.service;
         service.sql::<IgnoredAny>(&self.table()).await?;
         let batches = logs.batches(0..logs.truth.files.len(), INSERT_BYTES);

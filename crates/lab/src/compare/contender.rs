@@ -14,12 +14,16 @@ pub const HUNT_LIMIT: usize = 100;
 
 #[async_trait(?Send)]
 pub trait Contender {
-    fn name(&self) -> &str;
+    fn site(&self) -> &Site;
+
+    fn name(&self) -> &str {
+        &self.site().name
+    }
 
     /// Returns once merging has settled, with nothing left running.
-    async fn index(&mut self, logs: &Arc<Logs>) -> anyhow::Result<Indexed>;
+    async fn index(&self, logs: &Arc<Logs>) -> anyhow::Result<Indexed>;
 
-    /// A new process with nothing cached, which runs until the result is dropped.
+    /// A new process with nothing cached, as soon as it can search. It runs until the result is dropped.
     async fn start(&self, caches: Caches) -> anyhow::Result<Box<dyn Searcher>>;
 
     /// The orders in which its hunts are worth measuring.
@@ -87,7 +91,7 @@ impl Site {
     pub fn new(name: &str, program: &Path, scratch: &Path, s3_endpoint: &str) -> anyhow::Result<Site> {
         ensure!(program.is_file(), "{} is missing", program.display());
         let directory = scratch.join(name);
-        std::fs::create_dir(&directory)?;
+        std::fs::create_dir_all(&directory)?;
         let program = std::path::absolute(program)?;
         Ok(Site { name: name.into(), program, directory, s3_endpoint: s3_endpoint.into() })
     }
@@ -116,5 +120,12 @@ impl Order {
     /// For the name of a row of figures.
     pub fn suffix(self) -> &'static str {
         if self == Order::Any { "_unsorted" } else { "" }
+    }
+}
+
+impl Caches {
+    /// For the name of a row of figures.
+    pub fn suffix(self) -> &'static str {
+        if self == Caches::All { "_cached" } else { "" }
     }
 }

@@ -1,12 +1,17 @@
 //! `spoor-lab compare`: other log stores beside Spoor, on one corpus and one store. A wrong answer ends
 //! the run.
 
+mod analysts;
 mod clickhouse;
+mod cold;
 mod contender;
 mod duckdb;
+mod indexing;
+mod ladder;
 mod logs;
 mod measure;
 mod quickwit;
+mod requests;
 mod service;
 mod spoor;
 mod traffic;
@@ -14,10 +19,10 @@ mod victoria_logs;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
-use crate::generate::{CorpusArgs, reuse_or_generate};
+use crate::harness::{Testbed, TestbedArgs};
 use crate::report::Report;
-use crate::store::{self, Latency, Server};
 use clickhouse::ClickHouse;
 use contender::{Blocks, Contender, Site};
 use logs::Logs;
@@ -28,14 +33,8 @@ use victoria_logs::VictoriaLogs;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Keep the corpus in this directory; if one is there, it is used whatever the other options say
-    #[arg(long, value_name = "DIR")]
-    corpus: Option<PathBuf>,
     #[command(flatten)]
-    generated: CorpusArgs,
-    /// [default: the spoor beside this program]
-    #[arg(long, value_name = "FILE")]
-    spoor: Option<PathBuf>,
+    testbed: TestbedArgs,
     /// Quickwit's program
     #[arg(long, value_name = "FILE")]
     quickwit: Option<PathBuf>,
@@ -48,63 +47,74 @@ pub struct Args {
     /// A Python that has duckdb
     #[arg(long, value_name = "PYTHON")]
     duckdb: Option<PathBuf>,
-    /// Where the store keeps its objects during the run [default: TMPDIR, like all else]
+    /// Keep the indexes in this directory; a contender whose index is there does not index again
     #[arg(long, value_name = "DIR")]
-    store_in: Option<PathBuf>,
-    /// The store's latency while searching: s3, none or a fixed time
-    #[arg(long, default_value = "30ms")]
-    latency: Latency,
+    keep: Option<PathBuf>,
+    /// What to measure after indexing
+    #[arg(long, value_delimiter = ',', default_value = "hunts,traffic,scan")]
+    only: Vec<Part>,
     /// Runs of each cold hunt
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u16).range(1..))]
     repeats: u16,
     /// How many cores each may use under traffic
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..))]
     cores: u16,
-    /// Also write the figures to this file
-    #[arg(long, value_name = "FILE")]
-    json: Option<PathBuf>,
+    /// Seconds of the run that gives each traffic figure
+    #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u64).range(1..))]
+    traffic_seconds: u64,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Part {
+    /// Nothing more
+    Index,
+    Hunts,
+    Traffic,
+    Scan,
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let scratch = tempfile::tempdir()?;
-    let corpus = std::path::absolute(args.corpus.clone().unwrap_or_else(|| scratch.path().join("logs")))?;
-    let truth = reuse_or_generate(&corpus, args.generated.spec()).await?;
-    let objects = tempfile::tempdir_in(args.store_in.as_deref().unwrap_or(scratch.path()))?;
-    let local = store::Args::local(objects.path().into());
-    let store =
-        Server::start(store::Args { preload: vec![("logs".into(), corpus.clone())], ..local }).await?;
-    let mut contenders = contenders(&args, scratch.path(), &store.endpoint())?;
+    let temporary = tempfile::tempdir()?;
+    let scratch = std::path::absolute(args.keep.as_deref().unwrap_or(temporary.path()))?;
+    let Testbed { spoor, corpus, truth, store } = Testbed::start(&args.testbed, &scratch).await?;
+    let site = |name: &str, program: &Path| Site::new(name, program, &scratch, &store.endpoint());
+    let contenders = contenders(&args, &spoor, site)?;
+    let duckdb = args.duckdb.as_ref().map(|python| site("duckdb", python)).transpose()?;
     let mut comparison = Comparison {
         logs: Arc::new(Logs::read(corpus, truth)?),
         store: store.admin(),
-        latency: args.latency,
+        latency: args.testbed.latency,
         report: Report::default(),
     };
 
-    comparison.index(&mut contenders).await?;
-    for contender in &contenders {
-        comparison.cold_hunts(contender.as_ref(), args.repeats.into()).await?;
-    }
-    for contender in &contenders {
-        for &caches in contender.caches() {
-            traffic::run(&mut comparison, contender.as_ref(), caches, args.cores.into()).await?;
+    indexing::run(&mut comparison, &contenders).await?;
+    for part in &args.only {
+        match part {
+            Part::Index => {}
+            Part::Hunts => cold::run(&mut comparison, &contenders, args.repeats.into()).await?,
+            Part::Traffic => {
+                let length = Duration::from_secs(args.traffic_seconds);
+                traffic::run(&mut comparison, &contenders, args.cores.into(), length).await?
+            }
+            Part::Scan => {
+                for contender in &contenders {
+                    comparison.scan(contender.as_ref()).await?;
+                }
+                if let Some(site) = &duckdb {
+                    duckdb::scan(&mut comparison, site).await?;
+                }
+            }
         }
-        comparison.scan(contender.as_ref()).await?;
     }
-    if let Some(python) = &args.duckdb {
-        duckdb::scan(&mut comparison, Site::new("duckdb", python, scratch.path(), &store.endpoint())?)
-            .await?;
-    }
-    if let Some(path) = args.json {
-        std::fs::write(path, serde_json::to_vec_pretty(&comparison.report)?)?;
-    }
-    Ok(())
+    args.testbed.json.map_or(Ok(()), |path| comparison.report.save(&path))
 }
 
-fn contenders(args: &Args, scratch: &Path, endpoint: &str) -> anyhow::Result<Vec<Box<dyn Contender>>> {
-    let site = |name: &str, program: &Path| Site::new(name, program, scratch, endpoint);
-    let spoor = args.spoor.clone().unwrap_or(std::env::current_exe()?.with_file_name("spoor"));
-    let mut all: Vec<Box<dyn Contender>> = vec![Box::new(Spoor::new(site("spoor", &spoor)?))];
+fn contenders(
+    args: &Args,
+    spoor: &Path,
+    site: impl Fn(&str, &Path) -> anyhow::Result<Site>,
+) -> anyhow::Result<Vec<Box<dyn Contender>>> {
+    let mut all: Vec<Box<dyn Contender>> = vec![Box::new(Spoor::new(site("spoor", spoor)?))];
     for (blocks, suffix) in [(Blocks::Usual, ""), (Blocks::Small, "-small")] {
         if let Some(program) = &args.quickwit {
             all.push(Box::new(Quickwit::new(site(&format!("quickwit{suffix}"), program)?, blocks)));

@@ -29,14 +29,13 @@ const METASTORE: &str = "metastore/logs/metastore.json";
 pub struct Quickwit {
     site: Site,
     blocks: Blocks,
-    splits: usize,
 }
 
 struct Node(Service);
 
 impl Quickwit {
     pub fn new(site: Site, blocks: Blocks) -> Quickwit {
-        Quickwit { site, blocks, splits: 0 }
+        Quickwit { site, blocks }
     }
 
     /// The long commit time and the large heap let it write final splits at once, with no merging.
@@ -131,32 +130,37 @@ impl Quickwit {
         let ended = spawn_blocking(move || indexer.wait4()).await??;
         ensure!(ended.status.success(), "an indexer failed:\n{}", fs::read_to_string(home.join("log"))?);
         fed?;
-        let mut metastore: Value = serde_json::from_slice(&fs::read(home.join(METASTORE))?)?;
-        let mut splits: Vec<Value> = serde_json::from_value(metastore["splits"].take())?;
-        splits.retain(|split| split["split_state"] == "Published");
-        Ok(((ended.rusage.utime + ended.rusage.stime).as_secs_f64(), splits))
+        Ok(((ended.rusage.utime + ended.rusage.stime).as_secs_f64(), published_splits(&home)?))
     }
 
     /// A searcher downloads the splits that it has been asked about.
     async fn fill_split_cache(&self, node: &Node) -> anyhow::Result<()> {
         node.hunt("nothing", Order::Any).await?;
         let cache = self.site.directory.join("searcher-data/searcher-split-cache");
+        let splits = published_splits(&self.site.directory.join("searcher"))?.len();
         let filled = || async {
             let files = fs::read_dir(&cache)?.flatten();
             let cached = files.filter(|file| file.path().extension().is_some_and(|ending| ending == "split"));
-            Ok((cached.count() == self.splits).then_some(()))
+            Ok((cached.count() == splits).then_some(()))
         };
         wait_for("the split cache to fill", Duration::from_secs(300), filled).await
     }
 }
 
+fn published_splits(home: &Path) -> anyhow::Result<Vec<Value>> {
+    let mut metastore: Value = serde_json::from_slice(&fs::read(home.join(METASTORE))?)?;
+    let mut splits: Vec<Value> = serde_json::from_value(metastore["splits"].take())?;
+    splits.retain(|split| split["split_state"] == "Published");
+    Ok(splits)
+}
+
 #[async_trait(?Send)]
 impl Contender for Quickwit {
-    fn name(&self) -> &str {
-        &self.site.name
+    fn site(&self) -> &Site {
+        &self.site
     }
 
-    async fn index(&mut self, logs: &Arc<Logs>) -> anyhow::Result<Indexed> {
+    async fn index(&self, logs: &Arc<Logs>) -> anyhow::Result<Indexed> {
         let metastore_path = self.site.emptied("searcher")?.join(METASTORE);
         let node = self.serve(Caches::Usual).await?;
         send(node.0.post("api/v1/indexes").json(&self.index_settings())).await?;
@@ -168,7 +172,6 @@ impl Contender for Quickwit {
         let mut metastore: Value = serde_json::from_slice(&fs::read(&metastore_path)?)?;
         metastore["splits"] = json!(splits);
         fs::write(&metastore_path, metastore.to_string())?;
-        self.splits = splits.len();
         let total = |pointer| splits.iter().filter_map(|split| split.pointer(pointer)?.as_u64()).sum();
         Ok(Indexed {
             cpu_seconds: indexers.iter().map(|(cpu_seconds, _)| cpu_seconds).sum(),

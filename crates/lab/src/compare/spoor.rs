@@ -1,6 +1,7 @@
 //! Spoor, with its defaults.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
 use async_trait::async_trait;
@@ -9,33 +10,33 @@ use serde_json::json;
 use super::contender::{Caches, Contender, HUNT_LIMIT, Indexed, Order, Searcher, Site};
 use super::logs::Logs;
 use crate::bench::settle;
-use crate::harness::{Cluster, Setup};
+use crate::harness::{Cluster, Setup, wait_for};
 
 pub struct Spoor {
-    name: String,
+    site: Site,
     setup: Setup,
 }
 
 impl Spoor {
     pub fn new(site: Site) -> Spoor {
         let setup = Setup {
-            spoor: site.program,
+            spoor: site.program.clone(),
             index: format!("s3://{}", site.name),
-            s3_endpoint: Some(site.s3_endpoint),
+            s3_endpoint: Some(site.s3_endpoint.clone()),
             node_args: Vec::new(),
-            logs: site.directory,
+            logs: site.directory.clone(),
         };
-        Spoor { name: site.name, setup }
+        Spoor { site, setup }
     }
 }
 
 #[async_trait(?Send)]
 impl Contender for Spoor {
-    fn name(&self) -> &str {
-        &self.name
+    fn site(&self) -> &Site {
+        &self.site
     }
 
-    async fn index(&mut self, logs: &Arc<Logs>) -> anyhow::Result<Indexed> {
+    async fn index(&self, logs: &Arc<Logs>) -> anyhow::Result<Indexed> {
         let cluster = Cluster::start(self.setup.clone(), 1).await?;
         for source in logs.truth.sources() {
             cluster.add_source(source.name(), &format!("s3://logs/{}", source.name())).await?;
@@ -53,7 +54,8 @@ impl Contender for Spoor {
 
     async fn start(&self, _: Caches) -> anyhow::Result<Box<dyn Searcher>> {
         let cluster = Cluster::start(self.setup.clone(), 1).await?;
-        cluster.wait_until_indexed().await?;
+        let ready = || async { Ok(cluster.client(0).is_ready().await.then_some(())) };
+        wait_for("the node to be ready", Duration::from_secs(60), ready).await?;
         Ok(Box::new(cluster))
     }
 }

@@ -1,88 +1,145 @@
-//! Ever more analysts on a few cores, each asking again as soon as they are answered.
+//! The most hunts that a few cores answer with a p99 under a second.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use futures::future::try_join_all;
 use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
 use nix::unistd::Pid;
-use rand::SeedableRng;
-use rand::rngs::SmallRng;
-use spoor_loggen::IndicatorKind;
 
-use super::contender::{Caches, Contender, Order, Searcher};
-use super::measure::{Comparison, load_average};
-use crate::bench::Popularity;
-use crate::report::percentile;
+use super::analysts::{self, Run};
+use super::contender::{Caches, Contender, Searcher};
+use super::ladder::{Ladder, Pace, SLOWEST_P99_MS};
+use super::measure::{Comparison, Cost, load_average};
+use super::requests::{self, Request};
+use crate::report::Figure;
 
-/// The kinds that are one token to every peer. None of them matches IPv6 across spellings.
-const KINDS: [IndicatorKind; 3] = [IndicatorKind::Ipv4, IndicatorKind::Hash, IndicatorKind::KeyId];
-const ANALYSTS: [u64; 6] = [4, 16, 32, 64, 128, 256];
-const DURATION: Duration = Duration::from_secs(5);
-const SLOWEST_P99_MS: f64 = 1_000.0;
+/// Each table, and the chance that one of its requests repeats an earlier one.
+const MIXES: [(&str, f64); 2] = [("traffic", 0.75), ("first_time_traffic", 0.0)];
+const TRIAL: Duration = Duration::from_secs(1);
 
-/// Caches stay warm from each step to the next. The first step that is too slow or is refused is the last.
 pub async fn run(
     comparison: &mut Comparison,
-    contender: &dyn Contender,
-    caches: Caches,
+    contenders: &[Box<dyn Contender>],
     cores: usize,
+    length: Duration,
 ) -> anyhow::Result<()> {
-    let popularity = Popularity::new(&comparison.logs.truth, KINDS.into_iter())?;
-    let searcher = on_last_cores(cores, comparison.start(contender, caches)).await?;
-    let searcher = searcher.as_ref();
-    let name = format!("{}{}", contender.name(), if caches == Caches::All { "_cached" } else { "" });
-    step(comparison, searcher, &popularity, 2).await.flatten().context(name.clone())?;
-    for analysts in ANALYSTS {
-        let hunts = step(comparison, searcher, &popularity, analysts);
-        let (waits, cost) = comparison.cost_of(searcher, hunts).await.context(name.clone())?;
-        let waits = match waits {
-            Ok(waits) => waits,
-            Err(refusal) => {
-                println!("  {name} fails with {analysts} analysts: {:?}", format!("{refusal:#}"));
-                break;
+    for (table, repeat_chance) in MIXES {
+        let sequence = requests::sequence(&comparison.logs.truth, repeat_chance);
+        for contender in contenders {
+            for &caches in contender.caches() {
+                let name = format!("{}{}", contender.name(), caches.suffix());
+                let contender = contender.as_ref();
+                let mut traffic =
+                    Traffic { comparison, contender, caches, cores, sequence: &sequence, session: None };
+                match traffic.best(length).await.context(name.clone())? {
+                    Ok(best) => comparison.report.row(table, &name, &best.figures(cores)?),
+                    Err(failure) => println!("  {name} has no figure: {failure:?}"),
+                }
             }
-        };
-        let (hunts, p99_ms) = (waits.len() as f64, percentile(waits.clone(), 0.99));
-        let figures = [
-            ("hunts_per_second_per_core", hunts / cost.wait.as_secs_f64() / cores as f64),
-            ("hunts_per_cpu_second", hunts / cost.cpu_seconds),
-            ("p50_ms", percentile(waits, 0.5)),
-            ("p99_ms", p99_ms),
-            ("requests_per_hunt", cost.reads.requests as f64 / hunts),
-            ("load", load_average()?),
-        ];
-        comparison.report.row("traffic", &format!("{name}_{analysts}"), &figures);
-        if p99_ms > SLOWEST_P99_MS {
-            break;
         }
     }
     Ok(())
 }
 
-/// Each wait, in milliseconds. The outer error is a wrong answer, and the inner one a hunt that got none.
-async fn step(
-    comparison: &Comparison,
-    searcher: &dyn Searcher,
-    popularity: &Popularity,
-    analysts: u64,
-) -> anyhow::Result<anyhow::Result<Vec<f64>>> {
-    let until = Instant::now() + DURATION;
-    let all = (0..analysts).map(async |nth| {
-        let (mut random, mut waits) = (SmallRng::seed_from_u64(analysts + nth), Vec::new());
-        while Instant::now() < until {
-            let started = Instant::now();
-            let indicator = popularity.draw(&mut random);
-            let value = &comparison.logs.truth.indicators[indicator].value;
-            match searcher.hunt(value, Order::NewestFirst).await {
-                Ok(answer) => comparison.logs.check(indicator, &answer, Order::NewestFirst)?,
-                Err(refusal) => return Ok(Err(refusal)),
-            }
-            waits.push(started.elapsed().as_secs_f64() * 1e3);
+struct Traffic<'a> {
+    comparison: &'a Comparison,
+    contender: &'a dyn Contender,
+    caches: Caches,
+    cores: usize,
+    sequence: &'a [Request],
+    session: Option<Session<'a>>,
+}
+
+/// A process, and the requests that it has not been asked yet.
+struct Session<'a> {
+    searcher: Box<dyn Searcher>,
+    requests: std::iter::Copied<std::slice::Iter<'a, Request>>,
+}
+
+struct Measured {
+    analysts: usize,
+    run: Run,
+    cost: Cost,
+}
+
+/// A run, or why it does not count.
+type Outcome = Result<Measured, String>;
+
+impl Traffic<'_> {
+    /// The figure comes from a run of its own, since the best of several trials is also the luckiest.
+    async fn best(&mut self, length: Duration) -> anyhow::Result<Outcome> {
+        let (mut ladder, mut failure) = (Ladder::default(), String::new());
+        while let Some(analysts) = ladder.next() {
+            let trial = self.measure(analysts, TRIAL).await?.map_err(|why| failure = why);
+            ladder.record(analysts, trial.ok().map(|trial| trial.pace()));
         }
-        anyhow::Ok(Ok(waits))
-    });
-    Ok(try_join_all(all).await?.into_iter().collect::<anyhow::Result<Vec<_>>>().map(|waits| waits.concat()))
+        for analysts in ladder.finalists() {
+            match self.measure(analysts, length).await? {
+                Ok(measured) => return Ok(Ok(measured)),
+                Err(why) => failure = why,
+            }
+        }
+        Ok(Err(failure))
+    }
+
+    /// Caches stay warm from run to run, until the requests are used up and a new process starts over.
+    async fn measure(&mut self, analysts: usize, length: Duration) -> anyhow::Result<Outcome> {
+        let comparison = self.comparison;
+        loop {
+            let is_new = self.session.is_none();
+            let Session { searcher, requests } = match &mut self.session {
+                Some(session) => session,
+                None => {
+                    let start = comparison.start(self.contender, self.caches);
+                    let (searcher, _) = on_last_cores(self.cores, start).await?;
+                    self.session.insert(Session { searcher, requests: self.sequence.iter().copied() })
+                }
+            };
+            let hunts = analysts::run(searcher.as_ref(), &comparison.logs, requests, analysts, length);
+            let (run, cost) = comparison.cost_of(searcher.as_ref(), hunts).await?;
+            if let Some(refusal) = run.refusal {
+                // It may still be working on hunts that nobody waits for.
+                self.session = None;
+                return Ok(Err(format!("with {analysts} analysts, {refusal}")));
+            }
+            if run.ran_out {
+                self.session = None;
+                if !is_new {
+                    continue;
+                }
+                ensure!(run.measured_seconds() > 0.0, "the corpus has too few indicators: raise --variety");
+            }
+            return Ok(match run.wait_ms(0.99) {
+                p99_ms if p99_ms <= SLOWEST_P99_MS => Ok(Measured { analysts, run, cost }),
+                p99_ms => Err(format!("with {analysts} analysts, p99 is {p99_ms:.0} ms")),
+            });
+        }
+    }
+}
+
+impl Measured {
+    fn pace(&self) -> Pace {
+        Pace { hunts_per_second: self.run.hunts_per_second(), p99_ms: self.run.wait_ms(0.99) }
+    }
+
+    fn figures(&self, cores: usize) -> anyhow::Result<Vec<Figure>> {
+        let Measured { analysts, run, cost } = self;
+        let [lowest, _, highest] = run.thirds().map(|rate| rate / cores as f64);
+        Ok(vec![
+            ("hunts_per_second_per_core", run.hunts_per_second() / cores as f64),
+            ("lowest_third", lowest),
+            ("highest_third", highest),
+            ("hunts_per_cpu_second", run.all_hunts() / cost.cpu_seconds),
+            ("percent_repeats", run.percent_repeats()),
+            ("analysts", *analysts as f64),
+            ("seconds", run.measured_seconds()),
+            ("p50_ms", run.wait_ms(0.5)),
+            ("p99_ms", run.wait_ms(0.99)),
+            ("requests_per_hunt", cost.requests() / run.all_hunts()),
+            ("mb_per_hunt", cost.read_mb() / run.all_hunts()),
+            ("load", load_average()?),
+        ])
+    }
 }
 
 /// The processes that `start` spawns inherit the cores of this thread, which it must not leave.

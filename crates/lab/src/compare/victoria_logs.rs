@@ -56,11 +56,11 @@ impl Server {
 
 #[async_trait(?Send)]
 impl Contender for VictoriaLogs {
-    fn name(&self) -> &str {
-        &self.0.name
+    fn site(&self) -> &Site {
+        &self.0
     }
 
-    async fn index(&mut self, logs: &Arc<Logs>) -> anyhow::Result<Indexed> {
+    async fn index(&self, logs: &Arc<Logs>) -> anyhow::Result<Indexed> {
         let server = self.serve().await?;
         let insert = async |batch| send(server.0.post(INSERT).body(batch)).await.map(drop);
         let batches = logs.batches(0..logs.truth.files.len(), INSERT_BYTES);

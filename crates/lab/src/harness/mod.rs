@@ -4,6 +4,7 @@ mod client;
 mod cluster;
 mod minio;
 mod process;
+mod testbed;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,6 +18,7 @@ pub use client::{Answer, Client, Line, Refused, SearchStats, Summary};
 pub use cluster::{Cluster, Node, Setup};
 pub use minio::Minio;
 pub use process::{Process, Usage};
+pub(crate) use testbed::{Testbed, TestbedArgs};
 
 /// The dummy access key and secret of every store that the harness starts.
 pub(crate) const CREDENTIAL: &str = "spoor-lab";
