@@ -43,6 +43,9 @@ Rate limits cannot be local like that. These options were reasoned about, and on
 Offered 15,900 reads a second on one prefix for 6 s, it admitted 6,650 a second against a limit of 5,500; the excess
 is about one second's free burst.
 
+The counting was first done where the client connects. With a forwarder on each of 950 machines, that would have sent
+3,800 reports a second to one shard. It is now done by the key's owner, so the reports grow only with the shards.
+
 ## Where it is kinder than S3
 
 - It acts like a bucket that is already partitioned by folder and two more characters. A new S3 bucket is not.

@@ -169,3 +169,21 @@ async fn a_busy_prefix_is_throttled_and_others_are_not() {
     assert!(error.to_string().contains("SlowDown"), "{error}");
     assert!(matches!(read(&store, "cold").await, Err(Error::NotFound { .. })));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_is_written_over_http_can_be_read_over_https() {
+    let directory = tempfile::tempdir().unwrap();
+    let identity = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+    let [certificate, key] = ["certificate.pem", "key.pem"].map(|name| directory.path().join(name));
+    std::fs::write(&certificate, identity.cert.pem()).unwrap();
+    std::fs::write(&key, identity.signing_key.serialize_pem()).unwrap();
+    let local = Args::local(directory.path().join("store"));
+    let server =
+        Server::start(Args { tls_cert: Some(certificate), tls_key: Some(key), ..local }).await.unwrap();
+    client(&server).put(&object_path("key"), "value".into()).await.unwrap();
+
+    let root = reqwest::Certificate::from_der(identity.cert.der()).unwrap();
+    let https = reqwest::Client::builder().no_proxy().tls_certs_only([root]).build().unwrap();
+    let url = format!("{}/bucket/key", server.endpoint().replace("http:", "https:"));
+    assert_eq!(https.get(url).send().await.unwrap().text().await.unwrap(), "value");
+}

@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::Context;
+use reqwest::StatusCode;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -14,16 +15,16 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const CHECK_PATIENCE: Duration = Duration::from_secs(1);
 /// Overloaded nodes fail their checks too, and endless retries would keep them overloaded.
 const RETRIES: usize = 3;
-const PATIENCE: Duration = Duration::from_secs(120);
 
 pub struct Balancer {
     nodes: Vec<(Client, watch::Receiver<bool>)>,
     turn: AtomicUsize,
+    pub patience: Duration,
     _checks: JoinSet<()>,
 }
 
 impl Balancer {
-    pub fn start(urls: Vec<String>, token: Option<String>) -> Balancer {
+    pub fn start(urls: Vec<String>, token: Option<String>, patience: Duration) -> Balancer {
         let mut checks = JoinSet::new();
         let watched = |url| {
             let (client, (health, healthy)) =
@@ -32,7 +33,7 @@ impl Balancer {
             (client, healthy)
         };
         let nodes = urls.into_iter().map(watched).collect();
-        Balancer { nodes, turn: AtomicUsize::new(0), _checks: checks }
+        Balancer { nodes, turn: AtomicUsize::new(0), patience, _checks: checks }
     }
 
     /// Calls the next healthy node, and another if that one is lost before it has answered.
@@ -51,7 +52,7 @@ impl Balancer {
             }
             call(self.choose().0).await
         };
-        timeout(PATIENCE, attempts).await.context("no answer came")?
+        timeout(self.patience, attempts).await.context("no answer came")?
     }
 
     /// If none is healthy, any.
@@ -63,8 +64,11 @@ impl Balancer {
 }
 
 fn node_is_lost(error: &anyhow::Error) -> bool {
-    error.is::<reqwest::Error>()
-        || error.downcast_ref::<Refused>().is_some_and(|refused| refused.status == 503)
+    error.is::<reqwest::Error>() || has_status(error, StatusCode::SERVICE_UNAVAILABLE)
+}
+
+pub fn has_status(error: &anyhow::Error, status: StatusCode) -> bool {
+    error.downcast_ref::<Refused>().is_some_and(|refused| refused.status == status)
 }
 
 /// One slow check is often only a slow read of the bucket, so it takes two in a row.

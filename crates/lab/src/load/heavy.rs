@@ -9,11 +9,12 @@ use jiff::Timestamp;
 use serde::Serialize;
 use serde_json::json;
 use spoor_loggen::IndicatorKind;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 
 use super::Run;
 use super::key::AnswerKey;
 use super::outcome::{Outcome, Verdict, count, mean};
+use crate::harness::Client;
 use crate::questions::{ThreatFeed, unprunable_regex};
 use crate::report::{Report, percentile};
 
@@ -53,7 +54,6 @@ pub async fn run(run: &Arc<Run>, key: &Arc<AnswerKey>, args: &Args) -> anyhow::R
     let repeat = async |kind| {
         let (mut jobs, mut due) = (Vec::new(), run.started);
         while due < run.started + run.length {
-            sleep_until(due).await;
             let outcome = match kind {
                 Kind::Scan => scan(run, key, due, args.scan_days).await?,
                 Kind::Sweep => sweep(run, key, due).await,
@@ -72,15 +72,17 @@ async fn scan(run: &Run, key: &AnswerKey, due: Instant, days: u16) -> anyhow::Re
         unprunable_regex(key.indicators(), planted.context("the corpus has no substrings")?)?;
     let to = Timestamp::from_second(key.corpus.spec().start + i64::from(days) * 86_400)?;
     let request = &json!({ "query": query, "to": to });
-    let answer = run.nodes.call(|node| async move { node.search_with(request).await }).await;
-    Ok(Outcome::judge(run, due, answer, |answer| key.check(&found, 0..to.as_microsecond(), answer)))
+    let search = |node: Client| async move { node.search_with(request).await };
+    Ok(Outcome::of(run, due, search, |answer| key.check(&found, 0..to.as_microsecond(), answer)).await)
 }
 
 async fn sweep(run: &Run, key: &AnswerKey, due: Instant) -> Outcome {
     let feed = ThreatFeed::new(key.indicators());
-    let indicators = &feed.indicators();
-    let answer = run.nodes.call(|node| async move { node.sweep(indicators).await }).await;
-    Outcome::judge(run, due, answer, |answer| feed.check(answer))
+    // Nodes keep a list that they have seen, and no two real feeds are the same.
+    let novelty = format!("{:032x}", rand::random::<u128>());
+    let indicators = &[feed.indicators(), vec![novelty]].concat();
+    let search = |node: Client| async move { node.sweep(indicators).await };
+    Outcome::of(run, due, search, |answer| feed.check(answer)).await
 }
 
 pub fn report(report: &mut Report, jobs: &[Job]) {

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use serde::Serialize;
 use serde_json::json;
 use spoor_loggen::IndicatorKind;
-use tokio::time::sleep_until;
 
 use super::Run;
 use super::key::{ALL_TIME, AnswerKey};
 use super::outcome::{Outcome, Verdict, count, mean};
 use super::schedule::{Arrival, Traffic};
+use crate::harness::Client;
 use crate::report::{Report, percentile};
 
 #[derive(clap::Args)]
@@ -47,11 +47,10 @@ pub async fn run(
         let (run, key, due) = (run.clone(), key.clone(), run.started + due);
         let request = json!({ "query": key.indicators()[indicator].query, "tuning": tuning });
         tokio::spawn(async move {
-            sleep_until(due).await;
             let request = &request;
-            let answer = run.nodes.call(|node| async move { node.search_with(request).await }).await;
+            let search = |node: Client| async move { node.search_with(request).await };
             let outcome =
-                Outcome::judge(&run, due, answer, |answer| key.check(&[indicator], ALL_TIME, answer));
+                Outcome::of(&run, due, search, |answer| key.check(&[indicator], ALL_TIME, answer)).await;
             let planted = &key.indicators()[indicator];
             Hunt { stage, kind: planted.kind, hits: planted.hits, first_time, in_burst, outcome }
         })
@@ -88,9 +87,11 @@ fn add_row(report: &mut Report, table: &str, name: &str, outcomes: &[&Outcome]) 
         ("hunts", outcomes.len() as f64),
         ("p50_ms", percentile(waits.clone(), 0.5)),
         ("p90_ms", percentile(waits.clone(), 0.9)),
-        ("p99_ms", percentile(waits, 0.99)),
+        ("p99_ms", percentile(waits.clone(), 0.99)),
+        ("answered_p99_ms", percentile(waits.into_iter().filter(|wait| wait.is_finite()).collect(), 0.99)),
         ("partial", count(outcomes, Verdict::Partial)),
         ("refused", count(outcomes, Verdict::Refused)),
+        ("refusals", outcomes.iter().map(|outcome| outcome.refused_after_seconds.len() as f64).sum()),
         ("failed", count(outcomes, Verdict::Failed)),
         ("segments", mean(outcomes, |stats| stats.segments as f64)),
         ("blocks", mean(outcomes, |stats| stats.blocks as f64)),

@@ -14,7 +14,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use serde_json::json;
 use spoor_loggen::Corpus;
 use tokio::time::Instant;
@@ -39,6 +39,12 @@ pub struct Args {
     /// Chooses the hunts and the landing files; give each run, and each process of a run, its own
     #[arg(long, default_value_t = 100)]
     run: u64,
+    /// Seconds after which a search is given up and counts as failed
+    #[arg(long, default_value_t = 120, value_name = "SECONDS")]
+    patience: u64,
+    /// How often a search that is refused with status 429 is sent again, after pauses that double
+    #[arg(long, default_value_t = 3, value_name = "N", value_parser = clap::value_parser!(u8).range(..16))]
+    retries: u8,
     /// Stand-in stores whose requests are reported
     #[arg(long, value_name = "URL,...", value_delimiter = ',')]
     stores: Vec<String>,
@@ -61,6 +67,7 @@ struct Run {
     nodes: Balancer,
     started: Instant,
     length: Duration,
+    retries: u8,
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
@@ -68,12 +75,14 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let key = Arc::new(AnswerKey::new(Corpus::new(args.corpus.spec())));
     let stage = Duration::from_secs(args.seconds.into());
     let arrivals = schedule::plan(&args.hunts.traffic, stage, key.indicators(), args.run)?;
-    let nodes = Balancer::start(args.servers, args.token);
+    let nodes = Balancer::start(args.servers, args.token, Duration::from_secs(args.patience));
     let landing = landing::Landing::prepare(args.landing, &nodes, args.run).await?;
     let stores = Admin::new(args.stores);
     let store_before = stores.stats().await?;
     let length = stage * args.hunts.traffic.hunts_per_second.len() as u32;
-    let run = Arc::new(Run { number: args.run, nodes, started: Instant::now(), length });
+    let began = jiff::Timestamp::now();
+    let run =
+        Arc::new(Run { number: args.run, nodes, started: Instant::now(), length, retries: args.retries });
 
     let (hunted, heavy, alerts, (timeline, store_after)) = tokio::join!(
         hunts::run(&run, &key, &args.hunts, arrivals),
@@ -81,20 +90,24 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         futures::future::OptionFuture::from(landing.map(|landing| landing.run(&run))),
         async { (watch::timeline(&run).await, stores.stats().await) },
     );
-    let (hunted, heavy, alerts) = (hunted?, heavy?, alerts.transpose()?);
+    // A run that breaks is the one whose figures are wanted most, so these failures wait until the end.
+    let (hunted, heavy, alerts) = (hunted?, heavy?, alerts.transpose());
+    let landed = alerts.as_ref().ok().and_then(Option::as_ref);
 
     let mut report = Report::default();
     hunts::report(&mut report, &args.hunts, &hunted);
     heavy::report(&mut report, &heavy);
-    alerts.iter().for_each(|alerts| alerts.report(&mut report));
+    landed.iter().for_each(|alerts| alerts.report(&mut report));
     watch::report(&mut report, &timeline);
-    watch::report_store(&mut report, &store_after?.since(&store_before), length);
+    let store_load = store_after.map(|after| after.since(&store_before));
+    store_load.iter().for_each(|load| watch::report_store(&mut report, load, length));
     if let Some(path) = args.json {
         let all = json!({
+            "started": began,
             "figures": report,
             "hunts": hunted,
             "heavy": heavy,
-            "alerts": alerts,
+            "alerts": landed,
             "timeline": timeline,
         });
         std::fs::write(path, serde_json::to_vec(&all)?)?;
@@ -104,5 +117,6 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     outcomes().filter_map(|outcome| outcome.trouble.as_ref()).take(5).for_each(|why| eprintln!("{why:.400}"));
     let wrong = outcomes().filter(|outcome| outcome.verdict == Verdict::Wrong).count();
     ensure!(wrong == 0, "{wrong} answers were wrong");
-    alerts.map_or(Ok(()), |alerts| alerts.check())
+    alerts?.map_or(Ok(()), |alerts| alerts.check())?;
+    store_load.map(drop).context("asking a store for its counts")
 }

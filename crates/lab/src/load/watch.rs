@@ -76,6 +76,7 @@ pub fn report_store(report: &mut Report, stats: &Stats, length: Duration) {
             let figures = [
                 ("requests_per_second", per_second(tally.requests)),
                 ("faults_per_second", per_second(tally.faults)),
+                ("throttled_per_second", per_second(tally.throttled)),
                 ("mb_per_second", per_second(tally.bytes_in + tally.bytes_out) / 1e6),
             ];
             report.row("store", &format!("{kind:?}").to_lowercase(), &figures);

@@ -169,8 +169,11 @@ impl S3 for Api {
             return Err(s3_error!(NotImplemented));
         };
         let read = hyper::Request::get(format!("/{bucket}/{}", utf8_percent_encode(key, NON_ALPHANUMERIC)));
-        let source =
-            self.shards.forward(key, read.body(Bytes::new()).map_err(internal)?).await.map_err(internal)?;
+        let source = self
+            .shards
+            .forward(key, None, read.body(Bytes::new()).map_err(internal)?)
+            .await
+            .map_err(internal)?;
         match source.status().as_u16() {
             200 => {}
             404 => return Err(s3_error!(NoSuchKey)),

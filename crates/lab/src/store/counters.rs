@@ -11,8 +11,10 @@ use super::request::{Kind, Target};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tally {
     pub requests: u64,
-    /// Requests that were throttled or made to fail.
+    /// Requests that were made to fail.
     pub faults: u64,
+    /// Those that were over a rate limit, or whose shard could not be reached.
+    pub throttled: u64,
     pub bytes_in: u64,
     pub bytes_out: u64,
 }
@@ -22,6 +24,7 @@ impl Tally {
         Tally {
             requests: operation(self.requests, other.requests),
             faults: operation(self.faults, other.faults),
+            throttled: operation(self.throttled, other.throttled),
             bytes_in: operation(self.bytes_in, other.bytes_in),
             bytes_out: operation(self.bytes_out, other.bytes_out),
         }

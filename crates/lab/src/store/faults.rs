@@ -7,6 +7,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use serde::{Deserialize, Serialize};
 
+use super::meter::Limit;
 use super::request::{Kind, Target};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, clap::Args)]
@@ -73,10 +74,7 @@ pub struct Fate {
     pub delay: Duration,
     pub bytes_per_second: Option<f64>,
     pub failure: Option<Failure>,
-    /// Requests a second that its partition may take.
-    pub limit: Option<u32>,
-    /// It is throttled if its partition admits no more than this share of requests.
-    pub throttle_draw: f64,
+    pub limit: Option<Limit>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -105,12 +103,13 @@ impl Faults {
             milliseconds += random.random_range(1_000.0..5_000.0);
         }
         let like_s3 = self.latency == Latency::S3;
+        let per_second =
+            self.prefix_limit.or(like_s3.then_some(if target.kind.writes() { 3_500 } else { 5_500 }));
         Fate {
             delay: Duration::from_secs_f64(milliseconds / 1e3),
             bytes_per_second: like_s3.then_some(85e6),
             failure: self.failure(random, target),
-            limit: self.prefix_limit.or(like_s3.then_some(if target.kind.writes() { 3_500 } else { 5_500 })),
-            throttle_draw: random.random(),
+            limit: per_second.map(|per_second| Limit { per_second, draw: random.random() }),
         }
     }
 

@@ -20,7 +20,7 @@ use super::api::Api;
 use super::counters::{Counters, SharedTally};
 use super::disk::Disk;
 use super::faults::{Failure, Fate, Faults};
-use super::meter::{self, Meter, Shares};
+use super::meter::{self, Limit, Meter, Shares};
 use super::request::{self, Target, key_of};
 use super::shards::{CALL_PATH, FORWARDED, Shards};
 
@@ -72,9 +72,10 @@ impl Gateway {
             Ok(body) => Request::from_parts(head, body),
             Err(error) => return refusal(error),
         };
-        if request.headers().contains_key(FORWARDED) {
+        if let Some(limit) = request.headers().get(FORWARDED) {
             ensure!(self.shards.owns(key_of(&target.name)), "the processes disagree about --shards");
-            self.route(&target, request).await
+            let limit = serde_json::from_slice(limit.as_bytes())?;
+            self.route(&target, limit, request).await
         } else if target.kind.writes() {
             // As on S3, a write that has been sent may land after its client has given up.
             tokio::spawn(async move { self.serve_client(target, request).await }).await?
@@ -98,7 +99,8 @@ impl Gateway {
 
     async fn serve_client(&self, target: Target, request: Request<Bytes>) -> anyhow::Result<Response<Body>> {
         let arrived = Instant::now();
-        let fate = self.decide(&target, request.body().len());
+        let number = self.requests.fetch_add(1, Ordering::Relaxed);
+        let fate = self.faults.read().fate(number, &target, request.body().len());
         let tally = self.counters.tally(&target);
         {
             let mut tally = tally.lock();
@@ -111,7 +113,9 @@ impl Gateway {
             Some(Failure::Internal) => s3_error(StatusCode::INTERNAL_SERVER_ERROR, "InternalError"),
             Some(Failure::SlowDown) => s3_error(StatusCode::SERVICE_UNAVAILABLE, "SlowDown"),
             Some(Failure::Conflict) => s3_error(StatusCode::CONFLICT, "ConditionalRequestConflict"),
-            _ => self.route(&target, request).await,
+            _ => self.route(&target, fate.limit, request).await.inspect(|response| {
+                tally.lock().throttled += u64::from(response.status() == StatusCode::SERVICE_UNAVAILABLE);
+            }),
         };
         pause_until(arrived + fate.delay).await;
         match fate.failure {
@@ -123,26 +127,23 @@ impl Gateway {
         }
     }
 
-    fn decide(&self, target: &Target, body_bytes: usize) -> Fate {
-        let mut fate =
-            self.faults.read().fate(self.requests.fetch_add(1, Ordering::Relaxed), target, body_bytes);
-        let admitted =
-            fate.limit.map(|limit| self.meter.count(target.partition(), target.kind.writes(), limit));
-        if admitted.is_some_and(|admitted| fate.throttle_draw >= admitted) {
-            fate.failure = Some(Failure::SlowDown);
-        }
-        fate
-    }
-
-    async fn route(&self, target: &Target, request: Request<Bytes>) -> anyhow::Result<Response<Body>> {
+    async fn route(
+        &self,
+        target: &Target,
+        limit: Option<Limit>,
+        request: Request<Bytes>,
+    ) -> anyhow::Result<Response<Body>> {
         let key = key_of(&target.name);
-        if !target.is_object || self.shards.owns(key) {
-            return self.s3.call(request.map(Body::from)).await.map_err(|error| anyhow!("{error:?}"));
+        if target.is_object && !self.shards.owns(key) {
+            return match self.shards.forward(key, limit, request).await {
+                Ok(response) => Ok(response.map(Body::from)),
+                Err(_) => s3_error(StatusCode::SERVICE_UNAVAILABLE, "ServiceUnavailable"),
+            };
         }
-        match self.shards.forward(key, request).await {
-            Ok(response) => Ok(response.map(Body::from)),
-            Err(_) => s3_error(StatusCode::SERVICE_UNAVAILABLE, "ServiceUnavailable"),
+        if limit.is_some_and(|limit| !self.meter.admits(target.partition(), target.kind.writes(), limit)) {
+            return s3_error(StatusCode::SERVICE_UNAVAILABLE, "SlowDown");
         }
+        self.s3.call(request.map(Body::from)).await.map_err(|error| anyhow!("{error:?}"))
     }
 }
 

@@ -2,17 +2,27 @@
 //!
 //! Asking one process about every request would make it the bottleneck. Instead each reports its counts
 //! to the first shard a few times a second, and learns what share of requests each busy prefix admits.
+//! A request is counted by its key's owner, since there may be far more forwarders than shards.
 
 use std::collections::{HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 pub const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 const WINDOW: Duration = Duration::from_secs(1);
 
 /// By partition, for reads and for writes.
 pub type Shares = HashMap<String, [f64; 2]>;
+
+/// The part of a request's fate that depends on how busy its partition is.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Limit {
+    pub per_second: u32,
+    /// The request is throttled if its partition admits no more than this share.
+    pub draw: f64,
+}
 
 /// A process's own counts, and the last verdict.
 #[derive(Default)]
@@ -23,11 +33,11 @@ pub struct Meter {
 }
 
 impl Meter {
-    /// Counts a request, and gives the share of such requests to admit.
-    pub fn count(&self, partition: &str, writes: bool, limit: u32) -> f64 {
+    /// Counts the request either way.
+    pub fn admits(&self, partition: &str, writes: bool, limit: Limit) -> bool {
         self.used.lock().entry(partition.into()).or_default()[usize::from(writes)] +=
-            1.0 / f64::from(limit.max(1));
-        self.admitted.lock().get(partition).map_or(1.0, |shares| shares[usize::from(writes)])
+            1.0 / f64::from(limit.per_second.max(1));
+        self.admitted.lock().get(partition).is_none_or(|shares| limit.draw < shares[usize::from(writes)])
     }
 
     pub fn take_report(&self) -> Shares {

@@ -5,6 +5,7 @@
 
 mod admin;
 mod api;
+mod connections;
 mod counters;
 mod disk;
 mod faults;
@@ -19,8 +20,6 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use hyper_util::rt::TokioIo;
-use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 
 pub use admin::Admin;
@@ -48,6 +47,11 @@ pub struct Args {
     /// This process's position in --shards, from 0; without it, it holds nothing and only forwards
     #[arg(long, requires = "shards")]
     pub shard: Option<usize>,
+    /// A PEM certificate chain, to serve HTTPS beside HTTP on the same port
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    pub tls_cert: Option<PathBuf>,
+    #[arg(long, value_name = "FILE", requires = "tls_cert")]
+    pub tls_key: Option<PathBuf>,
     #[command(flatten)]
     pub faults: Faults,
 }
@@ -56,7 +60,16 @@ impl Args {
     /// One process on a free loopback port, with no latency and no faults.
     pub fn local(dir: PathBuf) -> Args {
         let listen = ([127, 0, 0, 1], 0).into();
-        Args { dir, listen, preload: Vec::new(), shards: Vec::new(), shard: None, faults: Faults::default() }
+        Args {
+            dir,
+            listen,
+            preload: Vec::new(),
+            shards: Vec::new(),
+            shard: None,
+            tls_cert: None,
+            tls_key: None,
+            faults: Faults::default(),
+        }
     }
 }
 
@@ -97,9 +110,11 @@ impl Server {
             (args.shards, args.shard) = (vec![address.to_string()], Some(0));
         }
         ensure!(args.shard.is_none_or(|shard| shard < args.shards.len()), "--shard is beyond --shards");
+        let identity = args.tls_cert.as_deref().zip(args.tls_key.as_deref());
+        let tls = identity.map(|(certificate, key)| connections::tls(certificate, key)).transpose()?;
         let gateway = Arc::new(tokio::task::spawn_blocking(move || Gateway::open(args)).await??);
         let task = tokio::spawn(async move {
-            tokio::join!(accept(listener, &gateway), gateway.share_rates());
+            tokio::join!(connections::accept(listener, tls, &gateway), gateway.share_rates());
         });
         Ok(Server { address, task: AbortOnDropHandle::new(task) })
     }
@@ -111,24 +126,5 @@ impl Server {
 
     pub fn admin(&self) -> Admin {
         Admin::new(vec![self.endpoint()])
-    }
-}
-
-async fn accept(listener: tokio::net::TcpListener, gateway: &Arc<Gateway>) {
-    let mut connections = JoinSet::new();
-    loop {
-        while connections.try_join_next().is_some() {}
-        match listener.accept().await.and_then(|(stream, _)| stream.set_nodelay(true).map(|()| stream)) {
-            Ok(stream) => {
-                let gateway = gateway.clone();
-                let service = hyper::service::service_fn(move |request| gateway.clone().handle(request));
-                let http = hyper::server::conn::http1::Builder::new();
-                connections.spawn(http.serve_connection(TokioIo::new(stream), service));
-            }
-            Err(error) => {
-                eprintln!("cannot accept a connection: {error}");
-                tokio::time::sleep(std::time::Duration::from_millis(10)).await;
-            }
-        }
     }
 }

@@ -18,11 +18,11 @@ use serde::{Deserialize, Serialize};
 
 use super::disk::Disk;
 use super::listing::{self, Page, Query};
-use super::meter::{Shares, Window};
+use super::meter::{Limit, Shares, Window};
 use super::request::key_of;
 
 pub const CALL_PATH: &str = "/_lab/shard";
-/// Marks a request that another process has already counted and delayed.
+/// Marks a request that another process has already counted and delayed. Its value is the rate limit.
 pub const FORWARDED: &str = "x-lab-forwarded";
 
 /// Which of `count` shards holds a key. The bucket plays no part, so that a share of a generated corpus
@@ -61,7 +61,13 @@ impl Shards {
     }
 
     /// Sends an S3 request to the owner of its key.
-    pub async fn forward(&self, key: &str, request: Request<Bytes>) -> anyhow::Result<Response<Incoming>> {
+    pub async fn forward(
+        &self,
+        key: &str,
+        limit: Option<Limit>,
+        mut request: Request<Bytes>,
+    ) -> anyhow::Result<Response<Incoming>> {
+        request.headers_mut().insert(FORWARDED, serde_json::to_string(&limit)?.try_into()?);
         self.send(shard_of(key, self.addresses.len()), request).await
     }
 
@@ -127,7 +133,6 @@ impl Shards {
     async fn send(&self, shard: usize, mut request: Request<Bytes>) -> anyhow::Result<Response<Incoming>> {
         let path = request.uri().path_and_query().map_or("/", |path| path.as_str());
         *request.uri_mut() = format!("http://{}{path}", self.addresses[shard]).parse()?;
-        request.headers_mut().insert(FORWARDED, 1.into());
         Ok(self.client.request(request.map(Full::new)).await?)
     }
 }
