@@ -14,8 +14,8 @@ use crate::table::{Key, Table};
 use crate::terms::addresses::address_key;
 use crate::terms::chunks::Chunker;
 use crate::terms::emit::Emitter;
-use crate::terms::is_short_term;
 use crate::terms::numbers::NumberCollector;
+use crate::terms::recent::SECTION_BITS;
 
 /// The lines of one block that hold one address.
 #[derive(Clone, Copy)]
@@ -99,11 +99,14 @@ impl Builder {
 
     /// Closes the block that holds the records added since the last call.
     pub fn end_block(&mut self, info: BlockInfo, sidecar: &[u8]) {
-        self.chunker.drain(&mut self.terms);
+        self.chunker.end_section(&mut self.terms);
         let (ipv4, ipv6) = self.addresses.take();
         let mut numbers = Vec::new();
         self.numbers.drain_into(&mut numbers);
-        let (terms, short_terms) = part_by_length(self.terms.terms());
+        let found = &self.terms.terms;
+        let identifiers = found.identifiers.iter().map(|entry| entry >> SECTION_BITS);
+        let (terms, short_terms) =
+            (found.long.iter().copied().chain(identifiers).collect(), found.short[..].into());
         self.closed.push(IndexedBlock {
             info,
             sidecar: sidecar.into(),
@@ -134,18 +137,6 @@ impl Builder {
         self.start_block();
         mem::take(&mut self.closed)
     }
-}
-
-/// The two kinds come in no pattern, so this takes no branch.
-fn part_by_length(terms: &[u64]) -> (Box<[u64]>, Box<[u32]>) {
-    let short_count = terms.iter().filter(|&&term| is_short_term(term)).count();
-    let (mut long, mut short) = (vec![0; terms.len() - short_count + 1], vec![0; short_count + 1]);
-    let mut shorts = 0;
-    for (at, &term) in terms.iter().enumerate() {
-        (long[at - shorts], short[shorts]) = (term, term as u32);
-        shorts += usize::from(is_short_term(term));
-    }
-    (long[..long.len() - 1].into(), short[..short_count].into())
 }
 
 #[derive(Default)]

@@ -3,200 +3,159 @@
 //! A chunk is a maximal run of letters, digits, joiners and bytes beyond ASCII. Its terms follow from it
 //! alone, and nine in ten chunks of a log are repeats, so most text costs one comparison of 32 bytes.
 
-use std::mem;
+use fearless_simd::{Level, dispatch, prelude::*};
 
-use xxhash_rust::xxh3::xxh3_64;
-
-#[cfg(target_arch = "x86_64")]
-use super::edges::has_avx2;
-use super::edges::{STRIDE, lower_and_find_edges};
-use super::emit::{Emitter, select};
+use super::emit::Emitter;
+use super::list::List;
 use super::rules::{DIGITS_MIN, JOINERS};
-use super::text::{Classes, first_bits};
+use super::seen::{Batch, SHORT_BYTES_MAX, SeenLong, SeenShort, Span};
+use super::text::{PADDING, STRIDE, Stride, normalise, runs_of};
 
-/// Text is handled in batches that stay in the first-level cache.
-const BATCH_BYTES: usize = 12 << 10;
-/// The last byte of a slot holds the epoch.
-const SHORT_BYTES_MAX: usize = 31;
-const SHORT_SLOT_BITS: u32 = 13;
-const LONG_SLOTS: usize = 1 << 12;
-const LONG_TEXT_BYTES_MAX: usize = 1 << 20;
+/// Text is handled in batches that stay in the nearest caches.
+const BATCH_BYTES: usize = 16 << 10;
+/// A text that is longer is cut between chunks, so that positions in a batch fit 16 bits.
+const PIECE_BYTES_MAX: usize = 32 << 10;
 
-#[derive(Clone, Copy, Default, PartialEq)]
-#[repr(align(32))]
-struct Slot([u64; 4]);
-
-impl Slot {
-    /// For the chunk at the start of `text`, with its place in the cache.
-    #[inline(always)]
-    fn of(text: &[u8], length: usize, epoch: u8) -> (Self, usize) {
-        let (words, keep) = (text[..32].as_chunks::<8>().0, &KEEP[length].0);
-        let word = |at: usize| u64::from_le_bytes(words[at]) & keep[at];
-        let [a, b, c, d] = [word(0), word(1), word(2), word(3)];
-        let hash = (a ^ b.rotate_left(23) ^ c.rotate_left(37) ^ d.rotate_left(11))
-            .wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        (Self([a, b, c, d | u64::from(epoch) << 56]), (hash >> (64 - SHORT_SLOT_BITS)) as usize)
-    }
-}
-
-/// For each length, the bits of a slot that a chunk fills.
-static KEEP: [Slot; SHORT_BYTES_MAX + 1] = {
-    let mut masks = [Slot([0; 4]); SHORT_BYTES_MAX + 1];
-    let mut length = 1;
-    while length <= SHORT_BYTES_MAX {
-        masks[length] = masks[length - 1];
-        masks[length].0[(length - 1) / 8] |= 0xff << ((length - 1) % 8 * 8);
-        length += 1;
-    }
-    masks
-};
-
-/// Both caches compare whole chunks and simply overwrite on a collision. So a repeat may be reported again,
-/// but no text, however chosen, can make a new chunk pass for an old one.
 pub struct Chunker {
-    text: Vec<u8>,
+    level: Level,
+    text: Box<Batch>,
+    length: usize,
+    short: SeenShort,
+    long: SeenLong,
+    // The rest is scratch space for a batch.
     /// Alternately the start and the end of a chunk.
-    edges: Vec<u32>,
-    fresh: Vec<[u32; 2]>,
-    short: Box<[Slot; 1 << SHORT_SLOT_BITS]>,
-    /// Never zero. A new block takes a new one, because clearing the slots would dwarf a tiny block.
-    epoch: u8,
-    /// Offsets into `long_text`, which needs no epoch as it starts each block empty.
-    long: Box<[u32; LONG_SLOTS]>,
-    long_text: Vec<u8>,
+    edges: List<u16>,
+    unseen: List<Span>,
+    /// The new chunks, with a byte between each and the next.
+    new_text: List<u8>,
+    normalised: Vec<u8>,
 }
 
 impl Default for Chunker {
     fn default() -> Self {
-        let short = vec![Slot::default(); 1 << SHORT_SLOT_BITS].try_into().ok().expect("the length is right");
-        let (text, edges, fresh, long_text) = Default::default();
-        Self { text, edges, fresh, short, epoch: 1, long: Box::new([0; LONG_SLOTS]), long_text }
+        Self::at_level(Level::new())
     }
 }
 
 impl Chunker {
-    /// Some of the text may wait for [`Self::drain`].
+    pub(super) fn at_level(level: Level) -> Self {
+        let (short, long, edges, unseen, new_text, normalised) = Default::default();
+        let text = vec![0; size_of::<Batch>()].try_into().expect("the length is right");
+        Self { level, text, length: 0, short, long, edges, unseen, new_text, normalised }
+    }
+
+    /// Some of the text may wait for [`Self::end_section`].
     #[inline]
-    pub fn add(&mut self, mut text: &[u8], emitter: &mut Emitter) {
-        while !text.is_empty() {
-            // A huge record is cut between chunks, as the buffers take many times a batch's size.
-            let between_chunks =
-                |byte: &u8| byte.is_ascii() && !byte.is_ascii_alphanumeric() && !JOINERS.contains(byte);
-            let beyond = text.get(BATCH_BYTES..).and_then(|rest| rest.iter().position(between_chunks));
+    pub fn add(&mut self, text: &[u8], emitter: &mut Emitter) {
+        if text.len() > PIECE_BYTES_MAX {
+            return self.add_in_pieces(text, emitter);
+        }
+        self.text[self.length..][..text.len()].copy_from_slice(text);
+        self.text[self.length + text.len()] = b'\n';
+        self.length += text.len() + 1;
+        if self.length >= BATCH_BYTES {
+            self.drain(emitter);
+        }
+    }
+
+    #[cold]
+    fn add_in_pieces(&mut self, mut text: &[u8], emitter: &mut Emitter) {
+        let between_chunks =
+            |byte: &u8| byte.is_ascii() && !byte.is_ascii_alphanumeric() && !JOINERS.contains(byte);
+        while text.len() > PIECE_BYTES_MAX {
             let piece;
-            (piece, text) = text.split_at(beyond.map_or(text.len(), |beyond| BATCH_BYTES + beyond));
-            self.text.extend_from_slice(piece);
-            self.text.push(b'\n');
-            if self.text.len() >= BATCH_BYTES {
-                self.drain(emitter);
+            if let Some(cut) = text[..PIECE_BYTES_MAX].iter().rposition(between_chunks) {
+                (piece, text) = text.split_at(cut + 1);
+                self.add(piece, emitter);
+            } else {
+                (piece, text) = text.split_at(text.iter().position(between_chunks).unwrap_or(text.len()));
+                let mut chunk = Vec::new();
+                normalise(piece, &mut chunk);
+                dispatch!(self.level, simd => emitter.add(simd, &mut chunk));
             }
         }
+        self.add(text, emitter);
+    }
+
+    /// Gives the emitter all text so far. From here on, identifiers count as new again.
+    pub fn end_section(&mut self, emitter: &mut Emitter) {
+        self.drain(emitter);
+        self.short.forget_identifiers();
+        self.long.forget_identifiers();
+        emitter.end_section();
     }
 
     /// Forgets the text that waits and every chunk seen.
     pub fn reset(&mut self) {
-        self.text.clear();
-        self.text.shrink_to(4 * BATCH_BYTES);
-        self.long_text.clear();
-        self.epoch = self.epoch.checked_add(1).unwrap_or_else(|| {
-            self.short.fill(Slot::default());
-            1
-        });
+        self.length = 0;
+        self.short.forget_all();
+        self.long.forget_all();
     }
 
-    pub fn drain(&mut self, emitter: &mut Emitter) {
-        let padded = self.text.len().next_multiple_of(STRIDE);
-        self.text.resize(padded + STRIDE, 0);
-        let edges = lower_and_find_edges(self.text[..padded].as_chunks_mut().0, &mut self.edges);
-        #[cfg(target_arch = "x86_64")]
-        if has_avx2() {
-            // SAFETY: the processor has the features that the function is compiled for.
-            return unsafe { self.emit_with_avx2(edges, emitter) };
-        }
-        self.emit(edges, emitter);
-    }
-
-    #[cfg(target_arch = "x86_64")]
-    #[target_feature(enable = "avx2,bmi1,bmi2,popcnt")]
-    fn emit_with_avx2(&mut self, edges: usize, emitter: &mut Emitter) {
-        self.emit(edges, emitter);
+    fn drain(&mut self, emitter: &mut Emitter) {
+        dispatch!(self.level, simd => self.drain_with(simd, emitter));
     }
 
     #[inline(always)]
-    fn emit(&mut self, edges: usize, emitter: &mut Emitter) {
-        self.keep_fresh(edges);
-        for &[start, end] in &self.fresh {
-            let chunk = start as usize..end as usize;
-            let is_ascii = if chunk.len() <= SHORT_BYTES_MAX {
-                let (classes, own) = (Classes::at(&self.text, chunk.start), first_bits(chunk.len()));
-                let long_numbers =
-                    (1..DIGITS_MIN).fold(classes.digit, |runs, shift| runs & classes.digit >> shift);
-                let (slot, place) = Slot::of(&self.text[chunk.start..], chunk.len(), self.epoch);
-                // Small numbers are cached too, or each would come this far every time.
-                let is_new = mem::replace(&mut self.short[place], slot) != slot;
-                if !is_new | ((classes.letter | long_numbers) & own == 0) {
-                    continue;
-                }
-                classes.beyond_ascii & own == 0
-            } else if note_long(&mut self.long, &mut self.long_text, &self.text[chunk.clone()]) {
-                self.text[chunk.clone()].iter().fold(0, |bits, byte| bits | byte) < 0x80
-            } else {
-                continue;
-            };
-            emitter.add_chunk(&self.text, chunk, is_ascii);
-        }
-        emitter.flush();
-        self.text.clear();
+    fn drain_with<S: Simd>(&mut self, simd: S, emitter: &mut Emitter) {
+        self.find_chunks(simd);
+        self.gather_new(simd);
+        self.length = 0;
+        let text = if self.new_text.is_ascii() {
+            for byte in self.new_text.iter_mut() {
+                byte.make_ascii_lowercase();
+            }
+            self.new_text.writer(PADDING).push_first(PADDING, &[0; PADDING]);
+            &mut self.new_text[..]
+        } else {
+            self.normalised.clear();
+            normalise(&self.new_text, &mut self.normalised);
+            &mut self.normalised
+        };
+        emitter.add(simd, text);
     }
 
-    /// Fills `fresh` with the short chunks that are not in the cache, and all long ones.
-    ///
-    /// It asks for all of a group's slots before it compares any, as most are not in the nearest cache.
     #[inline(always)]
-    fn keep_fresh(&mut self, edges: usize) {
-        let (text, short, epoch) = (&self.text[..], &*self.short, self.epoch);
-        self.fresh.clear();
-        let (mut slots, mut places) = ([Slot::default(); 64], [0u16; 64]);
-        for group in self.edges[..edges].as_chunks::<2>().0.chunks(64) {
-            for ((&[start, end], slot), place) in group.iter().zip(&mut slots).zip(&mut places) {
-                // A long chunk stands in as an empty one, which is never stored.
-                let length = Some((end - start) as usize).filter(|&length| length <= SHORT_BYTES_MAX);
-                let (own, at) = Slot::of(&text[start as usize..], length.unwrap_or(0), epoch);
-                prefetch(&short[at]);
-                (*slot, *place) = (own, at as u16);
-            }
-            let mut fresh = 0u64;
-            for (slot, &place) in slots[..group.len()].iter().zip(&places).rev() {
-                fresh = fresh << 1 | u64::from(*slot != short[usize::from(place) % short.len()]);
-            }
-            self.fresh.extend(select(group, fresh));
+    fn find_chunks<S: Simd>(&mut self, simd: S) {
+        self.text[self.length..][..STRIDE].fill(0);
+        self.edges.clear();
+        let (text, mut edges, mut was_inside) = (&self.text[..], self.edges.writer(self.length + STRIDE), 0);
+        for at in (0..self.length).step_by(STRIDE) {
+            let stride = Stride::at(simd, text, at);
+            // The joiners `@`, `-`, `.` and `/` adjoin these ranges.
+            let ranges = stride.within(b'@', b'Z') | stride.within(b'a', b'z') | stride.within(b'-', b'9');
+            let others = stride.0.simd_eq(b'_') | stride.0.simd_eq(b'\\') | stride.0.simd_ge(0x80);
+            let inside = without_small_numbers(stride, (ranges | others).to_bitmask(), was_inside);
+            edges.push_bits(simd, inside ^ (inside << 1 | was_inside), at);
+            was_inside = inside >> 63;
+        }
+    }
+
+    #[inline(always)]
+    fn gather_new<S: Simd>(&mut self, simd: S) {
+        let (text, chunks) = (&*self.text, self.edges.as_chunks().0);
+        self.unseen.clear();
+        self.short.sift(simd, text, chunks, &mut self.unseen);
+        self.new_text.clear();
+        let mut new_text = self.new_text.writer(self.length + SHORT_BYTES_MAX);
+        let long = self.short.admit(simd, text, &mut self.unseen, &mut new_text);
+        for &[start, end] in &self.unseen[..long] {
+            self.long.admit(simd, text, start.into()..end.into(), &mut new_text);
         }
     }
 }
 
+/// Clears most chunks that can give no term from `inside`: ports, IPv4 addresses, parts of times. They would be up to
+/// half of all lookups, and crowd the cache. One that is not wholly in the stride stays, as does one over 16 bytes.
 #[inline(always)]
-fn prefetch(_slot: &Slot) {
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: every x86-64 processor has the instruction, and it has no effect but on the cache.
-    unsafe {
-        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(_slot).cast());
+fn without_small_numbers<S: Simd>(stride: Stride<S>, inside: u64, was_inside: u64) -> u64 {
+    let numeric = stride.within(b'-', b'9').to_bitmask() & !runs_of(DIGITS_MIN, stride.digits());
+    let starts = numeric & !(inside << 1 | was_inside);
+    // Adding its first bit to a run carries to the bit after it. No carry goes the other way, so that takes steps.
+    let (mut reached, mut run) = ((numeric.wrapping_add(starts) & !inside) >> 1, inside);
+    for shift in [1, 2, 4, 8] {
+        reached |= reached >> shift & run;
+        run &= run >> shift;
     }
-}
-
-/// True if the chunk is new. In `seen`, a newline stands on both sides of every chunk.
-#[inline]
-fn note_long(slots: &mut [u32; LONG_SLOTS], seen: &mut Vec<u8>, chunk: &[u8]) -> bool {
-    let slot = &mut slots[xxh3_64(chunk) as usize % LONG_SLOTS];
-    let at = *slot as usize;
-    if matches!(seen.get(at..at + chunk.len() + 2), Some([b'\n', text @ .., b'\n']) if text == chunk) {
-        return false;
-    }
-    if seen.len() + chunk.len() < LONG_TEXT_BYTES_MAX {
-        *slot = seen.len() as u32;
-        seen.push(b'\n');
-        seen.extend_from_slice(chunk);
-        seen.push(b'\n');
-    }
-    true
+    inside & inside.wrapping_add(reached & starts)
 }

@@ -3,11 +3,16 @@
 
 pub mod addresses;
 pub mod chunks;
-mod edges;
 pub mod emit;
+mod fragments;
+mod list;
 pub mod numbers;
+pub mod recent;
 pub mod require;
 mod rules;
+mod seen;
+#[cfg(test)]
+mod tests;
 mod text;
 
 use spoor_model::{FileId, SourceId};

@@ -1,9 +1,12 @@
 //! The terms that a block must have if it holds some literal text. `emit` is its mirror.
 
+use fearless_simd::{Level, dispatch};
 use spoor_query::text::{Network, find_addresses};
 
-use super::rules::{Chain, STANDS_ALONE, Treatment, fraction_term, noise_term};
-use super::text::{Token, Tokens, normalise};
+use super::fragments::{add_bridges, add_grams, add_samples};
+use super::list::List;
+use super::rules::{STANDS_ALONE, Treatment, Word, chain_terms, fraction_term, noise_term};
+use super::text::{Token, normalise, tokens};
 use crate::plan::{Need, Rarity};
 
 /// More of a long word's grams would only repeat what these say.
@@ -32,22 +35,26 @@ pub fn literal_need(literal: &str, context: Context) -> Need {
         }
     });
 
+    let mut bridges = List::default();
+    dispatch!(Level::new(), simd => add_bridges(simd, &text, all.clone(), &mut List::default(), &mut bridges));
+    needs.extend(bridges.iter().map(|&term| Need::term(term, Rarity::Fragment)));
+
     // The terms of whole tokens, each with where it starts. A chain replaces those that it covers.
     let mut words: Vec<(usize, Need)> = Vec::new();
-    let mut chain = Chain::default();
-    for token in (Tokens { text: &text, rest: all.clone() }) {
-        needs.extend(token.bridge_term().map(|term| Need::term(term, Rarity::Fragment)));
+    let mut wordy = Vec::new();
+    for token in tokens(&text) {
         let [starts_token, ends_token] = closed_ends(token.start, token.end);
         if !(starts_token && ends_token) {
             needs.push(fragment_need(&token, starts_token));
             continue;
         }
-        let (hash, mut longest, mut tokens) = (token.hash(), None, 1);
-        if token.is_wordy() {
-            chain.push(&token, hash, |term, start| (longest, tokens) = (Some((term, start)), tokens + 1));
+        let (mut longest, mut tokens) = (None, 1);
+        if token.shape().is_wordy() {
+            wordy.push(Word { hash: token.hash(), start: token.start as u32, end: token.end as u32 });
+            chain_terms(&text, &wordy, |term, start| (longest, tokens) = (Some((term, start)), tokens + 1));
         }
         let Some((term, start)) = longest else {
-            words.push((token.start, word_need(&token, hash)));
+            words.push((token.start, word_need(&token)));
             continue;
         };
         let alone = context == Context::Domain && (start..token.end) == all;
@@ -58,11 +65,11 @@ pub fn literal_need(literal: &str, context: Context) -> Need {
     Need::all(words.into_iter().map(|(_, need)| need).chain(needs))
 }
 
-fn word_need(token: &Token<'_>, hash: u64) -> Need {
-    let Some(term) = token.term(hash) else { return Need::Anything };
+fn word_need(token: &Token<'_>) -> Need {
+    let Some(term) = token.term() else { return Need::Anything };
     let bytes = token.len().min(255) as u8;
     let rarity = match token.treatment() {
-        Treatment::Whole if token.has_digit && bytes >= 10 => {
+        Treatment::Whole if token.shape().has_digit && bytes >= 10 => {
             // Counters are padded with zeros, so variety says more than length.
             let distinct = token.text().iter().fold(0u128, |seen, byte| seen | 1 << (byte & 127));
             Rarity::Identifier { variety: distinct.count_ones() as u8 }
@@ -80,11 +87,15 @@ fn fragment_need(fragment: &Token<'_>, starts_token: bool) -> Need {
         let step = terms.len().div_ceil(GRAMS_MAX).max(1);
         Need::all(terms.into_iter().step_by(step).map(|term| Need::term(term, Rarity::Fragment)))
     };
-    let (mut as_word, mut as_noise) = (Vec::new(), Vec::new());
-    fragment.grams(&mut as_word);
-    fragment.samples(&mut as_noise);
+    let (mut grams, mut samples) = (List::default(), List::default());
+    let (text, range) = (fragment.around, fragment.start..fragment.end);
+    dispatch!(Level::new(), simd => {
+        add_grams(simd, text, range.clone(), &mut grams);
+        add_samples(simd, text, range, &mut List::default(), &mut samples);
+    });
+    let as_word = grams.iter().map(|&term| term.into()).collect();
     // Most segments have no noise, so its term is asked for first and the samples only if it is there.
-    let as_noise = Need::all([Need::term(noise_term(), Rarity::Noise), all_of(as_noise)]);
-    let head = fragment.head_term().filter(|_| starts_token);
+    let as_noise = Need::all([Need::term(noise_term(), Rarity::Noise), all_of(samples.to_vec())]);
+    let head = (starts_token && fragment.shape().has_head()).then(|| fragment.head_term().into());
     Need::all([all_of(head.into_iter().collect()), Need::any([all_of(as_word), as_noise])])
 }

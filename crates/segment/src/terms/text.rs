@@ -1,88 +1,96 @@
-//! Normalised text and its tokens, read 32 bytes at a time.
+//! Normalised text and its tokens.
 //!
 //! A token is a maximal run of letters and digits.
 
 use std::ops::Range;
 
-use spoor_query::text::{fold_char, is_word_char};
-use wide::u8x16;
+use fearless_simd::{mask8x64, prelude::*, u8x64};
+use spoor_query::text::{char_at, fold_char, is_word_char};
 
-/// Text here is followed by this many bytes, the first of them no letter or digit.
-pub const PADDING: usize = 32;
+/// Text is classified this many bytes at a time, as a bit for each.
+pub const STRIDE: usize = 64;
+/// Text here is followed by this many bytes, none of them a letter or digit.
+pub const PADDING: usize = 2 * STRIDE;
 
 /// Appends the text with case folded and a space for all beyond ASCII that is no letter or digit, and then
 /// padding. Gives where the text is.
-pub fn normalise(text: &[u8], out: &mut Vec<u8>) -> Range<usize> {
+pub fn normalise(mut text: &[u8], out: &mut Vec<u8>) -> Range<usize> {
     let start = out.len();
-    for chunk in text.utf8_chunks() {
-        for c in chunk.valid().chars() {
-            let c = if c.is_ascii() || is_word_char(c) { fold_char(c) } else { ' ' };
-            out.extend_from_slice(c.encode_utf8(&mut [0; 4]).as_bytes());
+    while !text.is_empty() {
+        let groups = text.as_chunks::<16>().0.iter().take_while(|group| group.is_ascii()).count();
+        let ascii = 16 * groups + text[16 * groups..].iter().take_while(|byte| byte.is_ascii()).count();
+        out.extend(text[..ascii].iter().map(u8::to_ascii_lowercase));
+        text = &text[ascii..];
+        if !text.is_empty() {
+            let next = char_at(text, 0);
+            let folded = next.filter(|&c| is_word_char(c)).map_or(' ', fold_char);
+            out.extend_from_slice(folded.encode_utf8(&mut [0; 4]).as_bytes());
+            text = &text[next.map_or(1, char::len_utf8)..];
         }
-        out.extend(chunk.invalid().first().map(|_| b' '));
     }
     out.extend([0; PADDING]);
     start..out.len() - PADDING
 }
 
-/// A bit for each of 32 bytes of folded text.
-#[derive(Clone, Copy)]
-pub struct Classes {
-    pub digit: u32,
-    /// In normalised text, every byte beyond ASCII is part of a letter or digit, and counts as a letter.
-    pub letter: u32,
-    /// `a` to `f`.
-    pub hex_letter: u32,
-    pub beyond_ascii: u32,
-}
-
-impl Classes {
-    #[inline(always)]
-    pub fn at(text: &[u8], at: usize) -> Self {
-        let bytes = Lanes::at(text, at);
-        let beyond_ascii = bytes.top_bits();
-        let letter = bytes.within(b'a', b'z') | beyond_ascii;
-        Self { digit: bytes.within(b'0', b'9'), letter, hex_letter: bytes.within(b'a', b'f'), beyond_ascii }
-    }
-}
-
-#[derive(Clone, Copy)]
-pub struct Lanes(u8x16, u8x16);
-
-impl Lanes {
-    #[inline(always)]
-    pub fn at(text: &[u8], at: usize) -> Self {
-        let halves = text[at..at + 32].as_chunks::<16>().0;
-        Self(u8x16::from_array(halves[0]), u8x16::from_array(halves[1]))
-    }
-
-    #[inline(always)]
-    fn top_bits(self) -> u32 {
-        self.0.to_bitmask() | self.1.to_bitmask() << 16
-    }
-
-    #[inline(always)]
-    pub fn within(self, first: u8, last: u8) -> u32 {
-        let (first, width) = (u8x16::splat(first), u8x16::splat(last - first));
-        let (low, high) = (self.0 - first, self.1 - first);
-        Self(low.min(width).simd_eq(low), high.min(width).simd_eq(high)).top_bits()
-    }
-
-    #[inline(always)]
-    pub fn among<const N: usize>(self, bytes: &[u8; N]) -> u32 {
-        let mut found = Self(u8x16::splat(0), u8x16::splat(0));
-        for &byte in bytes {
-            let byte = u8x16::splat(byte);
-            found = Self(found.0 | self.0.simd_eq(byte), found.1 | self.1.simd_eq(byte));
-        }
-        found.top_bits()
-    }
-}
-
-/// The lowest bits, up to all 32.
+/// In normalised text, every byte beyond ASCII is part of a letter or digit, and counts as a letter.
 #[inline(always)]
-pub fn first_bits(count: usize) -> u32 {
-    ((1u64 << count.min(32)) - 1) as u32
+pub fn is_word(byte: u8) -> bool {
+    byte.is_ascii_digit() | byte.is_ascii_lowercase() | !byte.is_ascii()
+}
+
+#[derive(Clone, Copy)]
+pub struct Stride<S: Simd>(pub u8x64<S>);
+
+impl<S: Simd> Stride<S> {
+    #[inline(always)]
+    pub fn at(simd: S, text: &[u8], at: usize) -> Self {
+        Self(u8x64::from_slice(simd, &text[at..at + STRIDE]))
+    }
+
+    #[inline(always)]
+    pub fn within(self, first: u8, last: u8) -> mask8x64<S> {
+        (self.0 - first).simd_le(last - first)
+    }
+
+    #[inline(always)]
+    pub fn digits(self) -> u64 {
+        self.within(b'0', b'9').to_bitmask()
+    }
+
+    /// Of normalised text, as in [`is_word`].
+    #[inline(always)]
+    pub fn letters(self) -> u64 {
+        (self.within(b'a', b'z') | self.0.simd_ge(0x80)).to_bitmask()
+    }
+
+    #[inline(always)]
+    pub fn hex_letters(self) -> u64 {
+        self.within(b'a', b'f').to_bitmask()
+    }
+}
+
+/// The lowest bits, up to all 64.
+#[inline(always)]
+pub fn first_bits(count: usize) -> u64 {
+    !u64::MAX.unbounded_shl(count.min(64) as u32)
+}
+
+/// The bits at which `length` set bits in a row begin.
+#[inline(always)]
+pub fn runs_of(length: usize, bits: u64) -> u64 {
+    let doubled = (0..length.ilog2()).fold(bits, |runs, step| runs & runs >> (1 << step));
+    doubled & doubled >> (length - (1 << length.ilog2()))
+}
+
+/// All that most rules need to know of a token.
+#[derive(Clone, Copy, Debug)]
+pub struct Shape {
+    pub length: usize,
+    pub starts_with_digit: bool,
+    pub has_digit: bool,
+    pub has_letter: bool,
+    /// It has no letter after `f`.
+    pub is_hex: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -91,10 +99,6 @@ pub struct Token<'a> {
     pub around: &'a [u8],
     pub start: usize,
     pub end: usize,
-    pub has_digit: bool,
-    pub has_letter: bool,
-    /// It has no letter after `f`.
-    pub is_hex: bool,
 }
 
 impl<'a> Token<'a> {
@@ -110,44 +114,38 @@ impl<'a> Token<'a> {
 
     /// Its first 16 bytes, and zeros if it is shorter.
     #[inline(always)]
-    pub fn beginning(&self) -> u128 {
-        let bytes = self.around[self.start..].first_chunk().expect("the text is padded");
-        u128::from_le_bytes(*bytes) & u128::MAX >> (128 - 8 * self.len().min(16))
+    pub fn beginning(&self) -> [u64; 2] {
+        const KEEP: [[u64; 2]; 17] = {
+            let (mut masks, mut length) = ([[0; 2]; 17], 1);
+            while length <= 16 {
+                let mask = u128::MAX >> (128 - 8 * length);
+                masks[length] = [mask as u64, (mask >> 64) as u64];
+                length += 1;
+            }
+            masks
+        };
+        let (words, keep) = (self.around[self.start..][..16].as_chunks().0, &KEEP[self.len().min(16)]);
+        [u64::from_le_bytes(words[0]) & keep[0], u64::from_le_bytes(words[1]) & keep[1]]
     }
-}
 
-/// The tokens in a range of padded, normalised text. The range must cut none.
-pub struct Tokens<'a> {
-    pub text: &'a [u8],
-    pub rest: Range<usize>,
-}
-
-impl<'a> Iterator for Tokens<'a> {
-    type Item = Token<'a>;
-
-    #[inline(always)]
-    fn next(&mut self) -> Option<Token<'a>> {
-        while !self.rest.is_empty() {
-            let (start, mut end) = (self.rest.start, self.rest.start);
-            let (mut digit, mut letter, mut late_letter) = (0, 0, 0);
-            loop {
-                let classes = Classes::at(self.text, end);
-                let length = (classes.digit | classes.letter).trailing_ones() as usize;
-                let own = first_bits(length);
-                digit |= classes.digit & own;
-                letter |= classes.letter & own;
-                late_letter |= classes.letter & !classes.hex_letter & own;
-                end += length;
-                if length < 32 {
-                    break;
-                }
-            }
-            self.rest.start = end + 1;
-            if end > start {
-                let (has_digit, has_letter, is_hex) = (digit != 0, letter != 0, late_letter == 0);
-                return Some(Token { around: self.text, start, end, has_digit, has_letter, is_hex });
-            }
+    pub fn shape(&self) -> Shape {
+        let text = self.text();
+        Shape {
+            length: text.len(),
+            starts_with_digit: text[0].is_ascii_digit(),
+            has_digit: text.iter().any(u8::is_ascii_digit),
+            has_letter: !text.iter().all(u8::is_ascii_digit),
+            is_hex: text.iter().all(u8::is_ascii_hexdigit),
         }
-        None
     }
+}
+
+/// The tokens of padded, normalised text, one by one.
+pub fn tokens(text: &[u8]) -> impl Iterator<Item = Token<'_>> {
+    let mut end = 0;
+    std::iter::from_fn(move || {
+        let start = end + text[end..].iter().position(|&byte| is_word(byte))?;
+        end = start + text[start..].iter().take_while(|&&byte| is_word(byte)).count();
+        Some(Token { around: text, start, end })
+    })
 }

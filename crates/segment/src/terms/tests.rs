@@ -1,0 +1,164 @@
+//! Holds the batched, cached tokeniser to the rules applied one token and one position at a time.
+
+use std::collections::BTreeSet;
+
+use fearless_simd::{Level, dispatch};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::chunks::Chunker;
+use super::emit::Emitter;
+use super::fragments::{add_bridges, add_grams};
+use super::is_short_term;
+use super::list::List;
+use super::recent::SECTION_BITS;
+use super::rules::{Word, chain_terms, fraction_term, noise_term};
+use super::text::{normalise, tokens};
+
+#[derive(Debug, Default, PartialEq)]
+struct Terms {
+    anywhere: BTreeSet<u64>,
+    /// With their sections.
+    identifiers: BTreeSet<(u64, u64)>,
+}
+
+type Section = Vec<Vec<u8>>;
+
+fn by_the_rules(sections: &[Section]) -> Terms {
+    let mut terms = Terms::default();
+    for (record, section) in
+        sections.iter().zip(0..).flat_map(|(all, at)| all.iter().map(move |one| (one, at)))
+    {
+        let (mut text, mut words) = (Vec::new(), Vec::new());
+        let all = normalise(record, &mut text);
+        for token in tokens(&text) {
+            let shape = token.shape();
+            match token.term() {
+                _ if token.is_fraction() => terms.anywhere.insert(fraction_term(&token)),
+                Some(term) if shape.is_identifier() && !is_short_term(term) => {
+                    terms.identifiers.insert((term, section))
+                }
+                term => term.is_some_and(|term| terms.anywhere.insert(term)),
+            };
+            terms.anywhere.extend(shape.has_head().then(|| u64::from(token.head_term())));
+            if shape.is_wordy() {
+                words.push(Word { hash: token.hash(), start: token.start as u32, end: token.end as u32 });
+                chain_terms(&text, &words, |term, _| _ = terms.anywhere.insert(term));
+            }
+        }
+        let (mut grams, mut bridges, mut scratch) = (List::default(), List::default(), List::default());
+        for at in all {
+            dispatch!(Level::baseline(), simd => {
+                add_grams(simd, &text, at..at + 4, &mut grams);
+                add_bridges(simd, &text, at..at + 6, &mut scratch, &mut bridges);
+            });
+        }
+        terms.anywhere.extend(grams.iter().map(|&term| u64::from(term)).chain(bridges.to_vec()));
+    }
+    terms
+}
+
+fn emitted(chunker: &mut Chunker, emitter: &mut Emitter, sections: &[Section]) -> Terms {
+    chunker.reset();
+    emitter.reset();
+    for section in sections {
+        section.iter().for_each(|record| chunker.add(record, emitter));
+        chunker.end_section(emitter);
+    }
+    let found = &emitter.terms;
+    Terms {
+        anywhere: found.short.iter().map(|&term| term.into()).chain(found.long.to_vec()).collect(),
+        identifiers: found
+            .identifiers
+            .iter()
+            .map(|entry| (entry >> SECTION_BITS, entry % (1 << SECTION_BITS)))
+            .collect(),
+    }
+}
+
+fn levels() -> Vec<Level> {
+    let mut levels = vec![Level::baseline(), Level::new()];
+    #[cfg(target_arch = "x86_64")]
+    levels.extend(Level::new().as_avx2().map(Level::Avx2));
+    levels
+}
+
+/// Records that are made of few phrases, so that chunks repeat within and between sections.
+fn random_sections(random: &mut StdRng, records_max: usize) -> Vec<Section> {
+    let alphabets = ["0123456789", "0123456789abcdefABC", "abcxyzQRS", "0123tz", "a1", "aȺσΣß日—1"]
+        .map(|it| Vec::from_iter(it.chars()));
+    let between: [&[u8]; 14] =
+        [b".", b".", b".", b"-", b"_", b"@", b"/", b"\\", b" ", b":", b"\",\"", b"..", b"\0", b"\xff"];
+    let phrase = |random: &mut StdRng| {
+        let mut bytes = Vec::new();
+        for _ in 0..random.random_range(1..6) {
+            let (alphabet, most) =
+                (alphabets.choose(random).unwrap(), *[3, 3, 7, 11, 18, 70].choose(random).unwrap());
+            let token: String =
+                (0..random.random_range(1..=most)).map(|_| alphabet.choose(random).unwrap()).collect();
+            bytes.extend([token.as_bytes(), between.choose(random).unwrap()].concat());
+        }
+        bytes
+    };
+    let phrases: Vec<_> = (0..25).map(|_| phrase(random)).collect();
+    let record = |random: &mut StdRng| {
+        let mut text: Vec<u8> =
+            (0..random.random_range(1..5)).flat_map(|_| phrases.choose(random).unwrap().clone()).collect();
+        text.truncate(text.len() - random.random_range(0..2));
+        text
+    };
+    let section =
+        |random: &mut StdRng| (0..random.random_range(0..records_max)).map(|_| record(random)).collect();
+    (0..random.random_range(1..=1 << SECTION_BITS)).map(|_| section(random)).collect()
+}
+
+#[test]
+fn every_instruction_set_gives_the_terms_of_the_rules_block_after_block() {
+    let mut random = StdRng::seed_from_u64(1);
+    let mut tokenisers: Vec<_> =
+        levels().into_iter().map(|level| (Chunker::at_level(level), Emitter::default())).collect();
+    // More blocks than there are epochs.
+    for _ in 0..300 {
+        let sections = random_sections(&mut random, 40);
+        let expected = by_the_rules(&sections);
+        for (chunker, emitter) in &mut tokenisers {
+            assert_eq!(emitted(chunker, emitter, &sections), expected);
+        }
+    }
+}
+
+#[test]
+fn records_and_chunks_may_be_longer_than_a_batch() {
+    let numbers =
+        |joiner: &str| (0..12_000).map(|n| format!("w{n}{joiner}")).collect::<String>().into_bytes();
+    let sections =
+        [vec![b"before".to_vec(), numbers(" "), numbers("."), vec![b'7'; 70_000]], vec![vec![b'7'; 70_000]]];
+    assert_eq!(emitted(&mut Chunker::default(), &mut Emitter::default(), &sections), by_the_rules(&sections));
+}
+
+#[test]
+fn past_its_allowance_encoded_data_gives_samples_in_place_of_grams() {
+    let mut random = StdRng::seed_from_u64(2);
+    let record = |_| (0..100).map(|_| random.random_range(b'a'..=b'z')).collect();
+    let sections = [(0..3_000).map(record).collect()];
+    let (all, thinned) =
+        (by_the_rules(&sections), emitted(&mut Chunker::default(), &mut Emitter::default(), &sections));
+    let short_terms = |terms: &Terms| terms.anywhere.iter().filter(|&&term| is_short_term(term)).count();
+    assert!(thinned.anywhere.contains(&noise_term()) && short_terms(&thinned) < short_terms(&all) / 3);
+    assert_eq!(thinned.identifiers, all.identifiers);
+}
+
+/// Stored segments hold these, so a rule that changes any needs a new format version.
+#[test]
+fn the_terms_are_those_of_the_first_release() {
+    let mut random = StdRng::seed_from_u64(3);
+    let mut bytes = Vec::new();
+    for _ in 0..200 {
+        let Terms { mut anywhere, identifiers } = by_the_rules(&random_sections(&mut random, 10));
+        anywhere.extend(identifiers.iter().map(|(term, _)| term));
+        bytes.extend(anywhere.iter().flat_map(|term| term.to_le_bytes()));
+    }
+    assert_eq!(xxh3_64(&bytes), 13_568_759_658_464_906_212);
+}
