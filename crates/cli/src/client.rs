@@ -34,9 +34,7 @@ pub struct Connection {
 impl Connection {
     pub fn client(&self) -> Result<Client> {
         let server =
-            if self.server.contains("://") { self.server.clone() } else { format!("http://{}", self.server) };
-        let server = Url::parse(&server).ok().filter(|url| !url.cannot_be_a_base());
-        let server = server.with_context(|| format!("`{}` is not a node's URL", self.server))?;
+            node_url(&self.server).with_context(|| format!("`{}` is not a node's URL", self.server))?;
         let mut http = reqwest::Client::builder().connect_timeout(Duration::from_secs(10));
         if let Some(file) = &self.ca_file {
             let pem = std::fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
@@ -45,11 +43,24 @@ impl Connection {
             // Loading the system's certificates takes longer than many hunts.
             http = http.tls_certs_only([]);
         }
-        if matches!(server.host_str(), Some("127.0.0.1" | "localhost" | "[::1]")) {
+        if is_loopback(&server) {
             http = http.no_proxy();
         }
         Ok(Client { http: http.build()?, server, token: self.token.clone() })
     }
+}
+
+/// A token goes to another machine in clear only if the user wrote `http://`.
+fn node_url(server: &str) -> Option<Url> {
+    if server.contains("://") {
+        return Url::parse(server).ok().filter(|url| !url.cannot_be_a_base());
+    }
+    let with = |scheme| node_url(&format!("{scheme}://{server}"));
+    with("http").filter(is_loopback).or_else(|| with("https"))
+}
+
+fn is_loopback(url: &Url) -> bool {
+    matches!(url.host_str(), Some("127.0.0.1" | "localhost" | "[::1]"))
 }
 
 #[derive(Clone)]
@@ -154,5 +165,13 @@ impl Lines {
         let item = (!self.line.is_empty()).then(|| read(&self.line));
         self.line.clear();
         item.transpose().context("cannot read the node's answer")
+    }
+}
+
+#[test]
+fn a_server_without_a_scheme_is_reached_by_https_unless_it_is_this_machine() {
+    for (server, scheme) in [("node:7878", "https"), ("localhost:7878", "http"), ("http://node:7878", "http")]
+    {
+        assert_eq!(node_url(server).unwrap().scheme(), scheme);
     }
 }

@@ -13,6 +13,8 @@ pub struct Config {
     pub bootstrap_token: Option<String>,
     /// The PEM files of a certificate chain and its key.
     pub tls: Option<(PathBuf, PathBuf)>,
+    /// Whether other machines may send plain HTTP, and with it their tokens in clear.
+    pub allow_plain_http: bool,
     /// The `spoor` program, which also runs this node's child processes.
     pub program: PathBuf,
     pub block_bytes: Option<usize>,

@@ -68,7 +68,7 @@ impl RunningNode {
             None => authority.client_facing_tls(own_names(&me))?,
         };
         let port = Port::new(&authority, client_tls, services.clone())?;
-        let server = Server::start(listener, port, config.tls.is_some())?;
+        let server = Server::start(listener, port, config.allow_plain_http)?;
 
         let member = Member { address: me.clone(), cores: config.cores as u32 };
         let catalog = Catalog::start(

@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use axum::Router;
 use axum::http::StatusCode;
+use axum::routing::get_service;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
@@ -30,7 +31,7 @@ pub(crate) struct Server {
 #[derive(Clone)]
 struct Shared {
     port: Port,
-    require_tls: bool,
+    allow_plain_http: bool,
     /// Nodes must be answered while the catalog starts. Clients wait for this.
     router: watch::Sender<Option<Router>>,
     closing: CancellationToken,
@@ -50,11 +51,11 @@ impl Server {
         bind.await.with_context(|| format!("cannot listen on {listen}"))
     }
 
-    pub fn start(listener: TcpListener, port: Port, require_tls: bool) -> Result<Self> {
+    pub fn start(listener: TcpListener, port: Port, allow_plain_http: bool) -> Result<Self> {
         let address = listener.local_addr()?;
         let shared = Shared {
             port,
-            require_tls,
+            allow_plain_http,
             router: Default::default(),
             closing: Default::default(),
             clients: Default::default(),
@@ -93,14 +94,13 @@ impl Shared {
     }
 
     async fn serve(self, socket: TcpStream, peer: SocketAddr) -> Result<()> {
+        let is_local = peer.ip().to_canonical().is_loopback() || peer.ip() == socket.local_addr()?.ip();
         let Some(client) = self.port.admit(socket).await? else { return Ok(()) };
         let _open = self.clients.token();
-        let router = if self.require_tls && !client.encrypted && !peer.ip().is_loopback() {
-            Router::new()
-                .fallback(async || ApiError::new(StatusCode::BAD_REQUEST, "this node takes only HTTPS"))
-        } else {
-            self.router.subscribe().wait_for(Option::is_some).await?.clone().unwrap_or_default()
-        };
+        let mut router = self.router.subscribe().wait_for(Option::is_some).await?.clone().unwrap_or_default();
+        if !(client.encrypted || is_local || self.allow_plain_http) {
+            router = only_probes(router);
+        }
         let router = tower::ServiceExt::map_request(router, move |mut request: axum::http::Request<_>| {
             request.extensions_mut().insert(peer);
             request
@@ -122,5 +122,53 @@ impl Shared {
             }
         }
         Ok(())
+    }
+}
+
+/// A load balancer's health checks carry no token and learn nothing.
+fn only_probes(router: Router) -> Router {
+    let refusal = "this node takes only HTTPS from other machines; \
+                   behind a proxy that ends TLS, start it with --allow-plain-http";
+    Router::new()
+        .route("/healthz", get_service(router.clone()))
+        .route("/readyz", get_service(router))
+        .fallback(async move || ApiError::new(StatusCode::BAD_REQUEST, refusal))
+}
+
+#[cfg(test)]
+mod tests {
+    use spoor_net::Authority;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+
+    /// The status of a plain request that the server takes to come from `peer`.
+    async fn status(peer: &str, path: &str, allow_plain_http: bool) -> String {
+        let authority = Authority::from_key(&Authority::generate_key().unwrap()).unwrap();
+        let tls = authority.client_facing_tls(vec!["localhost".into()]).unwrap();
+        let port = Port::new(&authority, tls, Default::default()).unwrap();
+        let server =
+            Server::start(Server::bind("127.0.0.1:0").await.unwrap(), port, allow_plain_http).unwrap();
+        server.open(Router::new().fallback(async || "ok"));
+        let side_door = Server::bind("127.0.0.1:0").await.unwrap();
+        let mut client = TcpStream::connect(side_door.local_addr().unwrap()).await.unwrap();
+        tokio::spawn(server.shared.clone().serve(side_door.accept().await.unwrap().0, peer.parse().unwrap()));
+        client.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await.unwrap();
+        let mut reply = String::new();
+        client.read_to_string(&mut reply).await.unwrap();
+        reply.split(' ').nth(1).unwrap().to_owned()
+    }
+
+    #[tokio::test]
+    async fn another_machine_may_use_plain_http_only_for_health_checks_or_when_allowed() {
+        for (peer, path, allowed, expected) in [
+            ("192.0.2.1:5", "/api/v1/status", false, "400"),
+            ("192.0.2.1:5", "/", false, "400"),
+            ("192.0.2.1:5", "/readyz", false, "200"),
+            ("192.0.2.1:5", "/api/v1/status", true, "200"),
+            ("[::ffff:127.0.0.1]:5", "/api/v1/status", false, "200"),
+        ] {
+            assert_eq!(status(peer, path, allowed).await, expected, "{peer} {path} {allowed}");
+        }
     }
 }

@@ -31,12 +31,15 @@ pub struct Args {
     /// How many cores to keep busy [default: all]
     #[arg(long, value_name = "N")]
     cores: Option<NonZeroUsize>,
-    /// A PEM certificate chain for HTTPS. With it, only loopback clients may use plain HTTP
+    /// A PEM certificate chain for HTTPS [default: one from the cluster's own authority]
     #[arg(long, env = "SPOOR_TLS_CERT", requires = "tls_key", value_name = "FILE")]
     tls_cert: Option<PathBuf>,
     /// Its PEM key
     #[arg(long, env = "SPOOR_TLS_KEY", requires = "tls_cert", value_name = "FILE")]
     tls_key: Option<PathBuf>,
+    /// Take plain HTTP from other machines too, as behind a proxy that ends TLS
+    #[arg(long, env = "SPOOR_ALLOW_PLAIN_HTTP")]
+    allow_plain_http: bool,
     #[command(flatten)]
     tuning: Tuning,
     /// Stop when standard input closes, so that a node never outlives `spoor up`
@@ -89,6 +92,7 @@ pub fn run(args: Args, bootstrap_token: Option<String>) -> Result<()> {
         cores,
         bootstrap_token,
         tls: args.tls_cert.zip(args.tls_key),
+        allow_plain_http: args.allow_plain_http,
         program: std::env::current_exe()?,
         block_bytes: tuning.block_bytes.map(NonZeroUsize::get),
         search,
