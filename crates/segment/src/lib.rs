@@ -10,6 +10,7 @@ mod build;
 mod codec;
 mod error;
 mod merge;
+mod names;
 mod output;
 mod plan;
 mod read;

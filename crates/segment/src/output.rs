@@ -5,11 +5,12 @@ use std::mem;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use spoor_model::{BlockInfo, Environment, ObjectId, SegmentMeta, Seq, SourceId, TimeRange};
+use spoor_model::{BlockInfo, ObjectId, SegmentMeta, SourceId, TimeRange};
 
 use crate::codec::blocks::{BlockWriter, Totals};
 use crate::codec::entries::EntryWriter;
 use crate::codec::postings::{ListCodec, Postings};
+use crate::names::Names;
 use crate::table::{Key, Layout, Packer, Part, Share, Table, TableWriter};
 use crate::terms::FILE_KEYS;
 
@@ -67,8 +68,8 @@ pub struct Output {
 }
 
 impl Output {
-    pub fn new(environment: &Environment, born: Seq, part_bytes: usize) -> Self {
-        Self { packer: Packer::new(environment, born, part_bytes), written: Written::default() }
+    pub fn new(names: Names, part_bytes: usize) -> Self {
+        Self { packer: Packer::new(names, part_bytes), written: Written::default() }
     }
 
     pub fn postings(&mut self, table: Table, codec: ListCodec, share: Share) -> PostingsOutput<'_> {

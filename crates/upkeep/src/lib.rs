@@ -5,6 +5,7 @@
 mod collector;
 mod merge_task;
 mod merger;
+mod office;
 pub mod policy;
 mod retention;
 mod slots;
@@ -39,7 +40,7 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             policy: policy::Policy::default(),
-            merge_task_bytes: 512 << 20,
+            merge_task_bytes: 256 << 20,
             merge_runtime: None,
             retired_grace: Duration::from_secs(15 * 60),
             orphan_age: Duration::from_secs(6 * 3600),

@@ -35,10 +35,10 @@ pub(crate) enum Failure {
 pub(crate) fn register(context: &Context, services: &Services) {
     let runtime = context.config.merge_runtime.clone().unwrap_or_else(Handle::current);
     let (store, environment) = (context.store.clone(), context.environment.clone());
-    let handler = move |(plan, task): (Arc<MergePlan>, usize)| {
+    let handler = move |(plan, task, series): (Arc<MergePlan>, usize, u64)| {
         let (reader, environment) = (Reader::from(store.clone()), environment.clone());
-        let work =
-            AbortOnDropHandle::new(runtime.spawn(async move { plan.run(task, &reader, &environment).await }));
+        let work = async move { plan.run_in_series(task, series, &reader, &environment).await };
+        let work = AbortOnDropHandle::new(runtime.spawn(work));
         stream::unfold(Some(work), |work| async {
             let mut work = work?;
             Some(match timeout(HEARTBEAT, &mut work).await {
@@ -56,8 +56,9 @@ pub(crate) async fn run_on(
     node: &NodeAddress,
     plan: &MergePlan,
     task: usize,
+    series: u64,
 ) -> Result<MergeOutput, Failure> {
-    let mut replies = call_stream(&*context.transport, node, SERVICE, &(plan, task));
+    let mut replies = call_stream(&*context.transport, node, SERVICE, &(plan, task, series));
     loop {
         match timeout(SILENCE_MAX, replies.next()).await {
             Ok(Some(Ok(Reply::Working))) => {}

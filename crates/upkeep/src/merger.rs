@@ -16,10 +16,10 @@ use spoor_store::{ReadError, Reader, object_path};
 
 use crate::Context;
 use crate::merge_task::{self, Failure};
+use crate::office::{self, Standing};
 use crate::policy::{Merge, retained_from};
 use crate::slots::{self, Lane, Slots};
 
-const DUTY: &str = "merger";
 const PLAN_INTERVAL: Duration = Duration::from_millis(500);
 /// Each task reads from every input and writes an object of its own, so tasks are kept few and large.
 const SPREAD_MAX: usize = 12;
@@ -48,7 +48,12 @@ pub(crate) async fn run(context: Arc<Context>) {
             }
             _ = ticks.tick() => {}
         }
-        if !context.catalog.owns(DUTY) {
+        let standing = office::standing(&context.catalog);
+        if standing != Standing::Holder {
+            // The successor plans the same merges, and only one of each pair could be committed.
+            (running, busy, running_in_lane) = Default::default();
+        }
+        if standing == Standing::Bystander {
             continue;
         }
         let snapshot = context.catalog.latest();
@@ -57,6 +62,9 @@ pub(crate) async fn run(context: Arc<Context>) {
             |id| busy.contains(&id),
             context.environment.now(),
         );
+        if merges.is_empty() || (standing == Standing::Heir && !office::claim(&context.catalog).await) {
+            continue;
+        }
         let capacity = slots::capacity(&context.catalog);
         for merge in merges {
             let lane =
@@ -112,7 +120,8 @@ impl Job<'_> {
             .collect();
         let reader = Reader::from(self.context.store.clone());
         let plan = MergePlan::new(&reader, inputs, &expired, self.task_bytes(), self.snapshot.seq()).await?;
-        let outputs = try_join_all((0..plan.tasks()).map(|task| self.run_task(&plan, task))).await?;
+        let series = self.context.environment.random();
+        let outputs = try_join_all((0..plan.tasks()).map(|task| self.run_task(&plan, task, series))).await?;
         let output =
             plan.finish(outputs).map(|meta| spoor_model::SegmentMeta { level: self.merge.level, ..meta });
         let command = Command::Merge {
@@ -136,11 +145,11 @@ impl Job<'_> {
         (self.merge.index_bytes / width * 9 / 8).max(TASK_BYTES_MIN).min(self.context.config.merge_task_bytes)
     }
 
-    async fn run_task(&self, plan: &MergePlan, task: usize) -> Result<MergeOutput> {
+    async fn run_task(&self, plan: &MergePlan, task: usize, mut series: u64) -> Result<MergeOutput> {
         for _ in 0..TASK_ATTEMPTS {
             let slot =
                 self.slots.take(&self.context.catalog, self.lane, self.context.environment.random()).await;
-            match merge_task::run_on(self.context, slot.node(), plan, task).await {
+            match merge_task::run_on(self.context, slot.node(), plan, task, series).await {
                 Ok(output) => return Ok(output),
                 Err(Failure::Segment(
                     SegmentError::Read(ReadError::Unavailable(cause)) | SegmentError::Write(cause),
@@ -150,6 +159,8 @@ impl Job<'_> {
                 }
                 Err(Failure::Segment(error)) => return Err(error.into()),
             }
+            // The attempt that was given up may still be writing under its names.
+            series = self.context.environment.random();
             tokio::time::sleep(PAUSE_AFTER_NODE_FAILURE).await;
         }
         bail!("one of its tasks failed {TASK_ATTEMPTS} times")

@@ -8,6 +8,7 @@ use spoor_model::{Environment, ObjectId, SegmentMeta, Seq, TimeRange};
 use super::builder::{IndexedBlock, IndexedBlocks, Sighting};
 use super::sort::sort_in_pieces;
 use crate::codec::postings::{ListCodec, Postings};
+use crate::names::Names;
 use crate::output::{Output, Written};
 use crate::table::{Key, PART_BYTES_MAX, Share, Table};
 use crate::terms::addresses::{IPV4_NETWORK_KEY_MAX, ipv4_network_keys, ipv6_network_key, key_address};
@@ -38,7 +39,7 @@ pub fn build_segment(
     });
     let span = blocks.iter().fold(TimeRange::EMPTY, |span, block| span.hull(block.info.time));
     let count = blocks.len() as u32;
-    let mut output = Output::new(environment, born, PART_BYTES_MAX);
+    let mut output = Output::new(Names::fresh(environment, born), PART_BYTES_MAX);
 
     for table in Table::OF_POSTINGS {
         let mut writer =

@@ -11,6 +11,7 @@ use super::renumber::Renumbering;
 use super::{OpenInput, upload};
 use crate::codec::blocks::ZONE_BLOCKS;
 use crate::codec::postings::ListCodec;
+use crate::names::Names;
 use crate::output::{Output, Written};
 use crate::table::{Key, Layout, PART_BYTES_MAX, Share, Table, Tables};
 use crate::terms::addresses::IPV4_NETWORK_KEY_MAX;
@@ -21,8 +22,6 @@ use crate::{BlockSet, Candidate, SegmentError, SegmentReader};
 pub const MAX_BLOCKS: u32 = 1 << 25;
 /// It leaves room below the size of a part for a range that is fuller than the others.
 const JOB_BYTES_MAX: u64 = PART_BYTES_MAX as u64 / 16 * 15;
-/// Beyond about this many, tasks grow instead: each names its objects afresh, which the catalog must store.
-const TASKS_ENOUGH: u64 = 48;
 /// Small inputs are read whole, in one request each, while they fit in this together.
 const HELD_BYTES_TOTAL: u64 = 128 << 20;
 
@@ -81,7 +80,6 @@ impl MergePlan {
             inputs.iter().map(|(meta, _)| Layout::decode(meta)).collect::<Result<_, _>>()?;
         let job_bytes = task_bytes.clamp(1, JOB_BYTES_MAX);
         let jobs = jobs(&layouts, blocks, job_bytes);
-        let task_bytes = task_bytes.max(jobs.iter().map(|job| job.bytes).sum::<u64>() / TASKS_ENOUGH);
         let part_bytes = PART_BYTES_MAX.min(2 * job_bytes as usize);
         Ok(Self { inputs, blocks, tasks: into_tasks(jobs, task_bytes), part_bytes, born })
     }
@@ -103,8 +101,23 @@ impl MergePlan {
         reader: &Reader,
         environment: &Environment,
     ) -> Result<Written, SegmentError> {
+        self.run_in_series(task, environment.random(), reader, environment).await
+    }
+
+    /// Tasks of one random `series` name their objects consecutively, which keeps the record of a merge of
+    /// hundreds small. No task may run twice in the same series.
+    pub async fn run_in_series(
+        &self,
+        task: usize,
+        series: u64,
+        reader: &Reader,
+        environment: &Environment,
+    ) -> Result<Written, SegmentError> {
         let (inputs, store) = (self.open_inputs(reader).await?, reader.store());
-        let mut output = Output::new(environment, self.born, self.part_bytes);
+        let jobs_before: usize = self.tasks[..task].iter().map(Vec::len).sum();
+        let names = Names::fresh(environment, self.born)
+            .starting_with(series.wrapping_add(jobs_before as u64), self.tasks[task].len() as u64);
+        let mut output = Output::new(names, self.part_bytes);
         for Job { table, share, .. } in self.tasks[task].iter().cloned() {
             let keys = share.keys.clone();
             if table == Table::Blocks {

@@ -4,11 +4,12 @@ use std::mem;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use spoor_model::{Environment, ObjectId, Seq};
+use spoor_model::ObjectId;
 
 use super::frames::{SectorWriter, stored_bytes, write_frame};
 use super::placement::{Span, place, round_size};
 use super::{Key, Keys, Part, Table};
+use crate::names::Names;
 
 /// A part is placed in memory and an object is one upload, so this bounds a merge's memory.
 pub const PART_BYTES_MAX: usize = 256 << 20;
@@ -80,7 +81,7 @@ impl TableWriter {
 /// Small parts share an object, so a small segment is one upload.
 pub struct Packer {
     part_bytes: usize,
-    first_id: ObjectId,
+    names: Names,
     open: Vec<u8>,
     /// Of every object that is no longer open.
     pub ids: Vec<ObjectId>,
@@ -91,14 +92,13 @@ pub struct Packer {
 }
 
 impl Packer {
-    pub fn new(environment: &Environment, born: Seq, part_bytes: usize) -> Self {
+    pub fn new(names: Names, part_bytes: usize) -> Self {
         let (open, ids, bytes, closed, parts) = Default::default();
-        Self { part_bytes, first_id: ObjectId::new(environment, born), open, ids, bytes, closed, parts }
+        Self { part_bytes, names, open, ids, bytes, closed, parts }
     }
 
-    /// Consecutive names compress in the catalog.
     fn open_id(&self) -> ObjectId {
-        ObjectId { random: self.first_id.random.wrapping_add(self.ids.len() as u64), ..self.first_id }
+        self.names.nth(self.ids.len() as u64)
     }
 
     #[inline]
