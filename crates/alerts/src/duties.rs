@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use futures::FutureExt;
+use spoor_catalog::Snapshot;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -38,8 +40,7 @@ pub(crate) async fn supervise(
     let mut leaving = tokio::task::JoinSet::new();
     loop {
         let snapshot = changes.borrow_and_update().clone();
-        let duties =
-            snapshot.registers(destination::PREFIX).map(|(name, _)| name).chain([counting::REGISTER]);
+        let duties = destinations(&snapshot).chain([counting::REGISTER]);
         let ours: Vec<&str> = duties.filter(|duty| catalog.owns(duty)).collect();
         for (_, duty) in
             running.extract_if(.., |name, duty| !ours.contains(&name.as_str()) || duty.task.is_finished())
@@ -49,16 +50,22 @@ pub(crate) async fn supervise(
         for name in ours {
             running.entry(name.to_owned()).or_insert_with(|| start(name, &backend, &rules, &config));
         }
+        // Most commits change no destination, and finding owners among a thousand members is not free.
+        let other_destinations = changes.wait_for(|now| !destinations(now).eq(destinations(&snapshot)));
         tokio::select! {
             biased;
             () = stopping.cancelled() => break,
-            Ok(()) = changes.changed() => {}
+            true = other_destinations.map(|changed| changed.is_ok()) => {}
             Ok(()) = members.changed() => {}
             Some(_) = leaving.join_next() => {}
         }
     }
     futures::future::join_all(running.into_values().map(Duty::finish)).await;
     leaving.join_all().await;
+}
+
+fn destinations(snapshot: &Snapshot) -> impl Iterator<Item = &str> {
+    snapshot.registers(destination::PREFIX).map(|(name, _)| name)
 }
 
 /// A duty returns when its state in the catalog is no longer the one it knows, and then starts afresh from there.

@@ -1,6 +1,7 @@
 //! One node's handle on the catalog.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use spoor_model::{Environment, Seq};
@@ -128,9 +129,21 @@ impl Catalog {
         self.node.office().holder.is_some_and(|holder| holder.incarnation == self.node.incarnation)
     }
 
-    /// The member that should run a duty that one node is enough for.
+    /// Whether this node leads a large cluster, and so should take no other work.
+    pub fn only_leads(&self) -> bool {
+        self.node.cores_for_work() == 0
+    }
+
+    /// In a large cluster, the node that this one should ask for what the leader tells everyone.
+    pub fn relay(&self) -> Option<NodeAddress> {
+        self.node.relay()
+    }
+
+    /// The member that should run a duty that one node is enough for. A node that has just started knows
+    /// of none, or a thousand that start together would each take on every duty.
     pub fn owner(&self, duty: &str) -> Option<NodeAddress> {
-        owner(&self.members(), duty).map(|member| member.address.clone())
+        let members = self.node.members.borrow();
+        owner(&members, duty).filter(|_| self.node.knows_members.load(Relaxed)).cloned()
     }
 
     /// Whether this node should run the duty. For a moment two nodes may think so, or none, so this
@@ -143,7 +156,7 @@ impl Catalog {
     /// still read, pin and commit while it drains.
     pub async fn leave(&self) {
         self.node.report_leaving(self.latest().seq()).await;
-        if self.members().iter().any(|member| member != self.me()) {
+        if self.members().iter().any(|member| member.address != self.me().address) {
             self.resign().await;
         }
     }

@@ -15,7 +15,7 @@ use tokio_util::task::TaskTracker;
 
 use crate::discovery::{self, Order};
 use crate::dispatch::{self, ListPending, ShowOverview};
-use crate::lag::LagView;
+use crate::lag::{self, LagView};
 use crate::node::Node;
 use crate::pipeline::Worker;
 use crate::{Config, Error, FilePreview, Notified, PendingFile, SourceStatus, Status, Totals};
@@ -48,6 +48,7 @@ impl Indexer {
         let node = Arc::new(Node { catalog, rules, transport, environment, config, lag, totals, readers });
         let (draining, stopped, working) =
             (CancellationToken::new(), CancellationToken::new(), TaskTracker::new());
+        lag::offer(&node, services);
         let worker = Worker::new(node.clone());
         tokio::spawn(stopped.clone().run_until_cancelled_owned(dispatch::run(node.clone(), services)));
         tokio::spawn(stopped.clone().run_until_cancelled_owned(discovery::run(node.clone(), services)));

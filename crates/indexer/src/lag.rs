@@ -1,15 +1,32 @@
 //! This node's view of the lag. It only ever falls on word from a source's discoverer.
 
 use std::collections::HashMap;
+use std::future::ready;
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use spoor_catalog::{Snapshot, SourceState};
 use spoor_model::{SourceId, Timestamp};
-use tokio::time::Instant;
+use spoor_net::{Services, call, serve};
+use tokio::time::{Instant, timeout};
 
 use crate::SourceStatus;
 use crate::dispatch::{Ages, Health};
+use crate::node::Node;
+
+const SERVICE: &str = "indexer.lag";
+
+/// Lets the nodes for which this one is the relay learn what it knows.
+pub(crate) fn offer(node: &Arc<Node>, services: &Services) {
+    let node = Arc::downgrade(node);
+    services.register(SERVICE, serve(move |()| ready(node.upgrade().map(|node| node.lag.ages()))));
+}
+
+pub(crate) async fn ask_relay(node: &Node, patience: Duration) -> Option<Vec<(SourceId, Ages)>> {
+    let relay = node.catalog.relay()?;
+    timeout(patience, call(&*node.transport, &relay, SERVICE, &())).await.ok()?.ok()?
+}
 
 #[derive(Default)]
 pub(crate) struct LagView(Mutex<HashMap<SourceId, (Health, Instant)>>);
@@ -25,6 +42,11 @@ impl LagView {
                 (health.ages, *heard) = (health.ages.updated(ages), asked);
             }
         }
+    }
+
+    fn ages(&self) -> Vec<(SourceId, Ages)> {
+        let known = self.0.lock();
+        known.iter().map(|(source, (health, heard))| (*source, health.ages.after(heard.elapsed()))).collect()
     }
 
     pub fn hear_health(&self, sources: Vec<(SourceId, Health)>, asked: Instant) {

@@ -132,6 +132,7 @@ impl Site {
 fn survey(catalog: &Catalog) -> (Arc<[Member]>, Arc<Neighbours>) {
     let peer = |member: &Member| Peer { address: member.address.clone(), cores: member.cores as usize };
     let members = catalog.members();
-    let neighbours = Neighbours::new(&peer(catalog.me()), members.iter().map(peer).collect());
+    let working = members.iter().filter(|member| member.cores > 0);
+    let neighbours = Neighbours::new(&peer(catalog.me()), working.map(peer).collect());
     (members, Arc::new(neighbours))
 }

@@ -2,20 +2,21 @@
 //! a leader that still writes there is replaced only by a node that more of the cluster can reach.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
+use spoor_net::NodeAddress;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::members::rank;
+use super::feed;
+use super::members::{followers, rank};
 use super::node::{Node, Question};
-use super::{feed, heartbeat};
 use crate::log::{Holder, Office, Swap, View};
 use crate::{CatalogError, leader};
 
-const HEARTBEAT_OVERDUE: Duration = heartbeat::INTERVAL.saturating_add(Duration::from_millis(250));
 /// Two of the leader's renewals.
 const PATIENCE: Duration = Duration::from_secs(2);
 /// For a leader that says itself that it cannot reach the store.
@@ -28,6 +29,8 @@ const POLL_FIRST_WAVES: Duration = Duration::from_millis(150);
 const POLL_LATER_WAVES: Duration = Duration::from_millis(600);
 const FIRST_WAVES: u32 = 3;
 const CANVASS_LIMIT: Duration = Duration::from_millis(400);
+/// Each may need a new connection.
+const CANVASS_TIME_PER_NODE: Duration = Duration::from_millis(1);
 const CANVASS_PAUSE: Duration = Duration::from_secs(2);
 
 /// Asks a node whether it, too, has lost touch with the leader of this epoch.
@@ -53,11 +56,10 @@ enum Touch {
 }
 
 fn in_touch(node: &Node, epoch: u64) -> Touch {
-    match *node.contact.borrow() {
-        Some(contact) if contact.epoch == epoch && contact.at.elapsed() < HEARTBEAT_OVERDUE => {
-            if contact.store_trouble { Touch::StoreTrouble } else { Touch::Good }
-        }
-        _ => Touch::Silent,
+    match node.fresh_contact(epoch) {
+        Some(contact) if contact.store_trouble => Touch::StoreTrouble,
+        Some(_) => Touch::Good,
+        None => Touch::Silent,
     }
 }
 
@@ -117,7 +119,11 @@ async fn is_gone(node: &Arc<Node>, holder: &Holder, epoch: u64) -> bool {
 }
 
 fn place(node: &Node, leader: Option<&Holder>) -> u32 {
-    rank(&node.members(), leader.map(|holder| &holder.address), &node.me.address) as u32
+    match leader {
+        // Nodes that start together know of no line, and would all be first in it.
+        Some(holder) if !node.knows_members.load(Relaxed) => node.incarnation as u32 % holder.support.max(1),
+        _ => rank(&node.members(), leader.map(|holder| &holder.address), &node.me.address) as u32,
+    }
 }
 
 fn wave(place: u32) -> u32 {
@@ -150,7 +156,7 @@ async fn wait_for_failure(node: &Arc<Node>, epoch: u64, holder: &Holder) -> Arc<
 async fn keep_vigil(node: &Arc<Node>, epoch: u64, holder: &Holder) -> Option<Arc<View>> {
     let (place, delay) = (place(node, Some(holder)), wave_delay(node, Some(holder)));
     let pause = if wave(place) < FIRST_WAVES { POLL_FIRST_WAVES } else { POLL_LATER_WAVES };
-    let (mut vigil, mut canvass_at) = (Vigil::default(), None);
+    let (mut vigil, mut canvass_at, mut may_defer) = (Vigil::default(), None, wave(place) >= FIRST_WAVES);
     loop {
         let asked = Instant::now();
         let read = node.replica.confirm().await;
@@ -171,7 +177,8 @@ async fn keep_vigil(node: &Arc<Node>, epoch: u64, holder: &Holder) -> Option<Arc
         if support * 2 >= node.members().len() {
             canvass_at = None;
         } else if Instant::now() >= *canvass_at.get_or_insert(Instant::now() + delay) {
-            if outnumbers(node, epoch, support).await {
+            let defers = std::mem::take(&mut may_defer) && is_preceded(node, epoch, holder, place).await;
+            if !defers && outnumbers(node, epoch, support).await {
                 return node.replica.confirm().await.ok();
             }
             canvass_at = Some(Instant::now() + CANVASS_PAUSE * (place + 1));
@@ -180,10 +187,25 @@ async fn keep_vigil(node: &Arc<Node>, epoch: u64, holder: &Holder) -> Option<Arc
     }
 }
 
+/// Whether a node further up the line has lost the leader too, and so will canvass. It asks only a few:
+/// if every node asked every other, a slow leader would cause a million connections.
+async fn is_preceded(node: &Arc<Node>, epoch: u64, holder: &Holder, place: u32) -> bool {
+    let members = node.members();
+    let ahead: Vec<_> = followers(&members, Some(&holder.address)).take(place as usize).collect();
+    let distances = (0..u32::BITS).map(|power| 1 << power);
+    let some = distances.map_while(|distance| Some(ahead[ahead.len().checked_sub(distance)?]));
+    is_backed(node, epoch, some.collect(), 0).await
+}
+
 /// Support must strictly rise with each such takeover, so two parts of a cluster cannot take turns.
 async fn outnumbers(node: &Arc<Node>, epoch: u64, support: usize) -> bool {
-    let members = node.members();
-    let questions = members.iter().map(|member| async { node.ask(&member.address, Canvass { epoch }).await });
+    is_backed(node, epoch, followers(&node.members(), None).collect(), support).await
+}
+
+/// Whether more than `support` of these nodes have lost the leader.
+async fn is_backed(node: &Arc<Node>, epoch: u64, asked: Vec<&NodeAddress>, support: usize) -> bool {
+    let limit = CANVASS_LIMIT + CANVASS_TIME_PER_NODE * asked.len() as u32;
+    let questions = asked.into_iter().map(|address| node.ask(address, Canvass { epoch }));
     let mut answers = questions.collect::<FuturesUnordered<_>>();
     let count = async {
         let mut backers = 0;
@@ -195,13 +217,13 @@ async fn outnumbers(node: &Arc<Node>, epoch: u64, support: usize) -> bool {
         }
         false
     };
-    timeout(CANVASS_LIMIT, count).await.unwrap_or(false)
+    timeout(limit, count).await.unwrap_or(false)
 }
 
 async fn stand(node: &Arc<Node>, view: &View) -> Result<(), CatalogError> {
     let ousted = view.head.office.holder.as_ref().map(|holder| &holder.address);
     let mut inherited = node.members().to_vec();
-    inherited.retain(|member| Some(&member.address) != ousted || *member == node.me);
+    inherited.retain(|member| Some(&member.address) != ousted || member.address == node.me.address);
     let holder = Holder {
         address: node.me.address.clone(),
         incarnation: node.incarnation,
@@ -217,7 +239,7 @@ async fn stand(node: &Arc<Node>, view: &View) -> Result<(), CatalogError> {
         () = node.replica.wait_for(|now| now.head.write > view.head.write && now.head.nonce != head.nonce) => Swap::Lost,
     };
     if let Swap::Won(stored) = swap {
-        node.spawn(feed::announce(node.clone(), head.office.epoch));
+        node.spawn(feed::announce(node.clone(), head.office.epoch, ousted.cloned()));
         leader::lead(node, *stored, inherited).await?;
     }
     // Whoever came first may be out of reach, and must not find this node a lone, silent leader later.

@@ -11,7 +11,7 @@ use spoor_model::Seq;
 use spoor_net::{NetError, NodeAddress, Services, call_stream, serve_stream};
 use tokio::time::timeout;
 
-use super::members::feed_parent;
+use super::members::{RELAYS, followers};
 use super::node::{Node, Question};
 use crate::log::StoredHead;
 
@@ -58,10 +58,12 @@ impl Question for Announcement {
     }
 }
 
-pub async fn announce(node: Arc<Node>, epoch: u64) {
+/// Tells the former leader and its relays, whose feeds tell the rest.
+pub async fn announce(node: Arc<Node>, epoch: u64, ousted: Option<NodeAddress>) {
     let members = node.members();
     let tell = |member| node.ask(member, Announcement { leader: node.me.address.clone(), epoch });
-    let others = members.iter().map(|member| &member.address).filter(|address| **address != node.me.address);
+    let relays = followers(&members, ousted.as_ref()).take(RELAYS);
+    let others = relays.chain(&ousted).filter(|address| **address != node.me.address);
     let _ = timeout(SILENCE_LIMIT, join_all(others.map(tell).collect::<Vec<_>>())).await;
 }
 
@@ -82,7 +84,7 @@ pub async fn follow(node: Arc<Node>) {
 
 fn parent(node: &Node) -> Option<NodeAddress> {
     let leader = node.replica.leaders.borrow().clone().filter(|leader| *leader != node.me.address)?;
-    Some(feed_parent(&node.members(), &leader, &node.me.address).clone())
+    Some(node.relay().unwrap_or(leader))
 }
 
 async fn parent_changes(node: &Node, current: &Option<NodeAddress>) {

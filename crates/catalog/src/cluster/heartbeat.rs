@@ -1,4 +1,6 @@
 //! Each node reports itself and its pins to the leader, and learns how the member list has changed.
+//!
+//! In a large cluster most beats go to the node's relay, which passes them on with its own.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -8,18 +10,23 @@ use serde::{Deserialize, Serialize};
 use spoor_model::Seq;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::members::{Member, is_large};
 use super::node::{Contact, Node, Question};
 use super::roster::{News, Report};
 
-pub const INTERVAL: Duration = Duration::from_millis(500);
+const INTERVAL: Duration = Duration::from_millis(500);
+pub const OVERDUE: Duration = INTERVAL.saturating_add(Duration::from_millis(250));
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 const TIME_LIMIT: Duration = Duration::from_secs(2);
+/// A node that reaches its relay but not the leader can commit nothing, and must leave the member list.
+const DIRECT_BEAT_INTERVAL: Duration = Duration::from_secs(5);
 const STORE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const STORE_CHECK_LIMIT: Duration = Duration::from_secs(5);
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Heartbeat {
-    report: Report,
+    /// The sender's, and those that it passes on.
+    reports: Vec<Report>,
     epoch: u64,
     /// Of this epoch's roster.
     roster_version: Option<u64>,
@@ -37,12 +44,27 @@ impl Question for Heartbeat {
     type Answer = Reply;
 
     async fn answer(self, node: Arc<Node>) -> Option<Reply> {
-        node.note_peer(&self.report.member.address);
-        let leader = node.leader().filter(|leader| leader.epoch == self.epoch)?;
+        self.reports.iter().for_each(|report| node.note_peer(&report.member.address));
+        let Some(leader) = node.leader().filter(|leader| leader.epoch == self.epoch) else {
+            return self.relay(&node);
+        };
         let mut roster = leader.roster.lock();
-        roster.hear(self.report, Instant::now());
+        self.reports.into_iter().for_each(|report| roster.hear(report, Instant::now()));
         let news = roster.news_since(self.roster_version);
         Some(Reply { news, seq: node.replica.view().head.seq, store_trouble: leader.has_store_trouble() })
+    }
+}
+
+impl Heartbeat {
+    /// Only first-hand news is passed on, or two nodes could assure each other that a dead leader lives.
+    fn relay(self, node: &Node) -> Option<Reply> {
+        let contact = node.fresh_contact(self.epoch).filter(|contact| contact.direct)?;
+        node.to_pass_on.lock().extend(self.reports);
+        let news = match self.roster_version {
+            Some(known) if known >= contact.roster_version => News::none(known),
+            _ => News::whole(contact.roster_version, &node.members()),
+        };
+        Some(Reply { news, seq: contact.leader_seq, store_trouble: contact.store_trouble })
     }
 }
 
@@ -66,44 +88,68 @@ impl Node {
     /// Tells the leader at once that this node is leaving, and the oldest snapshot that it may still use.
     pub async fn report_leaving(self: &Arc<Self>, floor: Seq) {
         self.begin_leaving();
-        self.ask_leader(self.heartbeat(floor, None), INTERVAL).await;
+        self.ask_leader(self.heartbeat(floor), INTERVAL).await;
         self.beat_now.notify_one();
     }
 
-    fn heartbeat(&self, floor: Seq, roster: Option<(u64, u64)>) -> Heartbeat {
-        let floor = self.pins.oldest().map_or(floor, |pinned| pinned.min(floor));
-        let report = Report {
-            member: self.me.clone(),
+    fn heartbeat(&self, floor: Seq) -> Heartbeat {
+        let mut reports = std::mem::take(&mut *self.to_pass_on.lock());
+        reports.push(Report {
+            member: Member { cores: self.cores_for_work(), ..self.me.clone() },
             listed: !self.is_leaving() && !self.lacks_store.load(Relaxed),
-            floor,
-        };
+            floor: self.pins.oldest().map_or(floor, |pinned| pinned.min(floor)),
+            incarnation: self.incarnation,
+            number: self.reports_made.fetch_add(1, Relaxed),
+        });
         let epoch = self.office().epoch;
-        let roster_version = roster.filter(|(of, _)| *of == epoch).map(|(_, version)| version);
-        Heartbeat { report, epoch, roster_version }
+        let contact = self.contact.borrow().filter(|contact| contact.epoch == epoch);
+        Heartbeat { reports, epoch, roster_version: contact.map(|contact| contact.roster_version) }
+    }
+
+    /// A leader that is busy with a scan is slow for everyone, and a large cluster does not miss its cores.
+    pub fn cores_for_work(&self) -> u32 {
+        if self.leader().is_some() && is_large(&self.members()) { 0 } else { self.me.cores }
+    }
+
+    fn hear(&self, Reply { news, seq, store_trouble }: Reply, epoch: u64, direct: bool) {
+        let (roster_version, known) = (news.version, self.members());
+        let changed = news.applied_to(&known).filter(|members| **members != *known);
+        let first = !self.knows_members.load(Relaxed);
+        if let Some(members) = changed.map(Arc::from).or(first.then_some(known)) {
+            members.iter().for_each(|member: &Member| self.note_peer(&member.address));
+            self.members.send_modify(|list| {
+                *list = members;
+                self.knows_members.store(true, Relaxed);
+            });
+        }
+        let at = Instant::now();
+        let contact = Contact { epoch, at, direct, roster_version, leader_seq: seq, store_trouble };
+        self.contact.send_replace(Some(contact));
     }
 }
 
 pub async fn run(node: Arc<Node>) {
-    let (mut roster, mut leader_seq) = (None, 0);
     // Lags by one beat, to cover a snapshot between being taken and being pinned.
     let mut floor = node.replica.view().head.seq;
+    let mut relay_until = Instant::now();
     loop {
         let seq = node.replica.view().head.seq;
-        if seq < leader_seq {
+        if node.contact.borrow().is_some_and(|contact| seq < contact.leader_seq) {
             // The feed has failed to bring what the leader had a whole beat ago.
             node.replica.confirm_in_background();
         }
-        let heartbeat = node.heartbeat(std::mem::replace(&mut floor, seq), roster);
-        let epoch = heartbeat.epoch;
-        let mut pause = RETRY_PAUSE;
-        if let Some(Reply { news, seq, store_trouble }) = node.ask_leader(heartbeat, TIME_LIMIT).await {
-            (roster, leader_seq, pause) = (Some((epoch, news.version)), seq, INTERVAL);
-            let known = node.members();
-            if let Some(members) = news.applied_to(&known).filter(|members| **members != *known) {
-                members.iter().for_each(|member| node.note_peer(&member.address));
-                node.members.send_replace(members.into());
-            }
-            node.contact.send_replace(Some(Contact { epoch, at: Instant::now(), store_trouble }));
+        let heartbeat = node.heartbeat(std::mem::replace(&mut floor, seq));
+        let (epoch, mut pause) = (heartbeat.epoch, INTERVAL);
+        if Instant::now() < relay_until
+            && let Some(relay) = node.relay()
+            && let Ok(Ok(Some(reply))) = timeout(INTERVAL, node.ask(&relay, heartbeat.clone())).await
+        {
+            node.hear(reply, epoch, false);
+        } else if let Some(reply) = node.ask_leader(heartbeat, TIME_LIMIT).await {
+            node.hear(reply, epoch, true);
+            relay_until = Instant::now() + DIRECT_BEAT_INTERVAL;
+        } else {
+            pause = RETRY_PAUSE;
         }
         tokio::select! {
             biased;

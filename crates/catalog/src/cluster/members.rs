@@ -4,22 +4,31 @@ use serde::{Deserialize, Serialize};
 use spoor_net::NodeAddress;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-/// How many nodes each passes commits on to. Two levels reach a thousand.
-const FEED_FAN_OUT: usize = 32;
+/// The first followers pass commits down to the others, and heartbeats up. Two levels reach a thousand.
+pub const RELAYS: usize = 32;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Member {
     pub address: NodeAddress,
+    /// For indexing, merging and searching. The leader of a large cluster is listed with none.
     pub cores: u32,
 }
 
-/// Rendezvous hashing: a duty moves only when its owner leaves, or to a node that has just joined.
-pub fn owner<'a>(members: &'a [Member], duty: &str) -> Option<&'a Member> {
-    let seed = xxh3_64(duty.as_bytes());
-    members.iter().max_by_key(|member| xxh3_64_with_seed(member.address.as_bytes(), seed))
+pub fn is_large(members: &[Member]) -> bool {
+    members.len() > RELAYS
 }
 
-fn followers<'a>(
+/// Rendezvous hashing: the choice changes only when the chosen leaves, or to a node that has just joined.
+fn choose<'a>(among: impl Iterator<Item = &'a NodeAddress>, key: &str) -> Option<&'a NodeAddress> {
+    let seed = xxh3_64(key.as_bytes());
+    among.max_by_key(|address| xxh3_64_with_seed(address.as_bytes(), seed))
+}
+
+pub fn owner<'a>(members: &'a [Member], duty: &str) -> Option<&'a NodeAddress> {
+    choose(members.iter().filter(|member| member.cores > 0).map(|member| &member.address), duty)
+}
+
+pub fn followers<'a>(
     members: &'a [Member],
     leader: Option<&NodeAddress>,
 ) -> impl Iterator<Item = &'a NodeAddress> {
@@ -31,10 +40,15 @@ pub fn rank(members: &[Member], leader: Option<&NodeAddress>, me: &NodeAddress) 
     followers(members, leader).take_while(|address| *address != me).count()
 }
 
-/// The node that `me` gets commits from.
-pub fn feed_parent<'a>(members: &'a [Member], leader: &'a NodeAddress, me: &NodeAddress) -> &'a NodeAddress {
-    let relay = (rank(members, Some(leader), me) / FEED_FAN_OUT).checked_sub(1);
-    relay.and_then(|relay| followers(members, Some(leader)).nth(relay)).unwrap_or(leader)
+/// `None` for a node that deals with the leader itself.
+pub fn relay_of<'a>(
+    members: &'a [Member],
+    leader: &NodeAddress,
+    me: &NodeAddress,
+) -> Option<&'a NodeAddress> {
+    let relays = || followers(members, Some(leader)).take(RELAYS);
+    let is_relayed = me != leader && relays().filter(|relay| *relay != me).count() == RELAYS;
+    choose(relays(), me).filter(|_| is_relayed)
 }
 
 #[cfg(test)]
@@ -53,11 +67,21 @@ mod tests {
         let leader = &members[500].address;
         let mut children = BTreeMap::<_, usize>::new();
         for member in followers(&members, Some(leader)) {
-            let parent = feed_parent(&members, leader, member);
-            assert!(parent == leader || feed_parent(&members, leader, parent) == leader);
+            let parent = relay_of(&members, leader, member).unwrap_or(leader);
+            assert_eq!(relay_of(&members, leader, parent), None);
             *children.entry(parent).or_default() += 1;
         }
-        assert_eq!(children.values().max(), Some(&FEED_FAN_OUT));
+        assert_eq!(children[leader], RELAYS);
+        assert!(children.values().all(|count| *count < RELAYS * 3 / 2), "{children:?}");
+    }
+
+    #[test]
+    fn nodes_keep_their_relay_when_others_leave() {
+        let members = cluster(1_000);
+        let (leader, fewer) = (&members[0].address, [&members[..100], &members[150..]].concat());
+        for Member { address, .. } in &fewer {
+            assert_eq!(relay_of(&fewer, leader, address), relay_of(&members, leader, address));
+        }
     }
 
     #[test]
@@ -66,7 +90,7 @@ mod tests {
         let mut moved = 0;
         for duty in (0..1_000).map(|number| format!("discover/{number}")) {
             if owner(&members, &duty) != owner(&members[1..], &duty) {
-                assert_eq!(owner(&members, &duty), Some(&members[0]));
+                assert_eq!(owner(&members, &duty), Some(&members[0].address));
                 moved += 1;
             }
         }

@@ -1,6 +1,6 @@
 //! What a node's catalog tasks share.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -8,13 +8,15 @@ use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use spoor_model::Environment;
+use spoor_model::{Environment, Seq};
 use spoor_net::{NodeAddress, Services, Transport, call, serve};
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use super::members::relay_of;
 use super::pins::Pins;
+use super::roster::Report;
 use super::{Member, election, feed, heartbeat, submit};
 use crate::Config;
 use crate::leader::Leader;
@@ -33,6 +35,10 @@ pub trait Question: Serialize + DeserializeOwned + Send + Sync + 'static {
 pub struct Contact {
     pub epoch: u64,
     pub at: Instant,
+    /// False if a relay answered for the leader.
+    pub direct: bool,
+    pub roster_version: u64,
+    pub leader_seq: Seq,
     pub store_trouble: bool,
 }
 
@@ -44,6 +50,11 @@ pub struct Node {
     pub transport: Arc<dyn Transport>,
     pub replica: Arc<Replica>,
     pub members: watch::Sender<Arc<[Member]>>,
+    /// Until a leader has given the list, it holds only this node.
+    pub knows_members: AtomicBool,
+    /// Other nodes' reports, for this one's next heartbeat.
+    pub to_pass_on: Mutex<Vec<Report>>,
+    pub reports_made: AtomicU64,
     pub pins: Pins,
     pub contact: watch::Sender<Option<Contact>>,
     pub leading: Mutex<Option<Arc<Leader>>>,
@@ -71,6 +82,9 @@ impl Node {
             config,
             transport,
             replica,
+            knows_members: false.into(),
+            to_pass_on: Mutex::default(),
+            reports_made: 0.into(),
             pins: Pins::default(),
             contact: watch::Sender::new(None),
             leading: Mutex::default(),
@@ -155,6 +169,17 @@ impl Node {
 
     pub fn members(&self) -> Arc<[Member]> {
         self.members.borrow().clone()
+    }
+
+    /// The node that stands between this one and the leader, if there is one.
+    pub fn relay(&self) -> Option<NodeAddress> {
+        let leader = self.replica.leaders.borrow().clone()?;
+        relay_of(&self.members(), &leader, &self.me.address).cloned()
+    }
+
+    /// The last heartbeat's answer, unless the next is overdue.
+    pub fn fresh_contact(&self, epoch: u64) -> Option<Contact> {
+        self.contact.borrow().filter(|it| it.epoch == epoch && it.at.elapsed() < heartbeat::OVERDUE)
     }
 
     pub fn has_peers(&self) -> bool {

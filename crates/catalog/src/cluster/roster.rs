@@ -22,6 +22,9 @@ pub struct Report {
     pub listed: bool,
     /// The node uses no snapshot before this.
     pub floor: Seq,
+    pub incarnation: u64,
+    /// Counts the reports of one incarnation. One that came through a relay may have been overtaken.
+    pub number: u64,
 }
 
 /// An address with its cores, or with none if it has left.
@@ -36,6 +39,15 @@ pub struct News {
 }
 
 impl News {
+    pub fn none(version: u64) -> Self {
+        Self { version, from_nothing: false, changes: Vec::new() }
+    }
+
+    pub fn whole(version: u64, members: &[Member]) -> Self {
+        let changes = members.iter().map(|member| (member.address.clone(), Some(member.cores)));
+        Self { version, from_nothing: true, changes: changes.collect() }
+    }
+
     /// `None` if the list stays as it is.
     pub fn applied_to(self, members: &[Member]) -> Option<Vec<Member>> {
         if self.changes.is_empty() && !self.from_nothing {
@@ -55,6 +67,8 @@ struct Presence {
     listed_cores: Option<u32>,
     floor: Seq,
     heard: Instant,
+    /// The incarnation and number of its last report.
+    last_report: Option<(u64, u64)>,
 }
 
 pub struct Roster {
@@ -70,7 +84,8 @@ pub struct Roster {
 impl Roster {
     /// `inherited` stay listed until they have had time to report, so that duties stay where they are.
     pub fn new(inherited: Vec<Member>, first_leader: bool, pin_lease: Duration, now: Instant) -> Self {
-        let presence = |cores| Presence { listed_cores: Some(cores), floor: 0, heard: now };
+        let presence =
+            |cores| Presence { listed_cores: Some(cores), floor: 0, heard: now, last_report: None };
         Self {
             nodes: inherited.into_iter().map(|member| (member.address, presence(member.cores))).collect(),
             version: 0,
@@ -80,9 +95,14 @@ impl Roster {
         }
     }
 
-    pub fn hear(&mut self, Report { member, listed, floor }: Report, now: Instant) {
+    pub fn hear(&mut self, Report { member, listed, floor, incarnation, number }: Report, now: Instant) {
+        let last = self.nodes.get(&member.address).and_then(|node| node.last_report);
+        if last.is_some_and(|last| last.0 == incarnation && last.1 > number) {
+            return;
+        }
         let listed_cores = listed.then_some(member.cores);
-        let before = self.nodes.insert(member.address.clone(), Presence { listed_cores, floor, heard: now });
+        let presence = Presence { listed_cores, floor, heard: now, last_report: Some((incarnation, number)) };
+        let before = self.nodes.insert(member.address.clone(), presence);
         if before.and_then(|before| before.listed_cores) != listed_cores {
             self.record((member.address, listed_cores));
         }
@@ -131,7 +151,19 @@ mod tests {
     const LEASE: Duration = Duration::from_secs(30);
 
     fn report(address: &str, floor: Seq) -> Report {
-        Report { member: Member { address: address.into(), cores: 2 }, listed: true, floor }
+        let member = Member { address: address.into(), cores: 2 };
+        Report { member, listed: true, floor, incarnation: 1, number: 0 }
+    }
+
+    #[test]
+    fn an_overtaken_report_does_not_bring_back_a_node_that_left_but_a_restart_does() {
+        let now = Instant::now();
+        let mut roster = Roster::new(Vec::new(), true, LEASE, now);
+        roster.hear(Report { listed: false, number: 1, ..report("a", 0) }, now);
+        for (incarnation, listed) in [(1, 0), (2, 1)] {
+            roster.hear(Report { incarnation, ..report("a", 0) }, now);
+            assert_eq!(roster.news_since(None).applied_to(&[]).unwrap().len(), listed);
+        }
     }
 
     #[test]

@@ -14,7 +14,7 @@ fn cut_off() -> Faults {
     Faults { cut_off: true, ..Faults::s3() }
 }
 
-async fn commits_soon(node: &Node) {
+pub async fn commits_soon(node: &Node) {
     let started = Instant::now();
     node.commit(add_source(&format!("after {}", node.latest().seq()))).await.unwrap();
     assert!(started.elapsed() < FAILOVER_LIMIT, "took {:?}", started.elapsed());

@@ -5,15 +5,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::TryStreamExt;
 use object_store::memory::InMemory;
+use parking_lot::Mutex;
 use spoor_catalog::{Catalog, CatalogError, Command, Config, FileEntry, FileOutcome, Member, PublishedFile};
 use spoor_model::{
     AlertBatchMeta, Environment, FileId, FileRef, FileVersion, ObjectId, SegmentMeta, SourceId, SystemClock,
     TimeRange, Timestamp,
 };
-use spoor_net::Services;
 use spoor_net::memory::Network;
+use spoor_net::{Frames, NodeAddress, Services, Transport};
 use spoor_store::Store;
 use spoor_store::testing::{Faults, FaultyStore};
 
@@ -23,7 +25,24 @@ pub struct Cluster {
     pub bucket: Store,
     pub network: Network,
     pub config: Config,
+    /// Every call between nodes: from whom, and to whom.
+    pub calls: Calls,
     seeds: AtomicU64,
+}
+
+type Calls = Arc<Mutex<Vec<(NodeAddress, NodeAddress)>>>;
+
+struct Tap {
+    transport: Arc<dyn Transport>,
+    me: NodeAddress,
+    calls: Calls,
+}
+
+impl Transport for Tap {
+    fn open(&self, node: &NodeAddress, service: &'static str, request: Bytes) -> Frames {
+        self.calls.lock().push((self.me.clone(), node.clone()));
+        self.transport.open(node, service, request)
+    }
 }
 
 #[derive(Clone)]
@@ -44,7 +63,8 @@ impl Cluster {
     pub fn new() -> Self {
         let network = Network::default();
         network.set_delay(Duration::from_millis(1));
-        Self { bucket: Arc::new(InMemory::new()), network, config: Config::default(), seeds: 0.into() }
+        let (config, calls, seeds) = Default::default();
+        Self { bucket: Arc::new(InMemory::new()), network, config, calls, seeds }
     }
 
     /// Chunks, checkpoints, compactions and sweeps all happen within a few commits.
@@ -65,6 +85,7 @@ impl Cluster {
         let store = FaultyStore::new(self.bucket.clone(), seed, Faults { error_rate: 0.01, ..Faults::s3() });
         let services = Services::default();
         let transport = self.network.join(address, services.clone());
+        let transport = Arc::new(Tap { transport, me: address.into(), calls: self.calls.clone() });
         let me = Member { address: address.into(), cores: 2 };
         let environment = Environment::seeded(seed, Arc::new(SystemClock));
         let starting = Catalog::start(

@@ -4,4 +4,5 @@ mod commands;
 mod failover;
 mod fixture;
 mod format;
+mod large;
 mod storage;

@@ -84,13 +84,18 @@ impl Health {
     }
 }
 
-/// Waits a few seconds for work.
+/// Waits up to [`Want::WAIT`] for work.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Want {
     pub node: NodeAddress,
+    pub threads: u64,
     pub lane: Lane,
     /// A thread is free now. Otherwise the node only wants to fetch ahead.
     pub idle: bool,
+}
+
+impl Want {
+    pub const WAIT: Duration = Duration::from_secs(15);
 }
 
 impl Request for Want {
@@ -101,7 +106,6 @@ impl Request for Want {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Heartbeat {
     pub node: NodeAddress,
-    pub threads: u64,
     pub leases: Vec<LeaseId>,
 }
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures::stream;
 use parking_lot::Mutex;
+use spoor_catalog::Member;
 use spoor_model::{Environment, SourceId};
 use spoor_net::{NodeAddress, Services, serve, serve_stream};
 use tokio::sync::{mpsc, oneshot};
@@ -20,10 +21,9 @@ use crate::PendingFile;
 use crate::node::Node;
 use crate::task::Outcome;
 
-const LONG_POLL: Duration = Duration::from_secs(5);
 /// How often a gathered batch is looked for.
 const STEP: Duration = Duration::from_millis(50);
-/// A node that is silent for this long may be paused, and a lease would only wait on it.
+/// A node that is silent for this long, and not a member, may be paused, and a lease would only wait on it.
 const SILENCE_MAX: Duration = Duration::from_secs(2);
 /// A source with more files pending has a backlog.
 const BACKLOG_FILES: u64 = 1_000;
@@ -89,6 +89,7 @@ async fn keep_time(shared: &Shared, node: &Node) {
         if let Some(dispatcher) = &mut *shared.lock() {
             if now - ticked >= TICK {
                 let snapshot = node.catalog.latest();
+                dispatcher.take_attendance(&node.catalog.members(), now);
                 dispatcher.tick(now - ticked, now, |source| snapshot.source(source).is_some());
                 ticked = now;
             }
@@ -117,7 +118,7 @@ fn register(shared: &Shared, services: &Services) {
     let dispatcher = shared.clone();
     let lease = move |want: Want| {
         let waiting = dispatcher.lock().as_mut().map(|it| it.wait(want, Instant::now()));
-        async move { Some(timeout(LONG_POLL, waiting?).await.ok().and_then(Result::ok)) }
+        async move { Some(timeout(Want::WAIT, waiting?).await.ok().and_then(Result::ok)) }
     };
     services.register(Want::SERVICE, serve(lease));
 
@@ -148,13 +149,17 @@ impl Dispatcher {
         }
     }
 
+    fn take_attendance(&mut self, members: &[Member], now: Instant) {
+        let is_member = |node: &NodeAddress| members.binary_search_by(|it| it.address.cmp(node)).is_ok();
+        self.nodes.retain(|node, (heard, _)| now - *heard < SILENCE_MAX || is_member(node));
+        self.threads = self.nodes.values().map(|(_, threads)| threads).sum();
+    }
+
     fn tick(&mut self, elapsed: Duration, now: Instant, exists: impl Fn(SourceId) -> bool) {
         self.board.tick(now);
         if self.board.tasks_after(None).next().is_some() {
             self.throughput.worked_for(elapsed);
         }
-        self.nodes.retain(|_, (heard, _)| now - *heard < SILENCE_MAX);
-        self.threads = self.nodes.values().map(|(_, threads)| threads).sum();
         self.waiters
             .iter_mut()
             .flatten()
@@ -187,7 +192,9 @@ impl Dispatcher {
 
     fn wait(&mut self, want: Want, now: Instant) -> oneshot::Receiver<Lease> {
         let (reply, receiver) = oneshot::channel();
-        self.nodes.entry(want.node.clone()).or_insert((now, 0)).0 = now;
+        if self.nodes.insert(want.node.clone(), (now, want.threads)).is_none() {
+            self.threads += want.threads;
+        }
         self.waiters[want.lane as usize][usize::from(!want.idle)]
             .push_back(Waiter { node: want.node, reply });
         self.hand_out(now);
@@ -208,9 +215,7 @@ impl Dispatcher {
     }
 
     fn heartbeat(&mut self, heartbeat: Heartbeat, now: Instant) -> Option<Vec<(SourceId, Ages)>> {
-        let before = self.nodes.insert(heartbeat.node, (now, heartbeat.threads));
-        self.threads =
-            (self.threads + heartbeat.threads).saturating_sub(before.map_or(0, |(_, threads)| threads));
+        self.nodes.entry(heartbeat.node).and_modify(|(heard, _)| *heard = now);
         heartbeat.leases.into_iter().for_each(|lease| self.board.renew(lease));
         Some(
             self.health

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use spoor_model::SourceId;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -14,11 +15,12 @@ use super::breadcrumbs::Breadcrumbs;
 use super::fetch::Fetcher;
 use super::job::{Job, Tools};
 use super::pool::Pool;
-use crate::dispatch::{Finish, Heartbeat, Lane, Lease, LeaseId, Want};
+use crate::dispatch::{Ages, Finish, Heartbeat, Lane, Lease, LeaseId, Want};
+use crate::lag;
 use crate::node::{Node, RETRY_PAUSE};
 
 const HEARTBEAT: Duration = Duration::from_secs(1);
-const LEASE_PATIENCE: Duration = Duration::from_secs(8);
+const LEASE_PATIENCE: Duration = Want::WAIT.saturating_add(Duration::from_secs(3));
 const FINISH_PATIENCE: Duration = Duration::from_secs(5);
 const DRAIN_PATIENCE: Duration = Duration::from_secs(10);
 /// Tiny files are bound by the store's latency, so each thread needs many of them on their way.
@@ -64,11 +66,8 @@ impl Worker {
     /// Renews this node's leases, and brings back the lag.
     pub async fn beat(self: Arc<Self>) {
         loop {
-            let leases = self.held.lock().iter().copied().collect();
-            let config = &self.node.config;
-            let heartbeat = Heartbeat { node: config.me.clone(), threads: config.threads as u64, leases };
             let asked = Instant::now();
-            match self.node.ask_dispatcher(&heartbeat, HEARTBEAT * 2).await {
+            match self.renew_and_ask().await {
                 Some(ages) => {
                     self.node.lag.hear_ages(ages, asked);
                     sleep_until(asked + HEARTBEAT).await;
@@ -76,6 +75,19 @@ impl Worker {
                 None => sleep(RETRY_PAUSE).await,
             }
         }
+    }
+
+    /// Most nodes of a large cluster hold no lease, and need not trouble the leader.
+    async fn renew_and_ask(&self) -> Option<Vec<(SourceId, Ages)>> {
+        if !self.has_work()
+            && let Some(ages) = lag::ask_relay(&self.node, HEARTBEAT / 2).await
+        {
+            return Some(ages);
+        }
+        let leases = self.held.lock().iter().copied().collect();
+        self.node
+            .ask_dispatcher(&Heartbeat { node: self.node.config.me.clone(), leases }, HEARTBEAT * 2)
+            .await
     }
 
     /// Once `draining` is cancelled, ends as soon as the jobs under way have.
@@ -108,8 +120,12 @@ impl Worker {
                 if jobs.len() >= jobs_max {
                     jobs.join_next().await;
                 }
+                while self.node.catalog.only_leads() {
+                    sleep(HEARTBEAT).await;
+                }
                 let want = Want {
                     node: self.node.config.me.clone(),
+                    threads: threads as u64,
                     lane,
                     idle: turns.available_permits() >= ahead,
                 };
