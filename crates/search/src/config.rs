@@ -7,15 +7,15 @@ use std::time::Duration;
 pub struct Config {
     /// The most workers that one query uses at once.
     pub most_workers: usize,
-    /// Hunts mostly wait for the store, so a core serves many. A large slice counts as up to four.
+    /// Hunts mostly wait for the store, so a core serves many. A slice of many requests counts as several.
     pub hunt_workers_per_core: usize,
     pub background_workers_per_core: usize,
     /// How long a worker is kept for another slice. Zero starts a process for each.
     pub worker_idle_for: Duration,
     /// A slice that makes no progress for this long is given up, and the answer is partial.
     pub patience: Duration,
-    /// How many hunts this node coordinates at once. The rest wait their turn.
-    pub hunts_at_once: usize,
+    /// How many hunts this node coordinates at once, for each core. The rest wait their turn.
+    pub hunts_per_core: usize,
     pub scans_at_once: usize,
     /// Beyond this a principal's queries are refused.
     pub waiting_per_principal: usize,
@@ -43,7 +43,7 @@ impl Default for Config {
             background_workers_per_core: 3,
             worker_idle_for: Duration::from_secs(10),
             patience: Duration::from_secs(30),
-            hunts_at_once: 128,
+            hunts_per_core: 128,
             scans_at_once: 16,
             waiting_per_principal: 256,
             merge_memory_bytes: 128 << 20,

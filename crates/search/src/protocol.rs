@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use spoor_store::Reading;
 
 use crate::Stats;
 use crate::job_cache::JobDigest;
@@ -60,6 +61,14 @@ impl Task {
     }
 }
 
+/// What a node does with a hunt's slice that it cannot start at once. Parents know nothing of each other's
+/// slices, so this is how they find the nodes that have room.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum IfFull {
+    TurnAway,
+    Queue,
+}
+
 /// From a node to its parent. `spent` is the attempt's total so far.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Reply {
@@ -73,6 +82,10 @@ pub enum Reply {
         workers: Vec<u64>,
     },
     Crashed,
+    /// With the length of its queue. See [`IfFull`].
+    Full {
+        waiting: usize,
+    },
     /// The job was left out, and the node does not have it.
     JobUnknown,
     Refused(String),
@@ -81,7 +94,10 @@ pub enum Reply {
 /// From a node to a worker.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Order {
-    Run(Task),
+    /// With the bytes that it may have under way, if they are limited.
+    Run(Task, Option<u64>),
+    /// Changes that limit. It is not answered, and means nothing once the slice is done.
+    Resize(u64),
     /// Always answered by `Cancelled`, even if the slice was already done.
     Cancel,
 }
@@ -89,7 +105,7 @@ pub enum Order {
 /// From a worker to its node. A worker with nothing new to tell is silent.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Report {
-    Spent { spent: Stats, progressed: bool, outcome: Option<Bytes> },
+    Spent { spent: Stats, progressed: bool, readings: Vec<Reading>, outcome: Option<Bytes> },
     Cancelled,
 }
 

@@ -12,7 +12,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::Stats;
 use crate::outcome::{Cause, Outcome};
-use crate::protocol::{Reply, Task, Vitals};
+use crate::protocol::{IfFull, Reply, Task, Vitals};
 use crate::schedule::hedging::{Action, AttemptId, Kind, Role, SliceId, Watch};
 use crate::schedule::placement::{Assignment, Neighbours};
 use crate::site::Site;
@@ -21,6 +21,8 @@ const TICK: Duration = Duration::from_millis(10);
 /// Workers die for many reasons. A slice that kills this many is taken to be the cause.
 const MOST_CRASHES: u32 = 3;
 const MOST_REFUSALS: u32 = 12;
+/// A slice that this many full nodes have turned away joins the shortest queue that is known.
+const MOST_FULL_NODES: u32 = 3;
 const RETRIES_AT_ONCE: usize = 3;
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
@@ -52,6 +54,7 @@ struct Slice {
     tried: Vec<NodeAddress>,
     crashes: u32,
     refusals: u32,
+    full_nodes: u32,
 }
 
 struct Attempt {
@@ -72,6 +75,9 @@ enum News {
         workers: Vec<u64>,
     },
     Crashed,
+    Full {
+        waiting: usize,
+    },
     /// The node cannot be reached, or cannot take the slice.
     Refused(String),
 }
@@ -108,8 +114,14 @@ impl Scatter {
             Kind { probes: task.pieces.iter().all(|piece| piece.is_lookup()), relayed: task.workers > 1 };
         self.watch.add(id, kind, task.weight() / task.workers as u64);
         self.spent.slices += u64::from(task.workers == 1);
-        let slice =
-            Slice { task: Arc::new(task), attempts: Vec::new(), tried: Vec::new(), crashes: 0, refusals: 0 };
+        let slice = Slice {
+            task: Arc::new(task),
+            attempts: Vec::new(),
+            tried: Vec::new(),
+            crashes: 0,
+            refusals: 0,
+            full_nodes: 0,
+        };
         self.slices.insert(id, slice);
         self.attempt(id);
         id
@@ -158,8 +170,11 @@ impl Scatter {
     fn attempt(&mut self, slice_id: SliceId) {
         let id = self.fresh_id();
         let Some(slice) = self.slices.get_mut(&slice_id) else { return };
-        let assignment = self.site.placement.assign(&self.neighbours, slice.task.workers, &slice.tried);
-        let hurry = slice.tried.len() <= RETRIES_AT_ONCE || !slice.attempts.is_empty();
+        let if_full = if slice.full_nodes < MOST_FULL_NODES { IfFull::TurnAway } else { IfFull::Queue };
+        let assignment =
+            self.site.placement.assign(&self.neighbours, slice.task.workers, &slice.tried, if_full);
+        let (if_full, hurry) =
+            (assignment.if_full, slice.tried.len() <= RETRIES_AT_ONCE || !slice.attempts.is_empty());
         slice.tried.push(assignment.node.clone());
         let (site, node, task) = (self.site.clone(), assignment.node.clone(), slice.task.clone());
         let sender = self.sender.clone();
@@ -167,7 +182,7 @@ impl Scatter {
             if !hurry {
                 sleep(RETRY_PAUSE).await;
             }
-            follow(&site, &node, &task, |news| _ = sender.send((slice_id, id, news))).await;
+            follow(&site, &node, &task, if_full, |news| _ = sender.send((slice_id, id, news))).await;
         });
         slice.attempts.push(Attempt {
             id,
@@ -225,6 +240,17 @@ impl Scatter {
                 self.vitals.note_progress(true);
                 return self.settle(slice_id, |_| *outcome);
             }
+            News::Full { waiting } => {
+                let full = slice.attempts.remove(index).assignment.node.clone();
+                self.site.placement.note_full(&full, waiting);
+                // Nothing was tried there, so it counts neither against the node nor as a retry.
+                if let Some(place) = slice.tried.iter().rposition(|node| *node == full) {
+                    slice.tried.remove(place);
+                }
+                slice.full_nodes += 1;
+                self.watch.failed(slice_id, attempt_id);
+                return self.attempt(slice_id);
+            }
             News::Crashed => {
                 slice.crashes += 1;
                 (slice.crashes >= MOST_CRASHES).then_some(Cause::Crashed)
@@ -262,8 +288,8 @@ impl Scatter {
 }
 
 /// Makes one attempt. The last news is never a pulse.
-async fn follow(site: &Arc<Site>, node: &NodeAddress, task: &Task, tell: impl Fn(News)) {
-    let mut replies = site.call(node, task.without_large_job().as_ref().unwrap_or(task));
+async fn follow(site: &Arc<Site>, node: &NodeAddress, task: &Task, if_full: IfFull, tell: impl Fn(News)) {
+    let mut replies = site.call(node, task.without_large_job().as_ref().unwrap_or(task), if_full);
     let last = loop {
         match replies.next().await {
             Some(Ok(Reply::Pulse { spent, progressed })) => tell(News::Pulse { spent, progressed }),
@@ -271,7 +297,8 @@ async fn follow(site: &Arc<Site>, node: &NodeAddress, task: &Task, tell: impl Fn
                 Ok(outcome) => break News::Done { outcome, spent, workers },
                 Err(error) => break News::Refused(format!("{node} sent a bad answer: {error}")),
             },
-            Some(Ok(Reply::JobUnknown)) => replies = site.call(node, task),
+            Some(Ok(Reply::JobUnknown)) => replies = site.call(node, task, if_full),
+            Some(Ok(Reply::Full { waiting })) => break News::Full { waiting },
             Some(Ok(Reply::Crashed)) => break News::Crashed,
             Some(Ok(Reply::Refused(reason))) => break News::Refused(reason),
             Some(Err(error)) => break News::Refused(error.to_string()),

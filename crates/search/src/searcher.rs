@@ -17,7 +17,8 @@ use crate::coordinator::{Events, Gather, Outlet, Question, answer, source_named}
 use crate::job::Goal;
 use crate::metrics::Counters;
 use crate::protocol::Lane;
-use crate::schedule::fair::{FairQueue, Limits};
+use crate::schedule::door::Door;
+use crate::schedule::fair::{FairQueue, Limits, QueueFull, Slot};
 use crate::site::{SERVICE, Site};
 use crate::worker::{Launcher, Pool};
 use crate::{Config, ContextRequest, Event, Explanation, Metrics, SearchError, SearchRequest, SweepRequest};
@@ -32,6 +33,7 @@ const CONTEXT_SPAN: Duration = Duration::from_secs(600);
 pub struct Searcher {
     site: Arc<Site>,
     index_url: Arc<str>,
+    door: Arc<Door>,
     hunts: FairQueue,
     scans: FairQueue,
     counters: Arc<Counters>,
@@ -51,15 +53,19 @@ impl Searcher {
             let waiting_per_principal = config.waiting_per_principal;
             FairQueue::new(Limits { slots, slots_per_principal: slots - slots / 4, waiting_per_principal })
         };
-        let (hunts, scans) = (queue(config.hunts_at_once), queue(config.scans_at_once));
         let (counters, me) = (Arc::<Counters>::default(), catalog.me());
         let (cores, first_worker) = (me.cores.max(1) as usize, xxh3_64(me.address.as_bytes()));
+        let (hunts, scans) = (queue(config.hunts_per_core * cores), queue(config.scans_at_once));
+        let door = Arc::new(Door::new(config.waiting_per_principal));
         let pool = Pool::start(launcher, &config, cores, first_worker, counters.clone());
         let site = Arc::new(Site::new(catalog, transport, pool, config));
+        tokio::spawn(Site::keep_peers_ready(Arc::downgrade(&site)));
         let serving = Arc::downgrade(&site);
-        let run = move |task| stream::iter(serving.upgrade().map(|site| site.run(task))).flatten();
+        let run = move |(task, if_full)| {
+            stream::iter(serving.upgrade().map(|site| site.run(task, if_full))).flatten()
+        };
         services.register(SERVICE, serve_stream(run));
-        Self { site, index_url: index_url.into(), hunts, scans, counters }
+        Self { site, index_url: index_url.into(), door, hunts, scans, counters }
     }
 
     /// Returns once the query has had its turn and its snapshot is confirmed.
@@ -148,7 +154,7 @@ impl Searcher {
             worker_crashes: self.counters.worker_crashes.load(Relaxed),
             workers_killed: self.counters.workers_killed.load(Relaxed),
             queries_running: self.hunts.holders() + self.scans.holders(),
-            queries_waiting: self.hunts.waiting() + self.scans.waiting(),
+            queries_waiting: self.door.waiting() + self.hunts.waiting() + self.scans.waiting(),
             workers_busy: pool.busy_workers(),
             workers_idle: pool.idle_workers(),
             slices_waiting: pool.waiting_slices(),
@@ -156,9 +162,16 @@ impl Searcher {
         }
     }
 
+    async fn admit(&self, Question { lane, principal, .. }: &Question) -> Result<Slot, QueueFull> {
+        if *lane == Lane::Background {
+            return self.scans.enter(principal).await;
+        }
+        self.door.pass(principal, || self.site.pool.backlog(principal)).await?;
+        self.hunts.enter(principal).await
+    }
+
     async fn ask(&self, question: Question, started: Instant) -> Result<Events, SearchError> {
-        let queue = if question.lane == Lane::Hunt { &self.hunts } else { &self.scans };
-        let Ok(Ok(slot)) = timeout(LONGEST_WAIT, queue.enter(&question.principal)).await else {
+        let Ok(Ok(slot)) = timeout(LONGEST_WAIT, self.admit(&question)).await else {
             self.counters.queries.lock().refused += 1;
             return Err(SearchError::Overloaded);
         };

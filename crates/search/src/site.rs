@@ -1,6 +1,7 @@
 //! One node's part in every query: it runs a slice on a worker, or relays it to several.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
@@ -8,13 +9,14 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use spoor_catalog::{Catalog, Member};
 use spoor_net::{NetError, NodeAddress, Transport, call_stream};
+use tokio::time::sleep;
 
 use crate::Config;
 use crate::coordinator::Recall;
 use crate::job_cache::JobCache;
 use crate::outcome::Outcome;
 use crate::piece::cut;
-use crate::protocol::{Reply, Task, Vitals};
+use crate::protocol::{IfFull, Lane, Reply, Task, Vitals};
 use crate::scatter::Scatter;
 use crate::schedule::hedging::{PULSE, Role};
 use crate::schedule::pace::SLICE_OUTPUT_BYTES;
@@ -24,6 +26,10 @@ use crate::worker::Pool;
 /// The number rises with every release that changes a task or a reply, so that nodes of different releases
 /// refuse each other's slices and never misread them.
 pub const SERVICE: &str = "search.slice.2";
+
+/// Slow enough that a large cluster that starts at once does not shake all its hands at once.
+const PAUSE_BETWEEN_PEERS: Duration = Duration::from_millis(200);
+const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_secs(2);
 
 pub struct Site {
     pub catalog: Catalog,
@@ -60,20 +66,40 @@ impl Site {
         known.1.clone()
     }
 
+    /// In a large cluster a node seldom coordinates, and would otherwise begin most hunts with handshakes.
+    pub async fn keep_peers_ready(site: Weak<Self>) {
+        while let Some((neighbours, transport)) =
+            site.upgrade().map(|site| (site.neighbours(), site.transport.clone()))
+        {
+            for peer in neighbours.likely_peers() {
+                transport.keep_ready(peer);
+                sleep(PAUSE_BETWEEN_PEERS).await;
+            }
+            sleep(PAUSE_BETWEEN_ROUNDS).await;
+        }
+    }
+
     pub fn call(
         self: &Arc<Self>,
         node: &NodeAddress,
         task: &Task,
+        if_full: IfFull,
     ) -> BoxStream<'static, Result<Reply, NetError>> {
         if *node == self.catalog.me().address {
-            self.clone().run(task.clone()).map(Ok).boxed()
+            self.clone().run(task.clone(), if_full).map(Ok).boxed()
         } else {
-            call_stream(&*self.transport, node, SERVICE, task)
+            call_stream(&*self.transport, node, SERVICE, &(task, if_full))
         }
     }
 
     /// Pulses, and then the one answer. Dropping the stream cancels the work.
-    pub fn run(self: Arc<Self>, mut task: Task) -> BoxStream<'static, Reply> {
+    pub fn run(self: Arc<Self>, mut task: Task, if_full: IfFull) -> BoxStream<'static, Reply> {
+        if if_full == IfFull::TurnAway
+            && task.terms.lane == Lane::Hunt
+            && let Some(waiting) = self.pool.queue_if_full()
+        {
+            return stream::iter([Reply::Full { waiting }]).boxed();
+        }
         if let Some(digest) = task.terms.job_digest {
             match self.jobs.resolve(digest, task.terms.job) {
                 Some(job) => task.terms.job = job,

@@ -8,6 +8,7 @@ mod open;
 mod probe;
 mod reader;
 pub mod testing;
+mod window;
 mod writer;
 
 use std::sync::Arc;
@@ -20,6 +21,7 @@ pub use object_store::path::Path;
 pub use open::{Location, OpenError, open, open_for_reader, s3_settings};
 pub use probe::{ProbeError, check_conditional_writes};
 pub use reader::{ReadCounters, ReadError, ReadTotals, Reader};
+pub use window::{Reading, Window};
 pub use writer::put_immutable;
 
 /// A store whose keys are relative to the URL that it was opened with.

@@ -6,11 +6,13 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use object_store::path::Path;
 use object_store::{Error, GetOptions};
 use serde::{Deserialize, Serialize};
 
-use crate::{Hedger, Store, has_grown};
+use crate::window::Room;
+use crate::{Hedger, Store, Window, has_grown};
 
 /// A body with its version.
 type Tagged = (Bytes, Option<String>);
@@ -95,6 +97,7 @@ pub struct Reader {
     store: Store,
     hedger: Arc<Hedger>,
     counters: Arc<ReadCounters>,
+    window: Option<Arc<Window>>,
 }
 
 /// A reader with a hedger and counters of its own.
@@ -106,7 +109,12 @@ impl From<Store> for Reader {
 
 impl Reader {
     pub fn new(store: Store, hedger: Arc<Hedger>, counters: Arc<ReadCounters>) -> Self {
-        Self { store, hedger, counters }
+        Self { store, hedger, counters, window: None }
+    }
+
+    /// Every read first waits for room in the window.
+    pub fn through(self, window: Option<Arc<Window>>) -> Self {
+        Self { window, ..self }
     }
 
     pub fn store(&self) -> &Store {
@@ -149,9 +157,11 @@ impl Reader {
     }
 
     async fn read(&self, path: &Path, options: GetOptions, bytes: u64) -> Result<Tagged, ReadError> {
+        let room = OptionFuture::from(self.window.as_ref().map(|window| window.enter(bytes))).await;
         let mut pauses = RETRY_PAUSES.into_iter();
         loop {
-            let result = self.hedger.run(bytes, |hedge| self.attempt(path, options.clone(), hedge)).await;
+            let attempt = |hedge| self.attempt(path, options.clone(), hedge, room.as_ref());
+            let result = self.hedger.run(bytes, attempt).await;
             match (result, pauses.next()) {
                 (Err(ReadError::Unavailable(_)), Some(pause)) => tokio::time::sleep(pause).await,
                 (result, _) => return result,
@@ -159,10 +169,20 @@ impl Reader {
         }
     }
 
-    async fn attempt(&self, path: &Path, options: GetOptions, hedge: bool) -> Result<Tagged, ReadError> {
+    async fn attempt(
+        &self,
+        path: &Path,
+        options: GetOptions,
+        hedge: bool,
+        room: Option<&Room<'_>>,
+    ) -> Result<Tagged, ReadError> {
         self.counters.requests.fetch_add(1, Relaxed);
         self.counters.hedges.fetch_add(hedge.into(), Relaxed);
-        let reply = self.store.get_opts(path, options).await?;
+        let request = self.store.get_opts(path, options);
+        let reply = match room {
+            Some(room) => room.time(request).await?,
+            None => request.await?,
+        };
         let promised = reply.range.end - reply.range.start;
         let e_tag = reply.meta.e_tag.clone();
         let body = reply.bytes().await?;

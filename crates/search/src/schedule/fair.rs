@@ -1,10 +1,15 @@
 //! A fixed number of slots, shared fairly between principals when more are wanted than there are.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+/// How long a slot is taken to be held until that has been measured: a few round trips to the store.
+const FIRST_USUAL_HOLD: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -26,23 +31,32 @@ struct State {
     held: usize,
     holders: usize,
     arrivals: u64,
+    usual_hold: Duration,
     principals: BTreeMap<Arc<str>, Principal>,
 }
 
 #[derive(Default)]
 struct Principal {
     held: usize,
-    waiting: VecDeque<Waiter>,
+    waiting: BTreeMap<u64, Waiter>,
+    /// The slots of all its waiters.
+    wanted: usize,
 }
 
 struct Waiter {
-    arrival: u64,
+    since: Instant,
     slots: usize,
-    sender: oneshot::Sender<Slot>,
+    sender: oneshot::Sender<()>,
 }
 
-/// Given back when dropped.
-pub struct Slot(Option<(FairQueue, Arc<str>, usize)>);
+/// Given back when dropped. Until it is granted, it is a place in the queue.
+pub struct Slot {
+    queue: FairQueue,
+    principal: Arc<str>,
+    arrival: u64,
+    slots: usize,
+    granted: Option<Instant>,
+}
 
 impl FairQueue {
     pub fn new(limits: Limits) -> Self {
@@ -51,6 +65,7 @@ impl FairQueue {
             held: 0,
             holders: 0,
             arrivals: 0,
+            usual_hold: FIRST_USUAL_HOLD,
             principals: BTreeMap::new(),
         })))
     }
@@ -62,65 +77,112 @@ impl FairQueue {
     /// Takes several slots as one. It needs only the first to be free, so small entries cannot starve it.
     pub async fn enter_for(&self, principal: &str, slots: usize) -> Result<Slot, QueueFull> {
         let (sender, receiver) = oneshot::channel();
-        {
-            let mut state = self.0.lock();
-            state.arrivals += 1;
-            let (arrival, most) = (state.arrivals, state.limits.waiting_per_principal);
-            let waiting = &mut state.principals.entry(principal.into()).or_default().waiting;
-            if waiting.len() >= most {
-                waiting.retain(|waiter| !waiter.sender.is_closed());
-            }
-            if waiting.len() >= most {
-                return Err(QueueFull);
-            }
-            waiting.push_back(Waiter { arrival, slots, sender });
-            self.grant(&mut state);
-        }
-        receiver.await.map_err(|_| QueueFull)
+        let principal: Arc<str> = principal.into();
+        let arrival = self.0.lock().join(&principal, Waiter { since: Instant::now(), slots, sender })?;
+        let mut slot = Slot { queue: self.clone(), principal, arrival, slots, granted: None };
+        receiver.await.map_err(|_| QueueFull)?;
+        slot.granted = Some(Instant::now());
+        Ok(slot)
+    }
+
+    /// Slots that are held beyond the new number stay held.
+    pub fn resize(&self, slots: usize) {
+        let mut state = self.0.lock();
+        state.limits.slots = slots;
+        state.grant();
     }
 
     pub fn holders(&self) -> usize {
         self.0.lock().holders
     }
 
+    pub fn is_full(&self) -> bool {
+        let state = self.0.lock();
+        state.held >= state.limits.slots
+    }
+
     pub fn waiting(&self) -> usize {
         self.0.lock().principals.values().map(|principal| principal.waiting.len()).sum()
     }
 
-    fn grant(&self, state: &mut State) {
-        while state.held < state.limits.slots {
-            let next = (state.principals.iter_mut())
-                .filter(|(_, principal)| principal.held < state.limits.slots_per_principal)
-                .filter_map(|(name, principal)| {
-                    Some(((principal.held, principal.waiting.front()?.arrival), name, principal))
-                })
-                .min_by_key(|(turn, ..)| *turn);
-            let Some((_, name, principal)) = next else { break };
-            let Some(Waiter { slots, sender, .. }) = principal.waiting.pop_front() else { break };
-            match sender.send(Slot(Some((self.clone(), name.clone(), slots)))) {
-                Ok(()) => {
-                    principal.held += slots;
-                    state.held += slots;
-                    state.holders += 1;
-                }
-                // The waiter left. Disarmed, because giving the slot back would take the lock we hold.
-                Err(mut slot) => slot.0 = None,
-            }
+    pub fn is_waiting(&self, principal: &str) -> bool {
+        self.0.lock().principals.get(principal).is_some_and(|principal| !principal.waiting.is_empty())
+    }
+
+    /// Of those that are waiting now.
+    pub fn longest_wait(&self) -> Duration {
+        let state = self.0.lock();
+        let firsts = state.principals.values().filter_map(|principal| principal.waiting.values().next());
+        firsts.map(|waiter| waiter.since.elapsed()).max().unwrap_or_default()
+    }
+
+    /// How long the principal would wait for `slots` more. Of others' entries only as many count as it has
+    /// itself, since the rest would go after its own.
+    pub fn expected_wait(&self, principal: &str, slots: usize) -> Duration {
+        let state = self.0.lock();
+        let demand = |principal: &Principal| principal.held + principal.wanted;
+        let own = state.principals.get(principal).map_or(0, demand) + slots;
+        let ahead: usize = state.principals.values().map(|other| demand(other).min(own)).sum();
+        state.usual_hold.mul_f64(ahead.saturating_sub(state.limits.slots) as f64 / state.limits.slots as f64)
+    }
+}
+
+impl State {
+    fn join(&mut self, name: &Arc<str>, waiter: Waiter) -> Result<u64, QueueFull> {
+        let principal = self.principals.entry(name.clone()).or_default();
+        if principal.waiting.len() >= self.limits.waiting_per_principal {
+            return Err(QueueFull);
         }
-        state.principals.retain(|_, principal| principal.held > 0 || !principal.waiting.is_empty());
+        self.arrivals += 1;
+        principal.wanted += waiter.slots;
+        principal.waiting.insert(self.arrivals, waiter);
+        self.grant();
+        Ok(self.arrivals)
+    }
+
+    fn leave(&mut self, slot: &Slot) {
+        let Some(principal) = self.principals.get_mut(&slot.principal) else { return };
+        if principal.waiting.remove(&slot.arrival).is_some() {
+            principal.wanted -= slot.slots;
+        } else {
+            principal.held -= slot.slots;
+            self.held -= slot.slots;
+            self.holders -= 1;
+        }
+        if principal.held == 0 && principal.waiting.is_empty() {
+            self.principals.remove(&slot.principal);
+        }
+        if let Some(granted) = slot.granted {
+            // An average over about the last round of all slots.
+            let weight = (slot.slots as f64 / self.limits.slots as f64).min(1.0);
+            self.usual_hold = self.usual_hold.mul_f64(1.0 - weight) + granted.elapsed().mul_f64(weight);
+        }
+        self.grant();
+    }
+
+    fn grant(&mut self) {
+        while self.held < self.limits.slots {
+            let next = (self.principals.values_mut())
+                .filter(|principal| principal.held < self.limits.slots_per_principal)
+                .filter_map(|principal| {
+                    Some(((principal.held, *principal.waiting.keys().next()?), principal))
+                })
+                .min_by_key(|(turn, _)| *turn);
+            let Some((_, principal)) = next else { break };
+            let Some((_, Waiter { slots, sender, .. })) = principal.waiting.pop_first() else { break };
+            principal.wanted -= slots;
+            principal.held += slots;
+            self.held += slots;
+            self.holders += 1;
+            // If the waiter is just leaving, its `Slot` gives these back.
+            _ = sender.send(());
+        }
     }
 }
 
 impl Drop for Slot {
     fn drop(&mut self) {
-        let Some((queue, name, slots)) = self.0.take() else { return };
-        let mut state = queue.0.lock();
-        state.held -= slots;
-        state.holders -= 1;
-        if let Some(principal) = state.principals.get_mut(&name) {
-            principal.held -= slots;
-        }
-        queue.grant(&mut state);
+        self.queue.0.lock().leave(self);
     }
 }
 
@@ -153,6 +215,22 @@ mod tests {
         assert!(poll!(&mut small).is_pending());
         drop(large);
         assert!(poll!(&mut small).is_ready());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_expected_wait_follows_the_principals_own_backlog_and_the_measured_pace() {
+        let queue = queue(4, 4);
+        let first = queue.enter_for("busy", 4).await;
+        tokio::time::advance(Duration::from_secs(3)).await;
+        drop(first);
+        let _held = queue.enter_for("busy", 4).await;
+        let mut waiting = [queue.enter_for("busy", 4).boxed(), queue.enter_for("busy", 4).boxed()];
+        for waiter in &mut waiting {
+            assert!(poll!(waiter).is_pending());
+        }
+        assert_eq!(["busy", "other"].map(|name| queue.expected_wait(name, 1).as_secs()), [6, 0]);
+        drop(waiting);
+        assert_eq!(queue.expected_wait("busy", 1), Duration::ZERO);
     }
 
     #[tokio::test]

@@ -1,6 +1,7 @@
 //! Who runs what, and when. Policy only: nothing here does I/O.
 
 pub mod cpu_share;
+pub mod door;
 pub mod fair;
 pub mod hedging;
 pub mod pace;

@@ -13,7 +13,7 @@ use super::stores::Reads;
 use crate::outcome::{Cause, Outcome, Unread};
 use crate::piece::{Piece, Step};
 
-const LOOKUPS_AT_ONCE: usize = 128;
+pub const LOOKUPS_AT_ONCE: usize = 128;
 /// A slice of no more batches and weight than this asks for all at once, since its time is mostly waiting.
 const SMALL_SLICE: (usize, u64) = (128, 32 << 20);
 /// A larger one has many siblings, and each request takes a connection, of which a machine has only so many.
@@ -86,8 +86,7 @@ impl Execution<'_> {
         }
         let weight: u64 = to_read.iter().map(|piece| piece.weight).sum();
         let batches = batches(to_read);
-        let is_small = batches.len() <= SMALL_SLICE.0 && weight <= SMALL_SLICE.1;
-        let at_once = if is_small { SMALL_SLICE.0 } else { BATCHES_AT_ONCE };
+        let at_once = batches_at_once(batches.len(), weight);
         let mut untouched = vec![true; batches.len()];
         let fetch = |index: usize| {
             let batch = &batches[index];
@@ -134,6 +133,10 @@ impl Execution<'_> {
         outcome.next.extend(left.flat_map(|(batch, _)| batch.pieces.iter().cloned()));
         Ok(())
     }
+}
+
+pub fn batches_at_once(batches: usize, weight: u64) -> usize {
+    if batches <= SMALL_SLICE.0 && weight <= SMALL_SLICE.1 { SMALL_SLICE.0 } else { BATCHES_AT_ONCE }
 }
 
 fn fail(outcome: &mut Outcome, piece: Piece, cause: Cause) {

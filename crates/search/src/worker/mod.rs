@@ -4,6 +4,7 @@
 mod compiled;
 mod execute;
 mod fetch;
+mod idle;
 mod launch;
 mod lookup;
 mod pool;

@@ -1,20 +1,19 @@
 //! A node's workers: started on demand, one slice at a time each, and kept briefly for the next.
 
-use std::any::Any;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
-use super::launch::{Launcher, Link};
+use super::execute::LOOKUPS_AT_ONCE;
+use super::idle::{Connections, Idle, Worker};
+use super::launch::Launcher;
 use super::resident::Resident;
 use crate::Config;
 use crate::metrics::Counters;
-use crate::piece::Piece;
 use crate::protocol::{Lane, Order, Reply, Report, Task, Vitals};
 use crate::schedule::cpu_share::CpuShare;
 use crate::schedule::fair::{FairQueue, Limits};
@@ -24,9 +23,12 @@ use crate::schedule::right_of_way::RightOfWay;
 const CANCEL_WITHIN: Duration = Duration::from_millis(500);
 /// A worker that is silent for this long gives up its slot, which the hedge of its slice may be waiting for.
 const SET_ASIDE_AFTER: Duration = Duration::from_secs(1);
-/// Each request under way needs a connection, and a node with tens of thousands does little but open them.
-const REQUESTS_PER_HUNT_SLOT: usize = 32;
-const MOST_SLOTS_OF_A_SLICE: usize = 4;
+/// Of hunts' slices. A slice waits for its slowest request, so about a quarter of these are under way on
+/// average, which keeps a core busy. More would only queue for the processor, where no one sees it.
+const REQUESTS_PER_CORE: usize = 512;
+/// Each request under way needs a connection, and a machine has only 16,000 to 28,000 ports for a store.
+const MOST_REQUESTS: usize = 8_192;
+const MOST_CONNECTIONS: usize = 10_000;
 const WAITING_SLICES_PER_PRINCIPAL: usize = 10_000;
 
 pub struct Pool {
@@ -34,30 +36,24 @@ pub struct Pool {
     resident: Option<Arc<Resident>>,
     hunts: Workers,
     background: Workers,
-    idle_for: Duration,
+    /// What the smallest slice in a process counts as.
+    least_requests: usize,
+    cores: usize,
     /// Longer than any parent waits for a silent worker, unless its hedge is stuck in the queue.
     longest_silence: Duration,
     cpu_share: CpuShare,
-    right_of_way: RightOfWay,
+    right_of_way: Mutex<RightOfWay>,
     /// Makes this node's worker IDs differ from other nodes'.
     first_id: u64,
     counters: Arc<Counters>,
 }
 
 struct Workers {
+    /// Hunts' slices take one for each request, and others one each.
     slots: FairQueue,
     /// Room for as many silent workers again.
     aside: Semaphore,
-    /// The most recently used is last and is taken first, so that a surplus ages out.
-    idle: Mutex<Vec<(Instant, Worker)>>,
-}
-
-struct Worker {
-    id: u64,
-    /// Its last slice was of lookups, for which it holds many connections to the index.
-    probed: bool,
-    link: Link,
-    _handle: Box<dyn Any + Send>,
+    idle: Idle,
 }
 
 impl Pool {
@@ -68,24 +64,27 @@ impl Pool {
         first_id: u64,
         counters: Arc<Counters>,
     ) -> Arc<Self> {
-        let workers = |per_core: usize| {
-            let slots = per_core * cores;
+        let requests = MOST_REQUESTS.min(REQUESTS_PER_CORE * cores);
+        let background_workers = config.background_workers_per_core * cores;
+        let workers = |slots: usize, workers: usize| {
             let limits = Limits {
                 slots,
                 slots_per_principal: slots,
                 waiting_per_principal: WAITING_SLICES_PER_PRINCIPAL,
             };
-            Workers { slots: FairQueue::new(limits), aside: Semaphore::new(slots), idle: Mutex::default() }
+            let idle = Idle::new(config.worker_idle_for, MOST_CONNECTIONS.min(3 * requests));
+            Workers { slots: FairQueue::new(limits), aside: Semaphore::new(workers), idle }
         };
         let pool = Arc::new(Self {
             launcher,
             resident: config.own_reads.clone().map(Resident::new),
-            hunts: workers(config.hunt_workers_per_core),
-            background: workers(config.background_workers_per_core),
-            idle_for: config.worker_idle_for,
+            hunts: workers(requests, config.hunt_workers_per_core * cores),
+            background: workers(background_workers, background_workers),
+            least_requests: REQUESTS_PER_CORE.div_ceil(config.hunt_workers_per_core),
+            cores,
             longest_silence: config.patience * 2,
             cpu_share: CpuShare::new(cores, config.indexing_has_work.clone()),
-            right_of_way: RightOfWay::new(cores),
+            right_of_way: Mutex::new(RightOfWay::new(cores, background_workers)),
             first_id,
             counters,
         });
@@ -94,14 +93,24 @@ impl Pool {
     }
 
     pub async fn run(self: Arc<Self>, task: Task, vitals: Vitals) -> Reply {
-        let (lane, probes) = (task.terms.lane, task.pieces.iter().all(Piece::is_lookup));
+        let (lane, needed) = (task.terms.lane, Connections::needed_by(&task));
+        let resident = self.resident.as_ref().filter(|_| Resident::takes(&task));
+        let slots = match lane {
+            Lane::Hunt => {
+                self.right_of_way.lock().note_hunt();
+                needed.total().max(if resident.is_some() { 1 } else { self.least_requests })
+            }
+            Lane::Background => {
+                self.pace_background(RightOfWay::note_slice);
+                1
+            }
+        };
         vitals.set_queued(true);
-        let Ok(slot) = self.lane(lane).slots.enter_for(&task.terms.principal, slots_for(&task)).await else {
+        let Ok(slot) = self.lane(lane).slots.enter_for(&task.terms.principal, slots).await else {
             return Reply::Refused("too many slices are waiting".into());
         };
         self.cpu_share.wait_for_turn(lane).await;
-        let slot = (slot, self.right_of_way.enter(lane).await);
-        if let Some(resident) = self.resident.as_ref().filter(|_| Resident::takes(&task)) {
+        if let Some(resident) = resident {
             vitals.set_queued(false);
             let Some((outcome, spent)) = resident.run(task, vitals).await else { return self.crashed() };
             self.cpu_share.charge(spent.worker_cpu_seconds);
@@ -111,7 +120,7 @@ impl Pool {
                 workers: vec![self.first_id.wrapping_sub(1)],
             };
         }
-        let mut worker = match self.take_idle(lane, probes) {
+        let mut worker = match self.lane(lane).idle.take(needed) {
             Some(worker) => worker,
             None => match self.launch(lane).await {
                 Ok(worker) => worker,
@@ -119,12 +128,35 @@ impl Pool {
             },
         };
         vitals.set_queued(false);
-        worker.probed = probes;
+        self.lane(lane).idle.connect(&mut worker, needed);
 
-        match worker.link.queue(&Order::Run(task)).await {
-            Ok(()) => Busy { pool: self.clone(), lane, worker: Some(worker) }.finish(slot, &vitals).await,
+        let window = (lane == Lane::Background).then(|| self.window_of_a_slice());
+        match worker.link.queue(&Order::Run(task, window)).await {
+            Ok(()) => {
+                Busy { pool: self.clone(), lane, window, worker: Some(worker) }.finish(slot, &vitals).await
+            }
             Err(error) => Reply::Refused(format!("cannot pass the slice to a worker: {error}")),
         }
+    }
+
+    /// How many slices of hunts are waiting, or None if one more would start at once.
+    pub fn queue_if_full(&self) -> Option<usize> {
+        self.hunts.slots.is_full().then(|| self.hunts.slots.waiting())
+    }
+
+    /// How long the slices of one more hunt would wait. It brings a node up to one large slice for each core.
+    pub fn backlog(&self, principal: &str) -> Duration {
+        self.hunts.slots.expected_wait(principal, self.cores * LOOKUPS_AT_ONCE)
+    }
+
+    fn pace_background(&self, tell: impl FnOnce(&mut RightOfWay)) {
+        let mut right_of_way = self.right_of_way.lock();
+        tell(&mut right_of_way);
+        self.background.slots.resize(right_of_way.slices());
+    }
+
+    fn window_of_a_slice(&self) -> u64 {
+        self.right_of_way.lock().bytes_for_each_of(self.background.slots.holders())
     }
 
     fn crashed(&self) -> Reply {
@@ -141,7 +173,7 @@ impl Pool {
     }
 
     pub fn idle_workers(&self) -> usize {
-        self.hunts.idle.lock().len() + self.background.idle.lock().len()
+        self.hunts.idle.len() + self.background.idle.len()
     }
 
     pub fn waiting_slices(&self) -> usize {
@@ -155,61 +187,28 @@ impl Pool {
         }
     }
 
-    /// Prefers a worker that last did the same kind of slice, since it has the connections for it.
-    fn take_idle(&self, lane: Lane, probes: bool) -> Option<Worker> {
-        let mut idle = self.lane(lane).idle.lock();
-        loop {
-            let alike = idle.iter().rposition(|(_, worker)| worker.probed == probes);
-            let place = alike.or(idle.len().checked_sub(1))?;
-            let (_, mut worker) = idle.remove(place);
-            // An idle worker has nothing to say, so one whose link is readable has died. That is no slice's fault.
-            if worker.link.receive::<Report>().now_or_never().is_none() {
-                return Some(worker);
-            }
-        }
-    }
-
     async fn launch(&self, lane: Lane) -> std::io::Result<Worker> {
         let launched = self.launcher.launch(lane).await?;
         let id = self.first_id.wrapping_add(self.counters.workers_started.fetch_add(1, Relaxed));
-        Ok(Worker { id, probed: false, link: Link::new(launched.stream), _handle: launched.handle })
-    }
-
-    fn keep(&self, lane: Lane, worker: Worker) {
-        if !self.idle_for.is_zero() {
-            self.lane(lane).idle.lock().push((Instant::now(), worker));
-        }
+        Ok(self.lane(lane).idle.enrol(id, launched))
     }
 
     async fn end_idle_workers(pool: Weak<Self>) {
         loop {
             sleep(Duration::from_secs(1)).await;
             let Some(pool) = pool.upgrade() else { return };
-            for workers in [&pool.hunts, &pool.background] {
-                let mut idle = workers.idle.lock();
-                let expired = idle.partition_point(|(since, _)| since.elapsed() >= pool.idle_for);
-                let ended: Vec<_> = idle.drain(..expired).collect();
-                drop(idle);
-                drop(ended);
-            }
+            pool.hunts.idle.end_expired();
+            pool.background.idle.end_expired();
         }
     }
-}
-
-fn slots_for(task: &Task) -> usize {
-    if task.terms.lane == Lane::Background {
-        return 1;
-    }
-    // A block's log bytes and its sidecar are fetched side by side.
-    let requests: u64 =
-        task.pieces.iter().map(|piece| if piece.is_lookup() { 1 } else { 2 * piece.blocks() }).sum();
-    (requests as usize).div_ceil(REQUESTS_PER_HUNT_SLOT).clamp(1, MOST_SLOTS_OF_A_SLICE)
 }
 
 /// A worker with a slice. Dropping this cancels the slice.
 struct Busy {
     pool: Arc<Pool>,
     lane: Lane,
+    /// As the worker was last told.
+    window: Option<u64>,
     worker: Option<Worker>,
 }
 
@@ -227,16 +226,25 @@ impl Busy {
                 }
                 continue;
             };
-            let Ok(Report::Spent { spent, progressed, outcome }) = report else { break };
+            let Ok(Report::Spent { spent, progressed, readings, outcome }) = report else { break };
             silence = Duration::ZERO;
             self.pool.cpu_share.charge(spent.worker_cpu_seconds - charged_seconds);
             charged_seconds = spent.worker_cpu_seconds;
             vitals.report(spent, progressed);
+            if let Some(window) = &mut self.window {
+                self.pool.pace_background(|right_of_way| right_of_way.hear(&readings));
+                let due = self.pool.window_of_a_slice();
+                if std::mem::replace(window, due) != due
+                    && worker.link.queue(&Order::Resize(due)).await.is_err()
+                {
+                    break;
+                }
+            }
             if let Some(outcome) = outcome
                 && let Some(worker) = self.worker.take()
             {
                 let workers = vec![worker.id];
-                self.pool.keep(self.lane, worker);
+                self.pool.lane(self.lane).idle.keep(worker);
                 return Reply::Done { outcome, spent, workers };
             }
         }
@@ -259,7 +267,7 @@ impl Drop for Busy {
                 std::io::Result::Ok(())
             };
             match timeout(CANCEL_WITHIN, cancel).await {
-                Ok(Ok(())) => pool.keep(lane, worker),
+                Ok(Ok(())) => pool.lane(lane).idle.keep(worker),
                 _ => _ = pool.counters.workers_killed.fetch_add(1, Relaxed),
             }
         });

@@ -52,7 +52,7 @@ impl Resident {
         let work = async move {
             let mut bench = resident.idle.lock().pop().unwrap_or_default();
             let report = |spent, progressed| vitals.report(spent, progressed);
-            let ((outcome, spent), cpu) = timed(bench.run(&resident.stores, task, report)).await;
+            let ((outcome, spent), cpu) = timed(bench.run(&resident.stores, task, None, report)).await;
             let mut idle = resident.idle.lock();
             if idle.len() < MOST_IDLE_BENCHES {
                 idle.push(bench);

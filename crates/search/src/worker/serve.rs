@@ -2,9 +2,11 @@
 
 use std::io;
 use std::os::fd::AsFd;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
+use spoor_store::Window;
 use tokio::sync::mpsc;
 
 use super::launch::{Duplex, Link};
@@ -51,25 +53,30 @@ struct Worker {
 impl Worker {
     async fn obey(&mut self) -> io::Result<()> {
         let report = match self.link.receive().await? {
-            Order::Run(task) => self.run(task).await?,
+            Order::Run(task, window) => self.run(task, window.map(Window::new).map(Arc::new)).await?,
+            Order::Resize(_) => return Ok(()),
             Order::Cancel => Report::Cancelled,
         };
         self.cpu_reported = cpu_time(ClockId::ProcessCPUTime);
         self.link.send(&report).await
     }
 
-    async fn run(&mut self, task: Task) -> io::Result<Report> {
+    async fn run(&mut self, task: Task, window: Option<Arc<Window>>) -> io::Result<Report> {
         let report = |spent, progressed, outcome| {
             let worker_cpu_seconds = (cpu_time(ClockId::ProcessCPUTime) - self.cpu_reported).as_secs_f64();
-            Report::Spent { spent: Stats { worker_cpu_seconds, ..spent }, progressed, outcome }
+            let readings = window.as_deref().map(Window::take_readings).unwrap_or_default();
+            Report::Spent { spent: Stats { worker_cpu_seconds, ..spent }, progressed, readings, outcome }
         };
         let (tell, mut news) = mpsc::unbounded_channel();
         let tell = |spent, progressed| _ = tell.send(report(spent, progressed, None));
-        let mut work = std::pin::pin!(self.bench.run(&self.stores, task, tell));
+        let mut work = std::pin::pin!(self.bench.run(&self.stores, task, window.clone(), tell));
         loop {
             tokio::select! {
                 biased;
-                order = self.link.receive::<Order>() => return order.map(|_| Report::Cancelled),
+                order = self.link.receive::<Order>() => match (order?, &window) {
+                    (Order::Resize(bytes), Some(window)) => window.resize(bytes),
+                    _ => return Ok(Report::Cancelled),
+                },
                 Some(news) = news.recv() => self.link.send(&news).await?,
                 (outcome, spent) = &mut work => return Ok(report(spent, true, Some(outcome.encode()))),
             }

@@ -1,7 +1,10 @@
 //! One slice from its job to its outcome, wherever it runs.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use futures::FutureExt;
+use spoor_store::Window;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
 use super::compiled::Compiled;
@@ -27,6 +30,7 @@ impl Bench {
         &mut self,
         stores: &Stores,
         task: Task,
+        window: Option<Arc<Window>>,
         mut report: impl FnMut(Stats, bool),
     ) -> (Outcome, Stats) {
         let known = self.compiled.take().filter(|compiled| compiled.encoded == task.terms.job);
@@ -37,13 +41,17 @@ impl Bench {
             }
         };
         let reads = match stores.reads(&compiled.job.index_url, &task.terms) {
-            Ok(reads) => reads,
+            Ok(reads) => reads.through(window.clone()),
             Err(error) => return (Outcome::unread(&task.pieces, &Cause::Other(error)), Stats::default()),
         };
 
         let steps = AtomicU64::new(0);
         let execution = Execution { compiled, reads: &reads, steps: &steps, output_bytes: task.output_bytes };
-        let mut work = std::pin::pin!(execution.run(task.pieces, &mut self.tools));
+        let work = execution.run(task.pieces, &mut self.tools);
+        let mut work = std::pin::pin!(match &window {
+            Some(window) => window.run(work).left_future(),
+            None => work.right_future(),
+        });
         // Twice the node's rate, so that none of its pulses misses a report.
         let mut checks = interval_at(Instant::now() + PULSE / 2, PULSE / 2);
         checks.set_missed_tick_behavior(MissedTickBehavior::Delay);

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use spoor_store::{Hedger, Location, Path, ReadCounters, Reader, Store, object_path};
+use spoor_store::{Hedger, Location, Path, ReadCounters, Reader, Store, Window, object_path};
 
 use crate::Stats;
 use crate::protocol::{Lane, Terms};
@@ -29,6 +29,7 @@ pub struct Reads<'a> {
     log_hedger: Arc<Hedger>,
     pub index: Reader,
     log_counters: Arc<ReadCounters>,
+    window: Option<Arc<Window>>,
 }
 
 impl Stores {
@@ -42,7 +43,7 @@ impl Stores {
         // A scan's large reads are late because the worker is busy, and sending them again only adds to that.
         // One that really stalls gets its slice hedged.
         let log_hedger = hedger(terms.hedging && terms.lane == Lane::Hunt);
-        Ok(Reads { stores: self, log_hedger, index, log_counters: Arc::default() })
+        Ok(Reads { stores: self, log_hedger, index, log_counters: Arc::default(), window: None })
     }
 
     fn open(&self, url: &str) -> Result<Store, String> {
@@ -56,6 +57,10 @@ impl Stores {
 }
 
 impl Reads<'_> {
+    pub fn through(self, window: Option<Arc<Window>>) -> Self {
+        Self { index: self.index.through(window.clone()), window, ..self }
+    }
+
     pub fn spent(&self) -> Stats {
         let (index, logs) = (self.index.totals(), self.log_counters.totals());
         Stats {
@@ -74,6 +79,7 @@ impl Reads<'_> {
             }
             _ => (self.stores.open(source_url)?, object_path(key)),
         };
-        Ok((Reader::new(store, self.log_hedger.clone(), self.log_counters.clone()), path))
+        let reader = Reader::new(store, self.log_hedger.clone(), self.log_counters.clone());
+        Ok((reader.through(self.window.clone()), path))
     }
 }

@@ -339,7 +339,7 @@ async fn a_slow_reader_holds_the_query_back_and_is_not_cut() {
 
 #[tokio::test(start_paused = true)]
 async fn overload_refuses_the_principal_that_causes_it() {
-    let rig = mixed(Config { hunts_at_once: 4, waiting_per_principal: 2, ..Config::default() }).await;
+    let rig = mixed(Config { hunts_per_core: 2, waiting_per_principal: 2, ..Config::default() }).await;
     let ask = |principal: &str| {
         let asked = SearchRequest { principal: principal.into(), ..request("10.0.1.7") };
         rig.nodes[0]

@@ -3,6 +3,7 @@
 mod answers;
 mod faults;
 mod logs;
+mod overload;
 mod resident;
 mod rig;
 mod snapshots;

@@ -1,0 +1,102 @@
+//! More hunts than the workers can take, in simulated time. What limits them here is requests under way.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use spoor_search::{SearchError, SearchRequest};
+use tokio::time::{Instant, sleep};
+
+use crate::logs::file;
+use crate::rig::{Answer, Rig, request};
+
+const SEGMENTS: u64 = 1000;
+
+async fn cluster() -> Rig {
+    let mut rig = Rig::new(3).await;
+    rig.publish((0..SEGMENTS).map(|n| vec![file(n, 2, n as i64..n as i64 + 1)]).collect()).await;
+    sleep(Duration::from_secs(5)).await;
+    rig
+}
+
+#[derive(Debug, Default)]
+struct Tally {
+    /// In seconds, shortest first.
+    answered: Vec<f64>,
+    refused: Vec<f64>,
+    requests: u64,
+    seconds: f64,
+}
+
+/// Hunts arrive evenly at all nodes, however many are waiting. Hunt `n` is of principal `name(n)`.
+async fn offer(rig: &Rig, hunts: u32, seconds: u64, name: impl Fn(u32) -> String) -> Tally {
+    let hunt = async |number: u32| {
+        sleep(Duration::from_secs(seconds) * number / hunts).await;
+        let asked = SearchRequest { principal: name(number), ..request(&format!("10.9.9.{}", number % 250)) };
+        let started = Instant::now();
+        let requests = match rig.nodes[number as usize % rig.nodes.len()].searcher.search(asked).await {
+            Ok(events) => {
+                let answer = Answer::of(events).await;
+                answer.assert_exact(&[]);
+                Some(answer.summary.stats.store_requests)
+            }
+            Err(SearchError::Overloaded) => None,
+            Err(error) => panic!("{error}"),
+        };
+        (started.elapsed().as_secs_f64(), requests)
+    };
+    let started = Instant::now();
+    let mut ends = join_all((0..hunts).map(hunt)).await;
+    ends.sort_by(|a, b| a.0.total_cmp(&b.0));
+    let mut tally = Tally { seconds: started.elapsed().as_secs_f64(), ..Tally::default() };
+    for (wait, requests) in ends {
+        if requests.is_some() { &mut tally.answered } else { &mut tally.refused }.push(wait);
+        tally.requests += requests.unwrap_or(0);
+    }
+    println!(
+        "{hunts} in {seconds} s: {:.1} a second, p50 {:.2} s, slowest {:.2} s, {} refused, {:.0} requests each",
+        tally.rate(),
+        tally.answered[tally.answered.len() / 2],
+        tally.slowest(),
+        tally.refused.len(),
+        tally.requests_each()
+    );
+    tally
+}
+
+impl Tally {
+    fn rate(&self) -> f64 {
+        self.answered.len() as f64 / self.seconds
+    }
+
+    fn requests_each(&self) -> f64 {
+        self.requests as f64 / self.answered.len() as f64
+    }
+
+    fn slowest(&self) -> f64 {
+        self.answered[self.answered.len() - 1]
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_burst_queues_and_a_lasting_overload_is_refused_at_once_without_loss_of_throughput() {
+    let rig = cluster().await;
+    let burst = offer(&rig, 150, 0, |_| "one".into()).await;
+    assert!(burst.refused.is_empty());
+    for principals in [1, 400] {
+        let overload = offer(&rig, 1200, 10, |number| format!("{}", number % principals)).await;
+        assert!(overload.refused.len() > 300 && overload.refused.iter().all(|wait| *wait == 0.0));
+        assert!(overload.rate() > 0.9 * burst.rate() && overload.slowest() < 10.0);
+        assert!(overload.requests_each() < 1.1 * burst.requests_each());
+        let after = offer(&rig, 10, 1, |_| "0".into()).await;
+        assert!(after.refused.is_empty() && after.slowest() < 0.5);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_modest_principal_hardly_notices_one_that_floods_the_cluster() {
+    let rig = cluster().await;
+    let (greedy, modest) =
+        tokio::join!(offer(&rig, 800, 10, |_| "greedy".into()), offer(&rig, 20, 10, |_| "modest".into()));
+    assert!(!greedy.refused.is_empty());
+    assert!(modest.refused.is_empty() && modest.slowest() < 1.0);
+}
