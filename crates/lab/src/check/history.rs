@@ -25,9 +25,15 @@ pub struct Entry {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Event {
-    /// The nodes' setting, which is how long a cursor lasts.
     Began {
+        /// The nodes' setting, which is how long a cursor lasts.
         retired_grace: Seconds,
+        /// The index is shared with other work, so its objects are not watched.
+        #[serde(default)]
+        beside: bool,
+        /// How many nodes may be gone at the end.
+        #[serde(default)]
+        destroyed: usize,
     },
     Uploaded {
         source: String,
@@ -80,6 +86,10 @@ pub enum Event {
     },
     /// Load and faults ended at `start`, and the cluster was given until `end`. All later calls are final.
     Settled,
+    /// These nodes could not be reached once the faults had ended.
+    Gone {
+        nodes: Vec<usize>,
+    },
     FinalCallFailed {
         node: usize,
         error: String,
@@ -127,6 +137,9 @@ pub struct Page {
 pub struct Failure {
     pub http_status: Option<u16>,
     pub message: String,
+    /// The whole body arrived, and is not `{"error": REASON}`.
+    #[serde(default)]
+    pub is_garbled: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -8,12 +8,15 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use serde::{Deserialize, Serialize};
 
+use super::wide::{self, Spelling};
+
 /// In the order in which they are added, which orders lines of equal time.
 pub const SOURCES: [&str; 6] = ["steady", "archive", GROWING, REWRITTEN, VANISHING, DAMAGED];
 pub const GROWING: &str = "growing";
 pub const REWRITTEN: &str = "rewritten";
 pub const VANISHING: &str = "vanishing";
 pub const DAMAGED: &str = "damaged";
+pub const CHANGING: [&str; 3] = [GROWING, REWRITTEN, VANISHING];
 
 const ADDRESS_BITS: u32 = 16;
 pub const USERS: u32 = 2_000;
@@ -40,6 +43,9 @@ pub struct Content {
     pub burst: Option<Burst>,
     /// Its compressed bytes are cut short.
     pub damaged: bool,
+    /// Its lines are long, and each has a needle.
+    #[serde(default)]
+    pub wide: bool,
 }
 
 /// Makes a file's first line one of a group that the counting rule counts across files.
@@ -57,6 +63,7 @@ pub struct Line {
     pub user: u32,
     pub tag: Option<u32>,
     pub group: Option<u32>,
+    pub needle: Option<u32>,
 }
 
 /// What a query looks for.
@@ -68,6 +75,7 @@ pub enum Term {
     Batch(u64),
     /// The same lines as `Batch`, by a substring, which takes a scan.
     InsideBatch(u64),
+    Needle(u32, Spelling),
 }
 
 impl Term {
@@ -78,14 +86,27 @@ impl Term {
             Term::User(user) => format!("user=u{user}"),
             Term::Batch(batch) => format!("b{batch:016x}e"),
             Term::InsideBatch(batch) => format!("*{batch:016x}*"),
+            Term::Needle(needle, spelling) => spelling.of(needle),
+        }
+    }
+
+    /// Equal for terms that match the same lines.
+    pub fn meaning(self) -> Term {
+        match self {
+            Term::InsideBatch(batch) => Term::Batch(batch),
+            Term::Needle(needle, _) => Term::Needle(needle, Spelling::Ipv4),
+            other => other,
         }
     }
 }
 
 impl Line {
-    pub fn terms(&self) -> [Term; 5] {
-        let (address, user) = (Term::Address(self.address), Term::User(self.user));
-        [Term::Everything, address, user, Term::Batch(self.batch), Term::InsideBatch(self.batch)]
+    /// Those of the terms that match it.
+    pub fn meanings(&self) -> impl Iterator<Item = Term> + use<> {
+        let needle = self.needle.map(|needle| Term::Needle(needle, Spelling::Ipv4));
+        [Term::Everything, Term::Address(self.address), Term::User(self.user), Term::Batch(self.batch)]
+            .into_iter()
+            .chain(needle)
     }
 
     pub fn text(&self, format: Format) -> String {
@@ -93,13 +114,24 @@ impl Line {
         let (ip, batch) = (Term::Address(self.address).text(), Term::Batch(self.batch).text());
         let tag = self.tag.map_or("none".into(), tag_name);
         let team = self.group.map_or("none".into(), group_name);
+        let seed = self.batch ^ self.time_ms as u64;
+        let more = self.needle.into_iter().flat_map(|needle| wide::values(needle, seed)).zip(wide::COLUMNS);
+        let more: String = more
+            .map(|(value, name)| match format {
+                Format::Json => format!(r#","{name}":"{value}""#),
+                Format::Csv => format!(",{value}"),
+                Format::Text => format!(" {name}={value}"),
+            })
+            .collect();
         match format {
             Format::Json => format!(
-                r#"{{"time":"{time:.3}","user":"u{user}","ip":"{ip}","batch":"{batch}","tag":"{tag}","team":"{team}"}}"#
+                r#"{{"time":"{time:.3}","user":"u{user}","ip":"{ip}","batch":"{batch}","tag":"{tag}","team":"{team}"{more}}}"#
             ),
-            Format::Csv => format!("{time:.3},u{user},{ip},{batch},{tag},{team}"),
+            Format::Csv => format!("{time:.3},u{user},{ip},{batch},{tag},{team}{more}"),
             Format::Text => {
-                format!("{time:.3} host app[7]: user=u{user} ip={ip} batch={batch} tag={tag} team={team}")
+                format!(
+                    "{time:.3} host app[7]: user=u{user} ip={ip} batch={batch} tag={tag} team={team}{more}"
+                )
             }
         }
     }
@@ -111,7 +143,7 @@ impl Content {
         (0..if self.damaged { 0 } else { self.records }).map(|index| self.line(index))
     }
 
-    fn line(&self, index: u32) -> Line {
+    pub fn line(&self, index: u32) -> Line {
         let random = &mut SmallRng::seed_from_u64(self.batch.wrapping_add(index.into()));
         // Equal text is not a duplicate, so some lines repeat the one before.
         if index > 1 && random.random_ratio(1, 10) {
@@ -120,30 +152,46 @@ impl Content {
         let burst = self.burst.filter(|_| index == 0);
         // Slightly out of order, and with many ties.
         let own_time = self.start_ms + 500 * (i64::from(index) + random.random_range(0..4));
-        Line {
+        let mut line = Line {
             batch: self.batch,
             time_ms: burst.map_or(own_time, |burst| burst.time_ms),
             address: skewed_address(random, 0),
             user: random.random_range(0..USERS),
             tag: random.random_ratio(1, 20).then(|| random.random_range(0..TAGS)),
             group: burst.map(|burst| burst.group),
+            needle: self.wide.then(|| wide::draw_needle(random)),
+        };
+        // Nobody hunts address 0. The long lines would otherwise be most of all answers and alerts.
+        if self.wide && !random.random_ratio(1, 40) {
+            (line.address, line.tag) = (0, None);
         }
+        line
     }
 
     /// Compressed as the file's name says.
     pub fn bytes(&self, name: &str) -> std::io::Result<Vec<u8>> {
-        let header = if self.format == Format::Csv { "time,user,ip,batch,tag,team\n" } else { "" };
-        let lines = (0..self.records).map(|index| self.line(index).text(self.format) + "\n");
-        let text = header.to_string() + &lines.collect::<String>();
-        let mut bytes = if name.ends_with(".gz") {
-            let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::default());
-            encoder.write_all(text.as_bytes())?;
-            encoder.finish()?
-        } else if name.ends_with(".zst") {
-            zstd::encode_all(text.as_bytes(), 1)?
+        let more = if self.wide { format!(",{}", wide::COLUMNS.join(",")) } else { String::new() };
+        let header = if self.format == Format::Csv {
+            format!("time,user,ip,batch,tag,team{more}\n")
         } else {
-            text.into_bytes()
+            String::new()
         };
+        let lines = (0..self.records).map(|index| self.line(index).text(self.format) + "\n");
+        let text = header + &lines.collect::<String>();
+        // Half the large files are several gzip members or zstd frames, cut in the middle of lines.
+        let member = if self.wide && self.batch.is_multiple_of(2) { 300_000 } else { text.len() };
+        let mut bytes = Vec::new();
+        for part in text.as_bytes().chunks(member) {
+            if name.ends_with(".gz") {
+                let mut encoder = flate2::write::GzEncoder::new(&mut bytes, flate2::Compression::default());
+                encoder.write_all(part)?;
+                encoder.finish()?;
+            } else if name.ends_with(".zst") {
+                zstd::stream::copy_encode(part, &mut bytes, 1)?;
+            } else {
+                bytes.extend_from_slice(part);
+            }
+        }
         bytes.truncate(if self.damaged { bytes.len() * 2 / 3 } else { bytes.len() });
         Ok(bytes)
     }
@@ -172,11 +220,12 @@ fn group_name(group: u32) -> String {
     format!("group{group}")
 }
 
+/// Without its ID, like the next.
 pub fn tag_rule(tag: u32) -> String {
-    format!("id: {0}\nquery: 'tag={0}'\n", tag_name(tag))
+    format!("query: 'tag={}'\n", tag_name(tag))
 }
 
 pub fn counting_rule() -> String {
     let query = format!("team=group* | count by team | where count >= {BURST_THRESHOLD}");
-    format!("id: {COUNTING_RULE}\nwindow: 10m\nquery: '{query}'\n")
+    format!("window: 10m\nquery: '{query}'\n")
 }

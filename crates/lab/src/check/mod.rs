@@ -8,6 +8,7 @@ mod judge;
 mod local;
 mod logs;
 mod record;
+mod wide;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -38,23 +39,38 @@ pub struct Args {
     pub patience: f64,
     #[arg(long, default_value_t = 8.0, value_name = "N")]
     pub files_per_second: f64,
+    /// More files, of 2 to 9 MB, with rare addresses and identifiers all through them
+    #[arg(long, default_value_t = 0.1, value_name = "N")]
+    pub large_files_per_second: f64,
+    /// For those; besides the others
+    #[arg(long, default_value_t = 6.0, value_name = "N")]
+    pub needles_per_second: f64,
     /// Besides those that follow new files, and a few hunts that keep coming back
     #[arg(long, default_value_t = 10.0, value_name = "N")]
     pub queries_per_second: f64,
+    /// Every 30 s or so, ask one node so many questions at once; 600 make it refuse some
+    #[arg(long, default_value_t = 0, value_name = "N")]
+    pub stampede: usize,
     /// The nodes' --retired-grace; nodes started here also get it as --orphan-age
     #[arg(long, default_value_t = 5, value_name = "SECONDS")]
     pub retired_grace: u32,
 
     /// The program to start [default: spoor, beside this one]
-    #[arg(long, help_heading = "A cluster started here")]
+    #[arg(long, help_heading = LOCAL)]
     pub spoor: Option<PathBuf>,
-    #[arg(long, default_value_t = 4, help_heading = "A cluster started here")]
+    #[arg(long, default_value_t = 4, help_heading = LOCAL)]
     pub nodes: usize,
+    /// Dealt to the nodes in turn
+    #[arg(long, default_value = "4096,1048576", value_delimiter = ',', value_name = "N,...", help_heading = LOCAL)]
+    pub block_bytes: Vec<usize>,
+    /// Start with this program, and a third of the way in replace it with --spoor, one node at a time
+    #[arg(long, value_name = "PROGRAM", help_heading = LOCAL)]
+    pub upgrade_from: Option<PathBuf>,
     /// Inject no faults into nodes, network or store
-    #[arg(long, help_heading = "A cluster started here")]
+    #[arg(long, help_heading = LOCAL)]
     pub calm: bool,
 
-    /// Its nodes. They must use the empty index s3://index/spoor, and faults are yours to inject
+    /// Its nodes. Without --beside they must use the empty index s3://index/spoor. Faults are yours to inject
     #[arg(long, value_name = "URL,...", value_delimiter = ',', requires = "store", help_heading = EXISTING)]
     pub servers: Vec<String>,
     /// Its S3 endpoint, with the buckets `index` and `logs`
@@ -63,6 +79,12 @@ pub struct Args {
     /// An administrator's token
     #[arg(long, requires = "servers", help_heading = EXISTING)]
     pub token: Option<String>,
+    /// It has other sources, rules and load. The check keeps to its own, named after --seed, and removes them
+    #[arg(long, requires = "servers", help_heading = EXISTING)]
+    pub beside: bool,
+    /// So many of --servers will be destroyed for good
+    #[arg(long, default_value_t = 0, value_name = "N", requires = "servers", help_heading = EXISTING)]
+    pub destroyed: usize,
     /// Where to receive webhooks
     #[arg(long, default_value = "127.0.0.1:0", value_name = "ADDR", help_heading = EXISTING)]
     pub webhook_listen: SocketAddr,
@@ -71,6 +93,7 @@ pub struct Args {
     pub webhook_url: Option<String>,
 }
 
+const LOCAL: &str = "A cluster started here";
 const EXISTING: &str = "An existing cluster";
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
@@ -86,7 +109,8 @@ pub async fn check(args: &Args) -> anyhow::Result<Verdict> {
     if !args.judge_only {
         std::fs::create_dir_all(&args.out)?;
         let recorder = Arc::new(Recorder::create(&path)?);
-        recorder.record(0.0, Event::Began { retired_grace: args.retired_grace.into() });
+        let (retired_grace, beside, destroyed) = (args.retired_grace.into(), args.beside, args.destroyed);
+        recorder.record(0.0, Event::Began { retired_grace, beside, destroyed });
         record_history(args, &recorder).await?;
         recorder.finish()?;
     }
@@ -97,13 +121,14 @@ async fn record_history(args: &Args, recorder: &Arc<Recorder>) -> anyhow::Result
     if let Some(store) = &args.store {
         let session = record::Session::prepare(args, args.servers.clone(), store, recorder).await?;
         session.load().await?;
-        return session.settle().await;
+        session.settle().await;
+        return Ok(());
     }
     let cluster = local::Cluster::start(args, recorder).await?;
     let session = record::Session::prepare(args, cluster.servers(), &cluster.store(), recorder).await?;
     let faults = async { if args.calm { Ok(()) } else { cluster.torment(args, &session.load_ended).await } };
-    tokio::try_join!(session.load(), faults)?;
-    session.settle().await?;
+    tokio::try_join!(session.load(), faults, cluster.upgrade(args, &session.load_ended))?;
+    session.settle().await;
     cluster.record_crashes();
     Ok(())
 }

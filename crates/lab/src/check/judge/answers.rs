@@ -70,6 +70,14 @@ impl<'a> Answer<'a> {
         if let Some(failure) = &page.failure {
             let refused =
                 failure.http_status.is_some_and(|status| (400..500).contains(&status) && status != 429);
+            if let Some(status) = failure.http_status.filter(|&status| status != 200)
+                && (failure.is_garbled || !page.lines.is_empty() || !page.counts.is_empty())
+            {
+                self.accuse(
+                    Promise::WellFormed,
+                    format!("status {status} came with no clear refusal: {failure:?}"),
+                );
+            }
             let is_first = page.start == self.span.start;
             if refused && !is_first && within_grace {
                 self.accuse(Promise::NothingDeletedEarly, format!("a fresh cursor was refused: {failure:?}"));
@@ -121,12 +129,12 @@ impl<'a> Answer<'a> {
     }
 
     fn expected(&self, term: Term, file: &File, version: Option<usize>) -> Expected {
-        let mut expected = Expected::default();
+        let (mut expected, meaning) = (Expected::default(), term.meaning());
         let in_source = self.question.source.as_ref().is_none_or(|source| *source == file.source);
         let lines = version.filter(|_| in_source).map_or(&[][..], |version| &file.versions[version].lines);
         for ((line, _), record) in lines.iter().zip(1..) {
             let in_range = self.question.range_ms.is_none_or(|(from, to)| (from..to).contains(&line.time_ms));
-            if in_range && line.terms().contains(&term) {
+            if in_range && line.meanings().any(|own| own == meaning) {
                 expected.all.insert(record);
                 let time = timestamp(line.time_ms);
                 let excuses =

@@ -10,28 +10,31 @@ use crate::check::logs::{COUNTING_RULE, Term, digest};
 use crate::report::percentile;
 
 /// A run with none of any of these has proved nothing about it.
-const REQUIRED: [&str; 8] = [
+const REQUIRED: [&str; 7] = [
     "questions new to their node",
     "questions repeated to a node",
     "answers: complete",
     "lines returned",
     "alerts delivered",
     "alerts of the counting rule",
-    "segment objects collected",
     "final listings of alerts",
 ];
+/// Required too, where the index was watched.
+const COLLECTED: &str = "segment objects collected";
 
 pub fn count(world: &World, history: &[Entry], verdict: &mut Verdict) {
     let mut tally = BTreeMap::<String, usize>::new();
     let mut add = |name: &str, count: usize| *tally.entry(name.into()).or_default() += count;
     add("files", world.files.len());
+    add("files, large", world.files.iter().filter(|file| file.last().content.wide).count());
     add("alerts delivered", first_deliveries(history).len());
     let (mut counted, mut asked) = (0, HashSet::new());
     for entry in history {
         match &entry.event {
             Event::Uploaded { .. } => add("uploads", 1),
             Event::Deleted { .. } => add("files deleted", 1),
-            Event::Collected { objects } => add("segment objects collected", *objects),
+            Event::Collected { objects } => add(COLLECTED, *objects),
+            Event::Gone { nodes } => add("nodes gone for good", nodes.len()),
             Event::Fault { .. } => add("faults of nodes, network and store", 1),
             Event::ReceiverDown => add("outages of the webhook", 1),
             Event::Settled => add("seconds to catch up", (entry.end - entry.start).ceil() as usize),
@@ -42,6 +45,10 @@ pub fn count(world: &World, history: &[Entry], verdict: &mut Verdict) {
             Event::Asked { question, pages } => {
                 let is_new = asked.insert((question, pages[0].node));
                 add(if is_new { "questions new to their node" } else { "questions repeated to a node" }, 1);
+                if matches!(question.terms[0], Term::Needle(..)) {
+                    add("questions for needles in large files", 1);
+                    add("lines returned for needles", pages.iter().map(|page| page.lines.len()).sum());
+                }
                 add("pages by cursor", pages.len() - 1);
                 for page in pages {
                     add(&format!("answers: {}", outcome(page)), 1);
@@ -57,14 +64,17 @@ pub fn count(world: &World, history: &[Entry], verdict: &mut Verdict) {
         }
     }
     add("alerts of the counting rule", counted);
-    for name in REQUIRED.into_iter().filter(|&name| tally.get(name).is_none_or(|&count| count == 0)) {
+    let required = REQUIRED.into_iter().chain((!world.beside).then_some(COLLECTED));
+    for name in required.filter(|&name| tally.get(name).is_none_or(|&count| count == 0)) {
         verdict.accuse(Promise::Exercised, 0.0, format!("there were no {name}"));
     }
     verdict.figures.extend(tally.into_iter().map(|(name, count)| (name, count.to_string())));
-    let quarters = collected_by_quarter(world, history);
-    verdict
-        .figures
-        .push(("segment objects collected, by quarter of the run".into(), format!("{quarters:?}")));
+    let quarters = if world.beside {
+        "not watched".into()
+    } else {
+        format!("{:?}", collected_by_quarter(world, history))
+    };
+    verdict.figures.push((format!("{COLLECTED}, by quarter of the run"), quarters));
 }
 
 /// A total would hide that deletion stopped.

@@ -109,6 +109,10 @@ fn check_bookkeeping(world: &World, entry: &Entry, verdict: &mut Verdict) {
         Event::Crashed { node, log } => {
             accuse(Promise::Converges, node, format!("it ended by itself: {log}"))
         }
+        Event::Gone { nodes } if nodes.len() > world.destroyed => {
+            let what = format!("{nodes:?} are gone, and only {} were to be destroyed", world.destroyed);
+            accuse(Promise::Converges, &nodes[0], what)
+        }
         Event::FinalCallFailed { node, error } => accuse(Promise::Converges, node, error.clone()),
         Event::Status { node, status } if is_final && (!status.current || status.files_pending > 0) => {
             accuse(Promise::Converges, node, format!("{status:?}"));

@@ -2,12 +2,21 @@
 
 use super::{Promise, judge};
 use crate::check::history::{
-    Alert, Count, Entry, Event, FileRow, Page, Question, Seconds, SeenLine, Shape, Summary, Uncovered,
+    Alert, Count, Entry, Event, Failure, FileRow, Page, Question, Seconds, SeenLine, Shape, Summary,
+    Uncovered,
 };
 use crate::check::logs::{Content, Format, SOURCES, Term, digest, tag_name, timestamp};
+use crate::check::wide::Spelling;
 
-const SHORT: Content =
-    Content { batch: 7, format: Format::Json, start_ms: 0, records: 300, burst: None, damaged: false };
+const SHORT: Content = Content {
+    batch: 7,
+    format: Format::Json,
+    start_ms: 0,
+    records: 300,
+    burst: None,
+    damaged: false,
+    wide: false,
+};
 const GROWN: Content = Content { records: 320, ..SHORT };
 
 fn at(start: Seconds, event: Event) -> Entry {
@@ -52,7 +61,7 @@ fn partial(from_ms: i64, to_ms: i64, reason: &str) -> impl FnOnce(&mut Summary) 
 /// The file lands at 1 and is seen saved at 10. It grows at 20, which is seen saved at 30.
 fn broken(more: impl IntoIterator<Item = Entry>) -> Vec<Promise> {
     let mut history = vec![
-        at(0.0, Event::Began { retired_grace: 5.0 }),
+        at(0.0, Event::Began { retired_grace: 5.0, beside: false, destroyed: 1 }),
         at(0.0, Event::RuleSaved { tag: 0 }),
         at(1.0, upload(SHORT)),
         at(10.0, listed(SHORT)),
@@ -132,6 +141,42 @@ fn lines_of_equal_time_come_from_the_last_added_source_first() {
     // The names of the first two descend, and those of the next two ascend.
     assert_eq!([with([1, 0]), with([3, 2])], [[], []]);
     assert_eq!([with([0, 1]), with([2, 3])], [[Promise::WellFormed], [Promise::WellFormed]]);
+}
+
+#[test]
+fn no_more_nodes_may_be_gone_than_were_destroyed() {
+    assert_eq!(broken([at(39.0, Event::Gone { nodes: vec![3] })]), []);
+    assert_eq!(broken([at(39.0, Event::Gone { nodes: vec![3, 4] })]), [Promise::Converges]);
+}
+
+#[test]
+fn a_refusal_must_give_its_reason_and_nothing_else() {
+    let refusal = |is_garbled, lines| {
+        let mut entry = answer(15.0, lines, |_| {});
+        let Event::Asked { pages, .. } = &mut entry.event else { unreachable!() };
+        let failure = Failure { http_status: Some(429), message: String::new(), is_garbled };
+        (pages[0].summary, pages[0].failure) = (None, Some(failure));
+        broken([entry])
+    };
+    assert_eq!(refusal(false, vec![]), []);
+    assert_eq!(refusal(true, vec![]), [Promise::WellFormed]);
+    assert_eq!(refusal(false, lines_of(SHORT)), [Promise::WellFormed]);
+}
+
+#[test]
+fn a_needle_is_owed_in_every_spelling() {
+    let content = Content { wide: true, records: 330, ..SHORT };
+    let needle = content.line(0).needle.unwrap();
+    let with = |spelling, is_found: bool| {
+        let mut lines = lines_of(content);
+        lines.retain(|line| is_found && content.line(line.record - 1).needle == Some(needle));
+        let mut entry = answer(36.0, lines, |_| {});
+        let Event::Asked { question, .. } = &mut entry.event else { unreachable!() };
+        question.terms = vec![Term::Needle(needle, spelling)];
+        broken([at(32.0, upload(content)), at(34.0, listed(content)), entry])
+    };
+    assert_eq!([with(Spelling::Ipv4, true), with(Spelling::Regex, true)], [[], []]);
+    assert_eq!(with(Spelling::Regex, false), [Promise::SavedIsVisible]);
 }
 
 #[test]

@@ -57,6 +57,8 @@ pub struct World {
     by_name: HashMap<String, usize>,
     by_term: HashMap<Term, Vec<usize>>,
     pub retired_grace: Seconds,
+    pub beside: bool,
+    pub destroyed: usize,
     /// Calls that start later are final.
     pub settled: Seconds,
 }
@@ -66,7 +68,9 @@ impl World {
         let mut world = World { settled: f64::INFINITY, ..World::default() };
         for entry in history {
             match &entry.event {
-                Event::Began { retired_grace } => world.retired_grace = *retired_grace,
+                &Event::Began { retired_grace, beside, destroyed } => {
+                    (world.retired_grace, world.beside, world.destroyed) = (retired_grace, beside, destroyed)
+                }
                 Event::Uploaded { source, file, content } => world.add_upload(source, file, content, entry),
                 Event::Deleted { file } => world.files[world.by_name[file]].deleted = Some(entry.start),
                 Event::Settled => world.settled = entry.end,
@@ -76,7 +80,7 @@ impl World {
         history.iter().for_each(|entry| world.learn_what_is_saved(entry));
         for (number, file) in world.files.iter().enumerate() {
             for term in
-                file.versions.iter().flat_map(|version| &version.lines).flat_map(|line| line.0.terms())
+                file.versions.iter().flat_map(|version| &version.lines).flat_map(|line| line.0.meanings())
             {
                 let files = world.by_term.entry(term).or_default();
                 if files.last() != Some(&number) {
@@ -92,7 +96,7 @@ impl World {
     }
 
     pub fn files_with(&self, term: Term) -> impl Iterator<Item = &File> {
-        self.by_term.get(&term).into_iter().flatten().map(|&number| &self.files[number])
+        self.by_term.get(&term.meaning()).into_iter().flatten().map(|&number| &self.files[number])
     }
 
     fn add_upload(&mut self, source: &str, name: &str, content: &Content, entry: &Entry) {

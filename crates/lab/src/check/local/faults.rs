@@ -61,6 +61,7 @@ impl Cluster {
             let lasting = pause(longest * random.random_range(0.4..1.0), ended);
             let (anyone, wants_leader) =
                 (random.random_range(0..self.machines.len()), random.random_ratio(2, 3));
+            let turn = self.handling_nodes.lock().await;
             let leader = self.leader().await;
             let victim = leader.filter(|_| wants_leader).unwrap_or(anyone);
             let start = self.recorder.now();
@@ -68,6 +69,7 @@ impl Cluster {
             self.inflict(fault, &self.machines[victim], lasting).await?;
             let what = format!("{fault:?} on node {victim}, while the leader was {leader:?}");
             self.recorder.record(start, Event::Fault { what });
+            drop(turn);
             if deck.is_empty() {
                 // Lets deletion resume, so that the next round meets it at work.
                 pause(35.0, ended).await;

@@ -2,7 +2,9 @@
 
 mod faults;
 mod proxy;
+mod upgrade;
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,6 +26,8 @@ pub struct Cluster {
     recorder: Arc<Recorder>,
     /// The longest fault, which outlasts the grace for retired segments and uncommitted uploads.
     longest_fault: f64,
+    /// Held while a node is stopped or started, by a fault or by an upgrade.
+    handling_nodes: tokio::sync::Mutex<()>,
     _objects: tempfile::TempDir,
 }
 
@@ -44,7 +48,7 @@ impl Host {
 
 struct Machine {
     host: Arc<Host>,
-    setup: Setup,
+    setup: Mutex<Setup>,
     for_peers: Proxy,
     /// Never cut, so that a node that is cut off still has to answer. It also outlives restarts.
     for_clients: Proxy,
@@ -69,7 +73,7 @@ impl Machine {
         let to_store = Proxy::start(move |_, _| std::future::ready(vec![cut.clone()]).boxed()).await?;
         to_store.lead_to(store)?;
         let setup = Setup {
-            spoor: args.spoor.clone().unwrap_or(std::env::current_exe()?.with_file_name("spoor")),
+            spoor: args.upgrade_from.clone().map_or_else(|| program(args), Ok)?,
             index: "s3://index/spoor".into(),
             s3_endpoint: Some(format!("http://{}", to_store.address)),
             node_args: vec![
@@ -77,21 +81,22 @@ impl Machine {
                 format!("--retired-grace={}s", args.retired_grace),
                 format!("--orphan-age={}s", args.retired_grace),
                 "--cores=2".into(),
-                "--block-bytes=4096".into(),
+                format!("--block-bytes={}", args.block_bytes[own % args.block_bytes.len()]),
             ],
             logs: args.out.join(format!("node-{own}")),
         };
         std::fs::create_dir_all(&setup.logs)?;
-        Ok(Machine { host, setup, for_peers, for_clients, _to_store: to_store })
+        Ok(Machine { host, setup: Mutex::new(setup), for_peers, for_clients, _to_store: to_store })
     }
 
     /// As a service manager would, it tries again if the node gives up on a misbehaving store.
     async fn boot(&self) -> anyhow::Result<()> {
-        let mut started = Node::start(&self.setup).await;
+        let setup = self.setup.lock().clone();
+        let mut started = Node::start(&setup).await;
         for _ in 0..10 {
             if started.is_err() {
                 tokio::time::sleep(Duration::from_secs(1)).await;
-                started = Node::start(&self.setup).await;
+                started = Node::start(&setup).await;
             }
         }
         let node = started?;
@@ -112,6 +117,10 @@ impl Machine {
     }
 }
 
+fn program(args: &Args) -> std::io::Result<PathBuf> {
+    Ok(args.spoor.clone().unwrap_or(std::env::current_exe()?.with_file_name("spoor")))
+}
+
 fn healthy_store() -> Faults {
     Faults { latency: Latency::S3, ..Faults::default() }
 }
@@ -126,8 +135,14 @@ impl Cluster {
         let machines =
             try_join_all((0..args.nodes).map(|own| Machine::new(own, &hosts, &endpoint, args))).await?;
         let longest_fault = 2.5 * f64::from(args.retired_grace);
-        let cluster =
-            Cluster { machines, store, recorder: recorder.clone(), longest_fault, _objects: objects };
+        let cluster = Cluster {
+            machines,
+            store,
+            recorder: recorder.clone(),
+            longest_fault,
+            handling_nodes: Default::default(),
+            _objects: objects,
+        };
         try_join_all(cluster.machines.iter().map(Machine::boot)).await?;
         wait_for("a leader", Duration::from_secs(60), || cluster.leader().map(Ok)).await?;
         Ok(cluster)

@@ -1,15 +1,18 @@
 //! The clients that search.
 
+use std::collections::BTreeSet;
+
 use futures::future::join_all;
 use rand::RngExt;
 use rand::rngs::SmallRng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 
-use super::Session;
 use super::producers::event_time_ms;
+use super::{Session, WITNESSES};
 use crate::check::history::{Event, Question, Shape};
 use crate::check::logs::{Content, GROWING, REWRITTEN, SOURCES, Term, USERS, VANISHING, skewed_address};
 use crate::check::pause;
+use crate::check::wide::{INDICATORS, QUERIES, draw_needle};
 
 const MOST_PAGES: usize = 8;
 
@@ -68,6 +71,52 @@ impl Session {
         question
     }
 
+    /// Mostly for a line of a large file, and often for one at either end of it.
+    fn draw_needle(&self, random: &mut SmallRng) -> (u32, i64) {
+        let content = self.producers.lock().large.choose(random).copied();
+        let Some(content) = content.filter(|_| random.random_ratio(9, 10)) else {
+            return (draw_needle(random), event_time_ms(self.recorder.now()));
+        };
+        let line = content.line(match random.random_range(0..20) {
+            0 => 0,
+            1 => content.records - 1,
+            _ => random.random_range(0..content.records),
+        });
+        (line.needle.expect("every line of a large file has one"), line.time_ms)
+    }
+
+    pub(super) fn draw_needle_question(&self, random: &mut SmallRng) -> Question {
+        let (needle, time_ms) = self.draw_needle(random);
+        let spellings: &[_] = if random.random() { &INDICATORS } else { &QUERIES };
+        let term = Term::Needle(needle, spellings[random.random_range(0..spellings.len())]);
+        let mut question = Question::new(Shape::Lines, term);
+        match random.random_range(0..20) {
+            0..2 => question.shape = Shape::Count,
+            2..4 => question.shape = Shape::CountByFile,
+            4..6 => question.limit = Some(random.random_range(1..4)),
+            6 => {
+                let needles: BTreeSet<_> = (0..200).map(|_| self.draw_needle(random).0).collect();
+                let spelt = needles.into_iter().zip(INDICATORS.into_iter().cycle());
+                question.terms = spelt.map(|(needle, spelling)| Term::Needle(needle, spelling)).collect();
+                question.shape = Shape::Sweep;
+            }
+            _ => {}
+        }
+        // A bound at or near the line falls inside its block.
+        if random.random_ratio(1, 4) {
+            let mut distance = || [0, 500, 60_000, 3_600_000][random.random_range(0..4)];
+            question.range_ms = Some((time_ms - distance(), time_ms + 1 + distance()));
+        }
+        question
+    }
+
+    /// More than a node will queue. It may refuse any of them, but what it answers must be right.
+    pub(super) async fn stampede(&self, mut random: SmallRng) {
+        let node = self.any_node(&mut random);
+        let ask = |_| self.ask(node, self.draw_question(&mut random), super::fork(&mut random));
+        join_all((0..self.args.stampede).map(ask)).await;
+    }
+
     /// Follows cursors, from node to node and at leisure. Gives the number of lines.
     pub(super) async fn ask(&self, mut node: usize, question: Question, mut random: SmallRng) -> usize {
         let start = self.recorder.now();
@@ -75,7 +124,8 @@ impl Session {
         while let Some(cursor) = pages.last().and_then(|page| page.summary.as_ref()?.cursor.clone())
             && pages.len() < MOST_PAGES
         {
-            pause(random.random_range(0.0..f64::from(self.args.retired_grace) / 3.0), &self.load_ended).await;
+            let leisure = (f64::from(self.args.retired_grace) / 3.0).min(self.args.seconds / 10.0);
+            pause(random.random_range(0.0..leisure), &self.load_ended).await;
             node = self.any_node(&mut random);
             pages.push(self.api.page(node, &question, Some(&cursor), &self.recorder).await);
         }
@@ -95,7 +145,8 @@ impl Session {
                 return;
             }
             if hunt(self.any_node(&mut random), &mut random).await >= content.records as usize {
-                join_all((0..self.api.nodes()).map(|node| hunt(node, &mut random))).await;
+                let nodes = (0..self.api.nodes()).sample(&mut random, WITNESSES);
+                join_all(nodes.into_iter().map(|node| hunt(node, &mut random))).await;
                 return;
             }
         }

@@ -3,18 +3,23 @@
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use futures::future::try_join_all;
 use reqwest::{Method, RequestBuilder};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
-use crate::check::history::{Count, Failure, Page, Question, Recorder, SeenLine, Shape, Summary};
+use super::scope::Scope;
+use crate::check::history::{
+    Alert, Count, Failure, FileRow, Page, Question, Recorder, SeenLine, Shape, Status, Summary,
+};
 use crate::check::logs::{digest, timestamp};
 
 /// Longer than any pause, so that what a woken node says to an old request is heard.
 const TIMEOUT: Duration = Duration::from_secs(90);
 
 pub struct Api {
+    pub scope: Scope,
     servers: Vec<String>,
     token: Option<String>,
     http: reqwest::Client,
@@ -43,8 +48,8 @@ enum Streamed {
 }
 
 impl Api {
-    pub fn new(servers: Vec<String>, token: Option<String>) -> Api {
-        Api { servers, token, http: crate::http_client() }
+    pub fn new(servers: Vec<String>, token: Option<String>, scope: Scope) -> Api {
+        Api { scope, servers, token, http: crate::http_client() }
     }
 
     pub fn nodes(&self) -> usize {
@@ -59,12 +64,41 @@ impl Api {
         request.timeout(TIMEOUT)
     }
 
-    pub async fn list<T: DeserializeOwned>(&self, node: usize, call: &str) -> anyhow::Result<Vec<T>> {
+    async fn list<T: DeserializeOwned>(&self, node: usize, call: &str) -> anyhow::Result<Vec<T>> {
         json_lines(self.request(node, Method::GET, call)).await
     }
 
-    pub async fn one<T: DeserializeOwned>(&self, node: usize, call: &str) -> anyhow::Result<T> {
-        self.list(node, call).await?.pop().context("the answer is empty")
+    /// Whatever it answers.
+    pub async fn is_reachable(&self, node: usize) -> bool {
+        let request = self.http.get(format!("{}/healthz", self.servers[node]));
+        request.timeout(Duration::from_secs(5)).send().await.is_ok()
+    }
+
+    pub async fn status(&self, node: usize) -> anyhow::Result<Status> {
+        Ok(self.scope.narrow(self.list(node, "status").await?.pop().context("the answer is empty")?))
+    }
+
+    /// Leaves out the audit log's files, which are the product's own.
+    pub async fn files(&self, node: usize) -> anyhow::Result<Vec<FileRow>> {
+        let calls = self.scope.file_listings();
+        let rows = try_join_all(calls.iter().map(|call| self.list::<Value>(node, call))).await?;
+        let ours = rows.into_iter().flatten().filter(|row| row["source"] != "_audit");
+        Ok(ours.map(serde_json::from_value).collect::<Result<_, _>>()?)
+    }
+
+    pub async fn alerts(&self, node: usize, parameters: &str) -> anyhow::Result<Vec<Alert>> {
+        let mut alerts: Vec<Alert> = self.list(node, &format!("alerts?{parameters}")).await?;
+        alerts.iter_mut().for_each(|alert| self.scope.shorten(&mut alert.rule));
+        Ok(alerts)
+    }
+
+    pub async fn every_alert(&self, node: usize) -> anyhow::Result<Vec<Alert>> {
+        let filters = self.scope.alert_filters();
+        Ok(try_join_all(filters.iter().map(|filter| self.alerts(node, filter))).await?.concat())
+    }
+
+    pub async fn remove(&self, node: usize, call: &str) -> anyhow::Result<()> {
+        json_lines::<Value>(self.request(node, Method::DELETE, call)).await.map(drop)
     }
 
     pub async fn send(
@@ -86,7 +120,8 @@ impl Api {
     ) -> Page {
         let mut page = Page { node, start: clock.now(), ..Page::default() };
         let call = if question.shape == Shape::Sweep { "sweep" } else { "search" };
-        let request = self.request(node, Method::POST, call).json(&request_body(question, cursor));
+        let request =
+            self.request(node, Method::POST, call).json(&request_body(question, cursor, &self.scope));
         let (mut http_status, mut body) = (None, Vec::new());
         let received = async {
             let mut response = request.send().await?;
@@ -98,16 +133,21 @@ impl Api {
         };
         let received = received.await;
         page.end = clock.now();
-        let read = read_stream(&body, &mut page);
+        let read = read_stream(&body, http_status, &mut page);
+        let reason = serde_json::from_slice::<Value>(&body).unwrap_or_default()["error"].take();
+        let is_garbled = received.is_ok() && reason.as_str().is_none_or(str::is_empty);
         if let Err(error) = read.or_else(|error| received.and(Err(error))) {
             page.summary = None;
-            page.failure = Some(Failure { http_status, message: format!("{error:#}") });
+            page.failure = Some(Failure { http_status, message: format!("{error:#}"), is_garbled });
         }
+        let gaps = page.summary.iter_mut().flat_map(|summary| &mut summary.uncovered);
+        let sources = page.lines.iter_mut().map(|line| &mut line.source);
+        sources.chain(gaps.map(|gap| &mut gap.source)).for_each(|source| self.scope.shorten(source));
         page
     }
 }
 
-fn read_stream(body: &[u8], page: &mut Page) -> anyhow::Result<()> {
+fn read_stream(body: &[u8], http_status: Option<u16>, page: &mut Page) -> anyhow::Result<()> {
     for line in body.split(|&byte| byte == b'\n').filter(|line| !line.is_empty()) {
         ensure!(page.summary.is_none(), "the summary is not last");
         match serde_json::from_slice(line).with_context(|| String::from_utf8_lossy(line).into_owned())? {
@@ -122,10 +162,11 @@ fn read_stream(body: &[u8], page: &mut Page) -> anyhow::Result<()> {
         }
     }
     ensure!(page.summary.is_some(), "the answer has no summary");
+    ensure!(http_status == Some(200), "an answer came under a refusal's status");
     Ok(())
 }
 
-fn request_body(question: &Question, cursor: Option<&str>) -> Value {
+fn request_body(question: &Question, cursor: Option<&str>, scope: &Scope) -> Value {
     let terms: Vec<_> = question.terms.iter().map(|term| term.text()).collect();
     let mut body = match question.shape {
         Shape::Lines => json!({ "query": terms[0], "limit": question.limit, "cursor": cursor }),
@@ -133,8 +174,9 @@ fn request_body(question: &Question, cursor: Option<&str>) -> Value {
         Shape::CountByFile => json!({ "query": format!("{} | count by @file", terms[0]) }),
         Shape::Sweep => json!({ "indicators": terms }),
     };
-    if let Some(source) = &question.source {
-        body["sources"] = json!([source]);
+    let named = question.source.as_ref().map(|source| vec![scope.full_name(source)]);
+    if let Some(sources) = named.or_else(|| scope.sources()) {
+        body["sources"] = json!(sources);
     }
     if let Some((from, to)) = question.range_ms {
         (body["from"], body["to"]) = (json!(timestamp(from)), json!(timestamp(to)));

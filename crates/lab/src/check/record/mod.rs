@@ -5,6 +5,7 @@ mod api;
 mod operators;
 mod producers;
 mod receiver;
+mod scope;
 mod settle;
 
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use anyhow::Context;
 use object_store::ObjectStoreExt;
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use reqwest::Method;
 use serde_json::json;
@@ -27,19 +29,26 @@ use crate::harness;
 use api::Api;
 use producers::{Action, LogFile, Producers};
 use receiver::Receiver;
+use scope::Scope;
 
 /// An empty source, whose settings are changed to see how long commits stall.
 const PROBE_SOURCE: &str = "probe";
+const DESTINATION: &str = "checker";
+/// Where every node would be asked, a larger cluster has this many asked.
+const WITNESSES: usize = 8;
 const STANDING_HUNTS_PER_SECOND: f64 = 6.0;
 
 pub struct Session {
     pub load_ended: CancellationToken,
     args: Args,
     api: Api,
+    /// Those to ask: all, until some are found gone after the faults.
+    nodes: Mutex<Vec<usize>>,
     recorder: Arc<Recorder>,
     logs: Store,
     index: Store,
     producers: Mutex<Producers>,
+    saved_rules: Mutex<Vec<String>>,
     receiver: Arc<Receiver>,
     _receiving: AbortOnDropHandle<()>,
     calls: TaskTracker,
@@ -55,28 +64,41 @@ impl Session {
     ) -> anyhow::Result<Arc<Session>> {
         let listener = tokio::net::TcpListener::bind(args.webhook_listen).await?;
         let webhook = args.webhook_url.clone().unwrap_or(format!("http://{}/", listener.local_addr()?));
-        let receiver = Arc::new(Receiver::new(recorder.clone()));
+        let scope =
+            if args.beside { Scope::Prefix(format!("check{}-", args.seed)) } else { Scope::WholeCluster };
+        let receiver = Arc::new(Receiver::new(recorder.clone(), scope.clone()));
         let session = Session {
             load_ended: CancellationToken::new(),
             args: args.clone(),
-            api: Api::new(servers, args.token.clone()),
+            nodes: Mutex::new((0..servers.len()).collect()),
+            api: Api::new(servers, args.token.clone(), scope),
             recorder: recorder.clone(),
             logs: harness::bucket(store, "logs")?,
             index: harness::bucket(store, "index")?,
-            producers: Mutex::default(),
+            producers: Mutex::new(Producers::new(args.beside)),
+            saved_rules: Mutex::default(),
             _receiving: AbortOnDropHandle::new(tokio::spawn(receiver.clone().serve(listener))),
             receiver,
             calls: TaskTracker::new(),
         };
-        for name in logs::SOURCES.into_iter().chain([PROBE_SOURCE]) {
-            let source = json!({ "name": name, "url": format!("s3://logs/{name}") });
+        for name in session.sources() {
+            let mut source = json!({ "name": name, "url": format!("s3://logs/{name}") });
+            // With copies, a file that we change or delete makes nobody else's answer partial.
+            if args.beside && logs::CHANGING.iter().any(|changing| name.ends_with(changing)) {
+                source["settings"] = json!({ "read": { "copy": "always" } });
+            }
             session.api.send(0, Method::POST, "sources", &source).await.context("adding a source")?;
         }
-        let destination = json!({ "name": "checker", "kind": "webhook", "url": webhook });
+        let destination =
+            json!({ "name": session.api.scope.full_name(DESTINATION), "kind": "webhook", "url": webhook });
         session.api.send(0, Method::POST, "destinations", &destination).await?;
-        session.save_rule(0, logs::counting_rule()).await?;
+        session.save_rule(0, logs::COUNTING_RULE, logs::counting_rule()).await?;
         session.save_tag_rule(0, &mut SmallRng::seed_from_u64(args.seed)).await?;
         Ok(Arc::new(session))
+    }
+
+    fn sources(&self) -> impl Iterator<Item = String> {
+        logs::SOURCES.into_iter().chain([PROBE_SOURCE]).map(|name| self.api.scope.full_name(name))
     }
 
     /// Returns once every call has ended.
@@ -97,11 +119,26 @@ impl Session {
                     .ask(session.any_node(&mut random), analysts::standing_hunt(&mut random), random)
                     .await;
             });
+        let large =
+            self.keep_calling(self.args.large_files_per_second, fork(seeds), |session, mut random| {
+                let action = session.producers.lock().next_large(session.recorder.now(), &mut random);
+                async move { session.produce(action, random).await }
+            });
+        let needles =
+            self.keep_calling(self.args.needles_per_second, fork(seeds), |session, mut random| async move {
+                session
+                    .ask(session.any_node(&mut random), session.draw_needle_question(&mut random), random)
+                    .await;
+            });
+        let stampedes = self.keep_calling(1.0 / 30.0, fork(seeds), |session, random| async move {
+            session.stampede(random).await;
+        });
         let ending = async {
             pause(self.args.seconds, &self.load_ended).await;
             self.load_ended.cancel();
         };
-        let (.., operated) = tokio::join!(landing, asking, repeating, ending, operating);
+        let (.., operated) =
+            tokio::join!(landing, asking, repeating, large, needles, stampedes, ending, operating);
         self.calls.close();
         self.calls.wait().await;
         operated
@@ -114,26 +151,27 @@ impl Session {
         mut random: SmallRng,
         mut call: impl FnMut(Arc<Session>, SmallRng) -> Call,
     ) {
-        while pause(random.random_range(0.0..2.0) / per_second, &self.load_ended).await {
+        while per_second > 0.0 && pause(random.random_range(0.0..2.0) / per_second, &self.load_ended).await {
             self.calls.spawn(call(self.clone(), fork(&mut random)));
         }
     }
 
     fn any_node(&self, random: &mut SmallRng) -> usize {
-        random.random_range(0..self.api.nodes())
+        *self.nodes.lock().choose(random).expect("it is never emptied")
     }
 
     async fn produce(&self, action: Action, mut random: SmallRng) {
         let start = self.recorder.now();
         let (Action::Upload(file) | Action::Delete(file)) = &action;
         let LogFile { source, name, content } = file.clone();
-        let key = format!("{source}/{name}");
+        let key = format!("{}/{name}", self.api.scope.full_name(source));
         let path = key.as_str().into();
         let Action::Upload(file) = action else {
             until_done(|| self.logs.delete(&path)).await;
             return self.recorder.record(start, Event::Deleted { file: name });
         };
-        let bytes = bytes::Bytes::from(content.bytes(&name).expect("it is written to memory"));
+        let written = tokio::task::block_in_place(|| content.bytes(&name));
+        let bytes = bytes::Bytes::from(written.expect("it is written to memory"));
         until_done(|| self.logs.put(&path, bytes.clone().into())).await;
         self.recorder.record(start, Event::Uploaded { source: source.into(), file: name.clone(), content });
         self.producers.lock().resting.insert(name, file);
@@ -146,7 +184,7 @@ impl Session {
             .map(|_| self.api.send(self.any_node(&mut random), Method::POST, "notifications", &message));
         let notifications = futures::future::join_all(notifications);
         let chase = async {
-            if !content.damaged && random.random_ratio(1, 4) {
+            if !content.damaged && !content.wide && random.random_ratio(1, 4) {
                 self.chase(content, random).await;
             }
         };

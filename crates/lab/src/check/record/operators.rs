@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use futures::TryStreamExt;
+use futures::future::join_all;
 use hyper::{Method, StatusCode};
 use parking_lot::Mutex;
 use rand::RngExt;
@@ -14,7 +15,7 @@ use serde_json::json;
 
 use super::receiver::Outage;
 use super::{PROBE_SOURCE, Session, fork};
-use crate::check::history::{Alert, Event, FileRow};
+use crate::check::history::{Event, FileRow};
 use crate::check::{logs, pause};
 use crate::harness::wait_for;
 
@@ -32,16 +33,8 @@ impl Session {
                 let _ = session.read_files(session.any_node(&mut random), is_new).await;
             }
         });
-        let cursor = Arc::new(Mutex::new(None));
-        let alerts = self.keep_calling(1.0, fork(&mut seeds), |session, mut random| {
-            let cursor = cursor.clone();
-            async move {
-                let after = cursor.lock().clone();
-                if let Ok(Some(last)) = session.read_alerts(session.any_node(&mut random), after).await {
-                    *cursor.lock() = Some(last);
-                }
-            }
-        });
+        let filters = self.api.scope.alert_filters();
+        let alerts = join_all(filters.iter().map(|filter| self.follow_alerts(filter, fork(&mut seeds))));
         let commits = self.keep_calling(4.0, fork(&mut seeds), |session, mut random| async move {
             let (start, call) = (session.recorder.now(), format!("sources/{PROBE_SOURCE}"));
             let change = json!({ "field_map": { "probe": format!("f{}", random.random::<u64>()) } });
@@ -51,12 +44,18 @@ impl Session {
         });
         let outages = self.suffer_outages(fork(&mut seeds));
         let rules = self.add_rules(seeds);
-        tokio::join!(rules, status, files, alerts, commits, outages, self.watch_collection()).0
+        // Listing a large index, or changing settings all the time, would disturb the other work.
+        let intrusive = async {
+            if self.api.scope.is_whole_cluster() {
+                tokio::join!(commits, self.watch_collection());
+            }
+        };
+        tokio::join!(rules, status, files, alerts, outages, intrusive).0
     }
 
     pub(super) async fn read_status(&self, node: usize) -> anyhow::Result<()> {
         let start = self.recorder.now();
-        let status = self.api.one(node, "status").await?;
+        let status = self.api.status(node).await?;
         self.recorder.record(start, Event::Status { node, status });
         Ok(())
     }
@@ -67,37 +66,37 @@ impl Session {
         keep: impl Fn(&FileRow) -> bool,
     ) -> anyhow::Result<()> {
         let start = self.recorder.now();
-        let mut rows = self.list_files(node).await?;
+        let mut rows = self.api.files(node).await?;
         rows.retain(keep);
         self.recorder.record(start, Event::Files { node, rows });
         Ok(())
     }
 
-    /// Leaves out the audit log's files, which are the product's own.
-    pub(super) async fn list_files(&self, node: usize) -> anyhow::Result<Vec<FileRow>> {
-        let rows = self.api.list::<serde_json::Value>(node, "files").await?.into_iter();
-        let ours = rows.filter(|row| row["source"] != "_audit");
-        Ok(ours.map(serde_json::from_value).collect::<Result<_, _>>()?)
+    async fn follow_alerts(self: &Arc<Self>, filter: &str, random: SmallRng) {
+        let place = Arc::new(Mutex::new(filter.to_string()));
+        let read = |session: Arc<Session>, mut random| {
+            let (place, filter) = (place.clone(), filter.to_string());
+            async move {
+                let (start, node) = (session.recorder.now(), session.any_node(&mut random));
+                let parameters = place.lock().clone();
+                let Ok(alerts) = session.api.alerts(node, &parameters).await else { return };
+                if let Some(cursor) = alerts.last().and_then(|alert| alert.cursor.as_ref()) {
+                    *place.lock() = format!("cursor={cursor}&{filter}");
+                }
+                session.recorder.record(start, Event::Alerts { node, alerts });
+            }
+        };
+        self.keep_calling(1.0 / self.api.scope.alert_filters().len() as f64, random, read).await
     }
 
-    /// Gives the last one's cursor.
-    pub(super) async fn read_alerts(
-        &self,
-        node: usize,
-        after: Option<String>,
-    ) -> anyhow::Result<Option<String>> {
-        let start = self.recorder.now();
-        let call = after.map_or("alerts".into(), |cursor| format!("alerts?cursor={cursor}"));
-        let alerts: Vec<Alert> = self.api.list(node, &call).await?;
-        let last = alerts.last().and_then(|alert| alert.cursor.clone());
-        self.recorder.record(start, Event::Alerts { node, alerts });
-        Ok(last)
-    }
-
-    pub(super) async fn save_rule(&self, node: usize, text: String) -> anyhow::Result<()> {
+    pub(super) async fn save_rule(&self, node: usize, id: &str, rest: String) -> anyhow::Result<()> {
+        let scope = &self.api.scope;
+        let sources = scope.sources().map_or(String::new(), |names| format!("sources: {names:?}\n"));
+        let text = format!("id: {}\n{sources}{rest}", scope.full_name(id));
         let saved =
             self.api.send(node, Method::POST, "rules", &json!({ "files": [{ "text": text }] })).await?;
         ensure!(saved.len() == 1 && saved[0]["status"] != "refused", "a rule was not saved: {saved:?}");
+        self.saved_rules.lock().push(scope.full_name(id));
         Ok(())
     }
 
@@ -105,7 +104,7 @@ impl Session {
         let start = self.recorder.now();
         let attempt = || {
             let node = self.any_node(random);
-            async move { Ok(self.save_rule(node, logs::tag_rule(tag)).await.ok()) }
+            async move { Ok(self.save_rule(node, &logs::tag_name(tag), logs::tag_rule(tag)).await.ok()) }
         };
         wait_for("a rule to be saved", Duration::from_secs_f64(self.args.seconds + 180.0), attempt).await?;
         self.recorder.record(start, Event::RuleSaved { tag });

@@ -41,11 +41,26 @@ pub struct Producers {
     pub batches: Vec<u64>,
     /// Groups that reach the counting rule's threshold.
     pub full_groups: usize,
+    /// Every large file, as it was made.
+    pub large: Vec<Content>,
+    /// A damaged file makes partial the answers of everyone who searches all sources.
+    only_sound_files: bool,
     burst: Option<Burst>,
     burst_lines: usize,
 }
 
 impl Producers {
+    pub fn new(only_sound_files: bool) -> Producers {
+        Producers { only_sound_files, ..Producers::default() }
+    }
+
+    pub fn next_large(&mut self, now: Seconds, random: &mut SmallRng) -> Action {
+        let mut file = self.new_file(now, random);
+        (file.content.wide, file.content.records) = (true, random.random_range(4_000..16_000));
+        self.large.push(file.content);
+        Action::Upload(file)
+    }
+
     /// Give an uploaded file back to `resting` when it has landed.
     pub fn next(&mut self, now: Seconds, random: &mut SmallRng) -> Action {
         let change = match random.random_range(0..100) {
@@ -84,7 +99,7 @@ impl Producers {
 
     fn new_file(&mut self, now: Seconds, random: &mut SmallRng) -> LogFile {
         let source = SOURCES[[0, 0, 0, 0, 0, 1, 1, 2, 3, 4, 5][random.random_range(0..11)]];
-        let damaged = source == DAMAGED && random.random();
+        let damaged = source == DAMAGED && random.random() && !self.only_sound_files;
         let lateness = if random.random_ratio(1, 10) { random.random_range(2..2_000) * HOUR_MS } else { 0 };
         let start_ms = event_time_ms(now) - lateness;
         let formats = [(Format::Json, "json"), (Format::Csv, "csv"), (Format::Text, "log")];
@@ -97,7 +112,11 @@ impl Producers {
         let batch = self.new_batch(random);
         let folder = timestamp(start_ms).strftime("%Y/%m/%d/%H");
         let name = format!("{folder}/{:06}.{extension}{compression}", self.batches.len());
-        LogFile { source, name, content: Content { batch, format, start_ms, records, burst, damaged } }
+        LogFile {
+            source,
+            name,
+            content: Content { batch, format, start_ms, records, burst, damaged, wide: false },
+        }
     }
 
     /// Groups alternately stop one short of the threshold and just reach it, so that a line counted twice

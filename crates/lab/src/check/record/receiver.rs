@@ -13,6 +13,7 @@ use serde::Deserialize;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
+use super::scope::Scope;
 use crate::check::history::{Alert, Event, Recorder};
 
 #[derive(Clone, Copy)]
@@ -26,6 +27,7 @@ pub struct Receiver {
     pub outage: Mutex<Option<Outage>>,
     pub acknowledged: Mutex<HashSet<String>>,
     recorder: Arc<Recorder>,
+    scope: Scope,
 }
 
 #[derive(Deserialize)]
@@ -35,13 +37,14 @@ struct Notification {
 
 #[derive(Deserialize)]
 struct Data {
+    rule: String,
     ids: Vec<String>,
     alerts: Vec<Alert>,
 }
 
 impl Receiver {
-    pub fn new(recorder: Arc<Recorder>) -> Receiver {
-        Receiver { outage: Mutex::default(), acknowledged: Mutex::default(), recorder }
+    pub fn new(recorder: Arc<Recorder>, scope: Scope) -> Receiver {
+        Receiver { outage: Mutex::default(), acknowledged: Mutex::default(), recorder, scope }
     }
 
     pub async fn serve(self: Arc<Self>, listener: TcpListener) {
@@ -67,9 +70,12 @@ impl Receiver {
             Some(Outage::HangsUp) => bail!("an outage"),
             Some(Outage::NeverAnswers) => std::future::pending().await,
             None => {
-                let Data { ids, alerts } = serde_json::from_slice::<Notification>(&body)?.data;
-                self.recorder.record(start, Event::Delivered { ids: ids.clone(), alerts });
-                self.acknowledged.lock().extend(ids);
+                let Data { rule, ids, mut alerts } = serde_json::from_slice::<Notification>(&body)?.data;
+                if self.scope.owns(&rule) {
+                    alerts.iter_mut().for_each(|alert| self.scope.shorten(&mut alert.rule));
+                    self.recorder.record(start, Event::Delivered { ids: ids.clone(), alerts });
+                    self.acknowledged.lock().extend(ids);
+                }
                 StatusCode::OK
             }
         };

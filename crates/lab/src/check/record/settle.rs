@@ -1,20 +1,21 @@
-//! After the faults: lets the cluster catch up by itself, then reads everything from every node.
+//! After the faults: lets the cluster catch up by itself, then reads everything from several nodes.
 
 use std::collections::HashSet;
 use std::time::Duration;
 
 use anyhow::ensure;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
 
-use super::{Session, fork};
-use crate::check::history::{Alert, Event, Question, Shape, Status};
+use super::{DESTINATION, Session, WITNESSES, fork};
+use crate::check::history::{Event, Question, Shape};
 use crate::check::logs::{COUNTING_RULE, SOURCES, Term};
 
 impl Session {
     /// Running out of patience is no error here: the judge will say what is missing.
-    pub async fn settle(&self) -> anyhow::Result<()> {
+    pub async fn settle(&self) {
         let start = self.recorder.now();
         let catching_up = async {
             while self.ensure_caught_up().await.is_err() {
@@ -22,19 +23,41 @@ impl Session {
             }
         };
         let _ = tokio::time::timeout(Duration::from_secs_f64(self.args.patience), catching_up).await;
+        let nodes = self.nodes.lock().clone();
+        let gone = (0..self.api.nodes()).filter(|node| !nodes.contains(node)).collect();
+        self.recorder.record(start, Event::Gone { nodes: gone });
         self.recorder.record(start, Event::Settled);
-        join_all((0..self.api.nodes()).map(|node| async move {
-            if let Err(error) = self.read_everything(node).await {
-                let error = format!("{error:#}");
-                self.recorder.record(self.recorder.now(), Event::FinalCallFailed { node, error });
-            }
+
+        let witnesses: Vec<_> =
+            nodes.sample(&mut SmallRng::seed_from_u64(self.args.seed), WITNESSES).collect();
+        join_all(nodes.iter().map(|&node| self.final_call(node, self.read_status(node)))).await;
+        join_all(witnesses.iter().enumerate().map(|(nth, &&node)| {
+            self.final_call(
+                node,
+                self.read_everything(node, SOURCES.into_iter().skip(nth).step_by(witnesses.len())),
+            )
         }))
         .await;
-        Ok(())
+        if !self.api.scope.is_whole_cluster() {
+            self.final_call(nodes[0], self.leave(nodes[0])).await;
+        }
+    }
+
+    async fn final_call(&self, node: usize, call: impl Future<Output = anyhow::Result<()>>) {
+        if let Err(error) = call.await {
+            let error = format!("{error:#}");
+            self.recorder.record(self.recorder.now(), Event::FinalCallFailed { node, error });
+        }
     }
 
     async fn ensure_caught_up(&self) -> anyhow::Result<()> {
-        let rows = self.list_files(0).await?;
+        let reached = join_all((0..self.api.nodes()).map(|node| self.api.is_reachable(node))).await;
+        let nodes: Vec<_> = (0..reached.len()).filter(|&node| reached[node]).collect();
+        ensure!(!nodes.is_empty());
+        self.nodes.lock().clone_from(&nodes);
+        ensure!(nodes.len() + self.args.destroyed >= reached.len());
+
+        let rows = self.api.files(nodes[0]).await?;
         let listed: HashSet<_> =
             rows.iter().map(|row| (&row.file, row.state.as_str(), row.records)).collect();
         for (name, file) in &self.producers.lock().resting {
@@ -45,11 +68,11 @@ impl Session {
             };
             ensure!(listed.contains(&row));
         }
-        for node in 0..self.api.nodes() {
-            let status: Status = self.api.one(node, "status").await?;
-            ensure!(status.current && status.files_pending == 0 && status.nodes.len() == self.api.nodes());
+        for status in try_join_all(nodes.iter().map(|&node| self.api.status(node))).await? {
+            ensure!(status.current && status.files_pending == 0);
+            ensure!(!self.api.scope.is_whole_cluster() || status.nodes.len() == nodes.len());
         }
-        let alerts: Vec<Alert> = self.api.list(0, "alerts").await?;
+        let alerts = self.api.every_alert(nodes[0]).await?;
         let counted = alerts.iter().filter(|alert| alert.rule == COUNTING_RULE).count();
         ensure!(counted >= self.producers.lock().full_groups);
         let acknowledged = self.receiver.acknowledged.lock();
@@ -57,18 +80,34 @@ impl Session {
         Ok(())
     }
 
-    async fn read_everything(&self, node: usize) -> anyhow::Result<()> {
+    async fn read_everything(
+        &self,
+        node: usize,
+        exported: impl Iterator<Item = &'static str>,
+    ) -> anyhow::Result<()> {
         let random = &mut SmallRng::seed_from_u64(self.args.seed ^ node as u64);
         self.read_files(node, |_| true).await?;
-        self.read_status(node).await?;
-        self.read_alerts(node, None).await?;
-        let exports = SOURCES.iter().skip(node).step_by(self.api.nodes()).map(|source| Question {
+        let start = self.recorder.now();
+        self.recorder.record(start, Event::Alerts { node, alerts: self.api.every_alert(node).await? });
+        let exports = exported.map(|source| Question {
             source: Some(source.to_string()),
             ..Question::new(Shape::Lines, Term::Everything)
         });
         let mut questions: Vec<_> = exports.chain((0..8).map(|_| self.draw_question(random))).collect();
+        questions.extend((0..8).map(|_| self.draw_needle_question(random)));
         questions.push(Question::new(Shape::CountByFile, Term::Everything));
         join_all(questions.into_iter().map(|question| self.ask(node, question, fork(random)))).await;
+        Ok(())
+    }
+
+    /// Our damaged files would make other people's answers partial for good.
+    async fn leave(&self, node: usize) -> anyhow::Result<()> {
+        let sources = self.sources().map(|source| format!("sources/{source}"));
+        let destination = format!("destinations/{}", self.api.scope.full_name(DESTINATION));
+        let rules = self.saved_rules.lock().clone().into_iter().map(|rule| format!("rules/{rule}"));
+        for call in sources.chain([destination]).chain(rules) {
+            self.api.remove(node, &call).await?;
+        }
         Ok(())
     }
 }
