@@ -15,6 +15,7 @@ use super::text::{PADDING, STRIDE, Stride, normalise, runs_of};
 const BATCH_BYTES: usize = 16 << 10;
 /// A text that is longer is cut between chunks, so that positions in a batch fit 16 bits.
 const PIECE_BYTES_MAX: usize = 32 << 10;
+const STRIDES_MAX: usize = size_of::<Batch>() / STRIDE;
 
 pub struct Chunker {
     level: Level,
@@ -23,6 +24,7 @@ pub struct Chunker {
     short: SeenShort,
     long: SeenLong,
     // The rest is scratch space for a batch.
+    masks: Box<[[u64; STRIDES_MAX]; 3]>,
     /// Alternately the start and the end of a chunk.
     edges: List<u16>,
     unseen: List<Span>,
@@ -41,7 +43,8 @@ impl Chunker {
     pub(super) fn at_level(level: Level) -> Self {
         let (short, long, edges, unseen, new_text, normalised) = Default::default();
         let text = vec![0; size_of::<Batch>()].try_into().expect("the length is right");
-        Self { level, text, length: 0, short, long, edges, unseen, new_text, normalised }
+        let masks = Box::new([[0; STRIDES_MAX]; 3]);
+        Self { level, masks, text, length: 0, short, long, edges, unseen, new_text, normalised }
     }
 
     /// Some of the text may wait for [`Self::end_section`].
@@ -118,16 +121,27 @@ impl Chunker {
     #[inline(always)]
     fn find_chunks<S: Simd>(&mut self, simd: S) {
         self.text[self.length..][..STRIDE].fill(0);
+        // Three loops, so that the second handles several strides at once.
+        let ([inside, numeric, digits], strides) = (&mut *self.masks, self.length.div_ceil(STRIDE));
+        for at in 0..strides {
+            let stride = Stride::at(simd, &self.text[..], at * STRIDE);
+            // The joiners `@`, `-`, `.` and `/` adjoin these ranges. Zero stands for yes.
+            let beyond = |first: u8, last: u8| (stride.0 - first).saturating_sub(last - first);
+            let others =
+                beyond(b'@', b'Z').min(beyond(b'a', b'z')).min(stride.0 ^ b'_').min(stride.0 ^ b'\\');
+            (numeric[at], digits[at]) = (stride.within(b'-', b'9'), stride.digits());
+            inside[at + 1] = others.simd_eq(0).to_bitmask() | numeric[at] | stride.beyond_ascii();
+        }
+        let changes = &mut numeric[..strides];
+        for at in 0..strides {
+            let was_inside = inside[at] >> 63;
+            let kept = without_small_numbers(inside[at + 1], was_inside, changes[at], digits[at]);
+            changes[at] = kept ^ (kept << 1 | was_inside);
+        }
         self.edges.clear();
-        let (text, mut edges, mut was_inside) = (&self.text[..], self.edges.writer(self.length + STRIDE), 0);
-        for at in (0..self.length).step_by(STRIDE) {
-            let stride = Stride::at(simd, text, at);
-            // The joiners `@`, `-`, `.` and `/` adjoin these ranges.
-            let ranges = stride.within(b'@', b'Z') | stride.within(b'a', b'z') | stride.within(b'-', b'9');
-            let others = stride.0.simd_eq(b'_') | stride.0.simd_eq(b'\\') | stride.0.simd_ge(0x80);
-            let inside = without_small_numbers(stride, (ranges | others).to_bitmask(), was_inside);
-            edges.push_bits(simd, inside ^ (inside << 1 | was_inside), at);
-            was_inside = inside >> 63;
+        let mut edges = self.edges.writer(self.length + STRIDE);
+        for (at, &bits) in changes.iter().enumerate() {
+            edges.push_bits(simd, bits, at * STRIDE);
         }
     }
 
@@ -148,8 +162,8 @@ impl Chunker {
 /// Clears most chunks that can give no term from `inside`: ports, IPv4 addresses, parts of times. They would be up to
 /// half of all lookups, and crowd the cache. One that is not wholly in the stride stays, as does one over 16 bytes.
 #[inline(always)]
-fn without_small_numbers<S: Simd>(stride: Stride<S>, inside: u64, was_inside: u64) -> u64 {
-    let numeric = stride.within(b'-', b'9').to_bitmask() & !runs_of(DIGITS_MIN, stride.digits());
+fn without_small_numbers(inside: u64, was_inside: u64, numeric: u64, digits: u64) -> u64 {
+    let numeric = numeric & !runs_of(DIGITS_MIN, digits);
     let starts = numeric & !(inside << 1 | was_inside);
     // Adding its first bit to a run carries to the bit after it. No carry goes the other way, so that takes steps.
     let (mut reached, mut run) = ((numeric.wrapping_add(starts) & !inside) >> 1, inside);

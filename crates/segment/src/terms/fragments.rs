@@ -26,7 +26,7 @@ pub fn add_grams<S: Simd>(simd: S, text: &[u8], range: Range<usize>, terms: &mut
         terms,
         #[inline(always)]
         |stride| {
-            let inside_a_character = stride.within(0x80, 0xbf).to_bitmask();
+            let inside_a_character = stride.within(0x80, 0xbf);
             letter_runs(stride, GRAM_BYTES) & !inside_a_character
         },
     );
@@ -88,8 +88,9 @@ pub fn add_bridges<S: Simd>(
         scratch,
         #[inline(always)]
         |stride| {
-            let (letters, slashes) = (stride.letters(), stride.0.simd_eq(b'/') | stride.0.simd_eq(b'\\'));
-            runs_of(2, letters) & slashes.to_bitmask() >> 2 & runs_of(3, letters) >> 3
+            let (letters, slashes) =
+                (stride.letters(), stride.within(b'/', b'/') | stride.within(b'\\', b'\\'));
+            runs_of(2, letters) & slashes >> 2 & runs_of(3, letters) >> 3
         },
     );
     let mut terms = terms.writer(scratch.len());

@@ -193,8 +193,8 @@ impl SeenLong {
         let mut has_identifier = false;
         for at in span.clone().step_by(STRIDE - IDENTIFIER_BYTES_MIN[1]) {
             let (stride, own) = (Stride::at(simd, text, at), first_bits(span.end - at));
-            let letters = Stride(stride.0 | 0x20).within(b'a', b'z').to_bitmask();
-            has_identifier |= (stride.0.simd_ge(0x80).to_bitmask() & own != 0)
+            let letters = Stride(stride.0 | 0x20).within(b'a', b'z');
+            has_identifier |= (stride.beyond_ascii() & own != 0)
                 | may_hold_identifier(stride.digits() & own, letters & own);
         }
         self.with_identifiers.writer(1).push_if(has_identifier, place as u16);

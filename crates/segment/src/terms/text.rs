@@ -4,7 +4,7 @@
 
 use std::ops::Range;
 
-use fearless_simd::{mask8x64, prelude::*, u8x64};
+use fearless_simd::{prelude::*, u8x64};
 use spoor_query::text::{char_at, fold_char, is_word_char};
 
 /// Text is classified this many bytes at a time, as a bit for each.
@@ -48,24 +48,29 @@ impl<S: Simd> Stride<S> {
     }
 
     #[inline(always)]
-    pub fn within(self, first: u8, last: u8) -> mask8x64<S> {
-        (self.0 - first).simd_le(last - first)
+    pub fn within(self, first: u8, last: u8) -> u64 {
+        (self.0 - first).simd_le(last - first).to_bitmask()
+    }
+
+    #[inline(always)]
+    pub fn beyond_ascii(self) -> u64 {
+        self.0.simd_ge(0x80).to_bitmask()
     }
 
     #[inline(always)]
     pub fn digits(self) -> u64 {
-        self.within(b'0', b'9').to_bitmask()
+        self.within(b'0', b'9')
     }
 
     /// Of normalised text, as in [`is_word`].
     #[inline(always)]
     pub fn letters(self) -> u64 {
-        (self.within(b'a', b'z') | self.0.simd_ge(0x80)).to_bitmask()
+        self.within(b'a', b'z') | self.beyond_ascii()
     }
 
     #[inline(always)]
     pub fn hex_letters(self) -> u64 {
-        self.within(b'a', b'f').to_bitmask()
+        self.within(b'a', b'f')
     }
 }
 
