@@ -43,6 +43,10 @@ const WASTE_MAX: f64 = 0.25;
 const CROWDING: usize = 3;
 /// The fewest segments that are worth a merge.
 const FAN_IN_MIN: usize = 3;
+/// While indexing goes on, a merge that could take more inputs waits a second for this much of logs in it. One large
+/// merge then replaces two in a row, and small merges, which cost hunts more to wait for than to do, never wait.
+const BYTES_PER_SECOND_OF_WAIT: u64 = 256 << 20;
+const WAIT_SECONDS_MAX: u64 = 30;
 
 /// A live segment that is neither damaged nor being merged.
 #[derive(Clone, Copy, Debug)]
@@ -118,17 +122,43 @@ impl Policy {
             }
         }
         let young = tiers[TIERS].is_empty();
-        let mut merges: Vec<_> = tiers
-            .into_iter()
-            .take(TIERS)
-            .enumerate()
-            .flat_map(|(tier, members)| self.plan_tier(tier, members))
-            .collect();
+        let is_indexing = candidates
+            .iter()
+            .any(|candidate| candidate.meta.level == 0 && now.since(candidate.added_at) < self.quiet);
+        let mut merges = Vec::new();
+        for (tier, members) in tiers.into_iter().take(TIERS).enumerate() {
+            let may_wait = is_indexing && members.len() < self.fan_in_max;
+            let groups = self.group_tier(tier, members);
+            let due = groups.iter().filter(|group| !(may_wait && self.is_growing(tier, group, now)));
+            merges.extend(due.map(|group| Merge::of(group, tier as u8 + 1)));
+        }
         merges.extend(cleanups);
-        if merges.is_empty() && idle && young {
-            merges.extend(self.consolidate(candidates, now));
+        if idle
+            && young
+            && !is_indexing
+            && let Some(fold) = self.consolidate(candidates)
+        {
+            // What the other merges would leave would be folded next, and so be written twice.
+            let inputs: Vec<_> = merges.iter().flat_map(|merge| &merge.inputs).collect();
+            if inputs.iter().all(|input| fold.inputs.contains(input))
+                && fold.inputs.len() - inputs.len() + merges.len() >= FAN_IN_MIN
+            {
+                return vec![fold];
+            }
         }
         merges
+    }
+
+    /// Whether the group has piled up so quickly that it had better be left to grow a little more.
+    fn is_growing(&self, tier: usize, group: &[Candidate], now: Timestamp) -> bool {
+        let bytes: u64 = group.iter().map(|member| member.meta.log_bytes).sum();
+        let wait = Duration::from_secs((bytes / BYTES_PER_SECOND_OF_WAIT).min(WAIT_SECONDS_MAX));
+        bytes < self.merge_bytes_max(tier) && group.iter().all(|member| now.since(member.added_at) < wait)
+    }
+
+    /// Taking all that has piled up saves a later rewrite, as far as a final segment's size.
+    fn merge_bytes_max(&self, tier: usize) -> u64 {
+        self.tier_bytes[(tier + 1).min(TIERS - 1)]
     }
 
     fn tier(&self, meta: &SegmentMeta) -> usize {
@@ -136,15 +166,14 @@ impl Policy {
         by_size.max(meta.level.into()).min(TIERS)
     }
 
-    fn plan_tier(&self, tier: usize, mut members: Vec<Candidate>) -> Vec<Merge> {
+    fn group_tier<'a>(&self, tier: usize, mut members: Vec<Candidate<'a>>) -> Vec<Vec<Candidate<'a>>> {
         members.sort_by_key(|member| (member.position(), member.meta.id));
-        let (mut merges, mut left_over, mut rest) = (Vec::new(), Vec::new(), &members[..]);
-        let level = tier as u8 + 1;
+        let (mut due, mut left_over, mut rest) = (Vec::new(), Vec::new(), &members[..]);
         while let Some(first) = rest.first() {
             let horizon = first.position().plus(self.tier_span[tier]);
             let near = &rest[..rest.partition_point(|member| member.position() <= horizon)];
             if let Some(group) = self.full_group(tier, near) {
-                merges.push(Merge::of(group, level));
+                due.push(group.to_vec());
                 rest = &rest[group.len()..];
             } else {
                 left_over.push(*first);
@@ -159,18 +188,16 @@ impl Policy {
             };
             let Some((start, group)) = groups.min_by_key(|(_, group)| spread(group)) else { break };
             let end = start + group.len().min(self.fan_in);
-            merges.push(Merge::of(&left_over[start..end], level));
-            left_over.drain(start..end);
+            due.push(left_over.drain(start..end).collect());
         }
-        merges
+        due
     }
 
     /// The leading members, if they are large or many enough to leave the tier.
     fn full_group<'a, 'b>(&self, tier: usize, members: &'a [Candidate<'b>]) -> Option<&'a [Candidate<'b>]> {
-        // Taking all that has piled up saves a later rewrite, as far as a final segment's size.
         let mut bytes = 0;
         let room = |member: &&Candidate| {
-            let fits = bytes < self.tier_bytes[(tier + 1).min(TIERS - 1)];
+            let fits = bytes < self.merge_bytes_max(tier);
             bytes += if fits { member.meta.log_bytes } else { 0 };
             fits
         };
@@ -181,13 +208,7 @@ impl Policy {
 
     /// A small index that has gone quiet is folded into a few segments, since each costs every hunt a
     /// request. A segment joins only if it grows by half, which keeps the extra rewrites logarithmic.
-    fn consolidate(&self, candidates: &[Candidate], now: Timestamp) -> Option<Merge> {
-        if candidates
-            .iter()
-            .any(|candidate| candidate.meta.level == 0 && now.since(candidate.added_at) < self.quiet)
-        {
-            return None;
-        }
+    fn consolidate(&self, candidates: &[Candidate]) -> Option<Merge> {
         let mut by_size = candidates.to_vec();
         by_size.sort_by_key(|candidate| (candidate.meta.log_bytes, candidate.meta.id));
         let (mut smaller_bytes, mut count) = (0, 0);

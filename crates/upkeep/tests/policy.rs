@@ -72,6 +72,25 @@ fn a_quiet_small_index_is_folded_but_a_large_segment_is_not_rewritten_for_crumbs
 }
 
 #[test]
+fn a_burst_is_merged_once_when_it_ends_but_a_trickle_or_a_long_flood_does_not_wait() {
+    let plan = |log_bytes: u64, landed_over: u64, quiet_for: u64| {
+        let segments: Vec<_> =
+            (0..100).map(|id| segment(id, id as i64 * DAY, (id as i64 + 1) * DAY, log_bytes, 0)).collect();
+        let added_at = |id: u64| NOW.minus(Duration::from_secs(quiet_for + landed_over * id / 99));
+        let candidates: Vec<_> = segments
+            .iter()
+            .map(|meta| Candidate { meta, hidden_files: 0, added_at: added_at(meta.id.born) })
+            .collect();
+        let merges = Policy::default().plan(&candidates, true, |_| Timestamp::MIN, NOW);
+        merges.iter().map(|merge| merge.inputs.len()).collect::<Vec<_>>()
+    };
+    assert_eq!(plan(300 << 20, 10, 0), [0; 0]);
+    assert_eq!(plan(300 << 20, 10, 5), [100]);
+    assert_eq!(plan(300 << 20, 200, 0).len(), 1);
+    assert_eq!(plan(1 << 20, 10, 0).len(), 1);
+}
+
+#[test]
 fn waste_is_reclaimed_once() {
     let segments = [segment(1, 0, 999 * DAY, 1 << 30, 2)];
     assert_eq!(plan(&segments, 1, Timestamp::MIN), []);

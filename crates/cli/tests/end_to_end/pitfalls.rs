@@ -83,9 +83,6 @@ async fn time_bounds_are_exact_to_the_nanosecond() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_backfill_costs_recent_queries_nothing_and_retention_takes_only_what_is_old() {
     let user = User::new().await;
-    // Adding the source wrote today's audit file. Files that wait together share a segment, so it would
-    // sometimes stretch a backfilled one to today.
-    user.cluster.wait_until_indexed().await.unwrap();
     let days_ago = |days: i64| format!("{} seen", Timestamp::now() - SignedDuration::from_hours(24 * days));
     let (today, old) = (days_ago(0), days_ago(1_200));
     for year in 2..5 {

@@ -48,7 +48,7 @@ impl Lane {
     fn batch_work(self) -> (u64, u64) {
         match self {
             Self::Fresh => (64 * MIB, 256 * MIB),
-            Self::Bulk => (64 * MIB, 512 * MIB),
+            Self::Bulk => (128 * MIB, 512 * MIB),
         }
     }
 }
@@ -303,11 +303,11 @@ mod tests {
     fn a_backfill_starts_with_its_largest_files_then_takes_turns_by_source_newest_first() {
         let (mut board, now) = (Board::default(), Instant::now());
         for (source, key, size) in [
-            (1, "a/2026/01/01", 30),
-            (1, "a/2026/01/02", 30),
-            (1, "b/2026/01/01", 30),
-            (1, "b/2026/01/02", 30),
-            (2, "c/2020/01/01", 60),
+            (1, "a/2026/01/01", 60),
+            (1, "a/2026/01/02", 60),
+            (1, "b/2026/01/01", 60),
+            (1, "b/2026/01/02", 60),
+            (2, "c/2020/01/01", 120),
             (1, "large", 300),
             (2, "larger", 900),
         ] {

@@ -10,16 +10,17 @@ use std::sync::Arc;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use spoor_alerts::Batch;
-use spoor_model::{Environment, LogSource, ObjectId, Seq, SourceId, TimeRange};
+use spoor_model::{Environment, LogSource, ObjectId, Seq, SourceId, TimeRange, Timestamp};
 use spoor_records::{Block, FileSummary, OwnedBlock, ReadOptions, read_file};
 use spoor_rules::RuleSet;
-use spoor_segment::{BuiltSegment, IndexedBlocks, build_segment};
+use spoor_segment::{BuiltSegment, build_segment};
 use spoor_store::ReadError;
 use tokio::sync::mpsc;
 
 use super::admit::Item;
 use super::input::FileInput;
 use super::pass::Pass;
+use super::pile::Pile;
 use super::pool::Pool;
 
 const HELPERS_MAX: usize = 7;
@@ -28,8 +29,6 @@ const WAITING_BYTES_MAX: usize = 6 << 20;
 const BYTES_BEFORE_HELP: u64 = 4 << 20;
 /// Each takes about twice the size at which segments are cut.
 const BUILDS_AT_ONCE: usize = 2;
-/// A thread adds to the common pile when it holds this share of a segment.
-const DEPOSITS_PER_SEGMENT: usize = 24;
 const ALERT_MEMORY_BYTES: usize = 24 << 20;
 
 pub(super) enum Product {
@@ -75,14 +74,14 @@ struct State {
     blocks: VecDeque<(usize, OwnedBlock)>,
     read_all: bool,
     helpers: usize,
-    pile: Vec<IndexedBlocks>,
-    pile_bytes: usize,
+    pile: Pile,
     builds: usize,
     harvest: Harvest,
 }
 
 struct Crew {
     plan: Plan,
+    started: Timestamp,
     state: Mutex<State>,
     changed: Condvar,
 }
@@ -92,6 +91,7 @@ pub(super) fn index(plan: Plan, inputs: Vec<FileInput>) -> Harvest {
     let unread = |_| FileResult { read: Ok(FileSummary::default()), time: TimeRange::EMPTY };
     let harvest = Harvest { files: plan.items.iter().map(unread).collect(), ..Harvest::default() };
     let crew = Arc::new(Crew {
+        started: plan.environment.now(),
         plan,
         state: Mutex::new(State { harvest, ..State::default() }),
         changed: Condvar::new(),
@@ -199,7 +199,6 @@ impl Crew {
             drop(state);
             self.index_block(at, &block.as_block(), &mut pass);
         }
-        self.deposit(&mut pass);
         self.send_alerts(&mut pass);
         let recognised = &mut self.state.lock().harvest.recognised;
         for (source, detector) in &pass.detectors {
@@ -212,42 +211,38 @@ impl Crew {
         let mut state = self.state.lock();
         let file = &mut state.harvest.files[at];
         match indexed {
-            Ok(time) => file.time = file.time.hull(time),
+            Ok((time, blocks)) => {
+                file.time = file.time.hull(time);
+                state.pile.add(blocks, self.started.since(time.to));
+            }
             Err(fault) => {
                 file.read = Err(fault);
                 state.harvest.spoiled = true;
                 *pass = Pass::new(self.plan.rules.clone());
             }
         }
-        drop(state);
-        if pass.builder.memory_bytes() >= self.plan.segment_memory_bytes / DEPOSITS_PER_SEGMENT {
-            self.deposit(pass);
+        let full = |state: &State| state.pile.memory_bytes() >= self.plan.segment_memory_bytes;
+        self.changed.wait_while(&mut state, |state| full(state) && state.builds == BUILDS_AT_ONCE);
+        if full(&state) {
+            self.build(state);
+        } else {
+            drop(state);
         }
         if pass.alerts.memory_bytes() >= ALERT_MEMORY_BYTES {
             self.send_alerts(pass);
         }
     }
 
-    fn deposit(&self, pass: &mut Pass) {
-        let blocks = pass.builder.take();
-        let mut state = self.state.lock();
-        state.pile_bytes += blocks.memory_bytes();
-        state.pile.push(blocks);
-        let full = |state: &State| state.pile_bytes >= self.plan.segment_memory_bytes;
-        self.changed.wait_while(&mut state, |state| full(state) && state.builds == BUILDS_AT_ONCE);
-        if full(&state) {
-            self.build(state);
-        }
-    }
-
-    /// Makes a segment of the pile.
+    /// Makes segments of the pile.
     fn build(&self, mut state: MutexGuard<'_, State>) {
         let (pile, spoiled) = (std::mem::take(&mut state.pile), state.harvest.spoiled);
-        (state.pile_bytes, state.builds) = (0, state.builds + 1);
+        state.builds += 1;
         drop(state);
         let _done = Finally(|| self.update(|state| state.builds -= 1));
-        if !spoiled && let Some(segment) = build_segment(pile, &self.plan.environment, (self.plan.born)()) {
-            let _ = self.plan.products.blocking_send(Product::Segment(segment));
+        for blocks in pile.into_ages().filter(|_| !spoiled) {
+            if let Some(segment) = build_segment(blocks, &self.plan.environment, (self.plan.born)()) {
+                let _ = self.plan.products.blocking_send(Product::Segment(segment));
+            }
         }
     }
 

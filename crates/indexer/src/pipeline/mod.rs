@@ -11,6 +11,7 @@ mod input;
 mod job;
 mod local;
 mod pass;
+mod pile;
 mod pool;
 mod pulse;
 mod trial;

@@ -7,7 +7,7 @@ use spoor_alerts::{BatchWriter, MatchedLine};
 use spoor_model::{SourceId, TimeRange};
 use spoor_records::{Block, Parser};
 use spoor_rules::{Detector, RuleSet};
-use spoor_segment::Builder;
+use spoor_segment::{Builder, IndexedBlocks};
 
 use super::admit::Item;
 
@@ -18,7 +18,7 @@ pub static BEFORE_EACH_BLOCK: OnceLock<fn(&str)> = OnceLock::new();
 pub(super) struct Pass {
     rules: RuleSet,
     parser: Parser,
-    pub builder: Builder,
+    builder: Builder,
     pub detectors: HashMap<SourceId, Detector>,
     pub alerts: BatchWriter,
 }
@@ -29,8 +29,8 @@ impl Pass {
         Self { rules, parser, builder, detectors, alerts }
     }
 
-    /// Gives the range of the block's times.
-    pub fn index(&mut self, item: &Item, block: &Block<'_>) -> TimeRange {
+    /// Gives the range of the block's times, and its keys.
+    pub fn index(&mut self, item: &Item, block: &Block<'_>) -> (TimeRange, IndexedBlocks) {
         let Self { rules, parser, builder, detectors, alerts } = self;
         let Item { file, source, historical, recorded } = item;
         BEFORE_EACH_BLOCK.get().inspect(|trap| trap(&file.key));
@@ -56,6 +56,6 @@ impl Pass {
             }
         }
         builder.end_block(block.info(range), block.sidecar());
-        range
+        (range, builder.take())
     }
 }

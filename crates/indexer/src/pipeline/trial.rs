@@ -21,6 +21,7 @@ use spoor_store::ReadError;
 use super::admit::Item;
 use super::input::FileInput;
 use super::pass::Pass;
+use super::pile::Pile;
 use super::pool::STACK_BYTES;
 
 const SURVIVED: u8 = 0x06;
@@ -114,8 +115,9 @@ fn serve(mut input: impl Read) -> io::Result<()> {
     let mut input = Watched { input, limit: setup.stall_limit };
     let (mut pass, environment) =
         (Pass::new(RuleBook::decode(&setup.rules).map_err(io::Error::other)?), Environment::system());
-    let discard = |pass: &mut Pass| {
-        build_segment(vec![pass.builder.take()], &environment, 0);
+    let mut pile = Pile::default();
+    let discard = |pass: &mut Pass, pile: &mut Pile| {
+        std::mem::take(pile).into_ages().for_each(|blocks| drop(build_segment(blocks, &environment, 0)));
         pass.alerts.finish(ObjectId::new(&environment, 0));
     };
     loop {
@@ -132,13 +134,13 @@ fn serve(mut input: impl Read) -> io::Result<()> {
         // Damage is for the real pass to report.
         let _ = read_file(&mut bytes, item.file.clone(), &item.source.settings.read, options, |block| {
             die_after(setup.stall_limit);
-            pass.index(&item, block);
-            if pass.builder.memory_bytes() + pass.alerts.memory_bytes() >= setup.segment_memory_bytes {
-                discard(&mut pass);
+            pile.add(pass.index(&item, block).1, Duration::ZERO);
+            if pile.memory_bytes() + pass.alerts.memory_bytes() >= setup.segment_memory_bytes {
+                discard(&mut pass, &mut pile);
             }
             ControlFlow::Continue(())
         });
-        discard(&mut pass);
+        discard(&mut pass, &mut pile);
         io::copy(&mut bytes, &mut io::sink())?;
     }
 }

@@ -35,6 +35,28 @@ async fn only_files_that_were_there_are_historical_and_a_grown_log_alerts_on_new
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn old_and_new_logs_that_land_together_share_no_segment() {
+    let cluster = Cluster::of(1).await;
+    let now = jiff::Timestamp::now();
+    let land = async |folder: &str| {
+        for (n, days) in [0, 3, 700].into_iter().cycle().take(30).enumerate() {
+            let time = now - jiff::SignedDuration::from_hours(24 * days);
+            cluster.put(&format!("{folder}/{n}.log"), format!("{time} seen\n")).await;
+        }
+    };
+    land("there").await;
+    cluster.add_source().await;
+    land("live").await;
+    cluster.settle().await;
+    let snapshot = cluster.node().catalog.latest();
+    assert_eq!(snapshot.segments().map(|segment| segment.meta.records).sum::<u64>(), 60);
+    assert!(snapshot.segments().any(|segment| segment.meta.files > 1), "files are still batched");
+    for time in snapshot.segments().map(|segment| segment.meta.time) {
+        assert!(time.to.since(time.from) < Duration::from_secs(1), "{time:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_rule_that_was_saved_before_a_file_landed_applies_on_every_node() {
     let cluster = Cluster::of(3).await;
     cluster.add_source().await;
