@@ -3,27 +3,26 @@
 //! A batch is a row of zstd frames, each a *section* of one rule's matches in one source. Its summary, which
 //! the catalog keeps, lists them, so a reader fetches only the rule that it wants and can count without reading.
 
+mod recorded;
 mod stand_in;
 mod writer;
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use foldhash::HashSet;
-use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
-use spoor_catalog::{AlertPosition, FileEntry, RecordedBatch};
+use spoor_catalog::{AlertPosition, RecordedBatch};
 use spoor_model::{AlertId, Level, ObjectId, ObjectKind, RuleInfo, SourceId, Timestamp};
 use spoor_rules::{Tally, Window};
 
+pub use self::recorded::{Lineage, Recorded};
 pub use self::writer::{Batch, BatchWriter, MatchedLine};
 use crate::error::{AlertsError, Result};
-use crate::stored::{Backend, decode, unpack};
+use crate::stored::{Backend, decode};
 
 /// How many sections or batches one reader fetches at a time.
 pub(crate) const READ_AHEAD: usize = 16;
 const SMALL_SECTION_BYTES: u64 = 4 << 10;
-const FRAME_START: [u8; 4] = zstd::zstd_safe::MAGICNUMBER.to_le_bytes();
 
 /// Stands for a rule's ID where space matters.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -42,7 +41,7 @@ pub(crate) struct Label {
     pub level: Level,
     pub source: SourceId,
     pub historical: bool,
-    /// False for matches that only feed counting rules.
+    /// False for matches that only feed counting rules, or are only noted so that they do not alert later.
     pub alerts: bool,
     pub has_tallies: bool,
 }
@@ -119,46 +118,6 @@ impl SectionRef {
             return Err(AlertsError::Damaged(format!("batch {} differs from its summary", self.object)));
         }
         Ok(section)
-    }
-}
-
-/// The matches that earlier versions of one file have already had recorded.
-#[derive(Clone, Debug, Default)]
-pub struct RecordedIds(HashSet<AlertId>);
-
-impl RecordedIds {
-    pub fn contains(&self, id: AlertId) -> bool {
-        self.0.contains(&id)
-    }
-
-    /// Passes over what is damaged, so those matches are recorded afresh and the file is not held up.
-    pub(crate) async fn read(backend: &Backend, entry: &FileEntry) -> Result<Self> {
-        let read = |object| backend.read(ObjectKind::Alerts, object, None);
-        let mut objects = stream::iter(entry.alerts.clone()).map(read).buffer_unordered(READ_AHEAD);
-        let mut ids = HashSet::default();
-        while let Some(object) = objects.next().await {
-            let object = unless_damaged(object)?.unwrap_or_default();
-            let mut rest = &object[..];
-            while let Some(start) = rest.windows(FRAME_START.len()).position(|it| it == FRAME_START) {
-                rest = &rest[start..];
-                let length = zstd::zstd_safe::find_frame_compressed_size(rest).unwrap_or_default();
-                let section = unless_damaged(unpack::<Section>(&rest[..length]))?;
-                rest = &rest[if section.is_some() { length } else { FRAME_START.len() }..];
-                let entries = section.into_iter().flat_map(|section| section.entries);
-                ids.extend(entries.filter(|it| it.file == entry.file.key).map(|it| it.id));
-            }
-        }
-        Ok(Self(ids))
-    }
-}
-
-fn unless_damaged<T>(outcome: Result<T>) -> Result<Option<T>> {
-    match outcome {
-        Err(error @ AlertsError::Damaged(_)) => {
-            tracing::warn!(%error, "a file's earlier alerts are unreadable, and may be recorded again");
-            Ok(None)
-        }
-        outcome => outcome.map(Some),
     }
 }
 

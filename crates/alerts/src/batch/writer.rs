@@ -7,7 +7,7 @@ use bytes::Bytes;
 use spoor_model::{AlertBatchMeta, FileId, FileRef, ObjectId, RuleInfo, Source, Timestamp};
 use spoor_rules::{CountedAlert, Match, alert_id};
 
-use super::{Entry, Label, RecordedIds, RuleKey, Section, SummaryEntry};
+use super::{Entry, Label, Recorded, RuleKey, Section, SummaryEntry};
 use crate::stored::{encode, pack};
 
 /// A section is the unit of reading and of delivery, so neither may grow with a storm.
@@ -48,13 +48,18 @@ pub struct Batch {
 }
 
 impl BatchWriter {
-    /// Does nothing if an earlier version of the file had this match.
-    pub fn push(&mut self, matched: Match<'_>, line: MatchedLine<'_>, earlier: &RecordedIds) {
+    /// Raises nothing if the line has had this match before.
+    pub fn push(&mut self, matched: Match<'_>, line: MatchedLine<'_>, earlier: &Recorded) {
         let MatchedLine { source, file, record, time, historical, raw } = line;
-        let Match { rule, alerts, tallies } = matched;
+        let Match { rule, mut alerts, mut tallies } = matched;
         let id = alert_id(&rule.id, source.id, &file.key, record, raw);
-        if earlier.contains(id) || (!alerts && tallies.is_empty()) {
+        if earlier.has(id, &rule.id, record, raw) || (!alerts && tallies.is_empty()) {
             return;
+        }
+        let raw = String::from_utf8_lossy(raw).into_owned();
+        if earlier.has_beginning(&rule.id, record, &raw) {
+            // The whole line has another ID than its beginning had, and later versions must know that one.
+            (alerts, tallies) = (false, Vec::new());
         }
         self.files.insert(file.id);
         let label = Label {
@@ -65,7 +70,6 @@ impl BatchWriter {
             alerts,
             has_tallies: !tallies.is_empty(),
         };
-        let raw = String::from_utf8_lossy(raw).into_owned();
         self.add(
             label,
             rule,

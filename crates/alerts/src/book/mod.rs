@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use spoor_catalog::{Catalog, FileEntry, RegisterChange, RegisterUpdate, Snapshot};
+use spoor_catalog::{Catalog, RegisterChange, RegisterUpdate, Snapshot};
 use spoor_model::{Environment, LogSource, ObjectKind, RuleInfo, Seq, SourceId, Timestamp};
 use spoor_rules::{Refusal, Rule, RuleKind, RuleSet};
 use spoor_store::Store;
@@ -16,9 +16,9 @@ use tokio::sync::Mutex;
 
 use self::edition::Edition;
 pub use self::edition::SaveOutcome;
-use crate::RecordedIds;
 use crate::error::{AlertsError, Result};
 use crate::stored::{Backend, compute, decode, encode};
+use crate::{Lineage, Recorded};
 
 const REGISTER: &str = "rules";
 
@@ -90,9 +90,9 @@ impl RuleBook {
         Ok(Edition::read(bytes, &Edition::default())?.set)
     }
 
-    /// What the file's versions so far have had recorded, for [`crate::BatchWriter::push`].
-    pub async fn recorded_ids(&self, entry: &FileEntry) -> Result<RecordedIds> {
-        RecordedIds::read(&self.0.backend, entry).await
+    /// For [`crate::BatchWriter::push`].
+    pub async fn recorded(&self, lineage: &Lineage) -> Result<Recorded> {
+        Recorded::read(&self.0.backend, lineage).await
     }
 
     async fn edition(&self, snapshot: &Snapshot) -> Result<(Option<Seq>, Arc<Edition>)> {

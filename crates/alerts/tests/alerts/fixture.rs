@@ -13,8 +13,8 @@ use object_store::memory::InMemory;
 use parking_lot::Mutex;
 use serde_json::Value;
 use spoor_alerts::{
-    AlertFilter, Alerts, BatchWriter, Config, DestinationKind, DestinationStatus, ListedAlert, MatchedLine,
-    NewDestination, Outcome, RecordedIds, Request, RuleFile, SavedRule, Sender,
+    AlertFilter, Alerts, BatchWriter, Config, DestinationKind, DestinationStatus, Lineage, ListedAlert,
+    MatchedLine, NewDestination, Outcome, Request, RuleFile, SavedRule, Sender,
 };
 use spoor_catalog::{Catalog, Command, FileOutcome, Member, PublishedFile};
 use spoor_model::{Clock, Environment, FileId, FileRef, ObjectId, ObjectKind, TimeRange, Timestamp};
@@ -157,10 +157,7 @@ impl Node {
         let (snapshot, book) = (ledger.snapshot(), self.alerts.rules());
         let source = &snapshot.source_named(source).unwrap().source;
         let entry = ledger.file(source.id, key).await.unwrap();
-        let earlier = match &entry {
-            Some(entry) => book.recorded_ids(entry).await.unwrap(),
-            None => RecordedIds::default(),
-        };
+        let earlier = book.recorded(&Lineage::of_key(&source.name, key, entry.as_ref())).await.unwrap();
         let file = Arc::unwrap_or_clone(loose_file(key, self.environment.now()));
         let file = FileRef { id: FileId(self.environment.random()), source: source.id, ..file };
         let mut detector = Detector::new(&book.for_snapshot(snapshot).await.unwrap(), source);
@@ -200,6 +197,7 @@ impl Node {
             replaces: entry.map(|entry| entry.file.id),
             outcome: FileOutcome::Indexed { records: 0, log_bytes: 0, time: TimeRange::EMPTY, warning: None },
             alerts: alerts.iter().map(|meta| meta.object).collect(),
+            log: None,
         };
         self.catalog
             .commit(Command::Publish { files: vec![published], segments: Vec::new(), alerts })

@@ -39,6 +39,12 @@ impl Ledger {
         self.get(&key).await?.map(|value| FileEntry::decode(source, &key, &value)).transpose()
     }
 
+    /// The alert batches of every file that was published under this [`LogName`](crate::LogName).
+    pub async fn log_alerts(&self, source: SourceId, log: &str) -> Result<Vec<ObjectId>, CatalogError> {
+        let row = self.get(&Table::LogAlerts.file_key(source, log)).await?;
+        row.map_or(Ok(Vec::new()), |row| codec::decode(&row))
+    }
+
     /// In byte order of key, as S3 lists.
     pub fn files(
         &self,

@@ -81,6 +81,16 @@ pub struct PublishedFile {
     pub outcome: FileOutcome,
     /// Those of the commit's alert batches that hold matches of this file.
     pub alerts: Vec<ObjectId>,
+    pub log: Option<LogName>,
+}
+
+/// Of a log whose lines move from file to file as it is rotated. The ledger lists the alert batches of all
+/// its files, in [`Ledger::log_alerts`](crate::Ledger::log_alerts).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LogName {
+    pub name: String,
+    /// A file with alerts is refused unless the list still has this length, as it may repeat the newer ones.
+    pub batches_seen: Option<usize>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -254,6 +254,7 @@ impl<'a> Draft<'a> {
         if !changed.is_empty() {
             return Err(Refusal::FilesChanged(changed).into());
         }
+        self.add_to_logs(files)?;
         self.hide(entries.iter().flatten())?;
         for meta in segments {
             meta.objects.iter().try_for_each(|object| self.admit(*object))?;
@@ -280,6 +281,26 @@ impl<'a> Draft<'a> {
             self.write_entry(source, key, old.as_ref(), Some(&entry));
         }
         self.changes.extend(totals.into_iter().map(|(source, totals)| Change::PutTotals(source, totals)));
+        Ok(())
+    }
+
+    fn add_to_logs(&mut self, files: &[PublishedFile]) -> Result<(), Stop> {
+        let alerting = files.iter().filter(|new| !new.alerts.is_empty());
+        let of_logs: Vec<_> = alerting.filter_map(|new| Some((new, new.log.as_ref()?))).collect();
+        let keys: Vec<_> =
+            of_logs.iter().map(|(new, log)| Table::LogAlerts.file_key(new.file.source, &log.name)).collect();
+        let (mut lists, mut overtaken) = (BTreeMap::new(), Vec::new());
+        for (((new, log), key), row) in of_logs.into_iter().zip(&keys).zip(self.read(&keys)?) {
+            let stored: Vec<ObjectId> = row.map(|row| codec::decode(row)).transpose()?.unwrap_or_default();
+            // Two files of one commit have not seen each other's alerts either.
+            let list = lists.entry(key.clone()).or_insert(stored);
+            overtaken.extend(log.batches_seen.filter(|seen| *seen != list.len()).map(|_| new.file.id));
+            list.extend(&new.alerts);
+        }
+        if !overtaken.is_empty() {
+            return Err(Refusal::FilesChanged(overtaken).into());
+        }
+        lists.into_iter().for_each(|(key, list)| self.write(key, Some(codec::encode(&list))));
         Ok(())
     }
 

@@ -9,7 +9,9 @@ mod snapshot;
 mod tests;
 
 pub use change::{Commit, State};
-pub use command::{Command, Committed, FileOutcome, PublishedFile, Refusal, RegisterChange, RegisterUpdate};
+pub use command::{
+    Command, Committed, FileOutcome, LogName, PublishedFile, Refusal, RegisterChange, RegisterUpdate,
+};
 pub use decide::{Decision, Facts, Request, RequestId, Verdict, decide};
 pub use rows::{AlertPosition, FileEntry, RecordedBatch};
 pub use snapshot::{Register, Retired, Segment, Snapshot, SourceState, SourceTotals};

@@ -34,11 +34,15 @@ pub enum Table {
     Forwards = 5,
     /// Request, to the answer that it got.
     Requests = 6,
+    /// Source and name of a log, to the alert batches of all its files.
+    LogAlerts = 7,
 }
 
 const FILE_PREFIX_BYTES: usize = 5;
 
 impl Table {
+    const OF_SOURCES: [Self; 3] = [Self::Files, Self::FailedFiles, Self::LogAlerts];
+
     fn key(self, first: &[u8], second: &[u8]) -> Key {
         [&[self as u8], first, second].concat().into()
     }
@@ -93,7 +97,7 @@ pub fn request_is_forgotten(since: Seq, snapshot: &Snapshot) -> bool {
 /// Whether no later commit or read can need the row, so that compaction may leave it out.
 pub fn is_obsolete(key: &[u8], snapshot: &Snapshot) -> bool {
     match key.split_first() {
-        Some((&table, rest)) if table == Table::Files as u8 || table == Table::FailedFiles as u8 => {
+        Some((&table, rest)) if Table::OF_SOURCES.iter().any(|of| *of as u8 == table) => {
             rest.first_chunk().is_some_and(|id| snapshot.source(SourceId(u32::from_be_bytes(*id))).is_none())
         }
         Some((&table, rest)) if table == Table::Requests as u8 => {

@@ -161,6 +161,7 @@ pub fn file(key: &str, id: u64, replaces: Option<u64>) -> PublishedFile {
         replaces: replaces.map(FileId),
         outcome: FileOutcome::Indexed { records: 10, log_bytes: 1_000, time: TimeRange::ALL, warning: None },
         alerts: Vec::new(),
+        log: None,
     }
 }
 

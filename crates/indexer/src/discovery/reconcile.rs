@@ -175,6 +175,7 @@ impl Reconciler {
                 replaces: entry.map(|entry| entry.file.id),
                 outcome,
                 alerts: Vec::new(),
+                log: None,
             })
         };
         let files: Vec<_> = blocked.into_iter().filter_map(fail).collect();

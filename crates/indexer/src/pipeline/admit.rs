@@ -7,12 +7,13 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
-use spoor_alerts::RecordedIds;
-use spoor_catalog::Ledger;
+use spoor_alerts::Recorded;
+use spoor_catalog::{Ledger, LogName};
 use spoor_model::{FileId, FileRef, FileVersion, Source, SourceId};
 use spoor_store::directory_e_tag;
 
 use super::input::Origin;
+use super::lineage;
 use crate::dispatch::LeasedFile;
 use crate::failure::{Need, need};
 use crate::node::Node;
@@ -26,7 +27,7 @@ pub(super) struct Item {
     pub source: Arc<Source>,
     pub historical: bool,
     /// What earlier versions have had recorded. `None` to run no rules at all.
-    pub recorded: Option<RecordedIds>,
+    pub recorded: Option<Recorded>,
 }
 
 pub(super) struct Admitted {
@@ -36,6 +37,7 @@ pub(super) struct Admitted {
     pub item: Arc<Item>,
     pub origin: Origin,
     pub replaces: Option<FileId>,
+    pub log: Option<LogName>,
 }
 
 impl Admitted {
@@ -64,14 +66,17 @@ pub(super) async fn admit(
         let (source, origin) = sources[&task.source].clone()?;
         let entry = ledger.file(task.source, &task.key).await.map_err(trouble)?;
         let replaces = entry.as_ref().map(|entry| entry.file.id);
-        let recorded = match (task.reason, &entry) {
-            (Reason::Rebuild(damaged), _) if replaces == Some(damaged) => None,
-            (Reason::Rebuild(_), _) => return Err(Outcome::Done),
-            (_, None) => Some(RecordedIds::default()),
-            (_, Some(entry)) => match need(Some(entry), &task.version, &source.settings.read) {
-                Need::Nothing => return Err(Outcome::Done),
-                _ => Some(node.rules.recorded_ids(entry).await.map_err(trouble)?),
-            },
+        let (recorded, log) = match task.reason {
+            Reason::Rebuild(damaged) if replaces == Some(damaged) => (None, None),
+            Reason::Rebuild(_) => return Err(Outcome::Done),
+            _ if need(entry.as_ref(), &task.version, &source.settings.read) == Need::Nothing => {
+                return Err(Outcome::Done);
+            }
+            _ => {
+                let traced = lineage::trace(ledger, &source, &origin, task, entry.as_ref());
+                let (lineage, log) = traced.await.map_err(trouble)?;
+                (Some(node.rules.recorded(&lineage).await.map_err(trouble)?), log)
+            }
         };
         if entry.is_some_and(|entry| is_later(&entry.file.version, &task.version)) {
             check_is_current(&origin, task).await?;
@@ -84,7 +89,7 @@ pub(super) async fn admit(
             version: task.version.clone(),
         });
         let item = Arc::new(Item { file, source, historical: task.reason == Reason::Historical, recorded });
-        Ok(Admitted { position, leased, item, origin, replaces })
+        Ok(Admitted { position, leased, item, origin, replaces, log })
     };
     stream::iter(files.into_iter().enumerate()).map(admit_one).buffered(LOOKUPS_AT_ONCE).collect().await
 }

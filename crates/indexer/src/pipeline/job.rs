@@ -274,6 +274,7 @@ fn published(admitted: &Admitted, outcome: FileOutcome) -> PublishedFile {
         replaces: admitted.replaces,
         outcome,
         alerts: Vec::new(),
+        log: admitted.log.clone(),
     }
 }
 

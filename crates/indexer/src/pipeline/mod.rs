@@ -9,11 +9,13 @@ mod crew;
 mod fetch;
 mod input;
 mod job;
+mod lineage;
 mod local;
 mod pass;
 mod pile;
 mod pool;
 mod pulse;
+mod rotation;
 mod trial;
 mod worker;
 

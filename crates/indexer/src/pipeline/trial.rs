@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use spoor_alerts::{RecordedIds, RuleBook};
+use spoor_alerts::{Recorded, RuleBook};
 use spoor_model::{Environment, FileRef, ObjectId};
 use spoor_records::{ReadOptions, read_file};
 use spoor_segment::build_segment;
@@ -127,7 +127,7 @@ fn serve(mut input: impl Read) -> io::Result<()> {
             file,
             source: serde_json::from_slice(&source)?,
             historical: false,
-            recorded: Some(RecordedIds::default()),
+            recorded: Some(Recorded::default()),
         };
         let mut bytes = input.by_ref().take(item.file.version.size);
         let options = ReadOptions { block_bytes: setup.block_bytes };

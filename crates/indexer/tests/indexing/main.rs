@@ -4,4 +4,5 @@ mod cluster;
 mod discovery;
 mod faults;
 mod files;
+mod live_logs;
 mod queue;

@@ -316,7 +316,7 @@ impl Rig {
             time: whole,
             warning: None,
         };
-        PublishedFile { file, replaces: None, outcome, alerts: Vec::new() }
+        PublishedFile { file, replaces: None, outcome, alerts: Vec::new(), log: None }
     }
 }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use anyhow::{Result, bail, ensure};
 use futures::TryStreamExt;
 use futures::future::try_join_all;
-use spoor_alerts::{AlertsError, BatchWriter, MatchedLine, RecordedIds};
+use spoor_alerts::{AlertsError, BatchWriter, Lineage, MatchedLine, Recorded};
 use spoor_catalog::{
     CatalogError, Command, CommitError, FileEntry, FileOutcome, Ledger, PublishedFile, Refusal,
     RegisterUpdate, Snapshot,
@@ -105,10 +105,9 @@ async fn index(world: &World, node: &Node) -> Result<()> {
             world.history.lock().acknowledge(entry.file.id);
             continue;
         }
-        let earlier = match entry.as_ref().filter(|_| world.plant != Some(Plant::AlertAgain)) {
-            Some(entry) => node.alerts.rules().recorded_ids(entry).await?,
-            None => RecordedIds::default(),
-        };
+        let known = entry.as_ref().filter(|_| world.plant != Some(Plant::AlertAgain));
+        let lineage = Lineage::of_key(&state.source.name, &name.key(), known);
+        let earlier = node.alerts.rules().recorded(&lineage).await?;
         let id = FileId(node.environment.random());
         world.history.lock().attempts.insert(id, (name, version));
         harvest.read(&state.source, (id, name, version), entry, &rules, &earlier)?;
@@ -144,7 +143,7 @@ impl Harvest {
         (id, name, version): (FileId, FileName, Version),
         replaces: Option<FileEntry>,
         rules: &RuleSet,
-        earlier: &RecordedIds,
+        earlier: &Recorded,
     ) -> Result<()> {
         let content = name.content(version);
         let version =
@@ -174,6 +173,7 @@ impl Harvest {
                 warning: None,
             },
             alerts: Vec::new(),
+            log: None,
         });
         Ok(())
     }

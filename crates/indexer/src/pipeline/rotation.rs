@@ -1,0 +1,60 @@
+//! The names that log rotation gives.
+
+const COMPRESSIONS: [&str; 4] = [".gz", ".gzip", ".zst", ".zstd"];
+const DIGITS_OF_A_DATE: usize = 8;
+
+pub(super) fn uncompressed(key: &str) -> &str {
+    COMPRESSIONS.iter().find_map(|suffix| key.strip_suffix(suffix)).unwrap_or(key)
+}
+
+/// What the file may have been called while it was written, the likeliest first.
+pub(super) fn former_names(key: &str) -> Vec<String> {
+    let plain = uncompressed(key);
+    let (folder, name) = plain.split_at(plain.rfind('/').map_or(0, |slash| slash + 1));
+    let stamp_last = without_stamp(name).map(|name| format!("{folder}{name}"));
+    let stamp_before_extension = name
+        .rsplit_once('.')
+        .and_then(|(stem, extension)| Some(format!("{folder}{}.{extension}", without_stamp(stem)?)));
+    let only_compressed = (plain != key).then(|| plain.to_owned());
+    [stamp_last, stamp_before_extension, only_compressed].into_iter().flatten().collect()
+}
+
+/// Takes off a date or a generation's number. Only a dot can start the latter: `worker-2` is another log.
+fn without_stamp(name: &str) -> Option<&str> {
+    let letters = name.trim_end_matches(|c: char| c.is_ascii_digit() || ".-_:T".contains(c)).len();
+    let starts = name.match_indices(['.', '-', '_']).map(|(at, _)| at).filter(|at| *at >= letters.max(1));
+    let is_stamp = |stamp: &str| match stamp.strip_prefix('.').map(str::parse::<u32>) {
+        Some(Ok(_)) => true,
+        _ => {
+            let mut digits = stamp.bytes().filter(u8::is_ascii_digit);
+            stamp[1..].starts_with("20") && digits.nth(DIGITS_OF_A_DATE - 1).is_some()
+        }
+    };
+    starts.map(|at| name.split_at(at)).find(|(_, stamp)| is_stamp(stamp)).map(|(name, _)| name)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_usual_rotations_lead_back_to_the_live_name() {
+        for (rotated, live) in [
+            ("syslog.1", "syslog"),
+            ("nginx/access.log.14.gz", "nginx/access.log"),
+            ("messages-20260301", "messages"),
+            ("app.log.2026-03-01_10.zst", "app.log"),
+            ("pod/0.log.20260301-100000.gz", "pod/0.log"),
+            ("app-2026-03-01.3.log.gz", "app.log"),
+            ("worker-2-2026-03-01T10-00-00.000.log", "worker-2.log"),
+            ("app.1.log", "app.log"),
+            ("10.0.0.1.log.2", "10.0.0.1.log"),
+            ("app.log.gz", "app.log"),
+        ] {
+            assert_eq!(former_names(rotated)[0], live, "{rotated}");
+        }
+        for live in ["syslog", "worker-2.log", "2026-03-01.log", "logs.1/é", ".1", "-"] {
+            assert_eq!(former_names(live), [""; 0], "{live}");
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! Each line of a local log alerts once, however it is written and rotated.
+
+use std::fs;
+use std::io::Write;
+use std::path::PathBuf;
+
+use crate::cluster::{Cluster, gzip};
+
+struct Logs {
+    cluster: Cluster,
+    folder: tempfile::TempDir,
+}
+
+impl Logs {
+    async fn holding(files: &[(&str, &str)]) -> Self {
+        let logs = Self { cluster: Cluster::of(2).await, folder: tempfile::tempdir().unwrap() };
+        files.iter().for_each(|(name, text)| logs.append(name, text.as_bytes()));
+        logs.cluster.add_rule("evil").await;
+        let url = logs.folder.path().to_str().unwrap();
+        logs.cluster.node().indexer.add_source("logs", url, Default::default()).await.unwrap();
+        logs
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    fn append(&self, name: &str, bytes: &[u8]) {
+        fs::File::options()
+            .create(true)
+            .append(true)
+            .open(self.path(name))
+            .unwrap()
+            .write_all(bytes)
+            .unwrap();
+    }
+
+    fn rename(&self, from: &str, to: &str) {
+        fs::rename(self.path(from), self.path(to)).unwrap();
+    }
+
+    fn compress(&self, from: &str, to: &str) {
+        self.append("new.tmp", &gzip(&fs::read_to_string(self.path(from)).unwrap()));
+        self.rename("new.tmp", to);
+        fs::remove_file(self.path(from)).unwrap();
+    }
+
+    /// The numbers of the lines that have alerted, once all is indexed.
+    async fn alerted(&self) -> Vec<u64> {
+        self.cluster.settle().await;
+        let mut records: Vec<_> = self.cluster.alerts().await.into_iter().map(|alert| alert.1).collect();
+        records.sort();
+        records
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_line_whose_writer_pauses_inside_it_alerts_once() {
+    let logs = Logs::holding(&[]).await;
+    for part in [&b"fine\nevil caf\xc3"[..], b"\xa9 and", b" more\nfine\n", b"fine\n"] {
+        logs.append("app.log", part);
+        assert_eq!(logs.alerted().await, [2]);
+    }
+    logs.append("app.log", b"evil, paused");
+    assert_eq!(logs.alerted().await, [2, 5]);
+    logs.rename("app.log", "rotating.tmp");
+    logs.append("rotating.tmp", b" and then rotated\nevil\n");
+    logs.rename("rotating.tmp", "app.log.1");
+    assert_eq!(logs.alerted().await, [2, 5, 6]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lines_do_not_alert_again_as_they_are_renamed_copied_and_compressed() {
+    let logs = Logs::holding(&[("app.log", "evil a\n"), ("app.log.1", "fine\nevil b\n")]).await;
+    assert_eq!(logs.alerted().await, [1, 2]);
+    logs.compress("app.log.1", "app.log.2.gz");
+    logs.rename("app.log", "app.log.1");
+    logs.append("app.log.1", b"fine\nevil, written late\n");
+    logs.append("app.log", b"evil c\n");
+    assert_eq!(logs.alerted().await, [1, 1, 2, 3]);
+
+    logs.rename("app.log.2.gz", "app.log.3.gz");
+    logs.compress("app.log.1", "app.log.2.gz");
+    fs::copy(logs.path("app.log"), logs.path("app.log.1")).unwrap();
+    fs::write(logs.path("app.log"), "evil d\n").unwrap();
+    assert_eq!(logs.alerted().await, [1, 1, 1, 2, 3]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_and_its_copy_that_are_indexed_at_the_same_time_alert_once() {
+    let logs = Logs::holding(&[("app.log", "")]).await;
+    logs.cluster.settle().await;
+    for name in ["app.log", "app.log.1", "app.log.2"] {
+        logs.append(name, b"evil\n");
+    }
+    assert_eq!(logs.alerted().await, [1]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn equal_lines_of_different_logs_all_alert() {
+    let logs = Logs::holding(&[("old.log", "evil\n"), ("old.log.1", "evil\n")]).await;
+    for (count, name) in (3..).zip(["part.1", "part.2", "worker.log", "worker-2.log"]) {
+        logs.append(name, b"evil\n");
+        assert_eq!(logs.alerted().await.len(), count);
+    }
+}
