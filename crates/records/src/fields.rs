@@ -1,11 +1,15 @@
 //! A parsed record: a flat list of nodes that point into its text, whatever its format.
 
-use wide::u16x16;
+use fearless_simd::prelude::*;
+use fearless_simd::{Level, dispatch};
 
-use crate::limits;
+use crate::formats::Strings;
+use crate::nodes::{KeyHome, Node, Nodes, signature_of};
 use crate::time::Written;
+use crate::vector::{CHUNK, Chunk};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u16)]
 pub enum Kind {
     /// Also every value of a format other than JSON.
     String,
@@ -63,58 +67,11 @@ impl Span {
     }
 }
 
-/// Arrays have no nodes: each element carries its array's key.
-#[derive(Clone, Copy)]
-pub(crate) struct Node {
-    pub key: Span,
-    pub value: Span,
-    /// One more than the index of the enclosing object, or 0 at the top.
-    pub parent: u32,
-    pub kind: Kind,
-    pub key_home: KeyHome,
-}
-
-/// What a node's key points into.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum KeyHome {
-    Text,
-    /// `Table::names`, because the record does not spell it.
-    Names,
-    /// The header's columns. The start of the span is the position.
-    Header,
-}
-
-/// Sums a path up by its length and last character. Both are at hand while parsing, so it costs next to
-/// nothing, and `{"a.b":1}` gets the same one as `{"a":{"b":1}}`.
-#[inline]
-pub(crate) fn signature(path_length: usize, last: u8) -> u16 {
-    (path_length as u16) << 8 | u16::from(last | 0x20)
-}
-
-#[inline]
-pub(crate) fn signature_of(path: &[u8]) -> u16 {
-    signature(path.len(), path.last().copied().unwrap_or(NO_CHARACTER))
-}
-
-/// Stands for the last character of an empty key, which follows a dot unless it is at the top.
-pub(crate) const NO_CHARACTER: u8 = b'.';
-
-#[inline]
-fn slot(signature: u16) -> usize {
-    usize::from(signature.wrapping_mul(40_503) >> 8)
-}
-
-const LANES: usize = 16;
-
 pub(crate) struct Table {
-    pub nodes: Vec<Node>,
-    /// One for each node. Once sealed, padded to a multiple of `LANES`.
-    signatures: Vec<u16>,
-    /// Answers most lookups of absent fields at once.
-    slots_in_use: [bool; 256],
+    pub nodes: Nodes,
     /// Empty while the record's text is its raw bytes.
     pub text: Vec<u8>,
-    names: Vec<u8>,
+    pub names: Vec<u8>,
     pub format: &'static str,
     /// How many of the nodes come from the record being JSON, and not from JSON inside it.
     pub json_nodes: Option<usize>,
@@ -124,14 +81,16 @@ pub(crate) struct Table {
     pub plain_line: Option<Span>,
     /// The time at the place that the format gives it.
     pub time: Option<Written>,
+    /// Only kept to be reused.
+    pub strings: Strings,
+    pub delimiters: Vec<u32>,
+    pub level: Level,
 }
 
 impl Default for Table {
     fn default() -> Self {
         Self {
-            nodes: Vec::new(),
-            signatures: Vec::new(),
-            slots_in_use: [false; 256],
+            nodes: Nodes::default(),
             text: Vec::new(),
             names: Vec::new(),
             format: "",
@@ -139,6 +98,9 @@ impl Default for Table {
             has_inner_record: false,
             plain_line: None,
             time: None,
+            strings: Strings::default(),
+            delimiters: Vec::new(),
+            level: Level::new(),
         }
     }
 }
@@ -146,7 +108,7 @@ impl Default for Table {
 impl Table {
     pub fn clear(&mut self) {
         self.roll_back(0, 0);
-        self.slots_in_use = [false; 256];
+        self.nodes.clear();
         self.names.clear();
         self.json_nodes = None;
         self.has_inner_record = false;
@@ -156,45 +118,14 @@ impl Table {
     /// Forgets what a format added before it found that the line was not its own.
     #[inline]
     pub fn roll_back(&mut self, nodes: usize, text: usize) {
-        self.nodes.truncate(nodes);
-        self.signatures.truncate(nodes);
+        self.nodes.set_count(nodes);
         self.text.truncate(text);
         self.time = None;
     }
 
     #[inline]
-    pub fn push(&mut self, node: Node, signature: u16) {
-        self.nodes.push(node);
-        self.signatures.push(signature);
-        self.slots_in_use[slot(signature)] = true;
-    }
-
-    #[inline]
-    pub fn signatures(&self) -> &[u16] {
-        &self.signatures[..self.nodes.len()]
-    }
-
-    /// Zero is no path's signature.
-    pub fn seal(&mut self) {
-        self.signatures.extend_from_slice(&[0; LANES]);
-    }
-
-    #[inline]
     pub fn view<'a>(&'a self, raw: &'a [u8], columns: &'a [String]) -> View<'a> {
         View { table: self, raw, columns, text: if self.text.is_empty() { raw } else { &self.text } }
-    }
-
-    #[inline]
-    fn next_with(&self, signature: u16, mut from: usize) -> Option<usize> {
-        while from < self.nodes.len() {
-            let lanes = u16x16::from_array(*self.signatures[from..].first_chunk::<LANES>()?);
-            let hits = lanes.simd_eq(u16x16::splat(signature)).to_bitmask();
-            if hits != 0 {
-                return Some(from + hits.trailing_zeros() as usize);
-            }
-            from += LANES;
-        }
-        None
     }
 }
 
@@ -205,11 +136,19 @@ pub(crate) struct Fields<'a> {
     line: &'a [u8],
     /// Where `line` starts in the record's text.
     line_start: usize,
+    /// False only if the line has no backslash, bar or control character, which several formats look for.
+    pub may_have_rare_bytes: bool,
 }
 
 impl<'a> Fields<'a> {
     pub fn new(table: &'a mut Table, raw: &'a [u8], line: &'a [u8], line_start: usize) -> Self {
-        Self { table, raw, line, line_start }
+        Self { table, raw, line, line_start, may_have_rare_bytes: true }
+    }
+
+    #[inline]
+    pub fn look_for_rare_bytes(&mut self) -> bool {
+        self.may_have_rare_bytes = dispatch!(self.table.level, simd => has_rare_bytes(simd, self.line));
+        self.may_have_rare_bytes
     }
 
     #[inline]
@@ -224,17 +163,21 @@ impl<'a> Fields<'a> {
         self.line_start == 0
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn add(&mut self, name: impl AsRef<[u8]>, value: &[u8]) {
         self.add_span(name.as_ref(), self.span(value));
+    }
+
+    /// Quicker than `add`, for a key that is a part of the line too.
+    #[inline(always)]
+    pub fn add_pair(&mut self, key: &[u8], value: &[u8]) {
+        self.add_node(key, self.span(key), KeyHome::Line, self.span(value));
     }
 
     /// Quicker than `add`, since the name is not copied. `name` is the header's at this position.
     #[inline(always)]
     pub fn add_column(&mut self, position: usize, name: &str, value: &[u8]) {
-        if self.table.nodes.len() < limits::FIELDS {
-            self.add_node(name.as_bytes(), Span::new(position, position), KeyHome::Header, self.span(value));
-        }
+        self.add_node(name.as_bytes(), Span::new(position, position), KeyHome::Header, self.span(value));
     }
 
     /// Adds a value that differs from what is written. `formats::may_decode` must foresee every call.
@@ -253,11 +196,8 @@ impl<'a> Fields<'a> {
         self.table.text.len()
     }
 
-    #[inline]
+    #[inline(always)]
     fn add_span(&mut self, name: &[u8], value: Span) {
-        if self.table.nodes.len() >= limits::FIELDS {
-            return;
-        }
         let names = &mut self.table.names;
         let key = Span::new(names.len(), names.len() + name.len());
         names.extend_from_slice(name);
@@ -267,7 +207,7 @@ impl<'a> Fields<'a> {
     #[inline(always)]
     fn add_node(&mut self, name: &[u8], key: Span, key_home: KeyHome, value: Span) {
         let node = Node { key, value, parent: 0, kind: Kind::String, key_home };
-        self.table.push(node, signature_of(name));
+        self.table.nodes.push(node, signature_of(name));
     }
 
     #[inline]
@@ -278,7 +218,7 @@ impl<'a> Fields<'a> {
     /// Runs `parse`, and undoes its work if it declines.
     #[inline]
     pub fn attempt(&mut self, parse: impl FnOnce(&mut Self) -> Option<()>) -> Option<()> {
-        let (nodes, text, time) = (self.table.nodes.len(), self.table.text.len(), self.table.time);
+        let (nodes, text, time) = (self.table.nodes.count(), self.table.text.len(), self.table.time);
         let outcome = parse(self);
         if outcome.is_none() {
             self.table.roll_back(nodes, text);
@@ -286,6 +226,17 @@ impl<'a> Fields<'a> {
         }
         outcome
     }
+}
+
+#[inline(always)]
+fn has_rare_bytes<S: Simd>(simd: S, line: &[u8]) -> bool {
+    let mut found = 0;
+    for position in (0..line.len()).step_by(CHUNK) {
+        let chunk = Chunk::at(simd, line, position);
+        // A backslash differs from a bar in one bit.
+        found |= chunk.bits((chunk.bytes | 0x20).simd_eq(b'|') | chunk.bytes.simd_lt(b' '));
+    }
+    found != 0
 }
 
 /// A table together with the bytes it points into.
@@ -301,7 +252,7 @@ impl<'a> View<'a> {
     #[inline]
     pub fn key(self, node: &Node) -> &'a [u8] {
         match node.key_home {
-            KeyHome::Text => node.key.of(self.text),
+            KeyHome::Text | KeyHome::Line => node.key.of(self.text),
             KeyHome::Names => node.key.of(&self.table.names),
             KeyHome::Header => self.columns[node.key.start as usize].as_bytes(),
         }
@@ -309,14 +260,14 @@ impl<'a> View<'a> {
 
     #[inline]
     pub fn value(self, index: usize) -> Value<'a> {
-        let node = &self.table.nodes[index];
+        let node = &self.table.nodes.all()[index];
         let in_raw = node.kind == Kind::Object && self.table.json_nodes.is_some_and(|count| index < count);
         Value { bytes: node.value.of(if in_raw { self.raw } else { self.text }), kind: node.kind }
     }
 
     #[inline]
     pub fn fields(self) -> impl Iterator<Item = Field<'a>> {
-        self.table.nodes.iter().filter(|node| node.kind != Kind::Object).map(move |node| Field {
+        self.table.nodes.all().iter().filter(|node| node.kind != Kind::Object).map(move |node| Field {
             value: Value { bytes: node.value.of(self.text), kind: node.kind },
             view: self,
             node,
@@ -338,15 +289,15 @@ impl<'a> View<'a> {
     }
 
     pub fn descendants(self, index: usize) -> &'a [Node] {
-        let after = &self.table.nodes[index + 1..];
+        let after = &self.table.nodes.all()[index + 1..];
         &after[..after.iter().take_while(|node| node.parent as usize > index).count()]
     }
 
     fn parent(self, node: &Node) -> Option<&'a Node> {
-        self.table.nodes.get((node.parent as usize).wrapping_sub(1))
+        self.table.nodes.all().get((node.parent as usize).wrapping_sub(1))
     }
 
-    fn write_path(self, node: &Node, out: &mut Vec<u8>) {
+    pub fn write_path(self, node: &Node, out: &mut Vec<u8>) {
         if let Some(parent) = self.parent(node) {
             self.write_path(parent, out);
             out.push(b'.');
@@ -356,13 +307,13 @@ impl<'a> View<'a> {
 
     #[inline]
     fn is_at(self, index: usize, mut path: &[u8], exact: bool) -> bool {
-        let mut node = &self.table.nodes[index];
+        let mut node = &self.table.nodes.all()[index];
         loop {
             let key = self.key(node);
             let Some((before, last)) = path.split_at_checked(path.len().wrapping_sub(key.len())) else {
                 return false;
             };
-            if !(if exact { last == key } else { last.eq_ignore_ascii_case(key) }) {
+            if !(if exact { are_same(last, key) } else { last.eq_ignore_ascii_case(key) }) {
                 return false;
             }
             match (self.parent(node), before) {
@@ -373,19 +324,12 @@ impl<'a> View<'a> {
         }
     }
 
-    /// Works before the table is sealed, unlike `find`.
-    pub fn has(self, path: &[u8]) -> bool {
-        let signature = signature_of(path);
-        let mut signatures = self.table.signatures().iter().enumerate();
-        signatures.any(|(index, &other)| other == signature && self.is_at(index, path, false))
-    }
-
     /// The indexes of the nodes at a path.
     #[inline]
     pub fn find<'p>(self, path: &'p [u8]) -> Matches<'a, 'p> {
         let signature = signature_of(path);
         let mut matches = Matches { view: self, path, signature, exact: true, found: None, from: usize::MAX };
-        if self.table.slots_in_use[slot(signature)] {
+        if self.table.nodes.may_have(signature) {
             matches.find_first();
         }
         matches
@@ -410,7 +354,7 @@ impl Matches<'_, '_> {
     /// Also settles whether case matters in this record.
     fn find_first(&mut self) {
         let mut from = 0;
-        while let Some(index) = self.view.table.next_with(self.signature, from) {
+        while let Some(index) = self.view.table.nodes.next_with(self.signature, from) {
             from = index + 1;
             if self.view.is_at(index, self.path, true) {
                 (self.found, self.from, self.exact) = (Some(index), from, true);
@@ -432,11 +376,26 @@ impl Iterator for Matches<'_, '_> {
             return Some(index);
         }
         loop {
-            let index = self.view.table.next_with(self.signature, self.from)?;
+            let index = self.view.table.nodes.next_with(self.signature, self.from)?;
             self.from = index + 1;
             if self.view.is_at(index, self.path, self.exact) {
                 return Some(index);
             }
         }
     }
+}
+
+/// For short texts, where calling `memcmp` costs more than comparing.
+#[inline(always)]
+fn are_same(a: &[u8], b: &[u8]) -> bool {
+    fn ends<const N: usize>(text: &[u8]) -> (Option<&[u8; N]>, Option<&[u8; N]>) {
+        (text.first_chunk(), text.last_chunk())
+    }
+    a.len() == b.len()
+        && match a.len() {
+            2..4 => ends::<2>(a) == ends(b),
+            4..8 => ends::<4>(a) == ends(b),
+            8..=16 => ends::<8>(a) == ends(b),
+            _ => a == b,
+        }
 }

@@ -14,6 +14,7 @@ mod fields;
 mod formats;
 mod framing;
 pub mod limits;
+mod nodes;
 mod path;
 mod presence;
 mod preview;
@@ -21,6 +22,7 @@ mod read;
 mod record;
 mod reopen;
 mod time;
+pub mod vector;
 
 pub use block::{Block, OwnedBlock, RawRecord};
 pub use error::ReadError;

@@ -1,6 +1,6 @@
 //! Which of many fields a record may have, found in one pass instead of a lookup for each.
 
-use crate::fields::signature_of;
+use crate::nodes::signature_of;
 use crate::{FieldPath, Record};
 
 /// Gives each field a bit. Fields may share one, so a set bit means only "perhaps".

@@ -122,7 +122,7 @@ impl<'a> Record<'a> {
         let line = view.table.json_nodes.is_none().then_some(self.raw);
         let has_more = line.is_none() || !view.table.text.is_empty();
         let is_outside_line = move |span: &Span| line.is_none_or(|line| span.start as usize > line.len());
-        let spans = View::spans(if has_more { &view.table.nodes } else { &[] }).filter(is_outside_line);
+        let spans = View::spans(if has_more { view.table.nodes.all() } else { &[] }).filter(is_outside_line);
         line.into_iter().chain(spans.map(move |span| span.of(view.text)))
     }
 
@@ -146,7 +146,7 @@ impl<'a> Record<'a> {
     #[inline]
     pub(crate) fn signatures(&self) -> Option<&'a [u16]> {
         let table = self.view().table;
-        (!table.has_inner_record).then(|| table.signatures())
+        (!table.has_inner_record).then(|| table.nodes.signatures())
     }
 
     pub(crate) fn written_time(&self) -> Option<time::Written> {
@@ -156,7 +156,12 @@ impl<'a> Record<'a> {
 
     #[inline]
     fn own_time(&self) -> Option<Timestamp> {
-        *self.parser.time.get_or_init(|| self.context.time.resolve(self.written_time()?))
+        *self.parser.time.get_or_init(|| self.find_time())
+    }
+
+    fn find_time(&self) -> Option<Timestamp> {
+        time::in_usual_place(self.view(), self.context)
+            .or_else(|| self.context.time.resolve(self.written_time()?))
     }
 
     #[inline]
@@ -171,7 +176,6 @@ impl<'a> Record<'a> {
         let mut table = self.parser.spare.take().unwrap_or_default();
         table.clear();
         formats::parse(self.context, self.raw, self.envelope, &mut table, &self.parser.inner_line);
-        table.seal();
         table
     }
 }

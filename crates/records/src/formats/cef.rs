@@ -22,6 +22,7 @@ const HEADER: [&str; 7] = [
 const PREFIX_BYTES_MAX: usize = 256;
 
 fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
+    fields.may_have_rare_bytes.then_some(())?;
     let first_bar = memchr(b'|', &line[..line.len().min(PREFIX_BYTES_MAX)])?;
     let [prefix @ .., b'C', b'E', b'F', b':', b'0'..=b'9'] = &line[..first_bar] else { return None };
     matches!(prefix.last(), None | Some(b' ' | b'>')).then_some(())?;

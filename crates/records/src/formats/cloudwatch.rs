@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{JSON, TEXT, json, parse_line};
 use crate::Kind;
-use crate::fields::{Fields, Node, Table};
+use crate::fields::{Fields, Table};
+use crate::nodes::Node;
 
 /// The envelope's keys that say where its events came from, and their names beside an event's own field.
 const NAMES: [[&str; 2]; 3] =
@@ -36,7 +37,7 @@ impl Envelope {
 
     pub(super) fn add_to(&self, raw: &[u8], table: &mut Table) {
         for ([name, other_name], value) in NAMES.iter().zip(&self.0).filter(|(_, value)| !value.is_empty()) {
-            let name = if table.view(raw, &[]).has(name.as_bytes()) { other_name } else { name };
+            let name = if table.view(raw, &[]).find(name.as_bytes()).is_empty() { name } else { other_name };
             Fields::new(table, raw, raw, 0).add_decoded(name, |out| out.extend_from_slice(value));
         }
     }
@@ -70,7 +71,7 @@ impl Envelopes {
 pub(super) fn parse_message(raw: &[u8], table: &mut Table, scratch: &Cell<Vec<u8>>) -> Option<&'static str> {
     let view = table.view(raw, &[]);
     let is_message = |node: &&Node| node.parent == 0 && view.key(node) == b"message";
-    let span = table.nodes.iter().find(is_message).filter(|node| node.kind == Kind::String)?.value;
+    let span = table.nodes.all().iter().find(is_message).filter(|node| node.kind == Kind::String)?.value;
     let mut message = scratch.take();
     message.clear();
     message.extend_from_slice(span.of(view.text).trim_ascii_end());

@@ -1,10 +1,8 @@
 //! Tables with a row of column names, as programs and spreadsheets save them.
 
-use memchr::memchr;
-
 use super::header::{Head, Header, HeaderFormat, HeaderLine};
 use super::is_log_line;
-use super::split::{cells, plain, with_name};
+use super::split::{cells, first_cell, with_name};
 use crate::fields::Fields;
 
 pub(super) const FORMAT: HeaderFormat =
@@ -128,14 +126,72 @@ fn classify(header: &Header, line: &[u8]) -> HeaderLine {
 }
 
 pub(super) fn parse(header: &Header, row: &[u8], fields: &mut Fields<'_>) {
-    if memchr(b'"', row).is_none() {
-        return header.add_all(fields, plain(row, header.delimiter).map(<[u8]>::trim_ascii));
-    }
-    for (index, cell) in cells(row, header.delimiter).enumerate() {
+    header.add_delimited(fields, row, header.delimiter, |fields, position, rest| {
+        let (cell, length) = first_cell(rest, header.delimiter);
         if cell.has_doubled_quotes {
-            with_name(&header.columns, index, |name| cell.add_to(fields, name));
+            with_name(&header.columns, position, |name| cell.add_to(fields, name));
         } else {
-            header.add(fields, index, cell.bytes);
+            header.add(fields, position, cell.bytes);
+        }
+        length
+    });
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::seq::IndexedRandom;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+    use crate::fields::Table;
+    use crate::vector::levels;
+
+    #[test]
+    fn a_row_has_the_fields_of_its_cells_taken_one_by_one() {
+        let parts = [
+            ",",
+            ",",
+            ",",
+            ",,,,,,,,,,,,,,,,,",
+            "a",
+            "bc",
+            "\"",
+            ",\"",
+            "\",",
+            "\"\"",
+            " ",
+            "\t",
+            "!",
+            "a long cell of many words",
+        ];
+        let names: Vec<_> =
+            (0..90).map(|at| if at == 7 { String::new() } else { format!("c{at}") }).collect();
+        let (header, mut random) =
+            (Header::new(b',', names.iter().map(String::as_bytes)), StdRng::seed_from_u64(1));
+        for _ in 0..5000 {
+            let row: String =
+                (0..random.random_range(0..60)).map(|_| *parts.choose(&mut random).unwrap()).collect();
+            let row = row.as_bytes();
+            let read = |level, add: &dyn Fn(&mut Fields<'_>)| {
+                let mut table = Table { level, ..Table::default() };
+                add(&mut Fields::new(&mut table, row, row, 0));
+                let fields = table.view(row, &header.columns).fields();
+                fields.map(|field| (field.name().to_vec(), field.value.bytes.to_vec())).collect::<Vec<_>>()
+            };
+            for level in levels() {
+                let expected = read(level, &|fields| {
+                    for (at, cell) in cells(row, b',').enumerate() {
+                        with_name(&names, at, |name| cell.add_to(fields, name));
+                    }
+                });
+                assert_eq!(
+                    read(level, &|fields| parse(&header, row, fields)),
+                    expected,
+                    "{}",
+                    row.escape_ascii()
+                );
+            }
         }
     }
 }

@@ -1,11 +1,14 @@
 //! What formats with a header have in common.
 
+use fearless_simd::dispatch;
 use serde::{Deserialize, Serialize};
 
 use super::HEADER_FORMATS;
 use super::split::with_name;
-use crate::fields::{Fields, Span};
+use crate::fields::{Fields, Kind, Span};
 use crate::limits;
+use crate::nodes::{KeyHome, Node, signature_of};
+use crate::vector::find_all;
 
 /// The start of a file.
 pub(crate) struct Head<'a> {
@@ -89,6 +92,64 @@ impl Header {
         for (position, value) in values.enumerate() {
             self.add(fields, position, value);
         }
+    }
+
+    /// Adds the ordinary cells itself. `add_other` is given the position of any other and the row from there on,
+    /// and says how long the cell is.
+    #[inline(always)]
+    pub fn add_delimited(
+        &self,
+        fields: &mut Fields<'_>,
+        row: &[u8],
+        delimiter: u8,
+        mut add_other: impl FnMut(&mut Fields<'_>, usize, &[u8]) -> usize,
+    ) {
+        let mut buffer = std::mem::take(&mut fields.table.delimiters);
+        let mut ends = dispatch!(fields.table.level, simd => find_all(simd, row, delimiter, &mut buffer));
+        let (mut position, mut start) = (0, 0);
+        loop {
+            let added = self.add_ordinary(fields, row, position, start, ends);
+            if let Some(&end) = ends[..added].last() {
+                (position, start, ends) = (position + added, end as usize + 1, &ends[added..]);
+            }
+            let Some(rest) = row.get(start..) else { break };
+            (position, start) = (position + 1, start + add_other(fields, position, rest) + 1);
+            ends = &ends[ends.iter().take_while(|&&end| (end as usize) < start).count()..];
+        }
+        fields.table.delimiters = buffer;
+    }
+
+    /// Goes on while a cell has a name, and neither starts with a quote nor has white space around it.
+    #[inline(never)]
+    fn add_ordinary(
+        &self,
+        fields: &mut Fields<'_>,
+        row: &[u8],
+        first: usize,
+        mut start: usize,
+        ends: &[u32],
+    ) -> usize {
+        let (offset, nodes) = (fields.span(row).start as usize, &mut fields.table.nodes);
+        let (count, mut added) = (nodes.count(), 0);
+        let mut room = nodes.room();
+        for (name, &end) in self.columns.get(first..).unwrap_or_default().iter().zip(ends) {
+            let end = end as usize;
+            let is_ordinary = match row.get(start..end) {
+                Some(&[head, .., last] | &[head @ last]) => head > b'"' && last > b' ',
+                _ => true,
+            };
+            let (key, value) = (Span::new(first + added, 0), Span::new(offset + start, offset + end));
+            let node = Node { key, value, parent: 0, kind: Kind::String, key_home: KeyHome::Header };
+            if !is_ordinary
+                || name.is_empty()
+                || room.write(count + added, node, signature_of(name.as_bytes())).is_none()
+            {
+                break;
+            }
+            (added, start) = (added + 1, end + 1);
+        }
+        nodes.set_count(count + added);
+        added
     }
 
     pub fn parse(&self, line: &[u8], fields: &mut Fields<'_>) -> Option<&'static str> {

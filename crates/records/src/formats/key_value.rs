@@ -1,8 +1,10 @@
 //! `key=value` pairs: a format of its own (logfmt, many firewalls), and a part of many other lines.
 
+use wide::u8x16;
+
 use super::LineFormat;
 use super::escapes::add_unescaped;
-use super::split::{find_near, is_escaped};
+use super::split::{find_near, find_where, is_escaped, within};
 use crate::fields::Fields;
 use crate::time;
 
@@ -25,10 +27,10 @@ impl PairValue<'_> {
     pub fn add_to(self, fields: &mut Fields<'_>, key: &[u8]) {
         let escape =
             |after: &[u8]| after.first().filter(|byte| matches!(byte, b'"' | b'\\')).map(|&byte| (byte, 1));
-        if self.may_have_escapes {
+        if self.may_have_escapes && fields.may_have_rare_bytes {
             add_unescaped(fields, key, self.bytes, escape)
         } else {
-            fields.add(key, self.bytes)
+            fields.add_pair(key, self.bytes)
         }
     }
 }
@@ -42,19 +44,17 @@ const GROUP_SEPARATOR: u8 = 0x1d;
 
 const IN_KEY: u8 = 1;
 const MAY_PRECEDE_KEY: u8 = 2;
-const MAY_END_VALUE: u8 = 4;
 
 const CLASSES: [u8; 256] = {
     let mut classes = [0; 256];
     let mut byte = 0;
     while byte < classes.len() {
         classes[byte] = match byte as u8 {
-            b'a'..=b'z' | b'A'..=b'Z' | b'0'..=b'9' | b'_' | b'.' | b'-' | b'@' => IN_KEY,
+            b'a'..=b'z' | b'A'..=b'Z' | b'0'..=b'9' | b'_' | b'.' | b'-' | b'@' | b']' => IN_KEY,
             b'[' => IN_KEY | MAY_PRECEDE_KEY,
-            b']' => IN_KEY | MAY_END_VALUE,
-            b' ' | b'\t' | b'\n' | b',' | b';' | b'|' | GROUP_SEPARATOR => MAY_PRECEDE_KEY | MAY_END_VALUE,
-            b'(' | b'{' | b'\'' | b'"' => MAY_PRECEDE_KEY,
-            b')' => MAY_END_VALUE,
+            b' ' | b'\t' | b'\n' | b',' | b';' | b'|' | GROUP_SEPARATOR | b'(' | b'{' | b'\'' | b'"' => {
+                MAY_PRECEDE_KEY
+            }
             _ => 0,
         };
         byte += 1;
@@ -63,12 +63,12 @@ const CLASSES: [u8; 256] = {
 };
 
 #[inline]
-pub(super) fn each_pair<'a>(mut text: &'a [u8], mut found: impl FnMut(&'a [u8], PairValue<'a>)) {
-    let mut starts_word = true;
+pub(super) fn each_pair<'a>(whole: &'a [u8], mut found: impl FnMut(&'a [u8], PairValue<'a>)) {
+    let (mut text, mut starts_word) = (whole, true);
     while let Some(equals) = find_near(b'=', text) {
-        let (before, rest) = (&text[..equals], &text[equals + 1..]);
-        let (before, key) =
-            before.split_at(equals - before.iter().rev().take_while(|&&byte| is_in_key(byte)).count());
+        let rest = &text[equals + 1..];
+        let key_length = key_length(&whole[..whole.len() - rest.len() - 1], equals);
+        let (before, key) = text[..equals].split_at(equals - key_length);
         let (before, key) = if key.starts_with(b"[") { (&b"["[..], &key[1..]) } else { (before, key) };
         // Not the query of a URL, nor the padding of base64.
         let is_apart =
@@ -81,6 +81,19 @@ pub(super) fn each_pair<'a>(mut text: &'a [u8], mut found: impl FnMut(&'a [u8], 
             text = &rest[length..];
         }
     }
+}
+
+/// Of the key that `text` ends with, if it can be no longer than `most`.
+#[inline(always)]
+fn key_length(text: &[u8], most: usize) -> usize {
+    let quickly = text.last_chunk().map_or(0, |&last| {
+        let (last, is) = (u8x16::from_array(last), |part: u8x16, byte| part.simd_eq(u8x16::splat(byte)));
+        let letters =
+            within(last | u8x16::splat(0x20), b'a', b'z') | within(last, b'0', b'9') | is(last, b'_');
+        (letters.to_bitmask() as u16).leading_ones() as usize
+    });
+    let unseen = &text[text.len() - most..text.len() - quickly.min(most)];
+    quickly.min(most) + unseen.iter().rev().take_while(|&&byte| is_in_key(byte)).count()
 }
 
 #[inline]
@@ -101,8 +114,8 @@ fn starts_with_key(text: &[u8]) -> bool {
 #[inline]
 fn value(text: &[u8], opener: Option<u8>) -> (PairValue<'_>, usize) {
     if let Some(&quote @ (b'"' | b'\'')) = text.first() {
-        let mut ends = memchr::memchr_iter(quote, &text[1..]).map(|offset| offset + 1);
-        if let Some(end) = ends.find(|&end| end + 1 == text.len() || !is_escaped(text, end)) {
+        let ends = std::iter::successors(Some(0), |&end| Some(end + 1 + find_near(quote, &text[end + 1..])?));
+        if let Some(end) = ends.skip(1).find(|&end| end + 1 == text.len() || !is_escaped(text, end)) {
             return (PairValue { bytes: &text[1..end], may_have_escapes: quote == b'"' }, end + 1);
         }
     }
@@ -115,8 +128,43 @@ fn value(text: &[u8], opener: Option<u8>) -> (PairValue<'_>, usize) {
         b']' => opener == Some(b'['),
         _ => false,
     };
-    let length = (0..text.len())
-        .find(|&index| CLASSES[usize::from(text[index])] & MAY_END_VALUE != 0 && ends_value(index))
-        .unwrap_or(text.len());
+    let may_end_value = |part: u8x16| {
+        let marks = b",;|)]".map(|mark| part.simd_eq(u8x16::splat(mark)));
+        marks.into_iter().fold(within(part, 0, b' '), |any, mark| any | mark)
+    };
+    let mut length = 0;
+    loop {
+        length = find_where(&text[length..], may_end_value).map_or(text.len(), |offset| length + offset);
+        if length == text.len() || ends_value(length) {
+            break;
+        }
+        length += 1;
+    }
     (PairValue { bytes: &text[..length], may_have_escapes: false }, length)
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn searching_by_vector_finds_what_searching_by_byte_does() {
+        let mut random = StdRng::seed_from_u64(1);
+        for _ in 0..20_000 {
+            let byte = |_| {
+                if random.random_bool(0.9) { b"aZ09_.-["[random.random_range(0..8)] } else { random.random() }
+            };
+            let text: Vec<u8> = (0..40).map(byte).collect();
+            let text = &text[..random.random_range(0..=40)];
+            let most = random.random_range(0..=text.len());
+            assert_eq!(
+                key_length(text, most),
+                text.iter().rev().take(most).take_while(|&&byte| is_in_key(byte)).count()
+            );
+            assert_eq!(find_near(b'[', text), text.iter().position(|&byte| byte == b'['));
+        }
+    }
 }

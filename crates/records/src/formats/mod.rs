@@ -32,6 +32,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use cloudwatch::{Envelope, Envelopes};
 pub(crate) use header::{Head, Header, HeaderLine};
+pub(crate) use json::Strings;
 
 use crate::ReadError;
 use crate::block::Context;
@@ -166,7 +167,9 @@ pub(crate) fn parse(
             }
         }
         _ if json::starts_record(raw) => TEXT,
-        _ if memchr(ESCAPE, raw).is_some() => parse_coloured(raw, table, scratch),
+        _ if fields.look_for_rare_bytes() && memchr(ESCAPE, raw).is_some() => {
+            parse_coloured(raw, table, scratch)
+        }
         _ => parse_line(raw, &mut fields),
     };
     if let Some(envelope) = envelope {

@@ -1,8 +1,6 @@
 //! Palo Alto Networks firewalls: comma-separated, with no header, usually carried by syslog.
 
-use memchr::memchr;
-
-use super::split::{cells, with_name};
+use super::split::{cells, find_near, with_name};
 use super::{LineFormat, syslog};
 use crate::fields::Fields;
 use crate::time;
@@ -137,7 +135,7 @@ const GLOBAL_PROTECT: &[&str] = &[
 ];
 
 fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
-    let comma = memchr(b',', &line[..line.len().min(PREFIX_BYTES_MAX)])?;
+    let comma = find_near(b',', &line[..line.len().min(PREFIX_BYTES_MAX)])?;
     matches!(line[comma + 1..], [_, _, _, _, b'/', _, _, b'/', _, _, b' ', ..]).then_some(())?;
     let start =
         line[..comma].iter().rposition(|byte| matches!(byte, b' ' | b'>')).map_or(0, |before| before + 1);

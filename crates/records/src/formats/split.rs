@@ -10,10 +10,11 @@ use crate::fields::Fields;
 /// Calls `add` with a column's name, or with `column7` and so on if it has none.
 #[inline]
 pub(super) fn with_name(names: &[impl AsRef<str>], index: usize, add: impl FnOnce(&[u8])) {
-    let mut numbered = [0; 32];
+    let mut numbered;
     add(match names.get(index).map(AsRef::as_ref) {
         Some(name) if !name.is_empty() => name.as_bytes(),
         _ => {
+            numbered = [0; 32];
             let mut unused = &mut numbered[..];
             write!(unused, "column{}", index + 1).expect("any number fits");
             let unused = unused.len();
@@ -23,19 +24,34 @@ pub(super) fn with_name(names: &[impl AsRef<str>], index: usize, add: impl FnOnc
 }
 
 /// Like `memchr`, but inlined, which matters when the answer is a few bytes away.
-#[inline]
+#[inline(always)]
 pub(super) fn find_near(byte: u8, bytes: &[u8]) -> Option<usize> {
-    let (chunks, tail) = bytes.as_chunks::<16>();
-    for (index, chunk) in chunks.iter().enumerate() {
-        let hits = u8x16::from_array(*chunk).simd_eq(u8x16::splat(byte)).to_bitmask();
-        if hits != 0 {
-            return Some(index * 16 + hits.trailing_zeros() as usize);
-        }
-    }
-    tail.iter().position(|&other| other == byte).map(|position| chunks.len() * 16 + position)
+    find_where(bytes, |part| part.simd_eq(u8x16::splat(byte)))
 }
 
-#[inline]
+/// The first byte that passes a test, which is given sixteen at a time.
+#[inline(always)]
+pub(super) fn find_where(bytes: &[u8], test: impl Fn(u8x16) -> u8x16) -> Option<usize> {
+    let first_from = |start: usize, part: [u8; 16]| {
+        let hits = test(u8x16::from_array(part)).to_bitmask();
+        (hits != 0).then(|| start + hits.trailing_zeros() as usize)
+    };
+    let Some(last) = bytes.last_chunk() else {
+        return bytes.iter().position(|&byte| test(u8x16::splat(byte)).to_bitmask() != 0);
+    };
+    let mut parts = bytes.as_chunks().0.iter().enumerate();
+    parts
+        .find_map(|(index, part)| first_from(16 * index, *part))
+        .or_else(|| first_from(bytes.len() - 16, *last))
+}
+
+#[inline(always)]
+pub(super) fn within(part: u8x16, first: u8, last: u8) -> u8x16 {
+    let offsets = part - u8x16::splat(first);
+    offsets.min(u8x16::splat(last - first)).simd_eq(offsets)
+}
+
+#[inline(always)]
 pub(super) fn split_once(bytes: &[u8], delimiter: u8) -> Option<(&[u8], &[u8])> {
     find_near(delimiter, bytes).map(|position| (&bytes[..position], &bytes[position + 1..]))
 }
@@ -120,12 +136,18 @@ pub(super) fn cells(row: &[u8], delimiter: u8) -> impl Iterator<Item = Cell<'_>>
     let mut rest = Some(row);
     std::iter::from_fn(move || {
         let text = rest?;
-        let (cell, length) = quoted_cell(text, delimiter).unwrap_or_else(|| {
-            let length = find_near(delimiter, text).unwrap_or(text.len());
-            (Cell { bytes: text[..length].trim_ascii(), has_doubled_quotes: false }, length)
-        });
+        let (cell, length) = first_cell(text, delimiter);
         rest = text.get(length + 1..);
         Some(cell)
+    })
+}
+
+/// Also gives its length as written.
+#[inline]
+pub(super) fn first_cell(text: &[u8], delimiter: u8) -> (Cell<'_>, usize) {
+    quoted_cell(text, delimiter).unwrap_or_else(|| {
+        let length = find_near(delimiter, text).unwrap_or(text.len());
+        (Cell { bytes: text[..length].trim_ascii(), has_doubled_quotes: false }, length)
     })
 }
 
@@ -154,7 +176,7 @@ pub(super) struct Words<'a>(pub &'a [u8]);
 impl<'a> Iterator for Words<'a> {
     type Item = &'a [u8];
 
-    #[inline]
+    #[inline(always)]
     fn next(&mut self) -> Option<&'a [u8]> {
         let text = self.0.trim_ascii_start();
         let closing = match text.first()? {
@@ -203,8 +225,8 @@ pub(super) fn is_number(text: &[u8]) -> bool {
 /// The three parts of `GET /path HTTP/1.1`. The protocol may be missing.
 #[inline]
 pub(super) fn request_parts(request: &[u8]) -> Option<impl Iterator<Item = &[u8]>> {
-    let (method, rest) =
-        split_once(request, b' ').filter(|(method, _)| method.iter().all(u8::is_ascii_uppercase))?;
+    let (method, rest) = request.split_at(find_where(request, |part| !within(part, b'A', b'Z'))?);
+    let rest = rest.strip_prefix(b" ")?;
     let (target, protocol) = match rest.iter().rposition(|&byte| byte == b' ') {
         Some(space) if rest[space + 1..].starts_with(b"HTTP/") => (&rest[..space], Some(&rest[space + 1..])),
         _ => (rest, None),

@@ -1,6 +1,8 @@
 //! Syslog as on the wire (RFC 3164 and RFC 5424) and as daemons write it to files.
 
-use super::split::{is_escaped, is_number, split_once};
+use wide::u8x16;
+
+use super::split::{find_near, find_where, is_escaped, is_number, split_once};
 use super::{LineFormat, json, key_value};
 use crate::fields::Fields;
 use crate::time::{self, Written};
@@ -52,8 +54,9 @@ fn header<'a>(line: &'a [u8], fields: &mut Fields<'_>, is_expected: bool) -> Opt
         return Some(message);
     }
     let (host, rest) = split_once(rest, b' ').unwrap_or((rest, &rest[rest.len()..]));
-    let is_level = matches!(host, b"TRACE" | b"DEBUG" | b"INFO" | b"WARN" | b"WARNING" | b"ERROR" | b"FATAL");
-    (is_certain || !is_level && !host.contains(&b'=')).then_some(())?;
+    let is_level =
+        || matches!(host, b"TRACE" | b"DEBUG" | b"INFO" | b"WARN" | b"WARNING" | b"ERROR" | b"FATAL");
+    (is_certain || !is_level() && find_near(b'=', host).is_none()).then_some(())?;
     if !host.is_empty() {
         fields.add("host", host);
     }
@@ -61,15 +64,20 @@ fn header<'a>(line: &'a [u8], fields: &mut Fields<'_>, is_expected: bool) -> Opt
 }
 
 /// `program[pid]: message`
+#[inline(always)]
 fn tag<'a>(text: &'a [u8], fields: &mut Fields<'_>) -> Option<&'a [u8]> {
-    let (word, message) = split_once(text, b' ').unwrap_or((text, &text[text.len()..]));
-    let word = word.strip_suffix(b":").filter(|word| !word.is_empty() && !word.contains(&b':'))?;
-    match word.strip_suffix(b"]").and_then(|word| split_once(word, b'[')) {
-        Some((program, pid)) => {
+    let is = |part: u8x16, byte| part.simd_eq(u8x16::splat(byte));
+    let (word, rest) =
+        text.split_at(find_where(text, |part| is(part, b' ') | is(part, b':')).filter(|&end| end > 0)?);
+    let ([b':', b' ', message @ ..] | [b':', message @ ..]) = rest else { return None };
+    (rest.len() == 1 || rest[1] == b' ').then_some(())?;
+    // Searching all the text is quicker than searching a short word.
+    match word.strip_suffix(b"]").and_then(|word| word.split_at_checked(find_near(b'[', text)?)) {
+        Some((program, [_, pid @ ..])) => {
             fields.add("program", program);
             fields.add("pid", pid);
         }
-        None => fields.add("program", word),
+        _ => fields.add("program", word),
     }
     Some(message)
 }

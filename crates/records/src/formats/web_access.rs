@@ -1,10 +1,8 @@
 //! The common and combined access logs of Apache and nginx, with what is often put before and after them.
 
-use memchr::memchr;
-
 use super::LineFormat;
 use super::escapes::{add_unescaped, byte_escape};
-use super::split::{Words, is_number, request_parts, split_once, with_name};
+use super::split::{Words, find_near, is_number, request_parts, split_once, with_name};
 use crate::fields::Fields;
 use crate::time::{self, Written};
 
@@ -25,43 +23,56 @@ fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
             fields.add(name, words.next()?);
         }
     } else {
-        add_client(before.strip_suffix(b" ")?, fields)?;
+        add_client(before.strip_suffix(b" ")?, line, fields)?;
     }
     fields.add("time", &rest[..length]);
     fields.set_time(Some(Written::Civil(civil)));
 
     words.0.trim_ascii_start().starts_with(b"\"").then_some(())?;
     let request = words.next()?;
-    let has_escapes = memchr(b'\\', after).is_some();
-    let mut add = |name: &[u8], value| {
-        if has_escapes { add_unescaped(fields, name, value, byte_escape) } else { fields.add(name, value) }
-    };
-    add(b"request", request);
-    for (name, part) in
-        ["method", "uri", "protocol"].into_iter().zip(request_parts(request).into_iter().flatten())
-    {
-        add(name.as_bytes(), part);
+    add(fields, "request", request);
+    if let Some(mut parts) = request_parts(request) {
+        add(fields, "method", parts.next()?);
+        add(fields, "uri", parts.next()?);
+        parts.for_each(|protocol| add(fields, "protocol", protocol));
     }
     let names = if is_ssl_log { &AFTER_REQUEST[1..2] } else { AFTER_REQUEST };
     for (index, value) in words.enumerate() {
         (index > 0 || is_number(value) || value == b"-").then_some(())?;
-        with_name(names, index, |name| add(name, value));
+        with_name(names, index, |name| add(fields, name, value));
     }
     Some(())
 }
 
+#[inline(always)]
+fn add(fields: &mut Fields<'_>, name: impl AsRef<[u8]>, value: &[u8]) {
+    if fields.may_have_rare_bytes {
+        add_unescaped(fields, name, value, byte_escape)
+    } else {
+        fields.add(name, value)
+    }
+}
+
 /// `[vhost] [forwarded, ...] client ident user`
-fn add_client(text: &[u8], fields: &mut Fields<'_>) -> Option<()> {
-    let mut words = text.rsplit(|&byte| byte == b' ');
-    let (user, ident, client) = (words.next()?, words.next()?, words.next()?);
+fn add_client(text: &[u8], line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
+    let (rest, user) = split_last_word(text)?;
+    let (rest, ident) = split_last_word(rest)?;
+    // Nearly always the client is the first word, which the whole line shows more quickly than its start.
+    let is_first = find_near(b' ', line) == Some(rest.len());
+    let (before, client) = (!is_first).then(|| split_last_word(rest)).flatten().unwrap_or((&[], rest));
     fields.add("client_ip", client);
     fields.add("ident", ident);
     fields.add("user", user);
-    for word in words.filter(|word| !word.is_empty()) {
+    for word in before.rsplit(|&byte| byte == b' ').filter(|word| !word.is_empty()) {
         let is_listed = word.ends_with(b",") || word.ends_with(b"\"");
         let is_first = word.as_ptr() == text.as_ptr();
         let bare = word.split(|byte| b"\",".contains(byte)).find(|part| !part.is_empty()).unwrap_or(word);
         fields.add(if is_first && !is_listed { "vhost" } else { "forwarded_for" }, bare);
     }
     Some(())
+}
+
+#[inline]
+fn split_last_word(text: &[u8]) -> Option<(&[u8], &[u8])> {
+    text.iter().rposition(|&byte| byte == b' ').map(|space| (&text[..space], &text[space + 1..]))
 }

@@ -46,18 +46,16 @@ fn parse(header: &Header, line: &[u8], fields: &mut Fields<'_>) {
     let mut lists = header.lists.iter().peekable();
     for (index, value) in plain(line, header.delimiter).enumerate() {
         let is_list = lists.next_if(|&&list| usize::from(list) == index).is_some();
-        let mut add = |value| {
-            if has_escapes {
-                with_name(&header.columns, index, |name| add_unescaped(fields, name, value, byte_escape));
-            } else {
-                header.add(fields, index, value);
-            }
+        let add = |fields: &mut Fields<'_>, value| match has_escapes {
+            true => with_name(&header.columns, index, |name| add_unescaped(fields, name, value, byte_escape)),
+            false => header.add(fields, index, value),
         };
         match value {
             b"-" => {}
-            b"(empty)" => add(&value[..0]),
-            _ if is_list => plain(value, b',').for_each(add),
-            _ => add(value),
+            b"(empty)" => add(fields, &value[..0]),
+            _ if is_list => plain(value, b',').for_each(|element| add(fields, element)),
+            _ if has_escapes => add(fields, value),
+            _ => header.add(fields, index, value),
         }
     }
 }

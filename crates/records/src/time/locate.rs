@@ -1,9 +1,12 @@
 //! Which part of a record is its time.
 
-use super::epoch::spreadsheet_serial;
-use super::{TimeRules, Written, epoch_millis, scan, scan_date_and_clock, whole};
+use spoor_model::Timestamp;
+
+use super::epoch::{epoch, spreadsheet_serial};
+use super::{TimeRules, Written, epoch_millis, scan, scan_date_and_clock, usual, whole};
 use crate::block::Context;
 use crate::fields::View;
+use crate::nodes::signature_of;
 
 /// Best first. Case does not matter. Sysmon's `UtcTime` comes before `EventTime`, which shippers write in
 /// local time.
@@ -54,10 +57,42 @@ const USUAL_FIELDS: &[&str] = &[
     "@t",
 ];
 
+const USUAL_SIGNATURES: [u16; USUAL_FIELDS.len()] = {
+    let (mut signatures, mut index) = ([0; _], 0);
+    while index < USUAL_FIELDS.len() {
+        signatures[index] = signature_of(USUAL_FIELDS[index].as_bytes());
+        index += 1;
+    }
+    signatures
+};
+
 /// How far into a line of text its time may start.
 const TEXT_REACH: usize = 100;
 
-#[inline]
+/// What `locate` and `resolve` give for most records, without their generality. None says nothing.
+#[inline(always)]
+pub(crate) fn in_usual_place(view: View<'_>, context: &Context) -> Option<Timestamp> {
+    let (rules, table) = (&context.time, view.table);
+    (rules.settings.field.is_none() && rules.settings.format.is_none() && !context.layout.is_cloudwatch())
+        .then_some(())?;
+    if let Some(written) = table.time {
+        return rules.resolve(written);
+    }
+    (table.json_nodes.is_some() || matches!(table.format, "csv" | "zeek")).then_some(())?;
+    let (name, value) = usual_fields(view).find_map(|name| Some((name, first_value(view, name)?)))?;
+    match value.get(4)? {
+        b'-' => usual::instant(value, (rules.zone.is_none() || name == "UtcTime").then_some(0)),
+        // Fourteen digits are a date and a clock, which `epoch` refuses.
+        _ => rules.resolve(epoch(value)?),
+    }
+}
+
+#[inline(always)]
+fn usual_fields(view: View<'_>) -> impl Iterator<Item = &'static str> {
+    let named = USUAL_SIGNATURES.iter().zip(USUAL_FIELDS);
+    named.filter(move |(signature, _)| view.table.nodes.may_have(**signature)).map(|(_, name)| *name)
+}
+
 pub(crate) fn locate(view: View<'_>, raw: &[u8], context: &Context) -> Option<Written> {
     let rules = &context.time;
     if let Some(found) = rules.settings.field.as_ref().and_then(|name| in_field(view, name, rules)) {
@@ -82,7 +117,7 @@ pub(crate) fn locate(view: View<'_>, raw: &[u8], context: &Context) -> Option<Wr
     }
 }
 
-#[inline]
+#[inline(always)]
 fn first_value<'a>(view: View<'a>, name: &str) -> Option<&'a [u8]> {
     view.find(name.as_bytes()).next().map(|index| view.value(index).bytes)
 }
@@ -93,7 +128,7 @@ fn with_clock(text: &[u8]) -> Option<Written> {
 
 #[inline]
 fn in_usual_field(view: View<'_>, rules: &TimeRules) -> Option<Written> {
-    USUAL_FIELDS.iter().find_map(|name| in_field(view, name, rules))
+    usual_fields(view).find_map(|name| in_field(view, name, rules))
 }
 
 #[inline]
@@ -120,7 +155,7 @@ fn with_separate_clock(view: View<'_>, found: Written) -> Written {
 /// People name their columns freely, and in any language.
 fn in_any_column(view: View<'_>, rules: &TimeRules) -> Option<Written> {
     let mut date_alone = None;
-    for (index, node) in view.table.nodes.iter().enumerate() {
+    for (index, node) in view.table.nodes.all().iter().enumerate() {
         let value = view.value(index).bytes;
         let is_named_so = || {
             let is_word =
@@ -155,7 +190,7 @@ fn in_text(line: &[u8], rules: &TimeRules) -> Option<Written> {
     };
     let mut starts = (0..line.len().min(TEXT_REACH)).filter(starts_word);
     let leading_number =
-        || super::epoch(line.split(u8::is_ascii_whitespace).next().filter(|word| word.contains(&b'.'))?);
+        || epoch(line.split(u8::is_ascii_whitespace).next().filter(|word| word.contains(&b'.'))?);
     leading_number().or_else(|| {
         starts.find_map(|index| rules.by_layout(&line[index..]).or_else(|| with_clock(&line[index..])))
     })

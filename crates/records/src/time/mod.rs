@@ -2,6 +2,7 @@
 
 mod epoch;
 mod locate;
+mod usual;
 mod written;
 
 use std::sync::{Arc, LazyLock, OnceLock};
@@ -14,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use spoor_model::{DateOrder, ReadSettings, Timestamp};
 
 pub(crate) use epoch::{epoch, epoch_millis};
-pub(crate) use locate::locate;
+pub(crate) use locate::{in_usual_place, locate};
 pub(crate) use written::{Civil, Written, scan, scan_date_and_clock, whole};
 
 use crate::block::Context;
@@ -49,6 +50,8 @@ pub(crate) struct TimeRules {
     pub settings: TimeSettings,
     pub file_time: Timestamp,
     zone: Option<TimeZone>,
+    /// The latest that a date with no year can be in.
+    latest_year: OnceLock<i16>,
     /// The first date that could be read two ways.
     ambiguous: Arc<OnceLock<Civil>>,
 }
@@ -72,7 +75,7 @@ impl TimeRules {
                 return Err(ReadError::Refused(format!("`{layout}` is not a time layout; {advice}")));
             }
         }
-        Ok(Self { zone: zone.transpose()?, settings, file_time, ambiguous: Arc::default() })
+        Ok(Self { zone: zone.transpose()?, settings, file_time, ..Self::default() })
     }
 
     pub fn warning(&self) -> Option<String> {
@@ -109,30 +112,33 @@ impl TimeRules {
     /// A line is not newer than its file, give or take a wrong zone or clock. Eight years reach a leap day.
     fn in_latest_year(&self, civil: Civil) -> Option<Timestamp> {
         let latest = Timestamp(self.file_time.0.saturating_add(2 * SECONDS_PER_DAY * NANOS_PER_SECOND));
-        let year = TimeZone::UTC.to_datetime(latest.to_jiff()).year();
+        let year = *self.latest_year.get_or_init(|| TimeZone::UTC.to_datetime(latest.to_jiff()).year());
         (year - 8..=year).rev().filter_map(|year| self.in_year(civil, year)).find(|&time| time <= latest)
     }
 
     #[inline]
     fn in_year(&self, civil: Civil, year: i16) -> Option<Timestamp> {
+        let (None, Some(zone)) = (civil.offset, &self.zone) else {
+            return usual::at_offset(civil, year, civil.offset.unwrap_or(0));
+        };
         let date = jiff::civil::Date::new(year, civil.month as i8, civil.day as i8).ok()?;
         let (hour, minute, second) = (civil.second / 3600, civil.second / 60 % 60, civil.second % 60);
         let local = DateTime::from_parts(
             date,
             jiff::civil::Time::new(hour as i8, minute as i8, second as i8, 0).ok()?,
         );
-        let seconds = match (civil.offset, &self.zone) {
-            (None, Some(zone)) => zone.to_timestamp(local).ok()?.as_second(),
-            (offset, _) => {
-                jiff::tz::Offset::UTC.to_timestamp(local).ok()?.as_second() - i64::from(offset.unwrap_or(0))
-            }
-        };
+        let seconds = zone.to_timestamp(local).ok()?.as_second();
         seconds.checked_mul(NANOS_PER_SECOND)?.checked_add(civil.nanosecond.into()).map(Timestamp)
     }
 
     /// Reads the start of `text` by the source's own layout, if it has one.
+    #[inline(always)]
     fn by_layout(&self, text: &[u8]) -> Option<Written> {
-        let (parts, _) = BrokenDownTime::parse_prefix(self.settings.format.as_ref()?, text).ok()?;
+        Self::by(self.settings.format.as_ref()?, text)
+    }
+
+    fn by(layout: &str, text: &[u8]) -> Option<Written> {
+        let (parts, _) = BrokenDownTime::parse_prefix(layout, text).ok()?;
         if let Ok(instant) = parts.to_timestamp() {
             return Some(Written::Instant(instant.into()));
         }

@@ -2,7 +2,7 @@
 
 use spoor_model::{DateOrder, Timestamp};
 
-use super::epoch;
+use super::{epoch, usual};
 
 /// A time as a record gives it, before settings and the file's own time fill in what is missing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,6 +69,11 @@ fn trim(text: &[u8]) -> &[u8] {
 /// Reads a date, and the time of day if there is one, from the start of `text`. Also gives their length.
 #[inline]
 pub(crate) fn scan(text: &[u8]) -> Option<(Civil, usize)> {
+    usual::scan(text).or_else(|| scan_any(text))
+}
+
+#[inline(never)]
+pub(super) fn scan_any(text: &[u8]) -> Option<(Civil, usize)> {
     let mut scanner = Scanner { rest: text, civil: Civil::default() };
     scanner.date_and_clock()?;
     let ends_cleanly = !scanner.rest.first().is_some_and(u8::is_ascii_alphanumeric);
@@ -94,7 +99,7 @@ fn value(digits: &[u8]) -> u32 {
     digits.iter().fold(0, |sum, digit| sum * 10 + u32::from(digit - b'0'))
 }
 
-const MONTHS: [&str; 12] = [
+pub(super) const MONTHS: [&str; 12] = [
     "january",
     "february",
     "march",
@@ -132,39 +137,7 @@ struct Scanner<'a> {
 }
 
 impl<'a> Scanner<'a> {
-    #[inline]
     fn date_and_clock(&mut self) -> Option<()> {
-        let mut iso = *self;
-        if iso.iso_8601().is_some() {
-            *self = iso;
-            return Some(());
-        }
-        self.any_spelling()
-    }
-
-    /// A short cut for the spelling of nearly all logs.
-    #[inline]
-    fn iso_8601(&mut self) -> Option<()> {
-        let (text, rest) = self.rest.split_first_chunk::<19>()?;
-        let &[_, _, _, _, b'-', _, _, b'-', _, _, b'T' | b' ', _, _, b':', _, _, b':', _, _] = text else {
-            return None;
-        };
-        let mut are_digits = !rest.first().is_some_and(u8::is_ascii_digit);
-        let [century, year, month, day, hour, minute, second] = [0, 2, 5, 8, 11, 14, 17].map(|at| {
-            let (tens, units) = (text[at].wrapping_sub(b'0'), text[at + 1].wrapping_sub(b'0'));
-            are_digits &= (tens < 10) & (units < 10);
-            u32::from(tens) * 10 + u32::from(units)
-        });
-        are_digits.then_some(())?;
-        (self.civil.year, self.civil.month, self.civil.day) =
-            (Some((century * 100 + year) as i16), month as u8, day as u8);
-        self.rest = rest;
-        self.check_date()?;
-        self.finish_clock(hour, minute, second)
-    }
-
-    #[inline(never)]
-    fn any_spelling(&mut self) -> Option<()> {
         if self.rest.first()?.is_ascii_alphabetic() {
             self.optional(|scanner| {
                 scanner.name(&WEEKDAYS)?;
