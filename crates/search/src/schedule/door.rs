@@ -6,24 +6,32 @@
 
 use std::time::Duration;
 
-use tokio::time::sleep;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
 
 use super::fair::{FairQueue, Limits, QueueFull};
 
 /// Enough that no worker runs dry, and little beside a hunt's own time.
 const MOST_BACKLOG: Duration = Duration::from_millis(250);
-/// A burst joins the line whole. Once the line has stood for this long, the overload is no burst.
-const LONGEST_STANDING: Duration = Duration::from_secs(2);
+/// By then a burst has joined the line whole. A line that grows after this is no burst.
+const BURST: Duration = Duration::from_secs(1);
+const LONGEST_WAIT: Duration = Duration::from_secs(30);
+/// Under a lasting overload a longer line would serve no more hunts, and only outlast the overload.
+const LONGEST_WAIT_UNDER_OVERLOAD: Duration = Duration::from_millis(500);
+/// After the last refusal.
+const OVERLOAD_LASTS: Duration = Duration::from_secs(2);
 /// A hunt that was let in takes a moment to show in the backlog, so the next follows after this part of it.
 const SPACING: u32 = 25;
 
 pub struct Door {
     line: FairQueue,
+    overloaded_until: Mutex<Instant>,
 }
 
 impl Door {
     pub fn new(waiting_per_principal: usize) -> Self {
-        Self { line: FairQueue::new(Limits { slots: 1, slots_per_principal: 1, waiting_per_principal }) }
+        let line = FairQueue::new(Limits { slots: 1, slots_per_principal: 1, waiting_per_principal });
+        Self { line, overloaded_until: Mutex::new(Instant::now()) }
     }
 
     /// `backlog` is how long a slice of this principal would wait for a worker now. The workers' queue is
@@ -32,9 +40,32 @@ impl Door {
         if backlog() <= MOST_BACKLOG && !self.line.is_waiting(principal) {
             return Ok(());
         }
-        if self.line.longest_wait() > LONGEST_STANDING {
-            return Err(QueueFull);
+        tokio::select! {
+            biased;
+            passed = self.wait_in_line(principal, backlog) => passed,
+            () = self.until_hopeless() => {
+                *self.overloaded_until.lock() = Instant::now() + OVERLOAD_LASTS;
+                Err(QueueFull)
+            }
         }
+    }
+
+    async fn until_hopeless(&self) {
+        let (joined, mut after_burst) = (Instant::now(), None);
+        while joined.elapsed() < LONGEST_WAIT {
+            sleep(LONGEST_WAIT_UNDER_OVERLOAD).await;
+            let waiting = self.waiting();
+            let has_grown = joined.elapsed() >= BURST && {
+                let before = *after_burst.get_or_insert(waiting);
+                waiting > before + before / 8 + 1
+            };
+            if has_grown || Instant::now() < *self.overloaded_until.lock() {
+                return;
+            }
+        }
+    }
+
+    async fn wait_in_line(&self, principal: &str, backlog: impl Fn() -> Duration) -> Result<(), QueueFull> {
         let _first_in_line = self.line.enter(principal).await?;
         loop {
             let backlog = backlog();
@@ -56,23 +87,34 @@ impl Door {
 mod tests {
     use std::cell::Cell;
 
+    use futures::FutureExt;
     use futures::future::join_all;
-    use futures::{FutureExt, poll};
 
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn a_burst_waits_and_a_lasting_overload_is_refused_until_it_ends() {
+    async fn a_burst_waits_for_as_long_as_it_takes() {
         let (door, backlog) = (Door::new(100), Cell::new(MOST_BACKLOG * 2));
-        let pass = || door.pass("busy", || backlog.get());
-        let mut burst = join_all((0..20).map(|_| pass()));
-        assert!(poll!(&mut burst).is_pending());
-        sleep(LONGEST_STANDING * 2).await;
-        assert_eq!(pass().now_or_never(), Some(Err(QueueFull)));
-        assert_eq!(door.pass("modest", || Duration::ZERO).now_or_never(), Some(Ok(())));
+        let relief = async {
+            sleep(LONGEST_WAIT / 2).await;
+            assert_eq!(door.pass("modest", || Duration::ZERO).now_or_never(), Some(Ok(())));
+            backlog.set(Duration::ZERO);
+        };
+        let (burst, ()) =
+            tokio::join!(join_all((0..50).map(|_| door.pass("busy", || backlog.get()))), relief);
+        assert!(burst.iter().all(Result::is_ok));
+    }
 
-        backlog.set(Duration::ZERO);
-        assert!(burst.await.iter().all(Result::is_ok));
-        assert_eq!(pass().now_or_never(), Some(Ok(())));
+    #[tokio::test(start_paused = true)]
+    async fn a_line_that_keeps_growing_is_refused_ever_sooner() {
+        let door = Door::new(100);
+        let wait = async |number| {
+            sleep(Duration::from_millis(100) * number).await;
+            let joined = Instant::now();
+            assert_eq!(door.pass("busy", || MOST_BACKLOG * 2).await, Err(QueueFull));
+            joined.elapsed()
+        };
+        let waits = join_all((0..40).map(wait)).await;
+        assert!(waits[0] <= BURST * 2 && waits[20..].iter().all(|wait| *wait == LONGEST_WAIT_UNDER_OVERLOAD));
     }
 }

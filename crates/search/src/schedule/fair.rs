@@ -44,7 +44,6 @@ struct Principal {
 }
 
 struct Waiter {
-    since: Instant,
     slots: usize,
     sender: oneshot::Sender<()>,
 }
@@ -78,7 +77,7 @@ impl FairQueue {
     pub async fn enter_for(&self, principal: &str, slots: usize) -> Result<Slot, QueueFull> {
         let (sender, receiver) = oneshot::channel();
         let principal: Arc<str> = principal.into();
-        let arrival = self.0.lock().join(&principal, Waiter { since: Instant::now(), slots, sender })?;
+        let arrival = self.0.lock().join(&principal, Waiter { slots, sender })?;
         let mut slot = Slot { queue: self.clone(), principal, arrival, slots, granted: None };
         receiver.await.map_err(|_| QueueFull)?;
         slot.granted = Some(Instant::now());
@@ -107,13 +106,6 @@ impl FairQueue {
 
     pub fn is_waiting(&self, principal: &str) -> bool {
         self.0.lock().principals.get(principal).is_some_and(|principal| !principal.waiting.is_empty())
-    }
-
-    /// Of those that are waiting now.
-    pub fn longest_wait(&self) -> Duration {
-        let state = self.0.lock();
-        let firsts = state.principals.values().filter_map(|principal| principal.waiting.values().next());
-        firsts.map(|waiter| waiter.since.elapsed()).max().unwrap_or_default()
     }
 
     /// How long the principal would wait for `slots` more. Of others' entries only as many count as it has
@@ -169,7 +161,7 @@ impl State {
                 })
                 .min_by_key(|(turn, _)| *turn);
             let Some((_, principal)) = next else { break };
-            let Some((_, Waiter { slots, sender, .. })) = principal.waiting.pop_first() else { break };
+            let Some((_, Waiter { slots, sender })) = principal.waiting.pop_first() else { break };
             principal.wanted -= slots;
             principal.held += slots;
             self.held += slots;

@@ -78,14 +78,14 @@ impl Tally {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_burst_queues_and_a_lasting_overload_is_refused_at_once_without_loss_of_throughput() {
+async fn a_burst_queues_and_a_lasting_overload_is_refused_quickly_without_loss_of_throughput() {
     let rig = cluster().await;
     let burst = offer(&rig, 150, 0, |_| "one".into()).await;
     assert!(burst.refused.is_empty());
     for principals in [1, 400] {
         let overload = offer(&rig, 1200, 10, |number| format!("{}", number % principals)).await;
-        assert!(overload.refused.len() > 300 && overload.refused.iter().all(|wait| *wait == 0.0));
-        assert!(overload.rate() > 0.9 * burst.rate() && overload.slowest() < 10.0);
+        assert!(overload.refused.len() > 300 && overload.refused[overload.refused.len() / 2] <= 1.0);
+        assert!(overload.rate() > 0.9 * burst.rate() && overload.slowest() < 4.0);
         assert!(overload.requests_each() < 1.1 * burst.requests_each());
         let after = offer(&rig, 10, 1, |_| "0".into()).await;
         assert!(after.refused.is_empty() && after.slowest() < 0.5);
