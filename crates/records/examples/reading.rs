@@ -9,7 +9,10 @@ use std::ops::ControlFlow;
 use std::time::Instant;
 
 use spoor_model::{CopyPolicy, ReadSettings, TimeRange, Timestamp};
-use spoor_records::{Block, BlockReader, Parser, ReadError, ReadOptions, loose_file, read_file};
+use spoor_records::{
+    Block, BlockReader, Parser, ReadError, ReadOptions, Sections, loose_file, narrow, needs_sidecar,
+    read_file,
+};
 
 fn read(
     file: &(String, Vec<u8>),
@@ -66,13 +69,30 @@ fn main() -> Result<(), Box<dyn Error>> {
         reader.open(info, &file[info.raw.start as usize..info.raw.end as usize], sidecar).map(drop)
     })?;
 
+    // A hunt's line is as likely to be in one byte of the logs as in another.
+    let (mut hit_bytes, mut hit_seconds) = (0.0, 0.0);
+    for (file, whole, sidecar) in &blocks {
+        let sections = (0..Sections::MOST as u8).filter_map(|section| narrow(whole, Sections::only(section)));
+        let mut hits: Vec<_> = sections.collect();
+        if hits.is_empty() {
+            hits.push(whole.clone());
+        }
+        for info in hits {
+            let sidecar = if needs_sidecar(&info) { &sidecar[..] } else { &[] };
+            let raw = &file[info.raw.start as usize..info.raw.end as usize];
+            hit_bytes += (raw.len() + sidecar.len()) as f64 * f64::from(info.bytes);
+            hit_seconds +=
+                seconds(&[()], |()| reader.open(&info, raw, sidecar).map(drop))? * f64::from(info.bytes);
+        }
+    }
+
     let count = blocks.len() as f64;
     let bytes: f64 = blocks.iter().map(|(_, info, _)| f64::from(info.bytes)).sum();
     let ranges: f64 = blocks.iter().map(|(_, info, _)| (info.raw.end - info.raw.start) as f64).sum();
     let sidecars: f64 = blocks.iter().map(|(.., sidecar)| sidecar.len() as f64).sum();
     let speed = |seconds: f64| bytes / 1e6 / seconds;
     println!(
-        "{:.0} MB, {count} blocks | MB/s: stream {:.0}, parse {:.0}, reopen {:.0} | sidecars {:.3}% | a block: {:.1} KB, {:.3} ms",
+        "{:.0} MB, {count} blocks | MB/s: stream {:.0}, parse {:.0}, reopen {:.0} | sidecars {:.3}% | a block: {:.1} KB, {:.3} ms | a hit: {:.1} KB, {:.3} ms",
         bytes / 1e6,
         speed(streaming),
         speed(parsing),
@@ -80,6 +100,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         sidecars / bytes * 100.0,
         (ranges + sidecars) / count / 1e3,
         reopening / count * 1e3,
+        hit_bytes / bytes / 1e3,
+        hit_seconds / bytes * 1e3,
     );
     Ok(())
 }

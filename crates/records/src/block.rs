@@ -3,15 +3,13 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use spoor_model::{BlockInfo, FileRef, TimeRange};
 
-use crate::codec::{Checksum, Entry};
+use crate::Decoding;
 use crate::fields::Span;
 use crate::formats::{Envelopes, Layout};
-use crate::framing::Framer;
-use crate::time::{TimeRules, TimeSettings};
-use crate::{Decoding, ReadError};
+use crate::resume::Resume;
+use crate::time::TimeRules;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RawRecord<'a> {
@@ -28,37 +26,6 @@ pub(crate) struct Context {
     pub layout: Layout,
     pub time: TimeRules,
     pub envelopes: Envelopes,
-}
-
-/// The contents of `BlockInfo::resume`. Because the settings are in here, changing a source's settings
-/// never changes a record that is already indexed.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Resume {
-    pub entry: Entry,
-    pub checksum: Checksum,
-    /// As it stood at the start of the block.
-    pub framer: Framer,
-    /// Splitting at line ends gives the same records as `framer`, and is quicker.
-    pub plain_lines: bool,
-    pub time: TimeSettings,
-}
-
-impl Resume {
-    const VERSION: u8 = 1;
-
-    pub fn encode(&self) -> Vec<u8> {
-        postcard::to_extend(self, vec![Self::VERSION]).expect("writing to a vector cannot fail")
-    }
-
-    pub fn decode(bytes: &[u8]) -> Result<Self, ReadError> {
-        let damaged = || ReadError::Damaged("the block's resume point is unreadable".into());
-        match bytes.split_first().ok_or_else(damaged)? {
-            (&Self::VERSION, rest) => postcard::from_bytes(rest).map_err(|_| damaged()),
-            (version, _) => {
-                Err(ReadError::Refused(format!("block format {version} is not known to this version")))
-            }
-        }
-    }
 }
 
 /// A run of whole records. Never empty.
@@ -84,6 +51,12 @@ impl<'a> Block<'a> {
     /// block.
     pub fn sidecar(&self) -> &'a [u8] {
         self.sidecar
+    }
+
+    /// How many records each section has, but for the last, which has the rest.
+    pub fn section_records(&self) -> impl Iterator<Item = u32> + use<> {
+        let cuts = Resume::decode(self.resume).map(|resume| resume.cuts);
+        cuts.unwrap_or_default().into_iter().map(|cut| cut.records)
     }
 
     pub fn file(&self) -> &Arc<FileRef> {

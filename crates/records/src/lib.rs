@@ -5,7 +5,8 @@
 //! ```
 //!
 //! [`read_file`] streams a file as blocks when it is indexed. [`BlockReader`] gives any one of them back
-//! from a range of the file and the block's sidecar. [`Parser`] turns a raw record into a [`Record`].
+//! from a range of the file and the block's sidecar, or just some of its sections after [`narrow`].
+//! [`Parser`] turns a raw record into a [`Record`].
 
 mod block;
 mod codec;
@@ -21,6 +22,8 @@ mod preview;
 mod read;
 mod record;
 mod reopen;
+mod resume;
+mod sections;
 mod time;
 pub mod vector;
 
@@ -34,3 +37,5 @@ pub use preview::{Preview, PreviewRecord, preview};
 pub use read::{FileSummary, ReadOptions, check_settings, loose_file, read_file};
 pub use record::{Parser, Record};
 pub use reopen::BlockReader;
+pub use resume::{narrow, needs_sidecar};
+pub use sections::Sections;

@@ -7,11 +7,12 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use spoor_model::{FileId, FileRef, FileVersion, ReadSettings, SourceId, Timestamp};
 
-use crate::block::{Context, Resume};
-use crate::codec::{Content, checksum};
+use crate::block::Context;
+use crate::codec::{Content, Location, checksum};
 use crate::fields::Span;
 use crate::formats::{self, Layout};
 use crate::framing::{Framer, Progress};
+use crate::resume::{Cut, Head, Resume};
 use crate::time::{self, TimeRules, TimeSettings};
 use crate::{Block, ReadError, limits};
 
@@ -89,22 +90,17 @@ fn read_blocks(
 
     let mut spans = Vec::new();
     while !content.is_finished() {
-        let framer_at_start = framer.clone();
-        let progress = frame_next(&mut content, &mut framer, &mut spans, summary.records)?;
+        let (progress, starts) = frame_next(&mut content, &mut framer, &mut spans, summary.records)?;
         if !spans.is_empty() {
             let length = progress.position;
             context.layout.clone_from(&framer.layout);
             context.envelopes = progress.envelopes;
             time::learn_date_order(&mut context, content.bytes(), &spans);
-            let (entry, raw) = content.locate(length);
+            let offsets: Vec<usize> = starts.iter().map(|start| start.offset).collect();
+            let locations = content.locate(&offsets, length);
+            let raw = locations[0].raw.start..locations[locations.len() - 1].raw.end;
             let bytes = &content.bytes()[..length];
-            let resume = Resume {
-                entry,
-                checksum: checksum(bytes),
-                framer: framer_at_start.stored_for_block(&framer),
-                plain_lines: progress.plain_lines,
-                time: context.time.settings.clone(),
-            };
+            let resume = describe(bytes, starts, &locations, progress.plain_lines, &context);
             let flow = sink(&Block {
                 file: file.clone(),
                 first_record: summary.records + 1,
@@ -129,32 +125,83 @@ fn read_blocks(
     Ok(summary)
 }
 
-/// Finds the records of the next block, decoding as little beyond them as it can.
+/// How things stood where a section starts.
+struct SectionStart {
+    offset: usize,
+    records_before: usize,
+    framer: Framer,
+}
+
+fn describe(
+    bytes: &[u8],
+    starts: Vec<SectionStart>,
+    locations: &[Location],
+    plain_lines: bool,
+    context: &Context,
+) -> Resume {
+    let checksum_of = |section: usize| {
+        checksum(
+            &bytes[starts[section].offset..starts.get(section + 1).map_or(bytes.len(), |next| next.offset)],
+        )
+    };
+    let raw_start = locations[0].raw.start;
+    let mut raw_end = raw_start;
+    let cut = |section: usize| {
+        let (before, start, location) = (&starts[section - 1], &starts[section], &locations[section]);
+        let raw_before = std::mem::replace(&mut raw_end, locations[section - 1].raw.end);
+        Cut {
+            bytes: (start.offset - before.offset) as u32,
+            records: (start.records_before - before.records_before) as u32,
+            raw_bytes: raw_end - raw_before,
+            entry: location.entry.map(|entry| (entry, location.raw.start - raw_start)),
+            framer: (start.framer != before.framer).then(|| start.framer.clone()),
+            checksum: checksum_of(section),
+        }
+    };
+    let cuts = (1..starts.len()).map(cut).collect();
+    let head = Head {
+        entry: locations[0].entry.expect("there is a way into every block"),
+        checksum: checksum_of(0),
+        framer: starts[0].framer.clone(),
+        plain_lines,
+        time: context.time.settings.clone(),
+    };
+    Resume { head, cuts }
+}
+
+/// Finds the records and the sections of the next block, decoding as little beyond them as it can.
 fn frame_next(
     content: &mut Content<'_>,
     framer: &mut Framer,
     spans: &mut Vec<Span>,
     records_before: u64,
-) -> Result<Progress, ReadError> {
+) -> Result<(Progress, Vec<SectionStart>), ReadError> {
     let too_long = |index: usize| {
         let (number, mebibytes) = (records_before + index as u64 + 1, limits::RECORD_BYTES >> 20);
         ReadError::Refused(format!("record {number} is longer than the limit of {mebibytes} MiB"))
     };
     spans.clear();
-    let cut = content.next_cut()?;
-    let mut progress = Progress::default();
-    while !framer.frame(content.bytes(), cut, content.has_all(), &mut progress, spans) {
-        let unfinished = content.bytes().len() - progress.position;
-        if unfinished > limits::RECORD_BYTES + HEAD_BYTES {
-            return Err(too_long(spans.len()));
+    let (mut progress, mut starts) = (Progress::default(), Vec::<SectionStart>::new());
+    for cut in content.next_cuts()? {
+        // No section is left without a record.
+        if starts.last().is_none_or(|last| last.records_before < spans.len()) {
+            let (offset, records_before) = (progress.position, spans.len());
+            starts.push(SectionStart { offset, records_before, framer: framer.clone() });
         }
-        content
-            .fill(content.bytes().len() + unfinished.clamp(FIRST_EXTRA_BYTES, limits::RECORD_BYTES / 4))?;
-    }
-    match spans.last() {
-        Some(last) if (last.end - last.start) as usize > limits::RECORD_BYTES => {
-            Err(too_long(spans.len() - 1))
+        while !framer.frame(content.bytes(), cut, content.has_all(), &mut progress, spans) {
+            let unfinished = content.bytes().len() - progress.position;
+            if unfinished > limits::RECORD_BYTES + HEAD_BYTES {
+                return Err(too_long(spans.len()));
+            }
+            let extra = unfinished.clamp(FIRST_EXTRA_BYTES, limits::RECORD_BYTES / 4);
+            content.fill(content.bytes().len() + extra)?;
         }
-        _ => Ok(progress),
+        if spans.last().is_some_and(|last| (last.end - last.start) as usize > limits::RECORD_BYTES) {
+            return Err(too_long(spans.len() - 1));
+        }
     }
+    starts.pop_if(|last| last.records_before == spans.len());
+    let stored =
+        |start: SectionStart| SectionStart { framer: start.framer.stored_for_block(framer), ..start };
+    Ok((progress, starts.into_iter().map(stored).collect()))
 }

@@ -2,9 +2,10 @@
 
 use spoor_model::BlockInfo;
 
-use crate::block::{Context, Resume};
+use crate::block::Context;
 use crate::codec::Reopener;
 use crate::fields::Span;
+use crate::resume::{Head, Resume};
 use crate::time::TimeRules;
 use crate::{Block, ReadError, framing};
 
@@ -25,8 +26,9 @@ impl BlockReader {
         raw: &'a [u8],
         sidecar: &[u8],
     ) -> Result<Block<'a>, ReadError> {
-        let Resume { entry, checksum, mut framer, plain_lines, time } = Resume::decode(&info.resume)?;
-        let bytes = self.reopener.decode(entry, raw, sidecar, info.bytes as usize, checksum)?;
+        let (resume, length) = (Resume::decode(&info.resume)?, info.bytes as usize);
+        let bytes = self.reopener.decode(resume.head.entry, raw, sidecar, length, resume.checks(length))?;
+        let Head { mut framer, plain_lines, time, .. } = resume.head;
 
         self.spans.clear();
         let mut envelopes = Default::default();

@@ -124,9 +124,8 @@ impl Piece {
     pub fn split(self) -> Vec<Self> {
         let Step::Scan(view, blocks) = &self.step else { return vec![self] };
         let bytes = self.weight / blocks.len().max(1) as u64;
-        let single =
-            |block| Self::scan(self.segment, self.time, view.clone(), [block].into_iter().collect(), bytes);
-        blocks.iter().map(single).collect()
+        let single = |block| Self::scan(self.segment, self.time, view.clone(), block, bytes);
+        blocks.chunks(1).into_iter().map(single).collect()
     }
 
     /// No line that comes of it is greater.

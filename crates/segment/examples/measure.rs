@@ -14,7 +14,7 @@ use rayon::prelude::*;
 use spoor_model::{
     Environment, FileId, FileRef, ObjectKind, ReadSettings, SegmentMeta, TimeRange, Timestamp,
 };
-use spoor_records::{Block, Parser, ReadOptions, loose_file, read_file};
+use spoor_records::{Block, Parser, ReadOptions, loose_file, needs_sidecar, read_file};
 use spoor_segment::{
     Builder, BuiltSegment, MergeInput, MergePlan, Plan, Scope, SegmentReader, build_segment,
 };
@@ -50,6 +50,7 @@ fn index(files: &[PathBuf], environment: &Environment) -> Result<(Option<BuiltSe
         let file = FileRef { id: FileId(environment.random()), ..FileRef::clone(&file) };
         let sink = |block: &Block<'_>| {
             let mut time = TimeRange::EMPTY;
+            builder.start_block(block);
             for raw in block.records() {
                 let record = parser.parse(block, raw);
                 builder.add_record(&record);
@@ -103,10 +104,12 @@ async fn ask(text: &str, meta: &SegmentMeta, reader: &Reader) -> Result<()> {
     let (requests, bytes) =
         (reader.totals().requests - before.requests, reader.totals().bytes - before.bytes);
     let blocks = segment.blocks(&numbers, &Scope::ALL).await?;
+    let rows = reader.totals().bytes - before.bytes - bytes;
     let raw: u64 = blocks.iter().map(|block| block.info.raw.end - block.info.raw.start).sum();
-    let share = raw as f64 / meta.compressed_bytes as f64 * 100.0;
+    let sidecars: u64 =
+        blocks.iter().filter(|block| needs_sidecar(&block.info)).map(|block| block.sidecar.bytes()).sum();
     println!(
-        "{text:50} {requests:3} requests {bytes:8} B {:6} blocks {share:6.2}% of compressed",
+        "{text:50} {requests:3} requests {bytes:8} B | {:6} blocks: rows {rows} B, sidecars {sidecars} B, logs {raw} B",
         blocks.len()
     );
     Ok(())

@@ -31,6 +31,7 @@ impl Written {
         tasks: Vec<Self>,
         blocks: u32,
         span: TimeRange,
+        has_sections: bool,
         level: u8,
     ) -> Option<SegmentMeta> {
         let mut all = Self::default();
@@ -57,7 +58,7 @@ impl Written {
             compressed_bytes: all.totals.compressed_bytes,
             index_bytes: all.bytes,
             level,
-            layout: Layout { span, parts: all.parts }.encode(),
+            layout: Layout { span, has_sections, parts: all.parts }.encode(),
         })
     }
 }

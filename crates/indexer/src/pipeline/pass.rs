@@ -38,6 +38,7 @@ impl Pass {
             (detectors.entry(source.id).or_insert_with(|| Detector::new(rules, source)), recorded)
         });
         let mut range = TimeRange::EMPTY;
+        builder.start_block(block);
         for raw in block.records() {
             let record = parser.parse(block, raw);
             let time = record.time();

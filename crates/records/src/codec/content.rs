@@ -6,14 +6,16 @@ use std::ops::Range;
 use spoor_model::CopyPolicy;
 
 use super::Entry;
+use super::cuts::{choose_entries, section_starts};
 use super::layers::{Encoding, Layer};
 use super::seek::SeekPoint;
-use super::window::Thinner;
+use super::window::{self, Stream};
 use super::zstandard::Packer;
 use crate::ReadError;
 
-/// The end of a block's range is only known to within one step.
-const STEP_BYTES: usize = 128 << 10;
+/// The end of a section's range is only known to within one step of decoding.
+const STEPS_PER_BLOCK: usize = 32;
+const STEP_BYTES_MIN: usize = 256;
 /// A block is copied if more than this would have to be decoded and thrown away to reach it.
 const SKIP_BYTES_MAX: u64 = 2 << 20;
 /// Fetching and decoding this much takes about as long as the request's own latency.
@@ -27,6 +29,14 @@ enum Access {
     Copy,
 }
 
+/// How to get a section back.
+pub(crate) struct Location {
+    /// None if it is reached through the sections before it.
+    pub entry: Option<Entry>,
+    /// What to fetch of the log file.
+    pub raw: Range<u64>,
+}
+
 pub(crate) struct Content<'a> {
     layer: Layer<'a>,
     encodings: Vec<Encoding>,
@@ -38,7 +48,9 @@ pub(crate) struct Content<'a> {
     /// The part of `buffer` that is decoded and not yet in a block.
     live: Range<usize>,
     has_all: bool,
-    thinner: Thinner,
+    /// Further ways into the next block.
+    entries: Vec<SeekPoint>,
+    used: Vec<u8>,
     packer: Packer,
     sidecar: Vec<u8>,
 }
@@ -61,7 +73,8 @@ impl<'a> Content<'a> {
             buffer_position: 0,
             live: 0..0,
             has_all: false,
-            thinner: Thinner::default(),
+            entries: Vec::new(),
+            used: Vec::new(),
             packer: Packer::default(),
             sidecar: Vec::new(),
         })
@@ -103,17 +116,35 @@ impl<'a> Content<'a> {
         if self.buffer.len() == self.live.end {
             self.buffer.resize(self.live.end + (self.live.end / 2).clamp(16 << 10, 1 << 20), 0);
         }
-        let end = self.buffer.len().min(self.live.end + most.min(STEP_BYTES));
+        let step_bytes = (self.block_bytes / STEPS_PER_BLOCK).max(STEP_BYTES_MIN);
+        let end = self.buffer.len().min(self.live.end + most.min(step_bytes));
         let length = self.layer.next(&mut self.buffer[self.live.end..end])?;
         self.live.end += length;
         self.has_all = length == 0;
         Ok(())
     }
 
-    /// Decodes up to where the next block should end, and gives that offset in `bytes`.
-    ///
+    /// Decodes up to where the next block should end, and gives the offsets in `bytes` where its sections should.
+    pub fn next_cuts(&mut self) -> Result<Vec<usize>, ReadError> {
+        let cut = self.next_cut()?;
+        let (start, length, map) = (self.position(), cut.min(self.live.len()), &self.layer.map);
+        let end = start + length as u64;
+        self.entries =
+            self.seek_point().zip(map.input_needed_for(end)).map_or(Vec::new(), |(first, input_end)| {
+                choose_entries(
+                    map.points_within(start + 1..end),
+                    first.input_bit / 8..input_end,
+                    self.block_bytes,
+                )
+            });
+        let entries: Vec<usize> = self.entries.iter().map(|point| (point.output - start) as usize).collect();
+        let mut cuts = section_starts(&entries, length, self.block_bytes);
+        cuts.push(cut);
+        Ok(cuts)
+    }
+
     /// Ending just after a seek point means that the block after it starts with almost nothing to skip.
-    pub fn next_cut(&mut self) -> Result<usize, ReadError> {
+    fn next_cut(&mut self) -> Result<usize, ReadError> {
         if matches!(self.access, Access::Gzip | Access::Zstd) {
             let start = self.position();
             let (earliest, latest) = (self.block_bytes - self.block_bytes / 8, self.block_bytes_max());
@@ -125,7 +156,7 @@ impl<'a> Content<'a> {
                         return Ok(cut);
                     }
                     None if self.has_all && self.live.len() <= latest => return Ok(latest),
-                    None if !self.has_all && self.live.len() <= latest => self.step(STEP_BYTES)?,
+                    None if !self.has_all && self.live.len() <= latest => self.step(usize::MAX)?,
                     _ => break,
                 }
             }
@@ -144,38 +175,74 @@ impl<'a> Content<'a> {
         }
     }
 
-    /// Says how to get the first `length` of `bytes` back and what to fetch for that, and makes the sidecar.
-    pub fn locate(&mut self, length: usize) -> (Entry, Range<u64>) {
-        let (start, end) = (self.position(), self.position() + length as u64);
+    /// Says how to get back each section of the first `length` of `bytes`, and makes the sidecar.
+    pub fn locate(&mut self, section_starts: &[usize], length: usize) -> Vec<Location> {
+        let ends = section_starts[1..].iter().copied().chain([length]);
+        let sections: Vec<Range<usize>> =
+            section_starts.iter().zip(ends).map(|(&start, end)| start..end).collect();
+        let position = self.position();
         self.sidecar.clear();
-        if self.access == Access::Plain {
-            return (Entry::Plain, start..end);
-        }
-        // A very short block is smaller than its window would be.
-        let point = self.seek_point().filter(|point| point.window == 0 || length >= self.block_bytes / 64);
-        let Some((point, input_end)) = point.zip(self.layer.map.input_needed_for(end)) else {
-            let bytes = &self.buffer[self.live.start..][..length];
-            self.packer.pack(bytes, &mut self.sidecar);
-            return (Entry::Copy, 0..0);
-        };
-        let bit = (point.input_bit % 8) as u8;
-        if point.window > 0 {
-            let point_offset = (point.output - self.buffer_position) as usize;
-            let window = &self.buffer[point_offset - point.window..point_offset];
-            let output = &self.buffer[point_offset..self.live.start + length];
-            let used = self
-                .layer
-                .map
-                .input_from(point)
-                .and_then(|input| self.thinner.thin(window, input, bit, output));
-            self.packer.pack(used.unwrap_or(window), &mut self.sidecar);
-        }
-        let skip = (start - point.output) as u32;
         let entry = match self.access {
-            Access::Gzip => Entry::Gzip { bit, skip },
-            _ => Entry::Zstd { skip },
+            Access::Plain => Entry::Plain,
+            _ => match self.locate_compressed(&sections, length) {
+                Some(locations) => return locations,
+                None => {
+                    self.packer.pack(&self.buffer[self.live.start..][..length], &mut self.sidecar);
+                    Entry::Copy
+                }
+            },
         };
-        (entry, point.input_bit / 8..input_end)
+        let locate = |Range { start, end }| Location {
+            entry: (start == 0).then_some(entry),
+            raw: if entry == Entry::Plain { position + start as u64..position + end as u64 } else { 0..0 },
+        };
+        sections.into_iter().map(locate).collect()
+    }
+
+    /// None if the block cannot be read in place.
+    fn locate_compressed(&mut self, sections: &[Range<usize>], length: usize) -> Option<Vec<Location>> {
+        let position = self.position();
+        // A very short block is smaller than its window would be.
+        let mut point =
+            self.seek_point().filter(|point| point.window == 0 || length >= self.block_bytes / 64)?;
+        self.used.clear();
+        let mut locations = Vec::with_capacity(sections.len());
+        for section in sections {
+            let start = position + section.start as u64;
+            let nearer =
+                self.entries.iter().copied().rfind(|it| (point.output + 1..=start).contains(&it.output));
+            point = nearer.unwrap_or(point);
+            let entry = match nearer.is_some() || section.start == 0 {
+                true => Some(self.enter(point, start, position + length as u64)?),
+                false => None,
+            };
+            let input_end = self.layer.map.input_needed_for(position + section.end as u64)?;
+            locations.push(Location { entry, raw: point.input_bit / 8..input_end });
+        }
+        if !self.used.is_empty() {
+            self.packer.pack(&self.used, &mut self.sidecar);
+        }
+        Some(locations)
+    }
+
+    /// The way from a seek point to the text from `start` to `end`. Adds what it needs of a window to `used`.
+    fn enter(&mut self, point: SeekPoint, start: u64, end: u64) -> Option<Entry> {
+        let (skip, bit, used_start) =
+            ((start - point.output) as u32, (point.input_bit % 8) as u8, self.used.len());
+        if self.access == Access::Zstd {
+            return Some(Entry::Zstd { skip });
+        }
+        if point.window > 0 {
+            let offset = (point.output - self.buffer_position) as usize;
+            let stream = Stream {
+                input: self.layer.map.input_from(point)?,
+                bit,
+                length: (end - point.output) as usize,
+            };
+            window::gather(&self.buffer[offset - point.window..offset], stream, &mut self.used);
+        }
+        let (used_start, used_bytes) = (used_start as u32, (self.used.len() - used_start) as u32);
+        Some(Entry::Gzip { bit, skip, used_start, used_bytes })
     }
 
     pub fn sidecar(&self) -> &[u8] {

@@ -1,6 +1,7 @@
 //! Where decoding can start, and how much of the file it then needs.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct SeekPoint {
@@ -64,6 +65,11 @@ impl SeekMap {
 
     pub fn point_at_or_after(&self, output: u64) -> Option<SeekPoint> {
         self.points.get(self.points.partition_point(|point| point.output < output)).copied()
+    }
+
+    pub fn points_within(&self, output: Range<u64>) -> impl Iterator<Item = SeekPoint> + Clone {
+        let index = |output| self.points.partition_point(|point| point.output < output);
+        self.points.range(index(output.start)..index(output.end.max(output.start))).copied()
     }
 
     pub fn input_needed_for(&self, output: u64) -> Option<u64> {

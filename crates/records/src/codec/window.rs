@@ -1,47 +1,124 @@
-//! Blanks the bytes of a gzip window that nothing refers to, which is most of them, so it packs smaller.
+//! Keeps only those bytes of a gzip window that the stream after it refers to, about a fifth.
 //!
-//! zlib does not say which bytes it copied. But decoding with a window that spells out its own positions
-//! carries each position to wherever that byte is used. Two bytes hold a position and a flag, so it takes
-//! two passes, each over the 32 KiB of output that can reach the window.
+//! Their positions are not stored, since the stream itself gives them. They are kept in the order of their
+//! first use, so a reader that has only the beginning of the stream needs only the beginning of them.
 
-use super::gzip::{self, WINDOW_BYTES};
-use super::inflate::Inflater;
+use std::ops::Range;
 
-const FLAG: u8 = 0x80;
+use super::deflate::{Match, each_match};
+use super::gzip::WINDOW_BYTES;
 
-#[derive(Default)]
-pub(super) struct Thinner {
-    inflater: Option<Inflater>,
-    window: Vec<u8>,
-    low_bytes: Vec<u8>,
-    high_bytes: Vec<u8>,
+/// A deflate stream from one of its blocks on.
+#[derive(Clone, Copy)]
+pub(super) struct Stream<'a> {
+    pub input: &'a [u8],
+    /// Where in the first byte it starts.
+    pub bit: u8,
+    /// How much of its output is wanted.
+    pub length: usize,
 }
 
-impl Thinner {
-    /// `input` from `bit` on decodes to `output` with `window`. So it does with the window returned.
-    pub fn thin(&mut self, window: &[u8], input: &[u8], bit: u8, output: &[u8]) -> Option<&[u8]> {
-        let output = &output[..output.len().min(WINDOW_BYTES)];
-        let inflater = self.inflater.get_or_insert_with(Inflater::new);
-        let mut decode_with = |positions: &[u8], into: &mut Vec<u8>| {
-            into.resize(output.len(), 0);
-            gzip::resume(inflater, input, bit, positions, into).ok()
-        };
+/// Appends the bytes of `window` that the stream uses. It is shorter than a full one near a member's start.
+pub(super) fn gather(window: &[u8], stream: Stream<'_>, used: &mut Vec<u8>) {
+    let absent = WINDOW_BYTES - window.len();
+    each_first_use(stream, |run| {
+        used.extend_from_slice(&window[run.start.saturating_sub(absent)..run.end.saturating_sub(absent)])
+    });
+}
 
-        self.window.clear();
-        self.window.extend((0..window.len()).map(|position| position as u8));
-        decode_with(&self.window, &mut self.low_bytes)?;
-        // The flag is the opposite of the true byte's top bit, which tells a copied byte from a literal.
-        for (row, (marks, bytes)) in self.window.chunks_mut(256).zip(window.chunks(256)).enumerate() {
-            marks.iter_mut().zip(bytes).for_each(|(mark, byte)| *mark = row as u8 | !byte & FLAG);
+/// Puts the bytes that [`gather`] gave back in their places. `window` is a full one, and the rest of it does not matter.
+pub(super) fn scatter(mut used: &[u8], stream: Stream<'_>, window: &mut [u8]) {
+    each_first_use(stream, |run| {
+        if let Some(bytes) = used.split_off(..run.len()) {
+            window[run].copy_from_slice(bytes);
         }
-        decode_with(&self.window, &mut self.high_bytes)?;
+    });
+}
 
-        // Literals land in the upper half, which is then dropped. That is quicker than a branch.
-        self.window.clear();
-        self.window.resize(2 * WINDOW_BYTES, 0);
-        for ((&byte, &low), &high) in output.iter().zip(&self.low_bytes).zip(&self.high_bytes) {
-            self.window[usize::from(u16::from_le_bytes([low, high ^ !byte & FLAG]))] = byte;
+fn each_first_use(Stream { input, bit, length }: Stream<'_>, mut visit: impl FnMut(Range<usize>)) {
+    let mut seen = [0u64; WINDOW_BYTES / 64];
+    each_match(input, bit, length.min(WINDOW_BYTES), |Match { position, distance, length }| {
+        let Some(mut start) = (WINDOW_BYTES + position).checked_sub(distance) else { return };
+        let end = WINDOW_BYTES.min(start + length);
+        while start < end {
+            let (word, count) = (&mut seen[start / 64], (64 - start % 64).min(end - start));
+            let wanted = u64::MAX >> (64 - count) << (start % 64);
+            let mut fresh = wanted & !*word;
+            *word |= wanted;
+            while fresh != 0 {
+                let first = fresh.trailing_zeros();
+                let from = start / 64 * 64 + first as usize;
+                visit(from..from + (fresh >> first).trailing_ones() as usize);
+                fresh &= fresh.wrapping_add(1 << first);
+            }
+            start += count;
         }
-        Some(&self.window[..window.len()])
+    });
+}
+
+#[cfg(test)]
+mod tests {
+    use flate2::{Compress, Compression, FlushCompress};
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::super::gzip;
+    use super::super::inflate::Inflater;
+    use super::*;
+
+    /// Letters of very uneven frequency, for long codes, with copies of every length and distance.
+    fn text(random: &mut StdRng, length: usize) -> Vec<u8> {
+        let (mut text, noise) = (vec![b'a'], random.random_range(0..3));
+        while text.len() < length {
+            let from = text.len() - (random.random_range(0..text.len()) >> random.random_range(0..8)) - 1;
+            let copy = random.random_range(0..400) >> random.random_range(0..8);
+            text.extend_from_within(from..text.len().min(from + copy));
+            for _ in 0..random.random_range(1..[2, 20, 20_000][noise]) {
+                text.push(if noise == 2 {
+                    random.random()
+                } else {
+                    random.random::<u32>().trailing_zeros() as u8
+                });
+            }
+        }
+        text
+    }
+
+    #[test]
+    fn the_used_bytes_suffice_for_any_beginning_of_any_stream() {
+        let (mut random, mut kept, mut whole) = (StdRng::seed_from_u64(1), 0, 0);
+        for _ in 0..100 {
+            let text = text(&mut random, 80_000);
+            let (before, after) = text.split_at(random.random_range(1..45_000));
+            let window = &before[before.len().saturating_sub(WINDOW_BYTES)..];
+            let mut compressor = Compress::new(Compression::new(random.random_range(0..10)), false);
+            compressor.set_dictionary(window).unwrap();
+            let mut input = Vec::with_capacity(400_000);
+            for piece in after.chunks(random.random_range(20..40_000) >> random.random_range(0..4)) {
+                compressor.compress_vec(piece, &mut input, FlushCompress::Partial).unwrap();
+            }
+
+            let (stream, mut used) = (Stream { input: &input, bit: 0, length: after.len() }, Vec::new());
+            gather(window, stream, &mut used);
+            (kept, whole) = (kept + used.len(), whole + window.len());
+            let mut output = vec![0; random.random_range(1..after.len())];
+            let mut rebuilt = [0xee; WINDOW_BYTES];
+            scatter(&used, Stream { length: output.len(), ..stream }, &mut rebuilt);
+            gzip::resume(&mut Inflater::new(), &input, 0, &rebuilt, &mut output).unwrap();
+            assert!(output == after[..output.len()]);
+        }
+        assert!((whole / 50..whole / 2).contains(&kept), "{kept} of {whole}");
+    }
+
+    #[test]
+    fn junk_is_walked_to_some_end() {
+        let (mut random, mut used) = (StdRng::seed_from_u64(2), Vec::new());
+        for _ in 0..5000 {
+            let input: Vec<u8> = (0..random.random_range(0..300)).map(|_| random.random()).collect();
+            let stream = Stream { input: &input, bit: random.random(), length: usize::MAX };
+            gather(&[1; WINDOW_BYTES][random.random_range(0..WINDOW_BYTES)..], stream, &mut used);
+            scatter(&input, stream, &mut [0; WINDOW_BYTES]);
+        }
+        assert!(!used.is_empty());
     }
 }

@@ -17,7 +17,7 @@ use crate::formats::{self, Envelopes, HeaderLine, Layout};
 const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 
 /// Everything that framing remembers from one record to the next.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Framer {
     pub layout: Layout,
     /// `\n`, or `\r` in a file that has only those.

@@ -8,7 +8,7 @@ use flate2::write::GzEncoder;
 use spoor_model::{BlockInfo, ReadSettings, TimeRange, Timestamp};
 use spoor_records::{
     Block, BlockReader, Decoding, FieldPath, FileSummary, Parser, PreviewRecord, ReadError, ReadOptions,
-    Record, loose_file, read_file,
+    Record, Sections, loose_file, narrow, needs_sidecar, read_file,
 };
 
 pub const FILE_TIME: &str = "2027-01-01T00:02:00Z";
@@ -69,7 +69,8 @@ impl Reading {
         Self { settings, ..Self::default() }
     }
 
-    /// Every block is also reopened from its range and sidecar alone, and must give the same records.
+    /// Every block is also reopened from its range and sidecar alone, whole and by sections, and must give the
+    /// same records.
     pub fn run(&self, file: &[u8]) -> Result<Outcome, ReadError> {
         let (mut records, mut blocks, mut reader) = (Vec::new(), Vec::new(), BlockReader::default());
         let options = ReadOptions { block_bytes: self.block_bytes };
@@ -85,6 +86,7 @@ impl Reading {
             let reopened =
                 reader.open(info, raw, sidecar).unwrap_or_else(|error| panic!("{error} in {info:?}"));
             assert_eq!(&describe(reopened), streamed);
+            check_sections(file, info, sidecar, streamed, &mut reader);
             records.extend_from_slice(streamed);
         }
         assert!(records.iter().map(|record| record.record).eq(1..=summary.records));
@@ -94,6 +96,32 @@ impl Reading {
             summary,
         })
     }
+}
+
+/// Each section alone and with the next two. The single ones must make up the block.
+fn check_sections(
+    file: &[u8],
+    whole: &BlockInfo,
+    sidecar: &[u8],
+    records: &[PreviewRecord],
+    reader: &mut BlockReader,
+) {
+    let mut next = whole.first_record;
+    for (first, last) in (0..8).flat_map(|first| [(first, first), (first, 7.min(first + 2))]) {
+        let Some(info) = narrow(whole, Sections::between(first, last)) else { continue };
+        let raw = &file[info.raw.start as usize..info.raw.end as usize];
+        let reopened = reader.open(&info, raw, if needs_sidecar(&info) { sidecar } else { &[] });
+        let reopened =
+            describe(reopened.unwrap_or_else(|error| panic!("{error} in {first}..={last} of {whole:?}")));
+        assert_eq!(
+            reopened,
+            records[(info.first_record - whole.first_record) as usize..][..info.records as usize]
+        );
+        if first == last && info.first_record == next {
+            next += u64::from(info.records);
+        }
+    }
+    assert!([0, records.len() as u64].contains(&(next - whole.first_record)));
 }
 
 /// Reads with the usual block size and with a record to a block, which must agree.

@@ -12,7 +12,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 use spoor_model::{CopyPolicy, ReadSettings};
-use spoor_records::{BlockReader, Parser, ReadError};
+use spoor_records::{BlockReader, Parser, ReadError, Sections, narrow, needs_sidecar};
 
 use crate::formats::CASES;
 use crate::harness::{Reading, gzip, zstd};
@@ -221,6 +221,9 @@ fn a_block_reopened_from_mangled_parts_is_an_error_or_has_its_bytes() {
         let file = compress(random, text.as_bytes());
         let outcome = Reading { block_bytes: 300, ..Reading::default() }.run(&file).unwrap();
         let Some((mut info, mut sidecar)) = outcome.blocks.choose(random).cloned() else { return };
+        let sections = Sections::only(random.random_range(0..8));
+        let narrowed_first = random.random_bool(0.5);
+        info = narrow(&info, sections).filter(|_| narrowed_first).unwrap_or(info);
         let mut raw = file[info.raw.start as usize..info.raw.end as usize].to_vec();
         let part =
             [&mut raw, &mut sidecar, &mut info.resume].into_iter().nth(random.random_range(0..3)).unwrap();
@@ -228,6 +231,7 @@ fn a_block_reopened_from_mangled_parts_is_an_error_or_has_its_bytes() {
             index if index < part.len() => part[index] = random.random(),
             _ => mangle(random, part),
         }
+        info = narrow(&info, sections).filter(|_| random.random_bool(0.3)).unwrap_or(info);
         if let Ok(block) = BlockReader::default().open(&info, &raw, &sidecar) {
             assert!(memchr::memmem::find(text.as_bytes(), block.bytes()).is_some());
             block.records().for_each(|raw| _ = Parser::default().parse(&block, raw).time());
@@ -256,13 +260,19 @@ fn large_gzip_files_are_read_in_place_a_small_range_at_a_time() {
     let file = gzip(text.as_bytes());
     let outcome = Reading { block_bytes: 256 << 10, ..Reading::default() }.run(&file).unwrap();
     assert!(outcome.raws().into_iter().eq(text.lines()));
-    assert!(outcome.blocks.len() >= 8 && outcome.blocks[0].1.is_empty());
+    assert!(outcome.blocks.len() >= 8 && !needs_sidecar(&outcome.blocks[0].0));
     let fetched: u64 = outcome.blocks.iter().map(|(info, _)| info.raw.end - info.raw.start).sum();
     assert!(
         (file.len() as u64 - 18..file.len() as u64 * 21 / 20).contains(&fetched),
         "{fetched} of {}",
         file.len()
     );
+
+    let sections =
+        |(info, _): &(_, _)| [0, 3, 7].map(|section| narrow(info, Sections::only(section)).unwrap());
+    let sections: Vec<_> = outcome.blocks[..8].iter().flat_map(sections).collect();
+    let for_sections: u64 = sections.iter().map(|info| info.raw.end - info.raw.start).sum();
+    assert!(for_sections / 24 < fetched / outcome.blocks.len() as u64 / 3, "{for_sections} and {fetched}");
 }
 
 #[test]

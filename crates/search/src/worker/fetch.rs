@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Once;
 
 use bytes::Bytes;
+use spoor_records::needs_sidecar;
 use spoor_segment::{Candidate, SegmentError, Sidecar};
 use spoor_store::ReadError;
 
@@ -14,6 +15,8 @@ use crate::piece::Piece;
 
 /// One connection carries this in about the time of a round trip, so a larger request is no faster.
 const MOST_REQUEST_BYTES: u64 = 2 << 20;
+/// Fetching this much in vain costs less than another request.
+const MOST_GAP_BYTES: u64 = 64 << 10;
 const MOST_BATCH_BLOCKS: usize = 64;
 
 /// `Read` pieces of one segment. Their log bytes, if they need any, are one range of one file.
@@ -63,8 +66,8 @@ impl Batch {
         let continues = if first.info.raw.is_empty() {
             raw.is_empty()
         } else {
-            let fits =
-                raw.start <= self.raw.end && raw.end.saturating_sub(self.raw.start) <= MOST_REQUEST_BYTES;
+            let fits = raw.start <= self.raw.end.saturating_add(MOST_GAP_BYTES)
+                && raw.end.saturating_sub(self.raw.start) <= MOST_REQUEST_BYTES;
             !raw.is_empty() && first.info.file.id == block.info.file.id && fits
         };
         continues
@@ -75,7 +78,9 @@ impl Batch {
 
     /// One for each piece, in order. Log bytes and sidecars are fetched side by side.
     pub async fn fetch(&self, reads: &Reads<'_>, job: &Job) -> Result<Vec<Fetched>, Cause> {
-        let sidecars: Vec<_> = self.blocks().map(|block| &block.sidecar).collect();
+        let needed: Vec<bool> = self.blocks().map(|block| needs_sidecar(&block.info)).collect();
+        let sidecars = self.blocks().zip(&needed).filter(|(_, needed)| **needed);
+        let sidecars: Vec<_> = sidecars.map(|(block, _)| &block.sidecar).collect();
         let sidecars = async { Sidecar::read_all(&reads.index, &sidecars).await.map_err(Cause::from) };
         let (raw, sidecars) = futures::try_join!(self.fetch_raw(reads, job), sidecars)?;
         let part = |range: &Range<u64>| match range.is_empty() {
@@ -84,11 +89,12 @@ impl Batch {
                 raw.slice((range.start - self.raw.start) as usize..(range.end - self.raw.start) as usize)
             }
         };
-        Ok(self
-            .blocks()
-            .zip(sidecars)
-            .map(|(block, sidecar)| Fetched { raw: part(&block.info.raw), sidecar })
-            .collect())
+        let mut sidecars = sidecars.into_iter();
+        let fetched = |(block, needed): (&Candidate, bool)| Fetched {
+            raw: part(&block.info.raw),
+            sidecar: needed.then(|| sidecars.next()).flatten().unwrap_or_default(),
+        };
+        Ok(self.blocks().zip(needed).map(fetched).collect())
     }
 
     async fn fetch_raw(&self, reads: &Reads<'_>, job: &Job) -> Result<Bytes, Cause> {

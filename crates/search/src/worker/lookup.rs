@@ -79,7 +79,7 @@ impl<'a> Lookup<'a> {
     async fn candidates(&self) -> Result<BlockSet, SegmentError> {
         let (plans, scopes) = (&self.compiled.plans().plans, self.scopes(|source| source.filter));
         let probes = scopes.iter().map(|(filter, scope)| self.segment.probe(&plans[*filter], scope));
-        try_join_all(probes).await.map(union)
+        try_join_all(probes).await.map(BlockSet::union_of)
     }
 
     /// Whether all the segment's lines belong to the same row.
@@ -101,7 +101,7 @@ impl<'a> Lookup<'a> {
             unread.push(self.segment.count_address_in_parts(address, scope, take).await?);
         }
         self.outcome.partial = Some(partial);
-        self.schedule(&union(unread)).await
+        self.schedule(&BlockSet::union_of(unread)).await
     }
 
     async fn count(&mut self, address: Address, pipeline: &Pipeline) -> Result<(), SegmentError> {
@@ -155,7 +155,7 @@ impl<'a> Lookup<'a> {
                 unread.entry(block.number).or_insert_with(|| (block, Vec::new())).1.push(indicator);
             }
         }
-        let others = union(candidates).difference(&unread.keys().copied().collect());
+        let others = BlockSet::union_of(candidates).difference(&unread.keys().copied().collect());
         let read = |(block, addresses)| Piece::read(self.meta.id, block, addresses);
         self.outcome.next.extend(unread.into_values().map(read));
         self.schedule(&others).await
@@ -203,16 +203,9 @@ impl<'a> Lookup<'a> {
                 ));
                 continue;
             }
-            let numbers: Vec<_> = zone.blocks.iter().collect();
-            for chunk in numbers.chunks(BLOCKS_PER_SCAN) {
-                let bytes = zone.log_bytes * chunk.len() as u64 / numbers.len() as u64;
-                self.outcome.next.push(Piece::scan(
-                    id,
-                    zone.time,
-                    view.clone(),
-                    chunk.iter().copied().collect(),
-                    bytes,
-                ));
+            for chunk in zone.blocks.chunks(BLOCKS_PER_SCAN) {
+                let bytes = zone.log_bytes * chunk.len() as u64 / zone.blocks.len() as u64;
+                self.outcome.next.push(Piece::scan(id, zone.time, view.clone(), chunk, bytes));
             }
         }
     }
@@ -260,13 +253,4 @@ impl<'a> Lookup<'a> {
         }
         scopes
     }
-}
-
-/// In pairs, so that a hundred thousand sets cost little more than their size.
-fn union(mut sets: Vec<BlockSet>) -> BlockSet {
-    sets.retain(|set| !set.is_empty());
-    while sets.len() > 1 {
-        sets = sets.chunks(2).map(|pair| pair[0].union(&pair[pair.len() - 1])).collect();
-    }
-    sets.pop().unwrap_or_default()
 }

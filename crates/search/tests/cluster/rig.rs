@@ -300,6 +300,7 @@ impl Rig {
         let summary =
             read_file(text.as_bytes(), Arc::new(file.clone()), &ReadSettings::default(), options, |block| {
                 let mut time = TimeRange::EMPTY;
+                builder.start_block(block);
                 for raw in block.records() {
                     let record = parser.parse(block, raw);
                     time = time.hull(TimeRange::at(record.time()));

@@ -7,7 +7,7 @@ use std::mem;
 use foldhash::HashMap;
 use spoor_model::{BlockInfo, Timestamp};
 use spoor_query::text::find_addresses;
-use spoor_records::Record;
+use spoor_records::{Block, Record, Sections};
 
 use crate::codec::postings::Seen;
 use crate::table::{Key, Table};
@@ -15,7 +15,6 @@ use crate::terms::addresses::address_key;
 use crate::terms::chunks::Chunker;
 use crate::terms::emit::Emitter;
 use crate::terms::numbers::NumberCollector;
-use crate::terms::recent::SECTION_BITS;
 
 /// The lines of one block that hold one address.
 #[derive(Clone, Copy)]
@@ -23,6 +22,7 @@ pub(super) struct Sighting<K> {
     pub key: K,
     pub lines: u32,
     pub seen: Seen,
+    pub sections: Sections,
 }
 
 type Sightings<K> = Box<[Sighting<K>]>;
@@ -31,7 +31,11 @@ type Sightings<K> = Box<[Sighting<K>]>;
 pub(super) struct IndexedBlock {
     pub info: BlockInfo,
     pub sidecar: Box<[u8]>,
+    pub has_sections: bool,
+    /// These may be anywhere in the block.
     pub terms: Box<[u64]>,
+    /// Terms, each with the number of a section that holds it in its low bits.
+    pub identifiers: Box<[u64]>,
     pub short_terms: Box<[u32]>,
     pub numbers: Box<[u64]>,
     pub ipv4: Sightings<u32>,
@@ -69,6 +73,7 @@ impl IndexedBlocks {
             + block.info.resume.len()
             + block.sidecar.len()
             + size_of_val(&*block.terms)
+            + size_of_val(&*block.identifiers)
             + size_of_val(&*block.short_terms)
             + size_of_val(&*block.numbers)
             + size_of_val(&*block.ipv4)
@@ -84,42 +89,64 @@ pub struct Builder {
     terms: Emitter,
     numbers: NumberCollector,
     addresses: AddressCollector,
+    section: u8,
+    /// How many records each section still lacks, from the last but one back to the current one.
+    records_left: Vec<u32>,
     closed: IndexedBlocks,
 }
 
 impl Builder {
+    /// Comes before the block's records. Without it, the block is indexed as if it had one section.
+    pub fn start_block(&mut self, block: &Block<'_>) {
+        self.records_left = block.section_records().collect();
+        self.records_left.reverse();
+    }
+
     pub fn add_record(&mut self, record: &Record<'_>) {
         let text = record.text();
-        self.addresses.add(text, record.time());
+        self.addresses.add(text, record.time(), Sections::only(self.section));
         self.chunker.add(text, &mut self.terms);
         for field in record.fields() {
             self.numbers.add(field.value.bytes, || field.name());
         }
+        if let Some(left) = self.records_left.last_mut() {
+            *left -= 1;
+            if *left == 0 {
+                self.records_left.pop();
+                self.end_section();
+            }
+        }
+    }
+
+    fn end_section(&mut self) {
+        self.chunker.end_section(&mut self.terms);
+        self.section += 1;
     }
 
     /// Closes the block that holds the records added since the last call.
     pub fn end_block(&mut self, info: BlockInfo, sidecar: &[u8]) {
-        self.chunker.end_section(&mut self.terms);
+        self.end_section();
         let (ipv4, ipv6) = self.addresses.take();
         let mut numbers = Vec::new();
         self.numbers.drain_into(&mut numbers);
         let found = &self.terms.terms;
-        let identifiers = found.identifiers.iter().map(|entry| entry >> SECTION_BITS);
-        let (terms, short_terms) =
-            (found.long.iter().copied().chain(identifiers).collect(), found.short[..].into());
         self.closed.push(IndexedBlock {
             info,
             sidecar: sidecar.into(),
-            terms,
-            short_terms,
+            has_sections: self.section > 1,
+            terms: found.long[..].into(),
+            identifiers: found.identifiers[..].into(),
+            short_terms: found.short[..].into(),
             numbers: numbers.into(),
             ipv4,
             ipv6,
         });
-        self.start_block();
+        self.forget_block();
     }
 
-    fn start_block(&mut self) {
+    fn forget_block(&mut self) {
+        self.records_left.clear();
+        self.section = 0;
         self.chunker.reset();
         self.terms.reset();
         self.numbers.drain_into(&mut Vec::new());
@@ -134,7 +161,7 @@ impl Builder {
     /// The closed blocks since the last call. Records of an unclosed block are forgotten, so dropping the
     /// result abandons a file that failed midway.
     pub fn take(&mut self) -> IndexedBlocks {
-        self.start_block();
+        self.forget_block();
         mem::take(&mut self.closed)
     }
 }
@@ -148,11 +175,11 @@ struct AddressCollector {
 
 impl AddressCollector {
     #[inline]
-    fn add(&mut self, text: &[u8], time: Timestamp) {
+    fn add(&mut self, text: &[u8], time: Timestamp, sections: Sections) {
         self.line += 1;
         find_addresses(text, |found| match address_key(found.address) {
-            (Table::Ipv4, key) => self.ipv4.add(key as u32, self.line, time),
-            (_, key) => self.ipv6.add(key, self.line, time),
+            (Table::Ipv4, key) => self.ipv4.add(key as u32, self.line, time, sections),
+            (_, key) => self.ipv6.add(key, self.line, time, sections),
         });
     }
 
@@ -171,7 +198,7 @@ struct SightingSet<K> {
 
 impl<K: Copy + Eq + Hash> SightingSet<K> {
     #[inline]
-    fn add(&mut self, key: K, line: u32, time: Timestamp) {
+    fn add(&mut self, key: K, line: u32, time: Timestamp, sections: Sections) {
         let seen = Seen { first: time, last: time };
         match self.places.entry(key) {
             Entry::Occupied(place) => {
@@ -179,10 +206,11 @@ impl<K: Copy + Eq + Hash> SightingSet<K> {
                 let sighting = &mut self.sightings[*index as usize];
                 sighting.lines += u32::from(mem::replace(last_line, line) != line);
                 sighting.seen = sighting.seen.hull(seen);
+                sighting.sections |= sections;
             }
             Entry::Vacant(place) => {
                 place.insert((self.sightings.len() as u32, line));
-                self.sightings.push(Sighting { key, lines: 1, seen });
+                self.sightings.push(Sighting { key, lines: 1, seen, sections });
             }
         }
     }

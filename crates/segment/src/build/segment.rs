@@ -4,6 +4,7 @@ use std::mem;
 
 use bytes::Bytes;
 use spoor_model::{Environment, ObjectId, SegmentMeta, Seq, TimeRange};
+use spoor_records::Sections;
 
 use super::builder::{IndexedBlock, IndexedBlocks, Sighting};
 use super::sort::sort_in_pieces;
@@ -12,10 +13,11 @@ use crate::names::Names;
 use crate::output::{Output, Written};
 use crate::table::{Key, PART_BYTES_MAX, Share, Table};
 use crate::terms::addresses::{IPV4_NETWORK_KEY_MAX, ipv4_network_keys, ipv6_network_key, key_address};
+use crate::terms::recent::SECTION_BITS;
 use crate::terms::{SHORT_TERM_BITS, TERM_BITS, file_key, source_key};
 
-/// A term and its block are sorted as one word.
-const BLOCK_BITS: u32 = 64 - TERM_BITS;
+/// A term and its place are sorted as one word.
+const PLACE_BITS: u32 = 64 - TERM_BITS;
 
 /// A segment whose objects are still to be uploaded, each to `id.key(ObjectKind::Segment)`.
 pub struct BuiltSegment {
@@ -32,21 +34,21 @@ pub fn build_segment(
     born: Seq,
 ) -> Option<BuiltSegment> {
     let mut blocks: Vec<IndexedBlock> = inputs.into_iter().flat_map(|input| input.blocks).collect();
-    assert!(blocks.len() < 1 << BLOCK_BITS, "callers cut a segment long before it holds gigabytes");
     // Neighbours then share most terms, which makes lists short, and their raw bytes adjoin.
     blocks.sort_by(|IndexedBlock { info: a, .. }, IndexedBlock { info: b, .. }| {
         (a.file.source, &a.file.key, a.first_record).cmp(&(b.file.source, &b.file.key, b.first_record))
     });
     let span = blocks.iter().fold(TimeRange::EMPTY, |span, block| span.hull(block.info.time));
     let count = blocks.len() as u32;
+    let has_sections = blocks.iter().any(|block| block.has_sections);
     let mut output = Output::new(Names::fresh(environment, born), PART_BYTES_MAX);
 
     for table in Table::OF_POSTINGS {
         let mut writer =
-            output.postings(table, ListCodec::new(count, span, table.holds_addresses()), Share::WHOLE);
+            output.postings(table, ListCodec::new(table, count, span, has_sections), Share::WHOLE);
         let push = |key, postings: &Postings| writer.push(key, postings);
         match table {
-            Table::Terms => invert_terms(&blocks, TERM_BITS, |block| &block.terms, push),
+            Table::Terms => invert_terms_and_identifiers(&blocks, push),
             Table::ShortTerms => invert_terms(&blocks, SHORT_TERM_BITS, |block| &block.short_terms, push),
             Table::Numbers => invert_terms(&blocks, TERM_BITS, |block| &block.numbers, push),
             Table::Ipv4 => invert_ipv4(&blocks, push),
@@ -62,7 +64,7 @@ pub fn build_segment(
     writer.finish();
 
     let (written, objects) = output.finish();
-    Some(BuiltSegment { meta: Written::into_meta(vec![written], count, span, 0)?, objects })
+    Some(BuiltSegment { meta: Written::into_meta(vec![written], count, span, has_sections, 0)?, objects })
 }
 
 fn numbered<B>(blocks: &[B]) -> impl Iterator<Item = (&B, u32)> {
@@ -84,17 +86,60 @@ fn invert_terms<B, T: Copy + Into<u64>>(
     };
     let mut postings = Postings::default();
     sort_in_pieces(count, words, |sorted| {
-        for same in sorted.chunk_by(|a, b| (a ^ b) >> BLOCK_BITS == 0) {
+        for same in sorted.chunk_by(|a, b| (a ^ b) >> PLACE_BITS == 0) {
             postings.blocks.clear();
-            postings.blocks.extend(same.iter().map(|word| (word % (1 << BLOCK_BITS)) as u32));
+            postings.blocks.extend(same.iter().map(|word| (word % (1 << PLACE_BITS)) as u32));
             postings.blocks.dedup();
             push((same[0] >> shift).into(), &postings);
         }
     });
 }
 
-fn add_sighting<K>(postings: &mut Postings, number: u32, sighting: &Sighting<K>) {
+fn invert_terms_and_identifiers(blocks: &[IndexedBlock], mut push: impl FnMut(Key, &Postings)) {
+    // Each block has a place for all of it, and then one for each section if it has several.
+    let (mut places, mut first_places) = (Vec::new(), Vec::new());
+    for (block, number) in numbered(blocks) {
+        first_places.push(places.len() as u64);
+        let sections = (0..Sections::MOST as u8).filter(|_| block.has_sections).map(Sections::only);
+        places.extend([Sections::ALL].into_iter().chain(sections).map(|sections| (number, sections)));
+    }
+    assert!(places.len() <= 1 << PLACE_BITS, "callers cut a segment long before it holds gigabytes");
+    let words = || {
+        blocks.iter().zip(&first_places).flat_map(|(block, &whole)| {
+            let first_section = whole + u64::from(block.has_sections);
+            let locate = move |word: &u64| {
+                word >> SECTION_BITS << PLACE_BITS | (first_section + word % (1 << SECTION_BITS))
+            };
+            let anywhere = block.terms.iter().map(move |term| term << PLACE_BITS | whole);
+            anywhere.chain(block.identifiers.iter().map(locate))
+        })
+    };
+    let count = blocks.iter().map(|block| block.terms.len() + block.identifiers.len()).sum();
+    let mut postings = Postings::default();
+    sort_in_pieces(count, words, |sorted| {
+        for same in sorted.chunk_by(|a, b| (a ^ b) >> PLACE_BITS == 0) {
+            postings.clear();
+            for (number, sections) in same.iter().map(|word| places[(word % (1 << PLACE_BITS)) as usize]) {
+                match postings.sections.last_mut() {
+                    Some(last) if postings.blocks.last() == Some(&number) => *last |= sections,
+                    _ => {
+                        postings.blocks.push(number);
+                        postings.sections.push(sections);
+                    }
+                }
+            }
+            push((same[0] >> PLACE_BITS).into(), &postings);
+        }
+    });
+}
+
+fn add_sighting<K>(postings: &mut Postings, blocks: &[IndexedBlock], number: u32, sighting: &Sighting<K>) {
     postings.blocks.push(number);
+    postings.sections.push(if blocks[number as usize].has_sections {
+        sighting.sections
+    } else {
+        Sections::ALL
+    });
     postings.lines.push(sighting.lines);
     postings.seen = postings.seen.map(|seen| seen.hull(sighting.seen));
 }
@@ -110,7 +155,7 @@ fn invert_ipv4(blocks: &[IndexedBlock], mut push: impl FnMut(Key, &Postings)) {
             postings.clear();
             for &word in same {
                 let (number, sighting) = all[word as u32 as usize];
-                add_sighting(&mut postings, number, sighting);
+                add_sighting(&mut postings, blocks, number, sighting);
             }
             push((same[0] >> 32).into(), &postings);
         }
@@ -125,7 +170,7 @@ fn invert_ipv6(blocks: &[IndexedBlock], mut push: impl FnMut(Key, &Postings)) {
     let mut postings = Postings::default();
     for same in all.chunk_by(|a, b| a.0 == b.0) {
         postings.clear();
-        same.iter().for_each(|&(_, number, sighting)| add_sighting(&mut postings, number, sighting));
+        same.iter().for_each(|&(_, number, sighting)| add_sighting(&mut postings, blocks, number, sighting));
         push(same[0].0, &postings);
     }
 }

@@ -19,7 +19,7 @@ use crate::table::{Frame, Key, TableWriter};
 
 const ALWAYS_INLINE: u32 = 8;
 /// Some fifty postings in a segment of five million blocks, and more in a smaller one.
-const INLINE_BITS: usize = 1024;
+const INLINE_BITS: usize = 1216;
 /// A lookup decodes the lists that lie before its own, so long runs stay out although they are small.
 const INLINE_POSTINGS: u32 = 1024;
 const FRAME_ENTRIES: usize = 256;

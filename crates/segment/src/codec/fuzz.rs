@@ -4,12 +4,13 @@
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use spoor_model::{ObjectId, TimeRange, Timestamp};
+use spoor_records::Sections;
 
 use super::bits::BitWriter;
 use super::blocks::{read_blocks, read_zones};
 use super::entries::EntryReader;
 use super::postings::{ListCodec, Postings};
-use crate::table::{Extent, Frame, FrameParser, SectorWriter, write_frame};
+use crate::table::{Extent, Frame, FrameParser, SectorWriter, Table, write_frame};
 
 const OBJECT: ObjectId = ObjectId { born: 0, random: 7 };
 const HEAP: Extent = Extent { segment: OBJECT, object: OBJECT, range: 0..1 << 20 };
@@ -37,8 +38,13 @@ fn entries_of_junk_are_refused_or_valid() {
         (1..8).for_each(|_| body.put_rice(0, 0));
         junk(&mut random).into_iter().for_each(|byte| body.put(byte.into(), 8));
         let span = TimeRange { from: Timestamp(random.random()), to: Timestamp(random.random()) };
-        let codec =
-            ListCodec::new(random.random::<u32>() >> random.random_range(7..32), span, random.random());
+        let table = if random.random() { Table::Terms } else { Table::Ipv4 };
+        let codec = ListCodec::new(
+            table,
+            random.random::<u32>() >> random.random_range(7..32),
+            span,
+            random.random(),
+        );
 
         let mut entries = EntryReader::default();
         let _ = entries.open(&frame(random.random(), &junk(&mut random)));
@@ -46,6 +52,10 @@ fn entries_of_junk_are_refused_or_valid() {
         let mut postings = Postings::default();
         while !entries.keys().is_empty() && entries.read(&codec, &mut postings).is_ok() {
             assert!(postings.blocks.iter().chain([&codec.blocks]).is_sorted_by(|a, b| a < b));
+            assert!(
+                postings.sections.len() <= postings.blocks.len()
+                    && !postings.sections.contains(&Sections::NONE)
+            );
             lists += usize::from(postings.blocks.len() > 1);
             postings.clear();
         }

@@ -6,3 +6,4 @@ pub mod entries;
 #[cfg(test)]
 mod fuzz;
 pub mod postings;
+mod sections;

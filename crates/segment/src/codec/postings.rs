@@ -1,8 +1,11 @@
 //! The blocks that hold one key, and for an address also how many lines and when.
 
 use spoor_model::{TimeRange, Timestamp};
+use spoor_records::Sections;
 
 use super::bits::{BitReader, BitWriter};
+use super::sections;
+use crate::table::Table;
 
 /// Logs keep time in one of these units, and dividing by it saves up to 30 bits.
 const TIME_UNITS: [u64; 4] = [1_000_000_000, 1_000_000, 1_000, 1];
@@ -30,6 +33,8 @@ impl Seen {
 pub struct Postings {
     /// Rising.
     pub blocks: Vec<u32>,
+    /// For the first so many blocks, and never empty. In the others the key may be anywhere.
+    pub sections: Vec<Sections>,
     /// For each block, in tables of addresses.
     pub lines: Vec<u32>,
     /// None outside tables of addresses, and once a merge has dropped some of the lines.
@@ -40,6 +45,7 @@ impl Postings {
     /// Ready to be added to.
     pub fn clear(&mut self) {
         self.blocks.clear();
+        self.sections.clear();
         self.lines.clear();
         self.seen = Some(Seen::NEVER);
     }
@@ -50,17 +56,20 @@ impl Postings {
 pub struct ListCodec {
     pub blocks: u32,
     pub has_lines: bool,
+    has_sections: bool,
     /// A whole second, in nanoseconds. It is wider than a time because rounding down may leave the range.
     origin: i128,
     time_widths: [u32; 4],
 }
 
 impl ListCodec {
-    pub fn new(blocks: u32, span: TimeRange, has_lines: bool) -> Self {
+    pub fn new(table: Table, blocks: u32, span: TimeRange, segment_has_sections: bool) -> Self {
+        let has_lines = table.holds_addresses();
+        let has_sections = segment_has_sections && (has_lines || table == Table::Terms);
         let origin = i128::from(span.from.seconds()) * i128::from(TIME_UNITS[0]);
         let length = (i128::from(span.to.0) - origin).max(0) as u128;
         let time_widths = TIME_UNITS.map(|unit| u128::BITS - (length / u128::from(unit)).leading_zeros());
-        Self { blocks, has_lines, origin, time_widths }
+        Self { blocks, has_lines, has_sections, origin, time_widths }
     }
 
     /// The length is not written.
@@ -69,6 +78,9 @@ impl ListCodec {
         match postings.blocks[..] {
             [only] => out.put_below(only, self.blocks),
             _ => write_between(out, &postings.blocks, 0, self.blocks),
+        }
+        if self.has_sections {
+            sections::write(out, &postings.sections, postings.blocks.len());
         }
     }
 
@@ -82,12 +94,15 @@ impl ListCodec {
     /// Appends `count` blocks, which must be from 1 to the number of blocks. Any bits give a valid list.
     #[inline(always)]
     pub fn read_blocks(&self, bits: &mut BitReader<'_>, count: u32, into: &mut Postings) {
+        let start = into.blocks.len();
         if count == 1 {
             into.blocks.push(bits.take_below(self.blocks));
         } else {
-            let start = into.blocks.len();
             into.blocks.resize(start + count as usize, 0);
             read_between(bits, &mut into.blocks[start..], 0, self.blocks);
+        }
+        if self.has_sections {
+            sections::read(bits, start, into.blocks.len(), &mut into.sections);
         }
     }
 

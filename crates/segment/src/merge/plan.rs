@@ -48,6 +48,7 @@ pub struct MergePlan {
     /// Oldest first, each with the blocks to leave out.
     inputs: Vec<(SegmentMeta, BlockSet)>,
     blocks: u32,
+    has_sections: bool,
     tasks: Vec<Vec<Job>>,
     part_bytes: usize,
     born: Seq,
@@ -81,7 +82,8 @@ impl MergePlan {
         let job_bytes = task_bytes.clamp(1, JOB_BYTES_MAX);
         let jobs = jobs(&layouts, blocks, job_bytes);
         let part_bytes = PART_BYTES_MAX.min(2 * job_bytes as usize);
-        Ok(Self { inputs, blocks, tasks: into_tasks(jobs, task_bytes), part_bytes, born })
+        let has_sections = layouts.iter().any(|layout| layout.has_sections);
+        Ok(Self { inputs, blocks, has_sections, tasks: into_tasks(jobs, task_bytes), part_bytes, born })
     }
 
     /// Zero if no block is left.
@@ -124,7 +126,7 @@ impl MergePlan {
                 let numbers = *keys.start() as u32..*keys.end() as u32 + 1;
                 copy_blocks(&inputs, numbers, output.blocks(share), store).await?;
             } else {
-                let codec = ListCodec::new(self.blocks, self.span(), table.holds_addresses());
+                let codec = ListCodec::new(table, self.blocks, self.span(), self.has_sections);
                 merge_postings(&inputs, table, keys, output.postings(table, codec, share), store).await?;
             }
             upload(store, output.take_objects()).await?;
@@ -153,7 +155,7 @@ impl MergePlan {
     pub fn finish(&self, outputs: Vec<Written>) -> Option<SegmentMeta> {
         assert_eq!(outputs.len(), self.tasks.len(), "a merge needs the output of every task");
         let level = self.inputs.iter().map(|(meta, _)| meta.level.saturating_add(1)).max()?;
-        Written::into_meta(outputs, self.blocks, self.span(), level)
+        Written::into_meta(outputs, self.blocks, self.span(), self.has_sections, level)
     }
 }
 
@@ -172,14 +174,14 @@ async fn dropped_blocks(
     };
 
     let owners: Vec<Key> = hidden.iter().copied().map(file_key).chain(keys(&wholly)).collect();
-    let mut dropped = segment.owned_by(owners.into_iter()).await?;
+    let (dropped, mut ended) = (segment.owned_by(owners.into_iter()).await?, Vec::new());
     let doubtful = segment.owned_by(keys(&partly).into_iter()).await?;
     let drop_if_expired = |Candidate { number, info, .. }| {
         let has_expired = partly.iter().any(|&(source, by)| source == info.file.source && info.time.to <= by);
-        dropped.extend(has_expired.then_some(number));
+        ended.extend(has_expired.then_some(number));
     };
     segment.each_block(&doubtful, drop_if_expired).await?;
-    Ok(dropped)
+    Ok(BlockSet::union_of([dropped, ended.into_iter().collect()]))
 }
 
 /// Each table in key order, cut into even ranges.

@@ -55,9 +55,13 @@ impl Renumbering {
             if let Some(&lines) = postings.lines.get(at) {
                 postings.lines[kept] = lines;
             }
+            if let Some(&sections) = postings.sections.get(at) {
+                postings.sections[kept] = sections;
+            }
             kept += 1;
         }
         postings.blocks.truncate(kept);
+        postings.sections.truncate(kept);
         postings.lines.truncate(kept);
     }
 }

@@ -39,7 +39,7 @@ impl<'a> Answers<'a> {
     }
 
     pub fn add(&mut self, lookup: &'a Lookup, postings: &Postings) {
-        self.0.entry(lookup).or_default().blocks.add_rising(&postings.blocks);
+        self.0.entry(lookup).or_default().blocks.add(postings);
     }
 
     pub fn add_long(&mut self, lookup: &'a Lookup, list: LongList) {
@@ -51,7 +51,7 @@ impl<'a> Answers<'a> {
     pub fn absorb(&mut self, other: Self) {
         for (lookup, Answer { blocks, unread, .. }) in other.0 {
             let answer = self.0.entry(lookup).or_default();
-            answer.blocks = answer.blocks.union(&blocks);
+            answer.blocks = BlockSet::union_of([mem::take(&mut answer.blocks), blocks]);
             unread.into_iter().for_each(|list| self.add_long(lookup, list));
         }
     }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use spoor_model::{BlockInfo, FileRef, TimeRange};
+use spoor_records::narrow;
 use spoor_store::Reader;
 
 use super::{Scope, SegmentReader};
@@ -23,6 +24,7 @@ const ZONES_FIRST_MIN: usize = 1024;
 pub struct Candidate {
     /// Its place in the segment.
     pub number: u32,
+    /// Of the block, or of those of its sections that matter.
     pub info: BlockInfo,
     pub sidecar: Sidecar,
 }
@@ -81,7 +83,8 @@ fn key_ranges(numbers: &BlockSet) -> Vec<Keys> {
 }
 
 impl SegmentReader {
-    /// Those of the blocks that are in scope, newest first (by `time.to`): one round trip.
+    /// Those of the blocks that are in scope, newest first (by `time.to`): one round trip. Each is narrowed
+    /// to the sections that the set names.
     ///
     /// Memory follows the set, so cut a set of many thousands with `zones` first.
     pub async fn blocks(&self, blocks: &BlockSet, scope: &Scope) -> Result<Vec<Candidate>, SegmentError> {
@@ -94,7 +97,13 @@ impl SegmentReader {
             blocks
         };
         let (mut found, in_scope) = (Vec::new(), scope.filter());
-        self.each_block(blocks, |block| found.extend(in_scope(&block.info).then_some(block))).await?;
+        let keep = |block: Candidate| {
+            if in_scope(&block.info) {
+                let info = narrow(&block.info, blocks.sections(block.number)).unwrap_or(block.info);
+                found.push(Candidate { info, ..block });
+            }
+        };
+        self.each_block(blocks, keep).await?;
         found.sort_unstable_by_key(|block| Reverse((block.info.time.to, block.number)));
         Ok(found)
     }
@@ -141,7 +150,7 @@ impl SegmentReader {
             let whole = totals.get(&index).filter(|_| !numbers.is_empty());
             let whole = whole.ok_or_else(|| Malformed("a zone is missing").of(meta.id))?;
             if scope.time.overlaps(whole.time) {
-                let blocks: BlockSet = blocks.within(numbers.clone()).collect();
+                let blocks = blocks.within(numbers.clone());
                 let share = |total: u64| total.saturating_mul(blocks.len() as u64) / numbers.len() as u64;
                 let (log_bytes, compressed_bytes) = (share(whole.log_bytes), share(whole.compressed_bytes));
                 zones.push(Zone { blocks, time: whole.time, log_bytes, compressed_bytes });

@@ -113,7 +113,7 @@ impl SegmentReader {
     /// The blocks of these keys of the table of owners.
     pub(crate) async fn owned_by(&self, keys: impl Iterator<Item = Key>) -> Result<BlockSet, SegmentError> {
         let mut blocks = BlockSet::default();
-        let add = |_, postings: &Postings| blocks.add_rising(&postings.blocks);
+        let add = |_, postings: &Postings| blocks.add(postings);
         self.owners(keys.map(|key| key..=key).collect(), add).await?;
         Ok(blocks)
     }

@@ -13,7 +13,9 @@ use crate::codec::bits::{BitReader, BitWriter};
 use crate::error::Malformed;
 
 /// Also stands for the rules in `terms`: a plan finds nothing in a segment built by other rules.
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
+/// It differs only in having no sections.
+const FIRST_VERSION: u8 = 1;
 
 /// A range of one table's keys, stored in one object as a heap and then a stream of frames.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +48,8 @@ impl Part {
 pub struct Layout {
     /// What the times of addresses are relative to. It covers the segment's time.
     pub span: TimeRange,
+    /// Whether postings say anything about sections, which only blocks of some size have.
+    pub has_sections: bool,
     /// For each table, in key order.
     pub parts: [Vec<Part>; Table::COUNT],
 }
@@ -158,17 +162,23 @@ impl ColumnReader<'_> {
         Some(parts)
     }
 
-    fn take_layout(&mut self, objects: usize) -> Option<Layout> {
+    fn take_layout(&mut self, version: u8, objects: usize) -> Option<Layout> {
+        let has_sections = version > FIRST_VERSION && self.bits.take(1) == 1;
         let [from, to] = [(); 2].map(|()| self.take::<u64>(Column::Time).map(|time| Timestamp(time as i64)));
         let tables: Vec<Vec<Part>> =
             (0..Table::COUNT).map(|_| self.take_table(objects)).collect::<Option<_>>()?;
-        Some(Layout { span: TimeRange { from: from?, to: to? }, parts: tables.try_into().ok()? })
+        Some(Layout {
+            span: TimeRange { from: from?, to: to? },
+            has_sections,
+            parts: tables.try_into().ok()?,
+        })
     }
 }
 
 impl Layout {
     pub fn encode(&self) -> Vec<u8> {
         let mut columns = ColumnWriter::default();
+        columns.bits.put(self.has_sections.into(), 1);
         columns.put(Column::Time, self.span.from.0 as u64);
         columns.put(Column::Time, self.span.to.0 as u64);
         self.parts.iter().for_each(|parts| columns.put_table(parts));
@@ -182,10 +192,10 @@ impl Layout {
         let (covered, checksum) = meta.layout.split_last_chunk().ok_or_else(damaged)?;
         match covered {
             _ if crc32fast::hash(covered).to_le_bytes() != *checksum => Err(damaged()),
-            [VERSION, rest @ ..] => {
+            [version @ FIRST_VERSION..=VERSION, rest @ ..] => {
                 let mut columns =
                     ColumnReader { bits: BitReader::new(rest, 0), previous: Previous::default() };
-                columns.take_layout(meta.objects.len()).ok_or_else(damaged)
+                columns.take_layout(*version, meta.objects.len()).ok_or_else(damaged)
             }
             &[version, ..] => Err(SegmentError::Unsupported { segment: meta.id, version }),
             [] => Err(damaged()),

@@ -48,7 +48,7 @@ impl Tables {
     }
 
     pub fn codec(&self, table: Table) -> ListCodec {
-        ListCodec::new(self.meta.blocks, self.layout.span, table.holds_addresses())
+        ListCodec::new(table, self.meta.blocks, self.layout.span, self.layout.has_sections)
     }
 
     fn heap(&self, part: &Part) -> Extent {

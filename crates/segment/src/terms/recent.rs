@@ -5,7 +5,7 @@ use std::mem;
 use super::list::List;
 use super::{SHORT_TERM_BITS, TERM_BITS, is_short_term};
 
-pub const SECTION_BITS: u32 = 3;
+pub const SECTION_BITS: u32 = spoor_records::Sections::MOST.ilog2();
 const LONG_SLOTS: usize = 1 << 12;
 const SHORT_SLOT_BITS: u32 = 14;
 

@@ -27,6 +27,14 @@ pub fn name_of(candidate: &Candidate) -> BlockName {
     (candidate.info.file.id, candidate.info.first_record)
 }
 
+/// A file and the number of a record.
+pub type Line = (FileId, u64);
+
+pub fn lines_of(Candidate { info, .. }: &Candidate) -> impl Iterator<Item = Line> + use<> {
+    let file = info.file.id;
+    (info.first_record..info.first_record + u64::from(info.records)).map(move |number| (file, number))
+}
+
 /// `SPOOR_TEST_SEEDS` asks for a longer run.
 pub fn seeds(quick: u64) -> std::ops::Range<u64> {
     0..std::env::var("SPOOR_TEST_SEEDS").map_or(quick, |count| count.parse().unwrap())
@@ -72,14 +80,15 @@ impl LogFile {
     }
 }
 
-/// For each filter, the blocks with a matching line in scope.
-pub fn scan(files: &[LogFile], filters: &[Expr], scope: &Scope) -> Vec<BTreeSet<BlockName>> {
+/// For each filter, the matching lines in scope.
+pub fn scan(files: &[LogFile], filters: &[Expr], scope: &Scope) -> Vec<BTreeSet<Line>> {
     let matchers: Vec<Matcher> = filters.iter().map(|filter| Matcher::new(filter).unwrap()).collect();
     let mut found = vec![BTreeSet::new(); filters.len()];
     for file in files.iter().filter(|file| file.is_in(scope)) {
-        file.each_record(|name, record| {
+        file.each_record(|_, record| {
+            let line = (file.file.id, record.number());
             for (matcher, found) in matchers.iter().zip(&mut found) {
-                found.extend((scope.time.contains(record.time()) && matcher.matches(record)).then_some(name));
+                found.extend((scope.time.contains(record.time()) && matcher.matches(record)).then_some(line));
             }
         });
     }
@@ -105,6 +114,7 @@ impl Bucket {
         for file in files {
             file.each_block(|block| {
                 let mut time = TimeRange::EMPTY;
+                self.builder.start_block(block);
                 for raw in block.records() {
                     let record = parser.parse(block, raw);
                     time = time.hull(TimeRange::at(record.time()));

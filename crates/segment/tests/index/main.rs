@@ -4,5 +4,6 @@ mod corpus;
 mod damage;
 mod never_too_few;
 mod requests;
+mod sections;
 mod sightings;
 mod traps;

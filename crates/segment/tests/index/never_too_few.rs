@@ -6,9 +6,10 @@ use rand::RngExt;
 use spoor_model::{BlockInfo, FileId, SegmentMeta, SourceId, TimeRange, Timestamp};
 use spoor_query::text::{Network, Number};
 use spoor_query::{Comparison, Edge, Expr, Part, Pattern, Test};
-use spoor_segment::{BlockSet, Plan, Scope, Sidecar};
+use spoor_records::narrow;
+use spoor_segment::{BlockSet, Candidate, Plan, Scope, Sidecar};
 
-use crate::corpus::{Bucket, FIELDS, LogFile, MANY_FROM, START, Texts, name_of, scan, seeds};
+use crate::corpus::{Bucket, FIELDS, LogFile, MANY_FROM, START, Texts, lines_of, scan, seeds};
 
 /// Mostly cut from the logs, so that it matches something.
 fn leaf(texts: &mut Texts, values: &[String]) -> Expr {
@@ -104,9 +105,12 @@ async fn check(
         let segment = bucket.open(meta);
         let all = segment.blocks(&BlockSet::from(0..meta.blocks), scope).await.unwrap();
         assert!(all.is_sorted_by_key(|block| std::cmp::Reverse(block.info.time.to)));
-        in_scope += all.len();
+        in_scope += all.iter().flat_map(lines_of).count();
         for (blocks, offered) in segment.probe_many(&plans, scope).await.unwrap().iter().zip(&mut offered) {
-            offered.extend(all.iter().filter(|block| blocks.contains(block.number)).map(name_of));
+            for block in all.iter().filter(|block| blocks.contains(block.number)) {
+                let info = narrow(&block.info, blocks.sections(block.number)).unwrap_or(block.info.clone());
+                offered.extend(lines_of(&Candidate { info, ..block.clone() }));
+            }
         }
     }
     let mut telling = 0;
@@ -118,7 +122,7 @@ async fn check(
         if at % 10 == 0 {
             let mut alone = BTreeSet::new();
             for meta in segments {
-                alone.extend(bucket.candidates(meta, filter, scope).await.iter().map(name_of));
+                alone.extend(bucket.candidates(meta, filter, scope).await.iter().flat_map(lines_of));
             }
             assert!(alone.is_superset(needed), "{filter:?} misses {:?}", needed.difference(&alone));
         }

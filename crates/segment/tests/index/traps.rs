@@ -70,14 +70,21 @@ async fn a_fresh_segment_avoids_them() {
 
 /// A change to the rules for terms passes every other test, and silently loses lines in stored segments.
 #[tokio::test(start_paused = true)]
-async fn a_stored_segment_of_format_1_still_answers() {
+async fn a_stored_segment_of_format_1_still_answers_and_merges_with_new_ones() {
     let (meta, object): (SegmentMeta, &[u8]) =
         postcard::from_bytes(include_bytes!("format-1.segment")).unwrap();
-    let bucket = Bucket::new(1);
+    let mut bucket = Bucket::new(2);
     put_immutable(&bucket.store, &object_path(&meta.id.key(ObjectKind::Segment)), object.into())
         .await
         .unwrap();
     offers_just_the_right_blocks(&bucket, &meta).await;
+
+    let text = "nothing of note\n".repeat(99) + "203.0.113.9\n";
+    let newer = bucket.index(&[LogFile::new(&mut Texts::new(2).0, 0, text.into(), 2000)]).await;
+    let merged = bucket.merge(&[meta, newer], &[], 1 << 30).await;
+    offers_just_the_right_blocks(&bucket, &merged).await;
+    let offered = bucket.candidates(&merged, &query("203.0.113.9"), &Scope::ALL).await;
+    assert!(matches!(&offered[..], [only] if only.info.records < 20), "{offered:?}");
 }
 
 /// Every block has all of its words, so only the term for the slash tells them apart.

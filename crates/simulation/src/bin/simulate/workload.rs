@@ -152,6 +152,7 @@ impl Harvest {
         let (mut parser, mut detector) = (Parser::default(), Detector::new(rules, source));
         let (options, time) = (ReadOptions { block_bytes: BLOCK_BYTES }, TimeRange::at(START));
         let summary = read_file(content.as_bytes(), file.clone(), &source.settings.read, options, |block| {
+            self.builder.start_block(block);
             for raw in block.records() {
                 let record = parser.parse(block, raw);
                 self.builder.add_record(&record);

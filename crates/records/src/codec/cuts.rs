@@ -1,0 +1,44 @@
+//! Chooses where a block's sections start, and at which of them decoding can.
+
+use super::seek::SeekPoint;
+use crate::Sections;
+
+/// A further way into a gzip block costs a window of about 2 KB, so there is one for about this share of
+/// the usual block size in *compressed* bytes. That is 52 KB, or two of zlib's deflate blocks.
+const ENTRY_SPACING_DIVISOR: usize = 20;
+const ENTRIES_MAX: u64 = 4;
+
+/// Of the seek points inside a block, those that best cut its range of the file into even stretches.
+pub(super) fn choose_entries(
+    points: impl Iterator<Item = SeekPoint> + Clone,
+    input: std::ops::Range<u64>,
+    block_bytes: usize,
+) -> Vec<SeekPoint> {
+    let (bytes, spacing) =
+        (input.end.saturating_sub(input.start), block_bytes.div_ceil(ENTRY_SPACING_DIVISOR) as u64);
+    let count = ((bytes + spacing / 2) / spacing).min(ENTRIES_MAX);
+    let nearest = |at| {
+        let ideal = input.start + bytes * at / count;
+        let miss = |point: &SeekPoint| (point.input_bit / 8).abs_diff(ideal);
+        points.clone().min_by_key(miss).filter(|point| miss(point) < bytes / count * 3 / 4)
+    };
+    let mut chosen: Vec<SeekPoint> = (1..count).filter_map(nearest).collect();
+    chosen.dedup_by_key(|point| point.output);
+    chosen
+}
+
+/// Rising offsets that cut `length` bytes into sections, as even as they can be with one at each of `entries`.
+pub(super) fn section_starts(entries: &[usize], length: usize, block_bytes: usize) -> Vec<usize> {
+    let bounds: Vec<usize> = [0].into_iter().chain(entries.iter().copied()).chain([length]).collect();
+    // Each stretch between entries, with how many sections it has.
+    let mut stretches: Vec<_> = bounds.array_windows().map(|&[start, end]| (start..end, 1)).collect();
+    let sections = length.div_ceil(block_bytes.div_ceil(Sections::MOST)).min(Sections::MOST);
+    for _ in stretches.len()..sections {
+        let coarsest = stretches.iter_mut().max_by_key(|(stretch, count)| stretch.len() / count);
+        coarsest.expect("there is one").1 += 1;
+    }
+    let starts = stretches
+        .into_iter()
+        .flat_map(|(stretch, count)| (0..count).map(move |at| stretch.start + stretch.len() * at / count));
+    starts.skip(1).collect()
+}

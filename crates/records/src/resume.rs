@@ -1,0 +1,124 @@
+//! What is stored to read a block again, or only some of its sections.
+
+use serde::{Deserialize, Serialize};
+use spoor_model::BlockInfo;
+
+use crate::codec::{Checksum, Entry};
+use crate::framing::Framer;
+use crate::time::TimeSettings;
+use crate::{ReadError, Sections};
+
+/// Format 1 has only the head, and so one section.
+const FORMAT: u8 = 2;
+
+/// The contents of `BlockInfo::resume`.
+pub(crate) struct Resume {
+    pub head: Head,
+    /// One for each section but the first.
+    pub cuts: Vec<Cut>,
+}
+
+/// Because the settings are in here, changing a source's settings never changes a record that is already indexed.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Head {
+    pub entry: Entry,
+    /// Of the first section.
+    pub checksum: Checksum,
+    /// As it stood at the start of the block.
+    pub framer: Framer,
+    /// Splitting at line ends gives the same records as `framer`, and is quicker.
+    pub plain_lines: bool,
+    pub time: TimeSettings,
+}
+
+/// Where one section ends and the next starts.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Cut {
+    /// Of the section that ends.
+    pub bytes: u32,
+    pub records: u32,
+    /// How much further into the log file than the section before it the one that ends reaches.
+    pub raw_bytes: u64,
+    /// A way in that is nearer than the last, and how far into the block's range of the log file it is.
+    pub entry: Option<(Entry, u64)>,
+    /// None if it has not changed.
+    pub framer: Option<Framer>,
+    /// Of the section that starts.
+    pub checksum: Checksum,
+}
+
+impl Resume {
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_extend(&(&self.head, &self.cuts), vec![FORMAT]).expect("writing to a vector cannot fail")
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, ReadError> {
+        let damaged = || ReadError::Damaged("the block's resume point is unreadable".into());
+        let decoded = match bytes.split_first().ok_or_else(damaged)? {
+            (1, rest) => postcard::from_bytes(rest).map(|head| (head, Vec::new())),
+            (&FORMAT, rest) => postcard::from_bytes(rest),
+            (format, _) => {
+                return Err(ReadError::Refused(format!(
+                    "block format {format} is not known to this version"
+                )));
+            }
+        };
+        decoded.map(|(head, cuts)| Self { head, cuts }).map_err(|_| damaged())
+    }
+
+    /// Each section's length and checksum, in a block of this length.
+    pub fn checks(&self, block_bytes: usize) -> impl Iterator<Item = (usize, Checksum)> + Clone {
+        let lengths = self.cuts.iter().map(|cut| cut.bytes as usize);
+        let last = block_bytes.saturating_sub(lengths.clone().sum());
+        let checksums = [self.head.checksum].into_iter().chain(self.cuts.iter().map(|cut| cut.checksum));
+        lengths.chain([last]).zip(checksums)
+    }
+}
+
+/// If not, the block may be opened with an empty one.
+pub fn needs_sidecar(info: &BlockInfo) -> bool {
+    Resume::decode(&info.resume).is_ok_and(|resume| resume.head.entry.needs_sidecar())
+}
+
+/// The first to the last of `sections`, which must not be empty, as a block with the same time and sidecar.
+///
+/// None if that is the whole block, or if its description is unreadable, which opening it will report.
+pub fn narrow(info: &BlockInfo, sections: Sections) -> Option<BlockInfo> {
+    if sections == Sections::ALL {
+        return None;
+    }
+    let Resume { mut head, mut cuts } = Resume::decode(&info.resume).ok()?;
+    let (first, last) = sections.hull().into_inner();
+    let (first, last) = (usize::from(first), usize::from(last).min(cuts.len()));
+    if first > last || last - first == cuts.len() {
+        return None;
+    }
+
+    let mut info = info.clone();
+    if last < cuts.len() {
+        let through = &cuts[..=last];
+        info.bytes = through.iter().try_fold(0u32, |sum, cut| sum.checked_add(cut.bytes))?;
+        info.records = through.iter().try_fold(0u32, |sum, cut| sum.checked_add(cut.records))?;
+        info.raw.end = through.iter().try_fold(info.raw.start, |end, cut| end.checked_add(cut.raw_bytes))?;
+        cuts.truncate(last);
+    }
+    // Both count from the start of the block's range.
+    let (mut raw_start, mut raw_reached) = (0u64, 0u64);
+    for cut in cuts.drain(..first) {
+        info.bytes = info.bytes.checked_sub(cut.bytes)?;
+        info.records = info.records.checked_sub(cut.records)?;
+        info.first_record = info.first_record.checked_add(cut.records.into())?;
+        raw_reached = raw_reached.checked_add(cut.raw_bytes)?;
+        (head.entry, raw_start) = cut.entry.or_else(|| head.entry.further(raw_start, cut.bytes))?;
+        head.framer = cut.framer.unwrap_or(head.framer);
+        head.checksum = cut.checksum;
+    }
+    info.raw.start = info.raw.start.checked_add(raw_start).filter(|&start| start <= info.raw.end)?;
+    if let Some(cut) = cuts.first_mut() {
+        cut.raw_bytes = cut.raw_bytes.checked_add(raw_reached)?.checked_sub(raw_start)?;
+    }
+    // These count from the old start. Should the result be narrowed again, its head still leads everywhere.
+    cuts.iter_mut().for_each(|cut| cut.entry = None);
+    info.resume = Resume { head, cuts }.encode();
+    Some(info)
+}
