@@ -45,7 +45,7 @@ pub struct RunningNode {
     server: Server,
     upkeep: Upkeep,
     merge_runtime: SideRuntime,
-    hunt_runtime: SideRuntime,
+    hunt_threads: Vec<SideRuntime>,
 }
 
 impl RunningNode {
@@ -105,9 +105,11 @@ impl RunningNode {
         );
         let workers = Arc::new(WorkerCommand::new(config.program, vec!["worker".to_owned()]));
         let watched = indexer.clone();
-        let hunt_runtime = SideRuntime::new("hunt", config.cores, 0)?;
+        let hunt_threads =
+            (0..config.cores).map(|_| SideRuntime::new("hunt", 1, 0)).collect::<Result<Vec<_>>>()?;
+        let threads = hunt_threads.iter().map(SideRuntime::handle).collect();
         let search = spoor_search::Config {
-            own_reads: Some(OwnReads { opener: spoor_search::real_stores(), runtime: hunt_runtime.handle() }),
+            own_reads: Some(OwnReads { opener: spoor_search::real_stores(), threads }),
             indexing_has_work: Arc::new(move || watched.has_work()),
             ..config.search
         };
@@ -139,7 +141,7 @@ impl RunningNode {
         });
         server.open(api::router(node.clone()));
         tracing::info!(%listening, advertised = me, index = index_url, "node started");
-        Ok(Self { node, server, upkeep, merge_runtime, hunt_runtime })
+        Ok(Self { node, server, upkeep, merge_runtime, hunt_threads })
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -148,7 +150,7 @@ impl RunningNode {
 
     /// Takes no new work, lets what is under way finish, and hands on the node's duties.
     pub async fn drain(self) {
-        let Self { node, server, upkeep, merge_runtime, hunt_runtime: _until_drained } = self;
+        let Self { node, server, upkeep, merge_runtime, hunt_threads: _until_drained } = self;
         tracing::info!("draining");
         node.draining.cancel();
         drop((upkeep, merge_runtime));

@@ -31,8 +31,8 @@ pub struct Config {
 #[derive(Clone)]
 pub struct OwnReads {
     pub opener: crate::Opener,
-    /// Slices keep its threads busy, so it should not be the one that sends heartbeats.
-    pub runtime: tokio::runtime::Handle,
+    /// Runtimes of one thread each. Slices keep them busy, so none should be the one that sends heartbeats.
+    pub threads: Vec<tokio::runtime::Handle>,
 }
 
 impl Default for Config {

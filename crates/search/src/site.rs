@@ -45,7 +45,7 @@ pub struct Site {
 impl Site {
     pub fn new(catalog: Catalog, transport: Arc<dyn Transport>, pool: Arc<Pool>, config: Config) -> Self {
         let neighbours = Mutex::new(survey(&catalog));
-        let recall = pool.resident().map(|resident| Recall::new(resident.stores().clone()));
+        let recall = pool.resident().map(Recall::new);
         Self {
             catalog,
             config,

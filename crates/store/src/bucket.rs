@@ -17,6 +17,7 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_perc
 use quick_xml::escape::{escape, unescape};
 
 use crate::keys::{mark, unmark};
+use crate::roots::with_shared_roots;
 
 const MARK_IN_URLS: &str = "%EF%B7%90";
 const DEFAULT_REGION: &str = "us-east-1";
@@ -54,7 +55,7 @@ fn invalid(cause: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> HttpEr
 
 impl HttpConnector for Signer {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let client = ReqwestConnector::default().connect(options)?;
+        let client = ReqwestConnector::default().connect(&with_shared_roots(options.clone()))?;
         Ok(HttpClient::new(Translator { client, signer: self.clone() }))
     }
 }

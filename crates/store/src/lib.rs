@@ -7,6 +7,7 @@ mod keys;
 mod open;
 mod probe;
 mod reader;
+mod roots;
 pub mod testing;
 mod window;
 mod writer;

@@ -12,18 +12,20 @@ use futures::future::join_all;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use spoor_catalog::{Segment, Snapshot};
-use spoor_model::Seq;
+use spoor_model::{FileRef, Seq};
 
 use super::question::Selection;
 use crate::Stats;
 use crate::lines::BlockLines;
 use crate::protocol::Terms;
-use crate::worker::Stores;
+use crate::worker::Resident;
 
 const MEMORY_BYTES: u64 = 64 << 20;
 /// Larger answers are left to the workers, which spread their requests over the cluster.
 const MOST_BLOCKS: usize = 128;
 const MOST_LINE_BYTES: usize = 512 << 10;
+/// Asking a file for one byte, in the measure of a slice's weight.
+const CHECK_WEIGHT: u64 = 64 << 10;
 const OVERHEAD_BYTES: usize = 256;
 
 /// Every line that a job matches in the segments that were live at `seq`.
@@ -34,7 +36,7 @@ pub struct Known {
 
 pub struct Recall {
     by_job: Cache<Bytes, Arc<Known>, BySize>,
-    stores: Arc<Stores>,
+    resident: Arc<Resident>,
 }
 
 #[derive(Clone)]
@@ -48,8 +50,8 @@ impl Weighter<Bytes, Arc<Known>> for BySize {
 }
 
 impl Recall {
-    pub fn new(stores: Arc<Stores>) -> Self {
-        Self { by_job: Cache::with_weighter(1024, MEMORY_BYTES, BySize), stores }
+    pub fn new(resident: Arc<Resident>) -> Self {
+        Self { by_job: Cache::with_weighter(1024, MEMORY_BYTES, BySize), resident }
     }
 
     pub fn find(&self, selection: &Selection) -> Option<Arc<Known>> {
@@ -71,14 +73,26 @@ impl Recall {
         selection: &Selection,
         terms: &Terms,
     ) -> (bool, Stats) {
-        let Ok(reads) = self.stores.reads(index_url, terms) else { return (false, Stats::default()) };
         let files: BTreeMap<_, _> = known.lines.iter().map(|lines| (lines.file.id, &lines.file)).collect();
-        let asked = files.into_values().map(async |file| {
-            let (reader, path) = reads.log_file(&selection.sources.get(&file.source)?.url, &file.key).ok()?;
-            reader.has_version(&path, &file.version.etag).await.then_some(())
-        });
-        let intact = join_all(asked).await.iter().all(Option::is_some);
-        (intact, reads.spent())
+        let locate =
+            |file: &Arc<FileRef>| Some((selection.sources.get(&file.source)?.url.clone(), file.clone()));
+        let Some(files) = files.into_values().map(locate).collect::<Option<Vec<_>>>() else {
+            return (false, Stats::default());
+        };
+        if files.is_empty() {
+            return (true, Stats::default());
+        }
+        let (index_url, terms) = (index_url.to_owned(), terms.clone());
+        let checked =
+            self.resident.on_idlest_thread(files.len() as u64 * CHECK_WEIGHT, async move |thread| {
+                let reads = thread.stores.reads(&index_url, &terms).ok()?;
+                let asked = files.iter().map(async |(url, file)| {
+                    let (reader, path) = reads.log_file(url, &file.key).ok()?;
+                    reader.has_version(&path, &file.version.etag).await.then_some(())
+                });
+                Some((join_all(asked).await.iter().all(Option::is_some), reads.spent()))
+            });
+        checked.await.flatten().unwrap_or_default()
     }
 }
 

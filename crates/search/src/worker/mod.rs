@@ -16,5 +16,6 @@ mod stores;
 
 pub use launch::{Duplex, Launched, Launcher, WorkerCommand};
 pub use pool::Pool;
+pub use resident::Resident;
 pub use serve::{serve_worker, worker_main};
-pub use stores::{Opener, Stores, real_stores};
+pub use stores::{Opener, real_stores};

@@ -164,8 +164,8 @@ impl Pool {
         Reply::Crashed
     }
 
-    pub fn resident(&self) -> Option<&Resident> {
-        self.resident.as_deref()
+    pub fn resident(&self) -> Option<Arc<Resident>> {
+        self.resident.clone()
     }
 
     pub fn busy_workers(&self) -> usize {

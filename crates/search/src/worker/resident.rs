@@ -2,6 +2,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -21,21 +22,30 @@ const MOST_WEIGHT: u64 = 64 * LOOKUP_WEIGHT;
 /// A block of more holds a giant record, whose memory is better taken from a process that can die alone.
 const MOST_PIECE_WEIGHT: u64 = 4 << 20;
 /// Each holds the buffers of a block.
-const MOST_IDLE_BENCHES: usize = 32;
+const MOST_IDLE_BENCHES: usize = 8;
 
 pub struct Resident {
-    runtime: Handle,
-    stores: Arc<Stores>,
-    idle: Mutex<Vec<Bench>>,
+    threads: Vec<Arc<Thread>>,
 }
 
-impl Resident {
-    pub fn new(OwnReads { opener, runtime }: OwnReads) -> Arc<Self> {
-        Arc::new(Self { runtime, stores: Arc::new(Stores::new(opener)), idle: Mutex::default() })
-    }
+/// Its connections and buffers stay on it, which is cheaper than letting work move between threads.
+pub struct Thread {
+    pub stores: Stores,
+    runtime: Handle,
+    idle: Mutex<Vec<Bench>>,
+    weight: AtomicU64,
+}
 
-    pub fn stores(&self) -> &Arc<Stores> {
-        &self.stores
+/// Counts towards its thread's weight until dropped.
+struct Burden(Arc<Thread>, u64);
+
+impl Resident {
+    pub fn new(OwnReads { opener, threads }: OwnReads) -> Arc<Self> {
+        let thread = |runtime| {
+            let stores = Stores::new(opener.clone());
+            Arc::new(Thread { stores, runtime, idle: Mutex::default(), weight: AtomicU64::new(0) })
+        };
+        Arc::new(Self { threads: threads.into_iter().map(thread).collect() })
     }
 
     pub fn takes(task: &Task) -> bool {
@@ -47,23 +57,43 @@ impl Resident {
     }
 
     /// None if the slice panicked. Dropping the future cancels it.
-    pub async fn run(self: &Arc<Self>, task: Task, vitals: Vitals) -> Option<(Outcome, Stats)> {
-        let resident = self.clone();
-        let work = async move {
-            let mut bench = resident.idle.lock().pop().unwrap_or_default();
+    pub async fn run(&self, task: Task, vitals: Vitals) -> Option<(Outcome, Stats)> {
+        self.on_idlest_thread(task.weight(), async move |thread| {
+            let mut bench = thread.idle.lock().pop().unwrap_or_default();
             let report = |spent, progressed| vitals.report(spent, progressed);
-            let ((outcome, spent), cpu) = timed(bench.run(&resident.stores, task, None, report)).await;
-            let mut idle = resident.idle.lock();
+            let ((outcome, spent), cpu) = timed(bench.run(&thread.stores, task, None, report)).await;
+            let mut idle = thread.idle.lock();
             if idle.len() < MOST_IDLE_BENCHES {
                 idle.push(bench);
             }
             (outcome, Stats { worker_cpu_seconds: cpu.as_secs_f64(), ..spent })
-        };
-        AbortOnDropHandle::new(self.runtime.spawn(work)).await.ok()
+        })
+        .await
+    }
+
+    /// Ties go to the first, so a quiet node uses the same few, whose connections are open.
+    pub async fn on_idlest_thread<F>(
+        &self,
+        weight: u64,
+        work: impl FnOnce(Arc<Thread>) -> F,
+    ) -> Option<F::Output>
+    where
+        F: Future<Output: Send> + Send + 'static,
+    {
+        let thread = self.threads.iter().min_by_key(|thread| thread.weight.load(Relaxed))?;
+        thread.weight.fetch_add(weight, Relaxed);
+        let _burden = Burden(thread.clone(), weight);
+        AbortOnDropHandle::new(thread.runtime.spawn(work(thread.clone()))).await.ok()
     }
 }
 
-/// With the processor time that polling it took, on whichever threads that was.
+impl Drop for Burden {
+    fn drop(&mut self) {
+        self.0.weight.fetch_sub(self.1, Relaxed);
+    }
+}
+
+/// With the processor time that polling it took.
 async fn timed<T>(work: impl Future<Output = T>) -> (T, Duration) {
     let (mut work, mut cpu) = (pin!(work), Duration::ZERO);
     let result = std::future::poll_fn(|context| {

@@ -174,7 +174,7 @@ impl Rig {
     /// Nodes do small slices themselves, and remember hunts.
     pub async fn with_own_reads(nodes: usize) -> Self {
         Self::configured(nodes, |opener| Config {
-            own_reads: Some(OwnReads { opener, runtime: tokio::runtime::Handle::current() }),
+            own_reads: Some(OwnReads { opener, threads: vec![tokio::runtime::Handle::current(); 2] }),
             ..Config::default()
         })
         .await
