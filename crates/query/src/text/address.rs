@@ -76,30 +76,43 @@ fn ipv4_at(bytes: &[u8], at: usize) -> Option<(u32, usize)> {
     Some((bits, end))
 }
 
+/// The top bit of each byte that is no digit.
 #[inline(always)]
-fn digit_at(bytes: &[u8], at: usize) -> Option<u32> {
-    bytes.get(at).filter(|byte| byte.is_ascii_digit()).map(|byte| u32::from(byte - b'0'))
+fn other_than_digits(values: u32) -> u32 {
+    (((values & 0x7f7f_7f7f) + 0x7676_7676) | values) & 0x8080_8080
+}
+
+/// The bytes at `at` and the two after it, less `0` each and the first lowest. Those outside the text are no digits.
+#[inline(always)]
+fn three_at(bytes: &[u8], at: usize) -> u32 {
+    let four = match bytes.get(at..).and_then(<[u8]>::first_chunk) {
+        Some(&four) => four,
+        None => std::array::from_fn(|offset| bytes.get(at.wrapping_add(offset)).copied().unwrap_or(0)),
+    };
+    (u32::from_le_bytes(four) ^ 0x30_3030) & 0xff_ffff
+}
+
+/// Of the hundreds, tens and ones in the low bytes. Octets have any length, so none of this branches on it.
+#[inline(always)]
+fn octet(digits: u32, length: u32) -> Option<u32> {
+    let value = (digits & 0xff) * 100 + (digits >> 8 & 0xff) * 10 + (digits >> 16 & 0xff);
+    ((length > 0) & (value <= 255)).then_some(value)
 }
 
 /// Up to three digits from `at`, and where they end.
 #[inline(always)]
 fn octet_at(bytes: &[u8], at: usize) -> Option<(u32, usize)> {
-    let first = digit_at(bytes, at)?;
-    let Some(second) = digit_at(bytes, at + 1) else { return Some((first, at + 1)) };
-    let Some(third) = digit_at(bytes, at + 2) else { return Some((first * 10 + second, at + 2)) };
-    let value = first * 100 + second * 10 + third;
-    (value <= 255).then_some((value, at + 3))
+    let three = three_at(bytes, at);
+    let length = (other_than_digits(three) | 1 << 24).trailing_zeros() / 8;
+    Some((octet(three << (24 - 8 * length), length)?, at + length as usize))
 }
 
 /// Up to three digits that end at `end`, and where they start.
 #[inline(always)]
 fn octet_before(bytes: &[u8], end: usize) -> Option<(u32, usize)> {
-    let back = |places: usize| digit_at(bytes, end.wrapping_sub(places));
-    let ones = back(1)?;
-    let Some(tens) = back(2) else { return Some((ones, end - 1)) };
-    let Some(hundreds) = back(3) else { return Some((tens * 10 + ones, end - 2)) };
-    let value = hundreds * 100 + tens * 10 + ones;
-    (value <= 255).then_some((value, end - 3))
+    let three = three_at(bytes, end.wrapping_sub(3));
+    let length = (other_than_digits(three) << 8 | 0x80).leading_zeros() / 8;
+    Some((octet(three & u32::MAX << (24 - 8 * length), length)?, end - length as usize))
 }
 
 /// The colons and whole hex groups around the colon at `at`, with a dotted tail if there is one, and where

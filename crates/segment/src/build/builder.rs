@@ -106,9 +106,7 @@ impl Builder {
         let text = record.text();
         self.addresses.add(text, record.time(), Sections::only(self.section));
         self.chunker.add(text, &mut self.terms);
-        for field in record.fields() {
-            self.numbers.add(field.value.bytes, || field.name());
-        }
+        self.numbers.add(record);
         if let Some(left) = self.records_left.last_mut() {
             *left -= 1;
             if *left == 0 {

@@ -9,6 +9,7 @@
 
 use spoor_query::Comparison;
 use spoor_query::text::Number;
+use spoor_records::Record;
 
 use crate::plan::Need;
 use crate::table::Key;
@@ -54,24 +55,76 @@ enum Value {
     Other { rank: u32 },
 }
 
-#[inline]
-fn value_of_text(text: &[u8]) -> Option<Value> {
-    if !matches!(text.first()?, b'0'..=b'9' | b'-' | b'+' | b'.') {
-        return None;
+/// Up to eight digits at the start of the text, as their count and value. The text goes on past the value that they
+/// are of, if it can, so that one load does for any length.
+#[inline(always)]
+fn leading_digits(text: &[u8], most: usize) -> (usize, u64) {
+    const EACH: u64 = u64::MAX / 255;
+    let eight = text
+        .first_chunk()
+        .copied()
+        .unwrap_or_else(|| std::array::from_fn(|at| text.get(at).copied().unwrap_or(0)));
+    let values = u64::from_le_bytes(eight) ^ (EACH * 0x30);
+    let others = (((values & (EACH * 0x7f)) + EACH * 0x76) | values) & (EACH * 0x80);
+    let count = (others.trailing_zeros() as usize / 8).min(most);
+    let pairs =
+        (values.unbounded_shl(64 - 8 * count as u32).wrapping_mul(10 << 8 | 1) >> 8) & 0x00ff_00ff_00ff_00ff;
+    let fours = (pairs.wrapping_mul(100 << 16 | 1) >> 16) & 0x0000_ffff_0000_ffff;
+    (count, fours.wrapping_mul(10_000 << 32 | 1) >> 32)
+}
+
+const POWERS_OF_TEN: [u64; 9] = [1, 10, 100, 1_000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000];
+
+/// Of the first `length` bytes.
+#[inline(always)]
+fn value_of_text(text: &[u8], length: usize) -> Option<Value> {
+    let (mut digits, mut integer) = leading_digits(text, length);
+    if digits == 8 {
+        let (more, value) = leading_digits(&text[8..], length - 8);
+        (digits, integer) = (8 + more, integer * POWERS_OF_TEN[more] + value);
     }
-    let digits = text.iter().take(16).take_while(|byte| byte.is_ascii_digit());
-    let (length, integer) =
-        digits.fold((0, 0), |(length, value), byte| (length + 1, value * 10 + i64::from(byte - b'0')));
-    let number = match text[length..] {
+    let number = match text[digits..length] {
         [] if integer < SMALL_LIMIT.into() => return Some(Value::Small(integer as u16)),
-        [] => integer as f64,
-        // An address or a version.
-        [b'.', _, b'.', ..] | [b'.', _, _, b'.', ..] | [b'.', _, _, _, b'.', ..] => return None,
-        [b'0'..=b'9' | b'.' | b'e' | b'E', ..] => Number::parse(text)?.to_f64(),
-        _ if length == 0 => Number::parse(text)?.to_f64(),
+        [] => integer as i64 as f64,
+        [b'.', ..] => {
+            let (places, fraction) = leading_digits(&text[digits + 1..], length - digits - 1);
+            let mantissa = integer.saturating_mul(POWERS_OF_TEN[places]).saturating_add(fraction);
+            match text[digits + 1 + places..length] {
+                // Both operands are exact, so this rounds as the full parser does.
+                [] if places > 0 && mantissa < 1 << f64::MANTISSA_DIGITS => {
+                    mantissa as i64 as f64 / POWERS_OF_TEN[places] as i64 as f64
+                }
+                // An address or a version.
+                [b'.', ..] => return None,
+                _ => Number::parse(&text[..length])?.to_f64(),
+            }
+        }
+        [b'0'..=b'9' | b'e' | b'E', ..] => Number::parse(&text[..length])?.to_f64(),
+        [b'-' | b'+', _, ..] if digits == 0 => Number::parse(&text[..length])?.to_f64(),
         _ => return None,
     };
     Some(Value::Other { rank: rank(number) })
+}
+
+/// Remembers the hashes of names, which come back in every record.
+struct FieldHashes(Box<[([u64; 2], u8, u16); 1 << 8]>);
+
+impl FieldHashes {
+    #[inline(always)]
+    fn of(&mut self, name: &[u8]) -> u16 {
+        // Its two ends, which overlap, and its length tell a name exactly.
+        let ends = match (name.first_chunk(), name.last_chunk(), name.first_chunk(), name.last_chunk()) {
+            (Some(&first), Some(&last), ..) if name.len() <= 16 => [first, last].map(u64::from_le_bytes),
+            (None, _, Some(&first), Some(&last)) => [first, last].map(|end| u32::from_le_bytes(end).into()),
+            _ => return field_hash(name),
+        };
+        let place = (ends[0] ^ ends[1].rotate_left(29)).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56;
+        let slot = &mut self.0[place as usize];
+        if (slot.0[0] != ends[0]) | (slot.0[1] != ends[1]) | (slot.1 != name.len() as u8) {
+            *slot = (ends, name.len() as u8, field_hash(name));
+        }
+        slot.2
+    }
 }
 
 /// Up to `MAX` distinct values, and the bounds of any number.
@@ -115,19 +168,36 @@ pub struct NumberCollector {
     /// Indices into `fields`, by hash. One that is out of date points at another field or at none.
     places: Box<[u16; 1 << 16]>,
     fields: Vec<FieldValues>,
+    hashes: FieldHashes,
 }
 
 impl Default for NumberCollector {
     fn default() -> Self {
-        Self { places: vec![0; 1 << 16].try_into().expect("the length is right"), fields: Vec::new() }
+        Self {
+            places: vec![0; 1 << 16].try_into().expect("the length is right"),
+            fields: Vec::new(),
+            hashes: FieldHashes(Box::new([Default::default(); _])),
+        }
     }
 }
 
 impl NumberCollector {
     #[inline]
-    pub fn add<'a>(&mut self, value: &[u8], name: impl FnOnce() -> &'a [u8]) {
-        let Some(value) = value_of_text(value) else { return };
-        let field = field_hash(name());
+    pub fn add(&mut self, record: &Record<'_>) {
+        let text = record.text();
+        for field in record.fields() {
+            let bytes = field.value.bytes;
+            let Some(first @ (b'0'..=b'9' | b'-' | b'+' | b'.')) = bytes.first() else { continue };
+            let onwards = text.element_offset(first).map_or(bytes, |at| &text[at..]);
+            if let Some(value) = value_of_text(onwards, bytes.len()) {
+                let hash = self.hashes.of(field.name());
+                self.add_value(hash, value);
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn add_value(&mut self, field: u16, value: Value) {
         let place = &mut self.places[usize::from(field)];
         if self.fields.get(usize::from(*place)).is_none_or(|seen| seen.field != field) {
             *place = self.fields.len() as u16;
@@ -164,4 +234,46 @@ pub fn comparison_need(path: &str, comparison: Comparison, number: Number) -> Ne
         Comparison::Equal => [ranks(Role::Value, rank, rank), Need::all([reaches_down, reaches_up])],
         Comparison::NotEqual => [ranks(Role::Value, 0, RANK_MAX), ranks(Role::Greatest, 0, RANK_MAX)],
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::seq::IndexedRandom;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    fn random_text(random: &mut StdRng, alphabet: &[u8]) -> Vec<u8> {
+        (0..random.random_range(1..24)).map(|_| *alphabet.choose(random).unwrap()).collect()
+    }
+
+    #[test]
+    fn the_short_cuts_rank_a_value_as_the_full_parser_does_whatever_follows_it() {
+        let mut random = StdRng::seed_from_u64(1);
+        let rank_of = |value| match value {
+            Value::Small(value) => rank(value.into()),
+            Value::Other { rank } => rank,
+        };
+        for _ in 0..200_000 {
+            let text = random_text(&mut random, b"0000012345678901234567890123456789...-+eE:/\xb1");
+            let length = random.random_range(1..=text.len());
+            let expected = Number::parse(&text[..length]).map(|number| rank(number.to_f64()));
+            assert_eq!(
+                value_of_text(&text, length).map(rank_of),
+                expected,
+                "{}",
+                text[..length].escape_ascii()
+            );
+        }
+    }
+
+    #[test]
+    fn a_remembered_hash_is_the_names_own() {
+        let (mut random, mut hashes) = (StdRng::seed_from_u64(1), NumberCollector::default().hashes);
+        for _ in 0..100_000 {
+            let name = random_text(&mut random, b"aaaaaaaaaab.\0");
+            assert_eq!(hashes.of(&name), field_hash(&name));
+        }
+    }
 }
