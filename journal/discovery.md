@@ -50,8 +50,13 @@ One miss: files that landed during the backfill. In two runs, none of four under
 Every key had been written minutes before, so all 6,700 ranges looked equally active and shared 16 polls a second.
 Calling a page idle if its dates only rise did not help, probably because guessed cuts end a page just where a series ends.
 Comparing each range's dates with the next range's finds such a file within 5 rounds in the model. With real processes it
-found 12 of 20, one for each account, within 35 s. We do not know why that falls short of the model. A bucket that has
-just been copied still needs notifications.
+found 12 of 20, one for each account, within 35 s.
+
+The model had been too kind in two ways: its copied files all had the same time, and its new file carried the next date. With
+times in no order and a new file dated six weeks on, it found 13 of 20 among 6 million keys, and then no more. A guessed cut such
+as `2027` lies between the old dates and the new, so the file falls into the next range, whose dates are those of the next
+account's first days. That range was polled only if the last file before it happened to be the last copied. Now the range after the
+end of a series is always polled, and the model finds all 20 within 5 rounds. The run with real processes was not repeated.
 
 ## Backpressure without blindness
 
@@ -75,6 +80,24 @@ line, and hashed again at the end in case the file was truncated and refilled. S
 This broke an argument that the commit relied on, that a version which can still be read is not older than the ledger's,
 so that is now checked. It also broke the one-byte check by which a repeated hunt trusts its earlier lines, which a test caught.
 The cost is that each version is indexed whole. It has not been measured.
+
+## Logs that are rotated
+
+A line's alert ID includes its key, so every rotation paged again for every line, historical ones too.
+
+| Option | Why not |
+|---|---|
+| Know a file by its inode | Copying and truncating, and compressing, make a new one |
+| Know it by a hash of its first bytes | Logs with the same banner would be one log, and a young log has too few bytes |
+| Leave the key out of the ID | Equal lines at the same number in different files would alert once |
+| **Know the log by its name without the rotation's stamp, if that name exists too** | Misses a rotation into another folder |
+
+The ledger lists the alert batches of all of a log's files in one row. Reading that list is not enough, since `app.log` and
+`app.log.1` can be indexed at the same moment: a file with alerts is refused unless the list is still as long as it saw it.
+
+A writer with a buffer leaves half a line for minutes. Holding that half back would for ever hide the last line of a file
+that ends without a newline, so it is indexed and may alert. The whole line is then recorded as a match that raises nothing,
+which later versions find like any other.
 
 ## What went wrong
 

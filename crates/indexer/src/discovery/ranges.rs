@@ -172,28 +172,33 @@ impl Ranges {
         }
     }
 
-    /// For each range. One in the middle of a series of dates is as idle as its dates say.
+    /// For each range, since a file last landed in it or just before its start. One in the middle of a series
+    /// of dates is as idle as its dates say.
     fn idleness(&self, now: Instant) -> Vec<Duration> {
-        let (mut idleness, mut next) = (Vec::new(), None);
+        let (mut own, mut next) = (Vec::new(), None);
         for range in self.ranges.values().rev() {
             let superseded = range.series.filter(|series| series.followed_by(next).is_some());
             let by_dates = superseded.map_or(Duration::ZERO, |series| series.over.at(now));
-            idleness.push(range.idle.map_or(Duration::MAX, |idle| idle.at(now)).max(by_dates));
+            // Files are copied in no order, so only their dates show that the series goes on past the range.
+            let spills_over = range.grows_at_end || (range.series.is_some() && superseded.is_none());
+            own.push((range.idle.map_or(Duration::MAX, |idle| idle.at(now)).max(by_dates), spills_over));
             next = if range.files > 0 { range.series } else { next };
         }
-        idleness.reverse();
-        idleness
+        let mut inherited = Duration::MAX;
+        let with_inherited = |(range, (own, spills_over)): (&Range, (Duration, bool))| {
+            let idle = own.min(inherited);
+            if range.files > 0 {
+                inherited = if spills_over { own } else { Duration::MAX };
+            }
+            idle
+        };
+        self.ranges.values().zip(own.into_iter().rev()).map(with_inherited).collect()
     }
 
     fn due_for_poll(&self, now: Instant) -> Vec<String> {
-        let mut inherited = Duration::MAX;
-        let mut by_idleness: Vec<_> = (self.ranges.iter().zip(self.idleness(now)))
-            .map(|((after, range), own)| {
-                let idle = own.min(inherited);
-                inherited = if range.grows_at_end { own } else { Duration::MAX };
-                (idle, after, range)
-            })
-            .collect();
+        let idleness = self.idleness(now).into_iter();
+        let mut by_idleness: Vec<_> =
+            idleness.zip(&self.ranges).map(|(idle, (after, range))| (idle, after, range)).collect();
         // Among equals the later key comes first, as it usually is the later date.
         by_idleness.reverse();
         by_idleness.sort_by_key(|(idle, ..)| *idle);

@@ -127,22 +127,34 @@ fn a_first_listing_runs_in_parallel_and_misses_nothing() {
     }
 }
 
+fn accounts() -> impl Iterator<Item = u64> {
+    (0..20).map(|n| 100_000_000_000 + n * 7_919)
+}
+
+/// 300 days of each account, written in the last few minutes and in no order.
+fn just_copied(files_a_day: u64) -> World {
+    let key = move |account: u64, n: u64| {
+        let (month, day) = (n / files_a_day / 28 + 1, n / files_a_day % 28 + 1);
+        let folder = format!("AWSLogs/{account}/CloudTrail/us-east-1/2026/{month:02}/{day:02}");
+        let age = (account + n).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56;
+        (format!("{folder}/{account}_CloudTrail_{:03}.json.gz", n % files_a_day), -1 - age as i64)
+    };
+    World::new(accounts().flat_map(|account| (0..300 * files_a_day).map(move |n| key(account, n))))
+}
+
 #[test]
 fn many_accounts_that_were_just_copied_are_listed_in_parallel_and_polled_where_their_dates_end() {
-    let key = |n: u64| {
-        let (account, day) = (100_000_000_000 + n / 60_000 * 7_919, n % 60_000 / 200);
-        let folder =
-            format!("AWSLogs/{account}/CloudTrail/us-east-1/2026/{:02}/{:02}", day / 28 + 1, day % 28 + 1);
-        (format!("{folder}/{account}_CloudTrail_{:03}.json.gz", n % 200), -1)
-    };
-    let mut world = World::new((0..1_200_000).map(key));
+    let mut world = just_copied(200);
     let (round_trips, pages) = (world.list(), world.bucket.len() / PAGE);
     eprintln!("{pages} pages: {round_trips} round trips, {} requests", world.requests);
     assert_eq!(world.found.len(), world.bucket.len());
     assert!(round_trips < pages / 8 && world.requests < pages * 2);
-    for account in (0..20).map(|n| 100_000_000_000u64 + n * 7_919) {
-        let rounds = world.land(&format!("AWSLogs/{account}/CloudTrail/us-east-1/2026/11/21/new.json.gz"));
-        assert!(rounds <= 5, "{account}: {rounds} rounds");
+    // After a gap in the dates, the next key may lie beyond the range in which they ended.
+    for date in ["2027/01/03", "2026/11/21"] {
+        for account in accounts() {
+            let rounds = world.land(&format!("AWSLogs/{account}/CloudTrail/us-east-1/{date}/new.json.gz"));
+            assert!(rounds <= 5, "{account}, {date}: {rounds} rounds");
+        }
     }
 }
 
