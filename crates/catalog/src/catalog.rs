@@ -12,10 +12,11 @@ use tokio::time::timeout;
 use tokio_util::sync::DropGuard;
 
 use crate::cluster::{Node, owner};
-use crate::log::{Bucket, Replica};
+use crate::log::{Bucket, Replica, View};
 use crate::{CatalogError, Command, CommitError, Committed, Config, Ledger, Member, Pin, Snapshot};
 
 const FIRST_CONTACT_LIMIT: Duration = Duration::from_secs(1);
+const CUT_OFF_READ_LIMIT: Duration = Duration::from_secs(1);
 const RESIGNATION_LIMIT: Duration = Duration::from_secs(2);
 
 /// Clones share one replica. Its tasks stop when the last is dropped.
@@ -53,7 +54,18 @@ impl Catalog {
 
     /// Holds every commit that was acknowledged, on any node, before this call. Needs no leader.
     pub async fn confirmed(&self) -> Result<Arc<Snapshot>, CatalogError> {
-        Ok(self.node.replica.confirm().await?.state.snapshot.clone())
+        Ok(self.confirmed_view().await?.state.snapshot.clone())
+    }
+
+    /// A node that knows that it alone lacks the store gives up soon, so that its client can ask another.
+    async fn confirmed_view(&self) -> Result<Arc<View>, CatalogError> {
+        let confirming = self.node.replica.confirm();
+        if !self.node.lacks_store.load(Relaxed) {
+            return confirming.await;
+        }
+        let cut_off =
+            |_| CatalogError::Unavailable("this node cannot reach the store, but others can".into());
+        timeout(CUT_OFF_READ_LIMIT, confirming).await.map_err(cut_off)?
     }
 
     /// Follows [`Self::latest`].
@@ -93,7 +105,7 @@ impl Catalog {
 
     /// The ledger as of [`Self::confirmed`].
     pub async fn confirmed_ledger(&self) -> Result<Ledger, CatalogError> {
-        Ok(Ledger::new(self.node.replica.clone(), self.node.replica.confirm().await?))
+        Ok(Ledger::new(self.node.replica.clone(), self.confirmed_view().await?))
     }
 
     pub fn me(&self) -> &Member {

@@ -197,3 +197,14 @@ async fn a_node_without_the_store_gives_up_its_duties_until_it_is_back() {
         assert!(nodes.iter().all(|node| node.members().len() == members));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_alone_lacks_the_store_refuses_to_confirm_within_a_second() {
+    let nodes = Cluster::new().start_all(3).await;
+    nodes[1].store.set_faults(cut_off());
+    seconds(12.0).await;
+    let asked = Instant::now();
+    assert!(nodes[1].confirmed().await.is_err() && asked.elapsed() <= Duration::from_secs(1));
+    nodes[1].store.set_faults(Faults::s3());
+    nodes[1].confirmed().await.unwrap();
+}
