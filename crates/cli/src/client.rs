@@ -1,15 +1,20 @@
 //! Calls to a node's HTTP API.
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail};
 use futures::TryStreamExt;
-use reqwest::{Certificate, Method, RequestBuilder, Url};
+use reqwest::header::RETRY_AFTER;
+use reqwest::{Certificate, Method, RequestBuilder, StatusCode, Url};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use tokio::io::{AsyncBufRead, AsyncBufReadExt};
 use tokio_util::io::StreamReader;
+
+use crate::output::note;
+
+const OVERLOAD_PATIENCE: Duration = Duration::from_secs(120);
 
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Connection")]
@@ -126,8 +131,27 @@ impl Call {
         Ok(list)
     }
 
+    /// A node that is overloaded has done nothing, so it is asked again.
+    async fn send_patiently(self) -> reqwest::Result<reqwest::Response> {
+        let give_up_at = Instant::now() + OVERLOAD_PATIENCE;
+        for attempt in 1.. {
+            let Some(request) = self.0.try_clone().filter(|_| Instant::now() < give_up_at) else { break };
+            let response = request.send().await?;
+            if response.status() != StatusCode::TOO_MANY_REQUESTS {
+                return Ok(response);
+            }
+            if attempt == 1 {
+                note("The cluster is overloaded; trying again.");
+            }
+            let asked = response.headers().get(RETRY_AFTER).and_then(|wait| wait.to_str().ok()?.parse().ok());
+            let pause = Duration::from_secs(asked.unwrap_or(1).max(attempt));
+            tokio::time::sleep(pause.min(OVERLOAD_PATIENCE)).await;
+        }
+        self.0.send().await
+    }
+
     async fn send(self) -> Result<reqwest::Response> {
-        let response = self.0.send().await.map_err(|error| {
+        let response = self.send_patiently().await.map_err(|error| {
             let server = error.url().map(|url| url.origin().ascii_serialization()).unwrap_or_default();
             let error = anyhow::Error::from(error);
             anyhow!("no answer from {server}: {}. Is a node running there? See --server", error.root_cause())
@@ -174,4 +198,16 @@ fn a_server_without_a_scheme_is_reached_by_https_unless_it_is_this_machine() {
     {
         assert_eq!(node_url(server).unwrap().scheme(), scheme);
     }
+}
+
+#[tokio::test]
+async fn a_call_that_is_refused_for_overload_is_made_again() {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let server = listener.local_addr().unwrap().to_string();
+    let statuses =
+        std::sync::Arc::new(std::sync::Mutex::new(vec![StatusCode::OK, StatusCode::TOO_MANY_REQUESTS]));
+    let answer = async move || (statuses.lock().unwrap().pop().unwrap(), "7");
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+    let client = Connection { server, token: None, ca_file: None }.client().unwrap();
+    assert_eq!(client.post(&["search"], &"query").json().await.unwrap(), 7);
 }
