@@ -15,7 +15,7 @@ use crate::stored::Backend;
 use crate::{DestinationKind, ListedAlert, RuleBook};
 
 /// A webhook's turn ends once it has this many alerts or sections, so that a noisy rule soon gives way.
-const ALERTS_PER_TURN: u64 = 2_000;
+const ALERTS_PER_TURN: u64 = 8_000;
 const SECTIONS_PER_TURN: usize = 64;
 
 pub(super) struct Job {
@@ -25,6 +25,7 @@ pub(super) struct Job {
     pub destination: Arc<Destination>,
     pub key: LaneKey,
     pub lane: Lane,
+    pub messages_at_once: usize,
 }
 
 pub(super) enum Report {
@@ -73,8 +74,12 @@ impl Job {
                 Box::new([digest(alerts).for_pagerduty(&self.destination)].into_iter())
             }
         };
-        for (messages_sent, request) in (already_sent..).zip(requests) {
-            if let Outcome::Failed { reason, retry_after } = self.sender.send(request).await {
+        // Those after a failed one are sent again, so a receiver that has failed gets one at a time.
+        let at_once = if self.lane.attempt.is_some() { 1 } else { self.messages_at_once };
+        let sends = stream::iter(requests).map(|request| self.sender.send(request)).buffered(at_once);
+        let mut outcomes = stream::iter(already_sent..).zip(sends.boxed());
+        while let Some((messages_sent, outcome)) = outcomes.next().await {
+            if let Outcome::Failed { reason, retry_after } = outcome {
                 return Ok(Report::Failed {
                     reason,
                     retry_after,

@@ -151,6 +151,7 @@ impl<'a> Courier<'a> {
                 destination: self.destination.clone(),
                 key,
                 lane: self.cursor.lanes[&key].clone(),
+                messages_at_once: self.schedule.messages_at_once(),
             };
             self.jobs.spawn(job.run());
         }

@@ -12,6 +12,9 @@ use crate::DestinationKind;
 /// The first of the growing pauses between one rule's messages.
 const FIRST_HUSH: Duration = Duration::from_secs(1);
 
+/// For a rule that has the destination to itself.
+const MESSAGES_AT_ONCE: usize = 10;
+
 #[derive(Clone, Copy)]
 pub(super) struct Pace {
     in_flight: usize,
@@ -119,6 +122,11 @@ impl Schedule {
         if turn.failures > 0 {
             self.retry_at = now + self.backoff(self.failures_in_a_row);
         }
+    }
+
+    /// For the lane that has just started.
+    pub fn messages_at_once(&self) -> usize {
+        (MESSAGES_AT_ONCE / self.in_flight).max(1)
     }
 
     pub fn succeeded(&mut self, key: LaneKey, now: Instant) {

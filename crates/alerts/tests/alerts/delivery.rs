@@ -92,6 +92,7 @@ async fn a_storm_delays_no_other_rule_and_every_id_is_accounted_for() {
             requests.len()
         );
         assert!(wait < Duration::from_secs(2), "{name}");
+        assert!(drain < Duration::from_secs(2 + storm as u64 / 20_000).max(Duration::from_secs(5)), "{name}");
     }
     let (recorded, hooks) = (node.all_ids().await, cluster.receiver.requests("hook"));
     assert!(hooks.len() < storm / 300 && hooks.iter().all(|it| it.body.to_string().len() <= 20_000));
