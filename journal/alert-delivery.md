@@ -40,12 +40,14 @@ Simulated time, the real catalog on a store with S3-like latency and 1% errors, 
 
 | Destination | Messages | Rare rule sent, after its commit | Last message sent |
 |---|---|---|---|
-| Webhook | 2,501 | 0.03 s | 254 s |
-| Slack | 5 | 0.88 s | 3.9 s |
-| PagerDuty | 5, as 2 incidents | 0.33 s | 3.8 s |
+| Webhook, one message at a time | 2,501 | 0.03 s | 254 s |
+| **Webhook, up to ten at a time** | 2,501 | 0.02 s | 28 s |
+| Slack | 4 or 5 | 0.88 to 0.96 s | 1.0 to 3.9 s |
+| PagerDuty | 4 or 5, as 2 incidents | 0.33 to 0.47 s | 0.5 to 3.8 s |
 
-One rule sends one webhook at a time, so the storm itself drains at 4,000 alerts a second here. Sending a
-turn's messages together would be quicker, and harder on a receiver that is already being flooded.
+At first a rule sent one webhook at a time, to spare a receiver that is already being flooded. But the storm's own alerts
+are owed within 30 s too. The cursor did not have to change: answers are taken in order, so it still says how many of a
+turn's messages were accepted without a gap. Those after a refused one are sent again, under the same IDs, and singly.
 
 ## Backing off
 
@@ -61,10 +63,22 @@ failures and none for two: a lost or doubled count shows either way.
 
 ## The rule book
 
-All rules are one compressed blob behind one register, so a save of any size is one upload and one commit, and
+All rules are one compressed blob behind one register, so a save of any size is one round of uploads and one commit, and
 an indexer learns that nothing changed from its snapshot alone. Saving the 3,754 public Sigma rules took 0.33 s,
 and another node listed them 0.21 s later (test build, S3-like latency, a busy machine). The old text of a rule
 is not kept; an alert records the version number.
+
+The blob was also the one object whose loss stopped all indexing for good: even `rule add` had to read it first.
+
+| When it cannot be read | |
+|---|---|
+| Index without rules, and say so | Those files' matches would never be raised |
+| Index, and run the rules over those files later | A second kind of pending file, for a very rare event |
+| Keep the rules in the catalog's checkpoints | Every checkpoint would carry megabytes that seldom change |
+| **Two copies, rewritten from the other or from any node's memory; else wait, say why, and take new rules only when told to** | Lag grows until a person acts |
+
+Version numbers start again after such a replacement. Nodes had reused a compiled rule whose ID and version were unchanged,
+which would then have run the old text, so they now compare the text.
 
 ## A batch that will never be readable
 

@@ -16,6 +16,11 @@ pub enum AlertsError {
     Unavailable(String),
     #[error("stored alert data is damaged: {0}")]
     Damaged(String),
+    #[error(
+        "the saved rules cannot be read ({0}). New files wait, so that no match is missed. Restore the \
+         object, or save all rules again with `spoor rule add --replace-lost`"
+    )]
+    RulesLost(String),
 }
 
 pub(crate) type Result<T> = std::result::Result<T, AlertsError>;

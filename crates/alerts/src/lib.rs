@@ -89,6 +89,9 @@ impl Alerts {
         let duties =
             duties::supervise(alerts.backend.clone(), alerts.rules.clone(), config, alerts.stopping.clone());
         alerts.tasks.spawn(alerts.aborting.clone().run_until_cancelled_owned(duties));
+        let (rules, stopping) = (alerts.rules.clone(), alerts.stopping.clone());
+        let keeping = async move { stopping.run_until_cancelled(rules.keep_sound()).await };
+        alerts.tasks.spawn(alerts.aborting.clone().run_until_cancelled_owned(keeping));
         alerts.tasks.close();
         alerts
     }
@@ -122,6 +125,11 @@ impl Alerts {
             destinations: destination::statuses(&self.backend, &ledger).await?,
             counting: counting::status(ledger.snapshot(), self.backend.environment.now())?,
         })
+    }
+
+    /// Why the saved rules cannot be read, if a node has found that.
+    pub fn lost_rules(&self) -> Option<AlertsError> {
+        book::loss(&self.backend.catalog.latest())
     }
 
     /// In order of name.

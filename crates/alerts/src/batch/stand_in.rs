@@ -23,7 +23,10 @@ impl SectionRef {
         };
         tracing::error!(%error, alerts = self.matches, "the evidence of some alerts is lost");
         let snapshot = backend.catalog.latest();
-        let rules = book.for_snapshot(&snapshot).await?;
+        let rules = match book.for_snapshot(&snapshot).await {
+            Err(AlertsError::RulesLost(_)) => Default::default(),
+            rules => rules?,
+        };
         let rule =
             rules.rules().iter().map(|rule| rule.info()).find(|it| RuleKey::of(&it.id) == self.label.rule);
         let rule = RuleInfo {

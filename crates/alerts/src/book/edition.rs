@@ -40,7 +40,8 @@ impl Edition {
     pub fn read(bytes: &[u8], earlier: &Self) -> Result<Self> {
         let pages: BTreeMap<String, Page> = unpack(bytes)?;
         let load = |(id, page): (&String, &Page)| {
-            let known = earlier.loaded.get(id).filter(|_| earlier.pages[id].version == page.version);
+            let is_same = |old: &Page| (old.version, &old.text) == (page.version, &page.text);
+            let known = earlier.loaded.get(id).filter(|_| is_same(&earlier.pages[id]));
             let text = page.text.as_ref()?;
             Some((id.clone(), known.cloned().unwrap_or_else(|| Rule::restore(text, page.version))))
         };

@@ -1,5 +1,6 @@
 //! The saved rules: one blob, named by one register, replaced by compare-and-swap.
 
+mod copies;
 mod edition;
 
 use std::collections::{BTreeSet, HashMap};
@@ -8,12 +9,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use spoor_catalog::{Catalog, RegisterChange, RegisterUpdate, Snapshot};
-use spoor_model::{Environment, LogSource, ObjectKind, RuleInfo, Seq, SourceId, Timestamp};
+use spoor_catalog::{Catalog, Register, RegisterUpdate, Snapshot};
+use spoor_model::{Environment, LogSource, ObjectId, RuleInfo, Seq, SourceId, Timestamp};
 use spoor_rules::{Refusal, Rule, RuleKind, RuleSet};
 use spoor_store::Store;
 use tokio::sync::Mutex;
 
+pub(crate) use self::copies::loss;
 use self::edition::Edition;
 pub use self::edition::SaveOutcome;
 use crate::error::{AlertsError, Result};
@@ -60,10 +62,31 @@ pub struct RuleBook(Arc<Shared>);
 
 struct Shared {
     backend: Backend,
-    /// The newest edition read, and the register's version then. Held while reading, so that one read serves all.
-    newest: Mutex<(Option<Seq>, Arc<Edition>)>,
+    /// Held while reading, so that one read serves all.
+    newest: Mutex<Newest>,
     /// Saves this node's own changes from racing each other.
     changing: Mutex<()>,
+}
+
+/// The newest edition read, with the register's version and first blob then.
+#[derive(Default)]
+struct Newest {
+    version: Option<Seq>,
+    blob: Option<ObjectId>,
+    edition: Arc<Edition>,
+}
+
+impl Newest {
+    fn is_of(&self, register: &Register) -> bool {
+        self.blob.is_some_and(|blob| register.blobs.contains(&blob))
+    }
+}
+
+/// What a change does if no copy of the saved rules can be read.
+#[derive(Clone, Copy, PartialEq)]
+enum IfLost {
+    Fail,
+    Replace,
 }
 
 impl RuleBook {
@@ -97,43 +120,40 @@ impl RuleBook {
 
     async fn edition(&self, snapshot: &Snapshot) -> Result<(Option<Seq>, Arc<Edition>)> {
         let mut newest = self.0.newest.lock().await;
-        if let Some(register) = snapshot.register(REGISTER).filter(|it| Some(it.version) > newest.0) {
-            let blob = register
-                .blobs
-                .first()
-                .ok_or_else(|| AlertsError::Damaged("the rule book has no text".to_owned()))?;
-            let (bytes, earlier) =
-                (self.0.backend.read(ObjectKind::Blob, *blob, None).await?, newest.1.clone());
-            *newest =
-                (Some(register.version), Arc::new(compute(move || Edition::read(&bytes, &earlier)).await??));
+        if let Some(register) = snapshot.register(REGISTER).filter(|it| Some(it.version) > newest.version) {
+            if !newest.is_of(register) {
+                let (bytes, earlier) =
+                    (copies::read(&self.0.backend, register).await?, newest.edition.clone());
+                newest.edition = Arc::new(compute(move || Edition::read(&bytes, &earlier)).await??);
+            }
+            (newest.version, newest.blob) = (Some(register.version), register.blobs.first().copied());
         }
-        Ok(newest.clone())
-    }
-
-    async fn confirmed(&self) -> Result<(Option<Seq>, Arc<Edition>)> {
-        self.edition(&*self.0.backend.catalog.confirmed().await?).await
+        Ok((newest.version, newest.edition.clone()))
     }
 
     /// Applies `change` to the newest edition, again if someone else got there first. None means no change.
     async fn change<T: Send + 'static>(
         &self,
+        if_lost: IfLost,
         change: impl Fn(&Edition) -> Result<(Option<Edition>, T)> + Send + Sync + 'static,
     ) -> Result<T> {
         let (_turn, backend, change) = (self.0.changing.lock().await, &self.0.backend, Arc::new(change));
         loop {
-            let ((expected, edition), change) = (self.confirmed().await?, change.clone());
+            let (snapshot, change) = (backend.catalog.confirmed().await?, change.clone());
+            let (expected, edition) = match self.edition(&snapshot).await {
+                Err(AlertsError::RulesLost(_)) if if_lost == IfLost::Replace => {
+                    (snapshot.register(REGISTER).map(|register| register.version), Arc::default())
+                }
+                read => read?,
+            };
             let (next, answer) = compute(move || change(&edition)).await??;
-            let Some(next) = next.map(Arc::new) else { return Ok(answer) };
-            let (blob, to_encode) = (backend.new_object(), next.clone());
-            backend
-                .upload(ObjectKind::Blob, blob, compute(move || to_encode.to_bytes().into()).await?)
-                .await?;
-            let set = RegisterChange::Set { value: Bytes::new(), blobs: vec![blob] };
-            let update = RegisterUpdate { name: REGISTER.to_owned(), expected, change: set };
-            if let version @ Some(_) = backend.transact(vec![update], Vec::new()).await? {
+            let Some(edition) = next.map(Arc::new) else { return Ok(answer) };
+            let to_encode = edition.clone();
+            let bytes = compute(move || to_encode.to_bytes().into()).await?;
+            if let Some((version, blob)) = copies::write(backend, bytes, expected).await? {
                 let mut newest = self.0.newest.lock().await;
-                if version > newest.0 {
-                    *newest = (version, next);
+                if Some(version) > newest.version {
+                    *newest = Newest { version: Some(version), blob: Some(blob), edition };
                 }
                 return Ok(answer);
             }
@@ -142,10 +162,19 @@ impl RuleBook {
 
     /// Saves every rule that can be saved, in one commit, and says what became of each, in order.
     pub async fn add(&self, files: Vec<RuleFile>) -> Result<Vec<SavedRule>> {
+        self.save(files, IfLost::Fail).await
+    }
+
+    /// Like [`Self::add`], but if the saved rules are lost these take their place.
+    pub async fn add_or_replace_lost(&self, files: Vec<RuleFile>) -> Result<Vec<SavedRule>> {
+        self.save(files, IfLost::Replace).await
+    }
+
+    async fn save(&self, files: Vec<RuleFile>, if_lost: IfLost) -> Result<Vec<SavedRule>> {
         let documents = compute(move || load_files(&files)).await?;
         let rules: Vec<Rule> = documents.iter().filter_map(|(_, rule)| rule.as_ref().ok().cloned()).collect();
         let now = self.0.backend.environment.now();
-        let outcomes = self.change(move |edition| {
+        let outcomes = self.change(if_lost, move |edition| {
             let (next, outcomes) = edition.with_rules(&rules, now);
             let is_change =
                 |it: &SaveOutcome| matches!(it, SaveOutcome::Added { .. } | SaveOutcome::Updated { .. });
@@ -164,12 +193,13 @@ impl RuleBook {
     /// Removes all of them or none. Their alerts stay.
     pub async fn remove(&self, ids: impl IntoIterator<Item = String>) -> Result<()> {
         let ids: BTreeSet<String> = ids.into_iter().collect();
-        self.change(move |edition| Ok((Some(edition.without(&ids)?), ()))).await
+        self.change(IfLost::Fail, move |edition| Ok((Some(edition.without(&ids)?), ()))).await
     }
 
     /// The saved YAML of one rule.
     pub async fn text(&self, id: &str) -> Result<String> {
-        let text = self.confirmed().await?.1.pages.get(id).and_then(|page| page.text.clone());
+        let (_, edition) = self.edition(&*self.0.backend.catalog.confirmed().await?).await?;
+        let text = edition.pages.get(id).and_then(|page| page.text.clone());
         text.ok_or_else(|| AlertsError::NotFound(format!("there is no rule `{id}`")))
     }
 

@@ -1,6 +1,6 @@
 //! A damaged object is reported, and holds up nothing else.
 
-use spoor_alerts::{AlertFilter, DestinationKind};
+use spoor_alerts::{AlertFilter, DestinationKind, RuleFile};
 use spoor_model::ObjectKind;
 
 use crate::counting::{RULE, failure};
@@ -72,5 +72,63 @@ async fn counting_starts_afresh_if_its_windows_are_damaged() {
         seconds(30.0).await;
         assert_eq!(alerting_users(&node).await, ["bob"]);
         assert!(duties.status().await.unwrap().counting.last_loss.unwrap().message.contains("open windows"));
+    }
+}
+
+async fn damage_rules(cluster: &Cluster, node: &Node, copies: usize, damage: Damage) {
+    for blob in &node.catalog.confirmed().await.unwrap().register("rules").unwrap().blobs[..copies] {
+        cluster.damage(&blob.key(ObjectKind::Blob), damage).await;
+    }
+}
+
+async fn restart(cluster: &Cluster, node: Node) -> Node {
+    cluster.kill(&node);
+    cluster.start(&node.catalog.me().address).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_copy_of_the_rules_is_made_anew_from_the_other() {
+    let cluster = Cluster::new(3);
+    let mut node = cluster.start("a").await;
+    node.add_rules([word_rule("evil")]).await;
+    for damage in DAMAGES {
+        damage_rules(&cluster, &node, 1, damage).await;
+        node = restart(&cluster, node).await;
+        assert_eq!(node.alerts.rules().list().await.unwrap().len(), 1);
+        seconds(10.0).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn any_node_that_remembers_the_rules_stores_them_again() {
+    for (remembers, other) in [("a", "b"), ("b", "a")] {
+        let cluster = Cluster::new(4);
+        let node = cluster.start(remembers).await;
+        node.add_rules([word_rule("evil")]).await;
+        damage_rules(&cluster, &node, 2, DAMAGES[0]).await;
+        let other = cluster.start(other).await;
+        seconds(70.0).await;
+        assert_eq!((other.alerts.rules().list().await.unwrap().len(), other.alerts.lost_rules()), (1, None));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rules_that_are_lost_are_reported_and_replaced_only_on_request() {
+    for damage in DAMAGES {
+        let cluster = Cluster::new(5);
+        let node = cluster.start("a").await;
+        node.add_rules([word_rule("evil")]).await;
+        damage_rules(&cluster, &node, 2, damage).await;
+        let node = restart(&cluster, node).await;
+        seconds(10.0).await;
+        assert!(node.alerts.lost_rules().unwrap().to_string().contains("blobs/"));
+        let (book, files) =
+            (node.alerts.rules(), vec![RuleFile { name: "a".into(), text: word_rule("new") }]);
+        assert!(book.for_snapshot(&node.catalog.latest()).await.is_err(), "indexing must wait");
+        assert!(book.add(files.clone()).await.is_err());
+
+        book.add_or_replace_lost(files).await.unwrap();
+        node.land("a.log", "new\n").await;
+        assert_eq!((node.all_ids().await.len(), node.alerts.lost_rules()), (1, None));
     }
 }

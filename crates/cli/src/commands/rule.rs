@@ -23,6 +23,9 @@ pub enum Command {
     Add {
         #[arg(required = true)]
         paths: Vec<PathBuf>,
+        /// If the saved rules cannot be read any more, give them up for these
+        #[arg(long)]
+        replace_lost: bool,
     },
     /// List the saved rules, and the sources that feed each
     List(ListArgs),
@@ -60,7 +63,7 @@ pub enum Command {
 
 pub async fn run(command: Command, client: Client) -> Result<ExitCode> {
     match command {
-        Command::Add { paths } => return add(&paths, &client).await,
+        Command::Add { paths, replace_lost } => return add(&paths, replace_lost, &client).await,
         Command::Test { rule, logs, source, settings, list } => {
             return test(&rule, &logs, source, &settings, &list);
         }
@@ -91,7 +94,7 @@ pub async fn run(command: Command, client: Client) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-async fn add(paths: &[PathBuf], client: &Client) -> Result<ExitCode> {
+async fn add(paths: &[PathBuf], replace_lost: bool, client: &Client) -> Result<ExitCode> {
     let (mut files, mut outcomes) = (Vec::new(), Vec::new());
     for path in rule_files(paths)? {
         match read_text(&path) {
@@ -103,7 +106,8 @@ async fn add(paths: &[PathBuf], client: &Client) -> Result<ExitCode> {
             })),
         }
     }
-    outcomes.extend(client.post(&["rules"], &json!({ "files": files })).list().await?);
+    let request = json!({ "files": files, "replace_lost": replace_lost });
+    outcomes.extend(client.post(&["rules"], &request).list().await?);
     let mut counts = BTreeMap::<_, usize>::new();
     for outcome in &outcomes {
         *counts.entry(cell(&outcome["status"])).or_default() += 1;

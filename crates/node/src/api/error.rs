@@ -91,7 +91,7 @@ impl From<AlertsError> for ApiError {
             AlertsError::NotFound(_) => StatusCode::NOT_FOUND,
             AlertsError::Exists(_) => StatusCode::CONFLICT,
             AlertsError::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,
-            AlertsError::Damaged(_) => StatusCode::INTERNAL_SERVER_ERROR,
+            AlertsError::Damaged(_) | AlertsError::RulesLost(_) => StatusCode::INTERNAL_SERVER_ERROR,
         };
         Self::new(status, error)
     }

@@ -18,6 +18,8 @@ const TEST_MATCHES_MAX: usize = 1000;
 #[serde(deny_unknown_fields)]
 pub(super) struct NewRules {
     files: Vec<RuleFile>,
+    #[serde(default)]
+    replace_lost: bool,
 }
 
 #[derive(Deserialize)]
@@ -40,7 +42,12 @@ pub(super) async fn show(State(node): Shared, _: Caller, Path(id): Path<String>)
 
 pub(super) async fn add(State(node): Shared, caller: Caller, Input(new): Input<NewRules>) -> Reply {
     caller.require_rule_changes()?;
-    let saved = node.alerts.rules().add(new.files).await?;
+    let book = node.alerts.rules();
+    let saved = if new.replace_lost {
+        book.add_or_replace_lost(new.files).await?
+    } else {
+        book.add(new.files).await?
+    };
     let changed: Vec<_> = saved
         .iter()
         .filter(|rule| !matches!(rule.outcome, SaveOutcome::Unchanged { .. } | SaveOutcome::Refused { .. }))

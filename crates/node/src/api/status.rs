@@ -151,7 +151,8 @@ pub(super) async fn gather(node: &Node, caller: &Caller) -> Status {
         merge_debt: node.merge_policy.debt(&snapshot, node.environment.now()),
         nodes: nodes.collect(),
         sources: backlog.sources.iter().map(health).collect(),
-        alerting_error: alerting.as_ref().err().cloned(),
+        alerting_error: (node.alerts.lost_rules().map(|loss| loss.to_string()))
+            .or(alerting.as_ref().err().cloned()),
         alerting: alerting.ok().filter(|_| caller.sources.is_none()),
         unknown_notifications: node.indexer.totals().unknown_notifications,
     }
