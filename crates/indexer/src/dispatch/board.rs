@@ -194,9 +194,24 @@ impl Board {
             self.gathering_until = Some(now + GATHER);
         }
         let keys: Vec<FileKey> = places.into_iter().map(|(_, key)| key).collect();
+        Some(self.grant(id, keys))
+    }
+
+    fn grant(&mut self, id: LeaseId, mut keys: Vec<FileKey>) -> Lease {
+        keys.retain(|key| self.entries.contains_key(key));
         let files = keys.iter().map(|key| self.entries[key].file.clone()).collect();
         self.leases.insert(id, Held { files: keys, silent_ticks: 0 });
-        Some(Lease { id, files })
+        Lease { id, files }
+    }
+
+    pub fn is_held(&self, id: LeaseId) -> bool {
+        self.leases.contains_key(&id)
+    }
+
+    /// The same files under another ID. The old holder may still commit them, but is no longer heard.
+    pub fn reissue(&mut self, old: LeaseId, id: LeaseId) -> Option<Lease> {
+        let held = self.leases.remove(&old)?;
+        Some(self.grant(id, held.files))
     }
 
     pub fn renew(&mut self, id: LeaseId) {

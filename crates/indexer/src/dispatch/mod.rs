@@ -1,6 +1,7 @@
 //! Hands out files to indexers. It runs on the catalog's leader and keeps everything in memory.
 
 mod board;
+mod overdue;
 mod protocol;
 mod service;
 mod throughput;

@@ -14,6 +14,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::board::{Board, TICK};
+use super::overdue::Deadlines;
 use super::protocol::*;
 use super::throughput::Throughput;
 use super::{Lane, Lease, LeaseId};
@@ -43,6 +44,7 @@ struct Dispatcher {
     environment: Environment,
     queued_files_max: u64,
     board: Board,
+    deadlines: Deadlines,
     discoverers: HashMap<SourceId, Discoverer>,
     health: BTreeMap<SourceId, (Health, Instant)>,
     /// When each node was last heard, and its threads.
@@ -140,6 +142,7 @@ impl Dispatcher {
             environment: node.environment.clone(),
             queued_files_max: node.config.queued_files_max,
             board: Board::default(),
+            deadlines: Deadlines::default(),
             discoverers: HashMap::new(),
             health: BTreeMap::new(),
             nodes: HashMap::new(),
@@ -168,6 +171,7 @@ impl Dispatcher {
             self.discoverers.remove(&source);
             self.board.forget_source(source);
         }
+        self.relieve_slow_nodes(now);
     }
 
     fn hand_out(&mut self, now: Instant) {
@@ -182,9 +186,29 @@ impl Dispatcher {
                         waiters.push_front(waiter);
                         break;
                     };
+                    if lane == Lane::Fresh {
+                        self.deadlines.start(&lease, waiter.node, now);
+                    }
                     if waiter.reply.send(lease).is_err() {
                         self.board.finish(id, Vec::new(), now);
                     }
+                }
+            }
+        }
+    }
+
+    fn relieve_slow_nodes(&mut self, now: Instant) {
+        let idle = &mut self.waiters[Lane::Fresh as usize][0];
+        for (late, term) in self.deadlines.overdue(|id| self.board.is_held(id), now) {
+            let is_other =
+                |waiter: &Waiter| waiter.node != term.holder && self.nodes.contains_key(&waiter.node);
+            let id = LeaseId(self.environment.random());
+            if let Some(waiter) = idle.iter().position(is_other).and_then(|at| idle.remove(at))
+                && let Some(lease) = self.board.reissue(late, id)
+            {
+                self.deadlines.pass_on(&term, id, waiter.node, now);
+                if waiter.reply.send(lease).is_err() {
+                    self.board.finish(id, Vec::new(), now);
                 }
             }
         }

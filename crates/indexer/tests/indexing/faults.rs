@@ -232,3 +232,15 @@ async fn a_leader_that_takes_over_at_once_is_offered_every_pending_file() {
     eventually(async || cluster.node().catalog.is_leader()).await;
     eventually(async || indexer.pending_files().await.unwrap().len() == 12).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_file_does_not_wait_for_a_node_that_is_alive_but_slow() {
+    let mut cluster = queued(&[]).await;
+    cluster.put("new.log", "evil").await;
+    cluster.node().indexer.notify(br#"{"s3Bucket":"bucket","s3ObjectKey":["logs/new.log"]}"#).await.unwrap();
+    let slow = add_struggler(&mut cluster, STALLED, None).await;
+    cluster.add_node(|_| {}).await;
+    eventually(async || cluster.files_indexed().await == 1).await;
+    assert!(cluster.nodes[slow].indexer.has_work(), "it has not even given up yet");
+    assert_eq!(cluster.alerts().await, [("new.log".to_owned(), 1, false)]);
+}
