@@ -2,7 +2,6 @@
 //!
 //! `cargo run --release -p spoor-query --example scan -- QUERIES FILE...`, with one query a line in QUERIES.
 //! The lines `!open`, `!addresses` and `!sweep N` time decompression alone, the address finder and a sweep.
-//! A query after `!unfiltered ` runs without the prefilter.
 
 use std::error::Error;
 use std::ops::ControlFlow;
@@ -11,7 +10,7 @@ use std::time::Duration;
 use cpu_time::ThreadTime;
 use spoor_model::{BlockInfo, TimeRange, Timestamp};
 use spoor_query::text::find_addresses;
-use spoor_query::{Expr, IndicatorList, IndicatorMatcher, Matcher, Origin, Partial, Prefilter, parse};
+use spoor_query::{IndicatorList, IndicatorMatcher, Origin, Partial, Scan, parse};
 use spoor_records::{Block, BlockReader, Parser, loose_file, read_file};
 
 type Outcome<T> = Result<T, Box<dyn Error>>;
@@ -69,23 +68,22 @@ fn work_for(line: &str) -> Outcome<Work> {
             found
         }),
         ("!sweep", count) => sweep(count.parse()?)?,
-        ("!unfiltered", query) => search(query, false)?,
-        _ => search(line, true)?,
+        _ => search(line)?,
     })
 }
 
-fn search(query: &str, prefiltered: bool) -> Outcome<Work> {
+fn search(query: &str) -> Outcome<Work> {
     let query = parse(query)?;
-    let prefilter = Prefilter::new(&if prefiltered { query.filter.clone() } else { Expr::TRUE });
-    let (matcher, mut partial) = (Matcher::new(&query.filter)?, Partial::new(&query.pipeline));
-    let (mut parser, mut buffers) = (Parser::default(), Default::default());
+    let (scan, mut partial) =
+        (Scan::new(&query.filter, Some(&query.pipeline))?, Partial::new(&query.pipeline));
+    let mut buffers = Default::default();
     Ok(Box::new(move |block| {
-        let is_hit = |index: &usize| {
-            let record = parser.parse(block, block.record(*index));
-            matcher.matches(&record)
-                && partial.as_mut().is_none_or(|it| it.add(&record, Origin::default()).is_ok())
-        };
-        prefilter.candidates(block, &mut buffers).filter(is_hit).count()
+        let mut hits = 0;
+        let outcome = scan.each_match(block, &mut buffers, |record| {
+            hits += 1;
+            partial.as_mut().map_or(Ok(()), |partial| partial.add(record, Origin::default()))
+        });
+        outcome.map(|()| hits).expect("the table fits in memory")
     }))
 }
 

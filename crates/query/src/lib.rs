@@ -9,6 +9,7 @@ mod pattern;
 mod pipeline;
 mod prefilter;
 mod required;
+mod scan;
 mod sweep;
 pub mod text;
 
@@ -19,8 +20,8 @@ pub use matcher::{InvalidRegex, Matcher};
 pub use parse::{MAX_NESTING, MAX_QUERY_BYTES, ParseError, parse, parse_duration};
 pub use pattern::{Edge, Part, Pattern};
 pub use pipeline::{Aggregate, Function, Input, Key, Measure, Pipeline, Query, SortKey, Step};
-pub use prefilter::{Prefilter, PrefilterBuffers};
 pub use required::{Literal, Required};
+pub use scan::{Scan, ScanBuffers};
 pub use sweep::{
     Indicator, IndicatorList, IndicatorMatcher, ListError, MAX_INDICATORS, Rejected, SweepBuffers, Target,
     refang,

@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use spoor_model::{BlockInfo, FileRef, TimeRange};
 
-use crate::Decoding;
 use crate::fields::Span;
 use crate::formats::{Envelopes, Layout};
 use crate::resume::Resume;
@@ -18,6 +17,14 @@ pub struct RawRecord<'a> {
     /// Where `bytes` starts in [`Block::bytes`].
     pub offset: usize,
     pub bytes: &'a [u8],
+}
+
+impl RawRecord<'_> {
+    /// In [`Block::bytes`].
+    #[inline]
+    pub fn range(self) -> Range<usize> {
+        self.offset..self.offset + self.bytes.len()
+    }
 }
 
 /// All that parsing needs beside a record's bytes.
@@ -93,15 +100,9 @@ impl<'a> Block<'a> {
         envelopes.flat_map(|(indexes, envelope)| envelope.values().map(|value| (indexes.clone(), value)))
     }
 
-    /// Conservative, and needs no parse.
-    #[inline]
-    pub fn decoding_of(&self, record: RawRecord<'_>) -> Decoding {
-        Decoding::of(&self.context.layout, record.bytes)
-    }
-
-    /// The greatest of any record's. One quick pass over the block.
-    pub fn decoding(&self) -> Decoding {
-        Decoding::of_all(&self.context.layout, self.bytes, self.records().map(|record| record.bytes))
+    /// Whether every record is read as JSON, and so has only the fields that it spells, or none if it is broken.
+    pub fn is_all_json(&self) -> bool {
+        self.context.layout == Layout::Json && self.records().all(|record| record.bytes.starts_with(b"{"))
     }
 
     /// A copy that can be handed to another thread.

@@ -4,9 +4,9 @@ use fearless_simd::prelude::*;
 use fearless_simd::{Level, dispatch};
 
 use crate::formats::Strings;
-use crate::nodes::{KeyHome, Node, Nodes, signature_of};
+use crate::nodes::{KeyHome, LANES, Node, Nodes, signature_of};
 use crate::time::Written;
-use crate::vector::{CHUNK, Chunk};
+use crate::vector::{CHUNK, Chunk, ones};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(u16)]
@@ -258,7 +258,7 @@ impl<'a> View<'a> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn value(self, index: usize) -> Value<'a> {
         let node = &self.table.nodes.all()[index];
         let in_raw = node.kind == Kind::Object && self.table.json_nodes.is_some_and(|count| index < count);
@@ -305,8 +305,8 @@ impl<'a> View<'a> {
         out.extend_from_slice(self.key(node));
     }
 
-    #[inline]
-    fn is_at(self, index: usize, mut path: &[u8], exact: bool) -> bool {
+    #[inline(always)]
+    fn is_at(&self, index: usize, mut path: &[u8], exact: bool) -> bool {
         let mut node = &self.table.nodes.all()[index];
         loop {
             let key = self.key(node);
@@ -325,63 +325,89 @@ impl<'a> View<'a> {
     }
 
     /// The indexes of the nodes at a path.
-    #[inline]
+    #[inline(always)]
     pub fn find<'p>(self, path: &'p [u8]) -> Matches<'a, 'p> {
-        let signature = signature_of(path);
-        let mut matches = Matches { view: self, path, signature, exact: true, found: None, from: usize::MAX };
-        if self.table.nodes.may_have(signature) {
-            matches.find_first();
+        let found =
+            self.table.nodes.may_have(signature_of(path)).then(|| self.find_from(path, 0, Case::Unknown));
+        Matches { view: self, path, next: found.unwrap_or(Found::NONE) }
+    }
+
+    /// The first node of exactly this spelling settles that case matters in this record.
+    #[inline(never)]
+    fn find_from(&self, path: &[u8], from: usize, case: Case) -> Found {
+        let (nodes, signature, mut found) = (&self.table.nodes, signature_of(path), Found::NONE);
+        for first in (from..nodes.count()).step_by(LANES) {
+            let hits = nodes.with_signature(signature, first);
+            for lane in ones(hits.into()) {
+                let at = |case| {
+                    let may_be_more = hits >> lane > 1 || first + LANES < nodes.count();
+                    Found { index: (first + lane) as u32, case, may_be_more }
+                };
+                if self.is_at(first + lane, path, case != Case::Ignored) {
+                    return at(if case == Case::Unknown { Case::Matters } else { case });
+                }
+                if case == Case::Unknown && found.is_none() && self.is_at(first + lane, path, false) {
+                    found = at(Case::Ignored);
+                }
+            }
         }
-        matches
+        found
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Case {
+    Unknown,
+    Matters,
+    Ignored,
+}
+
+/// Small enough to be returned in a register.
+#[derive(Clone, Copy)]
+struct Found {
+    index: u32,
+    case: Case,
+    may_be_more: bool,
+}
+
+impl Found {
+    const NONE: Self = Self { index: u32::MAX, case: Case::Unknown, may_be_more: false };
+
+    #[inline(always)]
+    fn is_none(self) -> bool {
+        self.index == u32::MAX
     }
 }
 
 pub(crate) struct Matches<'a, 'p> {
     view: View<'a>,
     path: &'p [u8],
-    signature: u16,
-    exact: bool,
-    found: Option<usize>,
-    from: usize,
+    next: Found,
 }
 
-impl Matches<'_, '_> {
-    #[inline]
+impl<'a> Matches<'a, '_> {
+    #[inline(always)]
     pub fn is_empty(&self) -> bool {
-        self.found.is_none()
+        self.next.is_none()
     }
 
-    /// Also settles whether case matters in this record.
-    fn find_first(&mut self) {
-        let mut from = 0;
-        while let Some(index) = self.view.table.nodes.next_with(self.signature, from) {
-            from = index + 1;
-            if self.view.is_at(index, self.path, true) {
-                (self.found, self.from, self.exact) = (Some(index), from, true);
-                return;
-            }
-            if self.found.is_none() && self.view.is_at(index, self.path, false) {
-                (self.found, self.from, self.exact) = (Some(index), from, false);
-            }
-        }
+    #[inline(always)]
+    pub fn first_value(&self) -> Option<Value<'a>> {
+        (!self.is_empty()).then(|| self.view.value(self.next.index as usize))
     }
 }
 
 impl Iterator for Matches<'_, '_> {
     type Item = usize;
 
-    #[inline]
+    #[inline(always)]
     fn next(&mut self) -> Option<usize> {
-        if let Some(index) = self.found.take() {
-            return Some(index);
+        let found = std::mem::replace(&mut self.next, Found::NONE);
+        if found.may_be_more {
+            let view = self.view;
+            self.next = view.find_from(self.path, found.index as usize + 1, found.case);
         }
-        loop {
-            let index = self.view.table.nodes.next_with(self.signature, self.from)?;
-            self.from = index + 1;
-            if self.view.is_at(index, self.path, self.exact) {
-                return Some(index);
-            }
-        }
+        (!found.is_none()).then_some(found.index as usize)
     }
 }
 

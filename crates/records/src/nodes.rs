@@ -4,6 +4,7 @@ use wide::u16x16;
 
 use crate::fields::{Kind, Span};
 use crate::limits;
+use crate::vector::below;
 
 /// Arrays have no nodes: each element carries its array's key.
 #[derive(Clone, Copy)]
@@ -50,7 +51,7 @@ fn slot(signature: u16) -> usize {
     usize::from(signature.wrapping_mul(40_503) >> 8)
 }
 
-const LANES: usize = 16;
+pub(crate) const LANES: usize = 32;
 
 pub(crate) struct Nodes {
     count: usize,
@@ -130,17 +131,16 @@ impl Nodes {
         self.slots[slot(signature)] == self.stamp
     }
 
+    /// A bit for each of the `LANES` nodes from `first` on that has this signature.
     #[inline]
-    pub fn next_with(&self, signature: u16, mut from: usize) -> Option<usize> {
-        while from < self.count {
-            let lanes = u16x16::from_array(*self.signatures[from..].first_chunk::<LANES>()?);
-            let hits = lanes.simd_eq(u16x16::splat(signature)).to_bitmask();
-            if hits != 0 {
-                return Some(from + hits.trailing_zeros() as usize).filter(|&index| index < self.count);
-            }
-            from += LANES;
-        }
-        None
+    pub fn with_signature(&self, signature: u16, first: usize) -> u32 {
+        let Some(lanes) = self.signatures.get(first..).and_then(<[u16]>::first_chunk::<LANES>) else {
+            return 0;
+        };
+        let hits = lanes.as_chunks().0.iter().rev().fold(0, |hits, &half| {
+            hits << 16 | u16x16::from_array(half).simd_eq(u16x16::splat(signature)).to_bitmask()
+        });
+        hits & below(self.count.saturating_sub(first)) as u32
     }
 }
 

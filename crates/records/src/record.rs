@@ -8,7 +8,7 @@ use spoor_model::Timestamp;
 use crate::block::Context;
 use crate::fields::{Matches, Span, Table, View};
 use crate::formats::Envelope;
-use crate::{Block, Decoding, Field, FieldPath, Kind, RawRecord, Value, formats, time};
+use crate::{Block, Field, FieldPath, Kind, RawRecord, Value, formats, time};
 
 /// Holds the buffers that parsing reuses. Keep one per thread.
 #[derive(Default)]
@@ -45,7 +45,7 @@ impl Parser {
             self.spare.set(Some(table));
         }
         self.time.take();
-        Record { parser: self, context, number, raw, envelope }
+        Record { parser: self, context, number, raw, envelope, fields_are_absent: false }
     }
 }
 
@@ -55,6 +55,7 @@ pub struct Record<'a> {
     number: u64,
     raw: &'a [u8],
     envelope: Option<&'a Envelope>,
+    fields_are_absent: bool,
 }
 
 impl<'a> Record<'a> {
@@ -93,10 +94,16 @@ impl<'a> Record<'a> {
     }
 
     /// Every value at the path; arrays give their elements. A few nanoseconds when the field is absent.
-    #[inline]
+    #[inline(always)]
     pub fn get<'p>(&self, path: &'p FieldPath) -> impl Iterator<Item = Value<'a>> + use<'a, 'p> {
-        let view = self.view();
-        find(view, path).map(move |index| view.value(index))
+        let matches = (!self.fields_are_absent).then(|| find(self.view(), path));
+        Values(matches)
+    }
+
+    /// For a caller that knows from the raw bytes that whatever it will [`Self::get`] is absent. Saves the parse.
+    #[inline]
+    pub fn assume_fields_absent(&mut self) {
+        self.fields_are_absent = true;
     }
 
     /// Like `get`, but an object gives every key and scalar inside it. For `field:word`.
@@ -138,10 +145,6 @@ impl<'a> Record<'a> {
         self.view().text
     }
 
-    pub fn decoding(&self) -> Decoding {
-        if self.envelope.is_some() { Decoding::Any } else { Decoding::of(&self.context.layout, self.raw) }
-    }
-
     /// None if fields also answer to other paths than their own.
     #[inline]
     pub(crate) fn signatures(&self) -> Option<&'a [u16]> {
@@ -164,7 +167,7 @@ impl<'a> Record<'a> {
             .or_else(|| self.context.time.resolve(self.written_time()?))
     }
 
-    #[inline]
+    #[inline(always)]
     fn view(&self) -> View<'a> {
         self.parser
             .parsed
@@ -180,9 +183,21 @@ impl<'a> Record<'a> {
     }
 }
 
+struct Values<'a, 'p>(Option<Matches<'a, 'p>>);
+
+impl<'a> Iterator for Values<'a, '_> {
+    type Item = Value<'a>;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Value<'a>> {
+        let matches = self.0.as_mut()?;
+        matches.first_value().inspect(|_| _ = matches.next())
+    }
+}
+
 /// The fields of a CloudWatch event's message stand at the top, where rules look for them, and also answer
 /// to `message.`, where people do.
-#[inline]
+#[inline(always)]
 fn find<'a, 'p>(view: View<'a>, path: &'p FieldPath) -> Matches<'a, 'p> {
     let path = path.as_str().as_bytes();
     let matches = view.find(path);

@@ -42,7 +42,7 @@ enum Rank<'a> {
 
 impl Input {
     /// Visits every value but null.
-    #[inline]
+    #[inline(always)]
     pub(super) fn for_each(
         &self,
         record: &Record<'_>,

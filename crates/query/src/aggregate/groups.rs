@@ -83,6 +83,12 @@ impl Groups {
             return Ok(());
         }
         let mut scratch = self.scratch.take().unwrap_or_default();
+        if let Some(quoted) = scratch.read_only_key(&self.aggregate.by, record, origin) {
+            let group = self.group(&scratch.key, quoted);
+            self.measure(group, record, origin);
+            self.scratch = Some(scratch);
+            return Ok(());
+        }
         scratch.read(&self.aggregate.by, record, origin);
         let combinations =
             scratch.choices.iter().fold(1usize, |product, it| product.saturating_mul(it.len()));
@@ -168,8 +174,39 @@ impl Groups {
     }
 }
 
+impl Key {
+    #[inline(always)]
+    fn for_each(&self, record: &Record<'_>, origin: Origin<'_>, mut visit: impl FnMut(Scalar<'_>)) {
+        match self {
+            Self::Value(input) => input.for_each(record, origin, visit),
+            Self::Bucket(span) => visit(Scalar::Time(bucket(record.time(), *span))),
+        }
+    }
+}
+
 impl Scratch {
-    #[inline]
+    /// Sets `key` and returns which of its values were quoted, unless the line falls in several groups.
+    #[inline(always)]
+    fn read_only_key(&mut self, keys: &[Key], record: &Record<'_>, origin: Origin<'_>) -> Option<u64> {
+        self.key.clear();
+        let mut quoted = 0;
+        for (position, key) in keys.iter().enumerate() {
+            let mut values = 0;
+            key.for_each(record, origin, |value| {
+                values += 1;
+                quoted |= u64::from(matches!(value, Scalar::Text { bare: false, .. })) << position;
+                encode(value, &mut self.key);
+            });
+            match values {
+                0 => self.key.push(NULL),
+                1 => {}
+                _ => return None,
+            }
+        }
+        Some(quoted)
+    }
+
+    #[inline(never)]
     fn read(&mut self, keys: &[Key], record: &Record<'_>, origin: Origin<'_>) {
         let Self { encoded, values, choices, .. } = self;
         encoded.clear();
@@ -177,15 +214,12 @@ impl Scratch {
         choices.clear();
         for key in keys {
             let first = values.len();
-            let mut push = |value: Scalar<'_>| {
+            let push = |value: Scalar<'_>| {
                 let start = encoded.len();
                 encode(value, encoded);
                 values.push((start..encoded.len(), matches!(value, Scalar::Text { bare: false, .. })));
             };
-            match key {
-                Key::Value(input) => input.for_each(record, origin, push),
-                Key::Bucket(span) => push(Scalar::Time(bucket(record.time(), *span))),
-            }
+            key.for_each(record, origin, push);
             if values.len() == first {
                 values.push((encoded.len()..encoded.len() + 1, false));
                 encoded.push(NULL);
@@ -219,7 +253,7 @@ fn bucket(time: Timestamp, span: Duration) -> Timestamp {
     Timestamp(time.0.saturating_sub(time.0.rem_euclid(span)))
 }
 
-#[inline]
+#[inline(always)]
 fn encode(value: Scalar<'_>, out: &mut Vec<u8>) {
     match value {
         Scalar::Text { bytes, .. } => {

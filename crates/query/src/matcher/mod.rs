@@ -7,7 +7,7 @@ mod sets;
 use std::cell::RefCell;
 
 use indexmap::IndexMap;
-use spoor_records::{Decoding, FieldPath, Kind, Record, Value};
+use spoor_records::{FieldPath, Kind, Record, Value};
 
 use self::check::{Check, Subject};
 pub(crate) use self::check::{compile_regex, is_domain_at};
@@ -52,7 +52,7 @@ enum Node {
 enum Scope {
     Pieces,
     /// Every piece, for tests that pass on the record's whole text whenever they pass on a piece. The reverse
-    /// holds too, if nothing was decoded and no match can span JSON's punctuation.
+    /// holds too, if no match can span JSON's punctuation.
     PiecesInText {
         spans_json: bool,
     },
@@ -205,8 +205,7 @@ impl Scope {
     ) -> bool {
         match self {
             Self::PiecesInText { spans_json } => {
-                passes(record.text())
-                    && ((!spans_json && record.decoding() == Decoding::None) || record.pieces().any(passes))
+                passes(record.text()) && (!spans_json || record.pieces().any(passes))
             }
             Self::Pieces => record.pieces().any(passes),
             Self::Values(field) | Self::Inside(field) => {

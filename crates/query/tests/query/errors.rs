@@ -2,7 +2,7 @@
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use spoor_query::{MAX_NESTING, MAX_QUERY_BYTES, Matcher, Partial, Prefilter, Query, parse};
+use spoor_query::{MAX_NESTING, MAX_QUERY_BYTES, Partial, Query, Scan, parse};
 
 use crate::fixture::joined;
 
@@ -115,8 +115,7 @@ fn any_text_is_a_query_that_reads_back_or_an_error_that_renders() {
             }
             Ok(query) => {
                 accepted += 1;
-                Matcher::new(&query.filter).unwrap();
-                Prefilter::new(&query.filter);
+                Scan::new(&query.filter, Some(&query.pipeline)).unwrap();
                 Partial::new(&query.pipeline).map(|partial| partial.finish().unwrap().count());
                 assert_eq!(
                     postcard::from_bytes::<Query>(&postcard::to_stdvec(&query).unwrap()).unwrap(),

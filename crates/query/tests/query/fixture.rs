@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use rand::RngExt;
 use rand::rngs::StdRng;
 use spoor_model::Timestamp;
-use spoor_query::{Expr, Matcher, Prefilter, PrefilterBuffers};
+use spoor_query::{Expr, Scan, ScanBuffers};
 use spoor_records::{Block, Parser, ReadOptions, Record, loose_file, read_file};
 
 pub fn for_each_block(file: &[u8], block_bytes: usize, mut visit: impl FnMut(&Block<'_>)) {
@@ -25,15 +25,23 @@ pub fn for_each_record(file: &[u8], mut visit: impl FnMut(&Record<'_>)) {
 
 /// The numbers of the matching records, found through the prefilter.
 pub fn scan(filter: &Expr, file: &[u8], block_bytes: usize) -> Vec<u64> {
-    let (matcher, prefilter) = (Matcher::new(filter).unwrap(), Prefilter::new(filter));
-    let (mut parser, mut buffers, mut found) = (Parser::default(), PrefilterBuffers::default(), Vec::new());
-    for_each_block(file, block_bytes, |block| {
-        let candidates = prefilter.candidates(block, &mut buffers).map(|index| block.record(index));
-        found.extend(
-            candidates.filter(|raw| matcher.matches(&parser.parse(block, *raw))).map(|raw| raw.number),
-        );
-    });
+    let (scan, mut buffers, mut found) =
+        (Scan::new(filter, None).unwrap(), ScanBuffers::default(), Vec::new());
+    for_each_block(file, block_bytes, |block| add_matches(&scan, block, &mut buffers, &mut found));
     found
+}
+
+pub fn matches_in(filter: &Expr, block: &Block<'_>) -> Vec<u64> {
+    let mut found = Vec::new();
+    add_matches(&Scan::new(filter, None).unwrap(), block, &mut ScanBuffers::default(), &mut found);
+    found
+}
+
+fn add_matches(scan: &Scan, block: &Block<'_>, buffers: &mut ScanBuffers, found: &mut Vec<u64>) {
+    let Ok(()) = scan.each_match(block, buffers, |record| {
+        found.push(record.number());
+        Ok::<_, std::convert::Infallible>(())
+    });
 }
 
 pub fn pick<'a>(random: &mut StdRng, choices: &[&'a str]) -> &'a str {

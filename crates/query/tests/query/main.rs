@@ -7,4 +7,5 @@ mod fixture;
 mod language;
 mod random;
 mod real_logs;
+mod short_cuts;
 mod sweeps;

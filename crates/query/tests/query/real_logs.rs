@@ -7,8 +7,10 @@ use std::path::PathBuf;
 
 use spoor_model::Timestamp;
 use spoor_query::text::{Network, find_addresses};
-use spoor_query::{Expr, Matcher, Pattern, Prefilter, Test};
+use spoor_query::{Expr, Pattern, Test};
 use spoor_records::{Kind, Parser, ReadOptions, Record, loose_file, read_file};
+
+use crate::fixture::matches_in;
 
 fn searches_that_must_find(record: &Record<'_>) -> Vec<Expr> {
     let mut searches = Vec::new();
@@ -30,15 +32,17 @@ fn searches_that_must_find(record: &Record<'_>) -> Vec<Expr> {
 
 /// Returns how many searches it made.
 fn check_start_of(name: &str, file: impl Read) -> usize {
-    let (mut parser, mut buffers, mut blocks, mut checked) = (Parser::default(), Default::default(), 0, 0);
+    let (mut parser, mut blocks, mut checked) = (Parser::default(), 0, 0);
     let options = ReadOptions { block_bytes: 4_000 };
     read_file(file, loose_file(name, Timestamp(0)), &Default::default(), options, |block| {
-        for (index, raw) in block.records().enumerate().take(3) {
+        for raw in block.records().take(3) {
             let record = parser.parse(block, raw);
             for search in searches_that_must_find(&record) {
-                let kept = Prefilter::new(&search).candidates(block, &mut buffers).any(|it| it == index);
-                let matched = Matcher::new(&search).unwrap().matches(&record);
-                assert!(kept && matched, "{name} record {}: {search} (kept: {kept})", raw.number);
+                assert!(
+                    matches_in(&search, block).contains(&raw.number),
+                    "{name} record {}: {search}",
+                    raw.number
+                );
                 checked += 1;
             }
         }

@@ -2,7 +2,7 @@
 
 use memchr::memchr;
 
-pub(super) const ESCAPE: u8 = 0x1b;
+pub(crate) const ESCAPE: u8 = 0x1b;
 
 /// Appends the line without its control sequences.
 pub(super) fn strip(mut line: &[u8], out: &mut Vec<u8>) {

@@ -1,37 +1,11 @@
-//! Backslash escapes outside JSON, and the test for escapes that hide letters.
+//! Backslash escapes outside JSON.
 
 use memchr::memchr;
 
 use crate::fields::Fields;
 
-pub(super) fn hex(digits: &[u8]) -> Option<u32> {
+pub(crate) fn hex(digits: &[u8]) -> Option<u32> {
     digits.iter().try_fold(0, |sum, &digit| Some(sum * 16 + char::from(digit).to_digit(16)?))
-}
-
-/// Whether any escape in these bytes could stand for more than `"`, `\`, `/` or a control character.
-pub(super) fn has_coded_characters(bytes: &[u8]) -> bool {
-    // Windows logs have a backslash every few bytes, so pairs of bytes are tested 64 at a time first.
-    const CHUNK: usize = 64;
-    let has_likely_pair = |chunk: &[u8; CHUNK + 1]| {
-        let pairs = chunk[..CHUNK].iter().zip(&chunk[1..]);
-        let is_likely = |next: u8| (next == b'u') | (next == b'x') | (next == b'=') | (next == b'|');
-        pairs.fold(false, |found, (&byte, &next)| found | (byte == b'\\') & is_likely(next))
-    };
-    let Some(first) = memchr(b'\\', bytes) else { return false };
-    (first..bytes.len())
-        .step_by(CHUNK)
-        .filter(|&start| bytes[start..].first_chunk().is_none_or(has_likely_pair))
-        .any(|start| {
-            (start..bytes.len().min(start + CHUNK)).any(|position| is_coded_character(&bytes[position..]))
-        })
-}
-
-fn is_coded_character(text: &[u8]) -> bool {
-    match text {
-        [b'\\', b'u', digits @ ..] => digits.get(..4).and_then(hex).is_some(),
-        [b'\\', b'x', digits @ ..] => digits.get(..2).and_then(hex).is_some(),
-        _ => matches!(text, [b'\\', b'=' | b'|', ..]),
-    }
 }
 
 /// Given what follows a backslash, gives the byte it stands for and how many bytes that took.

@@ -25,19 +25,22 @@ mod web_error;
 mod zeek;
 
 use std::cell::Cell;
-use std::sync::LazyLock;
 
-use memchr::{memchr, memchr2, memmem};
+use fearless_simd::prelude::*;
+use fearless_simd::{Level, dispatch};
+use memchr::memchr;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use cloudwatch::{Envelope, Envelopes};
+pub(crate) use colour::ESCAPE as COLOUR_ESCAPE;
+pub(crate) use escapes::hex;
 pub(crate) use header::{Head, Header, HeaderLine};
 pub(crate) use json::Strings;
 
 use crate::ReadError;
 use crate::block::Context;
 use crate::fields::{Fields, Span, Table};
-use colour::ESCAPE;
+use crate::vector::{CHUNK, Chunk};
 use header::HeaderFormat;
 
 /// `parse` gives None for a line of another format. It should find that out quickly.
@@ -167,7 +170,7 @@ pub(crate) fn parse(
             }
         }
         _ if json::starts_record(raw) => TEXT,
-        _ if fields.look_for_rare_bytes() && memchr(ESCAPE, raw).is_some() => {
+        _ if fields.look_for_rare_bytes() && memchr(COLOUR_ESCAPE, raw).is_some() => {
             parse_coloured(raw, table, scratch)
         }
         _ => parse_line(raw, &mut fields),
@@ -210,60 +213,30 @@ fn is_log_line(line: &[u8]) -> bool {
             .is_some_and(|(civil, _)| civil.has_clock)
 }
 
-/// How far a record's searchable text may differ from its raw bytes, apart from [`crate::Block::shared_values`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Decoding {
-    /// `text()` is the raw bytes.
-    None,
-    /// Any part of a piece or value that is free of `"`, `\`, `/` and ASCII control characters also occurs
-    /// in the raw bytes, though perhaps next to other characters (`\nword`).
-    Punctuation,
-    /// Anything may differ (`\u0041`).
-    Any,
-}
-
-impl Decoding {
-    /// The greatest of any of the records, which lie in `bytes`.
-    pub(crate) fn of_all<'a>(
-        layout: &Layout,
-        bytes: &[u8],
-        mut records: impl Iterator<Item = &'a [u8]>,
-    ) -> Self {
-        let has_escapes = memchr2(b'\\', ESCAPE, bytes).is_some();
-        if has_escapes && hides_characters(bytes) {
-            return Self::Any;
-        }
-        let decodes = if has_escapes || DOUBLED_QUOTE.find(bytes).is_some() {
-            records.any(|record| may_decode(layout, record))
-        } else {
-            records.any(load_balancer::may_split_ipv6)
-        };
-        if decodes { Self::Punctuation } else { Self::None }
-    }
-
-    #[inline]
-    pub(crate) fn of(layout: &Layout, record: &[u8]) -> Self {
-        match may_decode(layout, record) {
-            false => Self::None,
-            true if hides_characters(record) => Self::Any,
-            true => Self::Punctuation,
-        }
-    }
-}
-
-#[inline]
-fn hides_characters(bytes: &[u8]) -> bool {
-    escapes::has_coded_characters(bytes) || memchr(ESCAPE, bytes).is_some()
-}
-
-static DOUBLED_QUOTE: LazyLock<memmem::Finder<'static>> = LazyLock::new(|| memmem::Finder::new(b"\"\""));
-
 /// Whether any format could add to this record's text.
 #[inline]
 pub(crate) fn may_decode(layout: &Layout, record: &[u8]) -> bool {
-    if memchr2(b'\\', ESCAPE, record).is_some() {
-        return true;
+    let (has_escapes, has_doubled_quotes) = dispatch!(Level::new(), simd => signs_of_escapes(simd, record));
+    match layout.header() {
+        Some(header) if header.has_quotes() => has_doubled_quotes,
+        Some(_) => has_escapes || has_doubled_quotes,
+        None => {
+            has_escapes
+                || !json::starts_record(record)
+                    && (has_doubled_quotes || load_balancer::may_split_ipv6(record))
+        }
     }
-    let is_json = layout.header().is_none() && json::starts_record(record);
-    !is_json && (DOUBLED_QUOTE.find(record).is_some() || load_balancer::may_split_ipv6(record))
+}
+
+#[inline(always)]
+fn signs_of_escapes<S: Simd>(simd: S, record: &[u8]) -> (bool, bool) {
+    let (mut escapes, mut doubled_quotes) = (0, 0);
+    // Chunks overlap, so that each pair of bytes lies in one.
+    for position in (0..record.len()).step_by(CHUNK - 1) {
+        let chunk = Chunk::at(simd, record, position);
+        let quotes = chunk.equal(b'"');
+        escapes |= chunk.bits(chunk.bytes.simd_eq(b'\\') | chunk.bytes.simd_eq(COLOUR_ESCAPE));
+        doubled_quotes |= quotes & quotes >> 1;
+    }
+    (escapes != 0, doubled_quotes != 0)
 }

@@ -119,7 +119,7 @@ pub(crate) fn locate(view: View<'_>, raw: &[u8], context: &Context) -> Option<Wr
 
 #[inline(always)]
 fn first_value<'a>(view: View<'a>, name: &str) -> Option<&'a [u8]> {
-    view.find(name.as_bytes()).next().map(|index| view.value(index).bytes)
+    view.find(name.as_bytes()).first_value().map(|value| value.bytes)
 }
 
 fn with_clock(text: &[u8]) -> Option<Written> {

@@ -7,8 +7,8 @@ use flate2::Compression;
 use flate2::write::GzEncoder;
 use spoor_model::{BlockInfo, ReadSettings, TimeRange, Timestamp};
 use spoor_records::{
-    Block, BlockReader, Decoding, FieldPath, FileSummary, Parser, PreviewRecord, ReadError, ReadOptions,
-    Record, Sections, loose_file, narrow, needs_sidecar, read_file,
+    Block, BlockReader, FieldPath, FileSummary, Hidden, Parser, PreviewRecord, ReadError, ReadOptions,
+    Record, Sections, find_hidden, loose_file, narrow, needs_sidecar, read_file,
 };
 
 pub const FILE_TIME: &str = "2027-01-01T00:02:00Z";
@@ -145,25 +145,24 @@ pub fn values<'a>(record: &'a PreviewRecord, name: &str) -> Vec<&'a str> {
 }
 
 fn describe(block: Block<'_>) -> Vec<PreviewRecord> {
-    let (mut parser, decoding) = (Parser::default(), block.decoding());
-    let describe = |raw| {
-        assert!(block.decoding_of(raw) <= decoding);
+    let mut parser = Parser::default();
+    let describe = |raw: spoor_records::RawRecord<'_>| {
         assert_eq!(block.record(block.index_at(raw.offset).unwrap()), raw);
         let record = parser.parse(&block, raw);
-        check_contract(&record);
+        check_contract(&record, &block.shared_values().map(|(_, value)| value).collect::<Vec<_>>());
         PreviewRecord::from(&record)
     };
     block.records().map(describe).collect()
 }
 
 /// If any of this fails, the index or a prefilter could hide a matching line.
-fn check_contract(record: &Record<'_>) {
-    let (raw, text_before_parsing, decoding) = (record.raw(), record.text(), record.decoding());
+fn check_contract(record: &Record<'_>, shared_values: &[&[u8]]) {
+    let (raw, text_before_parsing, mut hidden) = (record.raw(), record.text(), Vec::new());
+    find_hidden(raw, |_, it| hidden.push(it));
     let shown = || String::from_utf8_lossy(raw);
     let parts: Vec<_> = record.pieces().chain(record.fields().map(|field| field.value.bytes)).collect();
     let text = record.text();
     assert_eq!(text, text_before_parsing, "{}", shown());
-    assert!(decoding != Decoding::None || text == raw, "{}", shown());
     for part in parts.into_iter().filter(|part| !part.is_empty()) {
         let start = part.as_ptr().addr().wrapping_sub(text.as_ptr().addr());
         let start = if part == raw { 0 } else { start };
@@ -173,8 +172,14 @@ fn check_contract(record: &Record<'_>) {
         let is_adjoined =
             text[..start].last().is_some_and(joins) || text.get(start + part.len()).is_some_and(joins);
         assert!(!is_adjoined, "{:?} in {}", String::from_utf8_lossy(part), shown());
-        if decoding == Decoding::Punctuation && raw.len() < 4096 {
-            let mut runs = part.split(|byte| byte.is_ascii_control() || b"\"\\/".contains(byte));
+        if !hidden.contains(&Hidden::Anything) && !shared_values.contains(&part) && raw.len() < 4096 {
+            let is_hidden = |byte: u8| {
+                hidden.iter().any(|it| {
+                    *it == Hidden::Mark(byte) || !byte.is_ascii() && matches!(it, Hidden::BeyondAscii(_))
+                })
+            };
+            let mut runs =
+                part.split(|byte| is_hidden(*byte) || byte.is_ascii_control() || b"\"\\/".contains(byte));
             assert!(runs.all(|run| memchr::memmem::find(raw, run).is_some()), "{}", shown());
         }
     }

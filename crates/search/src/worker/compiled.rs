@@ -4,7 +4,7 @@ use std::sync::OnceLock;
 
 use bytes::Bytes;
 use spoor_query::text::Address;
-use spoor_query::{Indicator, IndicatorMatcher, Matcher, Prefilter, Target};
+use spoor_query::{Indicator, IndicatorMatcher, Scan, Target};
 use spoor_segment::Plan;
 
 use crate::job::{Goal, Job, single_address};
@@ -13,7 +13,7 @@ pub struct Compiled {
     pub encoded: Bytes,
     pub job: Job,
     plans: OnceLock<Plans>,
-    matchers: OnceLock<Result<Vec<(Prefilter, Matcher)>, String>>,
+    scans: OnceLock<Result<Vec<Scan>, String>>,
     indicator_matcher: OnceLock<IndicatorMatcher>,
 }
 
@@ -34,7 +34,7 @@ impl Compiled {
             encoded,
             job,
             plans: OnceLock::new(),
-            matchers: OnceLock::new(),
+            scans: OnceLock::new(),
             indicator_matcher: OnceLock::new(),
         })
     }
@@ -57,10 +57,11 @@ impl Compiled {
     }
 
     /// One for each filter.
-    pub fn matchers(&self) -> Result<&[(Prefilter, Matcher)], String> {
-        let compile =
-            |filter| Ok((Prefilter::new(filter), Matcher::new(filter).map_err(|error| error.to_string())?));
-        self.matchers
+    pub fn scans(&self) -> Result<&[Scan], String> {
+        let pipeline =
+            if let Goal::Aggregate { pipeline, .. } = &self.job.goal { Some(pipeline) } else { None };
+        let compile = |filter| Scan::new(filter, pipeline).map_err(|error| error.to_string());
+        self.scans
             .get_or_init(|| self.job.filters.iter().map(compile).collect())
             .as_deref()
             .map_err(String::clone)

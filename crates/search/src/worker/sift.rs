@@ -1,7 +1,7 @@
 //! Finds what a job wants in one block.
 
 use spoor_model::{BlockInfo, SegmentId, TimeRange};
-use spoor_query::{Expr, Origin, Partial, Pipeline, Prefilter, PrefilterBuffers, SweepBuffers, project};
+use spoor_query::{Expr, Origin, Partial, Pipeline, ScanBuffers, SweepBuffers, project};
 use spoor_records::{Block, Parser, Record};
 
 use super::compiled::Compiled;
@@ -10,13 +10,10 @@ use crate::lines::{BlockLinesBuilder, all_fields};
 use crate::outcome::Outcome;
 use crate::piece::BlockRead;
 
-/// A prefilter that lets most of a block through only repeats the matcher's work. It rests for this many blocks.
-const PREFILTER_REST_BLOCKS: u8 = 7;
-
 #[derive(Default)]
 pub struct Buffers {
     parser: Parser,
-    prefilter: PrefilterBuffers,
+    scan: ScanBuffers,
     sweep: SweepBuffers,
 }
 
@@ -25,13 +22,11 @@ pub struct Sifter<'a> {
     compiled: &'a Compiled,
     buffers: &'a mut Buffers,
     output_bytes: usize,
-    /// How many more blocks go straight to the matcher.
-    blocks_unfiltered: u8,
 }
 
 impl<'a> Sifter<'a> {
     pub fn new(compiled: &'a Compiled, buffers: &'a mut Buffers) -> Self {
-        Self { compiled, buffers, output_bytes: 0, blocks_unfiltered: 0 }
+        Self { compiled, buffers, output_bytes: 0 }
     }
 
     /// The size of the lines found so far.
@@ -88,23 +83,10 @@ impl<'a> Sifter<'a> {
         source: &JobSource,
         mut visit: impl FnMut(&Record<'_>) -> Result<(), String>,
     ) -> Result<(), String> {
-        let (prefilter, matcher) = &self.compiled.matchers()?[source.filter];
         let all_in_range = source.time.covers(info.time);
-        let no_prefilter = Prefilter::default();
-        let prefilter = if self.blocks_unfiltered > 0 { &no_prefilter } else { prefilter };
-        let mut candidates = 0;
-        for index in prefilter.candidates(block, &mut self.buffers.prefilter) {
-            candidates += 1;
-            let record = self.buffers.parser.parse(block, block.record(index));
-            if matcher.matches(&record) && (all_in_range || source.time.contains(record.time())) {
-                visit(&record)?;
-            }
-        }
-        self.blocks_unfiltered = match self.blocks_unfiltered {
-            0 if candidates > block.record_count() * 3 / 4 => PREFILTER_REST_BLOCKS,
-            left => left.saturating_sub(1),
-        };
-        Ok(())
+        self.compiled.scans()?[source.filter].each_match(block, &mut self.buffers.scan, |record| {
+            if all_in_range || source.time.contains(record.time()) { visit(record) } else { Ok(()) }
+        })
     }
 
     fn lines(

@@ -90,9 +90,7 @@ impl Strings {
             let mut ends_in_escape = false;
             let escaped = escaped(chunk.equal(b'\\'), &mut ends_in_escape);
             let hashes = (chunk.bytes ^ (chunk.bytes >> 4)) & 0xf;
-            let [escapes, meanings] = [ESCAPES, MEANINGS].map(|table| {
-                u8x64::block_splat(u8x16::from_slice(simd, &table)).swizzle_dyn_within_blocks(hashes)
-            });
+            let (escapes, meanings) = (look_up(simd, ESCAPES, hashes), look_up(simd, MEANINGS, hashes));
 
             // The chunk is taken up to the first escape that is not simple, or that goes on past its end.
             let others =
@@ -132,4 +130,9 @@ impl Strings {
         }
         Some(count)
     }
+}
+
+#[inline(always)]
+fn look_up<S: Simd>(simd: S, table: [u8; 16], indexes: u8x64<S>) -> u8x64<S> {
+    u8x64::block_splat(u8x16::from_slice(simd, &table)).swizzle_dyn_within_blocks(indexes)
 }

@@ -1,0 +1,110 @@
+//! Finds the addresses of some networks in raw bytes.
+
+use std::sync::LazyLock;
+
+use super::shape::{Shape, range_of, ranges_of_text};
+use crate::matcher::NetworkSet;
+use crate::text::{Found, Network, find_addresses, parse_address};
+
+/// No spelling of an address is longer, with a port, a joined IPv4 address and the character after them.
+const LONGEST_ADDRESS: usize = 72;
+/// With fewer known octets, most lines would be false hits.
+const LEAST_OCTETS: usize = 2;
+
+#[derive(Debug)]
+pub(super) enum Addresses {
+    /// One narrow IPv4 network, as in most hunts. Searching for its spelling is quicker than reading every address.
+    Spelled {
+        start: Shape,
+        octets: Vec<String>,
+    },
+    Numbers(NetworkSet),
+}
+
+impl Addresses {
+    pub fn new(networks: Vec<Network>) -> Self {
+        let octets: Vec<String> = match networks[..] {
+            [network] if network.is_ipv4() => {
+                let known = usize::from(network.prefix().saturating_sub(96)) / 8;
+                (network.first() as u32).to_be_bytes()[..known].iter().map(u8::to_string).collect()
+            }
+            _ => Vec::new(),
+        };
+        if octets.len() < LEAST_OCTETS {
+            return Self::Numbers(NetworkSet::new(networks));
+        }
+        // It is spelled in one way as far as the first octet that has room for a zero in front.
+        let (fixed, rest) =
+            octets.split_at(1 + octets[1..].iter().take_while(|octet| octet.len() == 3).count());
+        let (fixed, next) = (
+            fixed.join("."),
+            rest.first().map(|octet| [range_of(*b"."), range_of([b'0', octet.as_bytes()[0]])]),
+        );
+        Self::Spelled {
+            start: Shape::new(ranges_of_text(fixed.as_bytes()).chain(next.into_iter().flatten().flatten())),
+            octets,
+        }
+    }
+
+    /// Visits a place in each address, and perhaps others.
+    pub fn find(&self, bytes: &[u8], mut visit: impl FnMut(usize)) {
+        static MAPPED: LazyLock<Shape> = LazyLock::new(|| Shape::new(ranges_of_text(b"ffff:")));
+        static ESCAPE: LazyLock<Shape> = LazyLock::new(|| {
+            Shape::new([&b"\\"[..], b"bv", b"0f"].into_iter().filter_map(|it| range_of(it.iter().copied())))
+        });
+        match self {
+            Self::Spelled { start, octets } => {
+                start
+                    .places(bytes, 0)
+                    .filter(|&at| starts_with_octets(&bytes[at..], octets).is_some())
+                    .for_each(&mut visit);
+                // As `::ffff:a01:203`.
+                MAPPED
+                    .places(bytes, 0)
+                    .filter(|&at| after_group(&bytes[at + 5..]) == Some(b':'))
+                    .for_each(visit);
+            }
+            Self::Numbers(networks) => {
+                find_members(networks, bytes, &mut visit);
+                // In `\n10.1.2.3` the raw bytes put a letter where the decoded text has none.
+                for at in ESCAPE.places(bytes, 0).filter(|&at| b"bfnrtv".contains(&bytes[at + 1])) {
+                    let after = &bytes[at + 2..bytes.len().min(at + 2 + LONGEST_ADDRESS)];
+                    if matches!(after_group(after), Some(b'.' | b':')) {
+                        find_members(networks, after, |_| visit(at));
+                    }
+                }
+            }
+        }
+    }
+}
+
+/// The byte after at most four hex digits.
+fn after_group(text: &[u8]) -> Option<u8> {
+    text.iter().take(5).copied().find(|byte| !byte.is_ascii_hexdigit())
+}
+
+/// Each but the first may have zeros in front.
+fn starts_with_octets(text: &[u8], octets: &[String]) -> Option<()> {
+    let mut rest = text.strip_prefix(octets[0].as_bytes())?;
+    for octet in &octets[1..] {
+        let digits = rest.strip_prefix(b".")?;
+        let (digits, after) = digits.split_at(digits.iter().take_while(|byte| byte.is_ascii_digit()).count());
+        digits.strip_suffix(octet.as_bytes())?.iter().all(|&digit| digit == b'0').then_some(())?;
+        rest = after;
+    }
+    Some(())
+}
+
+fn find_members(networks: &NetworkSet, text: &[u8], mut visit: impl FnMut(usize)) {
+    find_addresses(text, |Found { address, span }| {
+        // A load balancer writes `2001:db8::1:443`, and only decoding tells the port from a group.
+        let without_port = || {
+            let spelled = &text[span.clone()];
+            let digits = spelled.iter().rev().take_while(|byte| byte.is_ascii_digit()).count();
+            parse_address(spelled[..spelled.len() - digits].strip_suffix(b":")?)
+        };
+        if networks.contains(address) || without_port().is_some_and(|it| networks.contains(it)) {
+            visit(span.start);
+        }
+    });
+}
