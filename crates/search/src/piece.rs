@@ -1,5 +1,6 @@
 //! The units of a search's work. Doing a piece gives findings, and may give further pieces.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -16,7 +17,7 @@ pub const LOOKUP_WEIGHT: u64 = 384 << 10;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Piece {
     pub segment: SegmentId,
-    /// Holds every line that can come of it.
+    /// Holds every line that can come of it, or that it vouches for.
     pub time: TimeRange,
     /// The work in it, as uncompressed bytes to read or their equivalent.
     pub weight: u64,
@@ -58,6 +59,9 @@ pub struct BlockRead {
     pub block: Candidate,
     /// In a sweep, the addresses for which the index has not counted this block. Sorted.
     pub addresses: Vec<u32>,
+    /// The sources of lines that the index counted without their times, because this block and its like hold
+    /// an earlier and a later one. If it cannot be read, those lines' times are missing from the answer too.
+    pub vouches_for: BTreeSet<SourceId>,
 }
 
 impl Piece {
@@ -65,9 +69,11 @@ impl Piece {
         Self { segment, time, weight, failures: 0, suspect: false, step }
     }
 
-    pub fn read(segment: SegmentId, block: Candidate, addresses: Vec<u32>) -> Self {
+    pub fn read(segment: SegmentId, block: Candidate) -> Self {
         let weight = u64::from(block.info.bytes).max(LEAST_BLOCK_WEIGHT);
-        Self::new(segment, block.info.time, weight, Step::Read(Box::new(BlockRead { block, addresses })))
+        let (time, read) =
+            (block.info.time, BlockRead { block, addresses: Vec::new(), vouches_for: BTreeSet::new() });
+        Self::new(segment, time, weight, Step::Read(Box::new(read)))
     }
 
     pub fn scan(
@@ -103,8 +109,10 @@ impl Piece {
         }
     }
 
-    pub fn source(&self) -> Option<SourceId> {
-        self.block().map(|block| block.info.file.source)
+    /// Those whose answer depends on it, or None for every source of the segment.
+    pub fn sources(&self) -> Option<Vec<SourceId>> {
+        let Step::Read(read) = &self.step else { return None };
+        Some(read.vouches_for.iter().copied().chain([read.block.info.file.source]).collect())
     }
 
     pub fn view_mut(&mut self) -> Option<&mut SegmentView> {

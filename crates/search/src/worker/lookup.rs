@@ -6,10 +6,11 @@ use futures::future::try_join_all;
 use spoor_model::{SegmentMeta, TimeRange};
 use spoor_query::text::Address;
 use spoor_query::{Function, Input, Key, Origin, Partial, Pipeline};
-use spoor_segment::{BlockSet, Candidate, Scope, SegmentError, SegmentReader, Sightings, Zone};
+use spoor_segment::{BlockSet, Scope, SegmentError, SegmentReader, Sightings, Zone};
 use spoor_store::Reader;
 
 use super::compiled::Compiled;
+use super::sighting_reads::SightingReads;
 use crate::job::{Goal, JobSource, LineGoal, takes_unread};
 use crate::outcome::Outcome;
 use crate::piece::{LOOKUP_WEIGHT, Piece, SegmentView, Step};
@@ -121,16 +122,16 @@ impl<'a> Lookup<'a> {
         let scopes = self.exact_scopes();
         let sightings = try_join_all(scopes.values().map(sight)).await?;
         self.outcome.partial = Partial::new(pipeline);
-        for Sightings { lines, seen, unread, .. } in sightings {
+        let mut reads = SightingReads::new(self.meta.id);
+        for sighting in sightings {
             let add = |partial: &mut Partial| {
                 let otherwise = if needs_times { TimeRange::EMPTY } else { self.meta.time };
-                partial.add_unread(lines, seen.unwrap_or(otherwise), Origin::default())
+                partial.add_unread(sighting.lines, sighting.seen.unwrap_or(otherwise), Origin::default())
             };
             assert_eq!(self.outcome.partial.as_mut().map(add), Some(Ok(true)), "the table needs no lines");
-            self.outcome
-                .next
-                .extend(unread.into_iter().map(|block| Piece::read(self.meta.id, block, Vec::new())));
+            reads.add(sighting, None);
         }
+        self.outcome.next.extend(reads.into_pieces());
         Ok(())
     }
 
@@ -142,22 +143,19 @@ impl<'a> Lookup<'a> {
         let (sightings, candidates) =
             futures::try_join!(sightings, self.segment.probe_many(&plans.plans, &scope))?;
 
-        let mut unread: BTreeMap<u32, (Candidate, Vec<u32>)> = BTreeMap::new();
+        let mut reads = SightingReads::new(self.meta.id);
         for (&indicator, sighting) in
             sightings.into_iter().flat_map(|all| plans.address_indicators.iter().zip(all))
         {
             if sighting.lines > 0 {
                 // With no times, the blocks to read hold the first and the last line.
                 let time = sighting.seen.unwrap_or(TimeRange::EMPTY);
-                self.outcome.see(indicator, sighting.lines, time, sighting.sources);
+                self.outcome.see(indicator, sighting.lines, time, sighting.sources.iter().copied());
             }
-            for block in sighting.unread {
-                unread.entry(block.number).or_insert_with(|| (block, Vec::new())).1.push(indicator);
-            }
+            reads.add(sighting, Some(indicator));
         }
-        let others = BlockSet::union_of(candidates).difference(&unread.keys().copied().collect());
-        let read = |(block, addresses)| Piece::read(self.meta.id, block, addresses);
-        self.outcome.next.extend(unread.into_values().map(read));
+        let others = BlockSet::union_of(candidates).difference(&reads.numbers());
+        self.outcome.next.extend(reads.into_pieces());
         self.schedule(&others).await
     }
 
@@ -215,9 +213,7 @@ impl<'a> Lookup<'a> {
             let mut blocks = self.segment.blocks(blocks, &self.scope()).await?;
             blocks.retain(|block| self.compiled.job.wants(&block.info));
             blocks.sort_unstable_by_key(|block| block.number);
-            self.outcome
-                .next
-                .extend(blocks.into_iter().map(|block| Piece::read(self.meta.id, block, Vec::new())));
+            self.outcome.next.extend(blocks.into_iter().map(|block| Piece::read(self.meta.id, block)));
         }
         Ok(())
     }

@@ -11,6 +11,7 @@ mod pool;
 mod resident;
 mod serve;
 mod sift;
+mod sighting_reads;
 mod slice;
 mod stores;
 

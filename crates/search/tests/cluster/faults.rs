@@ -10,7 +10,7 @@ use spoor_store::testing::Faults;
 use tokio::time::sleep;
 
 use crate::answers::mixed;
-use crate::logs::{BUSY, Entry, Key, file, in_time_order, scan};
+use crate::logs::{BUSY, Entry, Key, at, file, in_time_order, scan};
 use crate::rig::{Answer, POISON, Rig, index_path, log_path, request};
 
 fn busy(rig: &Rig) -> Vec<Key> {
@@ -131,6 +131,32 @@ async fn deleted_and_changed_log_files_are_named() {
         reasons(&answer),
         [("auth", "log file 00020.log: deleted"), ("web", "log file 00003.log: changed")]
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_first_line_does_not_make_a_later_one_look_like_the_first() {
+    let mut rig = Rig::new(1).await;
+    let files: Vec<_> = (0..5).map(|n| file(n, 2, 100 * n as i64..100 * n as i64 + 1)).collect();
+    let first = log_path(&files[0][0]);
+    rig.publish(vec![files]).await;
+    rig.bucket.delete(&first).await.unwrap();
+
+    let to = Some(at(400));
+    let sweep = SweepRequest { indicators: vec![BUSY.into()], to, ..Default::default() };
+    let swept = Answer::of(rig.nodes[0].searcher.sweep(sweep).await.unwrap()).await;
+    let Some(Event::Indicator(report)) = swept.events.last() else { panic!("{swept:?}") };
+    let stats =
+        rig.search(SearchRequest { to, ..request(&format!("{BUSY} | stats min(@time) as first")) }).await;
+    let least = serde_json::from_value(stats.rows[0]["first"].clone()).unwrap();
+    for (answer, first_seen) in [(&swept, report.first_seen.unwrap()), (&stats, least)] {
+        for (time, source, ..) in busy(&rig).into_iter().filter(|line| line.0 < first_seen) {
+            let names = |gap: &Uncovered| gap.source == source && (gap.from..gap.to).contains(&time);
+            assert!(
+                answer.summary.uncovered.iter().any(names),
+                "{time} is before {first_seen}, and in no gap"
+            );
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]
