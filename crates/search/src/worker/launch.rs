@@ -58,10 +58,6 @@ impl Launcher for WorkerCommand {
         let mut command = Command::new(&self.program);
         // Its own group, so that Ctrl-C reaches only the node, which may still need it to drain.
         command.args(&self.arguments).stdout(Stdio::null()).process_group(0).kill_on_drop(true);
-        if lane == Lane::Hunt {
-            // Huge pages treble the memory of a small worker, and clearing them slows its first slice.
-            command.env("MIMALLOC_ALLOW_THP", "0");
-        }
         // Spawning waits for the child to be scheduled, which on a busy machine would stall other queries.
         let spawned = tokio::task::spawn_blocking(move || {
             let (ours, theirs) = std::os::unix::net::UnixStream::pair()?;
