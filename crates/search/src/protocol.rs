@@ -37,6 +37,7 @@ pub struct Terms {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Task {
     pub terms: Terms,
+    #[serde(with = "sharing_segments")]
     pub pieces: Vec<Piece>,
     /// More than one makes the receiving node a relay.
     pub workers: usize,
@@ -58,6 +59,38 @@ impl Task {
 
     pub fn weight(&self) -> u64 {
         self.pieces.iter().map(|piece| piece.weight).sum()
+    }
+}
+
+/// A large segment's record is kilobytes, and a slice may hold a hundred of its pieces. Only the first carries it.
+mod sharing_segments {
+    use std::collections::{HashMap, HashSet};
+
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    use crate::piece::Piece;
+
+    pub fn serialize<S: Serializer>(pieces: &[Piece], serializer: S) -> Result<S::Ok, S::Error> {
+        let mut sent = HashSet::new();
+        serializer.collect_seq(pieces.iter().cloned().map(|mut piece| {
+            if let Some(view) = piece.view_mut() {
+                view.meta.take_if(|meta| !sent.insert(meta.id));
+            }
+            piece
+        }))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Piece>, D::Error> {
+        let (mut pieces, mut received) = (Vec::<Piece>::deserialize(deserializer)?, HashMap::new());
+        for piece in &mut pieces {
+            let segment = piece.segment;
+            match piece.view_mut().map(|view| &mut view.meta) {
+                Some(Some(meta)) => _ = received.insert(segment, meta.clone()),
+                Some(meta) => *meta = received.get(&segment).cloned(),
+                None => {}
+            }
+        }
+        Ok(pieces)
     }
 }
 

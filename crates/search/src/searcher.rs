@@ -142,7 +142,7 @@ impl Searcher {
             counted_from_index: matches!(question.goal, Goal::Aggregate { counted_address: Some(_), .. }),
             sources: selection.sources.values().map(|source| source.name.to_string()).collect(),
             segments_pruned: (selection.snapshot.segment_count() - selected) as u64,
-            cost: selection.cost(self.site.neighbours().cores),
+            cost: question.cost(&selection, self.site.neighbours().cores),
         })
     }
 

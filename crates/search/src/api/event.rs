@@ -59,14 +59,14 @@ pub struct IndicatorReport {
     pub sources: Vec<String>,
 }
 
-/// The size of the segments that a query's time range and sources leave.
+/// The segments that a query's time range leaves, and an estimate of its sources' share of them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Cost {
     pub segments: u64,
     pub blocks: u64,
-    /// Uncompressed. A scan reads at most this much.
+    /// Uncompressed.
     pub log_bytes: u64,
-    /// A scan fetches at most this much.
+    /// What a scan fetches.
     pub compressed_bytes: u64,
     /// An estimate for a scan, if it had every core of the cluster.
     pub scan_seconds: f64,

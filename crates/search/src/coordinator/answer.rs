@@ -26,7 +26,7 @@ pub async fn answer(
     mut outlet: Outlet,
 ) {
     if question.must_scan {
-        outlet.send(Event::Scan(gather.selection.cost(site.neighbours().cores))).await;
+        outlet.send(Event::Scan(question.cost(&gather.selection, site.neighbours().cores))).await;
     }
     let mut tries = 1;
     let last = loop {

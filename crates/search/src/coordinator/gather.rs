@@ -60,15 +60,18 @@ impl Gather {
     /// Starts on the snapshot at hand while the bucket confirms it, which saves a hunt one round trip.
     /// Nothing is accepted before the two have been reconciled.
     pub async fn confirmed(site: &Arc<Site>, question: &Arc<Question>) -> Result<Self, SearchError> {
-        let mut early = Self::new(site, question, site.catalog.latest()).ok();
+        let mut early = Self::without_probes(site, question, site.catalog.latest()).ok();
         if let Some(recall) = recall_for(site, question)
             && let Some(known) = early.as_ref().and_then(|early| recall.find(&early.selection))
             && let Some(early) = early
         {
             return early.resume(recall, &known).await;
         }
-        if let Some(early) = early.as_mut().filter(|_| !question.must_scan) {
-            early.dispatch(question.first_demand(), false);
+        if let Some(early) = &mut early {
+            early.add_probes(|_| true);
+            if !question.must_scan {
+                early.dispatch(question.first_demand(), false);
+            }
         }
         let snapshot = site.catalog.confirmed().await?;
         match early {
@@ -79,21 +82,21 @@ impl Gather {
     }
 
     /// Takes over what is known of the older segments, and probes only the rest.
-    async fn resume(self, recall: &Recall, known: &Known) -> Result<Self, SearchError> {
-        let Self { site, question, selection, terms, .. } = self;
-        let files = recall.files_intact(known, &question.index_url, &selection, &terms);
-        let (snapshot, (intact, spent)) = tokio::join!(site.catalog.confirmed(), files);
-        let snapshot = snapshot?;
-        let mut gather = Self::new(&site, &question, snapshot.clone())?;
-        gather.spent_recalling = spent;
-        if intact && known.applies_to(&snapshot) && gather.selection.job == selection.job {
-            gather
-                .lookups
-                .retain(|piece| !snapshot.segment(piece.segment).is_some_and(|it| known.covers(it)));
-            gather.done.segments = (gather.selection.segments.len() - gather.lookups.len()) as u64;
-            gather.recalled = Some(Outcome { lines: known.lines_in(&snapshot), ..Outcome::default() });
+    async fn resume(mut self, recall: &Recall, known: &Known) -> Result<Self, SearchError> {
+        let files = recall.files_intact(known, &self.question.index_url, &self.selection, &self.terms);
+        let (snapshot, (intact, spent)) = tokio::join!(self.site.catalog.confirmed(), files);
+        let (snapshot, job) = (snapshot?, self.selection.job.clone());
+        if snapshot.seq() != self.selection.snapshot.seq() {
+            self = Self::without_probes(&self.site, &self.question, snapshot.clone())?;
         }
-        Ok(gather)
+        self.spent_recalling = spent;
+        let holds = intact && known.applies_to(&snapshot) && self.selection.job == job;
+        self.add_probes(|segment| !(holds && known.covers(segment)));
+        if holds {
+            self.done.segments = (self.selection.segments.len() - self.lookups.len()) as u64;
+            self.recalled = Some(Outcome { lines: known.lines_in(&snapshot), ..Outcome::default() });
+        }
+        Ok(self)
     }
 
     /// Call it only once every piece is done and no line was cut.
@@ -108,6 +111,16 @@ impl Gather {
         question: &Arc<Question>,
         snapshot: Arc<Snapshot>,
     ) -> Result<Self, SearchError> {
+        let mut gather = Self::without_probes(site, question, snapshot)?;
+        gather.add_probes(|_| true);
+        Ok(gather)
+    }
+
+    fn without_probes(
+        site: &Arc<Site>,
+        question: &Arc<Question>,
+        snapshot: Arc<Snapshot>,
+    ) -> Result<Self, SearchError> {
         let (pin, selection) = (site.catalog.pin(&snapshot), question.select(snapshot)?);
         let scatter =
             Scatter::new(site.clone(), Role::Coordinator, question.tuning.hedging, Vitals::default());
@@ -117,7 +130,7 @@ impl Gather {
             Lane::Background => cores * site.config.background_workers_per_core,
         });
         let limited = matches!(question.first_demand(), Demand::Lines(_));
-        let mut gather = Self {
+        Ok(Self {
             site: site.clone(),
             question: question.clone(),
             _pin: pin,
@@ -148,9 +161,7 @@ impl Gather {
             recalled: None,
             spent_recalling: Stats::default(),
             found: Found::default(),
-        };
-        gather.add_probes(|_| true);
-        Ok(gather)
+        })
     }
 
     fn reconcile(mut self, snapshot: Arc<Snapshot>) -> Result<Self, SearchError> {

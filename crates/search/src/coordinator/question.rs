@@ -18,8 +18,12 @@ use crate::protocol::Lane;
 use crate::schedule::pace::Demand;
 use crate::{ContextRequest, Cost, SearchError, SearchRequest, SweepRequest, Tuning};
 
-/// What one core scans in a second, for estimates.
-const SCAN_BYTES_PER_CORE_SECOND: f64 = 800e6;
+/// What one core scans in a second, for estimates: if text that a match must hold rules most lines out, and
+/// if every line has to be parsed.
+const SIFTED_BYTES_PER_CORE_SECOND: f64 = 800e6;
+const PARSED_BYTES_PER_CORE_SECOND: f64 = 250e6;
+/// The store's round trips from a probe to the first block.
+const LEAST_SCAN_SECONDS: f64 = 0.2;
 /// A sweep of more is bulk work, and gives way to hunts.
 const MOST_INDICATORS_OF_A_HUNT: usize = 100;
 const MOST_LINES_OF_A_HUNT: u64 = 10_000;
@@ -159,6 +163,30 @@ impl Question {
         Self { filters: vec![Expr::TRUE], ..Self::new(index_url, scope, goal, request.principal.clone()) }
     }
 
+    pub fn cost(&self, selection: &Selection, cores: usize) -> Cost {
+        let Selection { snapshot, sources, segments, .. } = selection;
+        // A segment's record does not say how much of it each source has, so they get the share that they
+        // have of all the segments that hold them.
+        let wanted: u64 =
+            sources.keys().filter_map(|id| snapshot.source(*id)).map(|state| state.totals.log_bytes).sum();
+        let holds_wanted = |meta: &&Arc<SegmentMeta>| meta.sources.iter().any(|id| sources.contains_key(id));
+        let holders = snapshot.segments().map(|segment| &segment.meta).filter(holds_wanted);
+        let share = (wanted as f64 / holders.map(|meta| meta.log_bytes).sum::<u64>().max(1) as f64).min(1.0);
+        let sum = |part: fn(&SegmentMeta) -> u64| {
+            (segments.iter().map(|meta| part(meta)).sum::<u64>() as f64 * share).round() as u64
+        };
+        let parses_all = self.filters.iter().any(|filter| filter.required().is_nothing());
+        let rate = if parses_all { PARSED_BYTES_PER_CORE_SECOND } else { SIFTED_BYTES_PER_CORE_SECOND };
+        let log_bytes = sum(|meta| meta.log_bytes);
+        Cost {
+            segments: segments.len() as u64,
+            blocks: sum(|meta| meta.blocks.into()),
+            log_bytes,
+            compressed_bytes: sum(|meta| meta.compressed_bytes),
+            scan_seconds: LEAST_SCAN_SECONDS + log_bytes as f64 / rate / cores as f64,
+        }
+    }
+
     pub fn first_demand(&self) -> Demand {
         match self.goal {
             Goal::Lines(LineGoal { limit: Some(limit), .. }) => Demand::Lines(limit),
@@ -247,17 +275,5 @@ fn needs_no_lines(pipeline: &Pipeline) -> bool {
 impl Selection {
     pub fn name(&self, source: SourceId) -> Arc<str> {
         self.sources.get(&source).map(|source| source.name.clone()).unwrap_or_default()
-    }
-
-    pub fn cost(&self, cores: usize) -> Cost {
-        let sum = |part: fn(&SegmentMeta) -> u64| self.segments.iter().map(|meta| part(meta)).sum::<u64>();
-        let log_bytes = sum(|meta| meta.log_bytes);
-        Cost {
-            segments: self.segments.len() as u64,
-            blocks: sum(|meta| meta.blocks.into()),
-            log_bytes,
-            compressed_bytes: sum(|meta| meta.compressed_bytes),
-            scan_seconds: log_bytes as f64 / SCAN_BYTES_PER_CORE_SECOND / cores as f64,
-        }
     }
 }

@@ -17,7 +17,8 @@ const ASSUMED_YIELD: f64 = 0.0625;
 /// The same while the index has found few blocks, which then mostly hold a line or two each.
 const ASSUMED_YIELD_IF_RARE: f64 = 1.0 / 256.0;
 const RARE_BLOCKS_PER_PROBE: u64 = 16;
-const RARE_BLOCKS_IN_ALL: u64 = 2_000;
+/// The largest hunt that is promised a quick answer, which may well lie in a single segment.
+const RARE_BLOCKS_IN_ALL: u64 = 12_000;
 /// What a slice may send back, however little is expected of it.
 pub const SLICE_OUTPUT_BYTES: usize = 4 << 20;
 /// The same for the many slices that start on the guess that matches are rare, in case it is wrong.
@@ -174,6 +175,7 @@ mod tests {
             pace.read_window(Demand::All) >> 20
         };
         assert!(first_window(3_800, 10_000) >= 10_000);
+        assert!(first_window(1, 10_000) >= 10_000);
         assert_eq!(first_window(100, 100_000), 768);
     }
 

@@ -13,11 +13,8 @@ use super::stores::Reads;
 use crate::outcome::{Cause, Outcome, Unread};
 use crate::piece::{Piece, Step};
 
-pub const LOOKUPS_AT_ONCE: usize = 128;
-/// A slice of no more batches and weight than this asks for all at once, since its time is mostly waiting.
-const SMALL_SLICE: (usize, u64) = (128, 32 << 20);
-/// A larger one has many siblings, and each request takes a connection, of which a machine has only so many.
-const BATCHES_AT_ONCE: usize = 24;
+/// Lookups, or batches of blocks. The node sees to it that all its workers together do not make too many requests.
+pub const AT_ONCE: usize = 128;
 /// Each read has been retried already. These further tries go to other nodes.
 const MOST_STORE_FAILURES: u8 = 2;
 
@@ -54,7 +51,7 @@ impl Execution<'_> {
             (piece, found)
         };
         // In order, so that the pieces handed back for lack of room are the oldest.
-        let mut results = stream::iter(pieces).map(lookup).buffered(LOOKUPS_AT_ONCE);
+        let mut results = stream::iter(pieces).map(lookup).buffered(AT_ONCE);
         while let Some((piece, found)) = results.next().await {
             match found {
                 _ if outcome.bytes() >= self.output_bytes => outcome.next.push(piece),
@@ -84,15 +81,13 @@ impl Execution<'_> {
                 _ => to_read.push(piece),
             }
         }
-        let weight: u64 = to_read.iter().map(|piece| piece.weight).sum();
         let batches = batches(to_read);
-        let at_once = batches_at_once(batches.len(), weight);
         let mut untouched = vec![true; batches.len()];
         let fetch = |index: usize| {
             let batch = &batches[index];
             async move { (index, batch.fetch(self.reads, &self.compiled.job).await) }
         };
-        let mut fetches = stream::iter(0..batches.len()).map(fetch).buffer_unordered(at_once);
+        let mut fetches = stream::iter(0..batches.len()).map(fetch).buffer_unordered(AT_ONCE);
         while sifter.output_bytes() < self.output_bytes
             && let Some((index, fetched)) = fetches.next().await
         {
@@ -133,10 +128,6 @@ impl Execution<'_> {
         outcome.next.extend(left.flat_map(|(batch, _)| batch.pieces.iter().cloned()));
         Ok(())
     }
-}
-
-pub fn batches_at_once(batches: usize, weight: u64) -> usize {
-    if batches <= SMALL_SLICE.0 && weight <= SMALL_SLICE.1 { SMALL_SLICE.0 } else { BATCHES_AT_ONCE }
 }
 
 fn fail(outcome: &mut Outcome, piece: Piece, cause: Cause) {

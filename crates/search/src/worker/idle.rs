@@ -9,7 +9,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::execute::{LOOKUPS_AT_ONCE, batches_at_once};
+use super::execute::AT_ONCE;
 use super::launch::{Launched, Link};
 use crate::piece::Piece;
 use crate::protocol::{Report, Task};
@@ -27,8 +27,8 @@ impl Connections {
         let lookups = task.pieces.iter().filter(|piece| piece.is_lookup()).count();
         let reads = task.pieces.iter().filter(|piece| !piece.is_lookup());
         let blocks = reads.map(Piece::blocks).sum::<u64>() as usize;
-        let logs = blocks.min(batches_at_once(blocks, task.weight()));
-        Self { index: LOOKUPS_AT_ONCE.min(lookups).max(logs), logs }
+        let logs = AT_ONCE.min(blocks);
+        Self { index: AT_ONCE.min(lookups).max(logs), logs }
     }
 
     pub fn total(self) -> usize {

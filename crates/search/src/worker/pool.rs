@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
-use super::execute::LOOKUPS_AT_ONCE;
+use super::execute::AT_ONCE;
 use super::idle::{Connections, Idle, Worker};
 use super::launch::Launcher;
 use super::resident::Resident;
@@ -146,7 +146,7 @@ impl Pool {
 
     /// How long the slices of one more hunt would wait. It brings a node up to one large slice for each core.
     pub fn backlog(&self, principal: &str) -> Duration {
-        self.hunts.slots.expected_wait(principal, self.cores * LOOKUPS_AT_ONCE)
+        self.hunts.slots.expected_wait(principal, self.cores * AT_ONCE)
     }
 
     fn pace_background(&self, tell: impl FnOnce(&mut RightOfWay)) {

@@ -11,7 +11,7 @@ use spoor_catalog::Command;
 use spoor_search::*;
 use tokio::time::sleep;
 
-use crate::logs::{BUSY, Entry, at, file, in_time_order, scan};
+use crate::logs::{BUSY, Entry, SOURCES, at, file, in_time_order, scan};
 use crate::rig::{Answer, Rig, request};
 
 /// Segments that overlap in time, one of them with more blocks than a probe lists.
@@ -171,6 +171,22 @@ async fn blocks_counted_by_the_index_are_not_read_too_when_very_many_are_left() 
     let total: u64 = answer.rows.iter().map(|row| row["count"].as_u64().unwrap()).sum();
     assert_eq!(total, 100_000);
     assert!(answer.summary.stats.blocks > 17_000, "too few to be put off: {:?}", answer.summary.stats);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_estimate_of_a_scan_follows_its_sources() {
+    let rig = mixed(Config::default()).await;
+    let estimate = async |sources: &[&str]| {
+        let sources = Some(sources.iter().map(|name| name.to_string()).collect());
+        let explained = rig.nodes[0].searcher.explain(SearchRequest { sources, ..request("*") }).await;
+        explained.unwrap().cost.log_bytes as f64
+    };
+    for source in SOURCES {
+        let of_source = rig.entries.iter().filter(|entry| entry.source == source);
+        let bytes: usize = of_source.map(|entry| entry.text().len() + 1).sum();
+        let ratio = estimate(&[source]).await / bytes as f64;
+        assert!((0.8..1.25).contains(&ratio), "{source}: {ratio}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

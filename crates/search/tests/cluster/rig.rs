@@ -48,6 +48,8 @@ pub struct Node {
     pub address: String,
     pub catalog: Catalog,
     pub searcher: Searcher,
+    /// Its catalog's way to the bucket.
+    pub catalog_store: FaultyStore,
     /// The size of each slice that it has sent to another node.
     pub slices_sent: Arc<Mutex<Vec<usize>>>,
 }
@@ -197,9 +199,9 @@ impl Rig {
             let transport = network.join(&address, services.clone());
             let (index, me) =
                 (PrefixStore::new(bucket.clone(), "index"), Member { address: address.clone(), cores: 2 });
-            let index = Arc::new(FaultyStore::new(Arc::new(index), number as u64, Faults::s3()));
+            let catalog_store = FaultyStore::new(Arc::new(index), number as u64, Faults::s3());
             let catalog = Catalog::start(
-                index,
+                Arc::new(catalog_store.clone()),
                 transport.clone(),
                 &services,
                 me,
@@ -212,7 +214,7 @@ impl Rig {
             let transport = Arc::new(Tap(transport, slices_sent.clone()));
             let searcher =
                 Searcher::start(catalog.clone(), transport, &services, "index", launcher, config.clone());
-            Node { address, catalog, searcher, slices_sent }
+            Node { address, catalog, searcher, catalog_store, slices_sent }
         };
         let mut started = vec![start(0).await];
         started.extend(join_all((1..nodes).map(start)).await);

@@ -2,6 +2,7 @@
 
 use spoor_catalog::Command;
 use spoor_search::*;
+use spoor_store::testing::Faults;
 
 use crate::answers::mixed;
 use crate::logs::{BUSY, Entry, at, file, scan};
@@ -11,10 +12,11 @@ fn page(limit: u64, cursor: Option<String>) -> SearchRequest {
     SearchRequest { limit: Some(limit), cursor, ..request(BUSY) }
 }
 
-/// A node that has been cut off for long polls the bucket, and so would not be behind.
+/// From the bucket too, which a node that misses its leader polls, and so would not be behind.
 async fn cut_off_anew(rig: &Rig) {
     tokio::time::sleep(std::time::Duration::from_secs(5)).await;
     rig.network.isolate(&rig.nodes[2].address);
+    rig.nodes[2].catalog_store.set_faults(Faults { cut_off: true, ..Faults::s3() });
 }
 
 #[tokio::test(start_paused = true)]
@@ -24,6 +26,7 @@ async fn probes_begun_on_a_stale_catalog_are_corrected_for_every_kind_of_change(
         let check = async |rig: &Rig| {
             assert!(rig.nodes[2].catalog.latest().seq() < rig.nodes[0].catalog.latest().seq());
             rig.network.heal();
+            rig.nodes[2].catalog_store.set_faults(Faults::s3());
             let asked = SearchRequest { tuning: Tuning { workers, hedging: true }, ..request(BUSY) };
             rig.search(asked).await.assert_exact(&scan(&rig.entries, |entry| entry.address == BUSY));
             cut_off_anew(rig).await;
