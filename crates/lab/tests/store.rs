@@ -187,3 +187,23 @@ async fn what_is_written_over_http_can_be_read_over_https() {
     let url = format!("{}/bucket/key", server.endpoint().replace("http:", "https:"));
     assert_eq!(https.get(url).send().await.unwrap().text().await.unwrap(), "value");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_forwarder_reads_its_own_copy_and_asks_a_shard_for_the_rest() {
+    let (directory, copy) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    std::fs::write(copy.path().join("copied"), "here").unwrap();
+    let limited = Args { bandwidth: Some(1 << 30), ..Args::local(directory.path().join("shard")) };
+    let shard = Server::start(limited).await.unwrap();
+    let forwarder = Args {
+        shards: vec![shard.endpoint().replace("http://", "")],
+        preload: vec![("bucket".into(), copy.path().into())],
+        ..Args::local(directory.path().join("forwarder"))
+    };
+    let forwarder = Server::start(forwarder).await.unwrap();
+    let (store, large) = (client(&forwarder), vec![7; 5 << 20]);
+    store.put(&object_path("large"), large.clone().into()).await.unwrap();
+    assert_eq!(read(&store, "large").await.unwrap(), large);
+    drop(shard);
+    assert_eq!(read(&store, "copied").await.unwrap(), b"here");
+    assert!(read(&store, "large").await.is_err());
+}

@@ -70,7 +70,9 @@ async fn scan(run: &Run, key: &AnswerKey, due: Instant, days: u16) -> anyhow::Re
     let planted = key.indicators().iter().rposition(|planted| planted.kind == IndicatorKind::Substring);
     let (query, found) =
         unprunable_regex(key.indicators(), planted.context("the corpus has no substrings")?)?;
-    let to = Timestamp::from_second(key.corpus.spec().start + i64::from(days) * 86_400)?;
+    // A node would answer the very same request from memory.
+    let novelty = Duration::from_micros(rand::random_range(0..1_000_000));
+    let to = Timestamp::from_second(key.corpus.spec().start + i64::from(days) * 86_400)? - novelty;
     let request = &json!({ "query": query, "to": to });
     let search = |node: Client| async move { node.search_with(request).await };
     Ok(Outcome::of(run, due, search, |answer| key.check(&found, 0..to.as_microsecond(), answer)).await)

@@ -1,10 +1,17 @@
-//! HTTP/1.1, which is all that S3 speaks, with or without TLS.
+//! HTTP/1.1 for clients, as on S3, with or without TLS; HTTP/2 between the store's own processes.
+//!
+//! With a connection for each request under way, a shard that fell behind was buried in new connections.
 
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hyper_util::rt::TokioIo;
+use bytes::Bytes;
+use http_body_util::Full;
+use hyper_util::client::legacy::Client;
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::server::conn::auto;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
@@ -14,6 +21,31 @@ use super::gateway::Gateway;
 
 /// The first byte that a TLS client sends, and no HTTP client does.
 const TLS_HANDSHAKE: u8 = 0x16;
+
+const STREAM_WINDOW: u32 = 1 << 20;
+/// So large that slow readers never hold up the others.
+const CONNECTION_WINDOW: u32 = 1 << 30;
+const FRAME_BYTES: u32 = 256 << 10;
+/// After a partition, a new connection is quicker than waiting for TCP to try the old one again.
+const SILENCE: Duration = Duration::from_secs(4);
+
+/// Keeps one connection to each shard.
+pub fn client() -> Client<HttpConnector, Full<Bytes>> {
+    let mut connector = HttpConnector::new();
+    connector.set_nodelay(true);
+    connector.set_connect_timeout(Some(SILENCE));
+    Client::builder(TokioExecutor::new())
+        .timer(TokioTimer::new())
+        .http2_only(true)
+        .http2_initial_stream_window_size(STREAM_WINDOW)
+        .http2_initial_connection_window_size(CONNECTION_WINDOW)
+        .http2_max_frame_size(FRAME_BYTES)
+        .http2_max_concurrent_reset_streams(usize::MAX)
+        .http2_keep_alive_interval(SILENCE)
+        .http2_keep_alive_timeout(SILENCE)
+        .pool_idle_timeout(None)
+        .build(connector)
+}
 
 pub fn tls(certificate: &Path, key: &Path) -> anyhow::Result<TlsAcceptor> {
     let mut config = spoor_net::client_facing_tls(certificate, key)?;
@@ -44,5 +76,13 @@ async fn serve(stream: TcpStream, tls: Option<TlsAcceptor>, gateway: Arc<Gateway
         _ => Either::Right(stream),
     };
     let service = hyper::service::service_fn(move |request| gateway.clone().handle(request));
-    Ok(hyper::server::conn::http1::Builder::new().serve_connection(TokioIo::new(stream), service).await?)
+    let mut http = auto::Builder::new(TokioExecutor::new());
+    // Hedging cancels requests by the thousand, which the defaults take for an attack.
+    http.http2()
+        .max_pending_accept_reset_streams(usize::MAX)
+        .max_local_error_reset_streams(None)
+        .max_concurrent_streams(None)
+        .initial_connection_window_size(CONNECTION_WINDOW)
+        .max_frame_size(FRAME_BYTES);
+    http.serve_connection(TokioIo::new(stream), service).await.map_err(anyhow::Error::from_boxed)
 }

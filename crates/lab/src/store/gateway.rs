@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{anyhow, bail, ensure};
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::{Frame, Incoming};
 use hyper::{Method, Request, Response, StatusCode};
@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::admin::{FAULTS_PATH, STATS_PATH};
 use super::api::Api;
+use super::bandwidth::Bandwidth;
 use super::counters::{Counters, SharedTally};
 use super::disk::Disk;
 use super::faults::{Failure, Fate, Faults};
@@ -31,13 +32,14 @@ pub struct Gateway {
     requests: AtomicU64,
     counters: Counters,
     meter: Meter,
+    bandwidth: Option<Arc<Bandwidth>>,
 }
 
 impl Gateway {
     pub fn open(args: super::Args) -> anyhow::Result<Gateway> {
         let shards = Arc::new(Shards::new(args.shards, args.shard, Disk::open(&args.dir)?));
         for (bucket, directory) in &args.preload {
-            shards.disk.preload(bucket, directory, |key| shards.owns(key))?;
+            shards.disk.preload(bucket, directory, |key| args.shard.is_none() || shards.owns(key))?;
         }
         Ok(Gateway {
             s3: S3ServiceBuilder::new(Api::new(shards.clone())).build(),
@@ -46,6 +48,7 @@ impl Gateway {
             requests: AtomicU64::new(0),
             counters: Counters::default(),
             meter: Meter::default(),
+            bandwidth: args.bandwidth.map(|bytes| Arc::new(Bandwidth::new(bytes))),
         })
     }
 
@@ -75,7 +78,11 @@ impl Gateway {
         if let Some(limit) = request.headers().get(FORWARDED) {
             ensure!(self.shards.owns(key_of(&target.name)), "the processes disagree about --shards");
             let limit = serde_json::from_slice(limit.as_bytes())?;
-            self.route(&target, limit, request).await
+            let response = self.route(&target, limit, request).await?;
+            Ok(match &self.bandwidth {
+                Some(bandwidth) => share_bandwidth(response, bandwidth.clone()),
+                None => response,
+            })
         } else if target.kind.writes() {
             // As on S3, a write that has been sent may land after its client has given up.
             tokio::spawn(async move { self.serve_client(target, request).await }).await?
@@ -134,7 +141,8 @@ impl Gateway {
         request: Request<Bytes>,
     ) -> anyhow::Result<Response<Body>> {
         let key = key_of(&target.name);
-        if target.is_object && !self.shards.owns(key) {
+        let has_copy = || !target.kind.writes() && self.shards.disk.meta(&target.name).is_some();
+        if target.is_object && !self.shards.owns(key) && !has_copy() {
             return match self.shards.forward(key, limit, request).await {
                 Ok(response) => Ok(response.map(Body::from)),
                 Err(_) => s3_error(StatusCode::SERVICE_UNAVAILABLE, "ServiceUnavailable"),
@@ -154,11 +162,22 @@ async fn pause_until(deadline: Instant) {
     }
 }
 
+fn content_length(response: &Response<Body>) -> Option<u64> {
+    response.headers().get("content-length")?.to_str().ok()?.parse().ok()
+}
+
+fn share_bandwidth(response: Response<Body>, bandwidth: Arc<Bandwidth>) -> Response<Body> {
+    let Some(length) = content_length(&response) else { return response };
+    let in_turn = move |chunk: Bytes| {
+        let turn = bandwidth.reserve(Instant::now(), length, chunk.len());
+        pause_until(turn).map(|()| Ok(Frame::data(chunk)))
+    };
+    response.map(|body| Body::http_body_unsync(StreamBody::new(body.and_then(in_turn).boxed())))
+}
+
 /// Counts the body as it leaves, at the fate's speed, and breaks it off if the fate says so.
 fn deliver(response: Response<Body>, fate: &Fate, tally: SharedTally) -> Response<Body> {
-    let length =
-        response.headers().get("content-length").and_then(|value| value.to_str().ok()?.parse::<u64>().ok());
-    let Some(length) = length else {
+    let Some(length) = content_length(&response) else {
         tally.lock().bytes_out += hyper::body::Body::size_hint(response.body()).lower();
         return response;
     };

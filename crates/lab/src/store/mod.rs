@@ -5,6 +5,7 @@
 
 mod admin;
 mod api;
+mod bandwidth;
 mod connections;
 mod counters;
 mod disk;
@@ -28,6 +29,7 @@ pub use faults::{Faults, Latency};
 pub use request::Kind;
 pub use shards::shard_of;
 
+use crate::generate::parse_size;
 use gateway::Gateway;
 
 #[derive(Clone, clap::Args)]
@@ -38,7 +40,7 @@ pub struct Args {
     /// It checks no credentials, so listen only where every client is trusted
     #[arg(long)]
     pub listen: SocketAddr,
-    /// Serve a directory's files as a bucket, without copying them
+    /// Serve a directory's files as a bucket, without copying them. A forwarder serves all of its own copy
     #[arg(long, value_name = "BUCKET=DIR", value_parser = parse_preload)]
     pub preload: Vec<(String, PathBuf)>,
     /// The processes that hold the objects, in the same order everywhere
@@ -47,6 +49,9 @@ pub struct Args {
     /// This process's position in --shards, from 0; without it, it holds nothing and only forwards
     #[arg(long, requires = "shards")]
     pub shard: Option<usize>,
+    /// Send other processes at most this much a second of large reads, so that small ones never queue behind them
+    #[arg(long, value_name = "SIZE", value_parser = parse_size, requires = "shard")]
+    pub bandwidth: Option<u64>,
     /// A PEM certificate chain, to serve HTTPS beside HTTP on the same port
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     pub tls_cert: Option<PathBuf>,
@@ -66,6 +71,7 @@ impl Args {
             preload: Vec::new(),
             shards: Vec::new(),
             shard: None,
+            bandwidth: None,
             tls_cert: None,
             tls_key: None,
             faults: Faults::default(),

@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::connections;
 use super::disk::Disk;
 use super::listing::{self, Page, Query};
 use super::meter::{Limit, Shares, Window};
@@ -49,11 +50,13 @@ pub struct Shards {
 
 impl Shards {
     pub fn new(addresses: Vec<String>, own: Option<usize>, disk: Disk) -> Shards {
-        let mut connector = HttpConnector::new();
-        connector.set_nodelay(true);
-        connector.set_connect_timeout(Some(std::time::Duration::from_secs(2)));
-        let client = Client::builder(hyper_util::rt::TokioExecutor::new()).build(connector);
-        Shards { addresses, own, client, disk: Arc::new(disk), rates: Mutex::default() }
+        Shards {
+            addresses,
+            own,
+            client: connections::client(),
+            disk: Arc::new(disk),
+            rates: Mutex::default(),
+        }
     }
 
     pub fn owns(&self, key: &str) -> bool {
