@@ -3,7 +3,7 @@
 //! All of this must be inlined into a `dispatch!`, which is where the instructions are chosen.
 
 use fearless_simd::prelude::*;
-use fearless_simd::{Level, mask8x64, u8x64};
+use fearless_simd::{Level, mask8x64, u8x16, u8x64};
 
 pub const CHUNK: usize = 64;
 
@@ -49,6 +49,12 @@ impl<S: Simd> Chunk<S> {
     pub fn equal(self, byte: u8) -> u64 {
         self.bits(self.bytes.simd_eq(byte))
     }
+}
+
+/// The indexes are below 16.
+#[inline(always)]
+pub fn look_up<S: Simd>(simd: S, table: [u8; 16], indexes: u8x64<S>) -> u8x64<S> {
+    u8x64::block_splat(u8x16::from_slice(simd, &table)).swizzle_dyn_within_blocks(indexes)
 }
 
 /// The lowest `count` bits.

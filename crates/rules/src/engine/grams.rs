@@ -8,6 +8,8 @@ use std::ops::RangeInclusive;
 
 use foldhash::{HashMap, HashMapExt};
 
+use super::nibbles::Nibbles;
+
 /// More grams of three bytes than this would be met too often.
 const MAX_BRIEF: usize = 128;
 
@@ -106,8 +108,9 @@ impl Scanner {
         }
     }
 
-    /// May report a literal more than once, and one that only looks alike.
-    pub fn scan(&self, value: &[u8], mut found: impl FnMut(u32)) {
+    /// May report a literal more than once, and one that only looks alike. It is quicker if the value is a
+    /// part of `around`, because whole vectors can then be read.
+    pub fn scan(&self, value: &[u8], around: &[u8], mut found: impl FnMut(u32)) {
         let mut check = |index: u32, start: usize| {
             let (literal, number) = &self.literals[index as usize];
             if literal.stands_at(value, start) {
@@ -119,10 +122,10 @@ impl Scanner {
             edges.1.probe_edge(value, place, &mut check);
             edges.2.probe_edge(value, place, &mut check);
         }
-        self.long.scan(value, &mut check);
-        self.medium.scan(value, &mut check);
-        self.short.scan(value, &mut check);
-        self.brief.scan(value, &mut check);
+        self.long.scan(value, around, &mut check);
+        self.medium.scan(value, around, &mut check);
+        self.short.scan(value, around, &mut check);
+        self.brief.scan(value, around, &mut check);
     }
 }
 
@@ -155,6 +158,8 @@ struct Table<const WIDTH: usize, const STRIDE: usize> {
     /// The entries of slot `i` are `entries[starts[i]..starts[i + 1]]`.
     starts: Vec<u32>,
     entries: Vec<Entry>,
+    /// Saves probing every position, if the entries are few.
+    nibbles: Option<Box<Nibbles>>,
 }
 
 impl<const WIDTH: usize, const STRIDE: usize> Table<WIDTH, STRIDE> {
@@ -196,7 +201,10 @@ impl<const WIDTH: usize, const STRIDE: usize> Table<WIDTH, STRIDE> {
             starts[slot + 1] += 1;
         }
         (0..slots).for_each(|slot| starts[slot + 1] += starts[slot]);
-        Self { bitmap, starts, entries }
+        let heads = entries.iter().filter_map(|entry| entry.gram.to_le_bytes().first_chunk().copied());
+        let nibbles =
+            (place == Place::Anywhere && STRIDE == 1 && WIDTH >= 3).then(|| Nibbles::new(heads.collect()));
+        Self { bitmap, starts, entries, nibbles: nibbles.flatten().map(Box::new) }
     }
 
     /// Calls `check` with each literal that has the gram at `at`, and where it would start.
@@ -228,11 +236,19 @@ impl<const WIDTH: usize, const STRIDE: usize> Table<WIDTH, STRIDE> {
     }
 
     #[inline(always)]
-    fn scan(&self, value: &[u8], check: &mut impl FnMut(u32, usize)) {
+    fn scan(&self, value: &[u8], around: &[u8], check: &mut impl FnMut(u32, usize)) {
         const UNROLLED: usize = 8;
         let bitmap = &self.bitmap[..];
-        if bitmap.is_empty() {
+        if bitmap.is_empty() || value.len() < WIDTH {
             return;
+        }
+        if let Some(nibbles) = &self.nibbles {
+            let (text, start) = around
+                .element_offset(&value[0])
+                .filter(|start| start + value.len() <= around.len())
+                .map_or((value, 0), |start| (around, start));
+            let mut probe = |at: usize| self.probe(bitmap, &text[at..], at - start, check);
+            return nibbles.each_place(text, start..start + value.len() - WIDTH + 1, &mut probe);
         }
         let mut at = 0;
         while let Some(stretch) = value.get(at..at + (UNROLLED - 1) * STRIDE + WIDTH) {
@@ -261,6 +277,8 @@ mod tests {
     fn finds_exactly_what_trying_every_position_finds() {
         compare_with_brute_force(600, 2);
         compare_with_brute_force(500, 3);
+        compare_with_brute_force(150, 3);
+        compare_with_brute_force(200, 4);
     }
 
     fn compare_with_brute_force(count: u32, shortest: usize) {
@@ -279,7 +297,10 @@ mod tests {
         for _ in 0..2000 {
             let value = text(40);
             let mut found = BTreeSet::new();
-            scanner.scan(&value, |number| found.extend([number]));
+            let around = [&text(60), &value[..], &text(60)].map(<[u8]>::to_vec);
+            let (start, around) = (around[0].len(), around.concat());
+            let within = if around.len() % 2 == 0 { &around[start..start + value.len()] } else { &value };
+            scanner.scan(within, &around, |number| found.extend([number]));
             let stands = |literal: &Literal| {
                 let (value, Anchors { start, end }) = (value.to_ascii_lowercase(), literal.anchors);
                 let last = value.len().wrapping_sub(literal.bytes.len());

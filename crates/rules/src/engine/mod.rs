@@ -2,6 +2,7 @@
 
 mod grams;
 mod needs;
+mod nibbles;
 mod prefilter;
 
 use std::sync::OnceLock;

@@ -92,24 +92,24 @@ impl Prefilter {
                 }
                 match value.kind {
                     Kind::Object => holds_object = true,
-                    _ => self.scan(clues, value.bytes, scratch),
+                    _ => self.scan(clues, value.bytes, record, scratch),
                 }
             }
             // Tests tied to neither end of the value look inside objects too.
             if holds_object {
-                record.pieces_of(path).for_each(|piece| self.scan(clues, piece, scratch));
+                record.pieces_of(path).for_each(|piece| self.scan(clues, piece, record, scratch));
             }
         }
         if let Some(clues) = &self.text {
-            self.scan(clues, record.text(), scratch);
+            self.scan(clues, record.text(), record, scratch);
         }
         scratch.touched.drain(..).for_each(|counter| scratch.counts[counter as usize] = 0);
         scratch.candidates.sort_unstable();
         &scratch.candidates
     }
 
-    fn scan(&self, clues: &Clues, value: &[u8], scratch: &mut Scratch) {
-        clues.literals.scan(value, |counter| self.raise(counter, scratch));
+    fn scan(&self, clues: &Clues, value: &[u8], record: &Record<'_>, scratch: &mut Scratch) {
+        clues.literals.scan(value, record.text(), |counter| self.raise(counter, scratch));
         if let Some(counter) = clues.non_ascii.filter(|_| !value.is_ascii()) {
             self.raise(counter, scratch);
         }

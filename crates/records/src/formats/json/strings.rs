@@ -1,10 +1,10 @@
 //! The first pass over a JSON document: finds the quotes of its strings, and decodes their escapes.
 
 use fearless_simd::prelude::*;
-use fearless_simd::{Level, dispatch, mask8x64, u8x16, u8x64};
+use fearless_simd::{Level, dispatch, mask8x64, u8x64};
 
 use super::decode_escape;
-use crate::vector::{CHUNK, Chunk, below, escaped, ones, prefix_xor, room, write_positions};
+use crate::vector::{CHUNK, Chunk, below, escaped, look_up, ones, prefix_xor, room, write_positions};
 
 /// Follows the last quote this many times, so that a key's and a value's quotes can be read at once.
 pub(super) const END_MARKS: usize = 4;
@@ -130,9 +130,4 @@ impl Strings {
         }
         Some(count)
     }
-}
-
-#[inline(always)]
-fn look_up<S: Simd>(simd: S, table: [u8; 16], indexes: u8x64<S>) -> u8x64<S> {
-    u8x64::block_splat(u8x16::from_slice(simd, &table)).swizzle_dyn_within_blocks(indexes)
 }
