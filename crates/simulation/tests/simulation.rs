@@ -35,7 +35,9 @@ fn planted_faults_are_caught() {
         ("alert-again", "recorded twice"),
     ];
     for (plant, symptom) in symptoms {
-        let (passed, report) = simulate(&["--count", "6", "--plant", plant]);
-        assert!(!passed && report.contains(symptom), "{plant}: {report}");
+        // One seed in six must show it. Any change of timing deals the seeds anew, so six would be too few.
+        let (passed, report) = simulate(&["--count", "30", "--plant", plant]);
+        let caught = report.lines().filter(|line| line.contains(symptom)).count();
+        assert!(!passed && caught >= 5, "{plant}: {report}");
     }
 }
