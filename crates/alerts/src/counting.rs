@@ -47,6 +47,10 @@ fn progress(snapshot: &Snapshot) -> Result<Progress> {
     snapshot.register(REGISTER).map_or(Ok(Progress::default()), |register| decode(&register.value))
 }
 
+pub(crate) fn counted_through(snapshot: &Snapshot) -> Result<AlertPosition> {
+    Ok(progress(snapshot)?.counted_through)
+}
+
 pub(crate) fn status(snapshot: &Snapshot, now: Timestamp) -> Result<CountingStatus> {
     let Progress { overflow, last_error, .. } = progress(snapshot)?;
     let last_loss = snapshot.register(LOSS_REGISTER).map(|it| decode::<Failure>(&it.value)).transpose()?;

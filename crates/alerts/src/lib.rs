@@ -10,6 +10,7 @@ mod delivery;
 mod destination;
 mod duties;
 mod error;
+mod expiry;
 mod listing;
 mod stored;
 
@@ -89,9 +90,12 @@ impl Alerts {
         let duties =
             duties::supervise(alerts.backend.clone(), alerts.rules.clone(), config, alerts.stopping.clone());
         alerts.tasks.spawn(alerts.aborting.clone().run_until_cancelled_owned(duties));
-        let (rules, stopping) = (alerts.rules.clone(), alerts.stopping.clone());
-        let keeping = async move { stopping.run_until_cancelled(rules.keep_sound()).await };
-        alerts.tasks.spawn(alerts.aborting.clone().run_until_cancelled_owned(keeping));
+        let this = alerts.clone();
+        let chores = async move {
+            let both = async { tokio::join!(this.rules.keep_sound(), expiry::run(&this.backend)) };
+            this.stopping.run_until_cancelled(both).await
+        };
+        alerts.tasks.spawn(alerts.aborting.clone().run_until_cancelled_owned(chores));
         alerts.tasks.close();
         alerts
     }
@@ -130,6 +134,15 @@ impl Alerts {
     /// Why the saved rules cannot be read, if a node has found that.
     pub fn lost_rules(&self) -> Option<AlertsError> {
         book::loss(&self.backend.catalog.latest())
+    }
+
+    /// For how many days alerts are kept. `None` is for ever.
+    pub async fn retention_days(&self) -> Result<Option<u32>> {
+        expiry::retention_days(&*self.backend.catalog.confirmed().await?)
+    }
+
+    pub async fn set_retention_days(&self, days: Option<u32>) -> Result<()> {
+        expiry::set_retention_days(&self.backend, days).await
     }
 
     /// In order of name.

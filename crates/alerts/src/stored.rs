@@ -65,6 +65,10 @@ impl Backend {
         Self { catalog, environment, reader: Reader::new(store, Arc::default(), Arc::default()) }
     }
 
+    pub fn store(&self) -> &Store {
+        self.reader.store()
+    }
+
     pub fn new_object(&self) -> ObjectId {
         ObjectId::new(&self.environment, self.catalog.latest().seq())
     }
@@ -79,7 +83,7 @@ impl Backend {
         match bytes {
             Ok(bytes) => Ok(bytes),
             Err(ReadError::Missing) => Err(AlertsError::Damaged(format!("{path} is missing"))),
-            Err(_) if self.reader.store().head(&path).await.is_ok_and(|object| object.size < end) => {
+            Err(_) if self.store().head(&path).await.is_ok_and(|object| object.size < end) => {
                 Err(AlertsError::Damaged(format!("{path} is cut short")))
             }
             Err(error) => Err(AlertsError::Unavailable(format!("cannot read {path}: {error}"))),
@@ -104,7 +108,7 @@ impl Backend {
 
     pub async fn upload(&self, kind: ObjectKind, id: ObjectId, bytes: Bytes) -> Result<()> {
         let path = object_path(&id.key(kind));
-        let outcome = put_immutable(self.reader.store(), &path, bytes).await;
+        let outcome = put_immutable(self.store(), &path, bytes).await;
         outcome.map_err(|error| AlertsError::Unavailable(format!("cannot write {path}: {error}")))
     }
 

@@ -11,6 +11,7 @@
 mod age;
 mod config;
 mod discovery;
+mod dismiss;
 mod dispatch;
 mod error;
 mod failure;

@@ -5,6 +5,7 @@ mod api;
 mod audit;
 mod config;
 mod identity;
+mod names;
 mod node;
 mod page;
 mod rule_trial;
@@ -12,5 +13,6 @@ mod server;
 
 pub use config::Config;
 pub use identity::authority_certificate;
+pub use names::names_like;
 pub use node::{RunningNode, open_index};
 pub use rule_trial::{RuleTrial, load_rules};

@@ -1,6 +1,7 @@
 //! Object storage: S3 or a directory, with hedged reads.
 
 mod bucket;
+mod clock;
 mod directory;
 mod hedge;
 mod keys;
@@ -15,6 +16,7 @@ mod writer;
 use std::sync::Arc;
 
 pub use bucket::open_bucket;
+pub use clock::store_time;
 pub use directory::{directory_e_tag, has_grown, is_staged, remove_staged_files};
 pub use hedge::Hedger;
 pub use keys::{is_addressable, object_key, object_path};

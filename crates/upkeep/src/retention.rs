@@ -4,10 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use object_store::ObjectStoreExt;
 use spoor_catalog::{Command, SourceState};
 use spoor_model::Timestamp;
-use spoor_store::object_path;
+use spoor_store::store_time;
 
 use crate::Context;
 
@@ -26,7 +25,7 @@ async fn advance(context: &Context) -> Result<()> {
     }
     // The bound never moves back, so a node whose clock runs ahead must not set it alone, nor one
     // that has missed a longer setting.
-    let now = now.min(store_time(context).await?);
+    let now = now.min(store_time(&context.store).await?);
     for state in context.catalog.confirmed().await?.sources() {
         if let Some(from) = due(state, now) {
             context.catalog.commit(Command::Retain { source: state.source.id, from }).await?;
@@ -38,10 +37,4 @@ async fn advance(context: &Context) -> Result<()> {
 fn due(state: &SourceState, now: Timestamp) -> Option<Timestamp> {
     let from = now.minus(DAY * state.source.settings.retention_days?);
     (from.since(state.retained_from) >= STEP).then_some(from)
-}
-
-async fn store_time(context: &Context) -> Result<Timestamp> {
-    let path = object_path("cluster/clock");
-    context.store.put(&path, "the store's clock is read from this object\n".into()).await?;
-    Ok(Timestamp::from_millis(context.store.head(&path).await?.last_modified.timestamp_millis()))
 }

@@ -91,6 +91,9 @@ pub(crate) struct SectionRef {
 }
 
 pub(crate) fn sections_of(batch: &RecordedBatch) -> Result<Vec<SectionRef>> {
+    if batch.is_expired() {
+        return Ok(Vec::new());
+    }
     let mut offset = 0;
     let locate = |(entry, section): (SummaryEntry, u32)| {
         offset += entry.bytes;

@@ -11,11 +11,11 @@ use spoor_model::{Level, Seq, Timestamp};
 
 pub(crate) use self::settings::Destination;
 pub use self::settings::{AddedDestination, DestinationKind, NewDestination};
-use crate::Failure;
 use crate::batch::RuleKey;
 use crate::delivery::Cursor;
 use crate::error::{AlertsError, Result};
 use crate::stored::{Backend, decode, encode};
+use crate::{Failure, expiry};
 
 pub(crate) const PREFIX: &str = "destinations/";
 
@@ -135,6 +135,7 @@ pub(crate) async fn add(backend: &Backend, new: NewDestination) -> Result<AddedD
             let mut cursor = Cursor::default();
             cursor.catch_up(&ledger, &destination).await?;
             updates.push(RegisterUpdate::set(cursor_register(&name), None, encode(&cursor)));
+            updates.push(expiry::guard(ledger.snapshot())?);
         }
         if backend.transact(updates, Vec::new()).await?.is_some() {
             return Ok(AddedDestination { name, secret });

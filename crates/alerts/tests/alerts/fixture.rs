@@ -27,11 +27,14 @@ use spoor_store::{Store, object_path, put_immutable};
 use tokio::time::Instant;
 
 /// Follows tokio's clock, which most tests pause.
-struct TestClock(Instant);
+struct TestClock {
+    started: Instant,
+    skipped: Mutex<Duration>,
+}
 
 impl Clock for TestClock {
     fn now(&self) -> Timestamp {
-        Timestamp::from_seconds(1_780_000_000).plus(self.0.elapsed())
+        Timestamp::from_seconds(1_780_000_000).plus(self.started.elapsed() + *self.skipped.lock())
     }
 }
 
@@ -62,7 +65,7 @@ impl Cluster {
             receiver,
             faults: Faults { error_rate: 0.01, ..Faults::s3() },
             bucket: Arc::new(InMemory::new()),
-            clock: Arc::new(TestClock(Instant::now())),
+            clock: Arc::new(TestClock { started: Instant::now(), skipped: Mutex::default() }),
             seeds: (seed * 1_000).into(),
         }
     }
@@ -113,6 +116,11 @@ impl Cluster {
             Some(bytes) => drop(self.bucket.put(&path, bytes.into()).await.unwrap()),
             None => self.bucket.delete(&path).await.unwrap(),
         }
+    }
+
+    /// Sets the nodes' wall clock forward.
+    pub fn skip_ahead(&self, seconds: f64) {
+        *self.clock.skipped.lock() += Duration::from_secs_f64(seconds);
     }
 
     pub fn kill(&self, node: &Node) {

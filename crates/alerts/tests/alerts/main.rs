@@ -4,6 +4,7 @@ mod book;
 mod counting;
 mod damage;
 mod delivery;
+mod expiry;
 mod fixture;
 mod http;
 mod listing;

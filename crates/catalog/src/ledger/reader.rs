@@ -72,8 +72,10 @@ impl Ledger {
     ) -> BoxStream<'static, Result<RecordedBatch, CatalogError>> {
         let last = self.snapshot().alert_position();
         let keys = rows::alert_batch_key(after.min(last) + 1)..rows::alert_batch_key(last + 1);
-        // Positions only rise, so a reader that keeps up never needs the runs.
-        if self.view.state.recent_rows.contains_key(&keys.start) {
+        // Positions only rise, so a reader that keeps up never needs the runs. But expiry rewrites old rows.
+        let first = self.view.state.recent_rows.get(&keys.start).and_then(|(_, value)| value.as_ref());
+        let first = first.and_then(|value| codec::decode::<RecordedBatch>(value).ok());
+        if first.is_some_and(|first| first.seq > self.view.state.flushed) {
             let recent = recent_rows(&self.view, keys).into_iter().filter_map(|(_, value)| value);
             return stream::iter(recent).map(|value| codec::decode(&value)).boxed();
         }

@@ -7,7 +7,7 @@ use spoor_model::{
     TimeRange, Timestamp,
 };
 
-use super::as_json;
+use super::{AlertPosition, as_json};
 
 /// Each takes effect whole or not at all. Upload the objects that it names first.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -71,6 +71,18 @@ pub enum Command {
         registers: Vec<RegisterUpdate>,
         alerts: Vec<AlertBatchMeta>,
     },
+    /// Empties alert batches, and changes the register if it is at its expected version. Each keeps its position.
+    ExpireAlerts {
+        register: RegisterUpdate,
+        batches: Vec<ExpiredBatch>,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ExpiredBatch {
+    pub position: AlertPosition,
+    /// Otherwise its object becomes an orphan.
+    pub keep_object: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -13,7 +13,7 @@ use spoor_model::{
 use super::change::Change;
 use super::rows::{self, Key, Table};
 use super::{
-    Command, Commit, Committed, FileEntry, FileOutcome, PublishedFile, RecordedBatch, Refusal,
+    Command, Commit, Committed, ExpiredBatch, FileEntry, FileOutcome, PublishedFile, RecordedBatch, Refusal,
     RegisterChange, RegisterUpdate, Segment, Snapshot, SourceState, SourceTotals, State,
 };
 use crate::{CatalogError, codec};
@@ -152,6 +152,10 @@ impl<'a> Draft<'a> {
                 return self.merge(inputs, output.as_ref(), dropped);
             }
             Command::Transact { registers, alerts } => return self.transact(registers, alerts),
+            Command::ExpireAlerts { register, batches } => {
+                self.transact(std::slice::from_ref(register), &[])?;
+                return self.expire_alerts(batches);
+            }
             Command::AddSource { name, url, added_at, settings } => {
                 Some(self.add_source(name, url, *added_at, settings)?)
             }
@@ -359,6 +363,20 @@ impl<'a> Draft<'a> {
             self.write(rows::alert_batch_key(position), Some(codec::encode(&batch)));
             self.write(Table::AlertObjects.object_key(meta.object), Some(Bytes::new()));
             self.changes.push(Change::CountAlertBatch { alerts: meta.alerts });
+        }
+        Ok(())
+    }
+
+    fn expire_alerts(&mut self, expired: &[ExpiredBatch]) -> Result<(), Stop> {
+        let keys: Vec<_> = expired.iter().map(|batch| rows::alert_batch_key(batch.position)).collect();
+        for ((expired, row), key) in expired.iter().zip(self.read(&keys)?).zip(keys) {
+            let row = row.ok_or_else(|| Refusal::Invalid("there is no such alert batch".to_owned()))?;
+            let mut batch: RecordedBatch = codec::decode(row)?;
+            (batch.meta.alerts, batch.meta.summary) = (0, Vec::new());
+            self.write(key, Some(codec::encode(&batch)));
+            if !expired.keep_object {
+                self.write(Table::AlertObjects.object_key(batch.meta.object), None);
+            }
         }
         Ok(())
     }

@@ -10,7 +10,8 @@ mod tests;
 
 pub use change::{Commit, State};
 pub use command::{
-    Command, Committed, FileOutcome, LogName, PublishedFile, Refusal, RegisterChange, RegisterUpdate,
+    Command, Committed, ExpiredBatch, FileOutcome, LogName, PublishedFile, Refusal, RegisterChange,
+    RegisterUpdate,
 };
 pub use decide::{Decision, Facts, Request, RequestId, Verdict, decide};
 pub use rows::{AlertPosition, FileEntry, RecordedBatch};

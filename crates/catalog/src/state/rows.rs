@@ -148,3 +148,9 @@ pub struct RecordedBatch {
     pub recorded_at: Timestamp,
     pub meta: AlertBatchMeta,
 }
+
+impl RecordedBatch {
+    pub fn is_expired(&self) -> bool {
+        self.meta.summary.is_empty()
+    }
+}

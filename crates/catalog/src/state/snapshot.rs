@@ -68,8 +68,8 @@ pub struct Segment {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Retired {
     pub seq: Seq,
-    /// By the leader's clock.
-    pub at: Timestamp,
+    /// Nothing may go by the leader's clock, but checkpoints store fields by position.
+    pub(super) at: Timestamp,
     pub kind: ObjectKind,
     pub objects: Vec<ObjectId>,
     /// The segment as it last was, unless these are blobs.

@@ -165,3 +165,17 @@ async fn a_followers_pin_holds_the_collector_back_until_it_is_dropped() {
     seconds(1.0).await;
     assert_eq!(catalog.oldest_pin().await, Some(later.seq));
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_expired_alert_batch_keeps_its_position_and_hides_no_later_one() {
+    let node = Cluster::tiny().start_all(1).await.remove(0);
+    for number in 1..=40 {
+        node.commit(publish(&number.to_string(), number, None)).await.unwrap();
+    }
+    let batches = vec![spoor_catalog::ExpiredBatch { position: 1, keep_object: false }];
+    node.commit(Command::ExpireAlerts { register: RegisterUpdate::set("a", None, ""), batches })
+        .await
+        .unwrap();
+    let batches: Vec<_> = node.ledger().alert_batches(0).try_collect().await.unwrap();
+    assert!(batches.iter().map(|it| (it.position, it.is_expired())).eq((1..=40).map(|at| (at, at == 1))));
+}

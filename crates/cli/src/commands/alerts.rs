@@ -3,16 +3,28 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use serde_json::Value;
+use serde_json::{Value, json};
 use spoor_model::{Clock, SystemClock};
 
-use super::scope::parse_span;
+use super::scope::{parse_span, whole_days};
 use super::{LEVELS, ListArgs};
 use crate::client::Client;
-use crate::output::{Format, Printer};
+use crate::output::{Format, Printer, say};
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Show or set how long alerts are kept. One that is not yet delivered is always kept
+    Retention {
+        /// Whole days or weeks, like 90d, or `forever`
+        span: Option<String>,
+    },
+}
 
 #[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true)]
 pub struct Args {
+    #[command(subcommand)]
+    command: Option<Command>,
     #[arg(long, value_name = "ID")]
     rule: Option<String>,
     #[arg(long, value_name = "NAME")]
@@ -39,6 +51,9 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, client: Client) -> Result<()> {
+    if let Some(Command::Retention { span }) = args.command {
+        return retention(span, &client).await;
+    }
     let call = client
         .get(&["alerts"])
         .param("rule", args.rule)
@@ -66,6 +81,15 @@ pub async fn run(args: Args, client: Client) -> Result<()> {
     printer.flush()?;
     ensure!(!args.follow, "the node has stopped");
     Ok(())
+}
+
+async fn retention(span: Option<String>, client: &Client) -> Result<()> {
+    let call = match span.as_deref() {
+        None => client.get(&["alert-retention"]),
+        Some("forever") => client.post(&["alert-retention"], &json!({ "days": null })),
+        Some(span) => client.post(&["alert-retention"], &json!({ "days": whole_days(span)? })),
+    };
+    Ok(say(&call.json().await?["days"].as_u64().map_or("forever".to_owned(), |days| format!("{days}d")))?)
 }
 
 fn delivery(alert: &Value) -> String {

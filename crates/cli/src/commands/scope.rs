@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use anyhow::Context;
 use serde_json::{Value, json};
 use spoor_model::{Clock, SystemClock, Timestamp};
 
@@ -34,4 +35,11 @@ impl Scope {
 pub fn parse_span(text: &str) -> Result<Duration, String> {
     spoor_query::parse_duration(text)
         .ok_or_else(|| "write a length of time like 45s, 90m, 12h or 30d".to_owned())
+}
+
+/// Never rounded: `12m`, meant as months, would become one day and drop the rest for good.
+pub fn whole_days(span: &str) -> anyhow::Result<u64> {
+    const DAY: u64 = 86_400;
+    let seconds = parse_span(span).map(|span| span.as_secs()).ok().filter(|seconds| seconds % DAY == 0);
+    seconds.map(|seconds| seconds / DAY).context("a retention is in whole days or weeks, like 365d or 52w")
 }

@@ -89,7 +89,7 @@ pub async fn explain(args: ExplainArgs, client: Client) -> Result<()> {
         serde_json::from_value(answer)?;
     let reads = if must_scan {
         format!(
-            "a scan: up to {} fetched, about {}",
+            "a scan: about {} fetched, in roughly {}",
             bytes(cost.compressed_bytes),
             duration(cost.scan_seconds)
         )

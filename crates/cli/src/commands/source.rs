@@ -5,7 +5,7 @@ use serde_json::{Map, Value, json};
 use spoor_store::Location;
 
 use super::ListArgs;
-use super::scope::parse_span;
+use super::scope::whole_days;
 use crate::client::Client;
 use crate::output::{Format, cell, note, print_list, say};
 
@@ -34,6 +34,12 @@ pub enum Command {
         name: String,
         #[command(flatten)]
         settings: Settings,
+    },
+    /// Accept that files are lost, so that answers stop being partial for them
+    Dismiss {
+        name: String,
+        /// Files that failed or were deleted, as answers name them [default: all that failed]
+        files: Vec<String>,
     },
     /// Forget a source. Its log files are not touched
     Remove { name: String },
@@ -113,13 +119,6 @@ impl Settings {
     }
 }
 
-/// Never rounded: `12m`, meant as months, would become one day and drop the rest for good.
-fn whole_days(span: &str) -> Result<u64> {
-    const DAY: u64 = 86_400;
-    let seconds = parse_span(span).map(|span| span.as_secs()).ok().filter(|seconds| seconds % DAY == 0);
-    seconds.map(|seconds| seconds / DAY).context("--retention takes whole days or weeks, like 365d or 52w")
-}
-
 fn log_source(text: &str) -> Result<Value> {
     let pairs = pairs(text.split(','))?;
     for name in pairs.as_object().into_iter().flat_map(Map::keys) {
@@ -178,6 +177,11 @@ pub async fn run(command: Command, client: Client) -> Result<()> {
         Command::Set { name, settings } => {
             let source = client.patch(&["sources", &name], &settings.to_json()?).json().await?;
             say(&format!("{:#}", source["settings"]))?;
+        }
+        Command::Dismiss { name, files } => {
+            let request = json!({ "files": Some(files).filter(|files| !files.is_empty()) });
+            let reply = client.post(&["sources", &name, "dismissals"], &request).json().await?;
+            say(&format!("{} dismissed", reply["dismissed"]))?;
         }
         Command::Remove { name } => drop(client.delete(&["sources", &name]).json().await?),
     }

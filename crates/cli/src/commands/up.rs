@@ -50,15 +50,8 @@ async fn add_once(client: &Client, logs: &str) -> Result<()> {
     if sources.iter().any(|source| source["url"] == url) {
         return Ok(());
     }
-    let words = url
-        .rsplit('/')
-        .next()
-        .unwrap_or_default()
-        .split(|c: char| !c.is_ascii_alphanumeric() && !"._-".contains(c));
-    let stem: String =
-        words.collect::<Vec<_>>().join("-").trim_matches(['.', '_', '-']).chars().take(60).collect();
-    let stem = if stem.is_empty() { "logs" } else { &stem };
-    let mut names = std::iter::once(stem.to_owned()).chain((2..).map(|number| format!("{stem}-{number}")));
+    let last_part = url.rsplit('/').next().unwrap_or_default();
+    let mut names = [last_part, "logs"].into_iter().filter_map(spoor_node::names_like).flatten();
     let name = names.find(|name| sources.iter().all(|source| source["name"] != *name));
     client.post(&["sources"], &json!({ "name": name, "url": url })).json().await?;
     Ok(())

@@ -38,7 +38,7 @@ pub async fn show_answer(mut events: Lines, query: &str, format: Format, stats: 
         match event {
             Event::Error { error } => bail!(error),
             Event::Scan(cost) => note(&format!(
-                "The index cannot narrow this query: it scans up to {} of logs, in about {}.",
+                "The index cannot narrow this query: it scans about {} of logs, in roughly {}.",
                 bytes(cost.log_bytes),
                 duration(cost.scan_seconds)
             )),
@@ -143,6 +143,14 @@ fn conclude(summary: &Summary, stats: bool, nothing_counted: bool) -> ExitCode {
     }
     if missing.len() > UNCOVERED_SHOWN_MAX {
         note(&format!("  and {} more; --output jsonl lists them all", missing.len() - UNCOVERED_SHOWN_MAX));
+    }
+    if missing
+        .iter()
+        .any(|gap| gap.reason.ends_with("could not be indexed") || gap.reason.ends_with("deleted"))
+    {
+        note(
+            "  `spoor files --state failed` lists failed files; `spoor source dismiss` accepts a file's loss",
+        );
     }
     if let Some(cursor) = &summary.cursor {
         note(&format!("  next page: --cursor {cursor}"));

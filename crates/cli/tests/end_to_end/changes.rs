@@ -146,3 +146,37 @@ async fn a_repeated_hunt_reads_only_what_is_new_and_follows_every_change() {
         );
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn dismissing_failed_and_deleted_files_makes_answers_complete_until_they_change() {
+    let user = User::new().await;
+    for name in ["logs/kept.log", "logs/deleted.log"] {
+        user.write(name, "fine\n");
+    }
+    user.land("table.parquet", b"PAR1\x15\x04\x15\0\0\0\0PAR1").await;
+    fs::remove_file(user.path("logs/deleted.log")).unwrap();
+    for refused in ["kept.log", "unknown.log"] {
+        assert_eq!(user.run(&["source", "dismiss", "logs", "deleted.log", refused]).await.code, 2);
+    }
+    for files in [&[][..], &["deleted.log"]] {
+        let ran = user.run(&["search", "fine"]).await;
+        assert!(ran.code == 3 && ran.err.contains("spoor source dismiss"), "{}", ran.err);
+        user.ok(&[&["source", "dismiss", "logs"], files].concat()).await;
+        user.ok(&["status", "--wait"]).await;
+    }
+    assert_eq!(user.search(&["fine"]).await, ["fine"]);
+    assert!(user.json(&["files"]).await[1]["warning"].as_str().unwrap().starts_with("dismissed: "));
+    user.land("table.parquet", "fine now\n").await;
+    assert_eq!(user.search(&["fine"]).await.len(), 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_retention_of_alerts_is_set_and_shown() {
+    let user = User::new().await;
+    for (set, code, shown) in
+        [("12h", 2, "forever\n"), ("2w", 0, "14d\n"), ("0d", 2, "14d\n"), ("forever", 0, "forever\n")]
+    {
+        assert_eq!(user.run(&["alerts", "retention", set]).await.code, code);
+        assert_eq!(user.run(&["alerts", "retention"]).await.out, shown);
+    }
+}

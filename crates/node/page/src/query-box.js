@@ -31,7 +31,7 @@ export function queryBox(initial, scope, submit, signal) {
     if (query !== input.value) return;
     if (plan instanceof Refusal) return showMistake(plan.details);
     if (plan instanceof Error) return;
-    const scan = `scans up to ${bytes(plan.cost.log_bytes)}, about ${duration(plan.cost.scan_seconds)}`;
+    const scan = `scans about ${bytes(plan.cost.log_bytes)} in ${duration(plan.cost.scan_seconds)}`;
     fill(
       reading,
       "Read as ",

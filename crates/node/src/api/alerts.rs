@@ -1,15 +1,16 @@
 //! Listing and following alerts.
 
+use axum::Json;
 use axum::extract::State;
 use futures::{StreamExt, TryStreamExt};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 use spoor_alerts::AlertFilter;
 use spoor_model::{Level, Timestamp};
 
-use super::body::{self, Params};
+use super::body::{self, Input, Params};
 use super::{ApiError, Reply, Shared};
-use crate::access::Caller;
+use crate::access::{Caller, Role};
 use crate::node::Node;
 
 #[derive(Default, Deserialize)]
@@ -25,6 +26,27 @@ pub(super) struct AlertParams {
     newest_first: bool,
     limit: Option<u64>,
     follow: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Retention {
+    days: Option<u32>,
+}
+
+pub(super) async fn retention(State(node): Shared, _: Caller) -> Reply<Json<Retention>> {
+    Ok(Json(Retention { days: node.alerts.retention_days().await? }))
+}
+
+pub(super) async fn set_retention(
+    State(node): Shared,
+    caller: Caller,
+    Input(retention): Input<Retention>,
+) -> Reply<Json<Retention>> {
+    caller.require(Role::Admin)?;
+    node.alerts.set_retention_days(retention.days).await?;
+    node.audit.record(&caller, "alerts.retention", json!(retention)).await;
+    Ok(Json(retention))
 }
 
 pub(super) async fn list(State(node): Shared, caller: Caller, Params(params): Params<AlertParams>) -> Reply {

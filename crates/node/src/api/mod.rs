@@ -22,10 +22,9 @@ use axum::routing::{delete, get, post};
 pub(crate) use error::ApiError;
 
 use crate::node::Node;
-use crate::page;
+use crate::{names, page};
 
 const BODY_BYTES_MAX: usize = 64 << 20;
-const NAME_BYTES_MAX: usize = 64;
 
 type Shared = State<Arc<Node>>;
 type Reply<T = Response> = Result<T, ApiError>;
@@ -40,6 +39,7 @@ pub(crate) fn router(node: Arc<Node>) -> Router {
         .route("/files", get(status::files))
         .route("/sources", get(sources::list).post(sources::add))
         .route("/sources/{name}", delete(sources::remove).patch(sources::update))
+        .route("/sources/{name}/dismissals", post(sources::dismiss))
         .route("/preview", post(sources::preview))
         .route("/notifications", post(sources::notify))
         .route("/rules", get(rules::list).post(rules::add))
@@ -47,6 +47,7 @@ pub(crate) fn router(node: Arc<Node>) -> Router {
         .route("/rule-tests", post(rules::test))
         .route("/backtests", post(backtest::backtest))
         .route("/alerts", get(alerts::list))
+        .route("/alert-retention", get(alerts::retention).post(alerts::set_retention))
         .route("/destinations", get(destinations::list).post(destinations::add))
         .route("/destinations/{name}", delete(destinations::remove))
         .route("/destinations/{name}/replay", post(destinations::replay))
@@ -86,13 +87,6 @@ async fn keep_inert(mut response: Response) -> Response {
     response
 }
 
-/// Names go into URLs, metric labels and messages, so they are kept plain.
 fn check_name(kind: &str, name: &str) -> Result<(), ApiError> {
-    let plain = name.chars().all(|c| c.is_ascii_alphanumeric() || "._-".contains(c));
-    if plain && name.len() <= NAME_BYTES_MAX && name.starts_with(|c: char| c.is_ascii_alphanumeric()) {
-        return Ok(());
-    }
-    Err(ApiError::invalid(format!(
-        "a {kind}'s name starts with a letter or digit and has at most {NAME_BYTES_MAX} letters, digits, dots, dashes and underscores"
-    )))
+    names::check(name).map_err(|rule| ApiError::invalid(format!("a {kind}'s name {rule}")))
 }

@@ -24,6 +24,13 @@ pub(super) struct NewSource {
     settings: SourceSettings,
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Dismissal {
+    /// Without these, every failed file.
+    files: Option<Vec<String>>,
+}
+
 pub(super) async fn list(State(node): Shared, caller: Caller) -> Reply {
     let snapshot = node.catalog.confirmed().await?;
     Ok(body::list(caller.default_sources(&snapshot).map(|state| state.source.clone()).collect()))
@@ -73,6 +80,26 @@ pub(super) async fn remove(
     node.indexer.remove_source(&named(&node, &name).await?.name).await?;
     node.audit.record(&caller, "source.remove", json!({ "name": name })).await;
     Ok(Json(json!({ "removed": name })))
+}
+
+pub(super) async fn dismiss(
+    State(node): Shared,
+    caller: Caller,
+    Path(name): Path<String>,
+    Input(Dismissal { files }): Input<Dismissal>,
+) -> Reply<Json<Value>> {
+    caller.require(Role::Admin)?;
+    if name == audit::SOURCE {
+        return Err(ApiError::invalid("a gap in the audit log cannot be dismissed"));
+    }
+    let source = named(&node, &name).await?;
+    let dismissed = match &files {
+        Some(files) => node.indexer.dismiss_files(&source, files).await?,
+        None => node.indexer.dismiss_failed_files(&source).await?,
+    };
+    let details = json!({ "name": name, "files": files, "dismissed": dismissed });
+    node.audit.record(&caller, "source.dismiss", details).await;
+    Ok(Json(json!({ "dismissed": dismissed })))
 }
 
 pub(super) async fn preview(State(node): Shared, caller: Caller, Input(new): Input<NewSource>) -> Reply {

@@ -1,0 +1,120 @@
+//! Deletes alerts that are older than the retention, if one is set, and that nothing waits for.
+
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use spoor_catalog::{AlertPosition, Command, ExpiredBatch, RecordedBatch, RegisterUpdate, Snapshot};
+use spoor_store::{Location, store_time};
+
+use crate::batch::{SectionRef, sections_of};
+use crate::destination::Stored;
+use crate::error::{AlertsError, Result};
+use crate::stored::{Backend, decode, encode};
+use crate::{DeliveryState, counting};
+
+const REGISTER: &str = "alert-retention";
+const INTERVAL: Duration = Duration::from_secs(600);
+const DAY: Duration = Duration::from_secs(86_400);
+const BATCHES_PER_COMMIT: usize = 1_000;
+
+pub(crate) fn retention_days(snapshot: &Snapshot) -> Result<Option<u32>> {
+    snapshot.register(REGISTER).map_or(Ok(None), |register| decode(&register.value))
+}
+
+fn update(snapshot: &Snapshot, days: Option<u32>) -> RegisterUpdate {
+    RegisterUpdate::set(REGISTER, snapshot.register(REGISTER).map(|register| register.version), encode(&days))
+}
+
+/// Changes nothing, but of two commits that carry it from one snapshot only one succeeds. So no batch
+/// expires that a new destination has counted, or that a longer retention was meant to keep.
+pub(crate) fn guard(snapshot: &Snapshot) -> Result<RegisterUpdate> {
+    Ok(update(snapshot, retention_days(snapshot)?))
+}
+
+pub(crate) async fn set_retention_days(backend: &Backend, days: Option<u32>) -> Result<()> {
+    if days == Some(0) {
+        return Err(AlertsError::Invalid("a retention of 0 days would keep nothing".to_owned()));
+    }
+    while backend
+        .transact(vec![update(&*backend.catalog.confirmed().await?, days)], Vec::new())
+        .await?
+        .is_none()
+    {}
+    Ok(())
+}
+
+pub(crate) async fn run(backend: &Backend) {
+    let mut expired_through = 0;
+    loop {
+        tokio::time::sleep(INTERVAL).await;
+        if backend.catalog.owns(REGISTER)
+            && let Err(error) = expire(backend, &mut expired_through).await
+        {
+            tracing::warn!(%error, "cannot expire alerts yet");
+        }
+    }
+}
+
+/// Keeps `expired_through` at a position up to which every batch is known to be expired.
+async fn expire(backend: &Backend, expired_through: &mut AlertPosition) -> Result<()> {
+    let mut after = *expired_through;
+    loop {
+        let ledger = backend.catalog.ledger();
+        let snapshot = ledger.snapshot();
+        let Some(days) = retention_days(snapshot)? else { return Ok(()) };
+        // One machine that is set to next year must not expire everything.
+        let of_store = store_time(backend.store()).await;
+        let of_store = of_store.map_err(|error| AlertsError::Unavailable(error.to_string()))?;
+        let kept_from = backend.environment.now().min(of_store).minus(DAY * days);
+        let (readers, mut due) = (Readers::of(snapshot)?, Vec::new());
+        let mut batches = ledger.alert_batches(after);
+        while due.len() < BATCHES_PER_COMMIT
+            && let Some(batch) = batches.try_next().await?.filter(|batch| batch.recorded_at < kept_from)
+        {
+            after = batch.position;
+            if !batch.is_expired() {
+                due.extend(readers.release(&batch)?);
+            } else if batch.position == *expired_through + 1 {
+                *expired_through = batch.position;
+            }
+        }
+        if due.is_empty() {
+            return Ok(());
+        }
+        backend.catalog.commit(Command::ExpireAlerts { register: guard(snapshot)?, batches: due }).await?;
+    }
+}
+
+/// All that may still need a batch.
+struct Readers<'a> {
+    snapshot: &'a Snapshot,
+    destinations: Vec<Stored>,
+    counted_through: AlertPosition,
+}
+
+impl<'a> Readers<'a> {
+    fn of(snapshot: &'a Snapshot) -> Result<Self> {
+        let (destinations, counted_through) = (Stored::all(snapshot)?, counting::counted_through(snapshot)?);
+        Ok(Self { snapshot, destinations, counted_through })
+    }
+
+    fn release(&self, batch: &RecordedBatch) -> Result<Option<ExpiredBatch>> {
+        let sections = sections_of(batch)?;
+        let keep_object = sections.iter().any(|section| self.is_of_a_directory(section));
+        let is_awaited = sections.iter().any(|section| self.awaits(section));
+        Ok((!is_awaited).then_some(ExpiredBatch { position: batch.position, keep_object }))
+    }
+
+    fn awaits(&self, section: &SectionRef) -> bool {
+        let mut states =
+            self.destinations.iter().filter_map(|it| it.cursor.state_of(section, &it.destination));
+        (section.label.has_tallies && section.place.batch > self.counted_through)
+            || states.any(|state| state != DeliveryState::Delivered)
+    }
+
+    /// Its logs grow and are rotated, and only the stored matches keep their lines from alerting again.
+    fn is_of_a_directory(&self, section: &SectionRef) -> bool {
+        let source = self.snapshot.source(section.label.source);
+        source.is_some_and(|state| matches!(Location::parse(&state.source.url), Ok(Location::Directory(_))))
+    }
+}

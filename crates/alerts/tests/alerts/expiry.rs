@@ -1,0 +1,85 @@
+//! Old alerts go only when asked, and only once nothing waits for them. Time is simulated.
+
+use spoor_alerts::AlertFilter;
+use spoor_alerts::DestinationKind::Webhook;
+use spoor_catalog::Command;
+use spoor_model::{ObjectKind, Timestamp};
+
+use crate::fixture::{Cluster, Node, seconds, word_rule};
+
+const DAY: f64 = 86_400.0;
+const HOUR: f64 = 3_600.0;
+
+async fn files_listed(node: &Node) -> Vec<String> {
+    let oldest_first = node.list(AlertFilter::default()).await;
+    let mut newest_first = node.list(AlertFilter { newest_first: true, ..Default::default() }).await;
+    newest_first.reverse();
+    assert_eq!(oldest_first, newest_first);
+    oldest_first.into_iter().map(|alert| alert.file).collect()
+}
+
+async fn is_collectable(node: &Node, source: &str, key: &str) -> bool {
+    node.catalog.commit(Command::FenceUploads { born_before: u64::MAX }).await.unwrap();
+    let ledger = node.catalog.ledger();
+    let source = ledger.snapshot().source_named(source).unwrap().source.id;
+    let objects = ledger.file(source, key).await.unwrap().unwrap().alerts;
+    ledger.orphans(ObjectKind::Alerts, &objects).await.unwrap() == objects
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_old_alerts_that_every_destination_has_had_expire() {
+    let cluster = Cluster::new(1);
+    let node = cluster.start("a").await;
+    node.add_rules(["fine", "refused"].map(word_rule)).await;
+    node.add_destination("hook", Webhook).await;
+    cluster.receiver.fail_if(|request| request.body["data"]["rule"] == "refused");
+    node.land("delivered", "fine").await;
+    node.land("pending", "refused").await;
+    node.land_in("logs", "withheld", "fine", true).await;
+    node.land("also delivered", "fine").await;
+    cluster.skip_ahead(2.0 * DAY);
+    node.land("young", "fine").await;
+    seconds(HOUR).await;
+    assert_eq!(files_listed(&node).await.len(), 5, "the default is for ever");
+
+    node.alerts.set_retention_days(Some(1)).await.unwrap();
+    seconds(HOUR).await;
+    assert_eq!(files_listed(&node).await, ["pending", "withheld", "young"]);
+    assert!(
+        is_collectable(&node, "logs", "delivered").await && !is_collectable(&node, "logs", "pending").await
+    );
+
+    cluster.receiver.fail_if(|_| false);
+    assert_eq!(node.alerts.replay("hook", None).await, Ok(1));
+    assert_eq!(node.drained("hook").await.delivered, 5);
+    seconds(HOUR).await;
+    assert_eq!(files_listed(&node).await, ["young"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_local_log_does_not_alert_again_once_its_alerts_have_expired() {
+    let cluster = Cluster::new(2);
+    let node = cluster.start("a").await;
+    let (name, url, settings) = ("local".into(), "/var/log".into(), Default::default());
+    node.catalog.commit(Command::AddSource { name, url, added_at: Timestamp(0), settings }).await.unwrap();
+    node.add_rules([word_rule("evil")]).await;
+    node.alerts.set_retention_days(Some(1)).await.unwrap();
+    node.land_in("local", "syslog", "evil\n", false).await;
+    cluster.skip_ahead(2.0 * DAY);
+    seconds(HOUR).await;
+    assert!(files_listed(&node).await.is_empty() && !is_collectable(&node, "local", "syslog").await);
+    node.land_in("local", "syslog", "evil\nevil again\n", false).await;
+    assert_eq!(files_listed(&node).await.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_whose_clock_is_centuries_ahead_expires_nothing() {
+    let cluster = Cluster::new(3);
+    let node = cluster.start("a").await;
+    node.add_rules([word_rule("evil")]).await;
+    node.alerts.set_retention_days(Some(50 * 365)).await.unwrap();
+    node.land("a.log", "evil").await;
+    cluster.skip_ahead(200.0 * 365.0 * DAY);
+    seconds(HOUR).await;
+    assert_eq!(files_listed(&node).await.len(), 1);
+}
