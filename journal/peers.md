@@ -55,16 +55,43 @@ In the first run a hunt under traffic cost Spoor 8 ms of CPU for 7 hits on avera
 of about 1 MiB that it inflates for each hit, where Quickwit decodes 64 KB; we did not profile it here. That is the
 price of reading the user's gzip files in place, and what the 2.7% buys.
 
+## Making the measurement sound
+
+The two runs above had four flaws, which all changed the method.
+
+| Flaw | Considered | Chosen |
+|---|---|---|
+| Requests came from a fixed popularity for a fixed time, so a faster contender met more repeats and became faster still. The share was only calculated | A fixed number of requests: VictoriaLogs would need hours. A new end time on each request: it defeats only caches of whole answers | Each request is new with a chance of a quarter, or else copies an earlier one. Any stretch has the same share; we measured 70 to 77%. A second table has no repeats |
+| The figure was the best of six 5 s steps, so also the luckiest | Three runs of every step: too long | Trials of 1 to 4 s pick the number of analysts, and a separate run gives the figure and its thirds |
+| A start was free, so any work moved there vanished | Adding it to the hunt: it would mostly measure ClickHouse's Python and Quickwit's joining its cluster | A table of starts and of idling beside the hunts, with no gap between a start and its hunt |
+| A hunt counted only reads, and ended 20 ms after its answer | | Requests of every kind, and 100 ms |
+
+The table of starts showed a cost that no peer has: in its first 3 s of idling Spoor 0.1.0 made 11 store requests a
+second. It also showed that ClickHouse's cold hunt rests on 86 requests and 4 to 7 MB at start-up, at 2 GB.
+
+### We had weakened two peers without knowing
+
+These trials were on 2 GB and a busy machine (load 30 to 95), with 30 ms a request.
+
+- **ClickHouse's reading ahead starves hunts under traffic.** With 24 analysts on four cores and 512-row granules, some first-time hunts waited over 5 s, and it did 22 to 23 per CPU-second. With `remote_filesystem_read_prefetch = 0` the worst wait was 0.6 s and it did 49 (34 to 40 in later runs). A lone cold hunt then took 553 ms for 309, so the other configuration and the unsorted hunts still read ahead. We first blamed our Python server's connections and then S3 timeouts; changing either did nothing.
+- **Its best number of threads depends on the hunt.** Sorted, with 8,192-row granules, 32 threads read 24 MB where 8 read 66. Unsorted, 32 took 502 ms where 8 took 161. From its local cache one thread did 99 hunts per CPU-second and 8 did 79, but from the store one thread put p99 at a second with only four analysts.
+- **Quickwit searches 100 splits at a time by default.** With five splits that is 20 hunts in flight, too few to fill four cores while the store answers. It now gets 2,000. This we read from its defaults, and did not measure apart.
+- **Its refusals ended its steps.** Its file metastore sheds load above 100 calls, and all our analysts began at the same instant. They now join one by one, and a refused hunt is asked again.
+
+Only the small-block configurations now face traffic. With repeats, in hunts per CPU-second, small against usual:
+Quickwit 286 and 124, or 474 and 131 with local splits; ClickHouse 38 and 23, or 95 and 39 with its caches.
+
 ## Wrong guesses
 
 - **"Raw lines are enough for the peers."** The first trial ended on a wrong answer: 18 lines for 20, from both ClickHouse and VictoriaLogs. The address followed a JSON `\n`, whose `n` joined the token. That hid 282 of 10,500 planted addresses, and Quickwit's pattern has the same flaw. The peers now get that escape as a space, free of charge.
 - **"DuckDB is the scan to beat."** ClickHouse scanning its own zstd copy is twice as fast on the same expression, and about level with Spoor.
-- **"Ready means ready."** Quickwit answers `readyz` before its searcher has joined. It also refuses hunts at 128 to 256 analysts, which ends its steps as a slow p99 would.
+- **"Ready means ready."** Quickwit answers `readyz` before its searcher has joined.
 
 ## Limits
 
 - 16 GB is one to five pieces for all but VictoriaLogs. Quickwit's costs are per split, so this size probably flatters it; we did not measure a larger one.
 - The store's delay is fixed and it has no bandwidth limit, which flatters hunts that read 174 MB.
-- VictoriaLogs has no object storage, so it read from the page cache. Its version is old, and a year in 16 GB gives it 365 small partitions.
+- VictoriaLogs has no object storage, so it read from the page cache. Its version is the newest whose source we had, from July 2025, and a year in 16 GB gives it 365 small partitions.
+- Quickwit was built in release mode with jemalloc, as its releases are, but without the connectors that we do not use.
 - ClickHouse ran inside Python, behind a small HTTP server whose CPU time counts as its own.
 - Only IPv4 addresses, hashes and key IDs were hunted: in these configurations no peer matches IPv6 across spellings, or substrings, from its index.

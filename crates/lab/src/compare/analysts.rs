@@ -6,15 +6,18 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use futures::future::try_join_all;
+use tokio::time::{sleep, timeout};
 
 use super::contender::{Order, Searcher};
 use super::logs::Logs;
 use super::requests::Request;
+use crate::harness::Refused;
 use crate::report::percentile;
 
-/// Not measured, since all analysts ask their first question at the same moment.
+/// Not measured. The analysts join one by one in its first half.
 const RAMP: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(5);
+const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(50);
 
 /// Times count from the start of the run.
 #[derive(Default)]
@@ -25,7 +28,9 @@ pub struct Run {
     /// Whether it ended early for lack of requests.
     pub ran_out: bool,
     /// Why a hunt got no answer, which ends the run.
-    pub refusal: Option<String>,
+    pub failure: Option<String>,
+    /// How often a server turned a hunt away.
+    pub refusals: u64,
 }
 
 struct Hunt {
@@ -44,7 +49,8 @@ pub async fn run(
     let (requests, run) = (RefCell::new(requests), RefCell::new(Run::default()));
     let (started, end) = (Instant::now(), Cell::new(RAMP + length));
     let end_now = || end.set(end.get().min(started.elapsed()));
-    let analyst = async |_| {
+    let analyst = async |nth: usize| {
+        sleep(RAMP.mul_f64(0.5 * nth as f64 / analysts as f64)).await;
         while started.elapsed() < end.get() {
             let Some(Request { indicator, is_repeat }) = requests.borrow_mut().next() else {
                 run.borrow_mut().ran_out = true;
@@ -52,14 +58,18 @@ pub async fn run(
                 break;
             };
             let asked = started.elapsed();
-            let hunt = searcher.hunt(&logs.truth.indicators[indicator].value, Order::NewestFirst);
-            match tokio::time::timeout(PATIENCE, hunt).await.context("no answer in 5 s").flatten() {
+            let hunt = insist(searcher, &logs.truth.indicators[indicator].value, &run);
+            match timeout(PATIENCE, hunt)
+                .await
+                .with_context(|| format!("no answer in {PATIENCE:?}"))
+                .flatten()
+            {
                 Ok(answer) => {
                     run.borrow_mut().hunts.push(Hunt { time: asked..started.elapsed(), is_repeat });
                     logs.check(indicator, &answer, Order::NewestFirst)?;
                 }
-                Err(refusal) => {
-                    run.borrow_mut().refusal.get_or_insert(format!("{refusal:#}"));
+                Err(error) => {
+                    run.borrow_mut().failure.get_or_insert(format!("{error:#}"));
                     end_now();
                 }
             }
@@ -68,6 +78,17 @@ pub async fn run(
     };
     try_join_all((0..analysts).map(analyst)).await?;
     Ok(Run { measured: RAMP..end.get(), ..run.into_inner() })
+}
+
+/// A server that sheds load is asked again, as a real client would, and the wait goes on.
+async fn insist(searcher: &dyn Searcher, value: &str, run: &RefCell<Run>) -> anyhow::Result<Vec<String>> {
+    loop {
+        match searcher.hunt(value, Order::NewestFirst).await {
+            Err(error) if error.is::<Refused>() => run.borrow_mut().refusals += 1,
+            answer => return answer,
+        }
+        sleep(PAUSE_AFTER_REFUSAL).await;
+    }
 }
 
 impl Run {

@@ -23,8 +23,8 @@ pub struct ClickHouse {
 
 struct Server {
     service: Service,
-    /// The `SETTINGS` of every search.
-    settings: &'static str,
+    blocks: Blocks,
+    caches: Caches,
 }
 
 impl ClickHouse {
@@ -77,13 +77,8 @@ impl ClickHouse {
         );
         std::fs::write(directory.join("server.xml"), configuration)?;
         let connection = format!("{home}/database?config-file={home}/server.xml");
-        let settings = match caches {
-            Caches::Usual => "max_threads = 8",
-            Caches::All => {
-                "max_threads = 8, use_query_cache = 1, query_cache_ttl = 3600, use_text_index_dictionary_cache = 1"
-            }
-        };
-        Ok(Server { service: Service::start_sql(&self.site, &["chdb", &connection]).await?, settings })
+        let service = Service::start_sql(&self.site, &["chdb", &connection]).await?;
+        Ok(Server { service, blocks: self.blocks, caches })
     }
 
     async fn insert(&self, service: &Service, batch: Vec<u8>) -> anyhow::Result<()> {
@@ -98,6 +93,27 @@ impl ClickHouse {
             4 * INSERT_BYTES
         );
         service.sql::<IgnoredAny>(&statement).await.map(drop)
+    }
+}
+
+impl Server {
+    /// No one set is best at everything, so each configuration shows one of its strengths.
+    fn hunt_settings(&self, order: Order) -> String {
+        // Consulting the index while reading gives the shortest wait, and first the fewest requests.
+        let index_while_reading = order == Order::Any;
+        // Reading ahead shortens a lone hunt, but costs CPU and starves some hunts under traffic.
+        let read_ahead = order == Order::Any || matches!(self.blocks, Blocks::Usual);
+        // Threads hide the store's latency, but each that reads ahead fetches more that is not needed.
+        let threads = match (self.caches, order) {
+            (Caches::All, _) => 1,
+            (Caches::Usual, Order::Any) => 8,
+            (Caches::Usual, Order::NewestFirst) => 32,
+        };
+        format!(
+            "use_skip_indexes_on_data_read = {index_while_reading}, max_threads = {threads},
+            remote_filesystem_read_prefetch = {read_ahead}, use_query_cache = {}, query_cache_ttl = 3600",
+            self.caches == Caches::All
+        )
     }
 }
 
@@ -144,7 +160,7 @@ impl Contender for ClickHouse {
     }
 
     fn caches(&self) -> &'static [Caches] {
-        &[Caches::Usual, Caches::All]
+        self.blocks.caches_for_traffic()
     }
 }
 
@@ -155,15 +171,11 @@ impl Searcher for Server {
     }
 
     async fn hunt(&self, value: &str, order: Order) -> anyhow::Result<Vec<String>> {
-        // Consulting the index first takes the fewest requests and the least CPU, and consulting it while
-        // reading the shortest wait. So each order shows one of its strengths.
-        let (sort, index_while_reading) =
-            if order == Order::NewestFirst { ("ORDER BY time DESC", 0) } else { ("", 1) };
+        let sort = if order == Order::NewestFirst { "ORDER BY time DESC" } else { "" };
         let statement = format!(
-            "SELECT line FROM logs WHERE hasAllTokens(line, ['{}']) {sort} LIMIT {HUNT_LIMIT}
-            SETTINGS use_skip_indexes_on_data_read = {index_while_reading}, {}",
+            "SELECT line FROM logs WHERE hasAllTokens(line, ['{}']) {sort} LIMIT {HUNT_LIMIT} SETTINGS {}",
             value.to_lowercase(),
-            self.settings
+            self.hunt_settings(order)
         );
         self.service.sql(&statement).await.map(lines)
     }

@@ -116,6 +116,16 @@ impl Site {
     }
 }
 
+impl Blocks {
+    /// Small blocks give both peers about twice the hunts per CPU-second, so only they face traffic.
+    pub fn caches_for_traffic(self) -> &'static [Caches] {
+        match self {
+            Blocks::Usual => &[],
+            Blocks::Small => &[Caches::Usual, Caches::All],
+        }
+    }
+}
+
 impl Order {
     /// For the name of a row of figures.
     pub fn suffix(self) -> &'static str {

@@ -1,10 +1,14 @@
 //! Finds in a few short trials how many analysts get the most out of a contender.
 
+use std::time::Duration;
+
 pub const SLOWEST_P99_MS: f64 = 1_000.0;
 const FEWEST_ANALYSTS: usize = 4;
 const MOST_ANALYSTS: usize = 1_024;
 /// Twice the analysts for less gain than this means that the cores are full.
 const LEAST_GAIN: f64 = 1.1;
+/// Few hunts are dear ones, so the rate of a smaller sample is mostly luck.
+const HUNTS_PER_TRIAL: f64 = 500.0;
 
 #[derive(Clone, Copy)]
 pub struct Pace {
@@ -34,6 +38,13 @@ impl Ladder {
             [.., (analysts, _)] => 2 * analysts,
         };
         self.allows(analysts).then_some(analysts)
+    }
+
+    /// For the next trial, which may well go twice as fast as the last. The first is only a warm-up.
+    pub fn trial_length(&self) -> Duration {
+        let seconds =
+            self.passed.last().map_or(1.0, |(_, pace)| HUNTS_PER_TRIAL / (2.0 * pace.hunts_per_second));
+        Duration::from_secs_f64(seconds.clamp(1.0, 4.0))
     }
 
     fn allows(&self, analysts: usize) -> bool {

@@ -23,6 +23,8 @@ use crate::harness::{CREDENTIAL, free_address, send, wait_for};
 
 /// Quickwit's own default, at which a split is never merged again.
 const RECORDS_PER_SPLIT: u64 = 10_000_000;
+/// Its default of 100 would leave cores idle while the store answers.
+const SPLITS_AT_ONCE: u32 = 2_000;
 /// The index's list of splits, within a node's directory.
 const METASTORE: &str = "metastore/logs/metastore.json";
 
@@ -86,10 +88,12 @@ impl Quickwit {
                 "endpoint": self.site.s3_endpoint, "region": "us-east-1", "force_path_style_access": true,
                 "access_key_id": CREDENTIAL, "secret_access_key": CREDENTIAL, "checksum_algorithm": "disabled",
             } },
+            "searcher": { "max_num_concurrent_split_searches": SPLITS_AT_ONCE, "warmup_memory_budget": "1TB" },
         });
         if caches == Caches::All {
-            settings["searcher"] =
-                json!({ "split_cache": { "max_num_bytes": "1TB", "num_concurrent_downloads": 4 } });
+            settings["searcher"]["split_cache"] = json!({
+                "max_num_bytes": "1TB", "num_concurrent_downloads": 4, "max_file_descriptors": SPLITS_AT_ONCE,
+            });
         }
         let path = home.join("node.json");
         fs::write(&path, settings.to_string())?;
@@ -199,7 +203,7 @@ impl Contender for Quickwit {
     }
 
     fn caches(&self) -> &'static [Caches] {
-        &[Caches::Usual, Caches::All]
+        self.blocks.caches_for_traffic()
     }
 }
 

@@ -15,7 +15,6 @@ use crate::report::Figure;
 
 /// Each table, and the chance that one of its requests repeats an earlier one.
 const MIXES: [(&str, f64); 2] = [("traffic", 0.75), ("first_time_traffic", 0.0)];
-const TRIAL: Duration = Duration::from_secs(1);
 
 pub async fn run(
     comparison: &mut Comparison,
@@ -70,8 +69,8 @@ impl Traffic<'_> {
     async fn best(&mut self, length: Duration) -> anyhow::Result<Outcome> {
         let (mut ladder, mut failure) = (Ladder::default(), String::new());
         while let Some(analysts) = ladder.next() {
-            let trial = self.measure(analysts, TRIAL).await?.map_err(|why| failure = why);
-            ladder.record(analysts, trial.ok().map(|trial| trial.pace()));
+            let trial = self.measure(analysts, ladder.trial_length()).await?.map(|trial| trial.pace());
+            ladder.record(analysts, trial.map_err(|why| failure = why).ok());
         }
         for analysts in ladder.finalists() {
             match self.measure(analysts, length).await? {
@@ -97,10 +96,10 @@ impl Traffic<'_> {
             };
             let hunts = analysts::run(searcher.as_ref(), &comparison.logs, requests, analysts, length);
             let (run, cost) = comparison.cost_of(searcher.as_ref(), hunts).await?;
-            if let Some(refusal) = run.refusal {
+            if let Some(failure) = run.failure {
                 // It may still be working on hunts that nobody waits for.
                 self.session = None;
-                return Ok(Err(format!("with {analysts} analysts, {refusal}")));
+                return Ok(Err(format!("with {analysts} analysts, {failure}")));
             }
             if run.ran_out {
                 self.session = None;
@@ -135,6 +134,7 @@ impl Measured {
             ("seconds", run.measured_seconds()),
             ("p50_ms", run.wait_ms(0.5)),
             ("p99_ms", run.wait_ms(0.99)),
+            ("refusals", run.refusals as f64),
             ("requests_per_hunt", cost.requests() / run.all_hunts()),
             ("mb_per_hunt", cost.read_mb() / run.all_hunts()),
             ("load", load_average()?),
