@@ -22,7 +22,7 @@ use spoor_store::{Reader, object_path, put_immutable};
 
 /// Of compressed logs in a fresh segment.
 const BATCH_BYTES: u64 = 16 << 20;
-const FAN_IN: usize = 32;
+const FAN_IN: usize = 128;
 
 /// As in the product.
 #[global_allocator]

@@ -105,7 +105,7 @@ pub struct PostingsOutput<'a> {
 }
 
 impl PostingsOutput<'_> {
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, key: Key, postings: &Postings) {
         self.output.written.files += u64::from(self.table == Table::Owners && FILE_KEYS.contains(&key));
         self.entries.push(key, postings);

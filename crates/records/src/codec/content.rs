@@ -14,7 +14,7 @@ use super::zstandard::Packer;
 use crate::ReadError;
 
 /// The end of a section's range is only known to within one step of decoding.
-const STEPS_PER_BLOCK: usize = 32;
+const STEPS_PER_BLOCK: usize = 64;
 const STEP_BYTES_MIN: usize = 256;
 /// A block is copied if more than this would have to be decoded and thrown away to reach it.
 const SKIP_BYTES_MAX: u64 = 2 << 20;
@@ -134,6 +134,7 @@ impl<'a> Content<'a> {
                 choose_entries(
                     map.points_within(start + 1..end),
                     first.input_bit / 8..input_end,
+                    length,
                     self.block_bytes,
                 )
             });

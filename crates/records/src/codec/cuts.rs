@@ -3,20 +3,21 @@
 use super::seek::SeekPoint;
 use crate::Sections;
 
-/// A further way into a gzip block costs a window of about 2 KB, so there is one for about this share of
-/// the usual block size in *compressed* bytes. That is 52 KB, or two of zlib's deflate blocks.
-const ENTRY_SPACING_DIVISOR: usize = 20;
+/// A further way into a gzip block costs a window of about 2 KB. A block of the usual size gets two or three:
+/// half this many, times the root of its share of bytes left by compression.
+const ENTRY_HALVES: u64 = 13;
 const ENTRIES_MAX: u64 = 4;
 
-/// Of the seek points inside a block, those that best cut its range of the file into even stretches.
+/// Of the seek points inside a block of `length` bytes, those that best cut its range of the file into even stretches.
 pub(super) fn choose_entries(
     points: impl Iterator<Item = SeekPoint> + Clone,
     input: std::ops::Range<u64>,
+    length: usize,
     block_bytes: usize,
 ) -> Vec<SeekPoint> {
-    let (bytes, spacing) =
-        (input.end.saturating_sub(input.start), block_bytes.div_ceil(ENTRY_SPACING_DIVISOR) as u64);
-    let count = ((bytes + spacing / 2) / spacing).min(ENTRIES_MAX);
+    let bytes = input.end.saturating_sub(input.start);
+    let halves = ENTRY_HALVES * bytes.saturating_mul(length as u64).isqrt() / block_bytes as u64;
+    let count = halves.div_ceil(2).min(ENTRIES_MAX);
     let nearest = |at| {
         let ideal = input.start + bytes * at / count;
         let miss = |point: &SeekPoint| (point.input_bit / 8).abs_diff(ideal);

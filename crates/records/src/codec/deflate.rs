@@ -56,18 +56,23 @@ fn walk_block(
 ) -> Option<usize> {
     let mut position = output.start;
     while position < output.end {
-        let length = match literals.read(bits)? {
-            ..END_OF_BLOCK => {
-                position += 1;
-                continue;
+        // A match takes at most 48 bits.
+        let mut word = bits.word();
+        match literals.read(&mut word)? {
+            ..END_OF_BLOCK => position += 1,
+            END_OF_BLOCK => {
+                bits.position += word.taken;
+                break;
             }
-            END_OF_BLOCK => break,
-            285 => 258,
-            symbol => 3 + bits.take_scaled(symbol - END_OF_BLOCK - 1, 2),
-        };
-        let symbol = distances.read(bits)?;
-        visit(Match { position, distance: 1 + bits.take_scaled(symbol, 1), length });
-        position += length;
+            symbol => {
+                let length =
+                    if symbol == 285 { 258 } else { 3 + word.take_scaled(symbol - END_OF_BLOCK - 1, 2) };
+                let symbol = distances.read(&mut word)?;
+                visit(Match { position, distance: 1 + word.take_scaled(symbol, 1), length });
+                position += length;
+            }
+        }
+        bits.position += word.taken;
     }
     Some(position)
 }
@@ -88,7 +93,10 @@ fn read_codes(bits: &mut Bits<'_>) -> Option<[Code; 2]> {
     let mut lengths = [0; LITERALS_AND_LENGTHS + DISTANCES];
     let (lengths, mut done) = (&mut lengths[..literals + distances], 0);
     while done < lengths.len() {
-        let (length, count) = match header.read(bits)? {
+        let mut word = bits.word();
+        let symbol = header.read(&mut word)?;
+        bits.position += word.taken;
+        let (length, count) = match symbol {
             16 => (*lengths[..done].last()?, 3 + bits.take(2)),
             17 => (0, 3 + bits.take(3)),
             18 => (0, 11 + bits.take(7)),
@@ -107,22 +115,36 @@ struct Bits<'a> {
 }
 
 impl Bits<'_> {
-    /// At least 25 bits.
+    /// The next 57 bits at least. The caller moves on by as many as it takes.
     #[inline(always)]
-    fn peek(&self) -> usize {
+    fn word(&self) -> Word {
         let rest = self.input.get(self.position / 8..).unwrap_or_default();
-        let word = match rest.first_chunk() {
-            Some(word) => u32::from_le_bytes(*word),
-            None => rest.iter().rev().fold(0, |word, &byte| word << 8 | u32::from(byte)),
+        let bits = match rest.first_chunk() {
+            Some(bytes) => u64::from_le_bytes(*bytes),
+            None => rest.iter().rev().fold(0, |bits, &byte| bits << 8 | u64::from(byte)),
         };
-        word as usize >> (self.position % 8)
+        Word { bits: bits >> (self.position % 8), taken: 0 }
     }
 
-    #[inline(always)]
     fn take(&mut self, width: usize) -> usize {
-        let value = self.peek() & ((1 << width) - 1);
+        let value = self.word().take(width);
         self.position += width;
         value
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Word {
+    bits: u64,
+    taken: usize,
+}
+
+impl Word {
+    #[inline(always)]
+    fn take(&mut self, width: usize) -> usize {
+        let value = self.bits & ((1 << width) - 1);
+        (self.bits, self.taken) = (self.bits >> width, self.taken + width);
+        value as usize
     }
 
     /// Lengths and distances are small floating-point numbers: the symbol is an exponent and the top
@@ -170,24 +192,23 @@ impl Code {
     }
 
     #[inline(always)]
-    fn read(&self, bits: &mut Bits<'_>) -> Option<usize> {
-        match usize::from(self.table[bits.peek() % (1 << TABLE_BITS)]) {
-            0 => self.read_long(bits),
-            entry => {
-                bits.position += entry % 16;
-                Some(entry / 16)
-            }
-        }
+    fn read(&self, word: &mut Word) -> Option<usize> {
+        let entry = match self.table[word.bits as usize % (1 << TABLE_BITS)] {
+            0 => self.long_entry(*word)?,
+            entry => entry,
+        };
+        word.take(usize::from(entry % 16));
+        Some(usize::from(entry / 16))
     }
 
     #[cold]
-    fn read_long(&self, bits: &mut Bits<'_>) -> Option<usize> {
+    fn long_entry(&self, mut word: Word) -> Option<u16> {
         // How far the bits so far are past the first code of their length, and how many codes are shorter.
         let (mut past_first, mut shorter) = (0, 0);
-        for count in self.counts[1..].iter().map(|&count| usize::from(count)) {
-            past_first = past_first * 2 + bits.take(1);
+        for (length, count) in (1..).zip(self.counts[1..].iter().map(|&count| usize::from(count))) {
+            past_first = past_first * 2 + word.take(1);
             if past_first < count {
-                return Some(self.symbols[shorter + past_first].into());
+                return Some(self.symbols[shorter + past_first] << 4 | length);
             }
             (past_first, shorter) = (past_first - count, shorter + count);
         }

@@ -27,7 +27,7 @@ pub struct BuiltSegment {
 
 /// Sorts and encodes on the calling thread, in about as much memory again. None if there is no block.
 ///
-/// This is about a quarter of indexing's processor time, so a node must run several at once.
+/// This is about an eighth of indexing's processor time, so a node must run several at once.
 pub fn build_segment(
     inputs: Vec<IndexedBlocks>,
     environment: &Environment,
@@ -38,6 +38,8 @@ pub fn build_segment(
     blocks.sort_by(|IndexedBlock { info: a, .. }, IndexedBlock { info: b, .. }| {
         (a.file.source, &a.file.key, a.first_record).cmp(&(b.file.source, &b.file.key, b.first_record))
     });
+    let places: usize = blocks.iter().map(|block| 1 + usize::from(block.has_sections) * Sections::MOST).sum();
+    assert!(places <= 1 << PLACE_BITS, "callers cut a segment long before it holds gigabytes");
     let span = blocks.iter().fold(TimeRange::EMPTY, |span, block| span.hull(block.info.time));
     let count = blocks.len() as u32;
     let has_sections = blocks.iter().any(|block| block.has_sections);
@@ -71,6 +73,19 @@ fn numbered<B>(blocks: &[B]) -> impl Iterator<Item = (&B, u32)> {
     blocks.iter().zip(0..)
 }
 
+/// Gives `visit` each distinct word's term and place, and whether it is that term's last.
+///
+/// Lists are short and their lengths unpredictable, so one flat loop is quicker than a loop for each.
+#[inline(always)]
+fn each_place(sorted: &[u64], mut visit: impl FnMut(u64, usize, bool)) {
+    for (at, &word) in sorted.iter().enumerate() {
+        let next = sorted.get(at + 1).map_or(!word, |&next| next);
+        if next != word {
+            visit(word >> PLACE_BITS, word as usize % (1 << PLACE_BITS), (word ^ next) >> PLACE_BITS != 0);
+        }
+    }
+}
+
 /// The terms have `bits` bits, at most a term's.
 fn invert_terms<B, T: Copy + Into<u64>>(
     blocks: &[B],
@@ -86,12 +101,13 @@ fn invert_terms<B, T: Copy + Into<u64>>(
     };
     let mut postings = Postings::default();
     sort_in_pieces(count, words, |sorted| {
-        for same in sorted.chunk_by(|a, b| (a ^ b) >> PLACE_BITS == 0) {
-            postings.blocks.clear();
-            postings.blocks.extend(same.iter().map(|word| (word % (1 << PLACE_BITS)) as u32));
-            postings.blocks.dedup();
-            push((same[0] >> shift).into(), &postings);
-        }
+        each_place(sorted, |term, place, is_last| {
+            postings.blocks.push(place as u32);
+            if is_last {
+                push((term >> (TERM_BITS - bits)).into(), &postings);
+                postings.blocks.clear();
+            }
+        })
     });
 }
 
@@ -103,7 +119,6 @@ fn invert_terms_and_identifiers(blocks: &[IndexedBlock], mut push: impl FnMut(Ke
         let sections = (0..Sections::MOST as u8).filter(|_| block.has_sections).map(Sections::only);
         places.extend([Sections::ALL].into_iter().chain(sections).map(|sections| (number, sections)));
     }
-    assert!(places.len() <= 1 << PLACE_BITS, "callers cut a segment long before it holds gigabytes");
     let words = || {
         blocks.iter().zip(&first_places).flat_map(|(block, &whole)| {
             let first_section = whole + u64::from(block.has_sections);
@@ -117,62 +132,72 @@ fn invert_terms_and_identifiers(blocks: &[IndexedBlock], mut push: impl FnMut(Ke
     let count = blocks.iter().map(|block| block.terms.len() + block.identifiers.len()).sum();
     let mut postings = Postings::default();
     sort_in_pieces(count, words, |sorted| {
-        for same in sorted.chunk_by(|a, b| (a ^ b) >> PLACE_BITS == 0) {
-            postings.clear();
-            for (number, sections) in same.iter().map(|word| places[(word % (1 << PLACE_BITS)) as usize]) {
-                match postings.sections.last_mut() {
-                    Some(last) if postings.blocks.last() == Some(&number) => *last |= sections,
-                    _ => {
-                        postings.blocks.push(number);
-                        postings.sections.push(sections);
-                    }
+        each_place(sorted, |term, place, is_last| {
+            let (number, sections) = places[place];
+            match postings.sections.last_mut() {
+                Some(last) if postings.blocks.last() == Some(&number) => *last |= sections,
+                _ => {
+                    postings.blocks.push(number);
+                    postings.sections.push(sections);
                 }
             }
-            push((same[0] >> PLACE_BITS).into(), &postings);
-        }
+            if is_last {
+                push(term.into(), &postings);
+                postings.clear();
+            }
+        })
     });
 }
 
-fn add_sighting<K>(postings: &mut Postings, blocks: &[IndexedBlock], number: u32, sighting: &Sighting<K>) {
-    postings.blocks.push(number);
-    postings.sections.push(if blocks[number as usize].has_sections {
-        sighting.sections
-    } else {
-        Sections::ALL
-    });
-    postings.lines.push(sighting.lines);
-    postings.seen = postings.seen.map(|seen| seen.hull(sighting.seen));
+/// Each sighting with its block's number.
+fn all_sightings<K: Copy>(
+    blocks: &[IndexedBlock],
+    sightings_of: impl Fn(&IndexedBlock) -> &[Sighting<K>],
+) -> Vec<(u32, Sighting<K>)> {
+    let mut all = Vec::with_capacity(blocks.iter().map(|block| sightings_of(block).len()).sum());
+    for (block, number) in numbered(blocks) {
+        let widen = if block.has_sections { Sections::NONE } else { Sections::ALL };
+        all.extend(
+            sightings_of(block)
+                .iter()
+                .map(|&one| (number, Sighting { sections: one.sections | widen, ..one })),
+        );
+    }
+    all
+}
+
+fn push_sightings<K: Copy + Eq + Into<Key>>(
+    sorted: &[(u32, Sighting<K>)],
+    mut push: impl FnMut(Key, &Postings),
+) {
+    let mut postings = Postings::default();
+    for same in sorted.chunk_by(|a, b| a.1.key == b.1.key) {
+        postings.clear();
+        for (number, sighting) in same {
+            postings.blocks.push(*number);
+            postings.sections.push(sighting.sections);
+            postings.lines.push(sighting.lines);
+            postings.seen = postings.seen.map(|seen| seen.hull(sighting.seen));
+        }
+        push(same[0].1.key.into(), &postings);
+    }
 }
 
 fn invert_ipv4(blocks: &[IndexedBlock], mut push: impl FnMut(Key, &Postings)) {
-    let all: Vec<(u32, &Sighting<u32>)> = numbered(blocks)
-        .flat_map(|(block, number)| block.ipv4.iter().map(move |one| (number, one)))
-        .collect();
+    let (all, mut gathered) = (all_sightings(blocks, |block| &block.ipv4), Vec::new());
     let words = || all.iter().zip(0..).map(|((_, sighting), index)| u64::from(sighting.key) << 32 | index);
-    let mut postings = Postings::default();
     sort_in_pieces(all.len(), words, |sorted| {
-        for same in sorted.chunk_by(|a, b| (a ^ b) >> 32 == 0) {
-            postings.clear();
-            for &word in same {
-                let (number, sighting) = all[word as u32 as usize];
-                add_sighting(&mut postings, blocks, number, sighting);
-            }
-            push((same[0] >> 32).into(), &postings);
-        }
+        // In a loop of their own, the cache misses overlap.
+        gathered.clear();
+        gathered.extend(sorted.iter().map(|&word| all[word as u32 as usize]));
+        push_sightings(&gathered, &mut push);
     });
 }
 
-fn invert_ipv6(blocks: &[IndexedBlock], mut push: impl FnMut(Key, &Postings)) {
-    let mut all: Vec<(Key, u32, &Sighting<Key>)> = numbered(blocks)
-        .flat_map(|(block, number)| block.ipv6.iter().map(move |one| (one.key, number, one)))
-        .collect();
-    all.sort_unstable_by_key(|&(key, number, _)| (key, number));
-    let mut postings = Postings::default();
-    for same in all.chunk_by(|a, b| a.0 == b.0) {
-        postings.clear();
-        same.iter().for_each(|&(_, number, sighting)| add_sighting(&mut postings, blocks, number, sighting));
-        push(same[0].0, &postings);
-    }
+fn invert_ipv6(blocks: &[IndexedBlock], push: impl FnMut(Key, &Postings)) {
+    let mut all = all_sightings(blocks, |block| &block.ipv6);
+    all.sort_unstable_by_key(|&(number, sighting)| (sighting.key, number));
+    push_sightings(&all, push);
 }
 
 fn invert_ipv4_networks(blocks: &[IndexedBlock], push: impl FnMut(Key, &Postings)) {

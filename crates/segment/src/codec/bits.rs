@@ -1,5 +1,7 @@
 //! Bit streams, lowest bit first, and the integer codes built on them.
 
+use std::hint::select_unpredictable;
+
 /// The most bits that one unaligned 64-bit access is sure to reach.
 const STEP: u32 = 56;
 /// A Rice quotient this large is spelled out, so that one outlier cannot cost thousands of bits.
@@ -80,20 +82,27 @@ impl BitWriter {
         let (value, short_codes) = (u64::from(value), (2 << width) - u64::from(limit));
         let long = value >= short_codes;
         let spread = value + short_codes;
-        let code = if long { spread >> 1 | (spread & 1) << width } else { value };
+        let code = select_unpredictable(long, spread >> 1 | (spread & 1) << width, value);
         self.put(code, width + u32::from(long));
     }
 
     #[inline(always)]
     pub fn put_rice(&mut self, value: u128, width: u32) {
+        match u64::try_from(value) {
+            Ok(value) if width <= STEP - RICE_ESCAPE && value >> width < RICE_ESCAPE.into() => {
+                let quotient = (value >> width) as u32;
+                self.put(((value & low_bits(width)) << 1 | 1) << quotient, quotient + 1 + width);
+            }
+            _ => self.put_long_rice(value, width),
+        }
+    }
+
+    fn put_long_rice(&mut self, value: u128, width: u32) {
         let quotient = value >> width;
         if quotient >= RICE_ESCAPE.into() {
             let digits = value.ilog2();
             self.put(u64::from(digits) << RICE_ESCAPE, RICE_ESCAPE + 7);
             self.put_wide(value ^ 1 << digits, digits);
-        } else if width <= STEP - RICE_ESCAPE {
-            let quotient = quotient as u32;
-            self.put(((value as u64 & low_bits(width)) << 1 | 1) << quotient, quotient + 1 + width);
         } else {
             self.put(1 << quotient, quotient as u32 + 1);
             self.put_wide(value ^ quotient << width, width);
@@ -129,14 +138,14 @@ impl<'a> BitReader<'a> {
         let at = self.position / 8;
         let word = match self.bytes.get(at..at + 8) {
             Some(word) => u64::from_le_bytes(word.try_into().expect("eight bytes")),
-            None => self.tail(at),
+            None => Self::tail(self.bytes, at),
         };
         word >> (self.position % 8)
     }
 
     #[cold]
-    fn tail(&self, at: usize) -> u64 {
-        self.bytes.iter().skip(at).rev().fold(0, |word, &byte| word << 8 | u64::from(byte))
+    fn tail(bytes: &[u8], at: usize) -> u64 {
+        bytes.iter().skip(at).rev().fold(0, |word, &byte| word << 8 | u64::from(byte))
     }
 
     #[inline(always)]
@@ -158,9 +167,14 @@ impl<'a> BitReader<'a> {
 
     #[inline(always)]
     pub fn take_gamma(&mut self) -> u32 {
-        let width = self.peek().trailing_zeros().min(31);
+        let word = self.peek();
+        let width = word.trailing_zeros().min(31);
         self.position += width as usize + 1;
-        1 << width | self.take(width) as u32
+        if 2 * width >= STEP {
+            return 1 << width | self.take(width) as u32;
+        }
+        self.position += width as usize;
+        1 << width | (word >> (width + 1) & low_bits(width)) as u32
     }
 
     /// Below `limit` whatever the bits are.
@@ -172,12 +186,17 @@ impl<'a> BitReader<'a> {
         let short = word & low_bits(width);
         let long = short >= short_codes;
         self.position += (width + u32::from(long)) as usize;
-        (if long { (short << 1 | word >> width & 1) - short_codes } else { short }) as u32
+        select_unpredictable(long, (short << 1 | word >> width & 1).wrapping_sub(short_codes), short) as u32
     }
 
     #[inline(always)]
     pub fn take_rice(&mut self, width: u32) -> u128 {
-        let quotient = self.peek().trailing_zeros();
+        let word = self.peek();
+        let quotient = word.trailing_zeros();
+        if quotient < RICE_ESCAPE && width <= STEP - RICE_ESCAPE {
+            self.position += (quotient + 1 + width) as usize;
+            return (u64::from(quotient) << width | word >> (quotient + 1) & low_bits(width)).into();
+        }
         if quotient >= RICE_ESCAPE {
             self.position += RICE_ESCAPE as usize;
             let digits = self.take(7) as u32;

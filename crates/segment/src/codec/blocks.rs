@@ -14,6 +14,8 @@ pub const ZONE_BLOCKS: u32 = 256;
 const FRAME_ZONES: usize = 64;
 /// Enough for the keys and formats of neighbours to compress each other.
 const FRAME_BLOCKS: usize = 32;
+/// A large block has sections, which make its row long and do not compress, so fewer make a frame.
+const FRAME_LOG_BYTES: u64 = 5 << 20;
 const FRAME_HEAP_BYTES: usize = 512 << 10;
 /// Rows differ from source to source, too slowly to even out. They are so small a part of the index that
 /// padding can do it, at up to 0.012% of the logs' size.
@@ -141,7 +143,10 @@ impl BlockWriter {
         });
         self.sidecars.extend_from_slice(sidecar);
         self.next += 1;
-        if self.rows.len() == FRAME_BLOCKS || self.sidecars.len() >= FRAME_HEAP_BYTES {
+        if self.rows.len() == FRAME_BLOCKS
+            || self.sidecars.len() >= FRAME_HEAP_BYTES
+            || self.rows.iter().map(|row| u64::from(row.bytes)).sum::<u64>() >= FRAME_LOG_BYTES
+        {
             self.end_frame();
         }
     }

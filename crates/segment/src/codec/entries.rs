@@ -2,9 +2,10 @@
 //!
 //! ```text
 //! gamma(entries)  rice width: 7 bits  rice(gap - 1) for each key but the first  entry...
-//! entry: gamma(postings)  [seen]  blocks [lines]                    up to 8 postings
-//!        gamma(postings)  [seen]  0 blocks [lines]                  more
-//!        gamma(postings)  [seen]  1 gamma(bytes of blocks) [gamma(bytes of lines) rice(all lines)]
+//! entry: length  [seen]  blocks [lines]                    up to 8 postings
+//!        length  [seen]  0 blocks [lines]                  more
+//!        length  [seen]  1 gamma(bytes of blocks) [gamma(bytes of lines) rice(all lines)]
+//! blocks: numbers [sections]
 //! heap:  blocks  crc32  [lines  crc32]
 //! ```
 
@@ -13,7 +14,7 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use super::bits::{BitReader, BitWriter};
-use super::postings::{ListCodec, Postings};
+use super::postings::{Length, ListCodec, Postings};
 use crate::error::{Malformed, ensure};
 use crate::table::{Frame, Key, TableWriter};
 
@@ -22,8 +23,8 @@ const ALWAYS_INLINE: u32 = 8;
 const INLINE_BITS: usize = 1216;
 /// A lookup decodes the lists that lie before its own, so long runs stay out although they are small.
 const INLINE_POSTINGS: u32 = 1024;
-const FRAME_ENTRIES: usize = 256;
-const FRAME_PAYLOAD_BITS: usize = 5000;
+const FRAME_ENTRIES: usize = 512;
+const FRAME_PAYLOAD_BITS: usize = 10_000;
 /// A merge holds at least one frame of each input, with its heap.
 const FRAME_HEAP_BYTES: usize = 128 << 10;
 const TOTAL_LINES_RICE_WIDTH: u32 = 8;
@@ -46,19 +47,18 @@ impl EntryWriter {
     }
 
     /// `postings` must not be empty.
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, key: Key, postings: &Postings) {
-        let count = postings.blocks.len() as u32;
         self.keys.push(key);
-        self.payload.put_gamma(count);
+        let length = self.codec.write_length(&mut self.payload, postings);
         if self.codec.has_lines {
             self.codec.write_seen(&mut self.payload, postings.seen);
         }
-        if count <= ALWAYS_INLINE {
-            self.codec.write_blocks(&mut self.payload, postings);
+        if length.blocks <= ALWAYS_INLINE {
+            self.codec.write_blocks(&mut self.payload, length, postings);
             self.codec.write_lines(&mut self.payload, postings);
         } else {
-            self.push_long_list(key, postings);
+            self.push_long_list(key, length, postings);
         }
         if self.keys.len() == FRAME_ENTRIES
             || self.payload.bits() >= FRAME_PAYLOAD_BITS
@@ -68,10 +68,11 @@ impl EntryWriter {
         }
     }
 
-    fn push_long_list(&mut self, key: Key, postings: &Postings) {
+    #[inline(never)]
+    fn push_long_list(&mut self, key: Key, length: Length, postings: &Postings) {
         self.scratch.clear();
         self.scratch_lines.clear();
-        self.codec.write_blocks(&mut self.scratch, postings);
+        self.codec.write_blocks(&mut self.scratch, length, postings);
         self.codec.write_lines(&mut self.scratch_lines, postings);
         let inline = self.scratch.bits() + self.scratch_lines.bits() <= INLINE_BITS
             && postings.blocks.len() <= INLINE_POSTINGS as usize;
@@ -93,6 +94,7 @@ impl EntryWriter {
         }
     }
 
+    #[inline(never)]
     fn end_frame(&mut self) {
         let (Some(&first), Some(&last)) = (self.keys.first(), self.keys.last()) else { return };
         let gaps = || self.keys.windows(2).map(|pair| pair[1] - pair[0] - 1);
@@ -141,11 +143,11 @@ impl HeapList {
     /// `stored` is all of its bytes, or just those of its blocks.
     pub fn read(&self, codec: &ListCodec, stored: &[u8], into: &mut Postings) -> Result<(), Malformed> {
         const SHORT: Malformed = Malformed("a list is cut short");
-        let mut read = |sealed: &[u8], decode: fn(&ListCodec, &mut BitReader<'_>, u32, &mut Postings)| {
+        let mut read = |sealed: &[u8], decode: fn(&ListCodec, &mut BitReader<'_>, Length, &mut Postings)| {
             let (list, checksum) = sealed.split_last_chunk().ok_or(SHORT)?;
             ensure(*checksum == list_checksum(self.key, list), "a list fails its checksum")?;
             let mut bits = BitReader::new(list, 0);
-            decode(codec, &mut bits, self.count, into);
+            decode(codec, &mut bits, Length { blocks: self.count, is_point: false }, into);
             ensure(!bits.overran(), SHORT.0)
         };
         let (blocks, lines) = stored.split_at_checked(self.blocks_bytes as usize).ok_or(SHORT)?;
@@ -192,10 +194,11 @@ impl EntryReader {
     }
 
     /// Adds the next entry to `into`, but for a list in the heap, which is left to the caller.
-    #[inline]
+    #[inline(always)]
     pub fn read(&mut self, codec: &ListCodec, into: &mut Postings) -> Result<Option<HeapList>, Malformed> {
         let mut bits = BitReader::new(&self.body, self.position);
-        let count = bits.take_gamma();
+        let length = codec.read_length(&mut bits);
+        let count = length.blocks;
         ensure(count <= codec.blocks, "a list is longer than the segment")?;
         if codec.has_lines {
             into.seen = codec.read_seen(&mut bits).zip(into.seen).map(|(new, old)| new.hull(old));
@@ -203,8 +206,8 @@ impl EntryReader {
         let mut outside = None;
         if count <= ALWAYS_INLINE || bits.take(1) == 0 {
             ensure(count <= INLINE_POSTINGS, "a list is too long for its frame")?;
-            codec.read_blocks(&mut bits, count, into);
-            codec.read_lines(&mut bits, count, into);
+            codec.read_blocks(&mut bits, length, into);
+            codec.read_lines(&mut bits, length, into);
         } else {
             let (start, blocks_bytes, mut total_lines) = (self.heap_used, bits.take_gamma().into(), 0);
             self.heap_used += blocks_bytes;

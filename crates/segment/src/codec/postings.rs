@@ -4,8 +4,9 @@ use spoor_model::{TimeRange, Timestamp};
 use spoor_records::Sections;
 
 use super::bits::{BitReader, BitWriter};
-use super::sections;
+use super::{interpolative, sections};
 use crate::table::Table;
+use crate::terms::recent::SECTION_BITS;
 
 /// Logs keep time in one of these units, and dividing by it saves up to 30 bits.
 const TIME_UNITS: [u64; 4] = [1_000_000_000, 1_000_000, 1_000, 1];
@@ -51,6 +52,13 @@ impl Postings {
     }
 }
 
+#[derive(Clone, Copy, Debug)]
+pub struct Length {
+    pub blocks: u32,
+    /// The list is one section of one block. Most are, so that has the shortest code.
+    pub is_point: bool,
+}
+
 /// What the writer and the reader of a table both know, and so need not be stored with each list.
 #[derive(Clone, Copy, Debug)]
 pub struct ListCodec {
@@ -72,14 +80,31 @@ impl ListCodec {
         Self { blocks, has_lines, has_sections, origin, time_widths }
     }
 
-    /// The length is not written.
     #[inline(always)]
-    pub fn write_blocks(&self, out: &mut BitWriter, postings: &Postings) {
+    pub fn write_length(&self, out: &mut BitWriter, postings: &Postings) -> Length {
+        let blocks = postings.blocks.len() as u32;
+        let is_point =
+            self.has_sections && blocks == 1 && postings.sections.first().is_some_and(|it| it.is_single());
+        out.put_gamma(blocks + u32::from(self.has_sections && !is_point));
+        Length { blocks, is_point }
+    }
+
+    #[inline(always)]
+    pub fn read_length(&self, bits: &mut BitReader<'_>) -> Length {
+        let code = bits.take_gamma();
+        let is_point = self.has_sections && code == 1;
+        Length { blocks: code - u32::from(self.has_sections && !is_point), is_point }
+    }
+
+    #[inline(always)]
+    pub fn write_blocks(&self, out: &mut BitWriter, length: Length, postings: &Postings) {
         match postings.blocks[..] {
             [only] => out.put_below(only, self.blocks),
-            _ => write_between(out, &postings.blocks, 0, self.blocks),
+            _ => interpolative::write(out, &postings.blocks, 0, self.blocks),
         }
-        if self.has_sections {
+        if length.is_point {
+            out.put((*postings.sections[0].hull().start()).into(), SECTION_BITS);
+        } else if self.has_sections {
             sections::write(out, &postings.sections, postings.blocks.len());
         }
     }
@@ -91,25 +116,30 @@ impl ListCodec {
         }
     }
 
-    /// Appends `count` blocks, which must be from 1 to the number of blocks. Any bits give a valid list.
+    /// Appends the blocks, which must be no more than the segment's. Any bits give a valid list.
     #[inline(always)]
-    pub fn read_blocks(&self, bits: &mut BitReader<'_>, count: u32, into: &mut Postings) {
+    pub fn read_blocks(&self, bits: &mut BitReader<'_>, length: Length, into: &mut Postings) {
         let start = into.blocks.len();
-        if count == 1 {
+        if length.blocks == 1 {
             into.blocks.push(bits.take_below(self.blocks));
         } else {
-            into.blocks.resize(start + count as usize, 0);
-            read_between(bits, &mut into.blocks[start..], 0, self.blocks);
+            into.blocks.resize(start + length.blocks as usize, 0);
+            interpolative::read(bits, &mut into.blocks[start..], 0, self.blocks);
         }
-        if self.has_sections {
+        if length.is_point {
+            if into.sections.len() < start {
+                into.sections.resize(start, Sections::ALL);
+            }
+            into.sections.push(Sections::only(bits.take(SECTION_BITS) as u8));
+        } else if self.has_sections {
             sections::read(bits, start, into.blocks.len(), &mut into.sections);
         }
     }
 
     #[inline(always)]
-    pub fn read_lines(&self, bits: &mut BitReader<'_>, count: u32, into: &mut Postings) {
+    pub fn read_lines(&self, bits: &mut BitReader<'_>, length: Length, into: &mut Postings) {
         if self.has_lines {
-            into.lines.extend((0..count).map(|_| bits.take_gamma()));
+            into.lines.extend((0..length.blocks).map(|_| bits.take_gamma()));
         }
     }
 
@@ -143,39 +173,5 @@ impl ListCodec {
         };
         let first = time();
         Some(Seen { first, last: if differ { time() } else { first } })
-    }
-}
-
-/// Binary interpolative coding: the middle number within the room that the others leave it, then each
-/// half. A file's blocks are neighbours and share most terms, and a full run costs no bits.
-fn write_between(out: &mut BitWriter, mut numbers: &[u32], mut low: u32, end: u32) {
-    while !numbers.is_empty() && end - low > numbers.len() as u32 {
-        let middle = numbers.len() / 2;
-        let number = numbers[middle];
-        out.put_below(number - low - middle as u32, end - low - numbers.len() as u32 + 1);
-        match middle {
-            0 => return,
-            1 => out.put_below(numbers[0] - low, number - low),
-            _ => write_between(out, &numbers[..middle], low, number),
-        }
-        (numbers, low) = (&numbers[middle + 1..], number + 1);
-    }
-}
-
-fn read_between(bits: &mut BitReader<'_>, mut numbers: &mut [u32], mut low: u32, end: u32) {
-    while !numbers.is_empty() {
-        let choices = end - low - numbers.len() as u32 + 1;
-        if choices == 1 {
-            return numbers.iter_mut().zip(low..).for_each(|(slot, number)| *slot = number);
-        }
-        let middle = numbers.len() / 2;
-        let number = low + middle as u32 + bits.take_below(choices);
-        numbers[middle] = number;
-        match middle {
-            0 => return,
-            1 => numbers[0] = low + bits.take_below(number - low),
-            _ => read_between(bits, &mut numbers[..middle], low, number),
-        }
-        (numbers, low) = (&mut numbers[middle + 1..], number + 1);
     }
 }

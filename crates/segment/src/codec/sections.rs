@@ -23,24 +23,13 @@ fn is_narrow(sections: &Sections) -> bool {
 }
 
 /// `sections` may stop short of the list's `count` postings. The others stand for their whole blocks.
-#[inline(always)]
 pub fn write(out: &mut BitWriter, sections: &[Sections], count: usize) {
-    match sections {
-        [only] if count == 1 && only.is_single() => {
-            out.put(u64::from(*only.hull().start()) << 1, 1 + SECTION_BITS)
-        }
-        [] | [Sections::ALL] => out.put(WHOLE, 2),
-        _ => write_several(out, sections, count),
-    }
-}
-
-fn write_several(out: &mut BitWriter, sections: &[Sections], count: usize) {
     if sections.len() == count && sections.iter().all(|it| it.is_single()) {
         out.put(0, 1);
         return sections.iter().for_each(|only| out.put((*only.hull().start()).into(), SECTION_BITS));
     }
     // If most postings need their whole blocks, reading the others whole too changes little.
-    if sections.iter().filter(|it| is_narrow(it)).count() * 4 < count {
+    if sections.iter().filter(|it| is_narrow(it)).count() * 2 < count {
         return out.put(WHOLE, 2);
     }
     out.put(OTHERWISE, 2);
@@ -60,7 +49,6 @@ fn write_several(out: &mut BitWriter, sections: &[Sections], count: usize) {
 }
 
 /// For the postings from `start` to `end`. Leaves `into` as it is if each stands for its whole block.
-#[inline(always)]
 pub fn read(bits: &mut BitReader<'_>, start: usize, end: usize, into: &mut Vec<Sections>) {
     let only = |bits: &mut BitReader<'_>| Sections::only(bits.take(SECTION_BITS) as u8);
     let all_single = bits.take(1) == 0;

@@ -14,8 +14,7 @@ use crate::codec::postings::ListCodec;
 use crate::names::Names;
 use crate::output::{Output, Written};
 use crate::table::{Key, Layout, PART_BYTES_MAX, Share, Table, Tables};
-use crate::terms::addresses::IPV4_NETWORK_KEY_MAX;
-use crate::terms::{SHORT_TERM_BITS, SOURCE_KEYS, TERM_BITS, file_key, source_key};
+use crate::terms::{file_key, source_key};
 use crate::{BlockSet, Candidate, SegmentError, SegmentReader};
 
 /// The most blocks in a segment, some 30 TB of logs. A merge holds one whole list in memory.
@@ -45,7 +44,7 @@ struct Job {
 /// A merge, cut into tasks that may run on different machines, in any order and more than once.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MergePlan {
-    /// Oldest first, each with the blocks to leave out.
+    /// In the order of their blocks in the output, each with the blocks to leave out.
     inputs: Vec<(SegmentMeta, BlockSet)>,
     blocks: u32,
     has_sections: bool,
@@ -66,7 +65,8 @@ impl MergePlan {
         task_bytes: u64,
         born: Seq,
     ) -> Result<Self, SegmentError> {
-        inputs.sort_by_key(|input| (input.meta.time.to, input.meta.id));
+        // Lists are shorter where like blocks stand together.
+        inputs.sort_by_cached_key(|input| (input.meta.sources.clone(), input.meta.time.to, input.meta.id));
         let reads: Vec<_> = inputs.iter().map(|input| dropped_blocks(reader, input, expired)).collect();
         let dropped = try_join_all(reads).await?;
         let kept = |(meta, dropped): &(SegmentMeta, BlockSet)| u64::from(meta.blocks) - dropped.len() as u64;
@@ -192,13 +192,7 @@ fn jobs(inputs: &[Layout], blocks: u32, job_bytes: u64) -> Vec<Job> {
         let (last_key, alignment) = match table {
             _ if bytes == 0 => continue,
             Table::Blocks | Table::Zones => (Key::from(blocks - 1), ZONE_BLOCKS.into()),
-            Table::Owners => (*SOURCE_KEYS.end(), 1),
-            Table::Terms | Table::Numbers => ((1 << TERM_BITS) - 1, 1),
-            Table::ShortTerms => ((1 << SHORT_TERM_BITS) - 1, 1),
-            Table::Ipv4 => (u32::MAX.into(), 1),
-            Table::Ipv6 => (Key::MAX, 1),
-            Table::Ipv4Networks => (IPV4_NETWORK_KEY_MAX, 1),
-            Table::Ipv6Networks => (u64::MAX.into(), 1),
+            _ => (table.key_max(), 1),
         };
         // One less than the keys in a range, which may be all 2^128.
         let width = (last_key / Key::from(bytes.div_ceil(job_bytes))) | (alignment - 1);

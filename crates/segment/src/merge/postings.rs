@@ -5,6 +5,7 @@ use futures::future::try_join_all;
 use spoor_store::Store;
 
 use super::renumber::Renumbering;
+use super::tournament::{Player, Tournament};
 use super::{OpenInput, upload};
 use crate::SegmentError;
 use crate::codec::entries::EntryReader;
@@ -12,6 +13,7 @@ use crate::codec::postings::{ListCodec, Postings};
 use crate::error::{Malformed, ensure};
 use crate::output::PostingsOutput;
 use crate::table::{Key, Keys, Scan, Table};
+use crate::terms::TERM_BITS;
 
 /// Shared by all inputs. Frames and heaps that wait to be merged take up to three times this.
 const READ_BYTES_TOTAL: u64 = 48 << 20;
@@ -27,6 +29,7 @@ struct Cursor<'a> {
     entries: EntryReader,
     heap: Bytes,
     last_key: Option<Key>,
+    key_max: Key,
 }
 
 impl Cursor<'_> {
@@ -35,22 +38,29 @@ impl Cursor<'_> {
     }
 
     /// The next key. None if the input has ended or must be filled.
-    #[inline]
-    fn key(&mut self) -> Result<Option<Key>, Malformed> {
-        if self.entries.keys().is_empty()
-            && let Some((frame, heap)) = self.scan.pop()
-        {
-            ensure(
-                self.last_key.replace(*frame.keys.end()) < Some(*frame.keys.start()),
-                "frames are out of order",
-            )?;
-            self.entries.open(&frame)?;
-            self.heap = heap;
+    #[inline(always)]
+    fn key(&mut self) -> Result<Option<&Key>, Malformed> {
+        if self.entries.keys().is_empty() {
+            self.open_frame()?;
         }
-        Ok(self.entries.keys().first().copied())
+        Ok(self.entries.keys().first())
     }
 
-    #[inline]
+    #[inline(never)]
+    fn open_frame(&mut self) -> Result<(), Malformed> {
+        let Some((frame, heap)) = self.scan.pop() else { return Ok(()) };
+        let (first, last) = frame.keys.clone().into_inner();
+        ensure(self.last_key.replace(last) < Some(first) && last <= self.key_max, "frames are out of order")?;
+        self.heap = heap;
+        self.entries.open(&frame)
+    }
+
+    fn player<P: Player>(&mut self, input: usize) -> Result<P, SegmentError> {
+        let player = self.key().map(|key| key.map_or(P::ENDED, |&key| P::new(key, input)));
+        player.map_err(|malformed| self.corrupt(malformed))
+    }
+
+    #[inline(always)]
     fn add_entry(&mut self, postings: &mut Postings) -> Result<(), Malformed> {
         let start = postings.blocks.len();
         if let Some(list) = self.entries.read(&self.codec, postings)? {
@@ -65,7 +75,7 @@ pub async fn merge_postings(
     inputs: &[OpenInput],
     table: Table,
     keys: Keys,
-    mut output: PostingsOutput<'_>,
+    output: PostingsOutput<'_>,
     store: &Store,
 ) -> Result<(), SegmentError> {
     let read_bytes = (READ_BYTES_TOTAL / inputs.len() as u64).clamp(READ_BYTES_MIN, READ_BYTES_MAX);
@@ -80,109 +90,102 @@ pub async fn merge_postings(
                 entries: EntryReader::default(),
                 heap: Bytes::new(),
                 last_key: None,
+                key_max: table.key_max(),
             }
         })
         .collect();
     fill(&mut cursors, read_bytes).await?;
-    let first_keys =
-        cursors.iter_mut().map(|cursor| cursor.key().map_err(|malformed| cursor.corrupt(malformed)));
-    let mut tournament = Tournament::new(first_keys.collect::<Result<_, _>>()?);
+    if table.key_max() >> TERM_BITS == 0 {
+        Merger::<u64>::new(cursors, keys, output)?.run(read_bytes, store).await
+    } else {
+        Merger::<(Key, usize)>::new(cursors, keys, output)?.run(read_bytes, store).await
+    }
+}
 
-    let (mut postings, mut work) = (Postings::default(), 0);
-    postings.clear();
-    while let Some((key, at)) = tournament.winner() {
-        let cursor = &mut cursors[at];
-        let next = cursor.add_entry(&mut postings).and_then(|()| cursor.key());
-        let mut next = next.map_err(|malformed| cursor.corrupt(malformed))?;
-        if next.is_none() && !cursor.scan.has_ended() {
-            // Keys are spread evenly, so the other inputs are about to run dry too.
-            fill(&mut cursors, read_bytes).await?;
-            next = cursors[at].key().map_err(|malformed| cursors[at].corrupt(malformed))?;
-        }
-        tournament.replace_winner(next);
-        if tournament.winner().is_some_and(|(next, _)| next == key) {
-            continue;
-        }
-        // A frame at either end of the range may hold keys of a neighbouring task.
-        if !postings.blocks.is_empty() && keys.contains(&key) {
-            output.push(key, &postings);
-        }
-        work += postings.blocks.len() + 1;
+struct Merger<'a, P> {
+    cursors: Vec<Cursor<'a>>,
+    tournament: Tournament<P>,
+    keys: Keys,
+    /// What there is so far of the list of `key`.
+    postings: Postings,
+    key: Key,
+    output: PostingsOutput<'a>,
+}
+
+enum Pause {
+    /// The winner's entry has been taken, and its input must be filled before it can play again.
+    Dry,
+    TurnIsOver,
+    Ended,
+}
+
+impl<'a, P: Player> Merger<'a, P> {
+    fn new(
+        mut cursors: Vec<Cursor<'a>>,
+        keys: Keys,
+        output: PostingsOutput<'a>,
+    ) -> Result<Self, SegmentError> {
+        let players = cursors.iter_mut().enumerate().map(|(input, cursor)| cursor.player(input));
+        let (tournament, mut postings) =
+            (Tournament::new(players.collect::<Result<_, _>>()?), Postings::default());
         postings.clear();
-        if work >= POSTINGS_PER_TURN {
-            work = 0;
-            upload(store, output.output.take_objects()).await?;
+        Ok(Self { cursors, tournament, keys, postings, key: 0, output })
+    }
+
+    async fn run(mut self, read_bytes: u64, store: &Store) -> Result<(), SegmentError> {
+        loop {
+            let pause = self.take_turn();
+            let input = self.tournament.winner().input();
+            match pause.map_err(|malformed| self.cursors[input].corrupt(malformed))? {
+                Pause::Dry => {
+                    // Keys are spread evenly, so the other inputs are about to run dry too.
+                    fill(&mut self.cursors, read_bytes).await?;
+                    self.tournament.replace_winner(self.cursors[input].player(input)?);
+                }
+                Pause::TurnIsOver => {}
+                Pause::Ended => break,
+            }
+            upload(store, self.output.output.take_objects()).await?;
             tokio::task::yield_now().await;
         }
+        self.output.finish();
+        Ok(())
     }
-    output.finish();
-    Ok(())
+
+    /// An error is that of the winner's input.
+    #[inline(never)]
+    fn take_turn(&mut self) -> Result<Pause, Malformed> {
+        let Self { cursors, tournament, keys, postings, output, .. } = self;
+        let (mut key, mut work) = (self.key, 0);
+        let pause = loop {
+            let winner = tournament.winner();
+            if winner == P::ENDED || winner.key() != key {
+                // A frame at either end of the range may hold keys of a neighbouring task.
+                if !postings.blocks.is_empty() && keys.contains(&key) {
+                    output.push(key, postings);
+                }
+                work += postings.blocks.len() + 1;
+                postings.clear();
+                key = winner.key();
+                if winner == P::ENDED {
+                    break Pause::Ended;
+                } else if work >= POSTINGS_PER_TURN {
+                    break Pause::TurnIsOver;
+                }
+            }
+            let cursor = &mut cursors[winner.input()];
+            cursor.add_entry(postings)?;
+            match cursor.key()?.map(|&next| P::new(next, winner.input())) {
+                None if !cursor.scan.has_ended() => break Pause::Dry,
+                next => tournament.replace_winner(next.unwrap_or(P::ENDED)),
+            }
+        };
+        self.key = key;
+        Ok(pause)
+    }
 }
 
 async fn fill(cursors: &mut [Cursor<'_>], read_bytes: u64) -> Result<(), SegmentError> {
     let fills: Vec<_> = cursors.iter_mut().map(|cursor| cursor.scan.fill(read_bytes)).collect();
     try_join_all(fills).await.map(drop)
-}
-
-/// A tree of losers: finds the least key, and among equals the first input, in one comparison a level.
-struct Tournament {
-    /// The winner, and then the loser at each inner node.
-    nodes: Vec<Player>,
-}
-
-#[derive(Clone, Copy)]
-struct Player {
-    key: Key,
-    /// The input, with [`ENDED`] added once it has no more keys.
-    rank: u32,
-}
-
-const ENDED: u32 = 1 << 31;
-
-impl Player {
-    #[inline(always)]
-    fn new(key: Option<Key>, input: u32) -> Self {
-        key.map_or(Self { key: Key::MAX, rank: input | ENDED }, |key| Self { key, rank: input })
-    }
-
-    /// The winner and the loser. Who wins cannot be predicted, so this takes no branch.
-    #[inline(always)]
-    fn play(self, other: Self) -> (Self, Self) {
-        let (_, wins) = self.key.borrowing_sub(other.key, self.rank < other.rank);
-        let pick = |a: Self, b: Self| Self {
-            key: std::hint::select_unpredictable(wins, a.key, b.key),
-            rank: std::hint::select_unpredictable(wins, a.rank, b.rank),
-        };
-        (pick(self, other), pick(other, self))
-    }
-}
-
-impl Tournament {
-    fn new(keys: Vec<Option<Key>>) -> Self {
-        let leaves: Vec<Player> =
-            keys.into_iter().zip(0..).map(|(key, input)| Player::new(key, input)).collect();
-        let (mut winners, mut nodes) = (leaves.repeat(2), leaves);
-        for node in (1..nodes.len()).rev() {
-            (winners[node], nodes[node]) = winners[2 * node].play(winners[2 * node + 1]);
-        }
-        nodes[0] = winners[1];
-        Self { nodes }
-    }
-
-    #[inline(always)]
-    fn winner(&self) -> Option<(Key, usize)> {
-        let Player { key, rank } = self.nodes[0];
-        (rank < ENDED).then_some((key, rank as usize))
-    }
-
-    #[inline(always)]
-    fn replace_winner(&mut self, key: Option<Key>) {
-        let input = self.nodes[0].rank;
-        let (mut player, mut node) = (Player::new(key, input), (self.nodes.len() + input as usize) / 2);
-        while node > 0 {
-            (player, self.nodes[node]) = player.play(self.nodes[node]);
-            node /= 2;
-        }
-        self.nodes[0] = player;
-    }
 }

@@ -17,6 +17,9 @@ pub use reader::{Scan, Tables};
 use serde::{Deserialize, Serialize};
 pub use writer::{PART_BYTES_MAX, Packer, Share, TableWriter};
 
+use crate::terms::addresses::IPV4_NETWORK_KEY_MAX;
+use crate::terms::{SHORT_TERM_BITS, SOURCE_KEYS, TERM_BITS};
+
 pub type Key = u128;
 pub type Keys = std::ops::RangeInclusive<Key>;
 
@@ -52,6 +55,18 @@ impl Table {
 
     pub fn holds_addresses(self) -> bool {
         matches!(self, Self::Ipv4 | Self::Ipv6)
+    }
+
+    pub fn key_max(self) -> Key {
+        match self {
+            Self::Blocks | Self::Zones | Self::Ipv4 => u32::MAX.into(),
+            Self::Owners => *SOURCE_KEYS.end(),
+            Self::Terms | Self::Numbers => (1 << TERM_BITS) - 1,
+            Self::ShortTerms => (1 << SHORT_TERM_BITS) - 1,
+            Self::Ipv6 => Key::MAX,
+            Self::Ipv4Networks => IPV4_NETWORK_KEY_MAX,
+            Self::Ipv6Networks => u64::MAX.into(),
+        }
     }
 
     /// The most pieces worth their room in the catalog, where a table's keys are not spread evenly.

@@ -1,7 +1,7 @@
 //! Decides where frames go, so that a few numbers lead from any key to a short window that holds its frame.
 //!
 //! Each key has a *home*, interpolated between the ends of its piece. A frame is written at its home or
-//! as soon after it as there is room. Homes are spread 2% wider than the frames need, so the queue of
+//! as soon after it as there is room. Homes are spread 1% wider than the frames need, so the queue of
 //! displaced frames keeps draining and stays a few kilobytes long however large the piece is. Without that
 //! slack it would be a random walk, and grow with the square root of the size.
 
@@ -11,9 +11,11 @@ use serde::{Deserialize, Serialize};
 
 use super::{Key, Keys};
 
-const SLACK_MIN: f64 = 0.02;
+const SLACK_MIN: f64 = 0.01;
 /// Reading less would be no quicker.
 const WINDOW_BYTES_GOOD: u64 = 12 << 10;
+/// A table with spare bytes is the block table, of which a hunt reads a window for each block that it finds.
+const WINDOW_BYTES_PADDED: u64 = 3 << 10;
 /// Each piece takes room in every node's segment map, so it must stand for at least this much.
 const PIECE_BYTES_MIN: u64 = 64 << 10;
 
@@ -73,7 +75,7 @@ impl Fit {
     /// With the least slack that gives a good window, up to `spare` times the frames' own size.
     fn new(all: &[Span], frames: Range<usize>, spare: f64) -> Self {
         let (mut slack, mut fit) = (SLACK_MIN, Self::with_slack(all, frames.clone(), SLACK_MIN));
-        while fit.window_bytes() > WINDOW_BYTES_GOOD && slack < spare {
+        while fit.window_bytes() > WINDOW_BYTES_PADDED && slack < spare {
             slack = spare.min(slack * 4.0);
             let wider = Self::with_slack(all, frames.clone(), slack);
             fit = std::cmp::min_by_key(fit, wider, Self::window_bytes);
@@ -131,9 +133,10 @@ pub fn place(spans: &[Span], pieces_max: usize, spare_bytes: u64) -> (Vec<Piece>
     let bytes = spans.last().map_or(0, |span| span.packed.end);
     let pieces_max = pieces_max.min(1 + (bytes / PIECE_BYTES_MIN) as usize);
     let spare = spare_bytes as f64 / bytes as f64;
+    let good = if spare_bytes > 0 { WINDOW_BYTES_PADDED } else { WINDOW_BYTES_GOOD };
     let mut fits = vec![Fit::new(spans, 0..spans.len(), spare)];
     while fits.len() < pieces_max {
-        let poor = |(_, fit): &(usize, &Fit)| fit.frames.len() > 1 && fit.window_bytes() > WINDOW_BYTES_GOOD;
+        let poor = |(_, fit): &(usize, &Fit)| fit.frames.len() > 1 && fit.window_bytes() > good;
         let worst = fits.iter().enumerate().filter(poor).max_by_key(|(_, fit)| fit.window_bytes());
         let Some((at, worst)) = worst else { break };
         let halves = worst.split(spans, spare);
