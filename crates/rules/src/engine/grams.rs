@@ -275,13 +275,15 @@ mod tests {
 
     #[test]
     fn finds_exactly_what_trying_every_position_finds() {
-        compare_with_brute_force(600, 2);
-        compare_with_brute_force(500, 3);
-        compare_with_brute_force(150, 3);
-        compare_with_brute_force(200, 4);
+        assert!(compare_with_brute_force(600, 2) > 1000);
+        assert!(compare_with_brute_force(500, 3) > 1000);
+        // So few that the short ones are sought by vector.
+        assert!(compare_with_brute_force(150, 3) > 100);
+        assert!(compare_with_brute_force(200, 4) > 100);
     }
 
-    fn compare_with_brute_force(count: u32, shortest: usize) {
+    /// Gives how often a long literal was found.
+    fn compare_with_brute_force(count: u32, shortest: usize) -> usize {
         let mut random = StdRng::seed_from_u64(1);
         let mut text = |longest: usize| -> Vec<u8> {
             let length = random.random_range(shortest..=longest);
@@ -313,6 +315,6 @@ mod tests {
             long_hits += expected.clone().filter(|(literal, _)| literal.bytes.len() >= 7).count();
             assert_eq!(found, expected.map(|(_, number)| *number).collect());
         }
-        assert!(long_hits > 1000);
+        long_hits
     }
 }
