@@ -29,8 +29,9 @@ pub struct Terms {
     pub principal: Arc<str>,
     pub lane: Lane,
     pub hedging: bool,
-    /// Even the smallest slice goes to a worker process.
-    pub only_processes: bool,
+    /// In a query that asks for a number of workers: names the slices that start together. Each of them gets
+    /// a process of its own, however small it is and however soon another is done.
+    pub wave: Option<u64>,
 }
 
 /// One slice. An attempt at it gives a whole outcome or nothing.

@@ -1,5 +1,6 @@
 //! One node's part in every query: it runs a slice on a worker, or relays it to several.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use parking_lot::Mutex;
 use spoor_catalog::{Catalog, Member};
 use spoor_net::{NetError, NodeAddress, Transport, call_stream};
 use tokio::time::sleep;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Config;
 use crate::coordinator::Recall;
@@ -39,6 +41,7 @@ pub struct Site {
     pub recall: Option<Recall>,
     transport: Arc<dyn Transport>,
     jobs: JobCache,
+    waves: AtomicU64,
     neighbours: Mutex<(Arc<[Member]>, Arc<Neighbours>)>,
 }
 
@@ -47,6 +50,7 @@ impl Site {
         let neighbours = Mutex::new(survey(&catalog));
         let recall = pool.resident().map(Recall::new);
         Self {
+            waves: xxh3_64(catalog.me().address.as_bytes()).into(),
             catalog,
             config,
             recall,
@@ -64,6 +68,11 @@ impl Site {
             *known = survey(&self.catalog);
         }
         known.1.clone()
+    }
+
+    /// Differs from other nodes' too.
+    pub fn next_wave(&self) -> u64 {
+        self.waves.fetch_add(1, Relaxed)
     }
 
     /// In a large cluster a node seldom coordinates, and would otherwise begin most hunts with handshakes.

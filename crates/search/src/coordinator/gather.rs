@@ -127,7 +127,11 @@ impl Gather {
         let cores = scatter.neighbours().cores;
         let workers = question.tuning.workers.unwrap_or(match question.lane {
             Lane::Hunt => (cores * HUNT_WORKERS_PER_CORE).max(LEAST_HUNT_WORKERS),
-            Lane::Background => cores * site.config.background_workers_per_core,
+            Lane::Background => match cores * site.config.background_workers_per_core {
+                workers @ ..=FAN_OUT => workers,
+                // A relay answers when its slowest worker does, so about half of those that count as busy are done.
+                workers => 2 * workers,
+            },
         });
         let limited = matches!(question.first_demand(), Demand::Lines(_));
         Ok(Self {
@@ -140,7 +144,7 @@ impl Gather {
                 principal: question.principal.as_str().into(),
                 lane: question.lane,
                 hedging: question.tuning.hedging,
-                only_processes: question.tuning.workers.is_some(),
+                wave: None,
             },
             selection,
             scatter,
@@ -229,6 +233,10 @@ impl Gather {
         let window = self.pace.read_window(demand);
         self.dispatch_lookups(window);
         let load = self.flights.load();
+        let lookups = load.probes + load.listed_blocks;
+        if !self.question.must_scan && self.pace.awaits_full_width(self.reads.len(), lookups) {
+            return;
+        }
         let room = window.saturating_sub(load.read_weight).min(self.room(load, false));
         // Trickling single pieces would cost a call each, so wait until there is room for a fair share.
         if load.read_weight == 0 || room >= self.reads.weight().min(self.pace.share(false)).min(window / 2) {
@@ -275,6 +283,7 @@ impl Gather {
         let (suspects, batch): (Vec<_>, Vec<_>) = batch.into_iter().partition(|piece| piece.suspect);
         let (load, weight) = (self.flights.load(), batch.iter().map(|piece| piece.weight).sum());
         let workers = self.pace.workers_for(weight, batch.len(), lookups).min(self.free_workers(load));
+        self.terms.wave = self.question.tuning.workers.map(|_| self.site.next_wave());
         if workers > 0 {
             let slices = cut(batch, self.pace.slices_for(workers, FAN_OUT - load.slices, load.direct));
             let (each, extra) = (workers / slices.len(), workers % slices.len());
@@ -345,6 +354,13 @@ impl Gather {
             self.stalled_in_a_row += 1;
             if self.stalled_in_a_row >= MOST_STALLED_IN_A_ROW {
                 self.hopeless = Some(cause.clone());
+            }
+        }
+        if self.hopeless == Some(Cause::Stalled) {
+            // Slices that were queueing behind the stalled ones would each take the full patience again.
+            for (id, task) in self.scatter.withdraw(|_| true) {
+                self.flights.remove(id);
+                task.pieces.iter().for_each(|piece| self.enqueue(piece.clone()));
             }
         }
         if self.crashed_pieces >= MOST_CRASHED_PIECES {

@@ -95,6 +95,10 @@ impl FairQueue {
         self.0.lock().holders
     }
 
+    pub fn usual_hold(&self) -> Duration {
+        self.0.lock().usual_hold
+    }
+
     pub fn is_full(&self) -> bool {
         let state = self.0.lock();
         state.held >= state.limits.slots
@@ -169,6 +173,12 @@ impl State {
             // If the waiter is just leaving, its `Slot` gives these back.
             _ = sender.send(());
         }
+    }
+}
+
+impl Slot {
+    pub fn size(&self) -> usize {
+        self.slots
     }
 }
 

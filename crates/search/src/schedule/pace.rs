@@ -108,6 +108,12 @@ impl Pace {
         fits.min(wanted) as u64
     }
 
+    /// A query that is to use a set number of workers gathers reads for all before it starts any: two each, since
+    /// they are shared out by weight.
+    pub fn awaits_full_width(&self, reads: usize, lookups_under_way: u64) -> bool {
+        self.forced && reads < 2 * self.workers && lookups_under_way > 0
+    }
+
     /// The most weight for one worker.
     pub fn share(&self, lookups: bool) -> u64 {
         if lookups {

@@ -14,7 +14,9 @@ const MIB: u64 = 1 << 20;
 const LEAST_SLICE_BYTES: u64 = MIB;
 /// On average; a slice that runs alone has the whole window.
 const MOST_SLICE_BYTES: u64 = 16 * MIB;
-const FIRST_BYTES_PER_CORE: u64 = MIB;
+/// Every node of a cluster starts a sweep at the same moment, and none has measured anything yet.
+const FIRST_BYTES_PER_CORE_BESIDE_HUNTS: u64 = 2 * MIB;
+const FIRST_BYTES_PER_CORE_ALONE: u64 = 6 * MIB;
 /// A node that has served a hunt expects another for this long.
 const HUNTS_EXPECTED_FOR: Duration = Duration::from_secs(10);
 /// A hunt is three or four requests in a row, each of which may be delayed by this much.
@@ -28,7 +30,7 @@ const STALE_AFTER: Duration = Duration::from_secs(2);
 const QUICKEST_KEPT_FOR: Duration = Duration::from_secs(30);
 
 pub struct RightOfWay {
-    first_bytes: u64,
+    cores: u64,
     most_slices: usize,
     bytes: u64,
     last_hunt: Option<Instant>,
@@ -42,11 +44,11 @@ pub struct RightOfWay {
 
 impl RightOfWay {
     pub fn new(cores: usize, most_slices: usize) -> Self {
-        let (now, first_bytes) = (Instant::now(), cores as u64 * FIRST_BYTES_PER_CORE);
+        let now = Instant::now();
         Self {
-            first_bytes,
+            cores: cores as u64,
             most_slices,
-            bytes: first_bytes,
+            bytes: LEAST_SLICE_BYTES,
             last_hunt: None,
             last_active: None,
             round: (now, Vec::new()),
@@ -63,7 +65,7 @@ impl RightOfWay {
     pub fn note_slice(&mut self) {
         let now = Instant::now();
         if self.last_active.replace(now).is_none_or(|last| now - last > STALE_AFTER) {
-            self.bytes = if self.expects_hunts() { self.first_bytes } else { self.most_bytes() };
+            self.bytes = self.first_bytes();
             self.round = (now, Vec::new());
         }
     }
@@ -101,21 +103,23 @@ impl RightOfWay {
         let target = (self.quickest.1[0].min(self.quickest.1[1]) * 2 + delay).as_secs_f64();
         let rank = readings.len() * 2 / 3;
         let waited = readings.select_nth_unstable_by_key(rank, |reading| reading.waited).1.waited;
-        let mut bytes = self.bytes as f64 * (target / waited.as_secs_f64().max(1e-3)).clamp(0.25, 2.0);
-        if self.expects_hunts() {
-            // A window that a scan is too busy to use would be filled at once by the next sweep.
-            let rate =
-                readings.iter().map(|reading| reading.bytes as f64).sum::<f64>() / elapsed.as_secs_f64();
-            bytes = bytes.min((rate * target * 4.0).max(self.first_bytes as f64));
-        }
+        let change = (target / waited.as_secs_f64().max(1e-3)).clamp(0.25, 2.0);
+        // A window that a scan is too busy to use would be filled at once by the next sweep.
+        let rate = readings.iter().map(|reading| reading.bytes as f64).sum::<f64>() / elapsed.as_secs_f64();
+        let bytes = (self.bytes as f64 * change).min((rate * target * 4.0).max(self.first_bytes() as f64));
         if bytes < self.bytes as f64 * 0.75 {
             self.last_cut = Instant::now();
         }
-        self.bytes = (bytes as u64).clamp(LEAST_SLICE_BYTES, self.most_bytes());
+        self.bytes = (bytes as u64).clamp(LEAST_SLICE_BYTES, self.most_slices as u64 * MOST_SLICE_BYTES);
     }
 
-    fn most_bytes(&self) -> u64 {
-        self.most_slices as u64 * MOST_SLICE_BYTES
+    fn first_bytes(&self) -> u64 {
+        self.cores
+            * if self.expects_hunts() {
+                FIRST_BYTES_PER_CORE_BESIDE_HUNTS
+            } else {
+                FIRST_BYTES_PER_CORE_ALONE
+            }
     }
 
     fn expects_hunts(&self) -> bool {

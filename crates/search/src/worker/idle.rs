@@ -43,6 +43,8 @@ impl Connections {
 pub struct Worker {
     pub id: u64,
     pub link: Link,
+    /// Of its last slice.
+    pub wave: Option<u64>,
     connections: Connections,
     of_all_workers: Arc<AtomicUsize>,
     _handle: Box<dyn Any + Send>,
@@ -74,15 +76,17 @@ impl Idle {
 
     pub fn enrol(&self, id: u64, Launched { stream, handle }: Launched) -> Worker {
         let (link, of_all_workers) = (Link::new(stream), self.connections.clone());
-        Worker { id, link, connections: Connections::default(), of_all_workers, _handle: handle }
+        Worker { id, link, wave: None, connections: Connections::default(), of_all_workers, _handle: handle }
     }
 
     /// The worker that has to open the fewest connections, and then the one that leaves the fewest unused.
-    pub fn take(&self, needed: Connections) -> Option<Worker> {
+    pub fn take(&self, needed: Connections, wave: Option<u64>) -> Option<Worker> {
         let misfit = |held: Connections| (held.with(needed).total() - held.total(), held.total());
         let mut workers = self.workers.lock();
         loop {
-            let best = (0..workers.len()).rev().min_by_key(|place| misfit(workers[*place].1.connections))?;
+            let free =
+                (0..workers.len()).rev().filter(|place| wave.is_none() || workers[*place].1.wave != wave);
+            let best = free.min_by_key(|place| misfit(workers[*place].1.connections))?;
             let (_, mut worker) = workers.remove(best);
             // An idle worker has nothing to say, so one whose link is readable has died. That is no slice's fault.
             if worker.link.receive::<Report>().now_or_never().is_none() {
@@ -136,7 +140,7 @@ mod tests {
         for (id, index) in [(0, 128), (1, 4), (2, 128), (3, 100)] {
             run(id, index);
         }
-        let take = |index| idle.take(Connections { index, logs: 0 }).map(|worker| worker.id);
+        let take = |index| idle.take(Connections { index, logs: 0 }, None).map(|worker| worker.id);
         assert_eq!([2, 120, 120, 120].map(take), [Some(1), Some(2), Some(3), None]);
         assert_eq!(idle.connections.load(Relaxed), 0);
     }

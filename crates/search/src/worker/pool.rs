@@ -1,12 +1,13 @@
 //! A node's workers: started on demand, one slice at a time each, and kept briefly for the next.
 
+use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::execute::AT_ONCE;
 use super::idle::{Connections, Idle, Worker};
@@ -16,19 +17,23 @@ use crate::Config;
 use crate::metrics::Counters;
 use crate::protocol::{Lane, Order, Reply, Report, Task, Vitals};
 use crate::schedule::cpu_share::CpuShare;
-use crate::schedule::fair::{FairQueue, Limits};
+use crate::schedule::fair::{FairQueue, Limits, QueueFull, Slot};
 use crate::schedule::right_of_way::RightOfWay;
 
 /// A worker that takes longer than this to drop its slice is paused or stuck, and is killed.
 const CANCEL_WITHIN: Duration = Duration::from_millis(500);
 /// A worker that is silent for this long gives up its slot, which the hedge of its slice may be waiting for.
 const SET_ASIDE_AFTER: Duration = Duration::from_secs(1);
+const QUEUE_STUCK_AFTER: Duration = Duration::from_secs(5);
 /// Of hunts' slices. A slice waits for its slowest request, so about a quarter of these are under way on
 /// average, which keeps a core busy. More would only queue for the processor, where no one sees it.
 const REQUESTS_PER_CORE: usize = 512;
 /// Each request under way needs a connection, and a machine has only 16,000 to 28,000 ports for a store.
 const MOST_REQUESTS: usize = 8_192;
 const MOST_CONNECTIONS: usize = 10_000;
+/// Slices that take longer are queueing in the store or on the way there, and more at once would add to that.
+const SLOWEST_HEALTHY_SLICE: Duration = Duration::from_millis(500);
+const LEAST_SHARE_OF_REQUESTS: f64 = 0.25;
 const WAITING_SLICES_PER_PRINCIPAL: usize = 10_000;
 
 pub struct Pool {
@@ -36,6 +41,7 @@ pub struct Pool {
     resident: Option<Arc<Resident>>,
     hunts: Workers,
     background: Workers,
+    most_requests: usize,
     /// What the smallest slice in a process counts as.
     least_requests: usize,
     cores: usize,
@@ -51,9 +57,31 @@ pub struct Pool {
 struct Workers {
     /// Hunts' slices take one for each request, and others one each.
     slots: FairQueue,
-    /// Room for as many silent workers again.
+    /// Slots for silent workers. A store that stalls silences them all, so these too must be few.
     aside: Semaphore,
     idle: Idle,
+    last_progress: Mutex<Instant>,
+}
+
+impl Workers {
+    /// Waiting is progress only behind slices that progress. Against a store that hangs, queued hedges
+    /// would otherwise keep each other's slices from ever being given up.
+    async fn wait_for(&self, principal: &str, slots: usize, vitals: &Vitals) -> Result<Slot, QueueFull> {
+        if self.slots.holders() == 0 {
+            self.note_progress();
+        }
+        let mut entered = pin!(self.slots.enter_for(principal, slots));
+        loop {
+            vitals.set_queued(self.last_progress.lock().elapsed() < QUEUE_STUCK_AFTER);
+            if let Ok(entered) = timeout(SET_ASIDE_AFTER, &mut entered).await {
+                return entered;
+            }
+        }
+    }
+
+    fn note_progress(&self) {
+        *self.last_progress.lock() = Instant::now();
+    }
 }
 
 impl Pool {
@@ -66,20 +94,26 @@ impl Pool {
     ) -> Arc<Self> {
         let requests = MOST_REQUESTS.min(REQUESTS_PER_CORE * cores);
         let background_workers = config.background_workers_per_core * cores;
-        let workers = |slots: usize, workers: usize| {
+        let workers = |slots: usize, aside: usize| {
             let limits = Limits {
                 slots,
                 slots_per_principal: slots,
                 waiting_per_principal: WAITING_SLICES_PER_PRINCIPAL,
             };
             let idle = Idle::new(config.worker_idle_for, MOST_CONNECTIONS.min(3 * requests));
-            Workers { slots: FairQueue::new(limits), aside: Semaphore::new(workers), idle }
+            Workers {
+                slots: FairQueue::new(limits),
+                aside: Semaphore::new(aside),
+                idle,
+                last_progress: Mutex::new(Instant::now()),
+            }
         };
         let pool = Arc::new(Self {
             launcher,
             resident: config.own_reads.clone().map(Resident::new),
-            hunts: workers(requests, config.hunt_workers_per_core * cores),
+            hunts: workers(requests, requests / 2),
             background: workers(background_workers, background_workers),
+            most_requests: requests,
             least_requests: REQUESTS_PER_CORE.div_ceil(config.hunt_workers_per_core),
             cores,
             longest_silence: config.patience * 2,
@@ -97,7 +131,7 @@ impl Pool {
         let resident = self.resident.as_ref().filter(|_| Resident::takes(&task));
         let slots = match lane {
             Lane::Hunt => {
-                self.right_of_way.lock().note_hunt();
+                self.pace_hunts();
                 needed.total().max(if resident.is_some() { 1 } else { self.least_requests })
             }
             Lane::Background => {
@@ -105,14 +139,15 @@ impl Pool {
                 1
             }
         };
-        vitals.set_queued(true);
-        let Ok(slot) = self.lane(lane).slots.enter_for(&task.terms.principal, slots).await else {
+        let Ok(slot) = self.lane(lane).wait_for(&task.terms.principal, slots, &vitals).await else {
             return Reply::Refused("too many slices are waiting".into());
         };
+        vitals.set_queued(true);
         self.cpu_share.wait_for_turn(lane).await;
         if let Some(resident) = resident {
             vitals.set_queued(false);
             let Some((outcome, spent)) = resident.run(task, vitals).await else { return self.crashed() };
+            self.hunts.note_progress();
             self.cpu_share.charge(spent.worker_cpu_seconds);
             return Reply::Done {
                 outcome: outcome.encode(),
@@ -120,7 +155,7 @@ impl Pool {
                 workers: vec![self.first_id.wrapping_sub(1)],
             };
         }
-        let mut worker = match self.lane(lane).idle.take(needed) {
+        let mut worker = match self.lane(lane).idle.take(needed, task.terms.wave) {
             Some(worker) => worker,
             None => match self.launch(lane).await {
                 Ok(worker) => worker,
@@ -129,6 +164,7 @@ impl Pool {
         };
         vitals.set_queued(false);
         self.lane(lane).idle.connect(&mut worker, needed);
+        worker.wave = task.terms.wave;
 
         let window = (lane == Lane::Background).then(|| self.window_of_a_slice());
         match worker.link.queue(&Order::Run(task, window)).await {
@@ -147,6 +183,14 @@ impl Pool {
     /// How long the slices of one more hunt would wait. It brings a node up to one large slice for each core.
     pub fn backlog(&self, principal: &str) -> Duration {
         self.hunts.slots.expected_wait(principal, self.cores * AT_ONCE)
+    }
+
+    fn pace_hunts(&self) {
+        self.right_of_way.lock().note_hunt();
+        let share = SLOWEST_HEALTHY_SLICE.div_duration_f64(self.hunts.slots.usual_hold());
+        self.hunts
+            .slots
+            .resize((self.most_requests as f64 * share.clamp(LEAST_SHARE_OF_REQUESTS, 1.0)) as usize);
     }
 
     fn pace_background(&self, tell: impl FnOnce(&mut RightOfWay)) {
@@ -213,12 +257,12 @@ struct Busy {
 }
 
 impl Busy {
-    async fn finish(&mut self, slot: impl Send, vitals: &Vitals) -> Reply {
-        let (mut slot, mut aside) = (Some(slot), None);
+    async fn finish(&mut self, slot: Slot, vitals: &Vitals) -> Reply {
+        let (slots, mut slot, mut aside) = (slot.size() as u32, Some(slot), None);
         let (mut charged_seconds, mut silence) = (0.0, Duration::ZERO);
         while let Some(worker) = &mut self.worker {
             let Ok(report) = timeout(SET_ASIDE_AFTER, worker.link.receive()).await else {
-                aside = aside.or_else(|| self.pool.lane(self.lane).aside.try_acquire().ok());
+                aside = aside.or_else(|| self.pool.lane(self.lane).aside.try_acquire_many(slots).ok());
                 slot.take_if(|_| aside.is_some());
                 silence += SET_ASIDE_AFTER;
                 if silence >= self.pool.longest_silence {
@@ -231,6 +275,9 @@ impl Busy {
             self.pool.cpu_share.charge(spent.worker_cpu_seconds - charged_seconds);
             charged_seconds = spent.worker_cpu_seconds;
             vitals.report(spent, progressed);
+            if progressed {
+                self.pool.lane(self.lane).note_progress();
+            }
             if let Some(window) = &mut self.window {
                 self.pool.pace_background(|right_of_way| right_of_way.hear(&readings));
                 let due = self.pool.window_of_a_slice();

@@ -51,7 +51,7 @@ impl Resident {
     pub fn takes(task: &Task) -> bool {
         let is_ordinary = |piece: &Piece| !piece.suspect && piece.weight <= MOST_PIECE_WEIGHT;
         task.terms.lane == Lane::Hunt
-            && !task.terms.only_processes
+            && task.terms.wave.is_none()
             && task.weight() <= MOST_WEIGHT
             && task.pieces.iter().all(is_ordinary)
     }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use spoor_search::{SearchError, SearchRequest};
+use spoor_store::testing::Faults;
 use tokio::time::{Instant, sleep};
 
 use crate::logs::file;
@@ -99,4 +100,25 @@ async fn a_modest_principal_hardly_notices_one_that_floods_the_cluster() {
         tokio::join!(offer(&rig, 800, 10, |_| "greedy".into()), offer(&rig, 20, 10, |_| "modest".into()));
     assert!(!greedy.refused.is_empty());
     assert!(modest.refused.is_empty() && modest.slowest() < 1.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_stalls_under_load_is_given_less_and_hunts_are_refused() {
+    let rig = cluster().await;
+    rig.faulty.set_faults(Faults { stall_rate: 0.3, stall: Duration::from_secs(5), ..Faults::s3() });
+    let most_workers = async {
+        let mut most = 0;
+        for _ in 0..100 {
+            sleep(Duration::from_millis(100)).await;
+            let alive = rig.mishaps.lock().started.iter().filter(|worker| !worker.is_finished()).count();
+            most = most.max(alive);
+        }
+        rig.faulty.set_faults(Faults::s3());
+        most
+    };
+    let (stalled, most_workers) = tokio::join!(offer(&rig, 400, 10, |_| "one".into()), most_workers);
+    println!("{most_workers} workers");
+    // A slice here is 50 probes, and each node may have 1,024 under way and half as many set aside.
+    assert!(most_workers <= 3 * 1536 / 50 + 12 && stalled.refused.len() > 300);
+    assert!(offer(&rig, 10, 1, |_| "one".into()).await.refused.is_empty());
 }

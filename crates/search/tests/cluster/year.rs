@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use spoor_search::{SearchRequest, Tuning};
 use spoor_store::testing::Faults;
 use tokio::time::sleep;
 
@@ -67,4 +68,15 @@ async fn a_burst_of_forty_hunts_a_second_stays_quick_while_nodes_fail() {
         println!("median {median} s, slowest {slowest} s");
         assert!(slowest <= longest && (longest > 2.0 || median <= 0.7));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hunt_that_asks_for_a_width_gets_a_worker_for_every_slice() {
+    let mut rig = Rig::new(16).await;
+    rig.publish((0..100).map(|n| (0..8).map(|f| file(n * 8 + f, 2, 0..1000)).collect()).collect()).await;
+    sleep(Duration::from_secs(5)).await;
+    let tuning = Tuning { workers: Some(400), hedging: false };
+    let answer = rig.search(SearchRequest { tuning, ..request(BUSY) }).await;
+    answer.assert_exact(&scan(&rig.entries, |entry| entry.address == BUSY));
+    assert!(answer.summary.stats.workers >= 400, "{:?}", answer.summary.stats);
 }
