@@ -9,7 +9,7 @@ use spoor_model::{BlockInfo, ObjectId, SegmentMeta, SourceId, TimeRange};
 
 use crate::codec::blocks::{BlockWriter, Totals};
 use crate::codec::entries::EntryWriter;
-use crate::codec::postings::{ListCodec, Postings};
+use crate::codec::postings::{Coding, ListCodec, Postings};
 use crate::names::Names;
 use crate::table::{Key, Layout, Packer, Part, Share, Table, TableWriter};
 use crate::terms::FILE_KEYS;
@@ -31,7 +31,7 @@ impl Written {
         tasks: Vec<Self>,
         blocks: u32,
         span: TimeRange,
-        has_sections: bool,
+        coding: Coding,
         level: u8,
     ) -> Option<SegmentMeta> {
         let mut all = Self::default();
@@ -58,7 +58,7 @@ impl Written {
             compressed_bytes: all.totals.compressed_bytes,
             index_bytes: all.bytes,
             level,
-            layout: Layout { span, has_sections, parts: all.parts }.encode(),
+            layout: Layout { span, coding, parts: all.parts }.encode(),
         })
     }
 }

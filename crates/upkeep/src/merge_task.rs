@@ -14,7 +14,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::Context;
 
-const SERVICE: &str = "merge";
+/// The number rises with every release that changes a plan or an output, so that no node misreads another's.
+const SERVICE: &str = "merge.2";
 const HEARTBEAT: Duration = Duration::from_secs(1);
 const SILENCE_MAX: Duration = Duration::from_secs(8);
 

@@ -10,7 +10,7 @@ use super::cuts::{choose_entries, section_starts};
 use super::layers::{Encoding, Layer};
 use super::seek::SeekPoint;
 use super::window::{self, Stream};
-use super::zstandard::Packer;
+use super::zstandard::{COPY_LEVEL, Packer, WINDOW_LEVEL};
 use crate::ReadError;
 
 /// The end of a section's range is only known to within one step of decoding.
@@ -188,7 +188,11 @@ impl<'a> Content<'a> {
             _ => match self.locate_compressed(&sections, length) {
                 Some(locations) => return locations,
                 None => {
-                    self.packer.pack(&self.buffer[self.live.start..][..length], &mut self.sidecar);
+                    self.packer.pack(
+                        &self.buffer[self.live.start..][..length],
+                        COPY_LEVEL,
+                        &mut self.sidecar,
+                    );
                     Entry::Copy
                 }
             },
@@ -221,7 +225,7 @@ impl<'a> Content<'a> {
             locations.push(Location { entry, raw: point.input_bit / 8..input_end });
         }
         if !self.used.is_empty() {
-            self.packer.pack(&self.used, &mut self.sidecar);
+            self.packer.pack(&self.used, WINDOW_LEVEL, &mut self.sidecar);
         }
         Some(locations)
     }

@@ -9,7 +9,9 @@ use super::seek::{SeekMap, SeekPoint};
 use crate::{ReadError, limits};
 
 /// Higher levels gain little on logs, and indexing pays for them.
-const LEVEL: i32 = 1;
+pub(super) const COPY_LEVEL: i32 = 1;
+/// Windows are so small that a little more effort costs next to nothing.
+pub(super) const WINDOW_LEVEL: i32 = 3;
 
 fn context() -> DCtx<'static> {
     let mut context = DCtx::create();
@@ -73,10 +75,10 @@ impl Decode for Decoder<'_> {
 pub(super) struct Packer(Option<CCtx<'static>>);
 
 impl Packer {
-    pub fn pack(&mut self, bytes: &[u8], output: &mut Vec<u8>) {
+    pub fn pack(&mut self, bytes: &[u8], level: i32, output: &mut Vec<u8>) {
         output.clear();
         output.reserve(zstd_safe::compress_bound(bytes.len()));
-        self.0.get_or_insert_with(CCtx::create).compress(output, bytes, LEVEL).expect("the output has room");
+        self.0.get_or_insert_with(CCtx::create).compress(output, bytes, level).expect("the output has room");
     }
 }
 

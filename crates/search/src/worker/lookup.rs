@@ -19,6 +19,7 @@ use crate::piece::{LOOKUP_WEIGHT, Piece, SegmentView, Step};
 const MOST_BLOCKS_LISTED: usize = 256;
 const MOST_BLOCKS_LISTED_UNDER_A_LIMIT: usize = 64;
 const BLOCKS_PER_SCAN: usize = 24;
+const REQUESTS_PER_LOOKUP: u64 = 2;
 /// A common word is in millions of a segment's blocks, and a piece for each zone of each segment would swamp
 /// the coordinator. So a probe hands out the newest, and one piece for the rest.
 const FIRST_BATCH_BLOCKS: u64 = 16 << 10;
@@ -191,12 +192,13 @@ impl<'a> Lookup<'a> {
             let step = Step::Older { view: view.clone(), blocks, batch };
             self.outcome.next.push(Piece::new(id, time, LOOKUP_WEIGHT, step));
         }
-        for zone in zones {
+        for (zone, places) in join_sparse(zones) {
             if self.compiled.job.goal.is_ordered() {
+                let weight = LOOKUP_WEIGHT * places.div_ceil(REQUESTS_PER_LOOKUP);
                 self.outcome.next.push(Piece::new(
                     id,
                     zone.time,
-                    LOOKUP_WEIGHT,
+                    weight,
                     Step::List(view.clone(), zone.blocks),
                 ));
                 continue;
@@ -249,4 +251,20 @@ impl<'a> Lookup<'a> {
         }
         scopes
     }
+}
+
+/// In a huge segment even 10,000 hits lie one to a zone, and a piece for each would cost more than its
+/// request. So zones that follow each other in time are joined while they are small. Also gives how many were.
+fn join_sparse(zones: Vec<Zone>) -> Vec<(Zone, u64)> {
+    let mut joined: Vec<(Zone, u64)> = Vec::new();
+    for zone in zones {
+        match joined.last_mut().filter(|(last, _)| last.blocks.len() + zone.blocks.len() <= BLOCKS_PER_SCAN) {
+            Some((last, count)) => {
+                last.absorb(zone);
+                *count += 1;
+            }
+            None => joined.push((zone, 1)),
+        }
+    }
+    joined
 }

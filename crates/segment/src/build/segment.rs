@@ -8,7 +8,7 @@ use spoor_records::Sections;
 
 use super::builder::{IndexedBlock, IndexedBlocks, Sighting};
 use super::sort::sort_in_pieces;
-use crate::codec::postings::{ListCodec, Postings};
+use crate::codec::postings::{Coding, ListCodec, Postings};
 use crate::names::Names;
 use crate::output::{Output, Written};
 use crate::table::{Key, PART_BYTES_MAX, Share, Table};
@@ -42,12 +42,11 @@ pub fn build_segment(
     assert!(places <= 1 << PLACE_BITS, "callers cut a segment long before it holds gigabytes");
     let span = blocks.iter().fold(TimeRange::EMPTY, |span, block| span.hull(block.info.time));
     let count = blocks.len() as u32;
-    let has_sections = blocks.iter().any(|block| block.has_sections);
+    let coding = Coding::current(blocks.iter().any(|block| block.has_sections));
     let mut output = Output::new(Names::fresh(environment, born), PART_BYTES_MAX);
 
     for table in Table::OF_POSTINGS {
-        let mut writer =
-            output.postings(table, ListCodec::new(table, count, span, has_sections), Share::WHOLE);
+        let mut writer = output.postings(table, ListCodec::new(table, count, span, coding), Share::WHOLE);
         let push = |key, postings: &Postings| writer.push(key, postings);
         match table {
             Table::Terms => invert_terms_and_identifiers(&blocks, push),
@@ -66,7 +65,7 @@ pub fn build_segment(
     writer.finish();
 
     let (written, objects) = output.finish();
-    Some(BuiltSegment { meta: Written::into_meta(vec![written], count, span, has_sections, 0)?, objects })
+    Some(BuiltSegment { meta: Written::into_meta(vec![written], count, span, coding, 0)?, objects })
 }
 
 fn numbered<B>(blocks: &[B]) -> impl Iterator<Item = (&B, u32)> {

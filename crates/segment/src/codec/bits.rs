@@ -12,6 +12,12 @@ fn low_bits(width: u32) -> u64 {
     (1 << width) - 1
 }
 
+/// How many of the values below `limit` have the shorter length in the truncated binary code.
+#[inline(always)]
+pub fn short_codes(limit: u32) -> u64 {
+    (2 << limit.ilog2()) - u64::from(limit)
+}
+
 #[derive(Default)]
 pub struct BitWriter {
     /// Longer than what is written, so that every write is one 8-byte store.
@@ -79,7 +85,7 @@ impl BitWriter {
     #[inline(always)]
     pub fn put_below(&mut self, value: u32, limit: u32) {
         let width = limit.ilog2();
-        let (value, short_codes) = (u64::from(value), (2 << width) - u64::from(limit));
+        let (value, short_codes) = (u64::from(value), short_codes(limit));
         let long = value >= short_codes;
         let spread = value + short_codes;
         let code = select_unpredictable(long, spread >> 1 | (spread & 1) << width, value);
@@ -181,7 +187,7 @@ impl<'a> BitReader<'a> {
     #[inline(always)]
     pub fn take_below(&mut self, limit: u32) -> u32 {
         let width = limit.ilog2();
-        let short_codes = (2 << width) - u64::from(limit);
+        let short_codes = short_codes(limit);
         let word = self.peek();
         let short = word & low_bits(width);
         let long = short >= short_codes;

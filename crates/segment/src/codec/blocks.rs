@@ -1,5 +1,7 @@
 //! Frames of the block table, whose heap holds the sidecars, and of the zones that summarise it.
 
+use std::borrow::Cow;
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -25,7 +27,7 @@ const FRAME_PLAIN_BYTES_MAX: usize = 256 << 20;
 
 /// A block, as differences from the one before it in its frame.
 #[derive(Serialize, Deserialize)]
-struct Row {
+struct Row<'a> {
     /// None if it is the same.
     file: Option<Arc<FileRef>>,
     first_record: i64,
@@ -35,7 +37,8 @@ struct Row {
     duration: i64,
     raw_start: i64,
     raw_bytes: u64,
-    resume: Vec<u8>,
+    #[serde(borrow)]
+    resume: Cow<'a, [u8]>,
     sidecar_bytes: u32,
     sidecar_checksum: u32,
 }
@@ -87,7 +90,7 @@ impl Totals {
 pub struct BlockWriter {
     pub table: TableWriter,
     next: u32,
-    rows: Vec<Row>,
+    rows: Vec<Row<'static>>,
     sidecars: Vec<u8>,
     file: Option<Arc<FileRef>>,
     expected: Expected,
@@ -137,7 +140,7 @@ impl BlockWriter {
             duration: info.time.to.0.wrapping_sub(info.time.from.0),
             raw_start: info.raw.start.wrapping_sub(expected.raw) as i64,
             raw_bytes,
-            resume: info.resume,
+            resume: info.resume.into(),
             sidecar_bytes: sidecar.len() as u32,
             sidecar_checksum: crc32fast::hash(sidecar),
         });
@@ -186,11 +189,17 @@ fn numbers_of(frame: &Frame, count: usize) -> Result<std::ops::RangeInclusive<u3
     Ok(first as u32..=last as u32)
 }
 
+thread_local! {
+    /// Making one takes longer than a frame does.
+    static DECOMPRESSOR: RefCell<zstd::bulk::Decompressor<'static>> = RefCell::default();
+}
+
 pub fn read_blocks(frame: &Frame) -> Result<Vec<Candidate>, Malformed> {
     const BAD: Malformed = Malformed("a frame of blocks does not decode");
     let plain_bytes = zstd::zstd_safe::get_frame_content_size(&frame.body).ok().flatten().ok_or(BAD)?;
-    let plain = zstd::bulk::decompress(&frame.body, FRAME_PLAIN_BYTES_MAX.min(plain_bytes as usize));
-    let rows: Vec<Row> = postcard::from_bytes(&plain.map_err(|_| BAD)?).map_err(|_| BAD)?;
+    let most = FRAME_PLAIN_BYTES_MAX.min(plain_bytes as usize);
+    let plain = DECOMPRESSOR.with_borrow_mut(|it| it.decompress(&frame.body, most)).map_err(|_| BAD)?;
+    let rows: Vec<Row<'_>> = postcard::from_bytes(&plain).map_err(|_| BAD)?;
     let (mut file, mut expected, mut heap_used) = (None, Expected::default(), 0);
     let mut blocks = Vec::with_capacity(rows.len());
     for (number, row) in numbers_of(frame, rows.len())?.zip(rows) {
@@ -206,7 +215,7 @@ pub fn read_blocks(frame: &Frame) -> Result<Vec<Candidate>, Malformed> {
             bytes: row.bytes,
             time: TimeRange { from: Timestamp(from), to: Timestamp(from.wrapping_add(row.duration)) },
             raw: raw_start..raw_start.checked_add(row.raw_bytes).ok_or(BAD)?,
-            resume: row.resume,
+            resume: row.resume.into_owned(),
         };
         expected = Expected::after(&info);
         let within = heap_used..heap_used + u64::from(row.sidecar_bytes);

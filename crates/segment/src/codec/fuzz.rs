@@ -9,7 +9,7 @@ use spoor_records::Sections;
 use super::bits::BitWriter;
 use super::blocks::{read_blocks, read_zones};
 use super::entries::EntryReader;
-use super::postings::{ListCodec, Postings};
+use super::postings::{Coding, ListCodec, Postings};
 use crate::table::{Extent, Frame, FrameParser, SectorWriter, Table, write_frame};
 
 const OBJECT: ObjectId = ObjectId { born: 0, random: 7 };
@@ -39,12 +39,9 @@ fn entries_of_junk_are_refused_or_valid() {
         junk(&mut random).into_iter().for_each(|byte| body.put(byte.into(), 8));
         let span = TimeRange { from: Timestamp(random.random()), to: Timestamp(random.random()) };
         let table = if random.random() { Table::Terms } else { Table::Ipv4 };
-        let codec = ListCodec::new(
-            table,
-            random.random::<u32>() >> random.random_range(7..32),
-            span,
-            random.random(),
-        );
+        let coding =
+            [Coding::Format1, Coding::WithoutSections, Coding::WithSections][random.random_range(0..3)];
+        let codec = ListCodec::new(table, random.random::<u32>() >> random.random_range(7..32), span, coding);
 
         let mut entries = EntryReader::default();
         let _ = entries.open(&frame(random.random(), &junk(&mut random)));

@@ -1,5 +1,6 @@
 //! The blocks that hold one key, and for an address also how many lines and when.
 
+use serde::{Deserialize, Serialize};
 use spoor_model::{TimeRange, Timestamp};
 use spoor_records::Sections;
 
@@ -59,25 +60,42 @@ pub struct Length {
     pub is_point: bool,
 }
 
+/// How a segment's lists are coded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Coding {
+    /// Only ever read.
+    Format1,
+    /// For a segment whose blocks are too small to have sections.
+    WithoutSections,
+    WithSections,
+}
+
+impl Coding {
+    pub fn current(has_sections: bool) -> Self {
+        if has_sections { Self::WithSections } else { Self::WithoutSections }
+    }
+}
+
 /// What the writer and the reader of a table both know, and so need not be stored with each list.
 #[derive(Clone, Copy, Debug)]
 pub struct ListCodec {
     pub blocks: u32,
     pub has_lines: bool,
     has_sections: bool,
+    is_format_1: bool,
     /// A whole second, in nanoseconds. It is wider than a time because rounding down may leave the range.
     origin: i128,
     time_widths: [u32; 4],
 }
 
 impl ListCodec {
-    pub fn new(table: Table, blocks: u32, span: TimeRange, segment_has_sections: bool) -> Self {
+    pub fn new(table: Table, blocks: u32, span: TimeRange, coding: Coding) -> Self {
         let has_lines = table.holds_addresses();
-        let has_sections = segment_has_sections && (has_lines || table == Table::Terms);
+        let has_sections = coding == Coding::WithSections && (has_lines || table == Table::Terms);
         let origin = i128::from(span.from.seconds()) * i128::from(TIME_UNITS[0]);
         let length = (i128::from(span.to.0) - origin).max(0) as u128;
         let time_widths = TIME_UNITS.map(|unit| u128::BITS - (length / u128::from(unit)).leading_zeros());
-        Self { blocks, has_lines, has_sections, origin, time_widths }
+        Self { blocks, has_lines, has_sections, is_format_1: coding == Coding::Format1, origin, time_widths }
     }
 
     #[inline(always)]
@@ -124,7 +142,10 @@ impl ListCodec {
             into.blocks.push(bits.take_below(self.blocks));
         } else {
             into.blocks.resize(start + length.blocks as usize, 0);
-            interpolative::read(bits, &mut into.blocks[start..], 0, self.blocks);
+            match self.is_format_1 {
+                true => interpolative::read::<false>(bits, &mut into.blocks[start..], 0, self.blocks),
+                false => interpolative::read::<true>(bits, &mut into.blocks[start..], 0, self.blocks),
+            }
         }
         if length.is_point {
             if into.sections.len() < start {
@@ -158,7 +179,9 @@ impl ListCodec {
         out.put(1 | (choice as u64) << 1 | u64::from(first != last) << 3, 4);
         out.put_wide((first / unit).into(), width);
         if first != last {
-            out.put_wide((last / unit).into(), width);
+            let duration = (last - first) / unit;
+            out.put_below(duration.ilog2(), width);
+            out.put_wide((duration ^ 1 << duration.ilog2()).into(), duration.ilog2());
         }
     }
 
@@ -167,11 +190,18 @@ impl ListCodec {
             return None;
         }
         let (choice, differ) = (bits.take(2) as usize, bits.take(1) == 1);
-        let mut time = || {
-            let offset = bits.take_wide(self.time_widths[choice]) * u128::from(TIME_UNITS[choice]);
-            Timestamp((self.origin + offset as i128) as i64)
+        let width = self.time_widths[choice];
+        let first = bits.take_wide(width);
+        let last = match differ {
+            false => first,
+            true if self.is_format_1 => bits.take_wide(width),
+            true => {
+                let top = bits.take_below(width.max(1));
+                first + (1 << top | bits.take_wide(top))
+            }
         };
-        let first = time();
-        Some(Seen { first, last: if differ { time() } else { first } })
+        let time =
+            |units: u128| Timestamp((self.origin + (units * u128::from(TIME_UNITS[choice])) as i128) as i64);
+        Some(Seen { first: time(first), last: time(last) })
     }
 }

@@ -10,7 +10,7 @@ use super::postings::merge_postings;
 use super::renumber::Renumbering;
 use super::{OpenInput, upload};
 use crate::codec::blocks::ZONE_BLOCKS;
-use crate::codec::postings::ListCodec;
+use crate::codec::postings::{Coding, ListCodec};
 use crate::names::Names;
 use crate::output::{Output, Written};
 use crate::table::{Key, Layout, PART_BYTES_MAX, Share, Table, Tables};
@@ -47,7 +47,7 @@ pub struct MergePlan {
     /// In the order of their blocks in the output, each with the blocks to leave out.
     inputs: Vec<(SegmentMeta, BlockSet)>,
     blocks: u32,
-    has_sections: bool,
+    coding: Coding,
     tasks: Vec<Vec<Job>>,
     part_bytes: usize,
     born: Seq,
@@ -82,8 +82,8 @@ impl MergePlan {
         let job_bytes = task_bytes.clamp(1, JOB_BYTES_MAX);
         let jobs = jobs(&layouts, blocks, job_bytes);
         let part_bytes = PART_BYTES_MAX.min(2 * job_bytes as usize);
-        let has_sections = layouts.iter().any(|layout| layout.has_sections);
-        Ok(Self { inputs, blocks, has_sections, tasks: into_tasks(jobs, task_bytes), part_bytes, born })
+        let coding = Coding::current(layouts.iter().any(|layout| layout.coding == Coding::WithSections));
+        Ok(Self { inputs, blocks, coding, tasks: into_tasks(jobs, task_bytes), part_bytes, born })
     }
 
     /// Zero if no block is left.
@@ -126,7 +126,7 @@ impl MergePlan {
                 let numbers = *keys.start() as u32..*keys.end() as u32 + 1;
                 copy_blocks(&inputs, numbers, output.blocks(share), store).await?;
             } else {
-                let codec = ListCodec::new(table, self.blocks, self.span(), self.has_sections);
+                let codec = ListCodec::new(table, self.blocks, self.span(), self.coding);
                 merge_postings(&inputs, table, keys, output.postings(table, codec, share), store).await?;
             }
             upload(store, output.take_objects()).await?;
@@ -155,7 +155,7 @@ impl MergePlan {
     pub fn finish(&self, outputs: Vec<Written>) -> Option<SegmentMeta> {
         assert_eq!(outputs.len(), self.tasks.len(), "a merge needs the output of every task");
         let level = self.inputs.iter().map(|(meta, _)| meta.level.saturating_add(1)).max()?;
-        Written::into_meta(outputs, self.blocks, self.span(), self.has_sections, level)
+        Written::into_meta(outputs, self.blocks, self.span(), self.coding, level)
     }
 }
 

@@ -78,6 +78,15 @@ pub struct Zone {
     pub compressed_bytes: u64,
 }
 
+impl Zone {
+    pub fn absorb(&mut self, other: Self) {
+        self.blocks = BlockSet::union_of([std::mem::take(&mut self.blocks), other.blocks]);
+        self.time = self.time.hull(other.time);
+        self.log_bytes += other.log_bytes;
+        self.compressed_bytes += other.compressed_bytes;
+    }
+}
+
 fn key_ranges(numbers: &BlockSet) -> Vec<Keys> {
     numbers.runs().into_iter().map(|run| Key::from(run.start)..=Key::from(run.end - 1)).collect()
 }

@@ -10,11 +10,12 @@ use super::placement::Piece;
 use super::{Key, Keys, Table};
 use crate::SegmentError;
 use crate::codec::bits::{BitReader, BitWriter};
+use crate::codec::postings::Coding;
 use crate::error::Malformed;
 
 /// Also stands for the rules in `terms`: a plan finds nothing in a segment built by other rules.
 const VERSION: u8 = 2;
-/// It differs only in having no sections.
+/// It has the same terms, and differs only in how lists are coded.
 const FIRST_VERSION: u8 = 1;
 
 /// A range of one table's keys, stored in one object as a heap and then a stream of frames.
@@ -48,8 +49,7 @@ impl Part {
 pub struct Layout {
     /// What the times of addresses are relative to. It covers the segment's time.
     pub span: TimeRange,
-    /// Whether postings say anything about sections, which only blocks of some size have.
-    pub has_sections: bool,
+    pub coding: Coding,
     /// For each table, in key order.
     pub parts: [Vec<Part>; Table::COUNT],
 }
@@ -163,22 +163,19 @@ impl ColumnReader<'_> {
     }
 
     fn take_layout(&mut self, version: u8, objects: usize) -> Option<Layout> {
-        let has_sections = version > FIRST_VERSION && self.bits.take(1) == 1;
+        let coding =
+            if version == FIRST_VERSION { Coding::Format1 } else { Coding::current(self.bits.take(1) == 1) };
         let [from, to] = [(); 2].map(|()| self.take::<u64>(Column::Time).map(|time| Timestamp(time as i64)));
         let tables: Vec<Vec<Part>> =
             (0..Table::COUNT).map(|_| self.take_table(objects)).collect::<Option<_>>()?;
-        Some(Layout {
-            span: TimeRange { from: from?, to: to? },
-            has_sections,
-            parts: tables.try_into().ok()?,
-        })
+        Some(Layout { span: TimeRange { from: from?, to: to? }, coding, parts: tables.try_into().ok()? })
     }
 }
 
 impl Layout {
     pub fn encode(&self) -> Vec<u8> {
         let mut columns = ColumnWriter::default();
-        columns.bits.put(self.has_sections.into(), 1);
+        columns.bits.put((self.coding == Coding::WithSections).into(), 1);
         columns.put(Column::Time, self.span.from.0 as u64);
         columns.put(Column::Time, self.span.to.0 as u64);
         self.parts.iter().for_each(|parts| columns.put_table(parts));

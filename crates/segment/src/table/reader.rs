@@ -48,7 +48,7 @@ impl Tables {
     }
 
     pub fn codec(&self, table: Table) -> ListCodec {
-        ListCodec::new(table, self.meta.blocks, self.layout.span, self.layout.has_sections)
+        ListCodec::new(table, self.meta.blocks, self.layout.span, self.layout.coding)
     }
 
     fn heap(&self, part: &Part) -> Extent {
