@@ -107,20 +107,13 @@ impl Default for Table {
 
 impl Table {
     pub fn clear(&mut self) {
-        self.roll_back(0, 0);
+        self.text.clear();
+        self.time = None;
         self.nodes.clear();
         self.names.clear();
         self.json_nodes = None;
         self.has_inner_record = false;
         self.plain_line = None;
-    }
-
-    /// Forgets what a format added before it found that the line was not its own.
-    #[inline]
-    pub fn roll_back(&mut self, nodes: usize, text: usize) {
-        self.nodes.set_count(nodes);
-        self.text.truncate(text);
-        self.time = None;
     }
 
     #[inline]
@@ -212,17 +205,23 @@ impl<'a> Fields<'a> {
 
     #[inline]
     pub fn set_time(&mut self, time: Option<Written>) {
-        self.table.time = time.or(self.table.time);
+        if time.is_some() {
+            self.table.time = time;
+        }
     }
 
-    /// Runs `parse`, and undoes its work if it declines.
+    /// Runs `parse`, and undoes its work if it declines. It sets the time only if none is set yet.
     #[inline]
     pub fn attempt(&mut self, parse: impl FnOnce(&mut Self) -> Option<()>) -> Option<()> {
-        let (nodes, text, time) = (self.table.nodes.count(), self.table.text.len(), self.table.time);
+        let (nodes, text, had_time) =
+            (self.table.nodes.count(), self.table.text.len(), self.table.time.is_some());
         let outcome = parse(self);
         if outcome.is_none() {
-            self.table.roll_back(nodes, text);
-            self.table.time = time;
+            self.table.nodes.set_count(nodes);
+            self.table.text.truncate(text);
+            if !had_time {
+                self.table.time = None;
+            }
         }
         outcome
     }

@@ -131,6 +131,27 @@ pub(crate) fn find_all<'a, S: Simd>(simd: S, text: &[u8], byte: u8, buffer: &'a 
     &buffer[..=count]
 }
 
+/// The position of each `byte`, where few chunks have more than one.
+#[inline(always)]
+pub(crate) fn find_sparse<'a, S: Simd>(
+    simd: S,
+    text: &[u8],
+    byte: u8,
+    buffer: &'a mut Vec<u32>,
+) -> &'a [u32] {
+    let mut count = 0;
+    for position in (0..text.len()).step_by(CHUNK) {
+        let chunk = Chunk::at(simd, text, position);
+        let (bits, room) = (chunk.equal(byte), room(buffer, count));
+        room[0] = chunk.start as u32 + bits.trailing_zeros();
+        count += match bits.count_ones() {
+            few @ ..2 => few as usize,
+            _ => write_positions(simd, bits, chunk.start, room),
+        };
+    }
+    &buffer[..count]
+}
+
 /// For [`write_positions`], after the `count` that are there.
 #[inline(always)]
 pub(crate) fn room(positions: &mut Vec<u32>, count: usize) -> &mut [u32; CHUNK] {

@@ -46,6 +46,8 @@ struct Scratch {
     /// For each key, its part of `values`.
     choices: Vec<Range<usize>>,
     key: Vec<u8>,
+    /// The last line's. Neighbours often share a value, and nearly always a bucket of time.
+    last_group: usize,
 }
 
 impl Groups {
@@ -83,8 +85,7 @@ impl Groups {
             return Ok(());
         }
         let mut scratch = self.scratch.take().unwrap_or_default();
-        if let Some(quoted) = scratch.read_only_key(&self.aggregate.by, record, origin) {
-            let group = self.group(&scratch.key, quoted);
+        if let Some(group) = self.only_group(&mut scratch, record, origin) {
             self.measure(group, record, origin);
             self.scratch = Some(scratch);
             return Ok(());
@@ -105,6 +106,34 @@ impl Groups {
         }
         self.scratch = Some(scratch);
         Ok(())
+    }
+
+    /// A short cut for one key with at most one value.
+    #[inline(always)]
+    fn only_group(
+        &mut self,
+        scratch: &mut Scratch,
+        record: &Record<'_>,
+        origin: Origin<'_>,
+    ) -> Option<usize> {
+        let [key] = &self.aggregate.by[..] else { return None };
+        let last = self.index.get_index(scratch.last_group).map_or(&[][..], |(key, _)| key);
+        let (mut values, mut is_last, mut quoted) = (0usize, last == [NULL], 0);
+        scratch.key.clear();
+        key.for_each(record, origin, |value| {
+            (values, is_last) = (values + 1, is_encoding_of(last, value));
+            quoted = u64::from(matches!(value, Scalar::Text { bare: false, .. }));
+            if !is_last {
+                encode(value, &mut scratch.key);
+            }
+        });
+        match values {
+            2.. => return None,
+            _ if is_last => self.index[scratch.last_group] |= quoted,
+            0 => scratch.last_group = self.group(&[NULL], 0),
+            1 => scratch.last_group = self.group(&scratch.key, quoted),
+        }
+        Some(scratch.last_group)
     }
 
     #[inline]
@@ -185,28 +214,7 @@ impl Key {
 }
 
 impl Scratch {
-    /// Sets `key` and returns which of its values were quoted, unless the line falls in several groups.
-    #[inline(always)]
-    fn read_only_key(&mut self, keys: &[Key], record: &Record<'_>, origin: Origin<'_>) -> Option<u64> {
-        self.key.clear();
-        let mut quoted = 0;
-        for (position, key) in keys.iter().enumerate() {
-            let mut values = 0;
-            key.for_each(record, origin, |value| {
-                values += 1;
-                quoted |= u64::from(matches!(value, Scalar::Text { bare: false, .. })) << position;
-                encode(value, &mut self.key);
-            });
-            match values {
-                0 => self.key.push(NULL),
-                1 => {}
-                _ => return None,
-            }
-        }
-        Some(quoted)
-    }
-
-    #[inline(never)]
+    #[inline]
     fn read(&mut self, keys: &[Key], record: &Record<'_>, origin: Origin<'_>) {
         let Self { encoded, values, choices, .. } = self;
         encoded.clear();
@@ -265,6 +273,15 @@ fn encode(value: Scalar<'_>, out: &mut Vec<u8>) {
             out.push(TIME);
             out.extend_from_slice(&time.0.to_le_bytes());
         }
+    }
+}
+
+#[inline(always)]
+fn is_encoding_of(key: &[u8], value: Scalar<'_>) -> bool {
+    match (key, value) {
+        ([TEXT, _, _, _, _, text @ ..], Scalar::Text { bytes, .. }) => text == bytes,
+        ([TIME, nanos @ ..], Scalar::Time(time)) => nanos == time.0.to_le_bytes(),
+        _ => false,
     }
 }
 

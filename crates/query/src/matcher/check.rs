@@ -6,7 +6,7 @@ use regex::bytes::{Regex, RegexBuilder};
 use super::InvalidRegex;
 use super::glob::Glob;
 use super::sets::{LiteralSet, NetworkSet};
-use crate::text::{Number, find_addresses, fold_into, parse_address, word_at, word_before};
+use crate::text::{Number, any_address, fold_into, parse_address, word_at, word_before};
 use crate::{Comparison, Edge, Pattern, Test, TimeUnit};
 
 /// Below this many literals, trying each beats a set, and costs nothing to build.
@@ -137,9 +137,7 @@ impl Check {
                 parse_address(text).is_some_and(|it| networks.contains(it))
             }
             Self::Networks { networks, whole: false } => {
-                let mut any = false;
-                find_addresses(text, |found| any |= networks.contains(found.address));
-                any
+                any_address(text, |found| networks.contains(found.address))
             }
             Self::Domain(name) => has_domain(subject.folded(), name),
             Self::Compare(comparison, number) => {

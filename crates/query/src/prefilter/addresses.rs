@@ -8,12 +8,10 @@ use crate::text::{Found, Network, find_addresses, parse_address};
 
 /// No spelling of an address is longer, with a port, a joined IPv4 address and the character after them.
 const LONGEST_ADDRESS: usize = 72;
-/// With fewer known octets, most lines would be false hits.
-const LEAST_OCTETS: usize = 2;
 
 #[derive(Debug)]
 pub(super) enum Addresses {
-    /// One narrow IPv4 network, as in most hunts. Searching for its spelling is quicker than reading every address.
+    /// One IPv4 network, as in most hunts, and its whole octets. Searching for its spelling is quicker than reading every address.
     Spelled {
         start: Shape,
         octets: Vec<String>,
@@ -30,20 +28,19 @@ impl Addresses {
             }
             _ => Vec::new(),
         };
-        if octets.len() < LEAST_OCTETS {
+        if octets.is_empty() {
             return Self::Numbers(NetworkSet::new(networks));
         }
         // It is spelled in one way as far as the first octet that has room for a zero in front.
         let (fixed, rest) =
             octets.split_at(1 + octets[1..].iter().take_while(|octet| octet.len() == 3).count());
-        let (fixed, next) = (
-            fixed.join("."),
-            rest.first().map(|octet| [range_of(*b"."), range_of([b'0', octet.as_bytes()[0]])]),
-        );
-        Self::Spelled {
-            start: Shape::new(ranges_of_text(fixed.as_bytes()).chain(next.into_iter().flatten().flatten())),
-            octets,
-        }
+        let next = match rest.first() {
+            Some(octet) => vec![range_of(*b"."), range_of([b'0', octet.as_bytes()[0]])],
+            None if fixed.len() < 4 => vec![range_of(*b"."), range_of(*b"09")],
+            None => Vec::new(),
+        };
+        let start = Shape::new(ranges_of_text(fixed.join(".").as_bytes()).chain(next.into_iter().flatten()));
+        Self::Spelled { start, octets }
     }
 
     /// Visits a place in each address, and perhaps others.
@@ -83,13 +80,15 @@ fn after_group(text: &[u8]) -> Option<u8> {
     text.iter().take(5).copied().find(|byte| !byte.is_ascii_hexdigit())
 }
 
-/// Each but the first may have zeros in front.
+/// Whether four octets stand here, of which the first are these. Each but the very first may have zeros in front.
 fn starts_with_octets(text: &[u8], octets: &[String]) -> Option<()> {
     let mut rest = text.strip_prefix(octets[0].as_bytes())?;
-    for octet in &octets[1..] {
+    for index in 1..4 {
         let digits = rest.strip_prefix(b".")?;
         let (digits, after) = digits.split_at(digits.iter().take_while(|byte| byte.is_ascii_digit()).count());
-        digits.strip_suffix(octet.as_bytes())?.iter().all(|&digit| digit == b'0').then_some(())?;
+        if let Some(octet) = octets.get(index) {
+            digits.strip_suffix(octet.as_bytes())?.iter().all(|&digit| digit == b'0').then_some(())?;
+        }
         rest = after;
     }
     Some(())

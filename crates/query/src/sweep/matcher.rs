@@ -9,7 +9,9 @@ use std::ops::Range;
 use foldhash::fast::FixedState;
 use foldhash::{HashMap, HashMapExt};
 use spoor_records::Record;
+use spoor_records::vector::below;
 
+use super::anchors::{Anchors, Bloom, head};
 use super::tokens::Tokens;
 use super::{Indicator, Target};
 use crate::Edge;
@@ -18,20 +20,30 @@ use crate::text::{Network, find_addresses, fold_into};
 
 /// Share it between threads freely.
 pub struct IndicatorMatcher {
-    networks: HashMap<Network, Vec<u32>>,
+    /// To the last indicator of each.
+    networks: HashMap<Network, u32>,
     /// The prefix lengths in `networks`.
     prefixes: Vec<u8>,
-    /// From the hash of each run of leading tokens to the indicators that have no more.
-    paths: HashMap<u64, Vec<Ending>>,
-    /// One bit for each hash of a first token, small enough to stay in the processor's cache.
-    first_tokens: Vec<u64>,
+    known_networks: Bloom,
+    /// From the hash of each run of leading tokens to the last indicator that has no more, or `NONE`.
+    paths: HashMap<u64, u32>,
+    first_tokens: Bloom,
+    anchors: Anchors,
+    entries: Vec<Entry>,
+    /// Of all text indicators, one after another.
+    texts: Vec<u8>,
 }
 
-struct Ending {
-    indicator: u32,
-    text: Box<[u8]>,
+const NONE: u32 = u32::MAX;
+
+/// One for each indicator. They hold no allocation of their own, which would be most of the cost of building.
+#[derive(Default)]
+struct Entry {
+    /// The indicator before it with the same network or path, or `NONE`.
+    previous: u32,
+    text: Range<u32>,
     /// The punctuation before the first token.
-    lead: usize,
+    lead: u32,
     is_domain: bool,
 }
 
@@ -45,113 +57,135 @@ pub struct SweepBuffers {
 
 impl IndicatorMatcher {
     pub fn new(indicators: &[Indicator]) -> Self {
+        let networks = indicators.iter().filter(|it| matches!(it.target, Target::Network(_))).count();
+        let texts = indicators.len() - networks;
         let mut matcher = Self {
-            networks: HashMap::new(),
+            networks: HashMap::with_capacity(networks),
             prefixes: Vec::new(),
-            paths: HashMap::new(),
-            first_tokens: vec![0; (indicators.len() / 2).next_power_of_two().max(64)],
+            known_networks: Bloom::for_keys(networks),
+            paths: HashMap::with_capacity(2 * texts),
+            first_tokens: Bloom::for_keys(texts),
+            anchors: Anchors::new(texts),
+            entries: Vec::with_capacity(indicators.len()),
+            texts: Vec::new(),
         };
         let mut tokens = Tokens::default();
         for (indicator, position) in indicators.iter().zip(0..) {
-            match &indicator.target {
-                Target::Network(network) => {
-                    matcher.networks.entry(*network).or_default().push(position);
-                    matcher.prefixes.push(network.prefix());
+            let entry = match &indicator.target {
+                Target::Network(network) => matcher.insert_network(position, *network),
+                Target::Domain(text) => {
+                    Entry { is_domain: true, ..matcher.insert(position, text.as_bytes(), &mut tokens) }
                 }
-                Target::Domain(text) => matcher.insert(position, text.as_bytes(), true, &mut tokens),
-                Target::Word(text) => matcher.insert(position, text.as_bytes(), false, &mut tokens),
-            }
+                Target::Word(text) => matcher.insert(position, text.as_bytes(), &mut tokens),
+            };
+            matcher.entries.push(entry);
         }
-        matcher.prefixes.sort_unstable();
-        matcher.prefixes.dedup();
         matcher
     }
 
-    fn insert(&mut self, indicator: u32, text: &[u8], is_domain: bool, tokens: &mut Tokens) {
-        tokens.read(text);
-        let Some(first) = tokens.iter().next() else { return };
-        let (word, bit) = self.first_token_bit(text, first.clone());
-        self.first_tokens[word] |= bit;
-        let path = tokens.iter().fold(0, |path, token| {
-            let path = extend(path, &text[token]);
-            self.paths.entry(path).or_default();
-            path
-        });
-        self.paths.entry(path).or_default().push(Ending {
-            indicator,
-            text: text.into(),
-            lead: first.start,
-            is_domain,
-        });
+    fn insert_network(&mut self, indicator: u32, network: Network) -> Entry {
+        if !self.prefixes.contains(&network.prefix()) {
+            self.prefixes.push(network.prefix());
+        }
+        self.known_networks.add(key_of_network(network));
+        Entry { previous: self.networks.insert(network, indicator).unwrap_or(NONE), ..Entry::default() }
     }
 
-    /// Goes by the token's length and first eight bytes, which takes no branch that depends on them.
-    #[inline]
-    fn first_token_bit(&self, text: &[u8], token: Range<usize>) -> (usize, u64) {
-        let rest = &text[token.start..];
-        let padded = || std::array::from_fn(|at| rest.get(at).copied().unwrap_or(0));
-        let head = u64::from_le_bytes(rest.first_chunk().copied().unwrap_or_else(padded));
-        let key = (head << (64 - 8 * token.len().min(8))).rotate_left(token.len() as u32);
-        let hash = FixedState::default().hash_one(key);
-        ((hash >> 6) as usize & (self.first_tokens.len() - 1), 1 << (hash & 63))
+    fn insert(&mut self, indicator: u32, text: &[u8], tokens: &mut Tokens) -> Entry {
+        tokens.read(text);
+        let Some(first) = tokens.iter().next() else { return Entry::default() };
+        self.anchors.add(text);
+        self.first_tokens.add(key_of_token(text, &first));
+        let path = tokens.iter().fold(0, |path, token| {
+            let path = extend(path, &text[token]);
+            self.paths.entry(path).or_insert(NONE);
+            path
+        });
+        let start = self.texts.len() as u32;
+        self.texts.extend_from_slice(text);
+        let previous = self.paths.insert(path, indicator).unwrap_or(NONE);
+        Entry { previous, text: start..self.texts.len() as u32, lead: first.start as u32, is_domain: false }
     }
 
     /// The positions, rising, of the indicators that the record holds.
     pub fn find<'a>(&self, record: &Record<'_>, buffers: &'a mut SweepBuffers) -> &'a [u32] {
-        // The text holds every piece and seldom needs a parse, but a phrase in it may span two.
+        let text = record.text();
         buffers.found.clear();
-        self.search(record.text(), buffers);
+        if !self.paths.is_empty() && self.anchors.may_be_in(text) {
+            self.find_texts(text, buffers);
+        }
+        // The text holds every piece and seldom needs a parse, but a phrase in it may span two.
         if !buffers.found.is_empty() {
             buffers.found.clear();
-            record.pieces().for_each(|piece| self.search(piece, buffers));
-            buffers.found.sort_unstable();
-            buffers.found.dedup();
+            record.pieces().for_each(|piece| self.find_texts(piece, buffers));
         }
+        self.find_networks(text, &mut buffers.found);
+        buffers.found.sort_unstable();
+        buffers.found.dedup();
         &buffers.found
     }
 
-    fn search(&self, text: &[u8], SweepBuffers { folded, tokens, found }: &mut SweepBuffers) {
-        if !self.prefixes.is_empty() {
-            find_addresses(text, |sighting| {
-                let networks = self.prefixes.iter().map(|&prefix| Network::new(sighting.address, prefix));
-                found.extend(networks.filter_map(|network| self.networks.get(&network)).flatten());
-            });
-        }
-        if self.paths.is_empty() {
+    fn find_networks(&self, text: &[u8], found: &mut Vec<u32>) {
+        if self.prefixes.is_empty() {
             return;
         }
+        find_addresses(text, |sighting| {
+            for network in self.prefixes.iter().map(|&prefix| Network::new(sighting.address, prefix)) {
+                if self.known_networks.may_have(key_of_network(network)) {
+                    found.extend(self.chain(self.networks.get(&network).copied().unwrap_or(NONE)));
+                }
+            }
+        });
+    }
+
+    fn find_texts(&self, text: &[u8], SweepBuffers { folded, tokens, found }: &mut SweepBuffers) {
         folded.clear();
         fold_into(text, folded);
         tokens.read(folded);
         let mut rest = tokens.iter();
         while let Some(first) = rest.next() {
-            let (word, bit) = self.first_token_bit(folded, first.clone());
-            if self.first_tokens[word] & bit == 0 {
+            if !self.first_tokens.may_have(key_of_token(folded, &first)) {
                 continue;
             }
             let (mut path, mut following) = (extend(0, &folded[first.clone()]), rest.clone());
-            while let Some(endings) = self.paths.get(&path) {
+            while let Some(&last) = self.paths.get(&path) {
                 found.extend(
-                    endings.iter().filter(|it| it.stands_at(folded, first.start)).map(|it| it.indicator),
+                    self.chain(last).filter(|&indicator| self.stands_at(indicator, folded, first.start)),
                 );
                 let Some(next) = following.next() else { break };
                 path = extend(path, &folded[next]);
             }
         }
     }
-}
 
-impl Ending {
-    fn stands_at(&self, text: &[u8], first_token: usize) -> bool {
-        first_token.checked_sub(self.lead).is_some_and(|start| {
-            let end = start + self.text.len();
-            text[start..].starts_with(&self.text)
-                && match self.is_domain {
+    fn chain(&self, last: u32) -> impl Iterator<Item = u32> {
+        let some = |indicator| (indicator != NONE).then_some(indicator);
+        std::iter::successors(some(last), move |&indicator| some(self.entries[indicator as usize].previous))
+    }
+
+    fn stands_at(&self, indicator: u32, text: &[u8], first_token: usize) -> bool {
+        let entry = &self.entries[indicator as usize];
+        let own = &self.texts[entry.text.start as usize..entry.text.end as usize];
+        first_token.checked_sub(entry.lead as usize).is_some_and(|start| {
+            let end = start + own.len();
+            text[start..].starts_with(own)
+                && match entry.is_domain {
                     true => is_domain_at(text, start, end),
                     false => Edge::Word.allows_start(text, start) && Edge::Word.allows_end(text, end),
                 }
         })
     }
+}
+
+#[inline]
+fn key_of_network(network: Network) -> u64 {
+    network.first() as u64 ^ ((network.first() >> 64) as u64).rotate_left(17)
+}
+
+/// Goes by the token's length and first eight bytes, which takes no branch that depends on them.
+#[inline]
+fn key_of_token(text: &[u8], token: &Range<usize>) -> u64 {
+    (head(text, token.start) & below(8 * token.len().min(8))).wrapping_add(token.len() as u64)
 }
 
 #[inline]

@@ -1,5 +1,6 @@
 //! Indicators for sweeps: reading a list of them, and finding them all in one pass.
 
+mod anchors;
 mod layout;
 mod list;
 mod matcher;

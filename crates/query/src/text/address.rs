@@ -3,7 +3,7 @@
 use std::net::Ipv6Addr;
 use std::ops::Range;
 
-use super::landmarks::{Landmark, for_each_landmark};
+use super::landmarks::{Landmark, any_landmark};
 use super::network::{Address, IPV4_BASE};
 use super::{word_at, word_before};
 
@@ -20,21 +20,30 @@ pub struct Found {
 /// ends in dotted octets is read both as one address and as an IPv6 address joined to an IPv4 address.
 #[inline]
 pub fn find_addresses(bytes: &[u8], mut report: impl FnMut(Found)) {
+    any_address(bytes, |found| {
+        report(found);
+        false
+    });
+}
+
+/// Whether any that [`find_addresses`] would report passes the test.
+#[inline]
+pub fn any_address(bytes: &[u8], mut passes: impl FnMut(Found) -> bool) -> bool {
     let mut examined_to = 0;
-    for_each_landmark(bytes, |landmark, at| match landmark {
-        Landmark::ThirdDot => ipv4_around(bytes, at).into_iter().for_each(&mut report),
+    any_landmark(bytes, |landmark, at| match landmark {
+        Landmark::ThirdDot => ipv4_around(bytes, at).is_some_and(&mut passes),
         Landmark::Colon if at >= examined_to => {
             let (run, tail) = colon_run(bytes, at);
             examined_to = run.end;
             let whole = ipv6_in(bytes, run.clone());
             let is_mapped = whole.as_ref().is_some_and(|found| found.address >> 32 == IPV4_BASE >> 32);
-            whole.into_iter().for_each(&mut report);
-            if let Some(tail) = tail.filter(|_| !is_mapped) {
-                ipv6_before_ipv4(bytes, run.start, tail).for_each(&mut report);
-            }
+            whole.is_some_and(&mut passes)
+                || tail.is_some_and(|tail| {
+                    !is_mapped && ipv6_before_ipv4(bytes, run.start, tail).any(&mut passes)
+                })
         }
-        Landmark::Colon => {}
-    });
+        Landmark::Colon => false,
+    })
 }
 
 /// The address that the whole text spells.

@@ -23,9 +23,9 @@ struct Classes {
     colon: u64,
 }
 
-/// Calls `visit` with each landmark's position. Those of one kind come in order.
+/// Calls `visit` with each landmark's position, until it gives true. Those of one kind come in order.
 #[inline]
-pub(super) fn for_each_landmark(bytes: &[u8], visit: impl FnMut(Landmark, usize)) {
+pub(super) fn any_landmark(bytes: &[u8], visit: impl FnMut(Landmark, usize) -> bool) -> bool {
     #[cfg(target_arch = "x86_64")]
     {
         if is_x86_feature_detected!("avx512bw") {
@@ -37,11 +37,15 @@ pub(super) fn for_each_landmark(bytes: &[u8], visit: impl FnMut(Landmark, usize)
             return unsafe { x86::scan_avx2(bytes, visit) };
         }
     }
-    scan(bytes, classify_portably, visit);
+    scan(bytes, classify_portably, visit)
 }
 
 #[inline(always)]
-fn scan(bytes: &[u8], classify: impl Fn(&[u8]) -> Classes, mut visit: impl FnMut(Landmark, usize)) {
+fn scan(
+    bytes: &[u8],
+    classify: impl Fn(&[u8]) -> Classes,
+    mut visit: impl FnMut(Landmark, usize) -> bool,
+) -> bool {
     let (mut start, mut unseen) = (0, u64::MAX);
     loop {
         let end = bytes.len().min(start + CHUNK);
@@ -51,11 +55,13 @@ fn scan(bytes: &[u8], classify: impl Fn(&[u8]) -> Classes, mut visit: impl FnMut
         while marks != 0 {
             let bit = marks.trailing_zeros();
             let kind = if third_dots >> bit & 1 == 1 { Landmark::ThirdDot } else { Landmark::Colon };
-            visit(kind, start + bit as usize);
+            if visit(kind, start + bit as usize) {
+                return true;
+            }
             marks &= marks - 1;
         }
         if end == bytes.len() {
-            return;
+            return false;
         }
         (start, unseen) = (end - OVERLAP, u64::MAX << OVERLAP);
     }
@@ -84,13 +90,13 @@ mod x86 {
     use super::{CHUNK, Classes, Landmark, scan};
 
     #[target_feature(enable = "avx512bw")]
-    pub fn scan_avx512(bytes: &[u8], visit: impl FnMut(Landmark, usize)) {
-        scan(bytes, |chunk| classify_avx512(chunk), visit);
+    pub fn scan_avx512(bytes: &[u8], visit: impl FnMut(Landmark, usize) -> bool) -> bool {
+        scan(bytes, |chunk| classify_avx512(chunk), visit)
     }
 
     #[target_feature(enable = "avx2")]
-    pub fn scan_avx2(bytes: &[u8], visit: impl FnMut(Landmark, usize)) {
-        scan(bytes, |chunk| classify_avx2(chunk), visit);
+    pub fn scan_avx2(bytes: &[u8], visit: impl FnMut(Landmark, usize) -> bool) -> bool {
+        scan(bytes, |chunk| classify_avx2(chunk), visit)
     }
 
     #[inline]

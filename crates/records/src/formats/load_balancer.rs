@@ -1,7 +1,7 @@
 //! Access logs of AWS's application, network and classic load balancers.
 
 use super::LineFormat;
-use super::split::{Words, is_number, request_parts, split_once, with_name};
+use super::split::{Request, Words, is_number, request_parts, split_once, with_name};
 use crate::fields::Fields;
 use crate::time::{self, Written};
 
@@ -153,8 +153,8 @@ fn add_endpoint(fields: &mut Fields<'_>, line: &[u8], [address_name, port_name]:
 }
 
 fn add_request(fields: &mut Fields<'_>, request: &[u8]) {
-    let parts = request_parts(request).into_iter().flatten();
-    for (name, part) in ["request_verb", "request_url", "request_proto"].into_iter().zip(parts) {
-        fields.add(name, part);
-    }
+    let Some(Request { method, target, protocol }) = request_parts(request) else { return };
+    fields.add("request_verb", method);
+    fields.add("request_url", target);
+    protocol.into_iter().for_each(|protocol| fields.add("request_proto", protocol));
 }

@@ -8,19 +8,23 @@ use wide::u8x16;
 use crate::fields::Fields;
 
 /// Calls `add` with a column's name, or with `column7` and so on if it has none.
-#[inline]
+#[inline(always)]
 pub(super) fn with_name(names: &[impl AsRef<str>], index: usize, add: impl FnOnce(&[u8])) {
     let mut numbered;
     add(match names.get(index).map(AsRef::as_ref) {
         Some(name) if !name.is_empty() => name.as_bytes(),
         _ => {
             numbered = [0; 32];
-            let mut unused = &mut numbered[..];
-            write!(unused, "column{}", index + 1).expect("any number fits");
-            let unused = unused.len();
-            &numbered[..numbered.len() - unused]
+            numbered_name(index, &mut numbered)
         }
     });
+}
+
+fn numbered_name(index: usize, buffer: &mut [u8; 32]) -> &[u8] {
+    let mut unused = &mut buffer[..];
+    write!(unused, "column{}", index + 1).expect("any number fits");
+    let unused = unused.len();
+    &buffer[..buffer.len() - unused]
 }
 
 /// Like `memchr`, but inlined, which matters when the answer is a few bytes away.
@@ -201,7 +205,7 @@ fn ends_word(text: &[u8], position: usize) -> bool {
 }
 
 /// Some servers leave quotes inside a value unescaped, so only one before a space closes it.
-#[inline]
+#[inline(always)]
 fn closing_quote(text: &[u8]) -> Option<usize> {
     let mut position = 0;
     loop {
@@ -222,14 +226,20 @@ pub(super) fn is_number(text: &[u8]) -> bool {
     !text.is_empty() && text.iter().all(u8::is_ascii_digit)
 }
 
-/// The three parts of `GET /path HTTP/1.1`. The protocol may be missing.
-#[inline]
-pub(super) fn request_parts(request: &[u8]) -> Option<impl Iterator<Item = &[u8]>> {
+/// `GET /path HTTP/1.1`
+pub(super) struct Request<'a> {
+    pub method: &'a [u8],
+    pub target: &'a [u8],
+    pub protocol: Option<&'a [u8]>,
+}
+
+#[inline(always)]
+pub(super) fn request_parts(request: &[u8]) -> Option<Request<'_>> {
     let (method, rest) = request.split_at(find_where(request, |part| !within(part, b'A', b'Z'))?);
     let rest = rest.strip_prefix(b" ")?;
     let (target, protocol) = match rest.iter().rposition(|&byte| byte == b' ') {
         Some(space) if rest[space + 1..].starts_with(b"HTTP/") => (&rest[..space], Some(&rest[space + 1..])),
         _ => (rest, None),
     };
-    Some([method, target].into_iter().chain(protocol))
+    Some(Request { method, target, protocol })
 }

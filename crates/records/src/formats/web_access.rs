@@ -2,13 +2,13 @@
 
 use super::LineFormat;
 use super::escapes::{add_unescaped, byte_escape};
-use super::split::{Words, find_near, is_number, request_parts, split_once, with_name};
+use super::split::{Request, Words, find_near, is_number, request_parts, split_once, with_name};
 use crate::fields::Fields;
 use crate::time::{self, Written};
 
 pub(super) const FORMAT: LineFormat = LineFormat { name: "web-access", parse };
 
-const AFTER_REQUEST: &[&str] = &["status", "bytes", "referer", "user_agent", "forwarded_for"];
+const AFTER_STATUS: [&str; 4] = ["bytes", "referer", "user_agent", "forwarded_for"];
 /// Apache's `ssl_request_log` has these between the time and the request.
 const SSL_COLUMNS: [&str; 3] = ["client_ip", "ssl_protocol", "ssl_cipher"];
 
@@ -31,15 +31,28 @@ fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
     words.0.trim_ascii_start().starts_with(b"\"").then_some(())?;
     let request = words.next()?;
     add(fields, "request", request);
-    if let Some(mut parts) = request_parts(request) {
-        add(fields, "method", parts.next()?);
-        add(fields, "uri", parts.next()?);
-        parts.for_each(|protocol| add(fields, "protocol", protocol));
+    if let Some(Request { method, target, protocol }) = request_parts(request) {
+        add(fields, "method", method);
+        add(fields, "uri", target);
+        if let Some(protocol) = protocol {
+            add(fields, "protocol", protocol);
+        }
     }
-    let names = if is_ssl_log { &AFTER_REQUEST[1..2] } else { AFTER_REQUEST };
-    for (index, value) in words.enumerate() {
-        (index > 0 || is_number(value) || value == b"-").then_some(())?;
-        with_name(names, index, |name| add(fields, name, value));
+    let Some(first) = words.next() else { return Some(()) };
+    (is_number(first) || first == b"-").then_some(())?;
+    let mut index = 1;
+    if is_ssl_log {
+        add(fields, "bytes", first);
+    } else {
+        add(fields, "status", first);
+        for name in AFTER_STATUS {
+            let Some(value) = words.next() else { return Some(()) };
+            add(fields, name, value);
+        }
+        index += AFTER_STATUS.len();
+    }
+    for (index, value) in (index..).zip(words) {
+        with_name(&[""], index, |name| add(fields, name, value));
     }
     Some(())
 }

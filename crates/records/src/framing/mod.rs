@@ -8,11 +8,13 @@ mod brackets;
 mod json;
 mod quoted;
 
-use memchr::{memchr, memchr_iter};
+use fearless_simd::{Level, dispatch};
+use memchr::memchr;
 use serde::{Deserialize, Serialize};
 
 use crate::fields::Span;
 use crate::formats::{self, Envelopes, HeaderLine, Layout};
+use crate::vector::find_sparse;
 
 const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 
@@ -84,6 +86,9 @@ impl Window<'_> {
 /// during a crash or a rotation.
 #[inline]
 fn trim_line(bytes: &[u8], mut start: usize, mut end: usize) -> Option<Span> {
+    if let [b'!'..=b'~', .., b' '..=u8::MAX] = bytes[start..end] {
+        return Some(Span::new(start, end));
+    }
     while end > start && bytes[end - 1] == b'\r' {
         end -= 1;
     }
@@ -97,11 +102,17 @@ fn trim_line(bytes: &[u8], mut start: usize, mut end: usize) -> Option<Span> {
 }
 
 pub(crate) fn split_lines(bytes: &[u8], line_end: u8, spans: &mut Vec<Span>) {
-    let mut start = 0;
-    for end in memchr_iter(line_end, bytes).chain([bytes.len()]) {
-        spans.extend(trim_line(bytes, start, end));
-        start = end + 1;
+    /// Line ends are first gathered for this many bytes, with no branch on where they are.
+    const STRETCH: usize = 16 << 10;
+    let (mut start, mut buffer) = (0, Vec::new());
+    for (first, stretch) in (0..).step_by(STRETCH).zip(bytes.chunks(STRETCH)) {
+        let ends = dispatch!(Level::new(), simd => find_sparse(simd, stretch, line_end, &mut buffer));
+        for end in ends.iter().map(|&end| first + end as usize) {
+            spans.extend(trim_line(bytes, start, end));
+            start = end + 1;
+        }
     }
+    spans.extend(trim_line(bytes, start, bytes.len()));
 }
 
 impl Framer {
