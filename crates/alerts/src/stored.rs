@@ -4,7 +4,6 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use object_store::ObjectStoreExt;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use spoor_catalog::{Catalog, Command, CommitError, Refusal, RegisterUpdate};
@@ -75,17 +74,18 @@ impl Backend {
 
     /// An object that is gone or cut short is `Damaged`, since waiting will not bring it back.
     pub async fn read(&self, kind: ObjectKind, id: ObjectId, range: Option<Range<u64>>) -> Result<Bytes> {
-        let (path, end) = (object_path(&id.key(kind)), range.as_ref().map_or(0, |range| range.end));
+        let (path, wanted) =
+            (object_path(&id.key(kind)), range.as_ref().map_or(0, |range| range.end - range.start));
         let bytes = match range {
             Some(range) => self.reader.range(&path, range, None).await,
             None => self.reader.whole(&path).await,
         };
         match bytes {
-            Ok(bytes) => Ok(bytes),
-            Err(ReadError::Missing) => Err(AlertsError::Damaged(format!("{path} is missing"))),
-            Err(_) if self.store().head(&path).await.is_ok_and(|object| object.size < end) => {
+            Ok(bytes) if (bytes.len() as u64) < wanted => {
                 Err(AlertsError::Damaged(format!("{path} is cut short")))
             }
+            Ok(bytes) => Ok(bytes),
+            Err(ReadError::Missing) => Err(AlertsError::Damaged(format!("{path} is missing"))),
             Err(error) => Err(AlertsError::Unavailable(format!("cannot read {path}: {error}"))),
         }
     }

@@ -30,6 +30,21 @@ async fn read(store: &Store, key: &str) -> object_store::Result<Vec<u8>> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_range_past_the_end_is_empty_at_once_in_every_kind_of_store() {
+    let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let servers = sharded(directories[0].path()).await;
+    let directory = spoor_store::open(directories[1].path().to_str().unwrap()).unwrap();
+    for store in [client(&servers[3]), directory, std::sync::Arc::new(object_store::memory::InMemory::new())]
+    {
+        let (path, reader) = (object_path("short"), spoor_store::Reader::from(store.clone()));
+        store.put(&path, "0123".into()).await.unwrap();
+        assert_eq!(reader.range(&path, 2..9, None).await.unwrap(), "23");
+        assert_eq!(reader.range(&path, 4..9, None).await.unwrap(), "");
+        assert_eq!(reader.totals().requests, 2);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn one_of_many_racing_conditional_writes_wins() {
     let directory = tempfile::tempdir().unwrap();
     let servers = sharded(directory.path()).await;

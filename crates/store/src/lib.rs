@@ -1,6 +1,7 @@
 //! Object storage: S3 or a directory, with hedged reads.
 
 mod bucket;
+mod cache;
 mod clock;
 mod directory;
 mod hedge;
@@ -16,6 +17,7 @@ mod writer;
 use std::sync::Arc;
 
 pub use bucket::open_bucket;
+pub use cache::RangeCache;
 pub use clock::store_time;
 pub use directory::{directory_e_tag, has_grown, is_staged, remove_staged_files};
 pub use hedge::Hedger;

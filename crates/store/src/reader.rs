@@ -12,7 +12,7 @@ use object_store::{Error, GetOptions};
 use serde::{Deserialize, Serialize};
 
 use crate::window::Room;
-use crate::{Hedger, Store, Window, has_grown};
+use crate::{Hedger, RangeCache, Store, Window, has_grown};
 
 /// A body with its version.
 type Tagged = (Bytes, Option<String>);
@@ -58,13 +58,21 @@ impl From<Error> for ReadError {
     }
 }
 
-fn is_forbidden_file(error: &(dyn std::error::Error + 'static)) -> bool {
-    let mut causes = std::iter::successors(Some(error), |error| error.source());
-    causes.any(|cause| {
-        cause
-            .downcast_ref()
-            .is_some_and(|io: &std::io::Error| io.kind() == std::io::ErrorKind::PermissionDenied)
-    })
+fn causes(error: &Error) -> impl Iterator<Item = &(dyn std::error::Error + 'static)> {
+    std::iter::successors(Some(error as &dyn std::error::Error), |error| error.source())
+}
+
+fn is_forbidden_file(error: &Error) -> bool {
+    let mut causes = causes(error).filter_map(|cause| cause.downcast_ref::<std::io::Error>());
+    causes.any(|io| io.kind() == std::io::ErrorKind::PermissionDenied)
+}
+
+/// The library exports neither error's type.
+fn starts_past_the_end(error: &Error) -> bool {
+    let cause = causes(error).last().map(ToString::to_string).unwrap_or_default();
+    ["Server returned non-2xx status code: 416", "Wanted range starting at"]
+        .iter()
+        .any(|it| cause.starts_with(it))
 }
 
 #[derive(Debug, Default)]
@@ -98,6 +106,7 @@ pub struct Reader {
     hedger: Arc<Hedger>,
     counters: Arc<ReadCounters>,
     window: Option<Arc<Window>>,
+    cache: Option<Arc<RangeCache>>,
 }
 
 /// A reader with a hedger and counters of its own.
@@ -109,12 +118,17 @@ impl From<Store> for Reader {
 
 impl Reader {
     pub fn new(store: Store, hedger: Arc<Hedger>, counters: Arc<ReadCounters>) -> Self {
-        Self { store, hedger, counters, window: None }
+        Self { store, hedger, counters, window: None, cache: None }
     }
 
     /// Every read first waits for room in the window.
     pub fn through(self, window: Option<Arc<Window>>) -> Self {
         Self { window, ..self }
+    }
+
+    /// Only for a store whose objects never change.
+    pub fn remembering(self, cache: Option<Arc<RangeCache>>) -> Self {
+        Self { cache, ..self }
     }
 
     pub fn store(&self) -> &Store {
@@ -135,13 +149,20 @@ impl Reader {
         if range.is_empty() {
             return Ok(Bytes::new());
         }
+        if let Some(known) = self.cache.as_ref().and_then(|cache| cache.get(path, &range)) {
+            return Ok(known);
+        }
         let bytes = range.end - range.start;
         let options = GetOptions {
-            range: Some(range.into()),
+            range: Some(range.clone().into()),
             if_match: if_match.map(str::to_owned),
             ..Default::default()
         };
-        self.read(path, options, bytes).await.map(|(body, _)| body)
+        let (body, _) = self.read(path, options, bytes).await?;
+        if let Some(cache) = &self.cache {
+            cache.keep(path, range, &body);
+        }
+        Ok(body)
     }
 
     /// Whether a file that is not empty can be read in exactly this version. [`Self::range`] cannot tell,
@@ -149,7 +170,9 @@ impl Reader {
     pub async fn has_version(&self, path: &Path, e_tag: &str) -> bool {
         let options =
             GetOptions { range: Some((0..1).into()), if_match: Some(e_tag.into()), ..Default::default() };
-        self.read(path, options, 1).await.is_ok_and(|(_, now)| !now.is_some_and(|now| has_grown(e_tag, &now)))
+        self.read(path, options, 1)
+            .await
+            .is_ok_and(|(byte, now)| !byte.is_empty() && !now.is_some_and(|now| has_grown(e_tag, &now)))
     }
 
     pub async fn whole(&self, path: &Path) -> Result<Bytes, ReadError> {
@@ -180,8 +203,12 @@ impl Reader {
         self.counters.hedges.fetch_add(hedge.into(), Relaxed);
         let request = self.store.get_opts(path, options);
         let reply = match room {
-            Some(room) => room.time(request).await?,
-            None => request.await?,
+            Some(room) => room.time(request).await,
+            None => request.await,
+        };
+        let reply = match reply {
+            Err(error) if starts_past_the_end(&error) => return Ok((Bytes::new(), None)),
+            reply => reply?,
         };
         let promised = reply.range.end - reply.range.start;
         let e_tag = reply.meta.e_tag.clone();
@@ -214,5 +241,17 @@ mod tests {
         assert!(reader.totals().requests > 100);
         assert_eq!(reader.range(&path, 2..5, Some("other")).await, Err(ReadError::Changed));
         assert_eq!(reader.whole(&Path::from("b")).await, Err(ReadError::Missing));
+    }
+
+    #[tokio::test]
+    async fn a_cache_saves_the_requests_for_small_ranges_only() {
+        let (store, path): (Store, _) = (Arc::new(InMemory::new()), Path::from("a"));
+        let bytes = Bytes::from_iter((0..200_000u32).map(|n| (n % 251) as u8));
+        store.put(&path, bytes.clone().into()).await.unwrap();
+        let reader = Reader::from(store).remembering(Some(Arc::new(RangeCache::new(16 << 20))));
+        for (range, requests) in [(5..9, 1), (5..9, 1), (5..10, 2), (0..100_000, 3), (0..100_000, 4)] {
+            let read = reader.range(&path, range.start as u64..range.end as u64, None).await;
+            assert_eq!((read, reader.totals().requests), (Ok(bytes.slice(range)), requests));
+        }
     }
 }

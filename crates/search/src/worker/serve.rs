@@ -35,7 +35,7 @@ pub fn worker_main() -> io::Result<()> {
 pub async fn serve_worker(stream: Box<dyn Duplex>, opener: Opener) {
     let mut worker = Worker {
         link: Link::new(stream),
-        stores: Stores::new(opener),
+        stores: Stores::new(opener, None),
         bench: Bench::default(),
         cpu_reported: Duration::ZERO,
     };

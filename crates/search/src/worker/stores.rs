@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use spoor_store::{Hedger, Location, Path, ReadCounters, Reader, Store, Window, object_path};
+use spoor_store::{Hedger, Location, Path, RangeCache, ReadCounters, Reader, Store, Window, object_path};
 
 use crate::Stats;
 use crate::protocol::{Lane, Terms};
@@ -21,6 +21,7 @@ pub struct Stores {
     opener: Opener,
     by_url: Mutex<HashMap<String, Store>>,
     hedger: Arc<Hedger>,
+    index_cache: Option<Arc<RangeCache>>,
 }
 
 /// The reads of one slice.
@@ -33,13 +34,14 @@ pub struct Reads<'a> {
 }
 
 impl Stores {
-    pub fn new(opener: Opener) -> Self {
-        Self { opener, by_url: Mutex::default(), hedger: Arc::new(Hedger::one_of_many()) }
+    pub fn new(opener: Opener, index_cache: Option<Arc<RangeCache>>) -> Self {
+        Self { opener, by_url: Mutex::default(), hedger: Arc::new(Hedger::one_of_many()), index_cache }
     }
 
     pub fn reads(&self, index_url: &str, terms: &Terms) -> Result<Reads<'_>, String> {
         let hedger = |hedging| if hedging { self.hedger.clone() } else { Arc::new(Hedger::new(false)) };
-        let index = Reader::new(self.open(index_url)?, hedger(terms.hedging), Arc::default());
+        let index = Reader::new(self.open(index_url)?, hedger(terms.hedging), Arc::default())
+            .remembering(self.index_cache.clone());
         // A scan's large reads are late because the worker is busy, and sending them again only adds to that.
         // One that really stalls gets its slice hedged.
         let log_hedger = hedger(terms.hedging && terms.lane == Lane::Hunt);
