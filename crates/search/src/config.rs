@@ -40,7 +40,7 @@ impl Default for Config {
         Self {
             most_workers: 5_000,
             hunt_workers_per_core: 32,
-            background_workers_per_core: 3,
+            background_workers_per_core: 4,
             worker_idle_for: Duration::from_secs(10),
             patience: Duration::from_secs(30),
             hunts_per_core: 128,
