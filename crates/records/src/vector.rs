@@ -109,12 +109,10 @@ pub fn write_positions<S: Simd>(simd: S, mut bits: u64, start: usize, out: &mut 
             bits &= bits.wrapping_sub(1);
         }
     };
-    write(&mut out[..8]);
-    if count > 8 {
-        write(&mut out[8..14]);
-        if count > 14 {
-            write(&mut out[14..count]);
-        }
+    write(&mut out[..12]);
+    if count > 12 {
+        write(&mut out[12..16]);
+        write(&mut out[16..count.max(16)]);
     }
     count
 }

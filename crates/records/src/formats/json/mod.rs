@@ -90,32 +90,36 @@ pub(super) fn unescape(mut rest: &[u8]) -> Option<Vec<u8>> {
     let mut decoded = Vec::with_capacity(rest.len());
     while let Some(position) = memchr(b'\\', rest) {
         decoded.extend_from_slice(&rest[..position]);
-        rest = &rest[position + decode_escape(&rest[position..], &mut decoded)?..];
+        let (character, length) = decode_escape(&rest[position..])?;
+        decoded.extend_from_slice(character.encode_utf8(&mut [0; 4]).as_bytes());
+        rest = &rest[position + length..];
     }
     decoded.extend_from_slice(rest);
     Some(decoded)
 }
 
-/// Gives the length of the escape.
-#[inline]
-fn decode_escape(escape: &[u8], out: &mut Vec<u8>) -> Option<usize> {
-    out.push(match *escape.get(1)? {
-        byte @ (b'"' | b'\\' | b'/') => byte,
-        b'n' => b'\n',
-        b'r' => b'\r',
-        b't' => b'\t',
-        b'b' => 8,
-        b'f' => 12,
-        b'u' => return decode_unicode(escape, out),
-        _ => return None,
-    });
-    Some(2)
-}
+/// What each byte stands for after a backslash, if it is the whole escape, and otherwise zero.
+static MEANINGS: [u8; 256] = {
+    let (letters, meanings) = (b"\"\\/nrtbf", b"\"\\/\n\r\t\x08\x0c");
+    let (mut table, mut index) = ([0; 256], 0);
+    while index < letters.len() {
+        table[letters[index] as usize] = meanings[index];
+        index += 1;
+    }
+    table
+};
 
-fn decode_unicode(escape: &[u8], out: &mut Vec<u8>) -> Option<usize> {
+/// Also gives the length of the escape.
+fn decode_escape(escape: &[u8]) -> Option<(char, usize)> {
+    if let meaning @ 1.. = MEANINGS[usize::from(*escape.get(1)?)] {
+        return Some((meaning.into(), 2));
+    }
     let unit = |start: usize| Some(hex(escape.get(start..start + 6)?.strip_prefix(b"\\u")?)? as u16);
-    let decoded = char::decode_utf16([unit(0)?].into_iter().chain(unit(6))).next()?;
-    let character = decoded.unwrap_or(char::REPLACEMENT_CHARACTER);
-    out.extend_from_slice(character.encode_utf8(&mut [0; 4]).as_bytes());
-    Some(6 * character.len_utf16())
+    let first = unit(0)?;
+    let character =
+        char::from_u32(first.into()).or_else(|| char::decode_utf16([first, unit(6)?]).next()?.ok());
+    Some(
+        character
+            .map_or((char::REPLACEMENT_CHARACTER, 6), |character| (character, 6 * character.len_utf16())),
+    )
 }

@@ -1,17 +1,16 @@
 //! The first pass over a JSON document: finds the quotes of its strings, and decodes their escapes.
 
 use fearless_simd::prelude::*;
-use fearless_simd::{Level, dispatch, mask8x64, u8x64};
+use fearless_simd::{Level, dispatch, u8x64};
 
-use super::decode_escape;
-use crate::vector::{CHUNK, Chunk, below, escaped, look_up, ones, prefix_xor, room, write_positions};
+use super::{MEANINGS, decode_escape};
+use crate::vector::{CHUNK, Chunk, below, ones, room, write_positions};
 
 /// Follows the last quote this many times, so that a key's and a value's quotes can be read at once.
 pub(super) const END_MARKS: usize = 4;
 
-/// The simple escapes that are decoded by vector, each at its hash, and what they stand for.
-const ESCAPES: [u8; 16] = *b"\"\0\0t\0r\0\0n\\\0\0\0/\0\0";
-const MEANINGS: [u8; 16] = *b"\"\0\0\t\0\r\0\0\n\\\0\0\0/\0\0";
+/// A chunk may end in a backslash, and a whole chunk is copied from after it.
+const WINDOW: usize = 2 * CHUNK;
 
 #[derive(Default)]
 pub(crate) struct Strings {
@@ -20,6 +19,8 @@ pub(crate) struct Strings {
     count: usize,
     /// Empty if nothing was decoded.
     stretches: Vec<Stretch>,
+    /// The document from its first escape on, and a window of zeros.
+    padded: Vec<u8>,
 }
 
 /// Up to a chunk of the document, as it was decoded.
@@ -35,6 +36,7 @@ impl Strings {
     #[inline]
     pub fn read(&mut self, level: Level, document: &[u8], text: &mut Vec<u8>) -> Option<()> {
         self.stretches.clear();
+        self.padded.clear();
         self.count = dispatch!(level, simd => self.find(simd, document, text))?;
         *room(&mut self.quotes, self.count).first_chunk_mut()? = [u32::MAX; END_MARKS];
         self.count.is_multiple_of(2).then_some(())
@@ -74,60 +76,55 @@ impl Strings {
         Some(count)
     }
 
+    /// Goes on from `first`. Each chunk is copied, and then again from after each of its backslashes.
     #[inline(always)]
     fn decode<S: Simd>(
         &mut self,
         simd: S,
         document: &[u8],
-        mut position: usize,
+        first: usize,
         mut count: usize,
         text: &mut Vec<u8>,
     ) -> Option<usize> {
-        let origin = text.len();
-        text.extend_from_slice(&document[..position]);
-        while position < document.len() {
-            let chunk = Chunk::at(simd, document, position);
-            let mut ends_in_escape = false;
-            let escaped = escaped(chunk.equal(b'\\'), &mut ends_in_escape);
-            let hashes = (chunk.bytes ^ (chunk.bytes >> 4)) & 0xf;
-            let (escapes, meanings) = (look_up(simd, ESCAPES, hashes), look_up(simd, MEANINGS, hashes));
-
-            // The chunk is taken up to the first escape that is not simple, or that goes on past its end.
-            let others =
-                (escaped & !escapes.simd_eq(chunk.bytes).to_bitmask()) >> 1 | u64::from(ends_in_escape) << 63;
-            let taken = chunk.wanted & below(others.trailing_zeros() as usize);
-            let (dropped, all_quotes) = (escaped >> 1 & taken, chunk.equal(b'"') & taken);
-            let quotes = all_quotes & !escaped;
-            let outside_strings = prefix_xor(quotes) ^ (count as u64 & 1).wrapping_sub(1);
-            (dropped & outside_strings == 0).then_some(())?;
-
-            let kept = taken & !dropped;
-            let (keep, length) = (mask8x64::from_bitmask(simd, kept), kept.count_ones() as usize);
-            let decoded = mask8x64::from_bitmask(simd, escaped).select(meanings, chunk.bytes).compress(keep);
-            let moved_quotes = match quotes == all_quotes {
-                true => decoded,
-                false => mask8x64::from_bitmask(simd, quotes)
-                    .select(chunk.bytes, u8x64::splat(simd, 0))
-                    .compress(keep),
-            };
-            let start = text.len() - origin;
-            let moved_quotes = moved_quotes.simd_eq(b'"').to_bitmask();
-            count += write_positions(simd, moved_quotes, start, room(&mut self.quotes, count));
-            text.extend_from_slice(decoded.as_slice());
-            text.truncate(origin + start + length);
-            let dropped = dropped >> (position - chunk.start);
-            self.stretches.push(Stretch { decoded: start as u32, written: position as u32, dropped });
-
-            if others == 0 {
-                position += CHUNK;
-                continue;
-            }
-            (count % 2 == 1).then_some(())?;
-            position = chunk.start + others.trailing_zeros() as usize;
-            while document.get(position) == Some(&b'\\') {
-                position += decode_escape(&document[position..], text)?;
-            }
+        let (origin, length) = (text.len(), document.len() - first);
+        for (buffer, bytes) in [(&mut *text, document), (&mut self.padded, &document[first..])] {
+            buffer.extend_from_slice(bytes);
+            buffer.extend_from_slice(&[0; WINDOW]);
         }
-        Some(count)
+        let (source, target) = (&self.padded[..], &mut text[origin..]);
+        let (mut read, mut written, mut inside_strings) = (0, first, 1);
+        while read < length {
+            let (window, out) =
+                (source[read..].first_chunk::<WINDOW>()?, target[written..].first_chunk_mut::<WINDOW>()?);
+            let bytes = u8x64::from_slice(simd, &window[..CHUNK]);
+            bytes.store_slice(&mut out[..CHUNK]);
+            let (mut backslashes, mut quotes) =
+                (bytes.simd_eq(b'\\').to_bitmask(), bytes.simd_eq(b'"').to_bitmask());
+            let (mut dropped, mut taken, mut decoded) = (0u64, CHUNK, CHUNK);
+            while backslashes != 0 {
+                let from = backslashes.trailing_zeros() as usize;
+                let to = (from - dropped.count_ones() as usize) % CHUNK;
+                let (before, meaning) = (below(to), MEANINGS[usize::from(window[from + 1])]);
+                inside_strings &= count + (quotes & before).count_ones() as usize;
+                if meaning == 0 || from == CHUNK - 1 {
+                    let (character, length) = decode_escape(&document[first + read + from..])?;
+                    quotes &= before;
+                    (taken, decoded) = (
+                        from + length,
+                        to + dropped.count_ones() as usize + character.encode_utf8(&mut out[to..]).len(),
+                    );
+                    break;
+                }
+                out[to..to + CHUNK].copy_from_slice(&window[from + 1..from + 1 + CHUNK]);
+                out[to] = meaning;
+                quotes = quotes & before | quotes >> 1 & !before << 1;
+                (dropped, backslashes) = (dropped | 1 << from, backslashes & !(3 << from));
+            }
+            count += write_positions(simd, quotes, written, room(&mut self.quotes, count));
+            self.stretches.push(Stretch { decoded: written as u32, written: (first + read) as u32, dropped });
+            (read, written) = (read + taken, written + decoded - dropped.count_ones() as usize);
+        }
+        text.truncate(origin + written - (read - length));
+        (inside_strings == 1).then_some(count)
     }
 }
