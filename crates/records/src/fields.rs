@@ -305,7 +305,7 @@ impl<'a> View<'a> {
     }
 
     #[inline(always)]
-    fn is_at(&self, index: usize, mut path: &[u8], exact: bool) -> bool {
+    pub fn is_at(&self, index: usize, mut path: &[u8], exact: bool) -> bool {
         let mut node = &self.table.nodes.all()[index];
         loop {
             let key = self.key(node);

@@ -11,6 +11,7 @@
 mod block;
 mod codec;
 mod error;
+mod field_set;
 mod fields;
 mod formats;
 mod framing;
@@ -18,7 +19,6 @@ mod hidden;
 pub mod limits;
 mod nodes;
 mod path;
-mod presence;
 mod preview;
 mod read;
 mod record;
@@ -30,10 +30,10 @@ pub mod vector;
 
 pub use block::{Block, OwnedBlock, RawRecord};
 pub use error::ReadError;
+pub use field_set::{FieldSet, Sighted};
 pub use fields::{Field, Kind, Value};
 pub use hidden::{Hidden, find_hidden};
 pub use path::FieldPath;
-pub use presence::FieldBits;
 pub use preview::{Preview, PreviewRecord, preview};
 pub use read::{FileSummary, ReadOptions, check_settings, loose_file, read_file};
 pub use record::{Parser, Record};

@@ -145,13 +145,6 @@ impl<'a> Record<'a> {
         self.view().text
     }
 
-    /// None if fields also answer to other paths than their own.
-    #[inline]
-    pub(crate) fn signatures(&self) -> Option<&'a [u16]> {
-        let table = self.view().table;
-        (!table.has_inner_record).then(|| table.nodes.signatures())
-    }
-
     pub(crate) fn written_time(&self) -> Option<time::Written> {
         let view = self.view();
         time::locate(view, view.table.plain_line.map_or(self.raw, |line| line.of(view.text)), self.context)
@@ -168,7 +161,7 @@ impl<'a> Record<'a> {
     }
 
     #[inline(always)]
-    fn view(&self) -> View<'a> {
+    pub(crate) fn view(&self) -> View<'a> {
         self.parser
             .parsed
             .get_or_init(|| self.parse())

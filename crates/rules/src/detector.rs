@@ -10,7 +10,7 @@ use spoor_records::{FieldPath, Record};
 
 use crate::engine::Scratch;
 use crate::routing::{Memo, Names};
-use crate::set::{FamilyTables, Tables};
+use crate::set::Tables;
 use crate::{RuleSet, Tally};
 
 /// One thread's matcher for one source.
@@ -18,12 +18,9 @@ pub struct Detector {
     rules: RuleSet,
     tables: Arc<Tables>,
     scratch: Scratch,
-    /// The last record's format, and the families that such a record can be of.
-    format: &'static str,
-    families: Vec<usize>,
     /// By family, then route.
     seen: Vec<Vec<bool>>,
-    memos: Vec<Memo>,
+    memo: Memo,
     matched: Vec<usize>,
 }
 
@@ -41,20 +38,17 @@ impl Detector {
         let tables = rules.tables(source);
         Self {
             rules: rules.clone(),
-            seen: tables.families.iter().map(|tables| vec![false; tables.family.routes.len()]).collect(),
-            memos: tables.families.iter().map(|_| Memo::default()).collect(),
+            seen: tables.families.iter().map(|family| vec![false; family.routes.len()]).collect(),
+            memo: Memo::default(),
             tables,
             scratch: Scratch::default(),
-            format: "",
-            families: Vec::new(),
             matched: Vec::new(),
         }
     }
 
     /// Allocates nothing unless a match feeds a counting rule.
     pub fn detect(&mut self, record: &Record<'_>, mut found: impl FnMut(Match<'_>)) {
-        self.expect_format(record.format());
-        let Self { rules, tables, scratch, families, seen, memos, matched, .. } = self;
+        let Self { rules, tables, scratch, seen, memo, matched } = self;
         matched.clear();
         let mut report = |index: usize, names: &Names| {
             if !matched.contains(&index) {
@@ -66,36 +60,16 @@ impl Detector {
             }
         };
         rules.plain_engine(tables).matches(record, scratch, |index| report(index, &tables.plain_names));
-        let present = tables.routing_fields.of(record);
-        for &family in
-            families.iter().filter(|&&family| tables.families[family].router.claims(record, present))
-        {
-            let FamilyTables { family: routes, router, .. } = &tables.families[family];
-            router.route(routes, record, present, &mut memos[family], |route| {
-                seen[family][route] = true;
-                let names = &routes.routes[route].names;
-                rules
-                    .route_engine(tables, family, route)
-                    .matches(record, scratch, |index| report(index, names));
-            });
-        }
-    }
-
-    fn expect_format(&mut self, format: &'static str) {
-        if format != self.format {
-            let takes = |&family: &usize| {
-                let formats = self.tables.families[family].family.formats;
-                formats.is_empty() || formats.contains(&format)
-            };
-            self.format = format;
-            self.families.clear();
-            self.families.extend((0..self.tables.families.len()).filter(takes));
-        }
+        tables.router.route(&tables.families, record, memo, |family, route| {
+            seen[family][route] = true;
+            let names = &tables.families[family].routes[route].names;
+            rules.route_engine(tables, family, route).matches(record, scratch, |index| report(index, names));
+        });
     }
 
     /// The log sources of the records seen so far, sorted.
     pub fn recognised(&self) -> Vec<LogSource> {
-        let routes = self.tables.families.iter().flat_map(|tables| &tables.family.routes);
+        let routes = self.tables.families.iter().flat_map(|family| &family.routes);
         let seen = routes.zip(self.seen.iter().flatten()).filter(|(_, seen)| **seen);
         seen.flat_map(|(route, _)| &route.kinds).collect::<BTreeSet<_>>().into_iter().cloned().collect()
     }

@@ -6,7 +6,6 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use spoor_model::{LogSource, Source};
 use spoor_query::Expr;
-use spoor_records::FieldBits;
 
 use crate::counting::Counting;
 use crate::engine::Engine;
@@ -27,18 +26,13 @@ type TablesKey = (Routing, Option<String>);
 /// The rules as they apply to one source.
 pub(crate) struct Tables {
     source: String,
-    pub families: Vec<FamilyTables>,
-    pub routing_fields: FieldBits,
+    pub families: Vec<Family>,
+    pub router: Router,
+    /// By family, then route.
+    routed_rules: Vec<Vec<OnceLock<Engine>>>,
     /// For the rules with no log source.
     pub plain_names: Names,
     plain_rules: OnceLock<Engine>,
-}
-
-pub(crate) struct FamilyTables {
-    pub family: Family,
-    pub router: Router,
-    /// One for each route.
-    rules: Vec<OnceLock<Engine>>,
 }
 
 impl RuleSet {
@@ -76,7 +70,7 @@ impl RuleSet {
         let tables = self.tables(source);
         let is_fed = |index: usize| {
             let rule = &self.linked.rules[index];
-            let mut routes = tables.families.iter().flat_map(|tables| &tables.family.routes);
+            let mut routes = tables.families.iter().flat_map(|family| &family.routes);
             rule.reads(&source.name)
                 && (*rule.logsource() == LogSource::default()
                     || routes.any(|route| route.is_known_to_serve(rule.logsource(), recognised)))
@@ -125,16 +119,13 @@ impl RuleSet {
         let mut tables = self.tables.lock();
         let entry = tables.entry((routing, is_named.then(|| source.name.clone())));
         let build = |(routing, _): &TablesKey| {
-            let mut routing_fields = FieldBits::default();
-            let families = routing.families().into_iter().map(|family| FamilyTables {
-                router: Router::new(&family, &mut routing_fields),
-                rules: family.routes.iter().map(|_| OnceLock::new()).collect(),
-                family,
-            });
+            let families = routing.families();
+            let unbuilt = |family: &Family| family.routes.iter().map(|_| OnceLock::new()).collect();
             Arc::new(Tables {
                 source: source.name.clone(),
-                families: families.collect(),
-                routing_fields,
+                router: Router::new(&families),
+                routed_rules: families.iter().map(unbuilt).collect(),
+                families,
                 plain_names: routing.plain_names(),
                 plain_rules: OnceLock::new(),
             })
@@ -150,9 +141,8 @@ impl RuleSet {
 
     /// Reports positions in `rules()`.
     pub(crate) fn route_engine<'a>(&self, tables: &'a Tables, family: usize, route: usize) -> &'a Engine {
-        let family = &tables.families[family];
-        family.rules[route].get_or_init(|| {
-            let route: &Route = &family.family.routes[route];
+        tables.routed_rules[family][route].get_or_init(|| {
+            let route: &Route = &tables.families[family].routes[route];
             self.engine(tables, &route.names, |logsource| route.serves(logsource))
         })
     }

@@ -137,7 +137,7 @@ impl RuleSet {
         if *rule.logsource() == LogSource::default() {
             ways.push((tables.plain_names.clone(), self.expr(index, &tables.plain_names)));
         }
-        for family in tables.families.iter().map(|tables| &tables.family) {
+        for family in &tables.families {
             for route in family.routes.iter().filter(|route| route.serves(rule.logsource())) {
                 ways.push((
                     route.names.clone(),

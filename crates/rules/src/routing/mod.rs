@@ -22,6 +22,7 @@ use spoor_records::FieldPath;
 pub struct Family {
     /// As `Record::format` names them. Empty for any.
     pub formats: &'static [&'static str],
+    /// Tests only that fields are present.
     pub claim: Expr,
     pub routes: Vec<Route>,
 }

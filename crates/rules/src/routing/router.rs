@@ -1,10 +1,10 @@
-//! Finds a record's routes within a family, remembering the answer for each channel, event ID and so on.
+//! Finds a record's routes, remembering the answer for each set of fields, channel, event ID and so on.
 
 use std::sync::OnceLock;
 
 use foldhash::HashMap;
 use spoor_query::{Expr, Leaf, Matcher, Test};
-use spoor_records::{FieldBits, FieldPath, Kind, Record};
+use spoor_records::{FieldSet, Kind, Record, Sighted};
 
 use super::Family;
 use crate::engine::matcher;
@@ -12,95 +12,117 @@ use crate::engine::matcher;
 const MAX_MEMO_BYTES: usize = 64 << 10;
 
 pub struct Router {
+    fields: FieldSet,
+    families: Vec<FamilyRouter>,
+}
+
+struct FamilyRouter {
     claim: Matcher,
-    /// The claim holds only if the record has a field of each of these sets.
-    claim_needs: Vec<u64>,
     /// Most families never meet a record.
     conditions: OnceLock<Vec<Matcher>>,
-    /// Every field that the conditions read, with its bit, and whether more than its presence matters.
-    fields: Vec<(FieldPath, u64, bool)>,
+    /// By field: whether the conditions test it, and if so whether more than its presence matters.
+    reads_value: Vec<Option<bool>>,
 }
 
 /// One thread's answers from one router.
 #[derive(Default)]
 pub struct Memo {
+    sighted: Vec<Sighted>,
+    presence: Vec<u8>,
     key: Vec<u8>,
-    routes: HashMap<Box<[u8]>, Box<[usize]>>,
+    /// By the format and the fields that are present.
+    families: Answers,
+    /// By the family and what its conditions read.
+    routes: Answers,
+}
+
+#[derive(Default)]
+struct Answers {
+    by_key: HashMap<Box<[u8]>, Box<[usize]>>,
     bytes: usize,
 }
 
-impl Router {
-    pub fn new(family: &Family, bits: &mut FieldBits) -> Self {
-        let mut fields = std::collections::BTreeMap::new();
-        for route in &family.routes {
-            route.when.for_each_leaf(&mut |Leaf { field, test }| {
-                let field = field.clone().expect("routes test only fields");
-                *fields.entry(field).or_default() |= *test != Test::Exists;
-            });
-        }
-        let with_bit = |(field, reads_value)| {
-            let bit = bits.add(&field);
-            (field, bit, reads_value)
-        };
-        let fields = fields.into_iter().map(with_bit).collect();
-        let terms = match &family.claim {
-            Expr::And(terms) => terms,
-            claim => std::slice::from_ref(claim),
-        };
-        let claim_needs = terms.iter().filter_map(|term| one_needed_of(term, bits)).collect();
-        Self { claim: matcher(&family.claim), claim_needs, conditions: OnceLock::new(), fields }
-    }
-
-    /// Whether the record is of the family. `present` has the bits of its fields.
+impl Answers {
     #[inline]
-    pub fn claims(&self, record: &Record<'_>, present: u64) -> bool {
-        self.claim_needs.iter().all(|needed| needed & present != 0) && self.claim.matches(record)
-    }
-
-    /// Calls `take` with positions in `family.routes`.
-    pub fn route(
-        &self,
-        family: &Family,
-        record: &Record<'_>,
-        present: u64,
-        memo: &mut Memo,
-        take: impl FnMut(usize),
-    ) {
-        // Never empty: `memcmp` on an empty box's dangling pointer is slow with AVX-512 masked loads.
-        memo.key.clear();
-        memo.key.push(0);
-        for (position, (field, bit, reads_value)) in (0..=u8::MAX).zip(&self.fields) {
-            if bit & present == 0 {
-                continue;
-            }
-            for value in record.get(field) {
-                let bytes = if *reads_value && value.kind != Kind::Object { value.bytes } else { &[] };
-                memo.key.extend_from_slice(&[position, value.kind as u8]);
-                memo.key.extend_from_slice(&(bytes.len() as u32).to_le_bytes());
-                memo.key.extend_from_slice(bytes);
-            }
+    fn each(&mut self, key: &[u8], work_out: impl FnOnce() -> Box<[usize]>, take: impl FnMut(usize)) {
+        if let Some(answer) = self.by_key.get(key) {
+            return answer.iter().copied().for_each(take);
         }
-        if let Some(routes) = memo.routes.get(&memo.key[..]) {
-            return routes.iter().copied().for_each(take);
+        let answer = work_out();
+        answer.iter().copied().for_each(take);
+        if self.bytes > MAX_MEMO_BYTES {
+            *self = Self::default();
         }
-        let conditions =
-            self.conditions.get_or_init(|| family.routes.iter().map(|route| matcher(&route.when)).collect());
-        let routes: Box<[_]> = (0..conditions.len()).filter(|&at| conditions[at].matches(record)).collect();
-        routes.iter().copied().for_each(take);
-        if memo.bytes > MAX_MEMO_BYTES {
-            (memo.bytes, memo.routes) = Default::default();
-        }
-        memo.bytes += memo.key.len();
-        memo.routes.insert(memo.key[..].into(), routes);
+        self.bytes += key.len();
+        self.by_key.insert(key.into(), answer);
     }
 }
 
-/// The bits of some fields, if the expression is false for a record that has none of them.
-fn one_needed_of(expr: &Expr, bits: &mut FieldBits) -> Option<u64> {
-    match expr {
-        Expr::Leaf(Leaf { field: Some(field), test: Test::Exists }) => Some(bits.add(field)),
-        Expr::Or(terms) => terms.iter().try_fold(0, |all, term| Some(all | one_needed_of(term, bits)?)),
-        Expr::And(terms) => terms.iter().find_map(|term| one_needed_of(term, bits)),
-        _ => None,
+impl Router {
+    pub fn new(families: &[Family]) -> Self {
+        let mut fields = FieldSet::default();
+        let mut fields_of = |expr: &Expr, reads_value: &mut Vec<Option<bool>>| {
+            expr.for_each_leaf(&mut |Leaf { field, test }| {
+                let field = fields.add(field.as_ref().expect("routes test only fields"));
+                reads_value.resize(reads_value.len().max(field + 1), None);
+                *reads_value[field].get_or_insert(false) |= *test != Test::Exists;
+            });
+        };
+        let router = |family: &Family| {
+            let (mut of_claim, mut reads_value) = Default::default();
+            fields_of(&family.claim, &mut of_claim);
+            assert!(!of_claim.contains(&Some(true)), "a claim tests only that fields are present");
+            family.routes.iter().for_each(|route| fields_of(&route.when, &mut reads_value));
+            FamilyRouter { claim: matcher(&family.claim), conditions: OnceLock::new(), reads_value }
+        };
+        let families = families.iter().map(router).collect();
+        Self { fields, families }
+    }
+
+    /// Calls `take` with positions in `families` and in that family's routes.
+    #[inline]
+    pub fn route(
+        &self,
+        families: &[Family],
+        record: &Record<'_>,
+        memo: &mut Memo,
+        mut take: impl FnMut(usize, usize),
+    ) {
+        let Memo { sighted, presence, key, families: claims, routes } = memo;
+        let format = record.format();
+        sighted.clear();
+        presence.clear();
+        presence.push(format.len() as u8);
+        presence.extend_from_slice(format.as_bytes());
+        self.fields.find(record, |one| {
+            presence.extend(one.field.to_le_bytes());
+            sighted.push(one);
+        });
+        let claim = || {
+            let claims = |&at: &usize| {
+                let formats = families[at].formats;
+                (formats.is_empty() || formats.contains(&format)) && self.families[at].claim.matches(record)
+            };
+            (0..families.len()).filter(claims).collect()
+        };
+        claims.each(presence, claim, |at| {
+            let router = &self.families[at];
+            key.clear();
+            key.push(at as u8);
+            for one in &*sighted {
+                let Some(&Some(reads_value)) = router.reads_value.get(one.field as usize) else { continue };
+                let value = one.value(record);
+                let bytes = if reads_value && value.kind != Kind::Object { value.bytes } else { &[] };
+                let [field, length] = [one.field, bytes.len() as u32].map(u32::to_le_bytes);
+                key.extend([field, length, [one.rank, value.kind as u8, 0, 0]].as_flattened());
+                key.extend_from_slice(bytes);
+            }
+            let work_out = || {
+                let whens = || families[at].routes.iter().map(|route| matcher(&route.when)).collect();
+                let conditions = router.conditions.get_or_init(whens);
+                (0..conditions.len()).filter(|&route| conditions[route].matches(record)).collect()
+            };
+            routes.each(key, work_out, |route| take(at, route));
+        });
     }
 }

@@ -3,7 +3,7 @@
 //! A chunk is a maximal run of letters, digits, joiners and bytes beyond ASCII. Its terms follow from it
 //! alone, and nine in ten chunks of a log are repeats, so most text costs one comparison of 32 bytes.
 
-use fearless_simd::{Level, dispatch, prelude::*};
+use fearless_simd::{Level, dispatch, prelude::*, u64x8};
 
 use super::emit::Emitter;
 use super::list::List;
@@ -132,12 +132,13 @@ impl Chunker {
             (numeric[at], digits[at]) = (stride.within(b'-', b'9'), stride.digits());
             inside[at + 1] = others.simd_eq(0).to_bitmask() | numeric[at] | stride.beyond_ascii();
         }
-        let changes = &mut numeric[..strides];
-        for at in 0..strides {
-            let was_inside = inside[at] >> 63;
-            let kept = without_small_numbers(inside[at + 1], was_inside, changes[at], digits[at]);
-            changes[at] = kept ^ (kept << 1 | was_inside);
+        for at in (0..strides).step_by(8) {
+            let eight = |masks: &[u64]| u64x8::from_slice(simd, &masks[at..at + 8]);
+            let was_inside = eight(inside) >> 63;
+            let kept = without_small_numbers(eight(&inside[1..]), was_inside, eight(numeric), eight(digits));
+            (kept ^ (kept << 1 | was_inside)).store_slice(&mut numeric[at..at + 8]);
         }
+        let changes = &numeric[..strides];
         self.edges.clear();
         let mut edges = self.edges.writer(self.length + STRIDE);
         for (at, &bits) in changes.iter().enumerate() {
@@ -162,14 +163,19 @@ impl Chunker {
 /// Clears most chunks that can give no term from `inside`: ports, IPv4 addresses, parts of times. They would be up to
 /// half of all lookups, and crowd the cache. One that is not wholly in the stride stays, as does one over 16 bytes.
 #[inline(always)]
-fn without_small_numbers(inside: u64, was_inside: u64, numeric: u64, digits: u64) -> u64 {
+fn without_small_numbers<S: Simd>(
+    inside: u64x8<S>,
+    was_inside: u64x8<S>,
+    numeric: u64x8<S>,
+    digits: u64x8<S>,
+) -> u64x8<S> {
     let numeric = numeric & !runs_of(DIGITS_MIN, digits);
     let starts = numeric & !(inside << 1 | was_inside);
     // Adding its first bit to a run carries to the bit after it. No carry goes the other way, so that takes steps.
-    let (mut reached, mut run) = ((numeric.wrapping_add(starts) & !inside) >> 1, inside);
+    let (mut reached, mut run) = (((numeric + starts) & !inside) >> 1, inside);
     for shift in [1, 2, 4, 8] {
         reached |= reached >> shift & run;
         run &= run >> shift;
     }
-    inside & inside.wrapping_add(reached & starts)
+    inside & (inside + (reached & starts))
 }

@@ -128,7 +128,7 @@ impl Emitter {
             edges.push_bits(simd, inside ^ (inside << 1 | was_inside), at);
             was_inside = inside >> 63;
             // Adding any bits of a run to the run carries to the bit after it.
-            let mut sums = [digits, letters, letters & !stride.hex_letters()];
+            let mut sums = [digits, letters, stride.late_letters()];
             for (sum, carry) in sums.iter_mut().zip(&mut carries) {
                 (*sum, *carry) = inside.carrying_add(*sum, *carry);
             }

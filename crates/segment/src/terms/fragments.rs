@@ -113,14 +113,17 @@ fn find<S: Simd>(
     let (step, end) = (STRIDE - length + 1, (range.end + 1).saturating_sub(length));
     let mut positions = positions.writer(range.len() + STRIDE);
     for at in (range.start..end).step_by(step) {
-        positions.push_bits(simd, starts_in(Stride::at(simd, text, at)) & first_bits(end - at), at);
+        let starts = starts_in(Stride::at(simd, text, at)) & first_bits(end - at);
+        if starts != 0 {
+            positions.push_bits(simd, starts, at);
+        }
     }
 }
 
 /// Runs of `a` to `f` alone are left out, as any block with hashes has them all.
 #[inline(always)]
 fn letter_runs<S: Simd>(stride: Stride<S>, length: usize) -> u64 {
-    runs_of(length, stride.letters()) & !runs_of(length, stride.hex_letters())
+    runs_of(length, stride.letters()) & !runs_of(length, !stride.late_letters())
 }
 
 #[inline(always)]

@@ -107,7 +107,7 @@ impl Position for u32 {
 impl<P: Position> Writer<'_, P> {
     /// Adds the position of each bit to `base`. Needs room for a stride.
     #[inline(always)]
-    pub fn push_bits<S: Simd>(&mut self, simd: S, mut bits: u64, base: usize) {
+    pub fn push_bits<S: Simd>(&mut self, simd: S, bits: u64, base: usize) {
         let (out, count) = (&mut self.items[self.length..][..STRIDE], bits.count_ones() as usize);
         self.length += count;
         // Several at a time, wanted or not, is quicker than a loop whose end cannot be predicted.
@@ -121,17 +121,29 @@ impl<P: Position> Writer<'_, P> {
             }
             return;
         }
-        for group in out.as_chunks_mut::<16>().0 {
-            for position in group {
-                *position = P::new(base + bits.trailing_zeros() as usize);
-                bits &= bits.wrapping_sub(1);
-            }
-            if bits == 0 {
-                break;
-            }
+        let (mut written, mut bases) = (0, [P::new(base); 8]);
+        for byte in bits.to_le_bytes() {
+            let offsets = &BITS_OF_BYTE[usize::from(byte)];
+            let group: &mut [P; 8] = out[written..].first_chunk_mut().expect("eight are left");
+            *group = std::array::from_fn(|at| bases[at] + offsets[at].into());
+            bases = bases.map(|base| base + P::new(8));
+            written += byte.count_ones() as usize;
         }
     }
 }
+
+/// The positions of each byte's bits.
+static BITS_OF_BYTE: [[u8; 8]; 256] = {
+    let (mut table, mut at) = ([[0; 8]; 256], 0);
+    while at < 256 * 8 {
+        let (byte, bit) = (at / 8, at % 8);
+        if byte >> bit & 1 == 1 {
+            table[byte][(byte & ((1 << bit) - 1)).count_ones() as usize] = bit as u8;
+        }
+        at += 1;
+    }
+    table
+};
 
 impl<T> Drop for Writer<'_, T> {
     #[inline(always)]

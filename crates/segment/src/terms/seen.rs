@@ -93,7 +93,7 @@ impl SeenShort {
         }
     }
 
-    /// Takes in the short chunks, and writes out those that are new, each with the byte that ends it.
+    /// Takes in the short chunks, and writes out those that are new, each with a zero after it.
     /// Moves the long ones to the front, and says how many they are.
     #[inline(always)]
     pub fn admit<S: Simd>(
@@ -125,7 +125,7 @@ impl SeenShort {
             // Folding can lengthen a letter that is beyond ASCII.
             with_identifiers
                 .push_if((beyond_ascii != 0) | may_hold_identifier(digits, letters), place as u16);
-            out.push_first(select_unpredictable(is_new, length + 1, 0), &text[start.into()..][..32]);
+            out.push_first(select_unpredictable(is_new, length + 1, 0), own.as_slice());
         }
         long
     }

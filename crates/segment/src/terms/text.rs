@@ -2,7 +2,7 @@
 //!
 //! A token is a maximal run of letters and digits.
 
-use std::ops::Range;
+use std::ops::{BitAnd, Range, Shr};
 
 use fearless_simd::{prelude::*, u8x64};
 use spoor_query::text::{char_at, fold_char, is_word_char};
@@ -12,14 +12,16 @@ pub const STRIDE: usize = 64;
 /// Text here is followed by this many bytes, none of them a letter or digit.
 pub const PADDING: usize = 2 * STRIDE;
 
-/// Appends the text with case folded and a space for all beyond ASCII that is no letter or digit, and then
+/// Appends the text with case folded and a space for all after `z` that is no letter or digit, and then
 /// padding. Gives where the text is.
 pub fn normalise(mut text: &[u8], out: &mut Vec<u8>) -> Range<usize> {
     let start = out.len();
     while !text.is_empty() {
         let groups = text.as_chunks::<16>().0.iter().take_while(|group| group.is_ascii()).count();
         let ascii = 16 * groups + text[16 * groups..].iter().take_while(|byte| byte.is_ascii()).count();
-        out.extend(text[..ascii].iter().map(u8::to_ascii_lowercase));
+        out.extend(
+            text[..ascii].iter().map(|&byte| if byte > b'z' { b' ' } else { byte.to_ascii_lowercase() }),
+        );
         text = &text[ascii..];
         if !text.is_empty() {
             let next = char_at(text, 0);
@@ -32,10 +34,10 @@ pub fn normalise(mut text: &[u8], out: &mut Vec<u8>) -> Range<usize> {
     start..out.len() - PADDING
 }
 
-/// In normalised text, every byte beyond ASCII is part of a letter or digit, and counts as a letter.
+/// In normalised text, every byte after `z` is part of a letter or digit, and counts as a letter.
 #[inline(always)]
 pub fn is_word(byte: u8) -> bool {
-    byte.is_ascii_digit() | byte.is_ascii_lowercase() | !byte.is_ascii()
+    byte.is_ascii_digit() | (byte >= b'a')
 }
 
 #[derive(Clone, Copy)]
@@ -65,12 +67,13 @@ impl<S: Simd> Stride<S> {
     /// Of normalised text, as in [`is_word`].
     #[inline(always)]
     pub fn letters(self) -> u64 {
-        self.within(b'a', b'z') | self.beyond_ascii()
+        self.0.simd_ge(b'a').to_bitmask()
     }
 
+    /// Those that are not hex.
     #[inline(always)]
-    pub fn hex_letters(self) -> u64 {
-        self.within(b'a', b'f')
+    pub fn late_letters(self) -> u64 {
+        self.0.simd_ge(b'g').to_bitmask()
     }
 }
 
@@ -82,9 +85,9 @@ pub fn first_bits(count: usize) -> u64 {
 
 /// The bits at which `length` set bits in a row begin.
 #[inline(always)]
-pub fn runs_of(length: usize, bits: u64) -> u64 {
-    let doubled = (0..length.ilog2()).fold(bits, |runs, step| runs & runs >> (1 << step));
-    doubled & doubled >> (length - (1 << length.ilog2()))
+pub fn runs_of<B: Copy + BitAnd<Output = B> + Shr<u32, Output = B>>(length: usize, bits: B) -> B {
+    let doubled = (0..length.ilog2()).fold(bits, |runs, step| runs & runs >> (1u32 << step));
+    doubled & doubled >> (length as u32 - (1 << length.ilog2()))
 }
 
 /// All that most rules need to know of a token.
