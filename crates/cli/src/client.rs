@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::TryStreamExt;
 use reqwest::header::RETRY_AFTER;
 use reqwest::{Certificate, Method, RequestBuilder, StatusCode, Url};
@@ -176,19 +176,25 @@ pub struct Lines {
 
 impl Lines {
     pub async fn next<T: DeserializeOwned>(&mut self) -> Result<Option<T>> {
-        self.next_with(|line| serde_json::from_slice(line)).await
+        self.advance().await?;
+        self.current().map(serde_json::from_slice).transpose().context("cannot read the node's answer")
     }
 
     /// Nothing is lost if the future is dropped.
-    pub async fn next_with<T>(&mut self, read: impl Fn(&[u8]) -> serde_json::Result<T>) -> Result<Option<T>> {
+    pub async fn advance(&mut self) -> Result<()> {
+        if self.current().is_some() {
+            self.line.clear();
+        }
         // The cause is passed on as text, so that a broken connection is not taken for a closed output pipe.
-        self.body
-            .read_until(b'\n', &mut self.line)
-            .await
-            .map_err(|error| anyhow!("the answer was cut short: {error}"))?;
-        let item = (!self.line.is_empty()).then(|| read(&self.line));
-        self.line.clear();
-        item.transpose().context("cannot read the node's answer")
+        let read = self.body.read_until(b'\n', &mut self.line).await;
+        read.map_err(|error| anyhow!("the answer was cut short: {error}"))?;
+        ensure!(self.line.is_empty() || self.current().is_some(), "the answer was cut short");
+        Ok(())
+    }
+
+    /// `None` at the end.
+    pub fn current(&self) -> Option<&[u8]> {
+        self.line.strip_suffix(b"\n")
     }
 }
 

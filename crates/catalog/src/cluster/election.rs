@@ -105,6 +105,8 @@ pub async fn run(node: Arc<Node>) {
 async fn opening(node: &Arc<Node>, epoch: u64, starting: bool) -> Arc<View> {
     let view = node.replica.view();
     match &view.head.office.holder {
+        // The head was read a moment ago.
+        None if starting => return view,
         None => sleep(wave_delay(node, None)).await,
         Some(holder) if starting && is_gone(node, holder, epoch).await => return view,
         Some(holder) => return wait_for_failure(node, epoch, holder).await,

@@ -1,20 +1,24 @@
 //! Prints an answer as it streams in, and says how far it can be trusted.
 
+use std::borrow::Cow;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail};
 use base64::Engine;
 use futures::FutureExt;
+use serde::Deserialize;
 use serde_json::{Value, json};
 use spoor_model::Timestamp;
 use spoor_query::{Function, Measure, Pipeline, Row};
-use spoor_search::{Event, Line, Summary, Uncovered};
+use spoor_search::{Event, Summary, Uncovered};
 
 use super::{Format, Printer, ProgressLine, bytes, duration, note};
 use crate::client::Lines;
 
 pub const EXIT_NO_MATCH: u8 = 1;
 pub const EXIT_PARTIAL: u8 = 3;
+/// Reading a tagged enum buffers the whole object first, which would be most of a large export's time.
+const LINE_START: &[u8] = br#"{"type":"line","#;
 const UNCOVERED_SHOWN_MAX: usize = 20;
 
 /// `query` tells what its rows mean, and may be empty.
@@ -23,17 +27,19 @@ pub async fn show_answer(mut events: Lines, query: &str, format: Format, stats: 
     let (totals, mut nothing_counted) = (totals(query), false);
     loop {
         // Output is flushed only when the node has nothing more for now.
-        let event = match events.next_with(read_event).now_or_never() {
-            Some(event) => event,
-            None => {
-                if format != Format::Table {
-                    printer.flush()?;
-                }
-                events.next_with(read_event).await
+        if events.advance().now_or_never().transpose()?.is_none() {
+            if format != Format::Table {
+                printer.flush()?;
             }
-        };
-        let event = event?.context("the answer was cut short")?;
+            events.advance().await?;
+        }
+        let json = events.current().context("the answer was cut short")?;
         progress.clear();
+        if json.starts_with(LINE_START) {
+            print_line(&mut printer, json)?;
+            continue;
+        }
+        let event = serde_json::from_slice(json).context("cannot read the node's answer")?;
         nothing_counted |= matches!(&event, Event::Row { values } if sum_up_nothing(&totals, values));
         match event {
             Event::Error { error } => bail!(error),
@@ -62,7 +68,7 @@ pub async fn show_answer(mut events: Lines, query: &str, format: Format, stats: 
             }
             _ if format == Format::Jsonl => printer.json(&event)?,
             Event::Rejected(item) => note(&format!("not searched: `{}`: {}", item.text, item.reason)),
-            Event::Line(line) => print_line(&mut printer, line)?,
+            Event::Line(_) => print_line(&mut printer, json)?,
             Event::Row { values } => match values.values().next() {
                 Some(only) if format == Format::Raw && values.len() == 1 => {
                     printer.raw(super::cell(only).as_bytes())?
@@ -94,23 +100,33 @@ fn sum_up_nothing(totals: &[Measure], row: &Row) -> bool {
     row.iter().all(is_empty)
 }
 
-/// Reading a tagged enum buffers the whole object first, which is most of a large export's time.
-fn read_event(json: &[u8]) -> serde_json::Result<Event> {
-    if json.starts_with(br#"{"type":"line","#) {
-        serde_json::from_slice(json).map(Event::Line)
-    } else {
-        serde_json::from_slice(json)
-    }
+/// What is printed of a [`spoor_search::Line`], with its time left as text.
+#[derive(Deserialize)]
+struct ShownLine<'a> {
+    time: &'a str,
+    #[serde(borrow)]
+    source: Cow<'a, str>,
+    #[serde(borrow)]
+    file: Cow<'a, str>,
+    record: u64,
+    #[serde(borrow)]
+    raw: Cow<'a, str>,
+    raw_base64: Option<String>,
 }
 
-fn print_line(printer: &mut Printer, line: Line) -> Result<()> {
-    match (printer.format, &line.raw_base64) {
-        (Format::Raw, None) => printer.raw(line.raw.as_bytes())?,
+fn print_line(printer: &mut Printer, json: &[u8]) -> Result<()> {
+    if printer.format == Format::Jsonl {
+        return Ok(printer.raw(json)?);
+    }
+    // Checking the text once is quicker than checking each string in it.
+    let ShownLine { time, source, file, record, raw, raw_base64 } =
+        serde_json::from_str(str::from_utf8(json)?)?;
+    match (printer.format, raw_base64) {
+        (Format::Raw, None) => printer.raw(raw.as_bytes())?,
         (Format::Raw, Some(exact)) => printer.raw(&base64::prelude::BASE64_STANDARD.decode(exact)?)?,
         _ => {
-            let Line { time, source, file, record, raw, .. } = line;
-            let cells = vec![time.to_string(), source.to_string(), file.to_string(), record.to_string(), raw];
-            printer.cells_under(&["time", "source", "file", "record", "raw"], cells)?;
+            let cells = [time, &source, &file, &record.to_string(), &raw];
+            printer.cells_under(&["time", "source", "file", "record", "raw"], &cells)?;
         }
     }
     Ok(())

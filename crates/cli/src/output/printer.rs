@@ -59,11 +59,12 @@ impl Printer {
             _ => columns.to_vec(),
         };
         self.begin(&columns)?;
-        self.cells(self.columns.iter().map(|column| cell(&row[column]).into_owned()).collect())
+        let cells: Vec<_> = self.columns.iter().map(|column| cell(&row[column])).collect();
+        self.cells(&cells)
     }
 
     /// A row that is already text, for CSV or a table.
-    pub fn cells_under(&mut self, columns: &[&str], cells: Vec<String>) -> io::Result<()> {
+    pub fn cells_under(&mut self, columns: &[&str], cells: &[&str]) -> io::Result<()> {
         self.begin(columns)?;
         self.cells(cells)
     }
@@ -73,14 +74,14 @@ impl Printer {
             return Ok(());
         }
         self.columns = columns.iter().map(|&column| column.to_owned()).collect();
-        self.cells(self.columns.clone())
+        self.cells(columns)
     }
 
-    fn cells(&mut self, cells: Vec<String>) -> io::Result<()> {
+    fn cells(&mut self, cells: &[impl AsRef<str>]) -> io::Result<()> {
         if self.format == Format::Csv {
-            return self.raw(csv_record(&cells)?.strip_suffix(b"\n").unwrap_or_default());
+            return self.raw(csv_record(cells)?.strip_suffix(b"\n").unwrap_or_default());
         }
-        self.held.push(cells.iter().map(|cell| inert(cell).into_owned()).collect());
+        self.held.push(cells.iter().map(|cell| inert(cell.as_ref()).into_owned()).collect());
         if self.held.len() >= ROWS_MEASURED { self.release() } else { Ok(()) }
     }
 
@@ -111,9 +112,10 @@ pub fn print_list(format: Format, columns: &[&str], rows: &[Value]) -> io::Resul
     printer.flush()
 }
 
-fn csv_record(cells: &[String]) -> io::Result<Vec<u8>> {
+fn csv_record(cells: &[impl AsRef<str>]) -> io::Result<Vec<u8>> {
     let mut writer = csv::WriterBuilder::new().buffer_capacity(512).from_writer(Vec::new());
-    writer.write_record(cells.iter().map(|cell| no_formula(cell).into_owned()))?;
+    cells.iter().try_for_each(|cell| writer.write_field(&*no_formula(cell.as_ref())))?;
+    writer.write_record(None::<&str>)?;
     writer.into_inner().map_err(|error| error.into_error())
 }
 
@@ -127,6 +129,6 @@ fn no_formula(cell: &str) -> Cow<'_, str> {
 
 #[test]
 fn csv_cells_are_never_formulas() {
-    let cells = ["=cmd|' /c calc'!A1", "\t@SUM(1)", "-12.5", "a,\"b\""].map(str::to_owned);
+    let cells = ["=cmd|' /c calc'!A1", "\t@SUM(1)", "-12.5", "a,\"b\""];
     assert_eq!(csv_record(&cells).unwrap(), b"'=cmd|' /c calc'!A1,'\t@SUM(1),-12.5,\"a,\"\"b\"\"\"\n");
 }
