@@ -18,12 +18,13 @@ use crate::terms::TERM_BITS;
 /// Shared by all inputs. Frames and heaps that wait to be merged take up to three times this.
 const READ_BYTES_TOTAL: u64 = 48 << 20;
 const READ_BYTES_MIN: u64 = 64 << 10;
-const READ_BYTES_MAX: u64 = 8 << 20;
+const READ_BYTES_MAX: u64 = 16 << 20;
 /// A few milliseconds of work.
 const POSTINGS_PER_TURN: usize = 200_000;
 
 struct Cursor<'a> {
     scan: Scan<'a>,
+    read_bytes: u64,
     codec: ListCodec,
     renumbering: &'a Renumbering,
     entries: EntryReader,
@@ -78,13 +79,14 @@ pub async fn merge_postings(
     output: PostingsOutput<'_>,
     store: &Store,
 ) -> Result<(), SegmentError> {
-    let read_bytes = (READ_BYTES_TOTAL / inputs.len() as u64).clamp(READ_BYTES_MIN, READ_BYTES_MAX);
+    let all_bytes: u64 = inputs.iter().map(|input| input.tables.layout.table_bytes(table)).sum();
     let mut cursors: Vec<Cursor<'_>> = inputs
         .iter()
         .map(|OpenInput { tables, renumbering }| {
             let (scan, codec) = (tables.scan(table, keys.clone()), tables.codec(table));
             Cursor {
                 scan,
+                read_bytes: read_bytes(tables.layout.table_bytes(table), all_bytes),
                 codec,
                 renumbering,
                 entries: EntryReader::default(),
@@ -94,12 +96,19 @@ pub async fn merge_postings(
             }
         })
         .collect();
-    fill(&mut cursors, read_bytes).await?;
+    fill(&mut cursors).await?;
     if table.key_max() >> TERM_BITS == 0 {
-        Merger::<u64>::new(cursors, keys, output)?.run(read_bytes, store).await
+        Merger::<u64>::new(cursors, keys, output)?.run(store).await
     } else {
-        Merger::<(Key, usize)>::new(cursors, keys, output)?.run(read_bytes, store).await
+        Merger::<(Key, usize)>::new(cursors, keys, output)?.run(store).await
     }
+}
+
+/// In proportion to the input's size, so that all run dry together. With equal reads, one large input among
+/// many small ones would make the merge wait for the store hundreds of times.
+fn read_bytes(input_bytes: u64, all_bytes: u64) -> u64 {
+    let share = input_bytes as f64 / all_bytes.max(1) as f64;
+    ((READ_BYTES_TOTAL as f64 * share) as u64).clamp(READ_BYTES_MIN, READ_BYTES_MAX)
 }
 
 struct Merger<'a, P> {
@@ -132,14 +141,14 @@ impl<'a, P: Player> Merger<'a, P> {
         Ok(Self { cursors, tournament, keys, postings, key: 0, output })
     }
 
-    async fn run(mut self, read_bytes: u64, store: &Store) -> Result<(), SegmentError> {
+    async fn run(mut self, store: &Store) -> Result<(), SegmentError> {
         loop {
             let pause = self.take_turn();
             let input = self.tournament.winner().input();
             match pause.map_err(|malformed| self.cursors[input].corrupt(malformed))? {
                 Pause::Dry => {
                     // Keys are spread evenly, so the other inputs are about to run dry too.
-                    fill(&mut self.cursors, read_bytes).await?;
+                    fill(&mut self.cursors).await?;
                     self.tournament.replace_winner(self.cursors[input].player(input)?);
                 }
                 Pause::TurnIsOver => {}
@@ -185,7 +194,7 @@ impl<'a, P: Player> Merger<'a, P> {
     }
 }
 
-async fn fill(cursors: &mut [Cursor<'_>], read_bytes: u64) -> Result<(), SegmentError> {
-    let fills: Vec<_> = cursors.iter_mut().map(|cursor| cursor.scan.fill(read_bytes)).collect();
+async fn fill(cursors: &mut [Cursor<'_>]) -> Result<(), SegmentError> {
+    let fills: Vec<_> = cursors.iter_mut().map(|cursor| cursor.scan.fill(cursor.read_bytes)).collect();
     try_join_all(fills).await.map(drop)
 }
