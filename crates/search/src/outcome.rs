@@ -52,7 +52,7 @@ pub struct Seen {
 pub struct Unread {
     pub segment: SegmentId,
     /// None for every source of the segment.
-    pub sources: Option<Vec<SourceId>>,
+    pub source: Option<SourceId>,
     pub time: TimeRange,
     pub cause: Cause,
 }
@@ -91,7 +91,7 @@ impl Cause {
 
 impl Unread {
     pub fn new(piece: &Piece, cause: Cause) -> Self {
-        Self { segment: piece.segment, sources: piece.sources(), time: piece.time, cause }
+        Self { segment: piece.segment, source: piece.source(), time: piece.time, cause }
     }
 }
 

@@ -1,6 +1,5 @@
 //! The units of a search's work. Doing a piece gives findings, and may give further pieces.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -17,7 +16,7 @@ pub const LOOKUP_WEIGHT: u64 = 384 << 10;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Piece {
     pub segment: SegmentId,
-    /// Holds every line that can come of it, or that it vouches for.
+    /// Holds every line that can come of it, and every line whose time is unknown without it.
     pub time: TimeRange,
     /// The work in it, as uncompressed bytes to read or their equivalent.
     pub weight: u64,
@@ -59,9 +58,6 @@ pub struct BlockRead {
     pub block: Candidate,
     /// In a sweep, the addresses for which the index has not counted this block. Sorted.
     pub addresses: Vec<u32>,
-    /// The sources of lines that the index counted without their times, because this block and its like hold
-    /// an earlier and a later one. If it cannot be read, those lines' times are missing from the answer too.
-    pub vouches_for: BTreeSet<SourceId>,
 }
 
 impl Piece {
@@ -71,8 +67,7 @@ impl Piece {
 
     pub fn read(segment: SegmentId, block: Candidate) -> Self {
         let weight = u64::from(block.info.bytes).max(LEAST_BLOCK_WEIGHT);
-        let (time, read) =
-            (block.info.time, BlockRead { block, addresses: Vec::new(), vouches_for: BTreeSet::new() });
+        let (time, read) = (block.info.time, BlockRead { block, addresses: Vec::new() });
         Self::new(segment, time, weight, Step::Read(Box::new(read)))
     }
 
@@ -109,10 +104,8 @@ impl Piece {
         }
     }
 
-    /// Those whose answer depends on it, or None for every source of the segment.
-    pub fn sources(&self) -> Option<Vec<SourceId>> {
-        let Step::Read(read) = &self.step else { return None };
-        Some(read.vouches_for.iter().copied().chain([read.block.info.file.source]).collect())
+    pub fn source(&self) -> Option<SourceId> {
+        self.block().map(|block| block.info.file.source)
     }
 
     pub fn view_mut(&mut self) -> Option<&mut SegmentView> {

@@ -30,14 +30,14 @@ impl Coverage {
         }
         for (meta, cause) in &selection.damaged {
             let cause = Cause::IndexDamaged(cause.clone());
-            coverage.add(selection, &Unread { segment: meta.id, sources: None, time: meta.time, cause });
+            coverage.add(selection, &Unread { segment: meta.id, source: None, time: meta.time, cause });
         }
         coverage
     }
 
     pub fn add(&mut self, selection: &Selection, unread: &Unread) {
         let of_segment = selection.snapshot.segment(unread.segment).map(|segment| &segment.meta.sources[..]);
-        let sources = unread.sources.as_deref().or(of_segment).unwrap_or_default();
+        let sources = unread.source.as_ref().map(std::slice::from_ref).or(of_segment).unwrap_or_default();
         for id in sources {
             if let Some(source) = selection.sources.get(id) {
                 self.add_gap(*id, unread.time.intersect(source.time), unread.cause.to_string());

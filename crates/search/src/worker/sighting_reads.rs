@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use spoor_model::{SegmentId, TimeRange};
-use spoor_segment::{BlockSet, Sightings};
+use spoor_model::{SegmentId, SourceId, TimeRange};
+use spoor_segment::{BlockSet, Candidate, Sightings};
 
 use crate::piece::{Piece, Step};
 
@@ -20,15 +20,21 @@ impl SightingReads {
     /// A sweep gives the address's place among its indicators, in rising order.
     pub fn add(&mut self, sightings: Sightings, indicator: Option<u32>) {
         let Sightings { seen, sources, unread, .. } = sightings;
-        let lacks_times = seen.is_none() && !sources.is_empty();
-        let span = unread.iter().fold(TimeRange::EMPTY, |span, block| span.hull(block.info.time));
+        // The index counted some lines without their times, because these blocks hold an earlier and a later
+        // one of the same source. Should one be unreadable, its gap must take in all that lies between.
+        let mut spans: BTreeMap<SourceId, TimeRange> = BTreeMap::new();
+        for Candidate { info, .. } in &unread {
+            if seen.is_none() && sources.contains(&info.file.source) {
+                let span = spans.entry(info.file.source).or_insert(info.time);
+                *span = span.hull(info.time);
+            }
+        }
         for block in unread {
+            let span = spans.get(&block.info.file.source).copied().unwrap_or(TimeRange::EMPTY);
             let piece = self.by_block.entry(block.number).or_insert_with(|| Piece::read(self.segment, block));
-            let Step::Read(read) = &mut piece.step else { continue };
-            read.addresses.extend(indicator);
-            if lacks_times {
-                read.vouches_for.extend(&sources);
-                piece.time = piece.time.hull(span);
+            piece.time = piece.time.hull(span);
+            if let Step::Read(read) = &mut piece.step {
+                read.addresses.extend(indicator);
             }
         }
     }

@@ -136,12 +136,14 @@ async fn deleted_and_changed_log_files_are_named() {
 #[tokio::test(start_paused = true)]
 async fn a_lost_first_line_does_not_make_a_later_one_look_like_the_first() {
     let mut rig = Rig::new(1).await;
-    let files: Vec<_> = (0..5).map(|n| file(n, 2, 100 * n as i64..100 * n as i64 + 1)).collect();
+    let mut files: Vec<_> = (0..9).map(|n| file(n, 2, 100 * n as i64..100 * n as i64 + 1)).collect();
+    // The other source begins later than the lost file's successors.
+    files.retain(|file| file[0].source == "auth" || file[0].second > 400);
     let first = log_path(&files[0][0]);
     rig.publish(vec![files]).await;
     rig.bucket.delete(&first).await.unwrap();
 
-    let to = Some(at(400));
+    let to = Some(at(800));
     let sweep = SweepRequest { indicators: vec![BUSY.into()], to, ..Default::default() };
     let swept = Answer::of(rig.nodes[0].searcher.sweep(sweep).await.unwrap()).await;
     let Some(Event::Indicator(report)) = swept.events.last() else { panic!("{swept:?}") };
@@ -149,6 +151,7 @@ async fn a_lost_first_line_does_not_make_a_later_one_look_like_the_first() {
         rig.search(SearchRequest { to, ..request(&format!("{BUSY} | stats min(@time) as first")) }).await;
     let least = serde_json::from_value(stats.rows[0]["first"].clone()).unwrap();
     for (answer, first_seen) in [(&swept, report.first_seen.unwrap()), (&stats, least)] {
+        assert_eq!(reasons(answer), [("auth", "log file 00000.log: deleted")]);
         for (time, source, ..) in busy(&rig).into_iter().filter(|line| line.0 < first_seen) {
             let names = |gap: &Uncovered| gap.source == source && (gap.from..gap.to).contains(&time);
             assert!(

@@ -20,12 +20,12 @@ pub struct Sightings {
     /// Exact, for all blocks but `unread`.
     pub lines: u64,
     /// From the first to just after the last of those lines. None if there are none, or if `unread` is
-    /// sure to hold an earlier and a later one.
+    /// sure to hold an earlier and a later one of the same source.
     pub seen: Option<TimeRange>,
     /// Of those lines, sorted.
     pub sources: Vec<SourceId>,
     /// Blocks left out of the above, which the caller must read and add: those that straddle a time
-    /// bound, and the few that may hold the first or last line when the scope cuts some lines off.
+    /// bound, and the few that may hold a source's first or last line when the scope cuts some lines off.
     pub unread: Vec<Candidate>,
 }
 
@@ -213,14 +213,24 @@ impl SegmentReader {
         with_times: bool,
     ) -> Result<(), SegmentError> {
         let all = BlockSet::union_of(tallies.iter().map(|tally| numbers(&tally.counted)));
-        let zones = self.zones(&all, &Scope { time, ..Scope::ALL }).await?;
+        let sources = async {
+            if with_times && !all.is_empty() { self.blocks_by_source().await.map(Some) } else { Ok(None) }
+        };
+        let (zones, sources) = try_join(self.zones(&all, &Scope { time, ..Scope::ALL }), sources).await?;
+        let sort_out = |postings: &[Posting], time_of: &dyn Fn(u32) -> Option<TimeRange>| {
+            let Some(sources) = &sources else { return sort_out(postings, time_of, time, false) };
+            // Each source's first and last line is found apart, so that a lost file costs no other its times.
+            let parts = by_source(postings, sources).map(|own| sort_out(&own, time_of, time, true));
+            let (counted, doubtful): (Vec<_>, Vec<_>) = parts.unzip();
+            (counted.concat(), doubtful.concat())
+        };
         let zone_times: HashMap<u32, TimeRange> = zones
             .iter()
             .filter_map(|zone| Some((zone.blocks.iter().next()? / ZONE_BLOCKS, zone.time)))
             .collect();
         for tally in &mut tallies {
             let time_of = |number: u32| zone_times.get(&(number / ZONE_BLOCKS)).copied();
-            (tally.counted, tally.doubtful) = sort_out(&tally.counted, time_of, time, with_times);
+            (tally.counted, tally.doubtful) = sort_out(&tally.counted, &time_of);
         }
 
         let doubtful = BlockSet::union_of(tallies.iter().map(|tally| numbers(&tally.doubtful)));
@@ -228,7 +238,7 @@ impl SegmentReader {
         self.each_block(&doubtful, |block| drop(blocks.insert(block.number, block))).await?;
         for tally in tallies {
             let time_of = |number: u32| blocks.get(&number).map(|block| block.info.time);
-            let (counted, unread) = sort_out(&tally.doubtful, time_of, time, with_times);
+            let (counted, unread) = sort_out(&tally.doubtful, &time_of);
             tally.counted.extend(counted);
             tally.unread = unread.iter().map(|(number, _)| blocks[number].clone()).collect();
         }
@@ -238,6 +248,14 @@ impl SegmentReader {
 
 fn numbers(postings: &[Posting]) -> BlockSet {
     postings.iter().map(|&(number, _)| number).collect()
+}
+
+fn by_source(postings: &[Posting], sources: &[(SourceId, BlockSet)]) -> impl Iterator<Item = Vec<Posting>> {
+    let (all, lines_in) = (numbers(postings), HashMap::from_iter(postings.iter().copied()));
+    let own = move |blocks: &BlockSet| {
+        blocks.intersection(&all).iter().map(|number| (number, lines_in[&number])).collect()
+    };
+    sources.iter().map(move |(_, blocks)| own(blocks))
 }
 
 fn lines(postings: &[Posting]) -> u64 {

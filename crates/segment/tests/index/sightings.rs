@@ -59,6 +59,14 @@ async fn the_index_and_its_unread_blocks_add_up_to_a_scan() {
                     found.sources,
                     Vec::from_iter(counted.iter().map(|line| line.1).collect::<BTreeSet<_>>())
                 );
+                for source in found.sources.iter().filter(|_| found.seen.is_none()) {
+                    let own = |lines: &[_]| {
+                        hull(&Vec::from_iter(
+                            lines.iter().copied().filter(|line: &(_, SourceId, _)| line.1 == *source),
+                        ))
+                    };
+                    assert!(own(&read).covers(own(&counted)));
+                }
                 assert!(unread.is_empty() || scope != Scope::ALL || !hidden.is_empty());
 
                 let (count, straddling) = segment.count_address(address, &scope).await.unwrap();
