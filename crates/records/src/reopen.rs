@@ -1,9 +1,9 @@
 //! Reading one block back at search time.
 
-use spoor_model::BlockInfo;
+use spoor_model::{BlockInfo, FileId};
 
 use crate::block::Context;
-use crate::codec::Reopener;
+use crate::codec::{Reopener, Stored};
 use crate::fields::Span;
 use crate::resume::{Head, Resume};
 use crate::time::TimeRules;
@@ -16,6 +16,8 @@ pub struct BlockReader {
     spans: Vec<Span>,
     resume: Vec<u8>,
     context: Context,
+    /// The file and the record after the block opened last.
+    next: Option<(FileId, u64)>,
 }
 
 impl BlockReader {
@@ -26,9 +28,12 @@ impl BlockReader {
         raw: &'a [u8],
         sidecar: &[u8],
     ) -> Result<Block<'a>, ReadError> {
-        let (resume, length) = (Resume::decode(&info.resume)?, info.bytes as usize);
-        let bytes = self.reopener.decode(resume.head.entry, raw, sidecar, length, resume.checks(length))?;
-        let Head { mut framer, plain_lines, time, .. } = resume.head;
+        let resume = Resume::decode(&info.resume)?;
+        let sections = &resume.sections(info.bytes as usize);
+        let Head { entry, mut framer, plain_lines, time, .. } = resume.head;
+        let next = (info.file.id, info.first_record.wrapping_add(info.records.into()));
+        let follows = self.next.replace(next) == Some((info.file.id, info.first_record));
+        let bytes = self.reopener.decode(&Stored { entry, raw, sidecar, sections, follows })?;
 
         self.spans.clear();
         let mut envelopes = Default::default();

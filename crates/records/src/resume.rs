@@ -67,11 +67,11 @@ impl Resume {
     }
 
     /// Each section's length and checksum, in a block of this length.
-    pub fn checks(&self, block_bytes: usize) -> impl Iterator<Item = (usize, Checksum)> + Clone {
+    pub fn sections(&self, block_bytes: usize) -> Vec<(usize, Checksum)> {
         let lengths = self.cuts.iter().map(|cut| cut.bytes as usize);
         let last = block_bytes.saturating_sub(lengths.clone().sum());
         let checksums = [self.head.checksum].into_iter().chain(self.cuts.iter().map(|cut| cut.checksum));
-        lengths.chain([last]).zip(checksums)
+        lengths.chain([last]).zip(checksums).collect()
     }
 }
 

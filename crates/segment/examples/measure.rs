@@ -4,7 +4,7 @@
 //! `cargo run --release -p spoor-segment --example measure -- LOGS STORE_DIRECTORY [QUERY]...`
 //!
 //! `RAYON_NUM_THREADS=1` makes the times those of one core. A small `TASK_BYTES` gives as many parts as a
-//! far larger segment has.
+//! far larger segment has. `BLOCK_BYTES` is as a node's `--block-bytes`.
 
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
@@ -45,6 +45,9 @@ fn files_under(path: &Path) -> Result<Vec<PathBuf>> {
 /// Also gives the time of the pass over the logs, and of sorting and encoding.
 fn index(files: &[PathBuf], environment: &Environment) -> Result<(Option<BuiltSegment>, [Duration; 2])> {
     let (mut builder, mut parser, start) = (Builder::default(), Parser::default(), Instant::now());
+    let mut options = ReadOptions::default();
+    options.block_bytes =
+        std::env::var("BLOCK_BYTES").map_or(Ok(options.block_bytes), |bytes| bytes.parse())?;
     for path in files {
         let file = loose_file(&path.to_string_lossy(), Timestamp::default());
         let file = FileRef { id: FileId(environment.random()), ..FileRef::clone(&file) };
@@ -59,13 +62,7 @@ fn index(files: &[PathBuf], environment: &Environment) -> Result<(Option<BuiltSe
             builder.end_block(block.info(time), block.sidecar());
             ControlFlow::Continue(())
         };
-        read_file(
-            std::fs::File::open(path)?,
-            file.into(),
-            &ReadSettings::default(),
-            ReadOptions::default(),
-            sink,
-        )?;
+        read_file(std::fs::File::open(path)?, file.into(), &ReadSettings::default(), options, sink)?;
     }
     let pass = start.elapsed();
     let built = build_segment(vec![builder.take()], environment, 0);

@@ -268,6 +268,12 @@ fn large_gzip_files_are_read_in_place_a_small_range_at_a_time() {
         file.len()
     );
 
+    // In order, a block has its window from the one before it.
+    let mut reader = BlockReader::default();
+    for (info, _) in &outcome.blocks {
+        reader.open(info, &file[info.raw.start as usize..info.raw.end as usize], &[]).unwrap();
+    }
+
     let sections =
         |(info, _): &(_, _)| [0, 3, 7].map(|section| narrow(info, Sections::only(section)).unwrap());
     let sections: Vec<_> = outcome.blocks[..8].iter().flat_map(sections).collect();
