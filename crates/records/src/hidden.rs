@@ -7,10 +7,10 @@
 use std::ops::Range;
 
 use fearless_simd::prelude::*;
-use fearless_simd::{Level, dispatch};
+use fearless_simd::{Level, dispatch, u8x64};
 
 use crate::formats::{COLOUR_ESCAPE, hex};
-use crate::vector::{CHUNK, Chunk, ones};
+use crate::vector::{CHUNK, look_up, ones};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Hidden {
@@ -35,15 +35,20 @@ pub fn find_hidden(bytes: &[u8], mut visit: impl FnMut(Range<usize>, Hidden)) {
 
 #[inline(always)]
 fn each_likely_escape<S: Simd>(simd: S, bytes: &[u8], visit: &mut impl FnMut(usize)) {
-    for position in (0..bytes.len()).step_by(CHUNK) {
-        let chunk = Chunk::at(simd, bytes, position);
+    /// What may follow the backslash, each at its low four bits.
+    const CODES: [u8; 16] = *b"\x01\0\0\0\0u\0\0x\0\0\0|=\0\0";
+    let (chunks, nexts) =
+        (bytes.as_chunks::<CHUNK>().0, bytes.get(1..).unwrap_or_default().as_chunks::<CHUNK>().0);
+    for (index, (chunk, next)) in chunks.iter().zip(nexts).enumerate() {
+        let (chunk, next) = (u8x64::from_slice(simd, chunk), u8x64::from_slice(simd, next));
         // Windows logs have a backslash every few bytes, so the byte after it is tested too.
-        let before_code =
-            (chunk.equal(b'u') | chunk.equal(b'x') | chunk.equal(b'=') | chunk.equal(b'|')) >> 1 | 1 << 63;
-        for bit in ones(chunk.equal(b'\\') & before_code | chunk.equal(COLOUR_ESCAPE)) {
-            visit(chunk.start + bit);
+        let likely = chunk.simd_eq(b'\\') & look_up(simd, CODES, next & 0xf).simd_eq(next)
+            | chunk.simd_eq(COLOUR_ESCAPE);
+        if likely.any_true() {
+            ones(likely.to_bitmask()).for_each(|lane| visit(index * CHUNK + lane));
         }
     }
+    (nexts.len() * CHUNK..bytes.len()).for_each(visit);
 }
 
 fn hidden_by(text: &[u8]) -> Option<(usize, Hidden)> {

@@ -129,25 +129,25 @@ pub(crate) fn find_all<'a, S: Simd>(simd: S, text: &[u8], byte: u8, buffer: &'a 
     &buffer[..=count]
 }
 
-/// The position of each `byte`, where few chunks have more than one.
+/// Visits the position of each `byte`, where few chunks have more than one. They are first gathered for many
+/// chunks, so that no branch depends on where they are.
 #[inline(always)]
-pub(crate) fn find_sparse<'a, S: Simd>(
-    simd: S,
-    text: &[u8],
-    byte: u8,
-    buffer: &'a mut Vec<u32>,
-) -> &'a [u32] {
-    let mut count = 0;
-    for position in (0..text.len()).step_by(CHUNK) {
-        let chunk = Chunk::at(simd, text, position);
-        let (bits, room) = (chunk.equal(byte), room(buffer, count));
-        room[0] = chunk.start as u32 + bits.trailing_zeros();
-        count += match bits.count_ones() {
-            few @ ..2 => few as usize,
-            _ => write_positions(simd, bits, chunk.start, room),
-        };
+pub(crate) fn each_sparse<S: Simd>(simd: S, text: &[u8], byte: u8, visit: &mut impl FnMut(usize)) {
+    const STRETCH: usize = 128;
+    let (chunks, tail) = text.as_chunks::<CHUNK>();
+    let mut found = [(0, 0); STRETCH];
+    for (first, stretch) in (0..).step_by(STRETCH).zip(chunks.chunks(STRETCH)) {
+        let mut count = 0;
+        for (index, chunk) in (first..).zip(stretch) {
+            let bits = u8x64::from_slice(simd, chunk).simd_eq(byte).to_bitmask();
+            found[count % STRETCH] = (index, bits);
+            count += usize::from(bits != 0);
+        }
+        for &(index, bits) in &found[..count] {
+            ones(bits).for_each(|lane| visit(index * CHUNK + lane));
+        }
     }
-    &buffer[..count]
+    (text.len() - tail.len()..text.len()).filter(|&position| text[position] == byte).for_each(visit);
 }
 
 /// For [`write_positions`], after the `count` that are there.

@@ -35,11 +35,11 @@ impl Step {
         (byte | CASE_BIT).wrapping_sub(self.least) <= self.slack
     }
 
-    /// For each of the first 64 places in the window.
     #[inline(always)]
-    fn passing<S: Simd>(self, simd: S, window: &[u8]) -> mask8x64<S> {
-        let bytes = u8x64::from_slice(simd, &window[self.offset..][..CHUNK]);
-        ((bytes | CASE_BIT) - self.least).simd_le(self.slack)
+    fn passing<S: Simd>(self, simd: S, bytes: &[u8]) -> mask8x64<S> {
+        // Moved to the bottom of the signed numbers, where one comparison tests a range.
+        let moved = (u8x64::from_slice(simd, bytes) | CASE_BIT) + 0x80u8.wrapping_sub(self.least);
+        moved.cast_signed().simd_lt((self.slack + 1).wrapping_add(0x80) as i8)
     }
 
     /// About how many bytes of a thousand pass.
@@ -100,16 +100,19 @@ impl Shape {
     #[inline(always)]
     fn find_with<S: Simd>(&self, simd: S, text: &[u8], mut from: usize) -> Option<usize> {
         let length = self.length();
-        let first: [Step; ALWAYS_TESTED] = std::array::from_fn(|index| self.steps[index.min(length - 1)]);
-        while let Some(window) = text.get(from..from + length - 1 + CHUNK) {
-            let hits = first[0].passing(simd, window)
-                & first[1].passing(simd, window)
-                & first[2].passing(simd, window);
-            let mut hits = hits.to_bitmask();
-            let mut others = self.steps.iter().skip(ALWAYS_TESTED);
-            while hits != 0 {
-                let Some(&step) = others.next() else { return Some(from + hits.trailing_zeros() as usize) };
-                hits &= step.passing(simd, window).to_bitmask();
+        let [a, b, c]: [Step; ALWAYS_TESTED] = std::array::from_fn(|index| self.steps[index.min(length - 1)]);
+        let places = text.len().checked_sub(from + length - 1)?;
+        let chunks = |step: Step| text[from + step.offset..][..places].as_chunks::<CHUNK>().0;
+        for ((at_a, at_b), at_c) in chunks(a).iter().zip(chunks(b)).zip(chunks(c)) {
+            let hits = a.passing(simd, at_a) & b.passing(simd, at_b) & c.passing(simd, at_c);
+            if hits.any_true() {
+                let (mut hits, mut others) = (hits.to_bitmask(), self.steps.iter().skip(ALWAYS_TESTED));
+                while hits != 0 {
+                    let Some(&step) = others.next() else {
+                        return Some(from + hits.trailing_zeros() as usize);
+                    };
+                    hits &= step.passing(simd, &text[from + step.offset..][..CHUNK]).to_bitmask();
+                }
             }
             from += CHUNK;
         }

@@ -84,12 +84,20 @@ pub fn fold_into(mut bytes: &[u8], out: &mut Vec<u8>) {
 
 #[inline]
 fn ascii_prefix(bytes: &[u8]) -> usize {
+    fn strides<const STRIDE: usize>(bytes: &[u8]) -> usize {
+        let is_ascii = |stride: &&[u8; STRIDE]| stride.iter().fold(0, |bits, byte| bits | byte).is_ascii();
+        STRIDE * bytes.as_chunks().0.iter().take_while(is_ascii).count()
+    }
     const STRIDE: usize = 32;
-    let strides = bytes.as_chunks::<STRIDE>().0.iter().take_while(|stride| stride.is_ascii()).count();
-    let rest = &bytes[strides * STRIDE..];
+    // Text that is mostly in another script should not pay for a long stride at each letter.
+    let mut length = strides::<STRIDE>(&bytes[..bytes.len().min(2 * STRIDE)]);
+    if length == 2 * STRIDE {
+        length += strides::<256>(&bytes[length..]);
+        length += strides::<STRIDE>(&bytes[length..]);
+    }
+    let rest = &bytes[length..];
     let short_and_ascii = rest.len() < STRIDE && rest.is_ascii();
-    strides * STRIDE
-        + if short_and_ascii { rest.len() } else { rest.iter().take_while(|it| it.is_ascii()).count() }
+    length + if short_and_ascii { rest.len() } else { rest.iter().take_while(|it| it.is_ascii()).count() }
 }
 
 /// The first character beyond ASCII from `at` on, and where it starts.

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::fields::Span;
 use crate::formats::{self, Envelopes, HeaderLine, Layout};
-use crate::vector::find_sparse;
+use crate::vector::each_sparse;
 
 const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 
@@ -102,17 +102,13 @@ fn trim_line(bytes: &[u8], mut start: usize, mut end: usize) -> Option<Span> {
 }
 
 pub(crate) fn split_lines(bytes: &[u8], line_end: u8, spans: &mut Vec<Span>) {
-    /// Line ends are first gathered for this many bytes, with no branch on where they are.
-    const STRETCH: usize = 16 << 10;
-    let (mut start, mut buffer) = (0, Vec::new());
-    for (first, stretch) in (0..).step_by(STRETCH).zip(bytes.chunks(STRETCH)) {
-        let ends = dispatch!(Level::new(), simd => find_sparse(simd, stretch, line_end, &mut buffer));
-        for end in ends.iter().map(|&end| first + end as usize) {
-            spans.extend(trim_line(bytes, start, end));
-            start = end + 1;
-        }
-    }
-    spans.extend(trim_line(bytes, start, bytes.len()));
+    let mut start = 0;
+    let mut end_line = |end: usize| {
+        spans.extend(trim_line(bytes, start, end));
+        start = end + 1;
+    };
+    dispatch!(Level::new(), simd => each_sparse(simd, bytes, line_end, &mut end_line));
+    end_line(bytes.len());
 }
 
 impl Framer {
