@@ -62,7 +62,7 @@ impl Cluster {
 
     /// Reading is slow, so that a merge outlasts changes of membership.
     fn upkeep(&self, node: &Node, config: Config) -> Upkeep {
-        let slow = Faults { read_latency: Duration::from_secs(2), ..Faults::default() };
+        let slow = Faults { read_latency: Duration::from_secs(5), ..Faults::default() };
         let store = Arc::new(FaultyStore::new(self.bucket.clone(), 1, slow));
         let Node { catalog, services, transport } = node;
         Upkeep::start(catalog.clone(), store, transport.clone(), services, self.environment.clone(), config)
@@ -112,10 +112,12 @@ async fn a_merge_is_done_once_although_nodes_join_while_it_runs() {
     let (cluster, _upkeep) = (&cluster, cluster.upkeep(&first, Config::default()));
     let join = |number: u64| async move {
         sleep(Duration::from_millis(100 * number)).await;
-        let node = cluster.join(&format!("node{number}")).await;
+        let node = cluster.join(&format!("newcomer{number}")).await;
         (cluster.upkeep(&node, Config::default()), node)
     };
     let _others = join_all((0..20).map(join)).await;
+    assert!(!first.catalog.owns("merger"), "hashing must prefer a newcomer");
+    assert!(first.catalog.latest().segment_count() > 1, "the merge must still be running");
     cluster.merged_once(&first.catalog).await;
 }
 
