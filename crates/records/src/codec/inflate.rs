@@ -1,4 +1,4 @@
-//! A safe wrapper for the parts of zlib's interface that stop and start at deflate block boundaries.
+//! A safe wrapper for the parts of zlib's interface that start at deflate block boundaries.
 
 use std::ffi::{CStr, c_int};
 
@@ -14,8 +14,6 @@ pub(super) struct Step {
     pub read: usize,
     pub written: usize,
     pub finished: bool,
-    /// Set when a deflate block starts next: how many bits already read belong to it.
-    pub bits_before_block: Option<u64>,
 }
 
 /// Boxed, because zlib expects its stream to stay in one place.
@@ -54,30 +52,23 @@ impl Inflater {
         }
     }
 
-    pub fn inflate(
-        &mut self,
-        input: &[u8],
-        output: &mut [u8],
-        stop_at_block: bool,
-    ) -> Result<Step, ReadError> {
+    pub fn inflate(&mut self, input: &[u8], output: &mut [u8]) -> Result<Step, ReadError> {
         let stream = &mut *self.0;
         let (input_length, output_length) = (input.len().min(1 << 30), output.len().min(1 << 30));
         (stream.next_in, stream.avail_in) = (input.as_ptr(), input_length as u32);
         (stream.next_out, stream.avail_out) = (output.as_mut_ptr(), output_length as u32);
         // SAFETY: the stream is initialised, and both buffers are at least as long as it was told.
-        let status = unsafe { z::inflate(stream, if stop_at_block { z::Z_BLOCK } else { z::Z_NO_FLUSH }) };
+        let status = unsafe { z::inflate(stream, z::Z_NO_FLUSH) };
         if !matches!(status, z::Z_OK | z::Z_STREAM_END | z::Z_BUF_ERROR) {
             // SAFETY: a message is a static, terminated string.
             let message = (!stream.msg.is_null()).then(|| unsafe { CStr::from_ptr(stream.msg) });
             let message = message.map_or("invalid data".into(), CStr::to_string_lossy);
             return Err(ReadError::Damaged(format!("gzip: {message}")));
         }
-        let (at_boundary, after_last_block) = (stream.data_type & 128 != 0, stream.data_type & 64 != 0);
         Ok(Step {
             read: input_length - stream.avail_in as usize,
             written: output_length - stream.avail_out as usize,
             finished: status == z::Z_STREAM_END,
-            bits_before_block: (at_boundary && !after_last_block).then_some((stream.data_type & 63) as u64),
         })
     }
 }

@@ -8,7 +8,7 @@ use encoding_rs_io::DecodeReaderBytesBuilder;
 
 use super::seek::SeekMap;
 use super::sniff::{self, Sniffed, sniff};
-use super::{gzip, zstandard};
+use super::{members, zstandard};
 use crate::{ReadError, limits};
 
 pub(super) type Input<'a> = BufReader<Box<dyn Read + 'a>>;
@@ -91,7 +91,7 @@ impl<'a> Layer<'a> {
                 Sniffed::Binary(name) => {
                     return Err(ReadError::Refused(format!("{name} is not a format that Spoor reads")));
                 }
-                Sniffed::Gzip => (Encoding::Gzip, Box::new(gzip::Decoder::new(buffered(layer)))),
+                Sniffed::Gzip => (Encoding::Gzip, Box::new(members::Decoder::new(buffered(layer)))),
                 Sniffed::Zstd => (Encoding::Zstd, Box::new(zstandard::Decoder::new(buffered(layer)))),
                 Sniffed::Utf16(encoding) => {
                     let text = DecodeReaderBytesBuilder::new().encoding(Some(encoding)).build(layer);

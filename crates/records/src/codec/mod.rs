@@ -1,15 +1,18 @@
 //! Compression and text encodings, told by content, and the way back into the middle of a file.
 
+mod codes;
 mod content;
 mod cuts;
 mod deflate;
 mod gzip;
 mod inflate;
 mod layers;
+mod members;
 mod reopener;
 mod seek;
 mod sniff;
 mod splice;
+mod symbols;
 mod window;
 mod zstandard;
 

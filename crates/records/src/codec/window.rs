@@ -57,7 +57,7 @@ fn each_first_use(Stream { input, bit, length }: Stream<'_>, mut visit: impl FnM
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use flate2::{Compress, Compression, FlushCompress};
     use rand::rngs::StdRng;
     use rand::{RngExt, SeedableRng};
@@ -67,7 +67,7 @@ mod tests {
     use super::*;
 
     /// Letters of very uneven frequency, for long codes, with copies of every length and distance.
-    fn text(random: &mut StdRng, length: usize) -> Vec<u8> {
+    pub fn text(random: &mut StdRng, length: usize) -> Vec<u8> {
         let (mut text, noise) = (vec![b'a'], random.random_range(0..3));
         while text.len() < length {
             let from = text.len() - (random.random_range(0..text.len()) >> random.random_range(0..8)) - 1;
