@@ -69,6 +69,10 @@ pub enum Event {
         alerts: Vec<Alert>,
     },
     ReceiverDown,
+    /// It did not say that it was ready, so a load balancer would have passed it over.
+    NotReady {
+        node: usize,
+    },
     /// A small change to the catalog was acknowledged.
     Committed,
     /// So many objects of segments left the store.
@@ -105,19 +109,45 @@ pub struct Question {
     pub range_ms: Option<(i64, i64)>,
     pub limit: Option<usize>,
     pub workers: Option<u32>,
+    /// Makes it a call for context, in `source`.
+    #[serde(default)]
+    pub around: Option<Around>,
 }
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Around {
+    pub file: String,
+    pub record: u32,
+    /// That of the record, which a caller may give.
+    pub time_ms: Option<i64>,
+    /// So many lines on each side.
+    pub reach: u32,
+}
+
+pub const HISTOGRAM_SPAN_MS: i64 = 600_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Shape {
     Lines,
     Count,
     CountByFile,
+    /// A count, with the first and last time.
+    Sightings,
+    Histogram,
     Sweep,
 }
 
 impl Question {
     pub fn new(shape: Shape, term: Term) -> Question {
-        Question { shape, terms: vec![term], source: None, range_ms: None, limit: None, workers: None }
+        Question {
+            shape,
+            terms: vec![term],
+            source: None,
+            range_ms: None,
+            limit: None,
+            workers: None,
+            around: None,
+        }
     }
 }
 
@@ -152,11 +182,14 @@ pub struct SeenLine {
 }
 
 /// A row of an aggregate, or an indicator of a sweep.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Count {
     #[serde(default, alias = "@file", alias = "indicator")]
     pub of: String,
     pub count: usize,
+    pub time: Option<Timestamp>,
+    pub first_seen: Option<Timestamp>,
+    pub last_seen: Option<Timestamp>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -49,6 +49,7 @@ pub fn count(world: &World, history: &[Entry], verdict: &mut Verdict) {
                     add("questions for needles in large files", 1);
                     add("lines returned for needles", pages.iter().map(|page| page.lines.len()).sum());
                 }
+                add("calls for context", usize::from(question.around.is_some()));
                 add("pages by cursor", pages.len() - 1);
                 for page in pages {
                     add(&format!("answers: {}", outcome(page)), 1);
@@ -107,6 +108,13 @@ fn outcome(page: &Page) -> String {
 
 pub fn time(world: &World, history: &[Entry], verdict: &mut Verdict) {
     let (mut asked, mut first_hunts, mut repeated_hunts) = (HashSet::new(), Vec::new(), Vec::new());
+    let mut ready_hunts = Vec::new();
+    let spells: Vec<_> =
+        history.iter().filter(|entry| matches!(entry.event, Event::NotReady { .. })).collect();
+    let was_not_ready = |page: &Page| {
+        let mut meanwhile = spells.iter().filter(|spell| spell.start < page.end && page.start < spell.end);
+        meanwhile.any(|spell| matches!(spell.event, Event::NotReady { node } if node == page.node))
+    };
     for entry in history {
         if let Event::Asked { question, pages } = &entry.event
             && let Question { shape: Shape::Lines, limit: None, terms, .. } = question
@@ -116,6 +124,7 @@ pub fn time(world: &World, history: &[Entry], verdict: &mut Verdict) {
             let is_new = asked.insert((question, pages[0].node));
             let hunts = if is_new { &mut first_hunts } else { &mut repeated_hunts };
             hunts.push(pages[0].end - pages[0].start);
+            ready_hunts.extend(hunts.last().filter(|_| !world.beside && !was_not_ready(&pages[0])));
         }
     }
     let listings = (history.iter())
@@ -130,6 +139,7 @@ pub fn time(world: &World, history: &[Entry], verdict: &mut Verdict) {
     for (name, waits) in [
         ("first address hunt, if answered", first_hunts),
         ("repeated address hunt, if answered", repeated_hunts),
+        ("either, on a node that said it was ready", ready_hunts),
         ("landing to webhook", journeys.iter().map(wait).collect()),
         (
             "landing to webhook, outside its outages",

@@ -2,8 +2,8 @@
 
 use super::{Promise, judge};
 use crate::check::history::{
-    Alert, Count, Entry, Event, Failure, FileRow, Page, Question, Seconds, SeenLine, Shape, Summary,
-    Uncovered,
+    Alert, Around, Count, Entry, Event, Failure, FileRow, HISTOGRAM_SPAN_MS, Page, Question, Seconds,
+    SeenLine, Shape, Summary, Uncovered,
 };
 use crate::check::logs::{Content, Format, SOURCES, Term, digest, tag_name, timestamp};
 use crate::check::wide::Spelling;
@@ -184,11 +184,53 @@ fn a_count_must_be_exact() {
     for (count, expected) in
         [(299, vec![Promise::SavedIsVisible]), (300, vec![]), (301, vec![Promise::NeverTwice])]
     {
-        let mut entry = answer(15.0, vec![], |_| {});
-        let Event::Asked { question, pages } = &mut entry.event else { unreachable!() };
-        (question.shape, pages[0].counts) = (Shape::Count, vec![Count { of: String::new(), count }]);
-        assert_eq!(broken([entry]), expected);
+        assert_eq!(counted(Shape::Count, vec![Count { count, ..Count::default() }]), expected);
     }
+}
+
+fn counted(shape: Shape, rows: Vec<Count>) -> Vec<Promise> {
+    let mut entry = answer(15.0, vec![], |_| {});
+    let Event::Asked { question, pages } = &mut entry.event else { unreachable!() };
+    (question.shape, pages[0].counts) = (shape, rows);
+    broken([entry])
+}
+
+#[test]
+fn first_and_last_sightings_must_be_exact() {
+    let lines = lines_of(SHORT);
+    let (first, last) = (lines[299].time_ms, lines[0].time_ms);
+    let with = |first, last| {
+        let (first_seen, last_seen) = (Some(timestamp(first)), Some(timestamp(last)));
+        counted(Shape::Sightings, vec![Count { count: 300, first_seen, last_seen, ..Count::default() }])
+    };
+    assert_eq!(with(first, last), []);
+    assert_eq!(with(first - 1, last), [Promise::OnlyRealLines]);
+    assert_eq!(with(first, lines[100].time_ms), [Promise::SavedIsVisible]);
+}
+
+#[test]
+fn a_histogram_must_put_each_line_in_its_span() {
+    let row =
+        |span, count| Count { time: Some(timestamp(span * HISTOGRAM_SPAN_MS)), count, ..Count::default() };
+    assert_eq!(counted(Shape::Histogram, vec![row(0, 300)]), []);
+    assert_eq!(counted(Shape::Histogram, vec![]), [Promise::SavedIsVisible]);
+    assert_eq!(counted(Shape::Histogram, vec![row(0, 300), row(1, 1)]), [Promise::NeverTwice]);
+}
+
+#[test]
+fn context_is_the_neighbours_in_the_order_of_the_file() {
+    let with = |records: &[u32]| {
+        let all = lines_of(SHORT);
+        let line = |&record: &u32| all.iter().find(|line| line.record == record).unwrap().clone();
+        let mut entry = answer(15.0, records.iter().map(line).collect(), |_| {});
+        let Event::Asked { question, .. } = &mut entry.event else { unreachable!() };
+        question.around = Some(Around { file: "f".into(), record: 9, time_ms: None, reach: 1 });
+        broken([entry])
+    };
+    assert_eq!(with(&[8, 9, 10]), []);
+    assert_eq!(with(&[8, 9]), [Promise::SavedIsVisible]);
+    assert_eq!(with(&[8, 9, 10, 11]), [Promise::OnlyRealLines]);
+    assert_eq!(with(&[10, 9, 8]), [Promise::WellFormed]);
 }
 
 #[test]

@@ -9,7 +9,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::producers::event_time_ms;
 use super::{Session, WITNESSES};
-use crate::check::history::{Event, Question, Shape};
+use crate::check::history::{Around, Event, Question, SeenLine, Shape};
 use crate::check::logs::{Content, GROWING, REWRITTEN, SOURCES, Term, USERS, VANISHING, skewed_address};
 use crate::check::pause;
 use crate::check::wide::{INDICATORS, QUERIES, draw_needle};
@@ -100,7 +100,13 @@ impl Session {
                 question.terms = spelt.map(|(needle, spelling)| Term::Needle(needle, spelling)).collect();
                 question.shape = Shape::Sweep;
             }
+            7..9 => question.shape = Shape::Sightings,
+            9..11 => question.shape = Shape::Histogram,
             _ => {}
+        }
+        // The needle's own lines are few. A busy address has some in most blocks.
+        if matches!(question.shape, Shape::Sightings | Shape::Histogram) && random.random_ratio(1, 3) {
+            question.terms = vec![Term::Address(skewed_address(random, 3))];
         }
         // A bound at or near the line falls inside its block.
         if random.random_ratio(1, 4) {
@@ -110,6 +116,21 @@ impl Session {
         question
     }
 
+    /// Now and then it opens a hit, on another node.
+    pub(super) async fn follow_needle(&self, mut random: SmallRng) {
+        let (node, question) = (self.any_node(&mut random), self.draw_needle_question(&mut random));
+        let hits = self.ask(node, question, super::fork(&mut random)).await;
+        let Some(hit) = hits.choose(&mut random).filter(|_| random.random_ratio(1, 4)) else { return };
+        let time_ms = (hit.source != REWRITTEN && random.random()).then_some(hit.time_ms);
+        let reach = [0, 3, 100, 1_000][random.random_range(0..4)];
+        let question = Question {
+            source: Some(hit.source.clone()),
+            around: Some(Around { file: hit.file.clone(), record: hit.record, time_ms, reach }),
+            ..Question::new(Shape::Lines, Term::Everything)
+        };
+        self.ask(self.any_node(&mut random), question, random).await;
+    }
+
     /// More than a node will queue. It may refuse any of them, but what it answers must be right.
     pub(super) async fn stampede(&self, mut random: SmallRng) {
         let node = self.any_node(&mut random);
@@ -117,8 +138,13 @@ impl Session {
         join_all((0..self.args.stampede).map(ask)).await;
     }
 
-    /// Follows cursors, from node to node and at leisure. Gives the number of lines.
-    pub(super) async fn ask(&self, mut node: usize, question: Question, mut random: SmallRng) -> usize {
+    /// Follows cursors, from node to node and at leisure. Gives the lines.
+    pub(super) async fn ask(
+        &self,
+        mut node: usize,
+        question: Question,
+        mut random: SmallRng,
+    ) -> Vec<SeenLine> {
         let start = self.recorder.now();
         let mut pages = vec![self.api.page(node, &question, None, &self.recorder).await];
         while let Some(cursor) = pages.last().and_then(|page| page.summary.as_ref()?.cursor.clone())
@@ -129,7 +155,7 @@ impl Session {
             node = self.any_node(&mut random);
             pages.push(self.api.page(node, &question, Some(&cursor), &self.recorder).await);
         }
-        let lines = pages.iter().map(|page| page.lines.len()).sum();
+        let lines = pages.iter().flat_map(|page| page.lines.clone()).collect();
         self.recorder.record(start, Event::Asked { question, pages });
         lines
     }
@@ -144,7 +170,7 @@ impl Session {
             if !pause(0.2 * 1.25f64.powi(attempt), &self.load_ended).await {
                 return;
             }
-            if hunt(self.any_node(&mut random), &mut random).await >= content.records as usize {
+            if hunt(self.any_node(&mut random), &mut random).await.len() >= content.records as usize {
                 let nodes = (0..self.api.nodes()).sample(&mut random, WITNESSES);
                 join_all(nodes.into_iter().map(|node| hunt(node, &mut random))).await;
                 return;

@@ -11,7 +11,8 @@ use serde_json::{Value, json};
 
 use super::scope::Scope;
 use crate::check::history::{
-    Alert, Count, Failure, FileRow, Page, Question, Recorder, SeenLine, Shape, Status, Summary,
+    Alert, Around, Count, Failure, FileRow, HISTOGRAM_SPAN_MS, Page, Question, Recorder, SeenLine, Shape,
+    Status, Summary,
 };
 use crate::check::logs::{digest, timestamp};
 
@@ -68,10 +69,10 @@ impl Api {
         json_lines(self.request(node, Method::GET, call)).await
     }
 
-    /// Whatever it answers.
-    pub async fn is_reachable(&self, node: usize) -> bool {
-        let request = self.http.get(format!("{}/healthz", self.servers[node]));
-        request.timeout(Duration::from_secs(5)).send().await.is_ok()
+    /// `None` if it cannot be reached. The wait is longer than a stalled read of the store.
+    pub async fn is_ready(&self, node: usize) -> Option<bool> {
+        let request = self.http.get(format!("{}/readyz", self.servers[node]));
+        Some(request.timeout(Duration::from_secs(6)).send().await.ok()?.status().is_success())
     }
 
     pub async fn status(&self, node: usize) -> anyhow::Result<Status> {
@@ -119,9 +120,8 @@ impl Api {
         clock: &Recorder,
     ) -> Page {
         let mut page = Page { node, start: clock.now(), ..Page::default() };
-        let call = if question.shape == Shape::Sweep { "sweep" } else { "search" };
-        let request =
-            self.request(node, Method::POST, call).json(&request_body(question, cursor, &self.scope));
+        let (call, body) = call_for(question, cursor, &self.scope);
+        let request = self.request(node, Method::POST, call).json(&body);
         let (mut http_status, mut body) = (None, Vec::new());
         let received = async {
             let mut response = request.send().await?;
@@ -166,16 +166,28 @@ fn read_stream(body: &[u8], http_status: Option<u16>, page: &mut Page) -> anyhow
     Ok(())
 }
 
-fn request_body(question: &Question, cursor: Option<&str>, scope: &Scope) -> Value {
+fn call_for(question: &Question, cursor: Option<&str>, scope: &Scope) -> (&'static str, Value) {
+    let source = question.source.as_ref().map(|source| scope.full_name(source));
+    if let Some(Around { file, record, time_ms, reach }) = &question.around {
+        let time = time_ms.map(timestamp);
+        let body = json!({
+            "source": source, "file": file, "record": record, "time": time, "before": reach, "after": reach,
+        });
+        return ("context", body);
+    }
     let terms: Vec<_> = question.terms.iter().map(|term| term.text()).collect();
     let mut body = match question.shape {
         Shape::Lines => json!({ "query": terms[0], "limit": question.limit, "cursor": cursor }),
         Shape::Count => json!({ "query": format!("{} | count", terms[0]) }),
         Shape::CountByFile => json!({ "query": format!("{} | count by @file", terms[0]) }),
+        Shape::Sightings => {
+            let measures = "count, min(@time) as first_seen, max(@time) as last_seen";
+            json!({ "query": format!("{} | stats {measures}", terms[0]) })
+        }
+        Shape::Histogram => json!({ "query": format!("{} | histogram {HISTOGRAM_SPAN_MS}ms", terms[0]) }),
         Shape::Sweep => json!({ "indicators": terms }),
     };
-    let named = question.source.as_ref().map(|source| vec![scope.full_name(source)]);
-    if let Some(sources) = named.or_else(|| scope.sources()) {
+    if let Some(sources) = source.map(|source| vec![source]).or_else(|| scope.sources()) {
         body["sources"] = json!(sources);
     }
     if let Some((from, to)) = question.range_ms {
@@ -184,7 +196,7 @@ fn request_body(question: &Question, cursor: Option<&str>, scope: &Scope) -> Val
     if let Some(workers) = question.workers {
         body["tuning"] = json!({ "workers": workers });
     }
-    body
+    (if question.shape == Shape::Sweep { "sweep" } else { "search" }, body)
 }
 
 async fn json_lines<T: DeserializeOwned>(request: RequestBuilder) -> anyhow::Result<Vec<T>> {

@@ -125,10 +125,8 @@ impl Session {
                 async move { session.produce(action, random).await }
             });
         let needles =
-            self.keep_calling(self.args.needles_per_second, fork(seeds), |session, mut random| async move {
-                session
-                    .ask(session.any_node(&mut random), session.draw_needle_question(&mut random), random)
-                    .await;
+            self.keep_calling(self.args.needles_per_second, fork(seeds), |session, random| async move {
+                session.follow_needle(random).await;
             });
         let stampedes = self.keep_calling(1.0 / 30.0, fork(seeds), |session, random| async move {
             session.stampede(random).await;

@@ -44,10 +44,11 @@ impl Session {
         });
         let outages = self.suffer_outages(fork(&mut seeds));
         let rules = self.add_rules(seeds);
-        // Listing a large index, or changing settings all the time, would disturb the other work.
+        // Listing a large index, probing every node and changing settings all the time would disturb the other work.
         let intrusive = async {
             if self.api.scope.is_whole_cluster() {
-                tokio::join!(commits, self.watch_collection());
+                let readiness = join_all((0..self.api.nodes()).map(|node| self.watch_readiness(node)));
+                tokio::join!(commits, readiness, self.watch_collection());
             }
         };
         tokio::join!(rules, status, files, alerts, outages, intrusive).0
@@ -135,6 +136,15 @@ impl Session {
             pause(period * random.random_range(0.1..0.3), &self.load_ended).await;
             *self.receiver.outage.lock() = None;
             self.recorder.record(start, Event::ReceiverDown);
+        }
+    }
+
+    async fn watch_readiness(&self, node: usize) {
+        while pause(0.5, &self.load_ended).await {
+            let start = self.recorder.now();
+            if self.api.is_ready(node).await != Some(true) {
+                self.recorder.record(start, Event::NotReady { node });
+            }
         }
     }
 

@@ -51,8 +51,8 @@ impl Session {
     }
 
     async fn ensure_caught_up(&self) -> anyhow::Result<()> {
-        let reached = join_all((0..self.api.nodes()).map(|node| self.api.is_reachable(node))).await;
-        let nodes: Vec<_> = (0..reached.len()).filter(|&node| reached[node]).collect();
+        let reached = join_all((0..self.api.nodes()).map(|node| self.api.is_ready(node))).await;
+        let nodes: Vec<_> = (0..reached.len()).filter(|&node| reached[node].is_some()).collect();
         ensure!(!nodes.is_empty());
         self.nodes.lock().clone_from(&nodes);
         ensure!(nodes.len() + self.args.destroyed >= reached.len());

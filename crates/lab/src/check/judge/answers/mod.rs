@@ -1,6 +1,8 @@
 //! Whether an answer equals a plain scan of some state that the catalog can have had while it was asked.
 
-use std::collections::{BTreeSet, HashMap};
+mod counts;
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 
 use super::world::{File, World};
@@ -27,12 +29,12 @@ pub struct Answer<'a> {
     pub unsaved: Vec<Unsaved<'a>>,
 }
 
-/// The matching records of one version of a file.
+/// The matching records of one version of a file, with their times.
 #[derive(Default)]
 struct Expected {
-    all: BTreeSet<u32>,
+    all: BTreeMap<u32, i64>,
     /// Those that no uncovered range excuses.
-    owed: BTreeSet<u32>,
+    owed: BTreeMap<u32, i64>,
 }
 
 impl<'a> Answer<'a> {
@@ -51,7 +53,8 @@ impl<'a> Answer<'a> {
             Shape::Lines => answer.check_lines(),
             _ if answer.uncovered.is_none() => {}
             Shape::CountByFile => answer.check_counts_by_file(),
-            Shape::Count | Shape::Sweep => answer.check_totals(),
+            Shape::Count | Shape::Sightings | Shape::Sweep => answer.check_totals(),
+            Shape::Histogram => answer.check_histogram(),
         }
         answer
     }
@@ -131,16 +134,18 @@ impl<'a> Answer<'a> {
     fn expected(&self, term: Term, file: &File, version: Option<usize>) -> Expected {
         let (mut expected, meaning) = (Expected::default(), term.meaning());
         let in_source = self.question.source.as_ref().is_none_or(|source| *source == file.source);
+        let around = self.question.around.as_ref();
         let lines = version.filter(|_| in_source).map_or(&[][..], |version| &file.versions[version].lines);
         for ((line, _), record) in lines.iter().zip(1..) {
             let in_range = self.question.range_ms.is_none_or(|(from, to)| (from..to).contains(&line.time_ms));
-            if in_range && line.meanings().any(|own| own == meaning) {
-                expected.all.insert(record);
+            let is_near = around.is_none_or(|around| around.record.abs_diff(record) <= around.reach);
+            if in_range && is_near && line.meanings().any(|own| own == meaning) {
+                expected.all.insert(record, line.time_ms);
                 let time = timestamp(line.time_ms);
                 let excuses =
                     |gap: &&Uncovered| gap.source == file.source && (gap.from..gap.to).contains(&time);
                 if self.uncovered.as_ref().is_some_and(|gaps| !gaps.iter().any(excuses)) {
-                    expected.owed.insert(record);
+                    expected.owed.insert(record, line.time_ms);
                 }
             }
         }
@@ -153,10 +158,16 @@ impl<'a> Answer<'a> {
         let order = |line: &'a SeenLine| (line.time_ms, rank(&line.source), &line.file, line.record);
         let mut by_file: HashMap<&str, Vec<&SeenLine>> = HashMap::new();
         lines().for_each(|line| by_file.entry(&line.file).or_default().push(line));
-        if !lines().map(order).is_sorted_by(|earlier, later| earlier >= later) {
+        let is_in_order = match self.question.around {
+            None => lines().map(order).is_sorted_by(|earlier, later| earlier >= later),
+            Some(_) => lines().is_sorted_by_key(|line| line.record),
+        };
+        if !is_in_order {
             self.accuse(Promise::WellFormed, "the lines are out of order".into());
         }
-        for file in self.world.files_with(self.question.terms[0]) {
+        let is_asked =
+            |file: &&File| self.question.around.as_ref().is_none_or(|around| around.file == file.name);
+        for file in self.world.files_with(self.question.terms[0]).filter(is_asked) {
             self.check_lines_of(file, &by_file.remove(file.name.as_str()).unwrap_or_default());
         }
         if let Some(lines) = by_file.values().next() {
@@ -174,7 +185,7 @@ impl<'a> Answer<'a> {
             lines.iter().all(|seen| {
                 let line = version.and_then(|version| file.versions[version].line(seen.record));
                 line.is_some_and(|(line, digest)| (line.time_ms, *digest) == (seen.time_ms, seen.digest))
-                    && expected.all.contains(&seen.record)
+                    && expected.all.contains_key(&seen.record)
                     && seen.source == file.source
             })
         };
@@ -183,13 +194,16 @@ impl<'a> Answer<'a> {
         let real: Vec<_> = (file.possible_versions(&self.span).map(with_expected))
             .filter(|(version, expected)| is_real(*version, expected))
             .collect();
-        if let Some((newest, _)) = real.iter().rfind(|(_, expected)| expected.owed.is_subset(&records)) {
+        if let Some((newest, _)) =
+            real.iter().rfind(|(_, expected)| expected.owed.keys().all(|owed| records.contains(owed)))
+        {
             let version = newest.map_or(0, |version| version + 1);
             if file.versions.get(version).is_some_and(|next| next.uploads[0].end < self.span.start) {
                 self.unsaved.push(Unsaved { file, version, page: &self.pages[0] });
             }
         } else if let Some((version, expected)) = real.first() {
-            let missing: Vec<_> = expected.owed.difference(&records).take(10).collect();
+            let missing: Vec<_> =
+                expected.owed.keys().filter(|owed| !records.contains(owed)).take(10).collect();
             let what = format!("records {missing:?} of version {version:?} are missing: {}", describe(file));
             self.accuse(Promise::SavedIsVisible, what);
         } else {
@@ -200,55 +214,6 @@ impl<'a> Answer<'a> {
                 promise,
                 format!("no current version has {:?} and the rest: {}", lines[0], describe(file)),
             );
-        }
-    }
-
-    /// The least and the most that the file can add to a count, for each version it may be in.
-    fn count_bounds(&self, term: Term, file: &File) -> Vec<(usize, usize)> {
-        let expected = file.possible_versions(&self.span).map(|version| self.expected(term, file, version));
-        expected.map(|expected| (expected.owed.len(), expected.all.len())).collect()
-    }
-
-    fn check_counts_by_file(&mut self) {
-        let rows = &self.pages[0].counts;
-        let mut counts: HashMap<_, _> = rows.iter().map(|row| (row.of.as_str(), row.count)).collect();
-        if counts.len() < rows.len() {
-            self.accuse(Promise::NeverTwice, "a file has two rows".into());
-        }
-        let term = self.question.terms[0];
-        for file in self.world.files_with(term) {
-            let count = counts.remove(file.name.as_str()).unwrap_or(0);
-            self.check_count(count, &self.count_bounds(term, file), || describe(file));
-        }
-        if !counts.is_empty() {
-            self.accuse(Promise::OnlyRealLines, format!("these files have no match: {counts:?}"));
-        }
-    }
-
-    fn check_totals(&mut self) {
-        for &term in &self.question.terms {
-            let (mut least, mut most) = (0, 0);
-            for bounds in
-                self.world.files_with(term).map(|file| self.count_bounds(term, file)).collect::<Vec<_>>()
-            {
-                least += bounds.iter().map(|bound| bound.0).min().unwrap_or(0);
-                most += bounds.iter().map(|bound| bound.1).max().unwrap_or(0);
-            }
-            let name = if self.question.shape == Shape::Sweep { term.text() } else { String::new() };
-            match self.pages[0].counts.iter().filter(|row| row.of == name).collect::<Vec<_>>()[..] {
-                [row] => self.check_count(row.count, &[(least, most)], || term.text()),
-                ref rows => {
-                    self.accuse(Promise::WellFormed, format!("{} has the rows {rows:?}", term.text()))
-                }
-            }
-        }
-    }
-
-    fn check_count(&mut self, count: usize, bounds: &[(usize, usize)], of: impl Fn() -> String) {
-        if !bounds.iter().any(|&(least, most)| (least..=most).contains(&count)) {
-            let too_many = bounds.iter().all(|&(_, most)| count > most);
-            let promise = if too_many { Promise::NeverTwice } else { Promise::SavedIsVisible };
-            self.accuse(promise, format!("the count {count} is outside {bounds:?} for {}", of()));
         }
     }
 }
