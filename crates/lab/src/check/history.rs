@@ -79,6 +79,9 @@ pub enum Event {
     Collected {
         objects: usize,
     },
+    IndexDamaged {
+        what: String,
+    },
     /// For the reader; the judge excuses nothing by it.
     Fault {
         what: String,

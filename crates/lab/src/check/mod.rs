@@ -51,6 +51,9 @@ pub struct Args {
     /// Every 30 s or so, ask one node so many questions at once; 600 make it refuse some
     #[arg(long, default_value_t = 0, value_name = "N")]
     pub stampede: usize,
+    /// Corrupt or delete an object of the index about so many times. No log file is then deleted or damaged
+    #[arg(long, default_value_t = 0, value_name = "N", conflicts_with = "beside")]
+    pub damage_index: u32,
     /// The nodes' --retired-grace; nodes started here also get it as --orphan-age
     #[arg(long, default_value_t = 5, value_name = "SECONDS")]
     pub retired_grace: u32,

@@ -36,6 +36,7 @@ pub fn count(world: &World, history: &[Entry], verdict: &mut Verdict) {
             Event::Collected { objects } => add(COLLECTED, *objects),
             Event::Gone { nodes } => add("nodes gone for good", nodes.len()),
             Event::Fault { .. } => add("faults of nodes, network and store", 1),
+            Event::IndexDamaged { .. } => add("objects of the index damaged", 1),
             Event::ReceiverDown => add("outages of the webhook", 1),
             Event::Settled => add("seconds to catch up", (entry.end - entry.start).ceil() as usize),
             Event::Alerts { alerts, .. } if entry.start > world.settled => {
@@ -89,6 +90,7 @@ fn collected_by_quarter(world: &World, history: &[Entry]) -> [usize; 4] {
     quarters
 }
 
+/// Without the long names in a reason, so that like ones are counted together.
 fn outcome(page: &Page) -> String {
     let Some(summary) = &page.summary else {
         return match page.failure.as_ref().and_then(|failure| failure.http_status) {
@@ -100,7 +102,10 @@ fn outcome(page: &Page) -> String {
     let is_ours =
         |reason: &str| ["limit", "log file", "could not be indexed"].iter().any(|own| reason.contains(own));
     match summary.uncovered.iter().find(|gap| !is_ours(&gap.reason)) {
-        Some(gap) => format!("partial, {}", gap.reason),
+        Some(gap) => {
+            let words = gap.reason.split(' ').filter(|word| word.len() < 16);
+            format!("partial, {}", words.collect::<Vec<_>>().join(" "))
+        }
         None if summary.uncovered.is_empty() => "complete".into(),
         None => "partial only by a limit or a bad log file".into(),
     }

@@ -119,6 +119,17 @@ fn a_partial_answer_excuses_only_what_it_names() {
 }
 
 #[test]
+fn damage_to_the_index_is_an_excuse_only_until_it_could_be_mended() {
+    let blamed_at = |start| {
+        let excuse = partial(0, 1_000_000, "part of the index is damaged");
+        broken([at(13.0, Event::IndexDamaged { what: String::new() }), answer(start, vec![], excuse)])
+    };
+    assert_eq!(blamed_at(11.0), [Promise::NothingDeletedEarly]);
+    assert_eq!(blamed_at(15.0), []);
+    assert_eq!(blamed_at(45.0), [Promise::Converges]);
+}
+
+#[test]
 fn a_failed_file_is_no_excuse_in_a_source_that_had_none() {
     let excuse = partial(0, 1_000_000, "1 files could not be indexed");
     assert_eq!(broken([answer(15.0, vec![], excuse)]), [Promise::WellFormed]);

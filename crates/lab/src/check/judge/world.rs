@@ -58,6 +58,8 @@ pub struct World {
     by_term: HashMap<Term, Vec<usize>>,
     pub retired_grace: Seconds,
     pub beside: bool,
+    /// When the checker first damaged the index.
+    pub index_damaged: Option<Seconds>,
     pub destroyed: usize,
     /// Calls that start later are final.
     pub settled: Seconds,
@@ -73,6 +75,7 @@ impl World {
                 }
                 Event::Uploaded { source, file, content } => world.add_upload(source, file, content, entry),
                 Event::Deleted { file } => world.files[world.by_name[file]].deleted = Some(entry.start),
+                Event::IndexDamaged { .. } => world.index_damaged = world.index_damaged.or(Some(entry.start)),
                 Event::Settled => world.settled = entry.end,
                 _ => {}
             }

@@ -2,6 +2,7 @@
 
 mod analysts;
 mod api;
+mod decay;
 mod operators;
 mod producers;
 mod receiver;
@@ -33,6 +34,7 @@ use scope::Scope;
 
 /// An empty source, whose settings are changed to see how long commits stall.
 const PROBE_SOURCE: &str = "probe";
+const SEGMENTS: &str = "spoor/segments";
 const DESTINATION: &str = "checker";
 /// Where every node would be asked, a larger cluster has this many asked.
 const WITNESSES: usize = 8;
@@ -75,7 +77,7 @@ impl Session {
             recorder: recorder.clone(),
             logs: harness::bucket(store, "logs")?,
             index: harness::bucket(store, "index")?,
-            producers: Mutex::new(Producers::new(args.beside)),
+            producers: Mutex::new(Producers::new(args)),
             saved_rules: Mutex::default(),
             _receiving: AbortOnDropHandle::new(tokio::spawn(receiver.clone().serve(listener))),
             receiver,
@@ -131,12 +133,16 @@ impl Session {
         let stampedes = self.keep_calling(1.0 / 30.0, fork(seeds), |session, random| async move {
             session.stampede(random).await;
         });
+        let damage_per_second = f64::from(self.args.damage_index) / self.args.seconds;
+        let decay = self.keep_calling(damage_per_second, fork(seeds), |session, random| async move {
+            let _ = session.damage_index(random).await;
+        });
         let ending = async {
             pause(self.args.seconds, &self.load_ended).await;
             self.load_ended.cancel();
         };
         let (.., operated) =
-            tokio::join!(landing, asking, repeating, large, needles, stampedes, ending, operating);
+            tokio::join!(landing, asking, repeating, large, needles, stampedes, decay, ending, operating);
         self.calls.close();
         self.calls.wait().await;
         operated

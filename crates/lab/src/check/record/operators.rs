@@ -14,7 +14,7 @@ use rand::rngs::SmallRng;
 use serde_json::json;
 
 use super::receiver::Outage;
-use super::{PROBE_SOURCE, Session, fork};
+use super::{PROBE_SOURCE, SEGMENTS, Session, fork};
 use crate::check::history::{Event, FileRow};
 use crate::check::{logs, pause};
 use crate::harness::wait_for;
@@ -153,7 +153,7 @@ impl Session {
         let mut known = HashSet::new();
         while pause(2.0, &self.load_ended).await {
             let start = self.recorder.now();
-            let listing = self.index.list(Some(&"spoor/segments".into())).map_ok(|object| object.location);
+            let listing = self.index.list(Some(&SEGMENTS.into())).map_ok(|object| object.location);
             if let Ok(present) = listing.try_collect::<HashSet<_>>().await {
                 self.recorder.record(start, Event::Collected { objects: known.difference(&present).count() });
                 known = present;

@@ -9,6 +9,7 @@ use rand::RngExt;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 
+use crate::check::Args;
 use crate::check::history::Seconds;
 use crate::check::logs::{
     BURST_THRESHOLD, Burst, Content, DAMAGED, Format, GROWING, REWRITTEN, SOURCES, VANISHING, timestamp,
@@ -43,15 +44,18 @@ pub struct Producers {
     pub full_groups: usize,
     /// Every large file, as it was made.
     pub large: Vec<Content>,
-    /// A damaged file makes partial the answers of everyone who searches all sources.
-    only_sound_files: bool,
+    damages_files: bool,
+    deletes_files: bool,
     burst: Option<Burst>,
     burst_lines: usize,
 }
 
 impl Producers {
-    pub fn new(only_sound_files: bool) -> Producers {
-        Producers { only_sound_files, ..Producers::default() }
+    /// A damaged file makes partial the answers of everyone who searches all sources, and a damaged segment
+    /// can be rebuilt only from files that can be read.
+    pub fn new(args: &Args) -> Producers {
+        let deletes_files = args.damage_index == 0;
+        Producers { damages_files: deletes_files && !args.beside, deletes_files, ..Producers::default() }
     }
 
     pub fn next_large(&mut self, now: Seconds, random: &mut SmallRng) -> Action {
@@ -79,7 +83,9 @@ impl Producers {
                 file.content.damaged = false;
                 Action::Upload(file)
             }),
-            30..33 => self.take(random, |file| file.source == VANISHING).map(Action::Delete),
+            30..33 if self.deletes_files => {
+                self.take(random, |file| file.source == VANISHING).map(Action::Delete)
+            }
             _ => None,
         };
         change.unwrap_or_else(|| Action::Upload(self.new_file(now, random)))
@@ -99,7 +105,7 @@ impl Producers {
 
     fn new_file(&mut self, now: Seconds, random: &mut SmallRng) -> LogFile {
         let source = SOURCES[[0, 0, 0, 0, 0, 1, 1, 2, 3, 4, 5][random.random_range(0..11)]];
-        let damaged = source == DAMAGED && random.random() && !self.only_sound_files;
+        let damaged = source == DAMAGED && random.random() && self.damages_files;
         let lateness = if random.random_ratio(1, 10) { random.random_range(2..2_000) * HOUR_MS } else { 0 };
         let start_ms = event_time_ms(now) - lateness;
         let formats = [(Format::Json, "json"), (Format::Csv, "csv"), (Format::Text, "log")];

@@ -72,6 +72,12 @@ impl Session {
             ensure!(status.current && status.files_pending == 0);
             ensure!(!self.api.scope.is_whole_cluster() || status.nodes.len() == nodes.len());
         }
+        if self.args.damage_index > 0 {
+            // Damage is mended only once a query has met it.
+            let everything = Question::new(Shape::Lines, Term::Everything);
+            let page = self.api.page(nodes[0], &everything, None, &self.recorder).await;
+            ensure!(page.summary.is_some_and(|summary| summary.uncovered.is_empty()));
+        }
         let alerts = self.api.every_alert(nodes[0]).await?;
         let counted = alerts.iter().filter(|alert| alert.rule == COUNTING_RULE).count();
         ensure!(counted >= self.producers.lock().full_groups);

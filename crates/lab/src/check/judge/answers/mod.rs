@@ -60,7 +60,9 @@ impl<'a> Answer<'a> {
     }
 
     fn accuse(&mut self, promise: Promise, what: String) {
-        let (node, span, question) = (self.pages[0].node, &self.span, self.question);
+        let (node, span) = (self.pages[0].node, &self.span);
+        // A sweep's list would drown the rest.
+        let question = Question { terms: self.question.terms[..1].into(), ..self.question.clone() };
         let query = question.terms[0].text();
         let evidence = format!("{what}; node {node} was asked `{query}` during {span:.3?}, as {question:?}");
         self.violations.push(Violation { promise, at: span.start, evidence });
@@ -99,7 +101,17 @@ impl<'a> Answer<'a> {
             self.accuse(Promise::WellFormed, format!("{} lines came with {summary:?}", page.lines.len()));
         }
         for gap in summary.uncovered.iter().filter(|gap| gap.reason != "limit") {
-            if gap.reason.contains("index is damaged") || (gap.reason.contains("is gone") && within_grace) {
+            let blames_index = gap.reason.starts_with("part of the index");
+            if blames_index && self.world.index_damaged.is_some_and(|damaged| damaged < page.end) {
+                // What a read of every line needs was given time to be mended. Other damage may be met only now.
+                if is_final
+                    && (self.question.shape, self.question.terms[0]) == (Shape::Lines, Term::Everything)
+                {
+                    self.accuse(Promise::Converges, format!("not mended: {gap:?}"));
+                }
+            } else if gap.reason.contains("index is damaged")
+                || (gap.reason.contains("is gone") && within_grace)
+            {
                 self.accuse(Promise::NothingDeletedEarly, format!("{gap:?} at {:.3}", page.end));
             } else if is_final && !self.has_lasting_cause(gap) {
                 self.accuse(Promise::Converges, format!("still partial: {gap:?}"));
