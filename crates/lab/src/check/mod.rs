@@ -66,9 +66,12 @@ pub struct Args {
     /// Dealt to the nodes in turn
     #[arg(long, default_value = "4096,1048576", value_delimiter = ',', value_name = "N,...", help_heading = LOCAL)]
     pub block_bytes: Vec<usize>,
-    /// Start with this program, and a third of the way in replace it with --spoor, one node at a time
+    /// Start with this program, and a third of the way in replace it with --spoor
     #[arg(long, value_name = "PROGRAM", help_heading = LOCAL)]
     pub upgrade_from: Option<PathBuf>,
+    /// Upgrade one node at a time, instead of stopping them all first
+    #[arg(long, requires = "upgrade_from", help_heading = LOCAL)]
+    pub rolling: bool,
     /// Inject no faults into nodes, network or store
     #[arg(long, help_heading = LOCAL)]
     pub calm: bool,
