@@ -137,3 +137,70 @@ The hunts' p99 again misses the 5 s aimed at. By the tester's mistake the machin
 copied, so only the printed verdict remains, and the run cannot be judged again.
 
 Three local runs of 240 s at fd0d7eb (seeds 81 to 83), after the names of stored objects had changed, had no violation.
+
+## Ten machines, the third run
+
+Version 0.1.0 (aea69c8), with the second run's seed and plan of faults. The time of that run's extra spell of a fast leader had
+not been kept, and was set to 900 s. The leader's clock was again 15 minutes slow from 564 s to 609 s. **There was no violation.**
+Deletion kept going: 595, 682, 681 and 636 objects by quarter.
+
+Hunts' p99 was again 15 s (first) and 18 s (repeated). This time the history was kept, and each address hunt was set against
+the plan of faults.
+
+| The node that was asked | Hunts | Unanswered | p50 s | p99 s | Most s | Over 5 s |
+|---|---|---|---|---|---|---|
+| Healthy, in all | 11,344 | 0 | 0.26 | 2.9 | 9.2 | 22 |
+| - while another node was dead, paused or cut off | 2,140 | 0 | 0.23 | 0.69 | 1.8 | 0 |
+| - while the nodes were partitioned | 709 | 0 | 0.27 | 0.78 | 2.9 | 0 |
+| - in a burst of 20% errors and 5% stalls in the store | 2,495 | 0 | 0.43 | 4.9 | 9.2 | 22 |
+| - otherwise | 6,000 | 0 | 0.24 | 0.74 | 3.5 | 0 |
+| Itself paused | 168 | 0 | 16 | 39 | 41 | 150 |
+| Itself cut off from the store | 137 | 59 | 13 | 25 | 26 | 72 |
+| Itself behind a link that lost 10% | 39 | 0 | 5.4 | 11 | 15 | 24 |
+| Itself dead or starting | 212 | 159 | | | 29 | 13 |
+
+So the miss was the clients', who wait on a node that a load balancer would pass over: 259 of the 281 hunts over 5 s. The checker
+now probes `/readyz`, and also gives the waits on nodes that said they were ready. Two things were the product's: it sometimes waited out
+a whole stall of the store, and a node without the store held each search for 15 to 35 s before refusing it.
+
+## Beside other work
+
+The check had needed an empty cluster. Under `spoor-lab load`, whose hunts name no source, one damaged file of ours would make
+every hunt partial.
+
+| Option | Outcome |
+|---|---|
+| Sources whose names start with `_`, which are searched only when named | The product refuses such names |
+| Only files that never change | Loses the cases in which a remembered answer goes stale; not built |
+| No damaged files, and `copy: always` where files change or vanish | Chosen. In a rehearsal of 70 s (two store shards, 3,752 rules, a storm of 200,000 alerts, one of four nodes killed for good) none of 510 hunts was partial, and there was no violation |
+
+A history holds only the checker's own sources, under their short names, so the judge is the same. The number of servers that may be
+gone is stated beforehand, since ignoring dead ones would hide a crash.
+
+## Promises listed afresh, and what that found
+
+| Gap | Change | Found |
+|---|---|---|
+| First and last sightings, histograms and context were never judged | They are | Finding 5 |
+| Nothing damaged the index | `--damage-index` | Finding 6 |
+| No block was of the default size | Large files, and half the nodes at the default | Nothing |
+| Nothing caused a 429 | `--stampede`; a refusal must give a reason and no lines | Nothing, in 801 such refusals in two runs |
+| No upgrade was tried | `--upgrade-from` | No wrong line or alert from 0.1.0 to format 2. In a rolling upgrade about half the answers were partial while versions were mixed, and said why. With all nodes stopped first, none was |
+
+5. **A first sighting could be months late.** The index counts most lines without their times, and reads only the blocks that may
+   hold the first and the last. If one of those was in a deleted file, the counted lines had no time at all: 208 lines were said
+   to span 2.5 minutes, outside any named gap. It showed in every run of 0.1.0's logic that judged it (2, 28, 2 and 6 violations).
+   The first repair widened the gap to all sources whose lines were counted. The checker's author had said that this would
+   pass, and was wrong: one deleted file then made sound sources partial for good (4 violations). The judge was left as it was. Each source's
+   own blocks now vouch for its lines, and the seed that had given 28 violations gives none.
+6. **An object that was cut short was never rebuilt.** A read past its end gets status 416, which was taken for an outage and
+   retried for ever. Four such segments were still damaged after 90 s of calm, while deleted and corrupted ones had been
+   rebuilt. After the repair the same seed caught up in 4 s.
+
+Two faults were planted in the reading of sections, with seed 1 for 90 s. We had guessed that only large files would show them. That
+was wrong, because a block of 4 KB has sections too, and the small files' many hunts are the sharper test. So half the nodes keep such blocks.
+
+| Patch | Violations, with large files and mixed blocks | With small files and 4 KB blocks only |
+|---|---|---|
+| `last-section-lost` | 412 | 743 |
+| `sections-not-moved` | 37 | 98 |
