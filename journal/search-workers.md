@@ -20,17 +20,16 @@ A hunt with 20 hits, one segment, 30 ms per request, 20 runs each, timed in the 
 Over 7,077 segments, an absent address took 1.6 s and 3.0 CPU-s on 56 workers in the slowest of five runs,
 presumably the first, which had to start them, and a median of 0.87 s and 1.07 CPU-s over the five.
 
-**Chosen: reuse for 10 s**, most recently used first so that a surplus ages out. A quiet node starts two spares during
-a hunt's probe, so even the first query of the day meets the target: 122 ms through the command line. The stand-in
-speaks plain HTTP. With S3 a new worker also pays for TLS handshakes, which was not measured and can only favour reuse.
+**Chosen: reuse for 10 s**, most recently used first so that a surplus ages out. At first a quiet node started two spares during
+a hunt's probe. The spares went when nodes began to [do small slices themselves](small-hunts.md), which also has the cost of TLS.
 
 A worker takes one slice at a time. That makes it plain which slice crashed it, and lets a node kill it without harm to
 another query.
 
 **A wrong guess.** A profile of a node during an export showed a third of the time in the kernel clearing pages, so we
 expected the allocator's huge pages to be most of a cold worker's CPU. They were not: turning them off changed CPU by
-less than the noise. They were most of its memory, 11.4 MB against 2.4 to 4.6 MB, and that is why hunt workers run
-without them.
+less than the noise. They were most of its memory, 11.4 MB against 2.4 to 4.6 MB, and that is why hunt workers ran
+without them, as all processes now do.
 
 ## How many
 

@@ -2,10 +2,10 @@
 
 use std::fmt;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, AwsCredentialProvider};
 use object_store::prefix::PrefixStore;
 use object_store::{BackoffConfig, ClientConfigKey, RetryConfig};
 
@@ -93,7 +93,12 @@ fn open_with(url: &str, settings: fn() -> Result<AmazonS3Builder, OpenError>) ->
     match Location::parse(url)? {
         Location::Directory(path) => Ok(Arc::new(Directory::open(path)?)),
         Location::S3 { bucket, prefix } => {
-            let bucket = open_bucket(settings()?, &bucket)?;
+            // A cloud role's credentials are fetched, which one client can do for all.
+            static CREDENTIALS: OnceLock<AwsCredentialProvider> = OnceLock::new();
+            let settings =
+                CREDENTIALS.get().cloned().into_iter().fold(settings()?, AmazonS3Builder::with_credentials);
+            let bucket = open_bucket(settings, &bucket)?;
+            CREDENTIALS.get_or_init(|| bucket.credentials().clone());
             Ok(Arc::new(PrefixStore::new(bucket, object_path(&prefix))))
         }
     }
