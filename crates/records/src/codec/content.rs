@@ -10,7 +10,7 @@ use super::cuts::{choose_entries, section_starts};
 use super::layers::{Encoding, Layer};
 use super::seek::SeekPoint;
 use super::window::{self, Stream};
-use super::zstandard::{COPY_LEVEL, Packer, WINDOW_LEVEL};
+use super::zstandard::{FOR_COPIES, FOR_WINDOWS, Packer};
 use crate::ReadError;
 
 /// The end of a section's range is only known to within one step of decoding.
@@ -190,7 +190,7 @@ impl<'a> Content<'a> {
                 None => {
                     self.packer.pack(
                         &self.buffer[self.live.start..][..length],
-                        COPY_LEVEL,
+                        FOR_COPIES,
                         &mut self.sidecar,
                     );
                     Entry::Copy
@@ -225,7 +225,7 @@ impl<'a> Content<'a> {
             locations.push(Location { entry, raw: point.input_bit / 8..input_end });
         }
         if !self.used.is_empty() {
-            self.packer.pack(&self.used, WINDOW_LEVEL, &mut self.sidecar);
+            self.packer.pack(&self.used, FOR_WINDOWS, &mut self.sidecar);
         }
         Some(locations)
     }

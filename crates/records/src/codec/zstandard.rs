@@ -2,16 +2,23 @@
 
 use std::io::BufRead;
 
-use zstd::zstd_safe::{self, CCtx, DCtx, DParameter, InBuffer, OutBuffer, ResetDirective};
+use zstd::zstd_safe::{
+    self, CCtx, CParameter, DCtx, DParameter, InBuffer, OutBuffer, ResetDirective, Strategy,
+};
 
 use super::layers::{Decode, Input, fill};
 use super::seek::{SeekMap, SeekPoint};
 use crate::{ReadError, limits};
 
 /// Higher levels gain little on logs, and indexing pays for them.
-pub(super) const COPY_LEVEL: i32 = 1;
-/// Windows are so small that a little more effort costs next to nothing.
-pub(super) const WINDOW_LEVEL: i32 = 3;
+pub(super) const FOR_COPIES: &[CParameter] = &[CParameter::CompressionLevel(1)];
+/// A block's windows are some 12 KB, so larger tables would only miss the cache.
+pub(super) const FOR_WINDOWS: &[CParameter] = &[
+    CParameter::Strategy(Strategy::ZSTD_dfast),
+    CParameter::MinMatch(5),
+    CParameter::HashLog(12),
+    CParameter::ChainLog(12),
+];
 
 fn context() -> DCtx<'static> {
     let mut context = DCtx::create();
@@ -75,10 +82,15 @@ impl Decode for Decoder<'_> {
 pub(super) struct Packer(Option<CCtx<'static>>);
 
 impl Packer {
-    pub fn pack(&mut self, bytes: &[u8], level: i32, output: &mut Vec<u8>) {
+    pub fn pack(&mut self, bytes: &[u8], parameters: &[CParameter], output: &mut Vec<u8>) {
         output.clear();
         output.reserve(zstd_safe::compress_bound(bytes.len()));
-        self.0.get_or_insert_with(CCtx::create).compress(output, bytes, level).expect("the output has room");
+        let context = self.0.get_or_insert_with(CCtx::create);
+        context.reset(ResetDirective::SessionAndParameters).expect("a reset cannot fail");
+        for &parameter in parameters {
+            context.set_parameter(parameter).expect("each is in range");
+        }
+        context.compress2(output, bytes).expect("the output has room");
     }
 }
 

@@ -3,6 +3,7 @@
 use std::mem;
 
 use bytes::Bytes;
+use fearless_simd::{Level, dispatch};
 use spoor_model::{Environment, ObjectId, SegmentMeta, Seq, TimeRange};
 use spoor_records::Sections;
 
@@ -10,7 +11,7 @@ use super::builder::{IndexedBlock, IndexedBlocks, Sighting};
 use super::sort::sort_in_pieces;
 use crate::codec::postings::{Coding, ListCodec, Postings};
 use crate::names::Names;
-use crate::output::{Output, Written};
+use crate::output::{Output, PostingsOutput, Written};
 use crate::table::{Key, PART_BYTES_MAX, Share, Table};
 use crate::terms::addresses::{IPV4_NETWORK_KEY_MAX, ipv4_network_keys, ipv6_network_key, key_address};
 use crate::terms::recent::SECTION_BITS;
@@ -47,16 +48,16 @@ pub fn build_segment(
 
     for table in Table::OF_POSTINGS {
         let mut writer = output.postings(table, ListCodec::new(table, count, span, coding), Share::WHOLE);
-        let push = |key, postings: &Postings| writer.push(key, postings);
+        let output = &mut writer;
         match table {
-            Table::Terms => invert_terms_and_identifiers(&blocks, push),
-            Table::ShortTerms => invert_terms(&blocks, SHORT_TERM_BITS, |block| &block.short_terms, push),
-            Table::Numbers => invert_terms(&blocks, TERM_BITS, |block| &block.numbers, push),
-            Table::Ipv4 => invert_ipv4(&blocks, push),
-            Table::Ipv6 => invert_ipv6(&blocks, push),
-            Table::Ipv4Networks => invert_ipv4_networks(&blocks, push),
-            Table::Ipv6Networks => invert_ipv6_networks(&blocks, push),
-            _ => invert_owners(&blocks, push),
+            Table::Terms => invert_terms_and_identifiers(&blocks, output),
+            Table::ShortTerms => invert_terms(&blocks, SHORT_TERM_BITS, |block| &block.short_terms, output),
+            Table::Numbers => invert_terms(&blocks, TERM_BITS, |block| &block.numbers, output),
+            Table::Ipv4 => invert_ipv4(&blocks, output),
+            Table::Ipv6 => invert_ipv6(&blocks, output),
+            Table::Ipv4Networks => invert_ipv4_networks(&blocks, output),
+            Table::Ipv6Networks => invert_ipv6_networks(&blocks, output),
+            _ => invert_owners(&blocks, output),
         }
         writer.finish();
     }
@@ -77,12 +78,12 @@ fn numbered<B>(blocks: &[B]) -> impl Iterator<Item = (&B, u32)> {
 /// Lists are short and their lengths unpredictable, so one flat loop is quicker than a loop for each.
 #[inline(always)]
 fn each_place(sorted: &[u64], mut visit: impl FnMut(u64, usize, bool)) {
-    for (at, &word) in sorted.iter().enumerate() {
+    dispatch!(Level::new(), _ => for (at, &word) in sorted.iter().enumerate() {
         let next = sorted.get(at + 1).map_or(!word, |&next| next);
         if next != word {
             visit(word >> PLACE_BITS, word as usize % (1 << PLACE_BITS), (word ^ next) >> PLACE_BITS != 0);
         }
-    }
+    })
 }
 
 /// The terms have `bits` bits, at most a term's.
@@ -90,7 +91,7 @@ fn invert_terms<B, T: Copy + Into<u64>>(
     blocks: &[B],
     bits: u32,
     terms_of: impl Fn(&B) -> &[T],
-    mut push: impl FnMut(Key, &Postings),
+    output: &mut PostingsOutput<'_>,
 ) {
     let (count, shift) = (blocks.iter().map(|block| terms_of(block).len()).sum(), 64 - bits);
     let words = || {
@@ -100,17 +101,21 @@ fn invert_terms<B, T: Copy + Into<u64>>(
     };
     let mut postings = Postings::default();
     sort_in_pieces(count, words, |sorted| {
-        each_place(sorted, |term, place, is_last| {
-            postings.blocks.push(place as u32);
-            if is_last {
-                push((term >> (TERM_BITS - bits)).into(), &postings);
-                postings.blocks.clear();
-            }
-        })
+        each_place(
+            sorted,
+            #[inline(always)]
+            |term, place, is_last| {
+                postings.blocks.push(place as u32);
+                if is_last {
+                    output.push((term >> (TERM_BITS - bits)).into(), &postings);
+                    postings.blocks.clear();
+                }
+            },
+        )
     });
 }
 
-fn invert_terms_and_identifiers(blocks: &[IndexedBlock], mut push: impl FnMut(Key, &Postings)) {
+fn invert_terms_and_identifiers(blocks: &[IndexedBlock], output: &mut PostingsOutput<'_>) {
     // Each block has a place for all of it, and then one for each section if it has several.
     let (mut places, mut first_places) = (Vec::new(), Vec::new());
     for (block, number) in numbered(blocks) {
@@ -131,20 +136,24 @@ fn invert_terms_and_identifiers(blocks: &[IndexedBlock], mut push: impl FnMut(Ke
     let count = blocks.iter().map(|block| block.terms.len() + block.identifiers.len()).sum();
     let mut postings = Postings::default();
     sort_in_pieces(count, words, |sorted| {
-        each_place(sorted, |term, place, is_last| {
-            let (number, sections) = places[place];
-            match postings.sections.last_mut() {
-                Some(last) if postings.blocks.last() == Some(&number) => *last |= sections,
-                _ => {
-                    postings.blocks.push(number);
-                    postings.sections.push(sections);
+        each_place(
+            sorted,
+            #[inline(always)]
+            |term, place, is_last| {
+                let (number, sections) = places[place];
+                match postings.sections.last_mut() {
+                    Some(last) if postings.blocks.last() == Some(&number) => *last |= sections,
+                    _ => {
+                        postings.blocks.push(number);
+                        postings.sections.push(sections);
+                    }
                 }
-            }
-            if is_last {
-                push(term.into(), &postings);
-                postings.clear();
-            }
-        })
+                if is_last {
+                    output.push(term.into(), &postings);
+                    postings.clear();
+                }
+            },
+        )
     });
 }
 
@@ -165,12 +174,9 @@ fn all_sightings<K: Copy>(
     all
 }
 
-fn push_sightings<K: Copy + Eq + Into<Key>>(
-    sorted: &[(u32, Sighting<K>)],
-    mut push: impl FnMut(Key, &Postings),
-) {
+fn push_sightings<K: Copy + Eq + Into<Key>>(sorted: &[(u32, Sighting<K>)], output: &mut PostingsOutput<'_>) {
     let mut postings = Postings::default();
-    for same in sorted.chunk_by(|a, b| a.1.key == b.1.key) {
+    dispatch!(Level::new(), _ => for same in sorted.chunk_by(|a, b| a.1.key == b.1.key) {
         postings.clear();
         for (number, sighting) in same {
             postings.blocks.push(*number);
@@ -178,28 +184,28 @@ fn push_sightings<K: Copy + Eq + Into<Key>>(
             postings.lines.push(sighting.lines);
             postings.seen = postings.seen.map(|seen| seen.hull(sighting.seen));
         }
-        push(same[0].1.key.into(), &postings);
-    }
+        output.push(same[0].1.key.into(), &postings);
+    })
 }
 
-fn invert_ipv4(blocks: &[IndexedBlock], mut push: impl FnMut(Key, &Postings)) {
+fn invert_ipv4(blocks: &[IndexedBlock], output: &mut PostingsOutput<'_>) {
     let (all, mut gathered) = (all_sightings(blocks, |block| &block.ipv4), Vec::new());
     let words = || all.iter().zip(0..).map(|((_, sighting), index)| u64::from(sighting.key) << 32 | index);
     sort_in_pieces(all.len(), words, |sorted| {
         // In a loop of their own, the cache misses overlap.
         gathered.clear();
         gathered.extend(sorted.iter().map(|&word| all[word as u32 as usize]));
-        push_sightings(&gathered, &mut push);
+        push_sightings(&gathered, output);
     });
 }
 
-fn invert_ipv6(blocks: &[IndexedBlock], push: impl FnMut(Key, &Postings)) {
+fn invert_ipv6(blocks: &[IndexedBlock], output: &mut PostingsOutput<'_>) {
     let mut all = all_sightings(blocks, |block| &block.ipv6);
     all.sort_unstable_by_key(|&(number, sighting)| (sighting.key, number));
-    push_sightings(&all, push);
+    push_sightings(&all, output);
 }
 
-fn invert_ipv4_networks(blocks: &[IndexedBlock], push: impl FnMut(Key, &Postings)) {
+fn invert_ipv4_networks(blocks: &[IndexedBlock], output: &mut PostingsOutput<'_>) {
     let keys_of = |block: &IndexedBlock| {
         let (mut keys, mut octets_seen) = (Vec::with_capacity(block.ipv4.len()), [false; 256]);
         for sighting in &block.ipv4 {
@@ -212,30 +218,30 @@ fn invert_ipv4_networks(blocks: &[IndexedBlock], push: impl FnMut(Key, &Postings
         keys
     };
     let keys: Vec<Vec<u32>> = blocks.iter().map(keys_of).collect();
-    invert_terms(&keys, IPV4_NETWORK_KEY_MAX.ilog2() + 1, |keys| keys, push);
+    invert_terms(&keys, IPV4_NETWORK_KEY_MAX.ilog2() + 1, |keys| keys, output);
 }
 
-fn invert_ipv6_networks(blocks: &[IndexedBlock], push: impl FnMut(Key, &Postings)) {
+fn invert_ipv6_networks(blocks: &[IndexedBlock], output: &mut PostingsOutput<'_>) {
     let pairs = numbered(blocks).flat_map(|(block, number)| {
         block.ipv6.iter().map(move |one| (ipv6_network_key(key_address(Table::Ipv6, one.key)), number))
     });
-    invert_pairs(pairs.collect(), push);
+    invert_pairs(pairs.collect(), output);
 }
 
-fn invert_owners(blocks: &[IndexedBlock], push: impl FnMut(Key, &Postings)) {
+fn invert_owners(blocks: &[IndexedBlock], output: &mut PostingsOutput<'_>) {
     let pairs = numbered(blocks).flat_map(|(block, number)| {
         [(file_key(block.info.file.id), number), (source_key(block.info.file.source), number)]
     });
-    invert_pairs(pairs.collect(), push);
+    invert_pairs(pairs.collect(), output);
 }
 
-fn invert_pairs(mut pairs: Vec<(Key, u32)>, mut push: impl FnMut(Key, &Postings)) {
+fn invert_pairs(mut pairs: Vec<(Key, u32)>, output: &mut PostingsOutput<'_>) {
     pairs.sort_unstable();
     pairs.dedup();
     let mut postings = Postings::default();
     for same in pairs.chunk_by(|a, b| a.0 == b.0) {
         postings.blocks.clear();
         postings.blocks.extend(same.iter().map(|&(_, number)| number));
-        push(same[0].0, &postings);
+        output.push(same[0].0, &postings);
     }
 }

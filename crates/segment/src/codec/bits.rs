@@ -1,4 +1,7 @@
 //! Bit streams, lowest bit first, and the integer codes built on them.
+//!
+//! These count leading zeros and shift by varying amounts all the time, which only newer processors do in one
+//! instruction. So the loops that use them are compiled for each kind of processor with `dispatch!`.
 
 use std::hint::select_unpredictable;
 
@@ -59,7 +62,7 @@ impl BitWriter {
         self.buffer.resize(self.buffer.len() * 2 + 64, 0);
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn put_wide(&mut self, mut value: u128, mut width: u32) {
         while width > STEP {
             self.put(value as u64 & low_bits(STEP), STEP);
@@ -115,6 +118,7 @@ impl BitWriter {
         }
     }
 
+    #[inline(always)]
     pub fn append(&mut self, other: &Self) {
         let mut reader = BitReader::new(&other.buffer, 0);
         while reader.position < other.bits {
@@ -125,6 +129,7 @@ impl BitWriter {
 }
 
 /// Reads zeros past the end, so decoders check [`BitReader::overran`] once instead of at every step.
+#[derive(Clone, Copy)]
 pub struct BitReader<'a> {
     bytes: &'a [u8],
     pub position: usize,
@@ -161,7 +166,7 @@ impl<'a> BitReader<'a> {
         value
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn take_wide(&mut self, width: u32) -> u128 {
         let (mut value, mut done) = (0, 0);
         while width - done > STEP {

@@ -12,6 +12,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use fearless_simd::{Level, dispatch};
 
 use super::bits::{BitReader, BitWriter};
 use super::postings::{Length, ListCodec, Postings};
@@ -72,8 +73,10 @@ impl EntryWriter {
     fn push_long_list(&mut self, key: Key, length: Length, postings: &Postings) {
         self.scratch.clear();
         self.scratch_lines.clear();
-        self.codec.write_blocks(&mut self.scratch, length, postings);
-        self.codec.write_lines(&mut self.scratch_lines, postings);
+        dispatch!(Level::new(), _ => {
+            self.codec.write_blocks(&mut self.scratch, length, postings);
+            self.codec.write_lines(&mut self.scratch_lines, postings);
+        });
         let inline = self.scratch.bits() + self.scratch_lines.bits() <= INLINE_BITS
             && postings.blocks.len() <= INLINE_POSTINGS as usize;
         self.payload.put(u64::from(!inline), 1);
@@ -97,17 +100,11 @@ impl EntryWriter {
     #[inline(never)]
     fn end_frame(&mut self) {
         let (Some(&first), Some(&last)) = (self.keys.first(), self.keys.last()) else { return };
-        let gaps = || self.keys.windows(2).map(|pair| pair[1] - pair[0] - 1);
-        // The mean of the logarithms is not thrown by one wide gap, as the logarithm of the mean is. For
-        // evenly spread keys it lies about 0.8 below the best width.
-        let logarithms: usize = gaps().map(|gap| (gap | 1).ilog2() as usize).sum();
-        let width = (logarithms * 10 / (self.keys.len() - 1).max(1) + 13) / 10;
-        let width = width.min(127) as u32;
         self.scratch.clear();
-        self.scratch.put_gamma(self.keys.len() as u32);
-        self.scratch.put(width.into(), 7);
-        gaps().for_each(|gap| self.scratch.put_rice(gap, width));
-        self.scratch.append(&self.payload);
+        dispatch!(Level::new(), _ => {
+            write_keys(&mut self.scratch, &self.keys);
+            self.scratch.append(&self.payload);
+        });
         self.table.push(first..=last, self.scratch.bytes(), &self.heap);
         self.keys.clear();
         self.payload.clear();
@@ -117,6 +114,22 @@ impl EntryWriter {
     pub fn finish(mut self) -> TableWriter {
         self.end_frame();
         self.table
+    }
+}
+
+#[inline(always)]
+fn write_keys(out: &mut BitWriter, keys: &[Key]) {
+    // The mean of the logarithms is not thrown by one wide gap, as the logarithm of the mean is. For
+    // evenly spread keys it lies about 0.8 below the best width.
+    let mut logarithms = 0;
+    for [key, next] in keys.array_windows() {
+        logarithms += ((next - key - 1) | 1).ilog2() as usize;
+    }
+    let width = ((logarithms * 10 / (keys.len() - 1).max(1) + 13) / 10).min(127) as u32;
+    out.put_gamma(keys.len() as u32);
+    out.put(width.into(), 7);
+    for [key, next] in keys.array_windows() {
+        out.put_rice(next - key - 1, width);
     }
 }
 
@@ -169,17 +182,21 @@ pub struct EntryReader {
 
 impl EntryReader {
     pub fn open(&mut self, frame: &Frame) -> Result<(), Malformed> {
+        dispatch!(Level::new(), _ => self.read_keys(frame))
+    }
+
+    #[inline(always)]
+    fn read_keys(&mut self, frame: &Frame) -> Result<(), Malformed> {
         let mut bits = BitReader::new(&frame.body, 0);
         let (count, width) = (bits.take_gamma() as usize, bits.take(7) as u32);
         ensure(count <= FRAME_ENTRIES, "a frame has too many entries")?;
         let mut key = *frame.keys.start();
         self.keys.clear();
-        self.keys.push(key);
-        for _ in 1..count {
+        self.keys.resize(count, key);
+        for slot in &mut self.keys[1..] {
             let next = key.wrapping_add(bits.take_rice(width)).wrapping_add(1);
             ensure(next > key, "keys are out of order")?;
-            key = next;
-            self.keys.push(key);
+            (key, *slot) = (next, next);
         }
         ensure(key == *frame.keys.end(), "a frame ends with the wrong key")?;
         (self.body, self.position, self.next) = (frame.body.clone(), bits.position, 0);

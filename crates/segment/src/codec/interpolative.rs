@@ -9,6 +9,8 @@
 
 use std::hint::select_unpredictable;
 
+use fearless_simd::{Level, dispatch};
+
 use super::bits::{BitReader, BitWriter, short_codes};
 
 const SHORT: usize = 30;
@@ -109,18 +111,26 @@ impl Slots {
 }
 
 /// The numbers are from `low` to just before `end`.
-pub fn write(out: &mut BitWriter, mut numbers: &[u32], mut low: u32, end: u32) {
-    while end - low > numbers.len() as u32 {
-        if numbers.len() <= SHORT {
-            return write_short(out, numbers, low, end);
-        }
-        let middle = numbers.len() / 2;
-        let number = numbers[middle];
-        let choices = end - low - numbers.len() as u32 + 1;
-        Favour::among(numbers.len()).put(out, number - low - middle as u32, choices);
-        write(out, &numbers[..middle], low, number);
-        (numbers, low) = (&numbers[middle + 1..], number + 1);
+#[inline(always)]
+pub fn write(out: &mut BitWriter, numbers: &[u32], low: u32, end: u32) {
+    if numbers.len() <= SHORT {
+        write_short(out, numbers, low, end)
+    } else {
+        write_long(out, numbers, low, end)
     }
+}
+
+#[inline(never)]
+fn write_long(out: &mut BitWriter, numbers: &[u32], low: u32, end: u32) {
+    dispatch!(Level::new(), _ => {
+        let (middle, choices) = (numbers.len() / 2, end - low - numbers.len() as u32 + 1);
+        if choices > 1 {
+            let number = numbers[middle];
+            Favour::among(numbers.len()).put(out, number - low - middle as u32, choices);
+            write(out, &numbers[..middle], low, number);
+            write(out, &numbers[middle + 1..], number + 1, end);
+        }
+    })
 }
 
 #[inline(always)]
@@ -135,19 +145,32 @@ fn write_short(out: &mut BitWriter, numbers: &[u32], low: u32, end: u32) {
 }
 
 /// Any bits give a valid list, if it has room. `FAVOURS` is false for format 1.
-pub fn read<const FAVOURS: bool>(bits: &mut BitReader<'_>, mut numbers: &mut [u32], mut low: u32, end: u32) {
-    while end - low > numbers.len() as u32 {
-        if numbers.len() <= SHORT {
-            return read_short::<FAVOURS>(bits, numbers, low, end);
-        }
-        let middle = numbers.len() / 2;
-        let choices = end - low - numbers.len() as u32 + 1;
-        let number = low + middle as u32 + Favour::among(numbers.len()).take::<FAVOURS>(bits, choices);
-        numbers[middle] = number;
-        read::<FAVOURS>(bits, &mut numbers[..middle], low, number);
-        (numbers, low) = (&mut numbers[middle + 1..], number + 1);
+#[inline(always)]
+pub fn read<const FAVOURS: bool>(bits: &mut BitReader<'_>, numbers: &mut [u32], low: u32, end: u32) {
+    if numbers.len() <= SHORT {
+        read_short::<FAVOURS>(bits, numbers, low, end)
+    } else {
+        // A copy, so that the caller's can stay in registers.
+        let mut copy = *bits;
+        read_long::<FAVOURS>(&mut copy, numbers, low, end);
+        *bits = copy;
     }
-    numbers.iter_mut().zip(low..).for_each(|(slot, number)| *slot = number);
+}
+
+#[inline(never)]
+fn read_long<const FAVOURS: bool>(bits: &mut BitReader<'_>, numbers: &mut [u32], low: u32, end: u32) {
+    dispatch!(Level::new(), _ => {
+        let (middle, choices) = (numbers.len() / 2, end - low - numbers.len() as u32 + 1);
+        if choices == 1 {
+            return numbers.iter_mut().zip(low..).for_each(|(slot, number)| *slot = number);
+        }
+        let mut own = *bits;
+        let number = low + middle as u32 + Favour::among(numbers.len()).take::<FAVOURS>(&mut own, choices);
+        numbers[middle] = number;
+        read::<FAVOURS>(&mut own, &mut numbers[..middle], low, number);
+        read::<FAVOURS>(&mut own, &mut numbers[middle + 1..], number + 1, end);
+        *bits = own;
+    })
 }
 
 #[inline(always)]

@@ -45,6 +45,7 @@ pub struct Postings {
 
 impl Postings {
     /// Ready to be added to.
+    #[inline(always)]
     pub fn clear(&mut self) {
         self.blocks.clear();
         self.sections.clear();
@@ -130,7 +131,9 @@ impl ListCodec {
     #[inline(always)]
     pub fn write_lines(&self, out: &mut BitWriter, postings: &Postings) {
         if self.has_lines {
-            postings.lines.iter().for_each(|&lines| out.put_gamma(lines));
+            for &lines in &postings.lines {
+                out.put_gamma(lines);
+            }
         }
     }
 
@@ -160,10 +163,13 @@ impl ListCodec {
     #[inline(always)]
     pub fn read_lines(&self, bits: &mut BitReader<'_>, length: Length, into: &mut Postings) {
         if self.has_lines {
-            into.lines.extend((0..length.blocks).map(|_| bits.take_gamma()));
+            for _ in 0..length.blocks {
+                into.lines.push(bits.take_gamma());
+            }
         }
     }
 
+    #[inline(always)]
     pub fn write_seen(&self, out: &mut BitWriter, seen: Option<Seen>) {
         let offset = |time: Timestamp| u64::try_from(i128::from(time.0) - self.origin).ok();
         let offsets = seen
@@ -185,6 +191,7 @@ impl ListCodec {
         }
     }
 
+    #[inline(always)]
     pub fn read_seen(&self, bits: &mut BitReader<'_>) -> Option<Seen> {
         if bits.take(1) == 0 {
             return None;

@@ -23,6 +23,7 @@ fn is_narrow(sections: &Sections) -> bool {
 }
 
 /// `sections` may stop short of the list's `count` postings. The others stand for their whole blocks.
+#[inline(always)]
 pub fn write(out: &mut BitWriter, sections: &[Sections], count: usize) {
     if sections.len() == count && sections.iter().all(|it| it.is_single()) {
         out.put(0, 1);
@@ -49,21 +50,21 @@ pub fn write(out: &mut BitWriter, sections: &[Sections], count: usize) {
 }
 
 /// For the postings from `start` to `end`. Leaves `into` as it is if each stands for its whole block.
+#[inline(always)]
 pub fn read(bits: &mut BitReader<'_>, start: usize, end: usize, into: &mut Vec<Sections>) {
-    let only = |bits: &mut BitReader<'_>| Sections::only(bits.take(SECTION_BITS) as u8);
     let all_single = bits.take(1) == 0;
     if !all_single && bits.take(1) == 0 {
         return;
     }
     into.resize(start, Sections::ALL);
-    into.extend((start..end).map(|_| {
-        if all_single || bits.take(1) == 0 {
-            only(bits)
+    for _ in start..end {
+        into.push(if all_single || bits.take(1) == 0 {
+            Sections::only(bits.take(SECTION_BITS) as u8)
         } else if bits.take(1) == 0 {
             Sections::ALL
         } else {
             let (first, more) = (bits.take(SECTION_BITS) as u8, bits.take(2) as u8 + 1);
             Sections::between(first, (first + more).min(Sections::MOST as u8 - 1))
-        }
-    }));
+        });
+    }
 }

@@ -1,6 +1,7 @@
 //! Merges a range of keys of one table of postings.
 
 use bytes::Bytes;
+use fearless_simd::{Level, dispatch};
 use futures::future::try_join_all;
 use spoor_store::Store;
 
@@ -143,7 +144,7 @@ impl<'a, P: Player> Merger<'a, P> {
 
     async fn run(mut self, store: &Store) -> Result<(), SegmentError> {
         loop {
-            let pause = self.take_turn();
+            let pause = dispatch!(Level::new(), _ => self.take_turn());
             let input = self.tournament.winner().input();
             match pause.map_err(|malformed| self.cursors[input].corrupt(malformed))? {
                 Pause::Dry => {
@@ -162,7 +163,7 @@ impl<'a, P: Player> Merger<'a, P> {
     }
 
     /// An error is that of the winner's input.
-    #[inline(never)]
+    #[inline(always)]
     fn take_turn(&mut self) -> Result<Pause, Malformed> {
         let Self { cursors, tournament, keys, postings, output, .. } = self;
         let (mut key, mut work) = (self.key, 0);

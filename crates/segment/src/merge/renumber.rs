@@ -40,11 +40,16 @@ impl Renumbering {
     }
 
     /// Renumbers the postings from `start` on, and removes those of dropped blocks.
-    #[inline]
+    #[inline(always)]
     pub fn apply(&self, postings: &mut Postings, start: usize) {
-        if self.dropped.is_empty() {
-            return postings.blocks[start..].iter_mut().for_each(|number| *number += self.output.start);
+        match &mut postings.blocks[start..] {
+            _ if !self.dropped.is_empty() => self.apply_with_gaps(postings, start),
+            [only] => *only += self.output.start,
+            numbers => numbers.iter_mut().for_each(|number| *number += self.output.start),
         }
+    }
+
+    fn apply_with_gaps(&self, postings: &mut Postings, start: usize) {
         let mut kept = start;
         for at in start..postings.blocks.len() {
             let Some(number) = self.new_number(postings.blocks[at]) else {
