@@ -2,7 +2,8 @@
 //!
 //! Each literal is filed under a few of its own bytes, a *gram*. The scan hashes the gram at each position
 //! into a bitmap and compares text only where a bit is set. A literal of
-//! seven bytes or more is filed under four grams in a row, so every fourth position is enough.
+//! seven bytes or more is filed under four grams in a row, so every fourth position is enough, and
+//! with eleven bytes every eighth can be.
 
 use std::ops::RangeInclusive;
 
@@ -12,6 +13,8 @@ use super::nibbles::Nibbles;
 
 /// More grams of three bytes than this would be met too often.
 const MAX_BRIEF: usize = 128;
+/// So few are found by vector at less cost than probing every eighth position.
+const MAX_BESIDE_LONGEST: usize = 12;
 
 /// Where in a value a literal must stand.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -65,6 +68,8 @@ pub struct Scanner {
     /// Literals tied to an end of the value need one probe there, not a scan.
     prefixes: Edges,
     suffixes: Edges,
+    /// Takes the place of `long` when `brief` can take what is too short for it.
+    longest: Table<4, 8>,
     long: Table<4, 4>,
     medium: Table<4, 1>,
     short: Table<2, 1>,
@@ -95,13 +100,19 @@ impl Scanner {
                 .filter(|(it, _)| it.place() == Place::Anywhere && lengths.contains(&it.bytes.len()))
                 .count()
         };
-        let is_brief = count(2..=2) == 0 && count(3..=3) > 0 && count(3..=6) <= MAX_BRIEF;
-        let (split, brief) = if is_brief { (0, 6) } else { (6, 0) };
+        let has_pairs = count(2..=2) > 0;
+        // The longest literal that each table takes. A table leaves those too short for it to the others.
+        let (long, split, brief) = match count(3..=10) {
+            ..=MAX_BESIDE_LONGEST if !has_pairs => (0, 0, 10),
+            _ if !has_pairs && count(3..=3) > 0 && count(3..=6) <= MAX_BRIEF => (usize::MAX, 0, 6),
+            _ => (usize::MAX, 6, 0),
+        };
         Self {
             brief: Table::new(anywhere, brief),
             prefixes: edges(Place::Start),
             suffixes: edges(Place::End),
-            long: Table::new(anywhere, usize::MAX),
+            longest: Table::new(anywhere, usize::MAX - long),
+            long: Table::new(anywhere, long),
             medium: Table::new(anywhere, split),
             short: Table::new(anywhere, split.min(3)),
             literals,
@@ -122,6 +133,7 @@ impl Scanner {
             edges.1.probe_edge(value, place, &mut check);
             edges.2.probe_edge(value, place, &mut check);
         }
+        self.longest.scan(value, around, &mut check);
         self.long.scan(value, around, &mut check);
         self.medium.scan(value, around, &mut check);
         self.short.scan(value, around, &mut check);
@@ -149,6 +161,9 @@ struct Entry {
     literal: u32,
     /// Of the gram in the literal.
     offset: u32,
+    /// Another of the literal's grams, which rejects most places without a look at the literal, far off in memory.
+    witness: u64,
+    witness_offset: u32,
 }
 
 #[derive(Default)]
@@ -187,13 +202,23 @@ impl<const WIDTH: usize, const STRIDE: usize> Table<WIDTH, STRIDE> {
                 Place::End => grams.len() - 1,
                 Place::Anywhere => (0..=grams.len() - STRIDE).min_by_key(cost).unwrap_or(0),
             };
-            entries.extend((first..first + STRIDE).map(|at| Entry {
-                gram: grams[at],
-                literal,
-                offset: at as u32,
+            entries.extend((first..first + STRIDE).map(|at| {
+                let overlap = |other: usize| WIDTH.saturating_sub(other.abs_diff(at));
+                let witness = (0..grams.len())
+                    .min_by_key(|&other| (overlap(other), shared[&grams[other]]))
+                    .unwrap_or(at);
+                Entry {
+                    gram: grams[at],
+                    literal,
+                    offset: at as u32,
+                    witness: grams[witness],
+                    witness_offset: witness as u32,
+                }
             }));
         }
-        let slots = (entries.len() * 2).next_power_of_two().max(64);
+        // A table that is probed once for each value loses more by being out of the cache than by a false hit.
+        let slots = if place == Place::Anywhere { entries.len().max(16) } else { entries.len() / 2 }
+            .next_power_of_two();
         let (mut bitmap, mut starts) = (vec![0; slots], vec![0; slots + 1]);
         entries.sort_by_key(|entry| hash(entry.gram, slots).0);
         for (slot, bit) in entries.iter().map(|entry| hash(entry.gram, slots)) {
@@ -209,21 +234,34 @@ impl<const WIDTH: usize, const STRIDE: usize> Table<WIDTH, STRIDE> {
 
     /// Calls `check` with each literal that has the gram at `at`, and where it would start.
     #[inline(never)]
-    fn report(&self, gram: u64, at: usize, check: &mut impl FnMut(u32, usize)) {
-        let (slot, _) = hash(gram, self.bitmap.len());
+    fn report(&self, value: &[u8], at: usize, check: &mut impl FnMut(u32, usize)) {
+        let found = gram::<WIDTH>(&value[at..]);
+        let (slot, _) = hash(found, self.bitmap.len());
         let filed = &self.entries[self.starts[slot] as usize..self.starts[slot + 1] as usize];
-        for entry in filed.iter().filter(|entry| entry.gram == gram && entry.offset as usize <= at) {
-            check(entry.literal, at - entry.offset as usize);
+        for entry in filed.iter().filter(|entry| entry.gram == found && entry.offset as usize <= at) {
+            let start = at - entry.offset as usize;
+            let witness = start + entry.witness_offset as usize;
+            if value
+                .get(witness..witness + WIDTH)
+                .is_some_and(|window| gram::<WIDTH>(window) == entry.witness)
+            {
+                check(entry.literal, start);
+            }
         }
     }
 
     #[inline(always)]
-    fn probe(&self, bitmap: &[u64], window: &[u8], at: usize, check: &mut impl FnMut(u32, usize)) {
-        let gram = gram::<WIDTH>(window);
-        let (slot, bit) = hash(gram, bitmap.len());
+    fn probe(
+        &self,
+        bitmap: &[u64],
+        window: &[u8],
+        (value, at): (&[u8], usize),
+        check: &mut impl FnMut(u32, usize),
+    ) {
+        let (slot, bit) = hash(gram::<WIDTH>(window), bitmap.len());
         if bitmap[slot] & bit != 0 {
             std::hint::cold_path();
-            self.report(gram, at, check);
+            self.report(value, at, check);
         }
     }
 
@@ -231,7 +269,7 @@ impl<const WIDTH: usize, const STRIDE: usize> Table<WIDTH, STRIDE> {
     fn probe_edge(&self, value: &[u8], place: Place, check: &mut impl FnMut(u32, usize)) {
         if !self.bitmap.is_empty() && value.len() >= WIDTH {
             let at = if place == Place::Start { 0 } else { value.len() - WIDTH };
-            self.probe(&self.bitmap, &value[at..], at, check);
+            self.probe(&self.bitmap, &value[at..], (value, at), check);
         }
     }
 
@@ -247,18 +285,18 @@ impl<const WIDTH: usize, const STRIDE: usize> Table<WIDTH, STRIDE> {
                 .element_offset(&value[0])
                 .filter(|start| start + value.len() <= around.len())
                 .map_or((value, 0), |start| (around, start));
-            let mut probe = |at: usize| self.probe(bitmap, &text[at..], at - start, check);
+            let mut probe = |at: usize| self.probe(bitmap, &text[at..], (value, at - start), check);
             return nibbles.each_place(text, start..start + value.len() - WIDTH + 1, &mut probe);
         }
         let mut at = 0;
         while let Some(stretch) = value.get(at..at + (UNROLLED - 1) * STRIDE + WIDTH) {
             for step in (0..UNROLLED).map(|step| step * STRIDE) {
-                self.probe(bitmap, &stretch[step..], at + step, check);
+                self.probe(bitmap, &stretch[step..], (value, at + step), check);
             }
             at += UNROLLED * STRIDE;
         }
         while let Some(window) = value.get(at..at + WIDTH) {
-            self.probe(bitmap, window, at, check);
+            self.probe(bitmap, window, (value, at), check);
             at += STRIDE;
         }
     }
@@ -280,6 +318,7 @@ mod tests {
         // So few that the short ones are sought by vector.
         assert!(compare_with_brute_force(150, 3) > 100);
         assert!(compare_with_brute_force(200, 4) > 100);
+        assert!(compare_with_brute_force(30, 9) > 400);
     }
 
     /// Gives how often a long literal was found.
@@ -296,8 +335,9 @@ mod tests {
         let literals: Vec<_> = (0..count).map(|number| (number, text(11))).map(literal).collect();
         let scanner = Scanner::new(literals.clone());
         let mut long_hits = 0;
-        for _ in 0..2000 {
-            let value = text(40);
+        for round in 0..2000 {
+            let planted = if round % 4 == 0 { &[][..] } else { &literals[round % literals.len()].0.bytes };
+            let value = [&text(20), planted, &text(20)][round / 7 % 2..].concat();
             let mut found = BTreeSet::new();
             let around = [&text(60), &value[..], &text(60)].map(<[u8]>::to_vec);
             let (start, around) = (around[0].len(), around.concat());
