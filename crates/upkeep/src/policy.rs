@@ -43,10 +43,10 @@ const WASTE_MAX: f64 = 0.25;
 const CROWDING: usize = 3;
 /// The fewest segments that are worth a merge.
 const FAN_IN_MIN: usize = 3;
-/// While indexing goes on, a merge that could take more inputs waits a second for this much of logs in it. One large
-/// merge then replaces two in a row, and small merges, which cost hunts more to wait for than to do, never wait.
+/// While indexing goes on, a merge that could take more inputs waits a second for this much of logs that were indexed
+/// lately. One large merge then replaces two in a row, and a trickle, which is cheap to merge, never waits.
 const BYTES_PER_SECOND_OF_WAIT: u64 = 256 << 20;
-const WAIT_SECONDS_MAX: u64 = 30;
+const WAIT_MAX: Duration = Duration::from_secs(30);
 
 /// A live segment that is neither damaged nor being merged.
 #[derive(Clone, Copy, Debug)]
@@ -122,14 +122,26 @@ impl Policy {
             }
         }
         let young = tiers[TIERS].is_empty();
-        let is_indexing = candidates
-            .iter()
-            .any(|candidate| candidate.meta.level == 0 && now.since(candidate.added_at) < self.quiet);
+        let indexed_within = |time| {
+            let is_new = move |candidate: &&Candidate| {
+                candidate.meta.level == 0 && now.since(candidate.added_at) < time
+            };
+            candidates.iter().filter(is_new).map(|candidate| candidate.meta.log_bytes)
+        };
+        let is_indexing = indexed_within(self.quiet).next().is_some();
+        let wait = Duration::from_secs(indexed_within(WAIT_MAX).sum::<u64>() / BYTES_PER_SECOND_OF_WAIT)
+            .min(WAIT_MAX);
         let mut merges = Vec::new();
         for (tier, members) in tiers.into_iter().take(TIERS).enumerate() {
             let may_wait = is_indexing && members.len() < self.fan_in_max;
+            let waits = |group: &[Candidate]| {
+                may_wait
+                    && group.iter().map(|member| member.meta.log_bytes).sum::<u64>()
+                        < self.merge_bytes_max(tier)
+                    && group.iter().all(|member| now.since(member.added_at) < wait)
+            };
             let groups = self.group_tier(tier, members);
-            let due = groups.iter().filter(|group| !(may_wait && self.is_growing(tier, group, now)));
+            let due = groups.iter().filter(|group| !waits(group));
             merges.extend(due.map(|group| Merge::of(group, tier as u8 + 1)));
         }
         merges.extend(cleanups);
@@ -147,13 +159,6 @@ impl Policy {
             }
         }
         merges
-    }
-
-    /// Whether the group has piled up so quickly that it had better be left to grow a little more.
-    fn is_growing(&self, tier: usize, group: &[Candidate], now: Timestamp) -> bool {
-        let bytes: u64 = group.iter().map(|member| member.meta.log_bytes).sum();
-        let wait = Duration::from_secs((bytes / BYTES_PER_SECOND_OF_WAIT).min(WAIT_SECONDS_MAX));
-        bytes < self.merge_bytes_max(tier) && group.iter().all(|member| now.since(member.added_at) < wait)
     }
 
     /// Taking all that has piled up saves a later rewrite, as far as a final segment's size.
