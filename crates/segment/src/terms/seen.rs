@@ -54,9 +54,10 @@ fn place(folded: u64, bits: u32) -> usize {
 #[inline(always)]
 fn short_entry<S: Simd>(simd: S, text: &Batch, [start, end]: Span) -> (u8x32<S>, usize) {
     let bytes = &text[start.into()..][..32];
-    let keep = &KEEP[usize::from(end.wrapping_sub(start)).min(SHORT_BYTES_MAX + 1)].0;
+    let length = usize::from(end).wrapping_sub(start.into());
+    let keep = &KEEP[length.min(SHORT_BYTES_MAX + 1)].0;
     let word = |at| word_at(bytes, at) & word_at(keep, at);
-    let folded = word(0) ^ word(8).rotate_left(23) ^ word(16).rotate_left(37);
+    let folded = word(0) ^ word(8).rotate_left(23) ^ length as u64;
     (u8x32::from_slice(simd, bytes) & u8x32::from_slice(simd, keep), place(folded, SHORT_SLOT_BITS))
 }
 
@@ -118,13 +119,14 @@ impl SeenShort {
             // It may have come earlier in the same batch.
             let is_new = own.simd_eq(u8x32::from_slice(simd, &slots[place].0)).any_false();
             own.store_slice(&mut slots[place].0);
-            let (digits, beyond_ascii) =
-                ((own - b'0').simd_le(9).to_bitmask(), own.simd_ge(0x80).to_bitmask());
-            let letters = ((own | 0x20) - b'a').simd_le(25).to_bitmask();
             filled.push(place as u16);
             // Folding can lengthen a letter that is beyond ASCII.
-            with_identifiers
-                .push_if((beyond_ascii != 0) | may_hold_identifier(digits, letters), place as u16);
+            let is_ascii = own.simd_ge(0x80).to_bitmask() == 0;
+            if length >= IDENTIFIER_BYTES_MIN[0] || !is_ascii {
+                let (digits, letters) = ((own - b'0').simd_le(9), ((own | 0x20) - b'a').simd_le(25));
+                let may_hold_one = !is_ascii | may_hold_identifier(digits.to_bitmask(), letters.to_bitmask());
+                with_identifiers.push_if(may_hold_one, place as u16);
+            }
             out.push_first(select_unpredictable(is_new, length + 1, 0), own.as_slice());
         }
         long
