@@ -9,6 +9,8 @@ pub struct Config {
     pub most_workers: usize,
     /// Hunts mostly wait for the store, so a core serves many. A slice of many requests counts as several.
     pub hunt_workers_per_core: usize,
+    /// A slice counts with all its requests until the slowest is answered, so only a fraction are under way.
+    pub hunt_requests_per_core: usize,
     pub background_workers_per_core: usize,
     /// How long a worker is kept for another slice. Zero starts a process for each.
     pub worker_idle_for: Duration,
@@ -40,8 +42,9 @@ impl Default for Config {
         Self {
             most_workers: 5_000,
             hunt_workers_per_core: 32,
+            hunt_requests_per_core: 1024,
             background_workers_per_core: 4,
-            worker_idle_for: Duration::from_secs(10),
+            worker_idle_for: Duration::from_secs(30),
             patience: Duration::from_secs(30),
             hunts_per_core: 128,
             scans_at_once: 16,

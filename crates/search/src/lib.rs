@@ -31,4 +31,6 @@ pub use coordinator::Events;
 pub use metrics::{Metrics, QueryTotals};
 pub use protocol::Lane;
 pub use searcher::Searcher;
-pub use worker::{Duplex, Launched, Launcher, Opener, WorkerCommand, real_stores, serve_worker, worker_main};
+pub use worker::{
+    Duplex, Launched, Launcher, Opener, Process, WorkerCommand, real_stores, serve_worker, worker_main,
+};

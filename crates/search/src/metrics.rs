@@ -12,7 +12,7 @@ pub struct Metrics {
     pub queries: QueryTotals,
     pub workers_started: u64,
     pub worker_crashes: u64,
-    /// For not answering a cancellation.
+    /// For being stuck, or not answering a cancellation.
     pub workers_killed: u64,
     pub queries_running: usize,
     pub queries_waiting: usize,

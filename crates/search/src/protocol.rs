@@ -1,6 +1,7 @@
 //! The messages between a parent and a node, and between a node and its workers.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -136,10 +137,14 @@ pub enum Order {
     Cancel,
 }
 
-/// From a worker to its node. A worker with nothing new to tell is silent.
+/// How often a worker with a slice shows that it is alive.
+pub const BEAT: Duration = Duration::from_millis(30);
+
+/// From a worker to its node.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Report {
     Spent { spent: Stats, progressed: bool, readings: Vec<Reading>, outcome: Option<Bytes> },
+    Beat,
     Cancelled,
 }
 

@@ -20,18 +20,22 @@ const LONGEST_WAIT: Duration = Duration::from_secs(30);
 const LONGEST_WAIT_UNDER_OVERLOAD: Duration = Duration::from_millis(500);
 /// After the last refusal.
 const OVERLOAD_LASTS: Duration = Duration::from_secs(2);
-/// A hunt that was let in takes a moment to show in the backlog, so the next follows after this part of it.
-const SPACING: u32 = 25;
+/// A hunt that was let in takes a moment to show in the backlog, so the next follows only after this.
+const SPACING: Duration = Duration::from_millis(10);
+/// With each hunt that leaves the backlog short, since small hunts come by the thousand.
+const SPACING_SHRINKS_TO: f64 = 0.9;
+const LEAST_TIMED_SPACING: Duration = Duration::from_millis(1);
 
 pub struct Door {
     line: FairQueue,
+    spacing: Mutex<Duration>,
     overloaded_until: Mutex<Instant>,
 }
 
 impl Door {
     pub fn new(waiting_per_principal: usize) -> Self {
         let line = FairQueue::new(Limits { slots: 1, slots_per_principal: 1, waiting_per_principal });
-        Self { line, overloaded_until: Mutex::new(Instant::now()) }
+        Self { line, spacing: Mutex::new(SPACING), overloaded_until: Mutex::new(Instant::now()) }
     }
 
     /// `backlog` is how long a slice of this principal would wait for a worker now. The workers' queue is
@@ -68,10 +72,13 @@ impl Door {
     async fn wait_in_line(&self, principal: &str, backlog: impl Fn() -> Duration) -> Result<(), QueueFull> {
         let _first_in_line = self.line.enter(principal).await?;
         loop {
-            let backlog = backlog();
-            if backlog > MOST_BACKLOG / 2 {
-                sleep(backlog / SPACING).await;
+            let spacing = *self.spacing.lock();
+            if spacing >= LEAST_TIMED_SPACING {
+                sleep(spacing).await;
             }
+            let backlog = backlog();
+            *self.spacing.lock() =
+                if backlog > MOST_BACKLOG / 2 { SPACING } else { spacing.mul_f64(SPACING_SHRINKS_TO) };
             if backlog <= MOST_BACKLOG {
                 return Ok(());
             }

@@ -12,9 +12,13 @@ use super::sift::{Buffers, Sifter};
 use super::stores::Reads;
 use crate::outcome::{Cause, Outcome, Unread};
 use crate::piece::{Piece, Step};
+use crate::protocol::{Lane, Task};
 
-/// Lookups, or batches of blocks. The node sees to it that all its workers together do not make too many requests.
+/// Lookups, or batches of blocks. The node sees to it that all hunts together do not make too many requests.
 pub const AT_ONCE: usize = 128;
+/// A scan's large slice has many siblings, and each request takes a connection, of which a machine has only so many.
+const BATCHES_AT_ONCE_IN_A_LARGE_SCAN: usize = 24;
+const LARGE_SLICE_WEIGHT: u64 = 32 << 20;
 /// Each read has been retried already. These further tries go to other nodes.
 const MOST_STORE_FAILURES: u8 = 2;
 
@@ -31,6 +35,7 @@ pub struct Execution<'a> {
     /// Rises with every sign of progress that fetches nothing.
     pub steps: &'a AtomicU64,
     pub output_bytes: usize,
+    pub batches_at_once: usize,
 }
 
 impl Execution<'_> {
@@ -87,7 +92,7 @@ impl Execution<'_> {
             let batch = &batches[index];
             async move { (index, batch.fetch(self.reads, &self.compiled.job).await) }
         };
-        let mut fetches = stream::iter(0..batches.len()).map(fetch).buffer_unordered(AT_ONCE);
+        let mut fetches = stream::iter(0..batches.len()).map(fetch).buffer_unordered(self.batches_at_once);
         while sifter.output_bytes() < self.output_bytes
             && let Some((index, fetched)) = fetches.next().await
         {
@@ -128,6 +133,11 @@ impl Execution<'_> {
         outcome.next.extend(left.flat_map(|(batch, _)| batch.pieces.iter().cloned()));
         Ok(())
     }
+}
+
+pub fn batches_at_once(task: &Task) -> usize {
+    let is_large_scan = task.terms.lane == Lane::Background && task.weight() > LARGE_SLICE_WEIGHT;
+    if is_large_scan { BATCHES_AT_ONCE_IN_A_LARGE_SCAN } else { AT_ONCE }
 }
 
 fn fail(outcome: &mut Outcome, piece: Piece, cause: Cause) {

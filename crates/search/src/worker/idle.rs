@@ -1,6 +1,5 @@
 //! The workers that wait for a slice, and the store connections that all workers hold.
 
-use std::any::Any;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -9,8 +8,8 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::execute::AT_ONCE;
-use super::launch::{Launched, Link};
+use super::execute::{AT_ONCE, batches_at_once};
+use super::launch::{Launched, Link, Process};
 use crate::piece::Piece;
 use crate::protocol::{Report, Task};
 
@@ -27,7 +26,7 @@ impl Connections {
         let lookups = task.pieces.iter().filter(|piece| piece.is_lookup()).count();
         let reads = task.pieces.iter().filter(|piece| !piece.is_lookup());
         let blocks = reads.map(Piece::blocks).sum::<u64>() as usize;
-        let logs = AT_ONCE.min(blocks);
+        let logs = batches_at_once(task).min(blocks);
         Self { index: AT_ONCE.min(lookups).max(logs), logs }
     }
 
@@ -43,11 +42,11 @@ impl Connections {
 pub struct Worker {
     pub id: u64,
     pub link: Link,
+    pub process: Box<dyn Process>,
     /// Of its last slice.
     pub wave: Option<u64>,
     connections: Connections,
     of_all_workers: Arc<AtomicUsize>,
-    _handle: Box<dyn Any + Send>,
 }
 
 impl Drop for Worker {
@@ -74,9 +73,9 @@ impl Idle {
         self.workers.lock().len()
     }
 
-    pub fn enrol(&self, id: u64, Launched { stream, handle }: Launched) -> Worker {
+    pub fn enrol(&self, id: u64, Launched { stream, process }: Launched) -> Worker {
         let (link, of_all_workers) = (Link::new(stream), self.connections.clone());
-        Worker { id, link, wave: None, connections: Connections::default(), of_all_workers, _handle: handle }
+        Worker { id, link, wave: None, connections: Connections::default(), of_all_workers, process }
     }
 
     /// The worker that has to open the fewest connections, and then the one that leaves the fewest unused.
@@ -127,13 +126,19 @@ impl Idle {
 mod tests {
     use super::*;
 
+    impl Process for () {
+        fn wants_processor(&self) -> bool {
+            false
+        }
+    }
+
     #[tokio::test]
     async fn workers_are_matched_to_slices_and_ended_for_their_connections() {
         let (idle, mut far_ends) = (Idle::new(Duration::from_secs(10), 300), Vec::new());
         let mut run = |id, index| {
             let (ours, theirs) = tokio::io::duplex(1);
             far_ends.push(theirs);
-            let mut worker = idle.enrol(id, Launched { stream: Box::new(ours), handle: Box::new(()) });
+            let mut worker = idle.enrol(id, Launched { stream: Box::new(ours), process: Box::new(()) });
             idle.connect(&mut worker, Connections { index, logs: 0 });
             idle.keep(worker);
         };

@@ -1,6 +1,5 @@
 //! Starting a worker, and the framed link to it.
 
-use std::any::Any;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::path::PathBuf;
@@ -13,7 +12,7 @@ use rustix::process::{Pid, Resource, Rlimit, getrlimit, setpriority_process, set
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::process::Command;
+use tokio::process::{Child, Command};
 use tokio_util::codec::{Framed, LengthDelimitedCodec};
 
 use crate::protocol::Lane;
@@ -28,8 +27,21 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Duplex for T {}
 /// Something that runs [`serve_worker`](crate::serve_worker) on the far end of `stream`.
 pub struct Launched {
     pub stream: Box<dyn Duplex>,
-    /// Dropping it ends the worker, even one that is paused or stuck.
-    pub handle: Box<dyn Any + Send>,
+    pub process: Box<dyn Process>,
+}
+
+/// Dropping it ends the worker, even one that is paused or stuck.
+pub trait Process: Send {
+    /// Whether it is computing or waiting for a processor, either of which explains a silence.
+    fn wants_processor(&self) -> bool;
+}
+
+impl Process for Child {
+    fn wants_processor(&self) -> bool {
+        let status = self.id().and_then(|id| std::fs::read_to_string(format!("/proc/{id}/stat")).ok());
+        // The state follows the program's name, which is in brackets and may hold anything.
+        status.is_none_or(|status| status.rsplit_once(") ").is_none_or(|(_, rest)| rest.starts_with('R')))
+    }
 }
 
 pub trait Launcher: Send + Sync {
@@ -71,7 +83,7 @@ impl Launcher for WorkerCommand {
             ours.set_nonblocking(true)?;
             Ok(Launched {
                 stream: Box::new(tokio::net::UnixStream::from_std(ours)?),
-                handle: Box::new(child),
+                process: Box::new(child),
             })
         });
         spawned.map(|joined| joined?).boxed()
@@ -96,6 +108,11 @@ impl Link {
         self.0.feed(Bytes::from(frame)).await
     }
 
+    /// Changes while a long message is on its way in either direction.
+    pub fn bytes_under_way(&self) -> (usize, usize) {
+        (self.0.read_buffer().len(), self.0.write_buffer().len())
+    }
+
     async fn flush(&mut self) -> io::Result<()> {
         SinkExt::<Bytes>::flush(&mut self.0).await
     }
@@ -105,5 +122,31 @@ impl Link {
         self.flush().await?;
         let frame = self.0.next().await.ok_or(io::ErrorKind::UnexpectedEof)??;
         postcard::from_bytes(&frame).map_err(io::Error::other)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use rustix::process::{Signal, kill_process};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_process_that_computes_is_told_from_one_that_is_stopped() {
+        let child =
+            Command::new("sh").args(["-c", "while :; do :; done"]).kill_on_drop(true).spawn().unwrap();
+        let until = async |wanted| {
+            while child.wants_processor() != wanted {
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+        };
+        let stop = async {
+            until(true).await;
+            kill_process(Pid::from_raw(child.id().unwrap() as i32).unwrap(), Signal::STOP).unwrap();
+            until(false).await;
+        };
+        tokio::time::timeout(Duration::from_secs(60), stop).await.unwrap();
     }
 }

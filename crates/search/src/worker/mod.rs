@@ -1,6 +1,7 @@
 //! Workers, seen from the node that starts them (`launch`, `pool`) and from inside (the rest).
 //! The `resident` does the same work within the node.
 
+mod busy;
 mod compiled;
 mod execute;
 mod fetch;
@@ -15,7 +16,7 @@ mod sighting_reads;
 mod slice;
 mod stores;
 
-pub use launch::{Duplex, Launched, Launcher, WorkerCommand};
+pub use launch::{Duplex, Launched, Launcher, Process, WorkerCommand};
 pub use pool::Pool;
 pub use resident::Resident;
 pub use serve::{serve_worker, worker_main};

@@ -5,35 +5,33 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use futures::future::Either;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use spoor_store::Reading;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::busy::{Busy, Ending};
 use super::execute::AT_ONCE;
 use super::idle::{Connections, Idle, Worker};
 use super::launch::Launcher;
 use super::resident::Resident;
-use crate::Config;
 use crate::metrics::Counters;
-use crate::protocol::{Lane, Order, Reply, Report, Task, Vitals};
+use crate::protocol::{Lane, Order, Reply, Task, Terms, Vitals};
 use crate::schedule::cpu_share::CpuShare;
 use crate::schedule::fair::{FairQueue, Limits, QueueFull, Slot};
 use crate::schedule::right_of_way::RightOfWay;
+use crate::{Config, Stats};
 
-/// A worker that takes longer than this to drop its slice is paused or stuck, and is killed.
-const CANCEL_WITHIN: Duration = Duration::from_millis(500);
-/// A worker that is silent for this long gives up its slot, which the hedge of its slice may be waiting for.
-const SET_ASIDE_AFTER: Duration = Duration::from_secs(1);
+/// Beyond this, the slice itself may be what blocks its workers, as a read of a slow disk does.
+const MOST_REPLACEMENTS: u64 = 2;
 const QUEUE_STUCK_AFTER: Duration = Duration::from_secs(5);
-/// Of hunts' slices. A slice waits for its slowest request, so about a quarter of these are under way on
-/// average, which keeps a core busy. More would only queue for the processor, where no one sees it.
-const REQUESTS_PER_CORE: usize = 512;
 /// Each request under way needs a connection, and a machine has only 16,000 to 28,000 ports for a store.
 const MOST_REQUESTS: usize = 8_192;
 const MOST_CONNECTIONS: usize = 10_000;
 /// Slices that take longer are queueing in the store or on the way there, and more at once would add to that.
-const SLOWEST_HEALTHY_SLICE: Duration = Duration::from_millis(500);
-const LEAST_SHARE_OF_REQUESTS: f64 = 0.25;
+const SLOWEST_HEALTHY_SLICE: Duration = Duration::from_millis(800);
+const LEAST_SHARE_OF_REQUESTS: f64 = 0.125;
 const WAITING_SLICES_PER_PRINCIPAL: usize = 10_000;
 
 pub struct Pool {
@@ -46,12 +44,12 @@ pub struct Pool {
     least_requests: usize,
     cores: usize,
     /// Longer than any parent waits for a silent worker, unless its hedge is stuck in the queue.
-    longest_silence: Duration,
+    pub(super) longest_silence: Duration,
     cpu_share: CpuShare,
     right_of_way: Mutex<RightOfWay>,
     /// Makes this node's worker IDs differ from other nodes'.
     first_id: u64,
-    counters: Arc<Counters>,
+    pub(super) counters: Arc<Counters>,
 }
 
 struct Workers {
@@ -61,6 +59,22 @@ struct Workers {
     aside: Semaphore,
     idle: Idle,
     last_progress: Mutex<Instant>,
+}
+
+/// A running slice's slots: its own, or once it has long been silent, some of those set aside.
+pub struct Place<'a> {
+    workers: &'a Workers,
+    held: Either<Slot, SemaphorePermit<'a>>,
+}
+
+impl Place<'_> {
+    pub fn set_aside(&mut self) {
+        if let Either::Left(slot) = &self.held
+            && let Ok(aside) = self.workers.aside.try_acquire_many(slot.size() as u32)
+        {
+            self.held = Either::Right(aside);
+        }
+    }
 }
 
 impl Workers {
@@ -73,7 +87,7 @@ impl Workers {
         let mut entered = pin!(self.slots.enter_for(principal, slots));
         loop {
             vitals.set_queued(self.last_progress.lock().elapsed() < QUEUE_STUCK_AFTER);
-            if let Ok(entered) = timeout(SET_ASIDE_AFTER, &mut entered).await {
+            if let Ok(entered) = timeout(QUEUE_STUCK_AFTER / 5, &mut entered).await {
                 return entered;
             }
         }
@@ -92,15 +106,15 @@ impl Pool {
         first_id: u64,
         counters: Arc<Counters>,
     ) -> Arc<Self> {
-        let requests = MOST_REQUESTS.min(REQUESTS_PER_CORE * cores);
+        let requests = MOST_REQUESTS.min(config.hunt_requests_per_core * cores);
         let background_workers = config.background_workers_per_core * cores;
-        let workers = |slots: usize, aside: usize| {
+        let workers = |slots: usize, aside: usize, connections: usize| {
             let limits = Limits {
                 slots,
                 slots_per_principal: slots,
                 waiting_per_principal: WAITING_SLICES_PER_PRINCIPAL,
             };
-            let idle = Idle::new(config.worker_idle_for, MOST_CONNECTIONS.min(3 * requests));
+            let idle = Idle::new(config.worker_idle_for, connections);
             Workers {
                 slots: FairQueue::new(limits),
                 aside: Semaphore::new(aside),
@@ -111,10 +125,11 @@ impl Pool {
         let pool = Arc::new(Self {
             launcher,
             resident: config.own_reads.clone().map(Resident::new),
-            hunts: workers(requests, requests / 2),
-            background: workers(background_workers, background_workers),
+            hunts: workers(requests, requests / 4, MOST_CONNECTIONS.min(3 * requests)),
+            // These are few, and neighbouring blocks share their requests.
+            background: workers(background_workers, background_workers, usize::MAX),
             most_requests: requests,
-            least_requests: REQUESTS_PER_CORE.div_ceil(config.hunt_workers_per_core),
+            least_requests: config.hunt_requests_per_core.div_ceil(config.hunt_workers_per_core),
             cores,
             longest_silence: config.patience * 2,
             cpu_share: CpuShare::new(cores, config.indexing_has_work.clone()),
@@ -147,32 +162,69 @@ impl Pool {
         if let Some(resident) = resident {
             vitals.set_queued(false);
             let Some((outcome, spent)) = resident.run(task, vitals).await else { return self.crashed() };
-            self.hunts.note_progress();
-            self.cpu_share.charge(spent.worker_cpu_seconds);
+            self.account(lane, spent.worker_cpu_seconds, true);
             return Reply::Done {
                 outcome: outcome.encode(),
                 spent,
                 workers: vec![self.first_id.wrapping_sub(1)],
             };
         }
-        let mut worker = match self.lane(lane).idle.take(needed, task.terms.wave) {
-            Some(worker) => worker,
-            None => match self.launch(lane).await {
-                Ok(worker) => worker,
-                Err(error) => return Reply::Refused(format!("cannot start a worker: {error}")),
-            },
-        };
-        vitals.set_queued(false);
-        self.lane(lane).idle.connect(&mut worker, needed);
-        worker.wave = task.terms.wave;
+        let place = Place { workers: self.lane(lane), held: Either::Left(slot) };
+        self.run_in_process(task, place, &vitals).await.unwrap_or_else(Reply::Refused)
+    }
 
-        let window = (lane == Lane::Background).then(|| self.window_of_a_slice());
-        match worker.link.queue(&Order::Run(task, window)).await {
-            Ok(()) => {
-                Busy { pool: self.clone(), lane, window, worker: Some(worker) }.finish(slot, &vitals).await
+    /// Only the node can tell a stuck worker from a slow one, so it replaces those itself, and sooner than
+    /// the parent would hedge them.
+    async fn run_in_process(
+        self: &Arc<Self>,
+        task: Task,
+        mut place: Place<'_>,
+        vitals: &Vitals,
+    ) -> Result<Reply, String> {
+        let (Terms { lane, wave, hedging, .. }, needed) = (task.terms.clone(), Connections::needed_by(&task));
+        let window = (lane == Lane::Background).then(|| self.window_after(&[]));
+        let (order, idle, mut spent) = (Order::Run(task, window), &self.lane(lane).idle, Stats::default());
+        loop {
+            let mut worker = match idle.take(needed, wave) {
+                Some(worker) => worker,
+                None => self.launch(lane).await.map_err(|error| format!("cannot start a worker: {error}"))?,
+            };
+            vitals.set_queued(false);
+            idle.connect(&mut worker, needed);
+            worker.wave = wave;
+            worker
+                .link
+                .queue(&order)
+                .await
+                .map_err(|error| format!("cannot pass the slice to a worker: {error}"))?;
+
+            let may_replace = hedging && spent.retries < MOST_REPLACEMENTS;
+            let mut busy = Busy { pool: self.clone(), lane, window, worker: Some(worker) };
+            match busy.follow(&mut place, vitals, &mut spent, may_replace).await {
+                Ending::Done { outcome, worker } => {
+                    return Ok(Reply::Done { outcome, spent, workers: vec![worker] });
+                }
+                Ending::Crashed => return Ok(self.crashed()),
+                Ending::Silent => return Err("its worker stopped answering".into()),
+                Ending::Stuck => {
+                    self.counters.workers_killed.fetch_add(1, Relaxed);
+                    spent.retries += 1;
+                    // The next worker starts afresh, so the parent need not hedge it yet.
+                    vitals.report(spent, true);
+                }
             }
-            Err(error) => Reply::Refused(format!("cannot pass the slice to a worker: {error}")),
         }
+    }
+
+    pub(super) fn account(&self, lane: Lane, cpu_seconds: f64, progressed: bool) {
+        self.cpu_share.charge(cpu_seconds);
+        if progressed {
+            self.lane(lane).note_progress();
+        }
+    }
+
+    pub(super) fn keep(&self, lane: Lane, worker: Worker) {
+        self.lane(lane).idle.keep(worker);
     }
 
     /// How many slices of hunts are waiting, or None if one more would start at once.
@@ -199,7 +251,9 @@ impl Pool {
         self.background.slots.resize(right_of_way.slices());
     }
 
-    fn window_of_a_slice(&self) -> u64 {
+    /// The bytes that one background slice may have under way.
+    pub(super) fn window_after(&self, readings: &[Reading]) -> u64 {
+        self.pace_background(|right_of_way| right_of_way.hear(readings));
         self.right_of_way.lock().bytes_for_each_of(self.background.slots.holders())
     }
 
@@ -244,79 +298,5 @@ impl Pool {
             pool.hunts.idle.end_expired();
             pool.background.idle.end_expired();
         }
-    }
-}
-
-/// A worker with a slice. Dropping this cancels the slice.
-struct Busy {
-    pool: Arc<Pool>,
-    lane: Lane,
-    /// As the worker was last told.
-    window: Option<u64>,
-    worker: Option<Worker>,
-}
-
-impl Busy {
-    async fn finish(&mut self, slot: Slot, vitals: &Vitals) -> Reply {
-        let (slots, mut slot, mut aside) = (slot.size() as u32, Some(slot), None);
-        let (mut charged_seconds, mut silence) = (0.0, Duration::ZERO);
-        while let Some(worker) = &mut self.worker {
-            let Ok(report) = timeout(SET_ASIDE_AFTER, worker.link.receive()).await else {
-                aside = aside.or_else(|| self.pool.lane(self.lane).aside.try_acquire_many(slots).ok());
-                slot.take_if(|_| aside.is_some());
-                silence += SET_ASIDE_AFTER;
-                if silence >= self.pool.longest_silence {
-                    return Reply::Refused("its worker stopped answering".into());
-                }
-                continue;
-            };
-            let Ok(Report::Spent { spent, progressed, readings, outcome }) = report else { break };
-            silence = Duration::ZERO;
-            self.pool.cpu_share.charge(spent.worker_cpu_seconds - charged_seconds);
-            charged_seconds = spent.worker_cpu_seconds;
-            vitals.report(spent, progressed);
-            if progressed {
-                self.pool.lane(self.lane).note_progress();
-            }
-            if let Some(window) = &mut self.window {
-                self.pool.pace_background(|right_of_way| right_of_way.hear(&readings));
-                let due = self.pool.window_of_a_slice();
-                if std::mem::replace(window, due) != due
-                    && worker.link.queue(&Order::Resize(due)).await.is_err()
-                {
-                    break;
-                }
-            }
-            if let Some(outcome) = outcome
-                && let Some(worker) = self.worker.take()
-            {
-                let workers = vec![worker.id];
-                self.pool.lane(self.lane).idle.keep(worker);
-                return Reply::Done { outcome, spent, workers };
-            }
-        }
-        self.worker = None;
-        self.pool.crashed()
-    }
-}
-
-impl Drop for Busy {
-    fn drop(&mut self) {
-        let (Some(mut worker), Ok(runtime)) = (self.worker.take(), tokio::runtime::Handle::try_current())
-        else {
-            return;
-        };
-        let (pool, lane) = (self.pool.clone(), self.lane);
-        runtime.spawn(async move {
-            let cancel = async {
-                worker.link.send(&Order::Cancel).await?;
-                while !matches!(worker.link.receive().await?, Report::Cancelled) {}
-                std::io::Result::Ok(())
-            };
-            match timeout(CANCEL_WITHIN, cancel).await {
-                Ok(Ok(())) => pool.lane(lane).idle.keep(worker),
-                _ => _ = pool.counters.workers_killed.fetch_add(1, Relaxed),
-            }
-        });
     }
 }

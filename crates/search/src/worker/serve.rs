@@ -8,12 +8,13 @@ use std::time::Duration;
 use rustix::time::{ClockId, clock_gettime};
 use spoor_store::Window;
 use tokio::sync::mpsc;
+use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
 use super::launch::{Duplex, Link};
 use super::slice::Bench;
 use super::stores::{Opener, Stores, real_stores};
 use crate::Stats;
-use crate::protocol::{Order, Report, Task};
+use crate::protocol::{BEAT, Order, Report, Task};
 
 /// What `spoor worker` runs. Call it before starting any runtime or thread.
 pub fn worker_main() -> io::Result<()> {
@@ -70,6 +71,8 @@ impl Worker {
         let (tell, mut news) = mpsc::unbounded_channel();
         let tell = |spent, progressed| _ = tell.send(report(spent, progressed, None));
         let mut work = std::pin::pin!(self.bench.run(&self.stores, task, window.clone(), tell));
+        let mut beats = interval_at(Instant::now() + BEAT, BEAT);
+        beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             tokio::select! {
                 biased;
@@ -78,6 +81,7 @@ impl Worker {
                     _ => return Ok(Report::Cancelled),
                 },
                 Some(news) = news.recv() => self.link.send(&news).await?,
+                _ = beats.tick() => self.link.send(&Report::Beat).await?,
                 (outcome, spent) = &mut work => return Ok(report(spent, true, Some(outcome.encode()))),
             }
         }

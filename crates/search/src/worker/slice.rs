@@ -8,7 +8,7 @@ use spoor_store::Window;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
 use super::compiled::Compiled;
-use super::execute::{Execution, Tools};
+use super::execute::{Execution, Tools, batches_at_once};
 use super::stores::Stores;
 use crate::Stats;
 use crate::outcome::{Cause, Outcome};
@@ -46,7 +46,13 @@ impl Bench {
         };
 
         let steps = AtomicU64::new(0);
-        let execution = Execution { compiled, reads: &reads, steps: &steps, output_bytes: task.output_bytes };
+        let execution = Execution {
+            compiled,
+            reads: &reads,
+            steps: &steps,
+            output_bytes: task.output_bytes,
+            batches_at_once: batches_at_once(&task),
+        };
         let work = execution.run(task.pieces, &mut self.tools);
         let mut work = std::pin::pin!(match &window {
             Some(window) => window.run(work).left_future(),

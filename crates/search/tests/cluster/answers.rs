@@ -348,7 +348,7 @@ async fn a_slow_reader_holds_the_query_back_and_is_not_cut() {
     drop(events);
     sleep(Duration::from_millis(10)).await;
     assert!(rig.nodes.iter().all(|node| node.searcher.metrics().workers_busy == 0));
-    sleep(Duration::from_secs(15)).await;
+    sleep(Config::default().worker_idle_for + Duration::from_secs(5)).await;
     let Metrics { queries, queries_running, workers_idle, .. } = searcher.metrics();
     assert_eq!((queries.complete, queries.cancelled, queries_running, workers_idle), (1, 1, 0, 0));
 }

@@ -79,6 +79,22 @@ async fn each_piece_counts_once_when_a_third_of_the_workers_fail() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_node_replaces_its_stopped_workers_sooner_than_hedges_would() {
+    let mut waits = Vec::new();
+    for spins in [false, true] {
+        let rig = mixed(Config { worker_idle_for: Duration::ZERO, ..Config::default() }).await;
+        set_mishaps(&rig, 0.0, 0.3);
+        rig.mishaps.lock().spins = spins;
+        let tuning = Tuning { workers: Some(60), hedging: true };
+        let answer = rig.search(SearchRequest { tuning, ..request(BUSY) }).await;
+        answer.assert_exact(&busy(&rig));
+        waits.push(answer.summary.stats.elapsed_seconds);
+    }
+    println!("{waits:?}");
+    assert!(waits[0] < waits[1] / 2.0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn lost_and_silent_nodes_are_replaced_and_then_avoided() {
     for workers in [20, 150] {
         let rig = mixed(Config::default()).await;

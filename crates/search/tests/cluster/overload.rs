@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use spoor_search::{SearchError, SearchRequest};
+use spoor_search::{Config, SearchError, SearchRequest};
 use spoor_store::testing::Faults;
 use tokio::time::{Instant, sleep};
 
@@ -13,7 +13,7 @@ use crate::rig::{Answer, Rig, request};
 const SEGMENTS: u64 = 1000;
 
 async fn cluster() -> Rig {
-    let mut rig = Rig::new(3).await;
+    let mut rig = Rig::with(3, Config { hunt_requests_per_core: 512, ..Config::default() }).await;
     rig.publish((0..SEGMENTS).map(|n| vec![file(n, 2, n as i64..n as i64 + 1)]).collect()).await;
     sleep(Duration::from_secs(5)).await;
     rig
@@ -118,7 +118,7 @@ async fn a_store_that_stalls_under_load_is_given_less_and_hunts_are_refused() {
     };
     let (stalled, most_workers) = tokio::join!(offer(&rig, 400, 10, |_| "one".into()), most_workers);
     println!("{most_workers} workers");
-    // A slice here is 50 probes, and each node may have 1,024 under way and half as many set aside.
-    assert!(most_workers <= 3 * 1536 / 50 + 12 && stalled.refused.len() > 300);
+    // A slice here is 50 probes, and each node may have 1,024 under way and a quarter as many set aside.
+    assert!(most_workers <= 3 * 1280 / 50 + 12 && stalled.refused.len() > 300);
     assert!(offer(&rig, 10, 1, |_| "one".into()).await.refused.is_empty());
 }

@@ -67,6 +67,8 @@ impl Transport for Tap {
 pub struct Mishaps {
     pub killed: f64,
     pub paused: f64,
+    /// A worker that stops looks busy to its node, so only a hedge can get round it.
+    pub spins: bool,
     random: StdRng,
     pub started: Vec<AbortHandle>,
 }
@@ -85,11 +87,22 @@ fn opener(store: FaultyStore) -> Opener {
     })
 }
 
+struct Simulated {
+    _task: AbortOnDropHandle<()>,
+    spins: bool,
+}
+
+impl Process for Simulated {
+    fn wants_processor(&self) -> bool {
+        self.spins
+    }
+}
+
 impl Launcher for Tasks {
     fn launch(&self, _: Lane) -> BoxFuture<'static, std::io::Result<Launched>> {
         let (ours, theirs) = tokio::io::duplex(1 << 16);
         let opener = opener(self.store.clone());
-        let Mishaps { killed, paused, ref mut random, ref mut started } = *self.mishaps.lock();
+        let Mishaps { killed, paused, spins, ref mut random, ref mut started } = *self.mishaps.lock();
         let (fate, after) = (random.random::<f64>(), Duration::from_millis(random.random_range(0..60)));
         let worker = tokio::spawn(async move {
             let mut serving = serve_worker(Box::new(theirs), opener).boxed();
@@ -101,7 +114,10 @@ impl Launcher for Tasks {
             }
         });
         started.push(worker.abort_handle());
-        let launched = Launched { stream: Box::new(ours), handle: Box::new(AbortOnDropHandle::new(worker)) };
+        let launched = Launched {
+            stream: Box::new(ours),
+            process: Box::new(Simulated { _task: AbortOnDropHandle::new(worker), spins }),
+        };
         futures::future::ready(Ok(launched)).boxed()
     }
 }
@@ -190,6 +206,7 @@ impl Rig {
         let mishaps = Arc::new(Mutex::new(Mishaps {
             killed: 0.0,
             paused: 0.0,
+            spins: true,
             random: StdRng::seed_from_u64(2),
             started: Vec::new(),
         }));
