@@ -89,7 +89,8 @@ fn parent(node: &Node) -> Option<NodeAddress> {
 
 async fn parent_changes(node: &Node, current: &Option<NodeAddress>) {
     let (mut leaders, mut members) = (node.replica.leaders.subscribe(), node.members.subscribe());
-    while parent(node) == *current {
+    // Between two leaders, a relay is still the quickest way to hear of the next.
+    while parent(node) == *current || leaders.borrow().is_none() {
         tokio::select! {
             biased;
             _ = leaders.changed() => {}

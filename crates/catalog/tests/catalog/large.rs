@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use futures::future::join_all;
+use spoor_store::testing::Faults;
 
 use crate::failover::commits_soon;
 use crate::fixture::*;
@@ -74,4 +75,14 @@ async fn nodes_that_start_together_after_an_outage_take_no_duty_before_they_know
         seconds(0.05).await;
     }
     assert_eq!(nodes.iter().filter(|node| node.owns("a duty")).count(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_node_hears_of_the_successor_of_a_leader_that_leaves_without_the_store() {
+    let (_cluster, nodes) = settled().await;
+    nodes[40..].iter().for_each(|node| node.store.set_faults(Faults { cut_off: true, ..Faults::s3() }));
+    nodes[0].leave().await;
+    seconds(1.0).await;
+    let successor = nodes[1].leader();
+    assert!(successor.is_some() && nodes.iter().skip(1).all(|node| node.leader() == successor));
 }
