@@ -6,7 +6,7 @@ use foldhash::HashSet;
 use futures::{StreamExt, stream};
 use spoor_catalog::FileEntry;
 use spoor_model::{AlertId, ObjectId, ObjectKind, SourceId};
-use spoor_rules::alert_id;
+use spoor_rules::{Tally, alert_id};
 
 use super::{Entry, READ_AHEAD, Section};
 use crate::error::{AlertsError, Result};
@@ -43,8 +43,16 @@ pub struct Recorded {
     ids: HashSet<AlertId>,
     /// As [`nameless_id`] gives them.
     under_other_names: HashSet<AlertId>,
-    /// Rule, record and the text so far.
-    beginnings: Vec<(String, u64, String)>,
+    beginnings: Vec<Beginning>,
+}
+
+/// A match of a line that may not have been finished.
+#[derive(Clone, Debug)]
+struct Beginning {
+    rule: String,
+    record: u64,
+    text: String,
+    tallies: Vec<Tally>,
 }
 
 fn nameless_id(rule: &str, record: u64, text: &str) -> AlertId {
@@ -59,9 +67,16 @@ impl Recorded {
                 && others.contains(&nameless_id(rule, record, &String::from_utf8_lossy(raw))))
     }
 
-    /// Whether the rule matched this line when only its beginning was written.
-    pub(super) fn has_beginning(&self, rule: &str, record: u64, text: &str) -> bool {
-        self.beginnings.iter().any(|it| it.0 == rule && it.1 == record && text.starts_with(&it.2))
+    /// For each time that the rule matched this line when only its beginning was written, what was counted.
+    pub(super) fn of_beginnings(
+        &self,
+        rule: &str,
+        record: u64,
+        text: &str,
+    ) -> impl Iterator<Item = &[Tally]> {
+        let begins =
+            move |it: &&Beginning| it.rule == rule && it.record == record && text.starts_with(&it.text);
+        self.beginnings.iter().filter(begins).map(|it| &it.tallies[..])
     }
 
     /// Passes over what is damaged, so those matches are recorded afresh and the file is not held up.
@@ -85,7 +100,7 @@ impl Recorded {
         Ok(recorded)
     }
 
-    fn add(&mut self, rule: &str, Entry { id, file, record, raw, .. }: &Entry, lineage: &Lineage) {
+    fn add(&mut self, rule: &str, Entry { id, file, record, raw, tallies, .. }: &Entry, lineage: &Lineage) {
         if *file == lineage.key {
             self.ids.insert(*id);
         } else if (lineage.is_other_name)(file) {
@@ -94,7 +109,8 @@ impl Recorded {
         if lineage.unfinished.iter().any(|line| line.0 == *file && line.1 == *record) {
             // The writer may have paused inside a character.
             let text = raw.trim_end_matches(char::REPLACEMENT_CHARACTER);
-            self.beginnings.push((rule.to_owned(), *record, text.to_owned()));
+            let (rule, text, tallies) = (rule.to_owned(), text.to_owned(), tallies.clone());
+            self.beginnings.push(Beginning { rule, record: *record, text, tallies });
         }
     }
 }

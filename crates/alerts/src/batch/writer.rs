@@ -57,9 +57,11 @@ impl BatchWriter {
             return;
         }
         let raw = String::from_utf8_lossy(raw).into_owned();
-        if earlier.has_beginning(&rule.id, record, &raw) {
-            // The whole line has another ID than its beginning had, and later versions must know that one.
-            (alerts, tallies) = (false, Vec::new());
+        // It is recorded even if nothing is left: it has another ID than its beginning, for later versions to know.
+        for counted in earlier.of_beginnings(&rule.id, record, &raw) {
+            alerts = false;
+            // The writer may have paused inside the value that the line is counted under.
+            tallies.retain(|tally| !counted.contains(tally));
         }
         self.files.insert(file.id);
         let label = Label {

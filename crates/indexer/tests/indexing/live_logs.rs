@@ -4,7 +4,9 @@ use std::fs;
 use std::io::Write;
 use std::path::PathBuf;
 
-use crate::cluster::{Cluster, gzip};
+use spoor_alerts::RuleFile;
+
+use crate::cluster::{Cluster, eventually, gzip};
 
 struct Logs {
     cluster: Cluster,
@@ -103,4 +105,20 @@ async fn equal_lines_of_different_logs_all_alert() {
         logs.append(name, b"evil\n");
         assert_eq!(logs.alerted().await.len(), count);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_paused_line_is_counted_once_and_under_its_whole_value() {
+    let logs = Logs::holding(&[]).await;
+    let text = "id: twice\nwindow: 10m\nquery: 'failed | count by ip | where count >= 2'\n".into();
+    logs.cluster.node().alerts.rules().add(vec![RuleFile { name: "rule.yml".into(), text }]).await.unwrap();
+    let line = "2026-03-01T10:00:00Z result=failed ip=";
+    for part in
+        [format!("{line}10.0.0.9 user=a"), format!("nn\n{line}10.0.0.15\n{line}10.0.0.1"), "5\n".into()]
+    {
+        logs.append("auth.log", part.as_bytes());
+        logs.cluster.settle().await;
+    }
+    eventually(async || logs.alerted().await.contains(&3)).await;
+    assert_eq!(logs.alerted().await, [3]);
 }
