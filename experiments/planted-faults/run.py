@@ -10,9 +10,10 @@ import re
 import subprocess
 import sys
 
-DECIDE = "catalog/src/state/decide.rs"
+DECIDE = "catalog/src/state/decide/mod.rs"
+FILES = "catalog/src/state/decide/files.rs"
 FAULTS = {
-    "no-ledger-check": (DECIDE, "if !changed.is_empty() {", "if false {"),
+    "no-ledger-check": (FILES, "if !changed.is_empty() {", "if false {"),
     "no-upload-fence": (DECIDE, "object.born < self.snapshot.upload_fence", "false"),
     "request-applied-again": (
         DECIDE,
@@ -21,7 +22,7 @@ FAULTS = {
     ),
     "refusal-not-recorded": (DECIDE, "if changes.is_empty() && !request.resent {", "if changes.is_empty() {"),
     "merge-forgets-hidden": (DECIDE, "hidden.difference(&dropped)", "hidden.difference(&hidden)"),
-    "forwarding-ignored": (DECIDE, "places = onward;", "places = Vec::new();"),
+    "forwarding-ignored": (FILES, "places = onward;", "places = Vec::new();"),
     "facts-outlive-flush": (DECIDE, "self.facts.as_of >= self.state.flushed", "true"),
     "confirmation-joins-sent-read": (
         "catalog/src/log/replica.rs",
