@@ -87,3 +87,17 @@ lane, all counting, every listing past it, and the reindexing of its files. Skip
 status would have told only those who look there. The catalog's summary still has each section's rule, level, source
 and size, so the section is read as that many alerts titled "Evidence lost", which page as the real ones would have,
 and no cursor or total needs a special case. Counting has nothing to stand in with, so it goes on and says so.
+
+## Expiry
+
+The default stays for ever, since an upgrade must delete nothing. With a retention, the question was what to delete.
+
+| Option | Why not |
+|---|---|
+| All batches up to a position | One withheld alert of a backfill would keep every later one |
+| Any batch that nothing waits for, with its row | Every reader counts on positions without gaps |
+| **Empty the row, and let the sweep take the object** | A few dozen bytes a batch stay |
+
+A new destination counts the withheld alerts that exist, and would wait for ever for any that expired meanwhile, so both commits
+change one register. A directory's batches keep their objects, because they are what stops a growing log from alerting again.
+The ledger's short cut for readers that keep up assumed that a recent row is a new batch; rewriting old rows broke that, and it has a test.

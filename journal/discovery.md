@@ -81,6 +81,18 @@ This broke an argument that the commit relied on, that a version which can still
 so that is now checked. It also broke the one-byte check by which a repeated hunt trusts its earlier lines, which a test caught.
 The cost is that each version is indexed whole. It has not been measured.
 
+## A node that is slow but alive
+
+Under faults on 74 machines, alerts took 23 s at the 99th percentile. One machine was held to 100 Mbit/s, and a lease is lost only
+by silence, so we suspect that its files waited for it. A fresh lease that outlasts 3 s, and a second for each 40 MB, now goes to an idle node as well,
+and each successor gets twice as long. Taking the files away instead would never finish one that is slow for everyone. The cause was not confirmed.
+
+## What a failed file could hold
+
+A failed file makes all of its source's time partial. Its modified time, the date in its key and the lines read before it failed all
+suggest a narrower range, and none proves one: a line may carry any time, and would be indexed under it. So the range stays, and
+`source dismiss` lets a person accept the loss.
+
 ## Logs that are rotated
 
 A line's alert ID includes its key, so every rotation paged again for every line, historical ones too.
@@ -97,7 +109,8 @@ The ledger lists the alert batches of all of a log's files in one row. Reading t
 
 A writer with a buffer leaves half a line for minutes. Holding that half back would for ever hide the last line of a file
 that ends without a newline, so it is indexed and may alert. The whole line is then recorded as a match that raises nothing,
-which later versions find like any other.
+which later versions find like any other. At first it was not counted either, so a line cut inside its address was counted only under
+the wrong one; a review found that.
 
 ## What went wrong
 

@@ -35,7 +35,8 @@ a follower's next commit, in seconds; `catalog-bench takeover`.
 | Cut off from the store | 3.0 / 3.4 | 3.0 / 3.1 | 1.5 |
 | Shuts down | 0.5 / 0.8 | 0.4 / 0.7 | 1.5 |
 
-An election among 1,000 nodes costs about 5,000 conditional GETs.
+An election among 1,000 nodes costs about 5,000 conditional GETs. With heartbeats [through relays](large-clusters.md), five
+trials at 1,000 nodes gave medians of 3.0, 3.9, 3.0, 2.2, 3.1 and 0.5 s for those six rows, and 4.0 s at most.
 
 With 1,000 catalog nodes in one process, over mutual TLS on loopback, the leader's thread used 0.10 of a
 core idle and 0.14 at 230 commits a second (`catalog-bench cluster`, one run of 20 s). The last node had a
@@ -46,7 +47,7 @@ all was not tried, since commits and followers both grow with the cluster.
 ## What went wrong
 
 - Followers learned of a new leader only from the bucket. A leader deposed for losing the store therefore
-  never learned of it, and could commit nothing through its successor. The winner now tells every member.
+  never learned of it, and could commit nothing through its successor. The winner now tells it, and the relays.
 - The first rule for a slow store counted how long the head had stood still, against a limit scaled by
   recent read times. A test that made the store slow and then cut it off for everyone saw a takeover. Two
   flaws could explain it, and both were removed: time gathered while slow counted in full once reads were

@@ -77,6 +77,26 @@ A merge of terabytes is hundreds of tasks. In one queue, fresh segments would wa
 count of live segments would saw up and down by thousands. Each node therefore has slots for small merges
 that large ones cannot take.
 
+## One planner, and hundreds of tasks
+
+Like every duty, planning went to the node that hashing preferred, so it moved when nodes joined. The old planner finished
+its merges while the new one began the same, which after a restart of 74 nodes meant all that were due.
+
+| Option | |
+|---|---|
+| The old planner cancels | Nothing runs twice at once, but a joining node throws minutes of work away |
+| Claim each merge's inputs in the catalog | A second commit for every merge |
+| The leader plans | It has enough to do, and a failover would cancel every merge |
+| **A register names the planner, who stays until it leaves the member list** | One commit for each change of planner |
+
+A merge had at most about 48 tasks, since each named its objects afresh and the catalog stores 14 bytes for each run of names. The last
+merge of 5 TB therefore kept 20 of 560 vCPUs busy. Now the planner draws one series, and each task's first attempt takes its own stretch of it.
+A second attempt draws new names, as the first may still be writing. Tasks stay at 256 MB however large the merge.
+
+Merging 16 GB on one slot, at S3's latency, takes 28 s: about 11 s of CPU, and by the stand-in's rate 9 s of uploading. Each input
+had been read in equal steps, which by arithmetic costs hundreds of round trips if one is much larger than the rest. Steps now follow the
+input's size. With the near-equal inputs that we measured, that gained 2 s at most.
+
 ## Deleting without trusting a clock
 
 Deleting an unreferenced object after some age is unsafe: a paused indexer can wake and commit it. Each

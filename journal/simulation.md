@@ -54,3 +54,5 @@ also confirm in bursts. The last two races are still too narrow for it, and have
 
 Four faults can be planted from the command line, and the tests require each to be caught. Failing seeds of
 50: an unconfirmed snapshot 22, no pin 29, a store that ignores conditions 50, alerting again on a grown file 50.
+The test first asked for one failing seed of six. A change of timing dealt six that all missed the unconfirmed snapshot, although 38 of
+100 showed it, so it now asks for five of thirty.
