@@ -189,13 +189,17 @@ gone is stated beforehand, since ignoring dead ones would hide a crash.
 
 5. **A first sighting could be months late.** The index counts most lines without their times, and reads only the blocks that may
    hold the first and the last. If one of those was in a deleted file, the counted lines had no time at all: 208 lines were said
-   to span 2.5 minutes, outside any named gap. It showed in every run of 0.1.0's logic that judged it (2, 28, 2 and 6 violations).
+   to span 2.5 minutes, outside any named gap. It showed in all four runs that judged it and deleted log files (2, 28, 2 and 6 violations).
    The first repair widened the gap to all sources whose lines were counted. The checker's author had said that this would
    pass, and was wrong: one deleted file then made sound sources partial for good (4 violations). The judge was left as it was. Each source's
    own blocks now vouch for its lines, and the seed that had given 28 violations gives none.
 6. **An object that was cut short was never rebuilt.** A read past its end gets status 416, which was taken for an outage and
    retried for ever. Four such segments were still damaged after 90 s of calm, while deleted and corrupted ones had been
    rebuilt. After the repair the same seed caught up in 4 s.
+
+Neither repair changed the judge. After them, runs of 240 s with stampedes (8d3174f), and of 180 s with an upgrade from 0.1.0
+(3dc41dd), had no violation. In the second, 699 of 8,531 requests got a 429 with no stampede, mostly during bursts of store errors,
+where 0.1.0 had made them wait. The machine was busy with other work. Waits are given for answered hunts only, so read them beside the refusals.
 
 Two faults were planted in the reading of sections, with seed 1 for 90 s. We had guessed that only large files would show them. That
 was wrong, because a block of 4 KB has sections too, and the small files' many hunts are the sharper test. So half the nodes keep such blocks.
