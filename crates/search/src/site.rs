@@ -4,7 +4,6 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
@@ -102,26 +101,15 @@ impl Site {
     }
 
     /// Pulses, and then the one answer. Dropping the stream cancels the work.
-    pub fn run(self: Arc<Self>, mut task: Task, if_full: IfFull) -> BoxStream<'static, Reply> {
+    pub fn run(self: Arc<Self>, task: Task, if_full: IfFull) -> BoxStream<'static, Reply> {
         if if_full == IfFull::TurnAway
             && task.terms.lane == Lane::Hunt
             && let Some(waiting) = self.pool.queue_if_full()
         {
             return stream::iter([Reply::Full { waiting }]).boxed();
         }
-        if let Some(digest) = task.terms.job_digest {
-            match self.jobs.resolve(digest, task.terms.job) {
-                Some(job) => task.terms.job = job,
-                None => return stream::iter([Reply::JobUnknown]).boxed(),
-            }
-        }
         let vitals = Vitals::default();
-        let work: BoxFuture<'static, Reply> = if task.workers > 1 {
-            self.relay(task, vitals.clone()).boxed()
-        } else {
-            self.attach_segments(&mut task);
-            self.pool.clone().run(task, vitals.clone()).boxed()
-        };
+        let work = self.work(task, vitals.clone()).boxed();
         let replies = stream::unfold(Some((work, vitals)), |running| async move {
             let (mut work, vitals) = running?;
             Some(match tokio::time::timeout(PULSE, &mut work).await {
@@ -130,6 +118,20 @@ impl Site {
             })
         });
         replies.boxed()
+    }
+
+    async fn work(self: Arc<Self>, mut task: Task, vitals: Vitals) -> Reply {
+        if let Some(digest) = task.terms.job_digest {
+            vitals.set_queued(true);
+            let Some(job) = self.jobs.resolve(digest, task.terms.job).await else { return Reply::JobUnknown };
+            vitals.set_queued(false);
+            task.terms.job = job;
+        }
+        if task.workers > 1 {
+            return self.relay(task, vitals).await;
+        }
+        self.attach_segments(&mut task);
+        self.pool.clone().run(task, vitals).await
     }
 
     /// A segment's record never changes, so this node's catalog will do even if it is older or newer.

@@ -62,7 +62,7 @@ struct Tuning {
     /// Segments with this many bytes of logs are not merged further [default: 2.8 TiB]
     #[arg(long, value_name = "N")]
     segment_bytes: Option<u64>,
-    /// How long an idle worker process is kept [default: 10s]
+    /// How long an idle worker process is kept [default: 30s]
     #[arg(long, value_parser = parse_span, value_name = "SPAN")]
     worker_idle: Option<Duration>,
 }
