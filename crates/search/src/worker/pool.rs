@@ -31,7 +31,7 @@ const MOST_REQUESTS: usize = 8_192;
 const MOST_CONNECTIONS: usize = 10_000;
 /// Slices that take longer are queueing in the store or on the way there, and more at once would add to that.
 const SLOWEST_HEALTHY_SLICE: Duration = Duration::from_millis(800);
-const LEAST_SHARE_OF_REQUESTS: f64 = 0.125;
+const MOST_SURCHARGE: f64 = 4.0;
 const WAITING_SLICES_PER_PRINCIPAL: usize = 10_000;
 
 pub struct Pool {
@@ -39,7 +39,6 @@ pub struct Pool {
     resident: Option<Arc<Resident>>,
     hunts: Workers,
     background: Workers,
-    most_requests: usize,
     /// What the smallest slice in a process counts as.
     least_requests: usize,
     cores: usize,
@@ -128,7 +127,6 @@ impl Pool {
             hunts: workers(requests, requests / 4, MOST_CONNECTIONS.min(3 * requests)),
             // These are few, and neighbouring blocks share their requests.
             background: workers(background_workers, background_workers, usize::MAX),
-            most_requests: requests,
             least_requests: config.hunt_requests_per_core.div_ceil(config.hunt_workers_per_core),
             cores,
             longest_silence: config.patience * 2,
@@ -146,8 +144,8 @@ impl Pool {
         let resident = self.resident.as_ref().filter(|_| Resident::takes(&task));
         let slots = match lane {
             Lane::Hunt => {
-                self.pace_hunts();
-                needed.total().max(if resident.is_some() { 1 } else { self.least_requests })
+                self.right_of_way.lock().note_hunt();
+                if resident.is_some() { needed.total().max(1) } else { self.slots_of_a_process(needed) }
             }
             Lane::Background => {
                 self.pace_background(RightOfWay::note_slice);
@@ -237,12 +235,11 @@ impl Pool {
         self.hunts.slots.expected_wait(principal, self.cores * AT_ONCE)
     }
 
-    fn pace_hunts(&self) {
-        self.right_of_way.lock().note_hunt();
-        let share = SLOWEST_HEALTHY_SLICE.div_duration_f64(self.hunts.slots.usual_hold());
-        self.hunts
-            .slots
-            .resize((self.most_requests as f64 * share.clamp(LEAST_SHARE_OF_REQUESTS, 1.0)) as usize);
+    /// While slices are slow, fewer large ones run. Small ones are let be: they cannot be what slows the store,
+    /// and would be refused for its every hiccup.
+    fn slots_of_a_process(&self, needed: Connections) -> usize {
+        let surcharge = self.hunts.slots.usual_hold().div_duration_f64(SLOWEST_HEALTHY_SLICE);
+        ((needed.total() as f64 * surcharge.clamp(1.0, MOST_SURCHARGE)) as usize).max(self.least_requests)
     }
 
     fn pace_background(&self, tell: impl FnOnce(&mut RightOfWay)) {
