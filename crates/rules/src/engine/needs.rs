@@ -7,7 +7,7 @@ use spoor_records::FieldPath;
 use super::grams::{Anchors, Literal};
 
 const MAX_SPELLINGS: usize = 25;
-const UNANCHORED: Anchors = Anchors { start: false, end: false };
+pub const UNANCHORED: Anchors = Anchors { start: false, end: false };
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub enum Clue {
@@ -48,11 +48,11 @@ impl<'a> Need<'a> {
         }
     }
 
-    /// A guess. What is short, or what many rules ask for (`GET`, `\powershell.exe`), is common in logs too.
+    /// A guess. What is short (`GET`) is common in logs, and what very many rules ask for is costly to report.
     pub fn is_rarely_met(&self, demand: &Demand<'_>) -> bool {
         match self {
             Self::Clue(field, clue @ Clue::Literal(literal)) => {
-                literal.bytes.len() >= 6 && demand[&(*field, clue)] <= 4
+                literal.bytes.len() >= 6 && demand[&(*field, clue)] <= 64
             }
             Self::Clue(..) => false,
             Self::All(needs) => needs.iter().any(|need| need.is_rarely_met(demand)),

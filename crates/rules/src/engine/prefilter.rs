@@ -11,7 +11,7 @@ use spoor_query::text::{Network, Number, find_addresses, parse_address};
 use spoor_records::{FieldPath, Kind, Record};
 
 use super::grams::{Literal, Scanner};
-use super::needs::{Clue, Demand, Need};
+use super::needs::{Clue, Demand, Need, UNANCHORED};
 
 pub struct Prefilter {
     fields: Vec<(FieldPath, Clues)>,
@@ -61,14 +61,11 @@ impl Prefilter {
                 need => wiring.connect(need, index, true),
             }
         }
-        let (mut fields, mut text) = (Vec::new(), None);
-        for (field, clues) in wiring.clues {
-            let clues = Clues::new(clues);
-            match field {
-                Some(path) => fields.push((path.clone(), clues)),
-                None => text = Some(clues),
-            }
-        }
+        let mut clues: HashMap<_, Vec<_>> =
+            wiring.clues.into_iter().map(|(field, clues)| (field, Vec::from_iter(clues))).collect();
+        let text = clues.remove(&None).map(|text| Clues::new(with_long_literals_of(&mut clues, text)));
+        let fields = clues.into_iter().filter(|(_, clues)| !clues.is_empty());
+        let fields = fields.filter_map(|(field, clues)| Some((field?.clone(), Clues::new(clues)))).collect();
         let (mut counters, mut parents) = (Vec::new(), Vec::new());
         for (threshold, own) in wiring.counters {
             let start = parents.len() as u32;
@@ -150,8 +147,26 @@ impl Prefilter {
     }
 }
 
+/// A clue and its counter.
+type Wired<'a> = (&'a Clue, u32);
+
+/// Where the whole text is scanned for many literals anyway, it is quicker to look there for the fields' too than to
+/// scan the fields again. A long literal seldom stands in another field, and then costs only a spare candidate.
+fn with_long_literals_of<'a>(
+    fields: &mut HashMap<Option<&FieldPath>, Vec<Wired<'a>>>,
+    mut text: Vec<Wired<'a>>,
+) -> Vec<Wired<'a>> {
+    let can_move = |(clue, _): &Wired<'_>| matches!(clue, Clue::Literal(it) if it.anchors == UNANCHORED && it.bytes.len() >= 6);
+    if fields.values().flatten().filter(|wired| can_move(wired)).count()
+        <= 4 * text.iter().filter(|wired| can_move(wired)).count()
+    {
+        fields.values_mut().for_each(|clues| text.extend(clues.extract_if(.., |wired| can_move(wired))));
+    }
+    text
+}
+
 impl Clues {
-    fn new(clues: HashMap<&Clue, u32>) -> Self {
+    fn new(clues: Vec<Wired<'_>>) -> Self {
         let mut literals: Vec<(Literal, u32)> = Vec::new();
         let (mut numbers, mut networks) = (HashMap::default(), HashMap::default());
         let (mut non_ascii, mut present) = (None, None);
