@@ -50,32 +50,35 @@ def start(name: str, program: str, *args: str) -> subprocess.Popen[bytes]:
     return running[-1]
 
 
-def ask(port: int, path: str, body: Any = None) -> Any:
+def ask(port: int, path: str, body: object = None) -> dict[str, Any]:
     data = json.dumps(body).encode() if body else None
-    return json.load(direct.open(f"http://127.0.0.1:{port}/{path}", data, 60))
+    answer: dict[str, Any] = json.load(direct.open(f"http://127.0.0.1:{port}/{path}", data, 60))
+    return answer
 
 
-def status() -> Any:
+def status() -> dict[str, Any]:
     return ask(ports[0], "api/v1/status")
 
 
 def store_requests() -> dict[str, int]:
-    def flatten(name: str, value: Any) -> list[tuple[str, int]]:
+    def flatten(name: str, value: object) -> list[tuple[str, int]]:
         if isinstance(value, dict):
             return [leaf for key, inner in value.items() for leaf in flatten(f"{name} {key}".strip(), inner)]
-        return [(name, value)]
+        return [(name, value)] if isinstance(value, int) else []
 
     return {name: n for name, n in flatten("", ask(store_port, "_lab/stats")) if "bytes" not in name}
 
 
-def report(phase: str, **figures: Any) -> None:
+def report(phase: str, **figures: object) -> None:
     print(json.dumps({"phase": phase, **figures}), flush=True)
 
 
 def start_together(phase: str) -> dict[int, subprocess.Popen[bytes]]:
     began, before = time.time(), store_requests()
     options = ["--index", "s3://index", "--cores", "1"]
-    nodes = {port: start(str(port), "spoor", "node", "--listen", f"127.0.0.1:{port}", *options) for port in ports}
+    nodes = {
+        port: start(str(port), "spoor", "node", "--listen", f"127.0.0.1:{port}", *options) for port in ports
+    }
     while time.time() < began + 60:
         try:
             if len(status()["nodes"]) == count:
@@ -110,7 +113,11 @@ def land(number: int) -> None:
 
 
 def measure(phase: str, nodes: dict[int, subprocess.Popen[bytes]], rate: int) -> None:
-    before, requests, began = {port: usage(node) for port, node in nodes.items()}, store_requests(), time.time()
+    before, requests, began = (
+        {port: usage(node) for port, node in nodes.items()},
+        store_requests(),
+        time.time(),
+    )
     with ThreadPoolExecutor(32) as writers:
         for number in range(rate * SECONDS):
             time.sleep(max(0.0, began + number / rate - time.time()))
@@ -128,8 +135,8 @@ def measure(phase: str, nodes: dict[int, subprocess.Popen[bytes]], rate: int) ->
     report(
         phase,
         leader=shown(*of_leader),
-        mean=shown(*map(statistics.mean, zip(*rows.values()))),
-        most=shown(*map(max, zip(*rows.values()))),
+        mean=shown(*map(statistics.mean, zip(*rows.values(), strict=True))),
+        most=shown(*map(max, zip(*rows.values(), strict=True))),
         lag=round(now["lag_seconds"], 1),
         listed=len(now["nodes"]),
         requests_per_second={name: n for name, n in per_second.items() if n > 20},
@@ -137,7 +144,15 @@ def measure(phase: str, nodes: dict[int, subprocess.Popen[bytes]], rate: int) ->
 
 
 try:
-    start("store", "spoor-lab", "store", "--dir", str(scratch / "objects"), "--listen", f"127.0.0.1:{store_port}")
+    start(
+        "store",
+        "spoor-lab",
+        "store",
+        "--dir",
+        str(scratch / "objects"),
+        "--listen",
+        f"127.0.0.1:{store_port}",
+    )
     time.sleep(0.5)
     cluster = start_together("first start")
     with ThreadPoolExecutor(16) as adders:

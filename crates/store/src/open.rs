@@ -14,7 +14,7 @@ use crate::{Store, object_path, open_bucket};
 
 const INSTANCE_CREDENTIALS: &str = "SPOOR_INSTANCE_CREDENTIALS";
 /// A burst of requests opens a connection for each. The client's default would keep them for 90 s.
-const CONNECTION_IDLE_FOR: &str = "15s";
+const CONNECTION_IDLE_FOR: &str = "30s";
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
