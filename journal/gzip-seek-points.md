@@ -16,7 +16,7 @@ than a record after its seek point, and a scan fetches each byte about once (a t
 ## Smaller windows
 
 Only a fifth of a window's bytes (20.3% over 1,083 windows) is ever referred to. zlib does not say which. Inflating
-the next 32 KiB twice, with windows that spell out their own positions, does (`codec/window.rs`).
+the next 32 KiB twice, with windows that spell out their own positions, does.
 
 | Stored for 1,083 windows, in MB | zstd 1 | zstd 3 | zstd 19 |
 |---|---|---|---|
@@ -27,6 +27,9 @@ the next 32 KiB twice, with windows that spell out their own positions, does (`c
 
 Blanking brings windows to 0.18 to 0.32% of the logs, and slows streaming by 1 to 10%. The last row would save
 another 0.05% of the logs, but every search would have to work the positions out again.
+
+That was format 1. When blocks got more windows, the last row won after all, and the two passes went
+([sections](sections.md#windows)).
 
 ## Quicker inflating
 

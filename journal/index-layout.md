@@ -19,8 +19,8 @@ from 4 to over 130 bytes.
 | Fixed pages with overflow | not built: an overflow is a second request | |
 
 The second is a queue with 98% load, whose length does not depend on how long it runs. The writer sees a whole
-part before placing it and records the true worst case, so there is no overflow path to get wrong. With today's
-terms the window is 6 KB. Parts stop growing at 240 MiB, so a larger segment has more parts and the same window.
+part before placing it and records the true worst case, so there is no overflow path to get wrong. With format 1's
+terms the window was 6 KB, and it is 9 to 11 KB since we traded slack for bytes ([sections](sections.md#winning-bytes-back)). Parts stop growing at 240 MiB, so a larger segment has more parts and the same window.
 `index-at-size.md` tells what happened at three million blocks.
 
 The same placement serves the block table, whose rows vary as much. That is why 20 hits take three round trips.

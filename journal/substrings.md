@@ -43,4 +43,18 @@ A sorted dictionary was not built. It would find prefixes, but a substring would
   present, offered no block.
 - Grams of `a` to `f` alone are left out, since any block with hashes has them all. The middle of a hash is a scan.
 
-A substring costs about nine lookups a segment, made together, against one for a word.
+## Requests
+
+A substring costs about six lookups a segment, made together, against one for a word: up to five grams and the term for
+encoded data. Long lists take more. The target for an absent indicator is 4 requests in all, one of them the catalog's, and
+**substrings miss it**. We tried three grams on twelve absent substrings in the 16 GB corpus:
+
+| Grams | Requests to find the blocks | False blocks, 2 or 3 requests each | Hunts with none |
+|---|--:|--:|--:|
+| **5** | 5 to 10, mean 6.3 | 26 | 4 |
+| 3 | 4 to 6, mean 4.8 | 14 | 6 |
+
+That three grams met fewer false blocks surprised us. The generator builds its substrings from a few syllables, and we suspect that
+the step of three happened on rarer grams; we did not check. Either way, three lookups alone use up the target, and the gain would not last. A gram of random
+identifiers is in about one in twenty of the blocks that have any, so by calculation three leave some 40 false blocks in a segment of 3 TB
+and five leave none. We kept five.

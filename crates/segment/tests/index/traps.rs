@@ -70,9 +70,13 @@ async fn a_fresh_segment_avoids_them() {
 
 /// A change to the rules for terms passes every other test, and silently loses lines in stored segments.
 #[tokio::test(start_paused = true)]
-async fn a_stored_segment_of_format_1_still_answers_and_merges_with_new_ones() {
-    let (meta, object): (SegmentMeta, &[u8]) =
-        postcard::from_bytes(include_bytes!("format-1.segment")).unwrap();
+async fn stored_segments_still_answer_and_merge_with_new_ones() {
+    answers_and_merges(include_bytes!("format-1.segment")).await;
+    answers_and_merges(include_bytes!("format-2.segment")).await;
+}
+
+async fn answers_and_merges(stored: &'static [u8]) {
+    let (meta, object): (SegmentMeta, &[u8]) = postcard::from_bytes(stored).unwrap();
     let mut bucket = Bucket::new(2);
     put_immutable(&bucket.store, &object_path(&meta.id.key(ObjectKind::Segment)), object.into())
         .await
