@@ -14,6 +14,8 @@ use crate::{Config, RuleBook, counting, delivery, destination};
 /// How long a duty that is given up may take to save its progress.
 const HANDOVER: Duration = Duration::from_secs(3);
 const RESTART_PAUSE: Duration = Duration::from_secs(1);
+/// A duty that panics ends without a sign, and would stay down until a member or a destination changed.
+const ROLL_CALL_INTERVAL: Duration = Duration::from_secs(10);
 
 struct Duty {
     stop: CancellationToken,
@@ -58,6 +60,7 @@ pub(crate) async fn supervise(
             true = other_destinations.map(|changed| changed.is_ok()) => {}
             Ok(()) = members.changed() => {}
             Some(_) = leaving.join_next() => {}
+            () = tokio::time::sleep(ROLL_CALL_INTERVAL) => {}
         }
     }
     futures::future::join_all(running.into_values().map(Duty::finish)).await;
