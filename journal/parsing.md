@@ -16,16 +16,57 @@ fields, most of them absent. And the index is only right if it sees all the text
 | **Ours** | 2,895 | 2,887 | 1,951 | 1,291 | 3,358 | 3,696 |
 
 Ours does less: it neither checks UTF-8 nor converts numbers. That is also why it is needed, since one invalid byte
-must not cost a record its fields. We had planned simdjson's two stages; one pass that uses vectors only to find the
-end of each string was already ahead. Zeek, with its short values, is below the 1,500 we aimed for.
+must not cost a record its fields. These figures are of the first version, which made one pass; [two](#two-passes) replaced it.
 
-- **Escapes.** The pass writes a decoded copy of the record once it meets a backslash. Fields point into that copy and
+- **Escapes.** The parser writes a decoded copy of the record once it meets a backslash. Fields point into that copy and
   the index tokenises it, so the two cannot disagree.
 - **Lookups.** A path's signature is its length and last character. Both are known while parsing, with no hashing,
   and a dotted key gets the same one as nested objects.
 - **Columns.** The first CSV parser ran at about 500 MB/s, a fifth of the speed of JSON, which we had expected to be
   the slow one. Finding delimiters 64 bytes at a time, not copying column names and a short cut for ISO dates brought
   it to about 1,050. Syslog is now the slowest at 530 to 740, much of it spent finding `key=value` pairs.
+
+## Two passes
+
+Parsing was about half of an aggregate. A field cost about 15 ns: finding a string's end waited on finding its start, and each
+loop over digits or a long string ended on a branch that could not be foreseen. Now a first pass lists the quotes, 64 bytes
+at a time, and decodes escapes. A second reads four quotes at once and checks what stands between them. CSV lists its
+delimiters likewise, and the three usual spellings of a time are read eight bytes at once.
+
+Fields, text and time, in ns a byte, by [experiments/old-and-new](../experiments/old-and-new) on a busy Zen 5. Only the
+two figures in a cell were taken together.
+
+| Old, new | AVX-512 | The new code held to AVX2 |
+|---|---|---|
+| Real Windows events | 0.44, 0.30 | 0.42, 0.33 |
+| Real CloudTrail | 0.58, 0.34 | 0.41, 0.26 |
+| Real Zeek JSON | 0.88, 0.53 | 1.05, 0.75 |
+| Real Zeek, tab-separated | 2.15, 1.66 | 1.40, 1.11 |
+| Real Apache log | 2.21, 1.34 | 1.71, 1.13 |
+| Real auth.log | 2.00, 1.02 | 1.91, 0.97 |
+| Generated Sysmon | 0.59, 0.36 | 0.67, 0.50 |
+| Generated firewall CSV | 1.30, 0.68 | 1.04, 0.63 |
+| Generated syslog | 1.93, 1.49 | 1.60, 1.24 |
+
+The index is only right if old blocks are read as they were. Beside the property tests, the old and the new code read
+345,000 real, generated and mangled records alike.
+
+- **The first two-pass version was slower than one pass** (Zeek 0.91 against 0.81). Its cursor was a struct that the compiler
+  kept in memory, and copying it stalled on the stores before. One loop that enters objects without a call took it to 0.55.
+  The same stall was in saving a record's time before each of a dozen formats was tried.
+- **Decoding by compressing vectors** ([the loser](../experiments/json-escapes)) has no branch, but only AVX-512 has the instruction:
+
+  | Time against the old parser | Compress, AVX-512 | Copy, AVX-512 | Compress, AVX2 | Copy, AVX2 |
+  |---|---|---|---|---|
+  | Real Windows events | 0.61 | 0.67 | 0.97 | 0.80 |
+  | Generated Sysmon | 0.57 | 0.60 | 0.85 | 0.69 |
+  | CloudWatch events | 0.52 | 0.58 | 0.83 | 0.71 |
+
+- **Clearing 256 bytes for each record** was a tenth of CSV parsing in one profile. The slots now hold a stamp instead.
+- **Parsing only as far as the wanted field** would be wrong: a later duplicate key adds a value, and a fault at the end takes
+  all fields away. A record that [cannot have the field](scanning.md#records-without-the-fields) is skipped instead.
+
+Text formats remain three times as slow a byte as JSON. No one item stands out in their profile.
 
 ## Framing twice
 

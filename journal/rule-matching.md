@@ -60,10 +60,34 @@ Recognising log sources is what lets `rule list` say at once whether a new rule 
 - **Non-ASCII as a clue.** The look-alike-letter rules had no ASCII to look for, so ran on every process event: 3.3 to
   2.7 ns a byte.
 
+## A second round
+
+As indexing got quicker, web logs kept only 52 to 56% of their speed. Parsing and matching with all rules, old and new, in
+ns a byte, by [experiments/old-and-new](../experiments/old-and-new) on a busy Zen 5:
+
+| Real Apache | Real auth.log | Real Windows | Generated Sysmon |
+|---|---|---|---|
+| 5.58, 4.01 | 6.30, 3.48 | 2.28, 1.85 | 4.93, 4.02 |
+
+- **Short literals by vector.** A dozen literals of three to six bytes made the scan probe every position, four fifths of
+  all probes on a web line. Table lookups by half-bytes now say where to probe. This was most of the gain on text logs.
+- **One scan for a line.** A web rule's long literals are sought in the whole line along with the keywords, and not in `uri`
+  and `user_agent` again: about 8%.
+- **Every eighth position** for literals of eleven bytes, **a second gram** in each entry, and **smaller tables** for the
+  ends of values: together 8% on Sysmon.
+- **More clues watched.** A clue that five rules asked for was taken as common, and left to the matcher. What stayed watched
+  could be commoner still, as `c:\windows`, and one such rule ran on every process event. The limit is now 256: 7% on Sysmon.
+
+Generated Sysmon is now the worst case. A fifth of its records are process events, and its profile is flat.
+
 ## Wrong guesses
 
+- Remembering what was found in recurring values (paths, user agents) should have saved most of the scanning. Against the
+  old code it took Sysmon from 0.93 to 0.98 and generated web logs from 0.69 to 0.82: hashing, comparing and one more table
+  in the cache cost what the scan did. The patch is in `experiments/rule-value-memo`.
 - Teddy (vector search) for the short literals should have won. It saved a quarter on syslog, nothing clear on web
-  logs, and lost a little on Sysmon, where fields are short. Left out; the patch is in the experiment.
+  logs, and lost a little on Sysmon, where fields are short. The patch is in the experiment. Our own version, above,
+  needs no lowered copy and may read past a short field, and did win.
 - An empty memo key looked free. `memcmp` took 9% of the web profile until the key got one byte, probably because of a
   masked load from a dangling pointer.
 - Confirming literals was a tenth of the Sysmon profile, but comparing by whole words changed nothing measurable.

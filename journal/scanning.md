@@ -14,11 +14,11 @@ Each expression gives the literals and networks that a match requires, regular e
 prefilter looks for them in the raw block and only those records are parsed. It stays exact because:
 
 - a literal is cut at `"`, `\`, `/` and control characters, which JSON may escape;
-- a record with `\u` or a like escape is always a candidate;
-- word edges are checked only in blocks with no escapes, since `\nword` puts a letter before the word;
+- a record is a candidate if an escape such as `\u003c` could hide a character that is sought;
+- a letter before a word rules it out only if no backslash is near, since `\nword` puts one there;
 - addresses are found and compared as numbers, and looked for again after each `\n` or `\t`.
 
-CPU time, by `cargo run --release -p spoor-query --example scan`:
+The first version, in CPU time, by `cargo run --release -p spoor-query --example scan`:
 
 | Query | MB/s in all | Matching alone | Matching with no prefilter |
 |---|---|---|---|
@@ -52,8 +52,44 @@ block in place when the query needs it, and keeps any record with a letter whose
 | Aho-Corasick, ignoring ASCII case | 5,171 |
 | `regex` with `(?i-u)` | 16,795 |
 
-We guessed that the copy would win, and it did not. It stays because one lowered copy serves every literal of a
-conjunction and the other scripts, and the difference is about 2% of a scan.
+We guessed that the copy would win, and it did not. It now serves only other scripts and more than five alternatives.
+
+## Shapes
+
+Three things defeated that prefilter. A regular expression such as `AKIA[0-9A-Z]{16}` or `\d{3}-\d{4}` has little or no
+literal, so it ran on most records. Any `\u` made a record a candidate, and Windows writes `\u00ae` in most process events.
+And a hunt for one address read every address in the block.
+
+One search now serves all three. A *shape* is a run of bytes that each lie in a range. Its three rarest are tested at 64
+places at once, on the raw bytes, and the rest only where those pass. A literal is a shape; so is a run of a regular
+expression's classes, and the start of an IPv4 address. A class such as `\d` also has members of several bytes, which would
+shift the rest, so a record that holds one is a candidate.
+
+## Records without the fields
+
+An aggregate over many sources parses mostly records that lack its fields. A JSON record can have `a.b` only if its bytes
+hold `b"` after a quote or a dot, which is one more shape. Text formats give names that the line does not spell, so their
+lines are always parsed.
+
+## What they gained
+
+Matching alone, old and new, in ns a byte, by [experiments/old-and-new](../experiments/old-and-new) on a busy Zen 5.
+Opening a block adds about 0.5. The new figures include the [quicker parser](parsing.md#two-passes).
+
+| | Real Windows | Real Zeek JSON | Real Apache | Generated firewall CSV |
+|---|---|---|---|---|
+| `/(?i)k[a-z]z[a-z]e[a-z]ta[a-z]r[a-z]x/` | 0.61, 0.07 | 0.36, 0.08 | 1.12, 0.11 | 0.76, 0.07 |
+| `*mimikatz*` | 0.13, 0.06 | 0.14, 0.06 | 0.12, 0.05 | 0.12, 0.05 |
+| `10.1.2.3` | 0.45, 0.09 | 0.42, 0.15 | 0.41, 0.10 | 0.85, 0.20 |
+| `10.0.0.0/8 \| count` | 0.44, 0.12 | 0.52, 0.24 | 0.41, 0.12 | 2.53, 0.67 |
+| `count by action`, which only the firewall has | 0.53, 0.08 | 0.70, 0.11 | 1.57, 0.94 | 1.23, 0.75 |
+| `count by` five fields, of which each JSON log has one | 0.54, 0.42 | 0.98, 0.66 | 2.28, 1.55 | 1.45, 0.97 |
+
+So an aggregate whose field every record has gained a fifth to a third, and far less than the benchmark's suggests.
+
+Two first attempts were slow. A closure inside the vector code was not inlined, so it ran without the processor's
+instructions at 0.75 ns a byte. And on a Zen 3 the passes over a block were still a seventh of a scan, until they stopped
+turning each comparison into a bit mask.
 
 ## Finding addresses
 
@@ -73,5 +109,7 @@ its seven chained additions, each with a carry to save, and not the vector work.
 bytes removed the carries, and four colons turned out to be as good a sign as six. On blocks that are still in
 the cache it runs at 4,282 MB/s, with an address in every 290 bytes.
 
-Searching for an address's spelling first would be quicker for a hunt, but would miss `010.001.002.003` and
-`::ffff:a01:203`.
+The same loop on the portable vector library that the parser uses was up to 5% slower, so it keeps its own instructions.
+
+A search for one IPv4 network goes by its spelling instead. That allows for `010.001.002.003`, and takes a second
+pass for `::ffff:a01:203`.

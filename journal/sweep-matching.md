@@ -19,7 +19,7 @@ Domains and hashes in equal parts, over 304 MB of generated lines, best of five 
 | 100 | 0.02 ms | 1,095 | 4 ms | 581 |
 | 100,000 | 40 ms | 1,049 | 3,355 ms | 181 |
 
-The automaton takes 56 MiB, while most tokens touch only the trie's 512 KiB of bits. We kept the trie.
+The automaton takes 56 MiB, while most tokens touch only the trie's bits. We kept the trie.
 
 Networks take one hash lookup for each prefix length in the list, so they too cost the same however many
 there are. With addresses in the list as well, `examples/scan.rs` gives 593 MB/s for 3 indicators and 562 for
@@ -31,5 +31,18 @@ The first tokeniser went byte by byte and hashed every token: 234 to 281 MB/s in
 of the matcher's time in the tokeniser. Building a bit mask per 64 bytes, and testing a token by its length and
 first eight bytes, gave a little over twice that.
 
-A sweep still runs below the 800 MB/s of a scan, at about 450 with decompression. It reads only the blocks that
-the index offers, so we stopped there.
+## Passing over records
+
+That still folded and tokenised every record. Now each indicator is also filed under eight bytes that start its longest
+word, and a record is passed over unless one of its words starts so. That takes no copy, and no word's end.
+
+Old and new, in ns a byte, for 100,000 indicators, by [experiments/old-and-new](../experiments/old-and-new) on a busy Zen 5:
+
+| Real Windows | Real CloudTrail | Real Zeek JSON | Real Apache | Generated firewall CSV |
+|---|---|---|---|---|
+| 1.60, 0.95 | 0.95, 0.51 | 1.41, 0.88 | 2.53, 1.42 | 4.49, 2.44 |
+
+With a bit filter alone, generated CloudTrail took twice as long as before (2.44 against 1.25). We had reckoned false hits
+by the word, but logs repeat their words, so one unlucky word passes every record. A hit is now confirmed in an exact set.
+
+Logs full of short words and addresses still match below the 800 MB/s of a scan. A sweep reads only what the index offers.

@@ -27,11 +27,12 @@ mod resume;
 mod sections;
 mod time;
 pub mod vector;
+mod view;
 
 pub use block::{Block, OwnedBlock, RawRecord};
 pub use error::ReadError;
 pub use field_set::{FieldSet, Sighted};
-pub use fields::{Field, Kind, Value};
+pub use fields::{Kind, Value};
 pub use hidden::{Hidden, find_hidden};
 pub use path::FieldPath;
 pub use preview::{Preview, PreviewRecord, preview};
@@ -40,3 +41,4 @@ pub use record::{Parser, Record};
 pub use reopen::BlockReader;
 pub use resume::{narrow, needs_sidecar};
 pub use sections::Sections;
+pub use view::Field;

@@ -6,8 +6,9 @@ use std::sync::LazyLock;
 use spoor_model::Timestamp;
 
 use crate::block::Context;
-use crate::fields::{Matches, Span, Table, View};
+use crate::fields::{Span, Table};
 use crate::formats::Envelope;
+use crate::view::{Matches, View};
 use crate::{Block, Field, FieldPath, Kind, RawRecord, Value, formats, time};
 
 /// Holds the buffers that parsing reuses. Keep one per thread.

@@ -58,7 +58,7 @@ fn parse_ipv6(text: &[u8]) -> Option<Address> {
     str::from_utf8(text).ok()?.parse().ok().map(Ipv6Addr::to_bits)
 }
 
-#[inline]
+#[inline(always)]
 fn ipv4_around(bytes: &[u8], third_dot: usize) -> Option<Found> {
     let (mut bits, end) = octet_at(bytes, third_dot + 1)?;
     let mut start = third_dot + 1;

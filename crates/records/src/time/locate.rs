@@ -5,8 +5,8 @@ use spoor_model::Timestamp;
 use super::epoch::{epoch, spreadsheet_serial};
 use super::{TimeRules, Written, epoch_millis, scan, scan_date_and_clock, usual, whole};
 use crate::block::Context;
-use crate::fields::View;
 use crate::nodes::signature_of;
+use crate::view::View;
 
 /// Best first. Case does not matter. Sysmon's `UtcTime` comes before `EventTime`, which shippers write in
 /// local time.

@@ -49,3 +49,61 @@ impl Engine {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::seq::IndexedRandom;
+    use rand::{RngExt, SeedableRng};
+    use spoor_query::{Edge, Pattern, Test};
+    use spoor_records::Parser;
+
+    use super::*;
+
+    fn text(random: &mut StdRng, most: usize) -> String {
+        (0..random.random_range(1..=most))
+            .map(|_| *["abc", "ABCD", "x", "\\y", " z "].choose(random).unwrap())
+            .collect()
+    }
+
+    #[test]
+    fn an_engine_reports_what_each_matcher_would() {
+        let (mut random, mut parser, mut scratch, mut hits) =
+            (StdRng::seed_from_u64(1), Parser::default(), Scratch::default(), 0);
+        for _ in 0..300 {
+            // With many tests on the whole text, the fields' long literals are sought there too.
+            let share_anywhere = *[0.0, 0.05, 0.5].choose(&mut random).unwrap();
+            let leaf = |random: &mut StdRng| {
+                let [start, end] = [(); 2]
+                    .map(|()| *[Edge::Open, Edge::Open, Edge::Word, Edge::Value].choose(random).unwrap());
+                let test = Test::Pattern(Pattern::literal(start, &text(random, 4), end));
+                let field = *["f", "g"].choose(random).unwrap();
+                if random.random_bool(share_anywhere) {
+                    Expr::anywhere(test)
+                } else {
+                    Expr::field(field.into(), test)
+                }
+            };
+            let rule = |random: &mut StdRng| {
+                Expr::all((0..random.random_range(1..3)).map(|_| Expr::any([leaf(random), leaf(random)])))
+            };
+            let rules: Vec<_> = (0..random.random_range(1..30)).map(|_| rule(&mut random)).collect();
+            let (engine, matchers) =
+                (Engine::new(rules.iter().cloned().enumerate()), Vec::from_iter(rules.iter().map(matcher)));
+            for _ in 0..30 {
+                let line =
+                    serde_json::json!({ "f": text(&mut random, 30), "g": { "h": text(&mut random, 5) } })
+                        .to_string();
+                let (record, mut found) = (parser.parse_line(line.as_bytes()), Vec::new());
+                engine.matches(&record, &mut scratch, |key| found.push(key));
+                assert_eq!(
+                    found,
+                    Vec::from_iter((0..rules.len()).filter(|&key| matchers[key].matches(&record))),
+                    "{line}"
+                );
+                hits += found.len();
+            }
+        }
+        assert!(hits > 10_000, "{hits}");
+    }
+}

@@ -52,7 +52,7 @@ impl<'a> Need<'a> {
     pub fn is_rarely_met(&self, demand: &Demand<'_>) -> bool {
         match self {
             Self::Clue(field, clue @ Clue::Literal(literal)) => {
-                literal.bytes.len() >= 6 && demand[&(*field, clue)] <= 64
+                literal.bytes.len() >= 6 && demand[&(*field, clue)] <= 256
             }
             Self::Clue(..) => false,
             Self::All(needs) => needs.iter().any(|need| need.is_rarely_met(demand)),

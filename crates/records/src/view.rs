@@ -1,0 +1,214 @@
+//! Reading a parsed record: its values, and the nodes at a path.
+
+use crate::fields::{Kind, Span, Table, Value};
+use crate::nodes::{KeyHome, LANES, Node, signature_of};
+use crate::vector::ones;
+
+/// A scalar and its place in the record.
+#[derive(Clone, Copy)]
+pub struct Field<'a> {
+    pub value: Value<'a>,
+    view: View<'a>,
+    node: &'a Node,
+}
+
+impl<'a> Field<'a> {
+    /// Its own key or column name, without parents. An element has its array's.
+    #[inline]
+    pub fn name(&self) -> &'a [u8] {
+        self.view.key(self.node)
+    }
+
+    /// Appends the dotted path.
+    #[inline]
+    pub fn write_path(&self, out: &mut Vec<u8>) {
+        self.view.write_path(self.node, out);
+    }
+}
+
+/// A table together with the bytes it points into.
+#[derive(Clone, Copy)]
+pub(crate) struct View<'a> {
+    pub table: &'a Table,
+    pub raw: &'a [u8],
+    pub columns: &'a [String],
+    pub text: &'a [u8],
+}
+
+impl<'a> View<'a> {
+    #[inline]
+    pub fn key(self, node: &Node) -> &'a [u8] {
+        match node.key_home {
+            KeyHome::Text | KeyHome::Line => node.key.of(self.text),
+            KeyHome::Names => node.key.of(&self.table.names),
+            KeyHome::Header => self.columns[node.key.start as usize].as_bytes(),
+        }
+    }
+
+    #[inline(always)]
+    pub fn value(self, index: usize) -> Value<'a> {
+        let node = &self.table.nodes.all()[index];
+        let in_raw = node.kind == Kind::Object && self.table.json_nodes.is_some_and(|count| index < count);
+        Value { bytes: node.value.of(if in_raw { self.raw } else { self.text }), kind: node.kind }
+    }
+
+    #[inline]
+    pub fn fields(self) -> impl Iterator<Item = Field<'a>> {
+        self.table.nodes.all().iter().filter(|node| node.kind != Kind::Object).map(move |node| Field {
+            value: Value { bytes: node.value.of(self.text), kind: node.kind },
+            view: self,
+            node,
+        })
+    }
+
+    /// The spans of the text that hold these nodes' keys and scalars.
+    #[inline]
+    pub fn spans(nodes: &'a [Node]) -> impl Iterator<Item = Span> {
+        nodes
+            .iter()
+            .flat_map(|node| {
+                [
+                    (node.key_home == KeyHome::Text).then_some(node.key),
+                    (node.kind != Kind::Object).then_some(node.value),
+                ]
+            })
+            .flatten()
+    }
+
+    pub fn descendants(self, index: usize) -> &'a [Node] {
+        let after = &self.table.nodes.all()[index + 1..];
+        &after[..after.iter().take_while(|node| node.parent as usize > index).count()]
+    }
+
+    fn parent(self, node: &Node) -> Option<&'a Node> {
+        self.table.nodes.all().get((node.parent as usize).wrapping_sub(1))
+    }
+
+    pub fn write_path(self, node: &Node, out: &mut Vec<u8>) {
+        if let Some(parent) = self.parent(node) {
+            self.write_path(parent, out);
+            out.push(b'.');
+        }
+        out.extend_from_slice(self.key(node));
+    }
+
+    #[inline(always)]
+    pub fn is_at(&self, index: usize, mut path: &[u8], exact: bool) -> bool {
+        let mut node = &self.table.nodes.all()[index];
+        loop {
+            let key = self.key(node);
+            let Some((before, last)) = path.split_at_checked(path.len().wrapping_sub(key.len())) else {
+                return false;
+            };
+            if !(if exact { are_same(last, key) } else { last.eq_ignore_ascii_case(key) }) {
+                return false;
+            }
+            match (self.parent(node), before) {
+                (Some(parent), [rest @ .., b'.']) => (node, path) = (parent, rest),
+                (None, []) => return true,
+                _ => return false,
+            }
+        }
+    }
+
+    /// The indexes of the nodes at a path.
+    #[inline(always)]
+    pub fn find<'p>(self, path: &'p [u8]) -> Matches<'a, 'p> {
+        let found =
+            self.table.nodes.may_have(signature_of(path)).then(|| self.find_from(path, 0, Case::Unknown));
+        Matches { view: self, path, next: found.unwrap_or(Found::NONE) }
+    }
+
+    /// The first node of exactly this spelling settles that case matters in this record.
+    #[inline(never)]
+    fn find_from(&self, path: &[u8], from: usize, case: Case) -> Found {
+        let (nodes, signature, mut found) = (&self.table.nodes, signature_of(path), Found::NONE);
+        for first in (from..nodes.count()).step_by(LANES) {
+            let hits = nodes.with_signature(signature, first);
+            for lane in ones(hits.into()) {
+                let at = |case| {
+                    let may_be_more = hits >> lane > 1 || first + LANES < nodes.count();
+                    Found { index: (first + lane) as u32, case, may_be_more }
+                };
+                if self.is_at(first + lane, path, case != Case::Ignored) {
+                    return at(if case == Case::Unknown { Case::Matters } else { case });
+                }
+                if case == Case::Unknown && found.is_none() && self.is_at(first + lane, path, false) {
+                    found = at(Case::Ignored);
+                }
+            }
+        }
+        found
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Case {
+    Unknown,
+    Matters,
+    Ignored,
+}
+
+/// Small enough to be returned in a register.
+#[derive(Clone, Copy)]
+struct Found {
+    index: u32,
+    case: Case,
+    may_be_more: bool,
+}
+
+impl Found {
+    const NONE: Self = Self { index: u32::MAX, case: Case::Unknown, may_be_more: false };
+
+    #[inline(always)]
+    fn is_none(self) -> bool {
+        self.index == u32::MAX
+    }
+}
+
+pub(crate) struct Matches<'a, 'p> {
+    view: View<'a>,
+    path: &'p [u8],
+    next: Found,
+}
+
+impl<'a> Matches<'a, '_> {
+    #[inline(always)]
+    pub fn is_empty(&self) -> bool {
+        self.next.is_none()
+    }
+
+    #[inline(always)]
+    pub fn first_value(&self) -> Option<Value<'a>> {
+        (!self.is_empty()).then(|| self.view.value(self.next.index as usize))
+    }
+}
+
+impl Iterator for Matches<'_, '_> {
+    type Item = usize;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<usize> {
+        let found = std::mem::replace(&mut self.next, Found::NONE);
+        if found.may_be_more {
+            let view = self.view;
+            self.next = view.find_from(self.path, found.index as usize + 1, found.case);
+        }
+        (!found.is_none()).then_some(found.index as usize)
+    }
+}
+
+/// For short texts, where calling `memcmp` costs more than comparing.
+#[inline(always)]
+fn are_same(a: &[u8], b: &[u8]) -> bool {
+    fn ends<const N: usize>(text: &[u8]) -> (Option<&[u8; N]>, Option<&[u8; N]>) {
+        (text.first_chunk(), text.last_chunk())
+    }
+    a.len() == b.len()
+        && match a.len() {
+            2..4 => ends::<2>(a) == ends(b),
+            4..8 => ends::<4>(a) == ends(b),
+            8..=16 => ends::<8>(a) == ends(b),
+            _ => a == b,
+        }
+}
