@@ -94,6 +94,12 @@ interpolation and sidecars vary from nothing to several kilobytes by source, so 
 
 On an idle machine, sections made the pass over the logs 5% slower (4.53 to 4.76 ns a byte) and all of indexing 2%, which is within the spread of the runs.
 
+## Testing
+
+The seeded test that the index never offers too little now counts lines, not blocks. Another reads the sections offered from gzip and plain files, and
+caught both faults that we planted: long chunks not forgotten, and sections not moved when a merge drops blocks. An index of 1 GB that 0.1.0 built gave the
+same 106,200 lines and the same sweep under 0.1.0, under this release, and after merging with format 2.
+
 ## Merging and building
 
 With 97 inputs, over half of a merge went on the tournament and on decoding entries, most of which hold one block. Keys of up to 40 bits now play as one
@@ -108,7 +114,8 @@ addresses in a loop of their own, where two cache misses for each had been a fif
 
 The first local run said that merging had halved, and we believed it. On a quiet machine it is a fifth quicker than format 1, and building only pays for its
 sections. **The aim was to halve both.** What is left is mostly the number of entries: fresh segments of 165 MB have over a million each, most of them grams
-seen once. Larger fresh segments would do more than quicker code.
+seen once. Loading each input's next keys and bytes early changed nothing that we could measure (0.58 to 0.66 against 0.62 to 0.67).
+We expect more from larger fresh segments than from quicker code.
 
 ## Huge segments
 
