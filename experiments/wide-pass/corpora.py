@@ -1,9 +1,11 @@
 """The logs that the pass runs on. Each is made once and kept."""
 
 import gzip
-import json
 import subprocess
 import tarfile
+from argparse import Namespace
+from collections.abc import Iterator
+from pathlib import Path
 
 SOURCES = ["okta", "cloudtrail", "sysmon", "web", "flow", "zeek", "firewall", "syslog"]
 SIZES = {
@@ -27,8 +29,8 @@ REAL = {
 REAL_BYTES = 1e9
 
 
-def generated(name, args):
-    logs = args.work / f"{name}-{args.seed}"
+def generated(name: str, args: Namespace) -> Path:
+    logs: Path = args.work / f"{name}-{args.seed}"
     truth = logs.with_suffix(".truth.json")
     if not truth.exists():
         options = (SIZES | FORMATS)[name].split()
@@ -37,11 +39,13 @@ def generated(name, args):
     return logs
 
 
-def samples(path):
+def samples(path: Path) -> Iterator[tuple[str, bytes]]:
     """The name and the text of each file in it."""
     if path.name.endswith(".tar.gz"):
         with tarfile.open(path) as archive:
-            files = [(member.name, archive.extractfile(member).read()) for member in archive if member.isfile()]
+            files = [
+                (member.name, file.read()) for member in archive if (file := archive.extractfile(member))
+            ]
     else:
         files = [(path.name, path.read_bytes())]
     for name, stored in files:
@@ -49,7 +53,7 @@ def samples(path):
         yield name.replace("/", "-").removesuffix(".gz"), text
 
 
-def real(name, args):
+def real(name: str, args: Namespace) -> tuple[Path, int]:
     """The folder, and its uncompressed size."""
     logs = args.work / f"real-{name}"
     size = logs.with_suffix(".size")
@@ -64,12 +68,13 @@ def real(name, args):
             stored = gzip.compress(text, 6)
             for copy in range(copies):
                 (logs / name / f"{copy:04}-{file}.gz").write_bytes(stored)
-        size.write_text(json.dumps(once * copies))
-    return logs, json.loads(size.read_text())
+        size.write_text(str(once * copies))
+    return logs, int(size.read_text())
 
 
-def rules(args):
-    if not (args.work / "rules").exists():
+def rules(args: Namespace) -> Path:
+    folder: Path = args.work / "rules"
+    if not folder.exists():
         with tarfile.open(args.data / "sigma/sigma-rules.tar.gz") as archive:
-            archive.extractall(args.work / "rules")
-    return args.work / "rules"
+            archive.extractall(folder)
+    return folder

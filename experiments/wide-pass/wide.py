@@ -1,19 +1,22 @@
 #!/usr/bin/env python3
 """Times Spoor on logs of many sizes and formats, and prints the figures tersely."""
 
-import argparse
 import concurrent.futures
 import json
 import os
-import pathlib
 import subprocess
 import tempfile
 import time
 import urllib.request
 import zlib
+from argparse import ArgumentParser, Namespace
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+from typing import Any
 
 import corpora
-from processes import PeakMemory, cpu_seconds, node_over
+from processes import Argument, Node, PeakMemory, cpu_seconds, node_over
 
 ALL_PARTS = "hunts,traffic,scan,sweep,export,commands"
 PARTS = {
@@ -54,11 +57,11 @@ BACKTESTS = ["proc_creation_win_hktl_mimikatz_command_line", "proc_creation_win_
 FOUR_CORES = "--cores=4"
 
 
-def terse(value):
+def terse(value: float) -> str:
     return f"{value:.0f}" if value >= 100 else f"{value:.3g}"
 
 
-def bench(args, corpus, *options):
+def bench(args: Namespace, corpus: str, *options: Argument) -> tuple[dict[str, Any], float]:
     """The figures of `spoor-lab bench`, and the most memory that Spoor held during it."""
     with tempfile.NamedTemporaryFile() as report:
         command = [args.lab, "bench", "--spoor", args.spoor, "--corpus", corpora.generated(corpus, args)]
@@ -70,41 +73,45 @@ def bench(args, corpus, *options):
         return json.load(report), memory.gb
 
 
-def show(figures):
-    for section, columns in SHOWN.items():
-        cells = lambda row: " ".join(terse(row[column]) for column in columns.split())
+def cells(section: str, row: dict[str, float]) -> str:
+    return " ".join(terse(row[column]) for column in SHOWN[section].split())
+
+
+def show(figures: dict[str, Any]) -> None:
+    for section in SHOWN:
         if table := figures.get(section):
-            has_rows = isinstance(next(iter(table.values())), dict)
-            rows = [f"{name} {cells(row)}" for name, row in table.items()] if has_rows else [cells(table)]
-            print(f"{section}: {'; '.join(rows)}")
+            rows = [f"{name} {cells(section, row)}" for name, row in table.items() if isinstance(row, dict)]
+            print(f"{section}: {'; '.join(rows) or cells(section, table)}")
 
 
-def size(args, corpus):
+def size(corpus: str, args: Namespace) -> None:
     figures, gb = bench(args, corpus, "--only", PARTS[corpus])
     show(figures)
     print(f"memory in all parts: {terse(gb)} GB")
 
 
-def with_rules(args):
+def with_rules(args: Namespace) -> None:
     figures, _ = bench(args, "16GB", "--only", "index", "--rules", corpora.rules(args))
     print(f"{figures['rules']['saved']:.0f} rules, ", end="")
     show(figures)
 
 
-def generated_format(args, name):
+def generated_format(args: Namespace, name: str) -> list[float]:
     # Flow logs have no planted substrings, which `scan` needs.
     part = "index" if name == "flow" else "scan"
     figures, _ = bench(args, name, "--only", part, f"--node-arg={FOUR_CORES}")
-    ruled, _ = bench(args, name, "--only", "index", f"--node-arg={FOUR_CORES}", "--rules", corpora.rules(args))
+    ruled, _ = bench(
+        args, name, "--only", "index", f"--node-arg={FOUR_CORES}", "--rules", corpora.rules(args)
+    )
     speeds = [run["indexing"]["mb_per_cpu_second"] for run in (figures, ruled)]
     scans = [scan["mb_per_cpu_second"] for _, scan in sorted(figures.get("scans", {}).items())]
     return [*speeds, figures["indexing"]["index_percent_of_raw"], *scans]
 
 
-def real_format(args, name):
+def real_format(args: Namespace, name: str) -> list[float]:
     logs, raw_bytes = corpora.real(name, args)
 
-    def speed(node, work):
+    def speed(node: Node, work: Callable[[], object]) -> float:
         before = cpu_seconds(node.pid)
         work()
         # Merging belongs to indexing.
@@ -120,30 +127,34 @@ def real_format(args, name):
         return [indexing, speed(node, lambda: node.index(logs)), counting]
 
 
-def formats(args):
+def formats(args: Namespace) -> None:
     corpora.rules(args)
-    print("indexing, with rules; then index % and the scans in alphabetical order, or `count by` for real logs")
-    with concurrent.futures.ThreadPoolExecutor(os.cpu_count() // 4) as pool:
+    print(
+        "indexing, with rules; then index % and the scans in alphabetical order, or `count by` for real logs"
+    )
+    with concurrent.futures.ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // 4)) as pool:
         rows = {name: pool.submit(generated_format, args, name) for name in corpora.FORMATS}
         rows |= {f"real {name}": pool.submit(real_format, args, name) for name in corpora.REAL}
     for name, row in rows.items():
         print(name, str(row.exception())[-200:] if row.exception() else " ".join(map(terse, row.result())))
 
 
-def queries(args):
+def queries(args: Namespace) -> None:
     """The checksums of answers must agree between builds."""
     logs = corpora.generated("16GB", args)
     commands = {name: ["search", query] for name, query in QUERIES.items()}
     commands["newest 100"] = ["search", "*", "--limit", "100"]
     for rule in BACKTESTS:
-        commands[rule[-12:]] = ["rule", "backtest", next(corpora.rules(args).rglob(f"{rule}.yml"))]
+        commands[rule[-12:]] = ["rule", "backtest", str(next(corpora.rules(args).rglob(f"{rule}.yml")))]
     print("seconds, CPU seconds, GB, lines printed, checksum")
     with node_over(logs, args.spoor, args.lab) as node:
         node.index(logs)
         time.sleep(10)
         latency = json.dumps({"latency": {"fixed_ms": 30}}).encode()
         headers = {"Content-Type": "application/json"}
-        urllib.request.urlopen(urllib.request.Request(f"{node.store}/_lab/faults", latency, headers, method="PUT"))
+        urllib.request.urlopen(
+            urllib.request.Request(f"{node.store}/_lab/faults", latency, headers, method="PUT")
+        )
         for name, command in commands.items():
             with PeakMemory(node.pid, itself=True) as memory:
                 cpu_before, started = cpu_seconds(node.pid), time.monotonic()
@@ -153,20 +164,22 @@ def queries(args):
             print(name, *map(terse, [*cost, memory.gb, len(lines)]), f"{checksum:x}")
 
 
-def prepare(args):
+def prepare(args: Namespace) -> None:
     with concurrent.futures.ThreadPoolExecutor() as pool:
-        made = [pool.submit(corpora.real, name, args) for name in corpora.REAL]
-        made += [pool.submit(corpora.generated, name, args) for name in corpora.SIZES | corpora.FORMATS]
-    for corpus in made:
-        corpus.result()
+        real = pool.map(partial(corpora.real, args=args), corpora.REAL)
+        generated = pool.map(partial(corpora.generated, args=args), corpora.SIZES | corpora.FORMATS)
+        print(len([*real, *generated]), "corpora")
 
 
-CASES = {corpus: lambda args, corpus=corpus: size(args, corpus) for corpus in PARTS}
+def path(text: str) -> Path:
+    return Path(text).absolute()
+
+
+CASES: dict[str, Callable[[Namespace], None]] = {corpus: partial(size, corpus) for corpus in PARTS}
 CASES |= {"rules": with_rules, "formats": formats, "queries": queries, "prepare": prepare}
 
 if __name__ == "__main__":
-    path = lambda text: pathlib.Path(text).absolute()
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = ArgumentParser(description=__doc__)
     parser.add_argument("cases", nargs="+", choices=CASES)
     parser.add_argument("--spoor", type=path, default="target/release/spoor")
     parser.add_argument("--lab", type=path, default="target/release/spoor-lab")
