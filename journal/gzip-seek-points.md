@@ -50,4 +50,17 @@ The catch is that a block's range stops in mid-stream, and libdeflate does not p
 error. Every block has a CRC-32 in any case, so that decides, and zlib-rs takes over when it fails, as it does for a
 block that spans gzip members. A unit test notices if an upgrade loses the quick way.
 
-Indexing stays on zlib-rs, because only it reports block boundaries. ISA-L was not tried.
+## Inflating while indexing
+
+Indexing must stream and must learn where deflate blocks start. Of the libraries only zlib does both, and with its
+checksum and copies it came to a sixth of indexing. The thinned windows needed a Huffman reader of our own already, so we
+added the loop that libdeflate uses, in safe Rust: one table entry holds a symbol's value and both its lengths, the next
+symbol is looked up before a match is copied, and matches are copied 32 bytes at a time.
+
+| The whole pass, ns a byte, [interleaved](../experiments/indexing-pass) | CloudTrail | Sysmon | Okta | Zeek | Web | Firewall | Flow | Syslog |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| zlib-rs | 2.46 | 3.30 | 2.23 | 4.25 | 4.16 | 4.99 | 4.57 | 6.01 |
+| **Ours** | 2.24 | 2.94 | 2.03 | 3.69 | 3.78 | 4.55 | 4.33 | 5.53 |
+
+Each member's CRC-32 is checked as before. A test flips 10,000 bits in random files, and holds it to accept and refuse
+exactly what zlib does. ISA-L was not tried.

@@ -12,7 +12,7 @@ The dispatcher forms the batch, so a lease is one reading thread, normally one s
 of many leases on each node was rejected without being built: 1,000 nodes would each hold a sliver of every second.
 
 A batch of fresh files that is not full leaves 500 ms after the last, so the first file after a silence waits for nothing.
-Backfill batches shrink from 512 MB to 64 MB with the backlog. A reader hands blocks to threads that are idle, which
+Backfill batches shrink from 512 MB to 128 MB with the backlog. A reader hands blocks to threads that are idle, which
 covers both the single large file and the end of a backfill.
 
 | `spoor node --cores 32` | Wall | CPU | Runnable indexing threads, mean | Peak memory |
@@ -30,6 +30,15 @@ S3 gives one prefix 5,500.
 
 At 230 files a second the cluster made two segments a second. With 200 sources, the heartbeats and long polls of 1,000 idle
 nodes added 0.04 of a core to the leader, called in process; TLS and sockets come on top and were not measured.
+
+## Old lines beside new ones
+
+An old file in one batch with a fresh one stretched their segment over both times, and then every segment that it was
+merged into. It showed as a test of recent queries that failed in 6 of 96 runs. The dispatcher cannot prevent it, since only
+a date in the key hints at a file's age, and many keys have none. So the job sorts *blocks* by the age of their newest line:
+under 30 hours, 8 days, 64 days, or more. A usual batch still makes one segment, and none makes more than four at a cut.
+Splitting at every gap in time would prune backfills better, but has no such bound. The test no longer avoids the case, and
+a new one lands three ages together, both as a backfill and live.
 
 ## Leaving a file out
 

@@ -27,6 +27,15 @@ stay in one class for many merges; count alone would merge a 300 GB backfill seg
 Segments are placed in time by the end of their range, capped at their arrival. The start is useless,
 because one late line moves it by years; the cap stops one line from a fast clock doing the same to the end.
 
+## Waiting in a burst
+
+One merge pass is about an eighth of indexing's time, and a backfill of 16 GB on 32 cores wrote 7.2% of its logs' size
+where 5.9% is one pass: merges began while segments still poured in, and their outputs were folded seconds later. Now a merge
+that could take more waits a second for each 256 MB indexed lately, up to 30 s, and a quiet index is folded in one step
+when the merges that are due would only leave it to be folded next. A fixed wait was rejected, as a trickle of two tiny
+segments a second would cost every hunt 60 more requests and save nothing. The wait ends when indexing pauses, so it moves
+no work out of a measurement. [Speed](speed.md) has what it gave.
+
 ## The simulated year
 
 `cargo test -p spoor-upkeep -- --nocapture` runs the real policy every 20 simulated seconds: uneven
