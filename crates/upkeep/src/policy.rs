@@ -145,17 +145,13 @@ impl Policy {
             merges.extend(due.map(|group| Merge::of(group, tier as u8 + 1)));
         }
         merges.extend(cleanups);
-        if idle
-            && young
-            && !is_indexing
-            && let Some(fold) = self.consolidate(candidates)
-        {
+        if idle && young && !is_indexing {
             // What the other merges would leave would be folded next, and so be written twice.
-            let inputs: Vec<_> = merges.iter().flat_map(|merge| &merge.inputs).collect();
-            if inputs.iter().all(|input| fold.inputs.contains(input))
-                && fold.inputs.len() - inputs.len() + merges.len() >= FAN_IN_MIN
+            let (foldable, due) = (self.foldable(candidates), merges.iter().flat_map(|merge| &merge.inputs));
+            if due.clone().all(|input| foldable.iter().any(|candidate| candidate.meta.id == *input))
+                && foldable.len() - due.count() + merges.len() >= FAN_IN_MIN
             {
-                return vec![fold];
+                return vec![self.fold(&foldable)];
             }
         }
         merges
@@ -213,19 +209,27 @@ impl Policy {
 
     /// A small index that has gone quiet is folded into a few segments, since each costs every hunt a
     /// request. A segment joins only if it grows by half, which keeps the extra rewrites logarithmic.
-    fn consolidate(&self, candidates: &[Candidate]) -> Option<Merge> {
+    fn foldable<'a>(&self, candidates: &[Candidate<'a>]) -> Vec<Candidate<'a>> {
         let mut by_size = candidates.to_vec();
         by_size.sort_by_key(|candidate| (candidate.meta.log_bytes, candidate.meta.id));
         let (mut smaller_bytes, mut count) = (0, 0);
-        for (index, candidate) in by_size.iter().enumerate().take(self.fan_in_max) {
+        for (index, candidate) in by_size.iter().enumerate().take(2 * self.fan_in_max - 1) {
             if candidate.meta.log_bytes <= 2 * smaller_bytes {
                 count = index + 1;
             }
             smaller_bytes += candidate.meta.log_bytes;
         }
-        let group = &by_size[..count];
-        let level = group.iter().map(|candidate| candidate.meta.level).max()?.max(1);
-        (count >= FAN_IN_MIN).then(|| Merge::of(group, level))
+        by_size.truncate(count);
+        by_size
+    }
+
+    /// If they are too many for one merge, as few of the smallest go first as leave one for the rest.
+    fn fold(&self, by_size: &[Candidate]) -> Merge {
+        let group = match by_size.len().saturating_sub(self.fan_in_max) {
+            0 => by_size,
+            excess => &by_size[..(excess + 1).max(FAN_IN_MIN)],
+        };
+        Merge::of(group, group.iter().map(|candidate| candidate.meta.level).fold(1, u8::max))
     }
 }
 

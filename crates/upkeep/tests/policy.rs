@@ -91,6 +91,15 @@ fn a_burst_is_merged_once_when_it_ends_but_a_trickle_or_a_long_flood_does_not_wa
 }
 
 #[test]
+fn a_few_more_segments_than_one_merge_takes_end_as_one_and_little_is_written_twice() {
+    let mut segments: Vec<_> =
+        (0..130).map(|id| segment(id, 0, id as i64 * DAY, (60 + id) << 20, 0)).collect();
+    assert_eq!(plan(&segments, 0, Timestamp::MIN)[0].inputs, [0, 1, 2].map(|at| segments[at].id));
+    segments.splice(..3, [segment(130, 0, 2 * DAY, 183 << 20, 1)]);
+    assert_eq!(plan(&segments, 0, Timestamp::MIN)[0].inputs.len(), 128);
+}
+
+#[test]
 fn waste_is_reclaimed_once() {
     let segments = [segment(1, 0, 999 * DAY, 1 << 30, 2)];
     assert_eq!(plan(&segments, 1, Timestamp::MIN), []);
