@@ -45,7 +45,7 @@ From the `reading` example, on 637 MB of the corpus. A hit is log bytes and side
 | 26 KB | 0.531 | 29 | 0.08 |
 | **By the root of the block's compressed share** | 0.306 | 38 | 0.10 |
 
-Finding the used bytes by inflating twice would have been too slow for two or three windows a block. `codec/deflate.rs` walks the symbols
+Finding the used bytes by inflating twice would have been too slow for two or three windows a block. `codec/matches.rs` walks the symbols
 of the first 32 KiB instead. The reader does the same, so no positions are stored, and a block's windows are packed together. The bytes are in the order
 of their first use, since a reader may have fetched less of the stream than the writer saw. The walk made reopening whole blocks 6% slower, until a scan took
 each window from the block before it (2,324 MB/s, against 2,283 in format 1).

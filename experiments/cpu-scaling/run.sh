@@ -6,17 +6,19 @@ mkdir -p "$scratch"
 
 controls() {
     cc -O2 -pthread "$here/control.c" -o "$scratch/control"
-    local last=$(($(nproc) - 1)) files
-    echo "wide, on processor 0 and each other one:" $(for cpu in $(seq $last); do "$scratch/control" wide 0 "$cpu"; done)
+    local cpu cpus files started seconds
+    printf 'wide, on processor 0 and each other one: '
+    for cpu in $(seq $(($(nproc) - 1))); do "$scratch/control" wide 0 "$cpu"; done | xargs
     target/release/spoor-lab generate "$scratch/sample" --size 400MB >/dev/null
-    files=$(find "$scratch/sample" -name '*.gz')
+    mapfile -t files < <(find "$scratch/sample" -name '*.gz')
     echo "copies wide narrow inflating_seconds"
     for copies in 1 2 4 8 16 32; do
-        local cpus=$(seq 0 $((copies - 1))) started=$EPOCHREALTIME
-        for cpu in $cpus; do taskset -c "$cpu" gzip -t $files & done
+        mapfile -t cpus < <(seq 0 $((copies - 1)))
+        started=$EPOCHREALTIME
+        for cpu in "${cpus[@]}"; do taskset -c "$cpu" gzip -t "${files[@]}" & done
         wait
-        local seconds=$(awk "BEGIN { printf \"%.2f\", $EPOCHREALTIME - $started }")
-        echo "$copies $("$scratch/control" wide $cpus) $("$scratch/control" narrow $cpus) $seconds"
+        seconds=$(awk "BEGIN { printf \"%.2f\", $EPOCHREALTIME - $started }")
+        echo "$copies $("$scratch/control" wide "${cpus[@]}") $("$scratch/control" narrow "${cpus[@]}") $seconds"
     done
 }
 
@@ -25,8 +27,9 @@ indexing() {
     for cores in "$@"; do
         printf '#!/bin/sh\nexec taskset -c 0-%s %s "$@"\n' $((cores - 1)) "$PWD/target/release/spoor" >"$scratch/spoor"
         chmod +x "$scratch/spoor"
-        echo "$cores cores:" $(target/release/spoor-lab bench --only index --size $((2 * cores))GB --seed 11 \
-            --spoor "$scratch/spoor" | awk '/per_cpu|after_seconds|busy|peak|written/ { print $1, $2 }')
+        printf '%s cores: ' "$cores"
+        target/release/spoor-lab bench --only index --size $((2 * cores))GB --seed 11 \
+            --spoor "$scratch/spoor" | awk '/per_cpu|after_seconds|busy|peak|written/ { print $1, $2 }' | xargs
     done
 }
 

@@ -12,8 +12,10 @@ runs = [subprocess.Popen([build], stdin=pipe, stdout=pipe, text=True) for build 
 nanos, total = [0] * len(runs), 0
 for turn, path in enumerate(sorted(path for path in Path(logs).rglob("*") if path.is_file())):
     for at in [(turn + offset) % len(runs) for offset in range(len(runs))]:
-        print(path, file=runs[at].stdin, flush=True)
-        took, size = map(int, runs[at].stdout.readline().split())
+        questions, answers = runs[at].stdin, runs[at].stdout
+        assert questions and answers
+        print(path, file=questions, flush=True)
+        took, size = map(int, answers.readline().split())
         nanos[at] += took
     total += size
 for build, took in zip(builds, nanos, strict=True):

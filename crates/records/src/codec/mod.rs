@@ -3,10 +3,10 @@
 mod codes;
 mod content;
 mod cuts;
-mod deflate;
 mod gzip;
 mod inflate;
 mod layers;
+mod matches;
 mod members;
 mod reopener;
 mod seek;

@@ -5,8 +5,8 @@
 
 use std::ops::Range;
 
-use super::deflate::{Match, each_match};
 use super::gzip::WINDOW_BYTES;
+use super::matches::{Match, each_match};
 
 /// A deflate stream from one of its blocks on.
 #[derive(Clone, Copy)]

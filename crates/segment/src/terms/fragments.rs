@@ -3,11 +3,12 @@
 use std::ops::Range;
 
 use fearless_simd::prelude::*;
+use spoor_records::vector::below;
 
 use super::SHORT_TERM_BITS;
 use super::list::List;
 use super::rules::{Kind, term};
-use super::text::{STRIDE, Stride, first_bits, runs_of};
+use super::text::{STRIDE, Stride, runs_of};
 
 const GRAM_BYTES: usize = 4;
 /// A token that gave samples is found by any this many letters in a row.
@@ -113,7 +114,7 @@ fn find<S: Simd>(
     let (step, end) = (STRIDE - length + 1, (range.end + 1).saturating_sub(length));
     let mut positions = positions.writer(range.len() + STRIDE);
     for at in (range.start..end).step_by(step) {
-        let starts = starts_in(Stride::at(simd, text, at)) & first_bits(end - at);
+        let starts = starts_in(Stride::at(simd, text, at)) & below(end - at);
         if starts != 0 {
             positions.push_bits(simd, starts, at);
         }

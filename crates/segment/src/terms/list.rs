@@ -106,6 +106,8 @@ impl Position for u32 {
 
 impl<P: Position> Writer<'_, P> {
     /// Adds the position of each bit to `base`. Needs room for a stride.
+    ///
+    /// Unlike the parsers' `write_positions` it is made for dense bits, where a table takes fewer instructions.
     #[inline(always)]
     pub fn push_bits<S: Simd>(&mut self, simd: S, bits: u64, base: usize) {
         let (out, count) = (&mut self.items[self.length..][..STRIDE], bits.count_ones() as usize);

@@ -7,10 +7,11 @@ use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use fearless_simd::{prelude::*, u8x32};
+use spoor_records::vector::below;
 
 use super::list::{List, Writer};
 use super::rules::{IDENTIFIER_BYTES_MIN, may_hold_identifier};
-use super::text::{STRIDE, Stride, first_bits};
+use super::text::{STRIDE, Stride};
 
 /// So long that nothing which is read at a 16-bit position needs a check.
 pub type Batch = [u8; (1 << 16) + STRIDE];
@@ -194,7 +195,7 @@ impl SeenLong {
 
         let mut has_identifier = false;
         for at in span.clone().step_by(STRIDE - IDENTIFIER_BYTES_MIN[1]) {
-            let (stride, own) = (Stride::at(simd, text, at), first_bits(span.end - at));
+            let (stride, own) = (Stride::at(simd, text, at), below(span.end - at));
             let letters = Stride(stride.0 | 0x20).within(b'a', b'z');
             has_identifier |= (stride.beyond_ascii() & own != 0)
                 | may_hold_identifier(stride.digits() & own, letters & own);

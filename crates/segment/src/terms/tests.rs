@@ -6,6 +6,7 @@ use fearless_simd::{Level, dispatch};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
+use spoor_records::vector::levels;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::chunks::Chunker;
@@ -76,13 +77,6 @@ fn emitted(chunker: &mut Chunker, emitter: &mut Emitter, sections: &[Section]) -
             .map(|entry| (entry >> SECTION_BITS, entry % (1 << SECTION_BITS)))
             .collect(),
     }
-}
-
-fn levels() -> Vec<Level> {
-    let mut levels = vec![Level::baseline(), Level::new()];
-    #[cfg(target_arch = "x86_64")]
-    levels.extend(Level::new().as_avx2().map(Level::Avx2));
-    levels
 }
 
 /// Records that are made of few phrases, so that chunks repeat within and between sections.

@@ -8,7 +8,7 @@ use fearless_simd::{prelude::*, u8x64};
 use spoor_query::text::{char_at, fold_char, is_word_char};
 
 /// Text is classified this many bytes at a time, as a bit for each.
-pub const STRIDE: usize = 64;
+pub const STRIDE: usize = spoor_records::vector::CHUNK;
 /// Text here is followed by this many bytes, none of them a letter or digit.
 pub const PADDING: usize = 2 * STRIDE;
 
@@ -75,12 +75,6 @@ impl<S: Simd> Stride<S> {
     pub fn late_letters(self) -> u64 {
         self.0.simd_ge(b'g').to_bitmask()
     }
-}
-
-/// The lowest bits, up to all 64.
-#[inline(always)]
-pub fn first_bits(count: usize) -> u64 {
-    !u64::MAX.unbounded_shl(count.min(64) as u32)
 }
 
 /// The bits at which `length` set bits in a row begin.
