@@ -35,6 +35,30 @@ A year's shape, 5,000 segments and 10,000 lines on 128 nodes, nine hunts 25 ms a
 1,000 lines 1.2 s, and the newest 1,000 of 100,000 lines 0.55 s after probing 119 segments. The coordinating node used
 46 to 190 ms of CPU a hunt.
 
+## Stopped workers are their node's business
+
+A parent cannot tell a stopped worker from one that waits for the store, so it waits 0.3 s, and a relay's budget may not cover all of its own. The node can tell:
+a worker beats every 30 ms, and one that misses its beats while the kernel says that it is not runnable is stuck. The node kills it and starts the slice again.
+Beats alone would not do, since on a busy core a healthy worker is silent for as long.
+
+| 870 simulated nodes of one core, 5,000 workers | Wait, s |
+|---|---|
+| Healthy, 4 runs | 0.26 to 0.35 |
+| 0.5% killed and 2% paused, hedges alone, 8 runs | 0.36 to 0.66; 0.88 in an earlier run |
+| The same, and nodes replace stuck workers | 0.34 to 0.38 |
+| 5% of the nodes silent, beside 11 other hunts, 1 run | 1.15 |
+
+With real processes, 3 nodes and about 53 workers a hunt, stopping 4% of the workers every 0.5 s took 40 hunts from a median of 256 ms to 272 ms, and the slowest from 392 to 469.
+Without faults no slice was started again, on a busy machine. A worker that spins is still left to the hedge.
+
+## Width
+
+- **Groups moved.** They were every n-th member in order of address, so one loss changed nearly all of them, just when hunts could least afford new connections. They are now runs in order of
+  hash, and a power of two in number. After a loss of 5% of 1,000 nodes, over 80% of a node's connections are on average still of use. A node opens them ahead of need, since one of 1,000 seldom coordinates.
+- **5,000 workers were 1,900.** On 242 machines, reads started as probes came back, and early finishers were reused. A query that sets its width now starts its reads together.
+- **A relay answers when its slowest worker does**, and until then all its workers count as busy. Wide scans kept 47 to 51% of the CPUs busy, and now send twice as many slices. A core also runs four of
+  them in place of three. The two were not measured apart.
+
 ## What failed
 
 - **A deadlock.** Waiting in a node's queue counts as progress. Paused workers held all the slots, their hedges waited for

@@ -40,6 +40,8 @@ connection to S3 costs a TLS handshake, which we did not measure. A plain limit 
 queue on smaller clusters, although its slices make one request each. So a core keeps 32 slots, and a slice takes one
 for each 32 requests, at most four. Twelve at once then took 1.7 to 1.8 s with under 7,000 open files, on a quieter machine.
 
+Slots now count requests, and overload has a page of its own: [search-overload](search-overload.md).
+
 A node also prefers the idle worker that last did the same kind of slice, and idle connections close after 15 s in place
 of 90. Neither was measured alone. The three nodes together spend 30 to 60 ms of CPU on a hunt, and the workers about
 115 µs on a probe, with no hot spot in the profile.
@@ -67,6 +69,21 @@ slices of reads paid for hedging the large ones of probes, and a hunt made 22,24
 - While a node indexes, hunts and scans waited off one CPU debt, so a running scan delayed every step of a hunt. Scans
   now stop 2 s of debt earlier.
 - Consecutive nodes favoured the same neighbours. Each now has its own order.
+
+## All hits in one segment
+
+10,000 lines in one segment of 5.4 TB took 6.0 s. Three things held such a hunt back, all found by reading. Over 2,000 blocks from one probe were taken for a common
+word, so 768 MiB were listed and read before the rest. Each of its thousands of lookups carried the segment's 3 KB record. And a slice of over 32 MiB fetched 24 blocks at a time.
+
+| One run each | 1,000 lines | 10,000 lines |
+|---|--:|--:|
+| 3 nodes of 2 cores, 2 million blocks of 1 KiB, before | 0.53 s | 2.8 s |
+| The same after, in two segments | 0.55 s | 2.3 s |
+| The same with a fixed 30 ms and no limit for each prefix | 0.29 s | 1.35 s |
+| 20 machines of 4 vCPUs, one segment of 417 GB, before | 0.61 s | 2.2 s |
+
+**So the target of 0.7 s is missed for 10,000 lines, and the gain is small.** Locally the store's tail and limits are 40% of the wait. The last row's larger hunt was for a domain, which reads whole blocks: 1.5 GB and 13 CPU-seconds,
+two at a time, from 12 store machines. What remains is five requests in a row (page, postings, zones, block table, logs), of which the last two wait for the slowest of thousands.
 
 ## Sweeps and histograms
 

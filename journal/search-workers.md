@@ -20,7 +20,8 @@ A hunt with 20 hits, one segment, 30 ms per request, 20 runs each, timed in the 
 Over 7,077 segments, an absent address took 1.6 s and 3.0 CPU-s on 56 workers in the slowest of five runs,
 presumably the first, which had to start them, and a median of 0.87 s and 1.07 CPU-s over the five.
 
-**Chosen: reuse for 10 s**, most recently used first so that a surplus ages out. At first a quiet node started two spares during
+**Chosen: reuse for 10 s**, most recently used first so that a surplus ages out. That is now 30 s, because bursts 15 s apart paid for new
+processes each time. At first a quiet node started two spares during
 a hunt's probe. The spares went when nodes began to [do small slices themselves](small-hunts.md), which also has the cost of TLS.
 
 A worker takes one slice at a time. That makes it plain which slice crashed it, and lets a node kill it without harm to
