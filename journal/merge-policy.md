@@ -34,7 +34,9 @@ where 5.9% is one pass: merges began while segments still poured in, and their o
 that could take more waits a second for each 256 MB indexed lately, up to 30 s, and a quiet index is folded in one step
 when the merges that are due would only leave it to be folded next. A fixed wait was rejected, as a trickle of two tiny
 segments a second would cost every hunt 60 more requests and save nothing. The wait ends when indexing pauses, so it moves
-no work out of a measurement. [Speed](speed.md) has what it gave.
+no work out of a measurement. On the quiet machine 16 GB then wrote 6.2% for an index of 2.9%, where 0.1.0 wrote 6.8% for 2.8%;
+160 GB still writes 8.4%. The wait also let more segments gather than the 128 that one merge takes, and folding the smallest 128
+left the largest two alone for good. Now as few go first as leave one merge for the rest.
 
 ## The simulated year
 

@@ -75,16 +75,14 @@ seven blocks, so a busy network's addresses are found once. The two together gav
   by side. The build took 7 minutes against 4 under load. The profile stays thin.
 - **Keeping freed memory for 10 s** should have saved the 4% spent clearing pages. It gave 163 against 162 MB/s.
 - **The 60% scaling looked like our own contention.** It is not: eight unrelated nodes lose as much, and 30 of 32 vCPUs are
-  busy on 160 GB. We suppose that the vCPUs are hardware threads in pairs; the machine does not say.
+  busy on 160 GB. A [control](indexing-speed.md#scaling) later showed that the vCPUs share cores.
 - **We took the idle machine for a twin of the busy one.** It is two generations older, and the same code is 1.6 times
   slower per CPU-second. A target per core means little without the processor's name.
 
 ## Still slow
 
-- Indexing has no large item left. In a single thread on B, tokenising is a third of the pass, inflating a sixth and JSON
-  7%. libdeflate would save up to two fifths of inflating, but does not report block boundaries.
+- Indexing and its memory: see [what came next](indexing-speed.md).
 - Aggregates parse every field of every record to read one or two. Parsing only as far as needed was not tried.
 - Web logs keep 52 to 56% of their speed with all rules. The scan for the rules' literals is the largest item in that profile.
 - A 10,000-hit hunt inflates 7 GB, because its hits lie in nearly half of all blocks. Only smaller blocks would change that.
 - Matching in sweeps was not touched.
-- Peak memory grew from 2.2 to 6.8 GB between 16 and 160 GB. We did not profile it; more and larger merges run at once.

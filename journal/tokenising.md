@@ -54,7 +54,7 @@ chunk is old costs about as much as all that we had rewritten.
 
 ## Instructions, not waiting
 
-With every processor busy, each core runs two threads ([speed](speed.md#scaling)), and one fills the other's waits.
+With every processor busy, each core runs two threads ([scaling](indexing-speed.md#scaling)), and one fills the other's waits.
 Valgrind counted 50 instructions a byte for the pass and the build with AVX2, and they took about 4 ns: over three a
 cycle. That explains why hiding latency kept gaining nothing. These are whole passes over 1.5 GB,
 [interleaved by file](../experiments/indexing-pass); the same build against itself differed by 0.5%.
