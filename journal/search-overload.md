@@ -17,7 +17,7 @@ idle worker that fits best, and ends idle workers beyond a budget.
 |---|---|
 | A silent worker gives up its slot, as before | On 242 machines a slowed store silenced all of them. Nodes ran 28 to 40 workers a core, 740 hunts were let in that did not end, and alerts took 44 s. Slots set aside are now a quarter of the rest |
 | 512 requests a core | On 72 machines hunts queued at 39% CPU: a slice holds all its slots until its slowest request ends. Now 1,024 |
-| The limit shrinks while slices are slow | The promise checker saw 699 refusals of a light load in and after 3 to 6 s of store errors. Now only slices in processes count more |
+| The limit shrinks while slices are slow | The promise checker saw 699 refusals of a light load in and after 3 to 6 s of store errors. Now only slices in processes count more, and a shorter run with the same seed had 18 in 5,700 answers |
 | One connection budget for scans too | It took each block for a request, and ended idle workers that were needed: over 200 processes for 96 slots |
 | Waiting in a queue is progress, as before | With fewer slots, hedges queued behind the slices that they hedged. Against a store that hung, a simulated answer took 1,223 s. Waiting now counts only behind work that moves |
 
@@ -44,10 +44,11 @@ most. The open question was when to refuse.
 | 0.1.0 | p50 4.7 s | 923 of 2,000 refused; p50 47 s | p50 42 s |
 | Refuse a newcomer once the line has stood for 2 s | 239 of 600 refused | 1,572 refused | **half refused** |
 | Refuse while the line grows, and then keep it to 0.5 s | 248 refused | 1,661 refused | p50 0.23 s, none refused |
+| The same, with 1,024 requests a core and smaller reads; capacity about 50 | 154 refused | 1,480 refused | p50 0.25 s, one refused |
 
 Two seconds of arrivals at six times the capacity are twelve seconds of work, which is why the second recovered slowly. A fixed short wait would
 refuse a burst that could have been served, so the door asks whether the line grows. Serving the newest first was not built: it starves the oldest of 50 callers who each wait for their answer.
-The store served 10,600, 9,700 and 9,500 reads a second in the three runs, so refusing cost up to a tenth of the throughput. Sockets, counting both ends, peaked at 17,000, 11,600 and 10,800.
+The store served 10,600, 9,700 and 9,500 reads a second in the first three runs, so refusing cost up to a tenth of the throughput. Sockets, counting both ends, peaked at 17,000, 11,600 and 10,800.
 
 When the backlog dipped, the door first let its whole line in at once, and the slowest simulated hunt took 4.1 s. Spaced by 10 ms, and less with each
 that leaves the backlog short, it took 2.2 s.
