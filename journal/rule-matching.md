@@ -79,6 +79,17 @@ ns a byte, by [experiments/old-and-new](../experiments/old-and-new) on a busy Ze
   could be commoner still, as `c:\windows`, and one such rule ran on every process event. The limit is now 256: 7% on Sysmon.
 
 Generated Sysmon is now the worst case. A fifth of its records are process events, and its profile is flat.
+MB/s per core of a whole node on an idle Zen 3, without rules and with all, in three runs:
+
+| | Without | With | Kept |
+|---|---|---|---|
+| Web | 136, 129, 146 | 98, 97, 112 | 72%, 75%, 77% |
+| Syslog | 89, 93, 100 | 81, 86, 94 | 91%, 92%, 94% |
+| CloudTrail | 194, 180, 190 | 171, 170, 191 | 88%, 94%, 101% |
+| Sysmon | 182, 164, 173 | 95, 110, 118 | 52%, 67%, 68% |
+
+On the busy Zen 5, where the rest of indexing is quicker, Sysmon kept 47 to 58% and real Windows events 50% in one run. So
+Windows logs miss 60% there.
 
 ## Wrong guesses
 

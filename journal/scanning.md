@@ -87,6 +87,21 @@ Opening a block adds about 0.5. The new figures include the [quicker parser](par
 
 So an aggregate whose field every record has gained a fifth to a third, and far less than the benchmark's suggests.
 
+End to end, by `spoor-lab bench --only scan`, in MB per CPU-second and in the order run. The new builds hold other work of
+the same hour too.
+
+| | Zen 5, 0.1.0 | Zen 5, `446b776` | Zen 3, `6bc32b8` |
+|---|---|---|---|
+| Regular expression | 918, 947, 1,004 | 1,280, 1,142, 1,120 | 544, 811, 853 |
+| `count by` | 600, 580, 597 | 982, 844, 894 | 496, 551, 566 |
+| `stats` | 502, 539, 552 | 794, 752, 684 | 442, 469, 474 |
+| `histogram` | 496, 458, 511 | 642, 662, 606 | 360, 381, 383 |
+| A busy /8 | 650, 638, 620 | 971, 1,016, 855 | 488, 621, 629 |
+
+The Zen 5 ran 12 GB of a new seed on 12 vCPUs, alternating, under a load of 30 to 140. The Zen 3 ran 16 GB on 32, otherwise
+idle. Its first run on a fresh machine is always slow: in an earlier one, clearing pages was 23% of the first scan.
+`histogram` must parse every record that it reads, and `stats` every line of text and CSV. Both still miss 800.
+
 Two first attempts were slow. A closure inside the vector code was not inlined, so it ran without the processor's
 instructions at 0.75 ns a byte. And on a Zen 3 the passes over a block were still a seventh of a scan, until they stopped
 turning each comparison into a bit mask.

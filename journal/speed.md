@@ -82,7 +82,4 @@ seven blocks, so a busy network's addresses are found once. The two together gav
 ## Still slow
 
 - Indexing and its memory: see [what came next](indexing-speed.md).
-- Aggregates parse every field of every record to read one or two. Parsing only as far as needed was not tried.
-- Web logs keep 52 to 56% of their speed with all rules. The scan for the rules' literals is the largest item in that profile.
 - A 10,000-hit hunt inflates 7 GB, because its hits lie in nearly half of all blocks. Only smaller blocks would change that.
-- Matching in sweeps was not touched.

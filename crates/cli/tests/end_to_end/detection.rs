@@ -26,7 +26,8 @@ fn cloudwatch_events() -> String {
         json!({"timestamp": 1_772_323_200_000 + second * 1_000, "message": message.to_string()})
     };
     let events: Vec<_> = (0..).zip(["ann", "bob", "carl", "ann", "bob"]).map(event).collect();
-    json!({"messageType": "DATA_MESSAGE", "logEvents": events}).to_string()
+    json!({"messageType": "DATA_MESSAGE", "logStream": "i-0abc123def456789a", "logEvents": events})
+        .to_string()
 }
 
 /// The record and window of each alert, finding or line.
@@ -58,6 +59,12 @@ async fn a_test_and_a_backtest_find_what_live_detection_does() {
     }
     for pipeline in ["| count", "count"] {
         assert_eq!(user.ok(&["rule", "backtest", "denied", pipeline]).await, "5\n");
+    }
+    for in_envelope in ["i-0abc123def456789a", "logStream=i-0abc*"] {
+        assert_eq!(
+            user.json(&["search", in_envelope]).await.iter().filter(|it| it.get("record").is_some()).count(),
+            5
+        );
     }
 }
 
