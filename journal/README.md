@@ -13,6 +13,7 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [parsing](parsing.md) | A JSON parser of our own, and recognising formats line by line |
 | [discovery](discovery.md) | Finding new files by key range, and telling which are historical |
 | [indexing-batches](indexing-batches.md) | One lease, one batch, one commit; files that crash the indexer |
+| [indexing-speed](indexing-speed.md) | Where indexing's time goes; scaling against a control; memory |
 
 | The index | |
 |---|---|
@@ -20,6 +21,7 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [substrings](substrings.md) | Finding substrings with a hashed dictionary |
 | [tokenising](tokenising.md) | What made the tokeniser faster, and what did not |
 | [index-layout](index-layout.md) | One request for each segment, whatever its size |
+| [sections](sections.md) | Making one hit cheap, within 3% |
 | [index-at-size](index-at-size.md) | What had to change at three million blocks |
 | [merge-policy](merge-policy.md) | Which segments to merge, and deleting without trusting a clock |
 
@@ -27,6 +29,7 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 |---|---|
 | [catalog](catalog.md) | A commit log of our own in the bucket, or SlateDB |
 | [failover](failover.md) | Who replaces the leader, and when |
+| [large-clusters](large-clusters.md) | What 1,000 nodes cost their leader |
 | [directory-store](directory-store.md) | Compare-and-swap on a directory |
 
 | Search | |
@@ -37,8 +40,10 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [sweep-matching](sweep-matching.md) | Matching 100,000 indicators in short-lived workers |
 | [search-order](search-order.md) | Newest first, in bounded memory |
 | [search-workers](search-workers.md) | A process for each query, or reused; and how many |
+| [small-hunts](small-hunts.md) | The fixed cost of a hunt: processes, TLS, huge pages and requests |
 | [search-hedging](search-hedging.md) | Slices, stragglers and relays |
 | [search-load](search-load.md) | The rounds of a hunt over a year, and bursts of hunts |
+| [search-overload](search-overload.md) | Admitting hunts, and pacing scans beside them |
 | [repeated-hunts](repeated-hunts.md) | Remembering hunts without giving a stale answer |
 | [access](access.md) | One port, the audit log, and what is safe by default |
 
@@ -56,5 +61,5 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [stand-in-store](stand-in-store.md) | A stand-in for S3, and where it is kinder |
 | [simulation](simulation.md) | The deterministic simulation, and the planted faults that it catches |
 | [promise-checks](promise-checks.md) | Checking the promises from outside, on ten machines |
-| [scale](scale.md) | 5 TB and a year's load on 128 machines, and where it broke |
+| [scale](scale.md) | 5 TB and a year's load on up to 1,000 machines, and where it broke |
 | [peers](peers.md) | Comparing fairly with Quickwit, ClickHouse, VictoriaLogs and DuckDB |
