@@ -46,9 +46,26 @@ is about one second's free burst.
 The counting was first done where the client connects. With a forwarder on each of 950 machines, that would have sent
 3,800 reports a second to one shard. It is now done by the key's owner, so the reports grow only with the shards.
 
+## When it was what got measured
+
+Every hunt reads from every shard, so the slowest shard sets its wait. The median shard's CPU, which we had been reporting, hides that.
+
+| Seen on 15 shards and 242 forwarders | Change |
+|---|---|
+| A sweep's first reads overflowed one shard's network queue: 112,000 packets dropped, 65% CPU against 31%. Hunts' p99 was 7.6 s | `--bandwidth`: large reads wait in the process, and small ones pass them |
+| At 200 hunts a second one shard fell behind, each waiting or cancelled request took a new connection, and 70,000 TCP timeouts followed | One HTTP/2 connection for each pair of processes |
+
+With both, on 12 shards, the p99 beside a sweep was 1.0 s and overload was clean. The two were not measured apart.
+
+A fixed bandwidth is a poor tool where hosts differ by a factor of two. At 400 MB/s the slowest of 56 shards still saturated, and at 150 the
+sweep and new files waited for the store. A limit that follows each machine's own delay, or a second copy of each object for hedges to reach, would be better. Neither was built.
+
+A forwarder can also serve a copy of the logs itself. That takes the network out of a test of scaling, and is labelled wherever it was used.
+
 ## Where it is kinder than S3
 
 - It acts like a bucket that is already partitioned by folder and two more characters. A new S3 bucket is not.
 - The read and write latencies are fitted to published percentiles. For listings only a p99 was published, so the
   40 ms median is a guess, and so is the shape of the far tail (0.2% of requests gain about a second).
+- It never closes an idle connection.
 - It verifies no signatures, which is one reason why the same end-to-end test also runs on MinIO.
