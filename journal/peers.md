@@ -28,7 +28,7 @@ All on 16 GB, cold, 20 hits, 30 ms a request, median of five, from the run in th
 - ClickHouse's requests for nothing found are two per part, and its merges ended at one part in one run and two in the other. Against one part, "a quarter" cannot be had.
 - Granules of 512 rows cost ClickHouse 0.4 points of space and saved four fifths of its bytes.
 
-## Two runs
+## The first two runs
 
 Both were on the same corpus and a shared machine. Between them Spoor learned to remember answered hunts, and its
 index format changed.
@@ -81,6 +81,32 @@ These trials were on 2 GB and a busy machine (load 30 to 95), with 30 ms a reque
 Only the small-block configurations now face traffic. With repeats, in hunts per CPU-second, small against usual:
 Quickwit 286 and 124, or 474 and 131 with local splits; ClickHouse 38 and 23, or 95 and 39 with its caches.
 
+## The third run
+
+With that method, on a new seed and a nearly idle machine, at `85c3e25`. Between the second run and this one came
+[sections](sections.md), [small hunts in the node](small-hunts.md) and [quicker indexing](indexing-speed.md).
+
+| Spoor against the best peer | Target | Second run | Third |
+|---|--:|--:|--:|
+| Indexing | 3×, and 200 MB/s | 2.6×, 145 | 3.3×, **185** |
+| Stored | 3% | 2.7% | 2.995% |
+| Cold hunt: wait, bytes, CPU | 1/2, 1/20, 1/4 | 0.56, 1/8, 0.56 | 0.48, 1/22, 0.15 |
+| Nothing found: requests | 1/4 | 0.5 | 0.15 |
+| Traffic; against Quickwit's local copy | 2× | 1.5×; 0.67× | 2.9×; **1.4×** |
+| Scan: against DuckDB's best; ClickHouse's own copy | 2× | 1.7×; 1.05× | 2.6×; **1.5×** |
+
+The traffic figures of the two runs are not comparable, since the sequence of requests and the peers' settings changed.
+
+**Two of the gains are partly the peer's.** Spoor makes two requests for nothing found, as before. ClickHouse's merges ended at ten parts this
+time, so it made 20 where it had made 4, and its cold hunt took 143 ms of CPU where it had taken 108. Against the earlier 108 Spoor's is a fifth, which still meets the target.
+
+**Wait, bytes and size are met by less than the spread between corpora.** Another seed's hunts for a hash read 1.09 MB, and Spoor's wait on a busy machine was 107 to 114 ms.
+
+**What is left against Quickwit's local copy is requests.** It makes none; Spoor makes 8.8 a hunt, most of them to see that a remembered line's file is
+unchanged. A leaner client [gained a fifth](small-hunts.md#requests), which would not have been enough. That copy is 31% of the logs, or 3 PB of disk for a year.
+
+Earlier the same day, with the machine's load near 90, the three did 215, 78 and 134 a core: the ratios held (2.8 and 1.6) while the figures fell to a third.
+
 ## Wrong guesses
 
 - **"Raw lines are enough for the peers."** The first trial ended on a wrong answer: 18 lines for 20, from both ClickHouse and VictoriaLogs. The address followed a JSON `\n`, whose `n` joined the token. That hid 282 of 10,500 planted addresses, and Quickwit's pattern has the same flaw. The peers now get that escape as a space, free of charge.
@@ -89,7 +115,7 @@ Quickwit 286 and 124, or 474 and 131 with local splits; ClickHouse 38 and 23, or
 
 ## Limits
 
-- 16 GB is one to five pieces for all but VictoriaLogs. Quickwit's costs are per split, so this size probably flatters it; we did not measure a larger one.
+- 16 GB is one to ten pieces for all but VictoriaLogs. Quickwit's costs are per split, so this size probably flatters it; we did not measure a larger one.
 - The store's delay is fixed and it has no bandwidth limit, which flatters hunts that read 174 MB.
 - VictoriaLogs has no object storage, so it read from the page cache. Its version is the newest whose source we had, from July 2025, and a year in 16 GB gives it 365 small partitions.
 - Quickwit was built in release mode with jemalloc, as its releases are, but without the connectors that we do not use.
