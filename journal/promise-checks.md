@@ -208,3 +208,42 @@ was wrong, because a block of 4 KB has sections too, and the small files' many h
 |---|---|---|
 | `last-section-lost` | 412 | 743 |
 | `sections-not-moved` | 37 | 98 |
+
+## Ten machines, the fourth run
+
+Commit 85c3e25, with the third run's seed and plan of faults, and for the first time with large files, sightings, histograms and
+context. It was run once, by a tester who had written neither the product nor the checker. **The check failed, with 4 violations.**
+No line, count, alert or report of lag was wrong, in 57,094 answers and 16,943 alerts. Deletion kept going: 634, 679, 683 and 695 objects by quarter.
+
+7. **A count came without its times.** At 68.5 s one sweep, of the source whose files are deleted, gave four addresses a count of 1 or 2 and
+   no first or last time. The answer was partial. A copy of the history with those counts set to 0 passes that part of the judge, so each of
+   those lines lay in a named gap. The cause, read from the code, is what finding 5 left: the index counts the lines, and their
+   times are in blocks that cannot be read. The API's description allows `null` and the docs do not say when, while the judge demands times
+   beside any count. The short check in CI has the same workload, and can meet this too.
+
+| Seconds | p50 | p90 | p99 | Most | Of |
+|---|---|---|---|---|---|
+| Address hunt, if answered | 0.22 | 0.88 | 11.2 | 39.9 | 11,587 |
+| - first on its node | 0.20 | 0.75 | 7.5 | 34.2 | 4,682 |
+| - repeated | 0.22 | 0.98 | 12.2 | 39.9 | 6,905 |
+| - on a node that said it was ready | 0.21 | 0.78 | 3.3 | 8.3 | 11,429 |
+| Landing to webhook | 1.1 | 20.8 | 41.2 | 47.9 | 6,325 |
+| The same, outside the receiver's outages | 0.92 | 2.7 | 11.5 | 14.5 | 5,177 |
+| Commits stalled at a change of leader | 3.1 | 3.5 | 4.5 | 4.5 | 11 |
+| Listing all alerts, on eight nodes at once | 9.9 | 13.7 | 13.7 | 13.7 | 8 |
+
+The hunts' p99 misses 5 s overall, and meets it on ready nodes: 147 of the 167 hunts over 5 s were on a node that was not ready. Another 319 hunts
+got no answer and are in no row: 66 got 429, 104 got 503, and 149 met an unreachable node or were cut short.
+
+Of all requests 317 got 429, and each can be set against a fault of the node that was asked. For 281 of them it still said that it was ready, so a load
+balancer would not have passed it over.
+
+| The node that was asked | 429s |
+|---|---|
+| Behind the link that lost 10%, or just after | 137 |
+| On the muted side of the one-way partition | 76 |
+| The leader, paused for 20 s and then woken | 63 |
+| The leader, cut off from its peers | 41 |
+
+The promises were listed afresh once more. The page had not said that the check leaves out rotated logs, a lost rule set, most aggregates, most kinds of
+counting rule, TLS and the audit log, nor that it accepts any refusal while faults last. It does now.
