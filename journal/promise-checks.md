@@ -221,6 +221,11 @@ No line, count, alert or report of lag was wrong, in 57,094 answers and 16,943 a
    times are in blocks that cannot be read. The API's description allows `null` and the docs do not say when, while the judge demands times
    beside any count. The short check in CI has the same workload, and can meet this too.
 
+   We changed the judge and not the product. The times cannot be read, and the only answer that the old rule allowed, a count of 0, would hide
+   a real sighting. Times may now be missing if every counted line fits in a named gap, whatever its reason. That accepts more than before;
+   one time without the other now fails even with a count of 0. A second reader, who had not written the change, agreed and judged the same history again: no violation.
+   The run itself was not repeated.
+
 | Seconds | p50 | p90 | p99 | Most | Of |
 |---|---|---|---|---|---|
 | Address hunt, if answered | 0.22 | 0.88 | 11.2 | 39.9 | 11,587 |

@@ -220,6 +220,32 @@ fn first_and_last_sightings_must_be_exact() {
 }
 
 #[test]
+fn a_count_may_lack_times_only_if_all_its_lines_lie_in_named_gaps() {
+    let lines = lines_of(SHORT);
+    let (first, last) = (lines[299].time_ms, lines[0].time_ms);
+    let lacks_times = |start, gap_to: Option<i64>, row| {
+        let mut entry = answer(start, vec![], |summary| {
+            if let Some(to) = gap_to {
+                partial(first, to, "the store is unavailable")(summary);
+            }
+        });
+        let Event::Asked { question, pages } = &mut entry.event else { unreachable!() };
+        (question.shape, pages[0].counts) = (Shape::Sightings, vec![row]);
+        broken([entry]).contains(&Promise::WellFormed)
+    };
+    let two = || Count { count: 2, ..Count::default() };
+    assert!(!lacks_times(15.0, Some(last + 1), two()));
+    assert!(lacks_times(15.0, Some(last), two()));
+    assert!(lacks_times(15.0, None, two()));
+    // The file may not be indexed yet, which is no gap.
+    assert!(lacks_times(5.0, None, two()));
+    for count in [0, 2] {
+        let half = Count { count, first_seen: Some(timestamp(first)), ..Count::default() };
+        assert!(lacks_times(15.0, Some(last + 1), half));
+    }
+}
+
+#[test]
 fn a_histogram_must_put_each_line_in_its_span() {
     let row =
         |span, count| Count { time: Some(timestamp(span * HISTOGRAM_SPAN_MS)), count, ..Count::default() };

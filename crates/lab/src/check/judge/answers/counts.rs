@@ -52,11 +52,18 @@ impl Answer<'_> {
     }
 
     /// Both must be times of matches, and each file must have a version with nothing owed outside them.
+    /// Lines may be counted without times only if every one lies in a gap that the answer names.
     fn check_sightings(&mut self, row: &Count, files: &[Vec<Expected>]) {
         let ends = [row.first_seen, row.last_seen].map(|time| time.map(|time| time.as_millisecond()));
         let times = || files.iter().flatten().flat_map(|version| version.all.values());
         let [Some(first), Some(last)] = ends else {
-            if row.count > 0 {
+            let is_in_gaps = |versions: &Vec<Expected>| versions.iter().any(|it| it.owed.is_empty());
+            let most_in_gaps = |versions: &Vec<Expected>| {
+                versions.iter().filter(|it| it.owed.is_empty()).map(|it| it.all.len()).max().unwrap_or(0)
+            };
+            let is_excused =
+                files.iter().all(is_in_gaps) && row.count <= files.iter().map(most_in_gaps).sum();
+            if ends != [None, None] || row.count > 0 && !is_excused {
                 self.accuse(Promise::WellFormed, format!("it lacks a first or last time: {row:?}"));
             }
             return;
