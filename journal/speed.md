@@ -41,10 +41,10 @@ in the order run, by the [wide pass](../experiments/wide-pass). The last column 
 
 On B with all 32 vCPUs, alternating on seed 611, 0.1.0 indexed 136, 159 and 145 MB/s per core, and `85c3e25` 194, 185 and 183.
 The gains are told in [indexing-speed](indexing-speed.md), [scanning](scanning.md), [sections](sections.md) and
-[small-hunts](small-hunts.md). Eighteen everyday queries printed the same lines under both builds, though `* | count by uid` printed none;
-we suppose that it passes the limit on an aggregate's state.
+[small-hunts](small-hunts.md). Eighteen everyday queries printed the same lines under both builds. One of them, `* | count by uid`, printed none:
+it is refused, since its state passes 512 MiB.
 
-**What got worse.** None of these was profiled.
+**What got worse.** None of these was profiled. The runs beside 0.1.0, and the first on 160 GB, used builds from the last hour before `85c3e25`.
 
 - The index is a tenth larger, and a 20-hit hunt makes five more requests.
 - The newest 1,000 lines of a busy address are slower. On 160 GB two runs took 612 and 639 ms, with over 3,000 requests, where `2e80f2e`
@@ -54,7 +54,7 @@ we suppose that it passes the limit on an aggregate's state.
 - `* | stats distinct(uid)` took 5.7 s against 3.7 for the same CPU time, in one pair of runs, the new one on a busier host.
   Beside 0.1.0 on B, with six cores each, it was 9.3 against 9.0.
 - An export of 100,000 tiny files took 8.8 s on a busy host, where `2e80f2e` took 4.7. Beside 0.1.0 on B, under heavy load, it was 8.1 against 5.8 over HTTP,
-  and 4.8 against 6.2 by the command line.
+  and 4.8 against 6.2 by the command line. On a calmer B, `85c3e25` took 4.2 and 3.9, so this may be only noise.
 
 **A false alarm.** The 16 GB export seemed to have gone from 2.0 to 3.4 s. Side by side on A, 0.1.0 took 3.3 and 3.1 s and the new
 build 2.2 and 2.4. Figures from different hours on a shared host cannot show a change of that size.
