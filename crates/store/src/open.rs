@@ -95,8 +95,10 @@ fn open_with(url: &str, settings: fn() -> Result<AmazonS3Builder, OpenError>) ->
         Location::S3 { bucket, prefix } => {
             // A cloud role's credentials are fetched, which one client can do for all.
             static CREDENTIALS: OnceLock<AwsCredentialProvider> = OnceLock::new();
-            let settings =
-                CREDENTIALS.get().cloned().into_iter().fold(settings()?, AmazonS3Builder::with_credentials);
+            let mut settings = settings()?;
+            if let Some(credentials) = CREDENTIALS.get() {
+                settings = settings.with_credentials(credentials.clone());
+            }
             let bucket = open_bucket(settings, &bucket)?;
             CREDENTIALS.get_or_init(|| bucket.credentials().clone());
             Ok(Arc::new(PrefixStore::new(bucket, object_path(&prefix))))

@@ -168,7 +168,7 @@ impl Pool {
             };
         }
         let place = Place { workers: self.lane(lane), held: Either::Left(slot) };
-        self.run_in_process(task, place, &vitals).await.unwrap_or_else(Reply::Refused)
+        self.run_in_process(task, needed, place, &vitals).await.unwrap_or_else(Reply::Refused)
     }
 
     /// Only the node can tell a stuck worker from a slow one, so it replaces those itself, and sooner than
@@ -176,10 +176,11 @@ impl Pool {
     async fn run_in_process(
         self: &Arc<Self>,
         task: Task,
+        needed: Connections,
         mut place: Place<'_>,
         vitals: &Vitals,
     ) -> Result<Reply, String> {
-        let (Terms { lane, wave, hedging, .. }, needed) = (task.terms.clone(), Connections::needed_by(&task));
+        let Terms { lane, wave, hedging, .. } = task.terms;
         let window = (lane == Lane::Background).then(|| self.window_after(&[]));
         let (order, idle, mut spent) = (Order::Run(task, window), &self.lane(lane).idle, Stats::default());
         loop {
