@@ -34,6 +34,24 @@ pub struct Faults {
     pub ignores_conditions: bool,
     /// Objects can be listed but not read.
     pub denies_reads: bool,
+    pub broken: Option<Broken>,
+}
+
+/// Requests of one kind that never work, as under a wrong role or behind a firewall.
+#[derive(Clone, Copy, Debug)]
+pub struct Broken {
+    pub verb: Verb,
+    /// Only for keys that hold this text.
+    pub keys: &'static str,
+    /// How long each takes to fail.
+    pub after: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verb {
+    Get,
+    Put,
+    List,
 }
 
 impl Faults {
@@ -78,6 +96,15 @@ impl FaultyStore {
     /// How many have been answered.
     pub fn reads(&self) -> u64 {
         self.reads.load(Relaxed)
+    }
+
+    async fn admit(&self, verb: Verb, path: Option<&Path>) -> Result<()> {
+        let (path, broken) = (path.map_or("", Path::as_ref), self.state.lock().0.broken);
+        let Some(broken) = broken.filter(|it| it.verb == verb && path.contains(it.keys)) else {
+            return Ok(());
+        };
+        tokio::time::sleep(broken.after).await;
+        Err(Error::Generic { store: "faulty", source: "injected breakage".into() })
     }
 
     fn draw(&self, write: bool) -> Fate {
@@ -128,6 +155,7 @@ impl ObjectStore for FaultyStore {
         payload: PutPayload,
         mut options: PutOptions,
     ) -> Result<PutResult> {
+        self.admit(Verb::Put, Some(location)).await?;
         if self.state.lock().0.ignores_conditions {
             options.mode = PutMode::Overwrite;
         }
@@ -147,6 +175,7 @@ impl ObjectStore for FaultyStore {
         if self.state.lock().0.denies_reads {
             return Err(Error::PermissionDenied { path: location.to_string(), source: "injected".into() });
         }
+        self.admit(Verb::Get, Some(location)).await?;
         self.read(self.inner.get_opts(location, options)).await
     }
 
@@ -158,12 +187,15 @@ impl ObjectStore for FaultyStore {
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
         let (store, prefix) = (self.clone(), prefix.cloned());
-        stream::once(async move { store.read(async { Ok(store.inner.list(prefix.as_ref())) }).await })
-            .try_flatten()
-            .boxed()
+        let listing = async move {
+            store.admit(Verb::List, prefix.as_ref()).await?;
+            store.read(async { Ok(store.inner.list(prefix.as_ref())) }).await
+        };
+        stream::once(listing).try_flatten().boxed()
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+        self.admit(Verb::List, prefix).await?;
         self.read(self.inner.list_with_delimiter(prefix)).await
     }
 
