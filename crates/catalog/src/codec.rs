@@ -7,8 +7,8 @@ use serde::de::DeserializeOwned;
 use crate::CatalogError;
 
 const MAGIC: [u8; 3] = *b"SPC";
-/// Format 2 only adds to format 1, so one decoder reads both.
-const VERSION: u8 = 2;
+/// Each format only adds to the one before, so one decoder reads all.
+const VERSION: u8 = 3;
 /// Magic, version, checksum of the rest, uncompressed length.
 const HEADER_BYTES: usize = 12;
 const ZSTD_LEVEL: i32 = 1;

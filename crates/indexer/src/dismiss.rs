@@ -6,11 +6,12 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use spoor_catalog::{Amend, Amendment, Command, FileEntry, FileFacts, FileOutcome};
+use spoor_catalog::{Amend, Amendment, Command, FileEntry, FileOutcome};
 use spoor_model::{CopyPolicy, Reading, Source};
 use tokio::time::timeout;
 
 use crate::discovery::Lister;
+use crate::failure::was_unreadable;
 use crate::node::Place;
 use crate::recheck::tighten_gap;
 use crate::{Error, Indexer};
@@ -25,11 +26,13 @@ impl Indexer {
     pub async fn dismiss_lost_files(&self, source: &Source) -> Result<usize, Error> {
         let _ = timeout(CATCH_UP_PATIENCE, self.catch_up(source)).await;
         let ledger = self.node.catalog.confirmed_ledger().await?;
-        // 0.1.0 and 0.2.0 did not note copies.
+        // 0.1.0 and 0.2.0 did not note copies. Only an attempt to index the file again shows that there is none.
         let copies_all = source.settings.read.copy == CopyPolicy::Always;
-        let has_copy =
-            |facts: &FileFacts| facts.copied || (copies_all && facts.reading == Reading::default());
-        let is_lost = |entry: &FileEntry| entry.facts.gone && !has_copy(&entry.facts);
+        let may_have_copy = |entry: &FileEntry| {
+            entry.facts.copied
+                || (entry.facts.reading == Reading::default() && (copies_all || !was_unreadable(entry)))
+        };
+        let is_lost = |entry: &FileEntry| entry.facts.gone && !may_have_copy(entry);
         let unread = ledger
             .troubled_files(source.id)
             .map_ok(|entry| (entry.is_unread() && !is_lost(&entry)).then(|| entry.amend(Amend::Dismiss)));

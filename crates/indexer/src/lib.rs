@@ -14,6 +14,7 @@ mod discovery;
 mod dismiss;
 mod dispatch;
 mod error;
+mod exclusions;
 mod failure;
 mod indexer;
 mod lag;

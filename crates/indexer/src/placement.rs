@@ -14,7 +14,8 @@ use spoor_store::{Location, is_draft, object_key, object_path};
 use tokio::time::Instant;
 
 use crate::Error;
-use crate::discovery::{Lister, check_queue_url, compile_globs};
+use crate::discovery::{Lister, check_queue_url};
+use crate::exclusions::compile_globs;
 use crate::node::{Node, Place};
 
 /// Links that are not found in this time are still left out of listings.

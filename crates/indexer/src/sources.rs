@@ -1,11 +1,11 @@
 //! Adding, changing and removing sources.
 
-use spoor_catalog::{Command, Refusal, RegisterUpdate, Snapshot};
+use spoor_catalog::{Command, CommitError, Refusal, RegisterUpdate, Snapshot};
 use spoor_model::{Source, SourceSettings};
 use spoor_store::Location;
 use tokio::time::Instant;
 
-use crate::discovery::{Lister, baseline_register, record_baseline};
+use crate::discovery::{Lister, baseline_register, note_baseline};
 use crate::node::Place;
 use crate::placement::{check_is_apart, check_is_folder, check_settings};
 use crate::{Error, Indexer};
@@ -28,13 +28,14 @@ impl Indexer {
         check_is_folder(node, Place { url: typed, ..place }).await?;
         let exclude = settings.exclude.clone();
         check_is_apart(node, place, &exclude, sources(&snapshot).collect()).await?;
-        record_baseline(node, &snapshot, name, place).await?;
+        let baseline = note_baseline(node, &snapshot, name, place).await?;
         let added_at = node.time_at(place).from;
         // Kept, or each new worker would first try the wrong one.
         if let (None, Ok(Location::S3 { bucket, .. })) = (&settings.access.region, Location::parse(&url)) {
             settings.access.region = node.config.cloud.region_found(&bucket, &settings.access);
         }
-        node.catalog.commit(Command::AddSource { name: name.into(), url, added_at, settings }).await?;
+        let add = Command::AddSource { name: name.into(), url, added_at, settings };
+        node.catalog.commit(Command::Together(vec![add, baseline])).await?;
         let after = node.catalog.latest();
         let added = named(&after, name)?;
         // Of two that were added at the same moment, the later one gives way.
@@ -47,11 +48,42 @@ impl Indexer {
         Ok(added)
     }
 
-    /// Files that are indexed stay as they were read. Failed ones are tried again if reading changed.
+    /// Replaces all its settings.
     pub async fn update_source(&self, name: &str, settings: SourceSettings) -> Result<Source, Error> {
-        let snapshot = self.node.catalog.confirmed().await?;
-        let source = named(&snapshot, name)?;
-        check_settings(&self.node, &source.url, &settings).await?;
+        self.change_source(name, |_| Ok(settings.clone())).await
+    }
+
+    /// `change` is called again if someone else changes the settings first. Files that are indexed stay as they
+    /// were read. Failed ones are tried again if reading changed.
+    pub async fn change_source<E: From<Error>>(
+        &self,
+        name: &str,
+        change: impl Fn(&SourceSettings) -> Result<SourceSettings, E>,
+    ) -> Result<Source, E> {
+        let catalog = &self.node.catalog;
+        loop {
+            let snapshot = catalog.confirmed().await.map_err(Error::from)?;
+            let source = named(&snapshot, name)?;
+            let settings = change(&source.settings)?;
+            self.check_change(&snapshot, &source, &settings).await?;
+            match catalog
+                .commit(Command::UpdateSource { id: source.id, replaces: source.settings.into(), settings })
+                .await
+            {
+                Ok(_) => return Ok(named(&catalog.latest(), name)?),
+                Err(CommitError::Refused(Refusal::SourceChanged(_))) => {}
+                Err(error) => return Err(Error::from(error).into()),
+            }
+        }
+    }
+
+    async fn check_change(
+        &self,
+        snapshot: &Snapshot,
+        source: &Source,
+        settings: &SourceSettings,
+    ) -> Result<(), Error> {
+        check_settings(&self.node, &source.url, settings).await?;
         let place = Place { url: &source.url, access: &settings.access };
         let has_moved = settings.access != source.settings.access;
         if has_moved {
@@ -62,11 +94,10 @@ impl Indexer {
                 .map_err(|cause| Error::cannot_list(place.url, &cause))?;
         }
         if has_moved || source.settings.exclude.iter().any(|glob| !settings.exclude.contains(glob)) {
-            let others = sources(&snapshot).filter(|other| other.id != source.id);
+            let others = sources(snapshot).filter(|other| other.id != source.id);
             check_is_apart(&self.node, place, &settings.exclude, others.collect()).await?;
         }
-        self.node.catalog.commit(Command::UpdateSource { id: source.id, settings }).await?;
-        named(&self.node.catalog.latest(), name)
+        Ok(())
     }
 
     pub async fn remove_source(&self, name: &str) -> Result<(), Error> {

@@ -21,8 +21,11 @@ pub enum Command {
         #[serde(with = "as_json")]
         settings: SourceSettings,
     },
+    /// Refused unless the source still has the settings that it `replaces`.
     UpdateSource {
         id: SourceId,
+        #[serde(with = "as_json")]
+        replaces: Box<SourceSettings>,
         #[serde(with = "as_json")]
         settings: SourceSettings,
     },
@@ -30,7 +33,8 @@ pub enum Command {
     RemoveSource {
         id: SourceId,
     },
-    /// Succeeds without effect if the ledger already holds exactly these file IDs.
+    /// Succeeds without effect if the ledger already holds exactly these file IDs. A file leaves any source that
+    /// held it across a [division](super::Overlap::is_division).
     Publish {
         files: Vec<PublishedFile>,
         segments: Vec<SegmentMeta>,
@@ -96,6 +100,8 @@ pub enum Command {
         register: RegisterUpdate,
         batches: Vec<ExpiredBatch>,
     },
+    /// All or none. Each is judged by the state before the commit, so they must not change the same file, segment or register.
+    Together(Vec<Command>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -207,7 +213,8 @@ pub enum Refusal {
     SourceExists(String),
     #[error("source {} does not exist", .0.0)]
     UnknownSource(SourceId),
-    /// The IDs of the offered files whose ledger entry is not what they expected to replace.
+    /// The IDs of the offered files whose ledger entry is not what they expected to replace, or whose source was
+    /// revised while they were read.
     #[error("{} of the files were recorded by someone else meanwhile", .0.len())]
     FilesChanged(Vec<FileId>),
     #[error("segment {0} is not live")]
@@ -219,6 +226,8 @@ pub enum Refusal {
     RegisterChanged(String),
     #[error("{0}")]
     Invalid(String),
+    #[error("the settings of source {} were changed by someone else meanwhile", .0.0)]
+    SourceChanged(SourceId),
 }
 
 #[derive(Clone, Debug, thiserror::Error)]

@@ -23,6 +23,8 @@ pub struct FileFacts {
     pub dismissed: bool,
     /// Why it could not be indexed again, and so stays as it was.
     pub kept: Option<Kept>,
+    /// The commit whose settings and rules it was read with.
+    pub read_as_of: Option<Seq>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

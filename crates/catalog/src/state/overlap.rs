@@ -1,9 +1,10 @@
-//! Sources that hold the same files. Such a pair can no longer be added, but an index may have one from before.
+//! Sources that lie one within the other. A new pair must divide the files between them, but an index may have one
+//! from before in which both hold the same files.
 
 use std::collections::HashMap;
 use std::path::Path;
 
-use spoor_model::{CopyPolicy, Source};
+use spoor_model::{CopyPolicy, Source, SourceId};
 use spoor_store::is_draft;
 
 use super::{Snapshot, SourceState};
@@ -45,6 +46,27 @@ impl Overlap<'_> {
                 rest.starts_with('/') && (outer.url.starts_with("s3:") || !rest.split('/').any(is_draft))
             }
             None => false,
+        }
+    }
+
+    /// Whether each file that lies in both belongs to one of them alone.
+    pub fn is_division(&self) -> bool {
+        !self.outer.source.settings.exclude.is_empty() && !self.is_repeat()
+    }
+
+    /// What the outer source's keys have before those of the inner one: nothing, or folders with their slash.
+    pub fn prefix(&self) -> String {
+        let rest = &self.inner.source.url[self.outer.source.url.trim_end_matches('/').len()..];
+        rest.strip_prefix('/').map_or_else(String::new, |folders| format!("{folders}/"))
+    }
+
+    /// The other source of the pair, and its key for this file, if the file lies in both.
+    pub fn counterpart(&self, source: SourceId, key: &str) -> Option<(SourceId, String)> {
+        let (outer, inner) = (self.outer.source.id, self.inner.source.id);
+        match source {
+            _ if source == inner => Some((outer, self.prefix() + key)),
+            _ if source == outer => Some((inner, key.strip_prefix(&self.prefix())?.to_owned())),
+            _ => None,
         }
     }
 

@@ -16,6 +16,8 @@ pub struct SourceState {
     pub retained_from: Timestamp,
     pub reindexing: Reindexing,
     pub unread: Unread,
+    /// The commit that last changed its settings or ordered its files to be indexed again.
+    pub revised: Seq,
 }
 
 /// How late a line can be that lies in a failed file, or in the lost part of one.
@@ -158,19 +160,28 @@ struct Described {
     reindexing: Reindexing,
     #[serde(default)]
     unread: Unread,
+    #[serde(default)]
+    revised: Seq,
 }
 
 impl From<StoredSource> for SourceState {
     fn from(StoredSource(described, first_totals, retained_from): StoredSource) -> Self {
-        let Described { source, totals, reindexing, unread } = described;
-        Self { source, totals: totals.unwrap_or(first_totals.into()), retained_from, reindexing, unread }
+        let Described { source, totals, reindexing, unread, revised } = described;
+        Self {
+            source,
+            totals: totals.unwrap_or(first_totals.into()),
+            retained_from,
+            reindexing,
+            unread,
+            revised,
+        }
     }
 }
 
 impl From<SourceState> for StoredSource {
-    fn from(SourceState { source, totals, retained_from, reindexing, unread }: SourceState) -> Self {
+    fn from(SourceState { source, totals, retained_from, reindexing, unread, revised }: SourceState) -> Self {
         Self(
-            Described { source, totals: Some(totals), reindexing, unread },
+            Described { source, totals: Some(totals), reindexing, unread, revised },
             FirstTotals::default(),
             retained_from,
         )

@@ -31,7 +31,10 @@ async fn sources_have_unique_names_and_ids_that_never_return() {
     let (_nodes, catalog) = follower().await;
     assert_eq!(refusal(&catalog, add_source("logs")).await, Refusal::SourceExists("logs".into()));
     let settings = SourceSettings { retention_days: Some(7), ..Default::default() };
-    catalog.commit(Command::UpdateSource { id: SOURCE, settings: settings.clone() }).await.unwrap();
+    let update =
+        Command::UpdateSource { id: SOURCE, replaces: Default::default(), settings: settings.clone() };
+    catalog.commit(update.clone()).await.unwrap();
+    assert_eq!(refusal(&catalog, update).await, Refusal::SourceChanged(SOURCE));
     for from in [9, 5] {
         catalog.commit(Command::Retain { source: SOURCE, from: Timestamp(from) }).await.unwrap();
     }

@@ -88,13 +88,13 @@ impl Baseline {
     }
 }
 
-/// No file that lands after this returns is in the baseline.
-pub(crate) async fn record_baseline(
+/// To be committed with the source. No file that lands after this returns is in the baseline.
+pub(crate) async fn note_baseline(
     node: &Node,
     snapshot: &Snapshot,
     name: &str,
     place @ Place { url, .. }: Place<'_>,
-) -> Result<(), Error> {
+) -> Result<Command, Error> {
     let lister = Lister::new(node, place, &[]).map_err(Error::Invalid)?;
     let (stored, blobs) = match list_all(&lister, node.config.baseline_listing_limit)
         .await
@@ -116,8 +116,7 @@ pub(crate) async fn record_baseline(
     let value = serde_json::to_vec(&stored).map_err(Error::unavailable)?.into();
     let expected = snapshot.register(&name).map(|register| register.version);
     let registers = vec![RegisterUpdate { name, expected, change: RegisterChange::Set { value, blobs } }];
-    node.catalog.commit(Command::Transact { registers, alerts: Vec::new() }).await?;
-    Ok(())
+    Ok(Command::Transact { registers, alerts: Vec::new() })
 }
 
 /// `None` if the source is too large.

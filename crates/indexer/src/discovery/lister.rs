@@ -5,13 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use globset::{Glob, GlobSet};
 use object_store::ObjectStoreExt;
+use spoor_model::Source;
 use spoor_store::{Hedger, Location, ReadError, Refusal, Store, is_addressable, is_draft, object_path};
 use tokio::time::{Instant, timeout};
 
 use super::directory::{IsListed, Walker};
 use super::page::{ListedFile, Page};
+use crate::exclusions::{Exclusions, compile_globs};
 use crate::node::{Node, Place};
 
 /// What S3 gives for one request.
@@ -28,12 +29,7 @@ pub(crate) struct Lister {
     walker: Option<Arc<Walker>>,
     /// With its slash, if it lies inside the source.
     index_area: Option<String>,
-    excluded: GlobSet,
-}
-
-pub(crate) fn compile_globs(globs: &[String]) -> Result<GlobSet, String> {
-    let globs: Result<Vec<_>, _> = globs.iter().map(|glob| Glob::new(glob)).collect();
-    globs.and_then(GlobSet::new).map_err(|error| error.to_string())
+    excluded: Exclusions,
 }
 
 /// By the folder at `root`, which may not be a source yet, or by any source.
@@ -71,7 +67,14 @@ impl Lister {
             }
             Location::S3 { .. } => None,
         };
-        Ok(Self { store, hedger: Hedger::default(), walker, index_area, excluded: compile_globs(exclude)? })
+        let excluded = Exclusions::of_globs(exclude)?;
+        Ok(Self { store, hedger: Hedger::default(), walker, index_area, excluded })
+    }
+
+    /// It also leaves out the files that belong to other sources now.
+    pub fn of(node: &Node, source: &Source) -> Result<Self, String> {
+        let excluded = Exclusions::of(&node.catalog.latest(), source)?;
+        Ok(Self { excluded, ..Self::new(node, Place::of(source), &source.settings.exclude)? })
     }
 
     pub fn page_files(&self) -> usize {
@@ -79,7 +82,7 @@ impl Lister {
     }
 
     pub fn excludes(&self, key: &str) -> bool {
-        self.excluded.is_match(key)
+        self.excluded.contain(key)
     }
 
     fn in_index_area(&self, key: &str) -> bool {
@@ -100,6 +103,7 @@ impl Lister {
                 listed.map_err(|error| Refusal::explain(&error))?
             }
         };
+        page.rest_after.take_if(|last| through.is_some_and(|through| **last >= *through));
         // Room to grow, so that listing this range again takes one request.
         let kept = self.page_files() * 9 / 10;
         if page.rest_after.is_some() && page.files.len() > kept {
@@ -107,7 +111,7 @@ impl Lister {
             page.rest_after = page.files.last().map(|file| file.key.clone());
             page.skipped.retain(|key| Some(key) < page.rest_after.as_ref());
         }
-        let excluded = page.files.extract_if(.., |file| self.excluded.is_match(&file.key));
+        let excluded = page.files.extract_if(.., |file| self.excluded.contain(&file.key));
         page.skipped.extend(excluded.map(|file| file.key));
         Ok(page)
     }
@@ -145,7 +149,7 @@ impl Lister {
         let path = object_path(key);
         let left_out =
             self.walker.as_ref().is_some_and(|walker| key.split('/').any(is_draft) || walker.is_alias(key));
-        let left_out = left_out || self.excluded.is_match(key);
+        let left_out = left_out || self.excluded.contain(key);
         if key.is_empty() || !is_addressable(key) || left_out || self.in_index_area(key) {
             return Ok(None);
         }

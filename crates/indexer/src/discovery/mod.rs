@@ -17,8 +17,8 @@ mod sns;
 mod sqs;
 mod supervisor;
 
-pub(crate) use baseline::{record_baseline, register_name as baseline_register};
-pub(crate) use lister::{Lister, compile_globs};
+pub(crate) use baseline::{note_baseline, register_name as baseline_register};
+pub(crate) use lister::Lister;
 pub(crate) use page::ListedFile;
 pub(crate) use remote::{Order, announce, order};
 pub(crate) use sns::confirm as confirm_subscription;

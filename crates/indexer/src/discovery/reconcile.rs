@@ -59,7 +59,7 @@ fn text(error: impl ToString) -> String {
 
 impl Reconciler {
     pub async fn new(node: Arc<Node>, source: Arc<Source>) -> Result<Self, String> {
-        let lister = Lister::new(&node, Place::of(&source), &source.settings.exclude)?;
+        let lister = Lister::of(&node, &source)?;
         let reader = node.reader(Place::of(&source)).map_err(text)?;
         let baseline = Baseline::load(&node, &node.catalog.latest(), &source).await?;
         Ok(Self { node, source, lister, reader, baseline })

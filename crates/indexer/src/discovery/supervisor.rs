@@ -20,6 +20,8 @@ const CATCH_UP: Duration = Duration::from_secs(1);
 
 struct Running {
     source: Arc<Source>,
+    /// Those that it divides its files with.
+    neighbours: Vec<Arc<Source>>,
     orders: mpsc::UnboundedSender<(Order, oneshot::Sender<Answer>)>,
     task: AbortOnDropHandle<()>,
 }
@@ -73,20 +75,24 @@ impl Supervisor {
         let mut running = self.running.lock();
         let snapshot = self.node.catalog.latest();
         let mut before = std::mem::take(&mut *running);
+        let overlaps = snapshot.overlaps();
         for source in snapshot.sources().map(|state| &state.source) {
             if self.node.catalog.owns(&duty(source.id)) {
-                let kept =
-                    before.remove(&source.id).filter(|it| it.source == *source && !it.task.is_finished());
-                running.insert(source.id, kept.unwrap_or_else(|| self.start(source.clone())));
+                let pairs = overlaps.iter().map(|pair| [&pair.outer.source, &pair.inner.source]);
+                let neighbours: Vec<_> =
+                    pairs.filter(|pair| pair.contains(&source)).flatten().cloned().collect();
+                let is_current = |it: &Running| it.source == *source && it.neighbours == neighbours;
+                let kept = before.remove(&source.id).filter(|it| is_current(it) && !it.task.is_finished());
+                running.insert(source.id, kept.unwrap_or_else(|| self.start(source.clone(), neighbours)));
             }
         }
     }
 
-    fn start(&self, source: Arc<Source>) -> Running {
+    fn start(&self, source: Arc<Source>, neighbours: Vec<Arc<Source>>) -> Running {
         tracing::info!(source = source.name, "this node now discovers the source's files");
         let (orders, inbox) = mpsc::unbounded_channel();
         let task = tokio::spawn(discoverer::run(self.node.clone(), source.clone(), inbox));
-        Running { source, orders, task: AbortOnDropHandle::new(task) }
+        Running { source, neighbours, orders, task: AbortOnDropHandle::new(task) }
     }
 
     async fn pass_on(&self, source: SourceId, order: Order) -> Option<oneshot::Receiver<Answer>> {

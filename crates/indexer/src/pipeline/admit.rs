@@ -16,6 +16,7 @@ use spoor_store::directory_e_tag;
 use super::lineage;
 use super::origin::Origin;
 use super::rotation::former_names;
+use crate::exclusions::Exclusions;
 use crate::failure::{Need, facts_under, need};
 use crate::node::{Node, Place};
 use crate::protocol::LeasedFile;
@@ -65,17 +66,21 @@ pub(super) async fn admit(
     ledger: &Ledger,
     files: Vec<LeasedFile>,
 ) -> Result<Vec<Result<Admitted, Outcome>>, Outcome> {
-    let mut sources: HashMap<SourceId, Result<(Arc<Source>, Origin), Outcome>> = HashMap::new();
+    let mut sources: HashMap<SourceId, Result<_, Outcome>> = HashMap::new();
     for id in files.iter().map(|leased| leased.task.source) {
         sources.entry(id).or_insert_with(|| {
             let source = ledger.snapshot().source(id).ok_or(Outcome::Stale)?.source.clone();
             let origin = Origin::of(node, Place::of(&source)).map_err(trouble)?;
-            Ok((source, origin))
+            let exclusions = Exclusions::of(ledger.snapshot(), &source).map_err(trouble)?;
+            Ok((source, origin, Arc::new(exclusions)))
         });
     }
     let sources = &sources;
     let check = |leased: LeasedFile| async move {
-        let (source, origin) = sources[&leased.task.source].clone()?;
+        let (source, origin, exclusions) = sources[&leased.task.source].clone()?;
+        if leased.task.reason.redoes().is_none() && exclusions.contain(&leased.task.key) {
+            return Err(Outcome::Stale);
+        }
         check(ledger, leased, source, origin).await
     };
     let mut checked: Vec<_> = stream::iter(files).map(check).buffered(LOOKUPS_AT_ONCE).collect().await;

@@ -9,7 +9,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use spoor_catalog::{
     Amend, Amendment, Command, CommitError, FileFacts, FileOutcome, PublishedFile, Refusal, Snapshot,
 };
-use spoor_model::{AlertBatchMeta, FileId, ObjectId, ObjectKind, SegmentMeta, SourceId};
+use spoor_model::{AlertBatchMeta, FileId, ObjectId, ObjectKind, SegmentMeta, Seq, SourceId};
 use spoor_records::ReadOptions;
 use spoor_rules::RuleSet;
 use spoor_store::{ReadError, object_path, put_immutable};
@@ -44,6 +44,8 @@ pub(super) struct Tools {
 pub(super) struct Job {
     node: Arc<Node>,
     tools: Tools,
+    /// The commit whose settings and rules it reads with.
+    as_of: Option<Seq>,
     /// Given up once the threads are done, so that the next job starts while this one commits.
     turn: Option<OwnedSemaphorePermit>,
     /// By position in the lease. `None` while a file is undecided.
@@ -72,7 +74,8 @@ impl Job {
     ) -> Vec<Outcome> {
         let outcomes = vec![None; files.len()];
         let (to_read, failed, amendments) = Default::default();
-        let mut job = Self { node, tools, turn: Some(turn), outcomes, to_read, failed, amendments };
+        let mut job =
+            Self { node, tools, as_of: None, turn: Some(turn), outcomes, to_read, failed, amendments };
         let (worked, amended) = (job.work(files).await, job.commit_amendments().await);
         let rest = worked.and(amended).err().unwrap_or(Outcome::Again);
         if let Outcome::Trouble(cause) = &rest {
@@ -85,6 +88,7 @@ impl Job {
     async fn work(&mut self, files: Vec<LeasedFile>) -> Result<(), Outcome> {
         // Confirmed after the files were seen, so it has every rule that was saved before they landed.
         let ledger = self.node.catalog.confirmed_ledger().await.map_err(trouble)?;
+        self.as_of = Some(ledger.snapshot().seq());
         let rules = self.node.rules.for_snapshot(ledger.snapshot()).await.map_err(trouble)?;
         for (position, admitted) in admit(&self.node, &ledger, files).await?.into_iter().enumerate() {
             match admitted {
@@ -305,10 +309,11 @@ impl Job {
             alerts: alerts.iter().map(|meta| meta.alerts).sum(),
             unknown_notifications: 0,
         };
-        let (positions, files): (Vec<_>, Vec<_>) = indexed.into_iter().chain(self.failed.clone()).unzip();
+        let (positions, mut files): (Vec<_>, Vec<_>) = indexed.into_iter().chain(self.failed.clone()).unzip();
         if files.is_empty() {
             return Ok(());
         }
+        files.iter_mut().for_each(|file| file.facts.read_as_of = self.as_of);
         let command = Command::Publish { files, segments, alerts };
         match (self.node.config.publish)(self.node.catalog.clone(), command).await {
             Ok(_) => {

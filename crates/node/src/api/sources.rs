@@ -66,12 +66,14 @@ pub(super) async fn update(
     Input(patch): Input<Value>,
 ) -> Reply<Json<Source>> {
     caller.require(Role::Admin)?;
-    let source = named(&node, &name).await?;
-    let mut settings = json!(source.settings);
-    json_patch::merge(&mut settings, &patch);
-    let settings: SourceSettings = serde_json::from_value(settings).map_err(ApiError::invalid)?;
-    check_settings(&settings)?;
-    let source = node.indexer.update_source(&name, settings).await?;
+    named(&node, &name).await?;
+    let patched = |settings: &SourceSettings| {
+        let mut settings = json!(settings);
+        json_patch::merge(&mut settings, &patch);
+        let settings = serde_json::from_value(settings).map_err(ApiError::invalid)?;
+        check_settings(&settings).map(|()| settings)
+    };
+    let source = node.indexer.change_source(&name, patched).await?;
     node.audit.record(&caller, "source.update", json!({ "name": name, "change": patch })).await;
     Ok(Json(source))
 }

@@ -1,6 +1,7 @@
 //! From a command to its effects, or to the reason that it has none.
 
 mod files;
+mod ownership;
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
@@ -49,7 +50,8 @@ pub enum Decision {
 
 pub fn decide(state: &State, facts: &Facts, request: &Request, now: Timestamp) -> Decision {
     let seq = state.seq() + 1;
-    let mut draft = Draft { state, snapshot: &state.snapshot, facts, seq, now, changes: Vec::new() };
+    let (changes, sources) = Default::default();
+    let mut draft = Draft { state, snapshot: &state.snapshot, facts, seq, now, changes, sources };
     let outcome = match draft.earlier_verdict(request.id) {
         Ok(Some(verdict)) => return Decision::Decided(verdict, None),
         Ok(None) => draft.command(&request.command),
@@ -107,6 +109,8 @@ struct Draft<'a> {
     seq: Seq,
     now: Timestamp,
     changes: Vec<Change>,
+    /// Those that `changes` change, as they will be.
+    sources: HashMap<SourceId, SourceState>,
 }
 
 impl<'a> Draft<'a> {
@@ -141,10 +145,18 @@ impl<'a> Draft<'a> {
 
     fn command(&mut self, command: &Command) -> Result<(), Stop> {
         let change = match command {
-            Command::Publish { files, segments, alerts } => return self.publish(files, segments, alerts),
+            Command::Together(commands) => return commands.iter().try_for_each(|it| self.command(it)),
+            Command::Publish { files, segments, alerts } => {
+                self.publish(files, segments, alerts)?;
+                // A repeat has no effect, and so nothing to check.
+                return if self.changes.is_empty() { Ok(()) } else { self.settle_ownership(files) };
+            }
             Command::Amend { source, files } => return self.amend(*source, files),
             &Command::Reindex { source, time } => {
-                return self.change_source(source, |state, seq| state.reindexing.order(seq, time));
+                return self.change_source(source, |state, seq| {
+                    state.reindexing.order(seq, time);
+                    state.revised = seq;
+                });
             }
             &Command::CountReindexing { source, as_of, files } => {
                 return self.change_source(source, |state, _| state.reindexing.counted(as_of, files));
@@ -167,10 +179,14 @@ impl<'a> Draft<'a> {
             Command::AddSource { name, url, added_at, settings } => {
                 Some(self.add_source(name, url, *added_at, settings)?)
             }
-            Command::UpdateSource { id, settings } => {
-                let mut state = self.source(*id)?.clone();
-                Arc::make_mut(&mut state.source).settings = settings.clone();
-                Some(Change::PutSource(state))
+            Command::UpdateSource { id, replaces, settings } => {
+                if self.source(*id)?.source.settings != **replaces {
+                    return Err(Refusal::SourceChanged(*id).into());
+                }
+                return self.change_source(*id, |state, seq| {
+                    Arc::make_mut(&mut state.source).settings = settings.clone();
+                    state.revised = seq;
+                });
             }
             Command::RemoveSource { id } => Some(Change::RemoveSource(self.source(*id)?.source.id)),
             Command::MarkDamaged { segment, cause } => {
@@ -181,9 +197,8 @@ impl<'a> Draft<'a> {
                 self.segment(segment)?.damaged.is_some().then_some(Change::MarkSound(segment))
             }
             &Command::Retain { source, from } => {
-                let state = self.source(source)?;
-                let retained = || Change::PutSource(SourceState { retained_from: from, ..state.clone() });
-                (from > state.retained_from).then(retained)
+                return self
+                    .change_source(source, |state, _| state.retained_from = from.max(state.retained_from));
             }
             &Command::FenceUploads { born_before } => {
                 // Uploads that begin after this commit must stay possible.
@@ -231,6 +246,7 @@ impl<'a> Draft<'a> {
             retained_from: Timestamp::MIN,
             reindexing: Reindexing::nothing(),
             unread: Unread::NOTHING,
+            revised: self.seq,
         }))
     }
 
@@ -239,10 +255,11 @@ impl<'a> Draft<'a> {
         id: SourceId,
         change: impl FnOnce(&mut SourceState, Seq),
     ) -> Result<(), Stop> {
-        let before = self.source(id)?;
+        let before = self.sources.get(&id).unwrap_or(self.source(id)?).clone();
         let mut state = before.clone();
         state.reindexing.catch_up(self.seq);
         change(&mut state, self.seq);
+        self.sources.insert(id, state.clone());
         if state != (SourceState { totals: state.totals, ..before.clone() }) {
             self.changes.push(Change::PutSource(state));
         } else if state.totals != before.totals {

@@ -1,0 +1,43 @@
+//! The keys that are not a source's own: those that it excludes, and those that belong to a source within it.
+
+use globset::{Glob, GlobSet};
+use spoor_catalog::{Overlap, Snapshot};
+use spoor_model::Source;
+
+pub(crate) fn compile_globs(globs: &[String]) -> Result<GlobSet, String> {
+    let globs: Result<Vec<_>, _> = globs.iter().map(|glob| Glob::new(glob)).collect();
+    globs.and_then(GlobSet::new).map_err(|error| error.to_string())
+}
+
+pub(crate) struct Exclusions {
+    own: GlobSet,
+    /// Of each source that comes first: its prefix here, and what it excludes.
+    preferred: Vec<(String, GlobSet)>,
+}
+
+impl Exclusions {
+    pub fn of_globs(globs: &[String]) -> Result<Self, String> {
+        Ok(Self { own: compile_globs(globs)?, preferred: Vec::new() })
+    }
+
+    /// A file that neither of two sources excludes is the deeper one's, or in one place the older one's.
+    pub fn of(snapshot: &Snapshot, source: &Source) -> Result<Self, String> {
+        let mut exclusions = Self::of_globs(&source.settings.exclude)?;
+        for pair in snapshot.overlaps().into_iter().filter(Overlap::is_division) {
+            let prefix = pair.prefix();
+            let (first, second) =
+                if prefix.is_empty() { (pair.outer, pair.inner) } else { (pair.inner, pair.outer) };
+            if second.source.id == source.id {
+                exclusions.preferred.push((prefix, compile_globs(&first.source.settings.exclude)?));
+            }
+        }
+        Ok(exclusions)
+    }
+
+    pub fn contain(&self, key: &str) -> bool {
+        let takes = |(prefix, excluded): &(String, GlobSet)| {
+            key.strip_prefix(prefix).is_some_and(|key| !excluded.is_match(key))
+        };
+        self.own.is_match(key) || self.preferred.iter().any(takes)
+    }
+}

@@ -1,0 +1,150 @@
+//! Sources that are added and changed while other things go on.
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use object_store::ObjectStoreExt;
+use spoor_catalog::{Command, FileFacts, FileOutcome, PublishedFile};
+use spoor_model::{FileId, FileRef, FileVersion, SourceSettings, TimeRange, Timestamp};
+use tokio::sync::watch;
+
+use crate::cluster::{Cluster, LOGS, eventually};
+
+fn excluding(glob: &str) -> SourceSettings {
+    SourceSettings { exclude: vec![glob.into()], ..Default::default() }
+}
+
+/// One node, and a gate that tells when a job has come to its commit, which waits until the gate says `false`.
+async fn with_held_commits() -> (Cluster, watch::Sender<Option<bool>>) {
+    let (mut cluster, gate) = (Cluster::of(0).await, watch::Sender::new(None));
+    let own = gate.clone();
+    cluster
+        .add_node(|config| {
+            config.publish = Arc::new(move |catalog, command| {
+                own.send_modify(|held| _ = held.get_or_insert(true));
+                let mut gate = own.subscribe();
+                async move {
+                    drop(gate.wait_for(|held| *held == Some(false)).await);
+                    catalog.commit(command).await
+                }
+                .boxed()
+            })
+        })
+        .await;
+    (cluster, gate)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_order_to_index_again_reaches_files_in_flight() {
+    let (cluster, gate) = with_held_commits().await;
+    cluster.put("a", "evil\n").await;
+    let source = cluster.add_source().await.id;
+    eventually(async || gate.borrow().is_some()).await;
+    cluster.add_rule("evil").await;
+    cluster.node().indexer.reindex(source, TimeRange::ALL).await.unwrap();
+    gate.send_replace(Some(false));
+    cluster.settle().await;
+    assert_eq!(cluster.alerts().await, [("a".to_owned(), 1, true)]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_exclusion_reaches_files_that_are_queued_or_in_flight() {
+    let (cluster, gate) = with_held_commits().await;
+    cluster.put("private", "x\n").await;
+    cluster.put("public", "x\n").await;
+    cluster.add_source().await;
+    eventually(async || gate.borrow().is_some()).await;
+    let indexer = &cluster.node().indexer;
+    indexer.update_source("logs", excluding("private")).await.unwrap();
+    gate.send_replace(Some(false));
+    cluster.settle().await;
+    eventually(async || indexer.pending_files().await.unwrap().is_empty()).await;
+    assert!(cluster.ledger().await.into_keys().eq(["public"]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_moves_to_the_source_that_it_was_excluded_for() {
+    let cluster = Cluster::of(1).await;
+    cluster.put("web/1", "x\n").await;
+    cluster.put("dns/2", "x\n").await;
+    cluster.add_source().await;
+    cluster.settle().await;
+    let indexer = &cluster.node().indexer;
+    indexer.update_source("logs", excluding("web/*")).await.unwrap();
+    indexer.add_source("web", &format!("{LOGS}/web"), Default::default()).await.unwrap();
+    cluster.settle().await;
+    assert!(cluster.ledger().await.into_keys().eq(["1", "dns/2"]));
+    assert_eq!(cluster.files_indexed().await, 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_that_neither_of_two_sources_excludes_is_in_one() {
+    let cluster = Cluster::of(1).await;
+    let indexer = &cluster.node().indexer;
+    cluster.put("web/a.log", "x\n").await;
+    indexer.add_source("all", LOGS, excluding("*.log")).await.unwrap();
+    indexer.add_source("web", &format!("{LOGS}/web"), Default::default()).await.unwrap();
+    cluster.add_rule("evil").await;
+    cluster.put("web/b.txt", "evil\n").await;
+    cluster.put("web2/c.txt", "x\n").await;
+    cluster.settle().await;
+    assert!(cluster.ledger().await.into_keys().eq(["a.log", "b.txt", "web2/c.txt"]));
+    assert_eq!(cluster.alerts().await, [("b.txt".to_owned(), 1, false)]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_source_and_its_list_of_old_files_come_in_one_commit() {
+    let cluster = Cluster::of(1).await;
+    let mut snapshots = cluster.node().catalog.changes();
+    let has_list =
+        async { snapshots.wait_for(|it| it.register("baseline/logs").is_some()).await.unwrap().clone() };
+    let (first, _) = tokio::join!(has_list, cluster.add_source());
+    assert!(first.source_named("logs").is_some());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deleted_file_of_an_old_release_is_not_dismissed_before_its_copy_was_looked_for() {
+    let cluster = Cluster::of(1).await;
+    let (source, node) = (cluster.add_source().await, cluster.node());
+    let version = FileVersion { etag: "e".into(), size: 1, modified: Timestamp(0) };
+    let files = vec![PublishedFile {
+        file: FileRef { id: FileId(1), source: source.id, key: "old".into(), version },
+        replaces: None,
+        outcome: FileOutcome::Indexed {
+            records: 1,
+            log_bytes: 1,
+            time: TimeRange::at(Timestamp(0)),
+            warning: None,
+        },
+        facts: FileFacts::default(),
+        alerts: Vec::new(),
+        log: None,
+    }];
+    node.catalog.commit(Command::Publish { files, segments: Vec::new(), alerts: Vec::new() }).await.unwrap();
+    cluster.put("new", "x\n").await;
+    cluster.settle().await;
+    cluster.bucket.delete(&"logs/new".into()).await.unwrap();
+    cluster.settle().await;
+    assert_eq!(node.indexer.dismiss_lost_files(&source).await.unwrap(), 1);
+    node.indexer.reindex(source.id, TimeRange::ALL).await.unwrap();
+    cluster.settle().await;
+    assert_eq!(node.indexer.dismiss_lost_files(&source).await.unwrap(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_changes_at_one_moment_both_take_effect() {
+    let cluster = Cluster::of(2).await;
+    cluster.add_source().await;
+    let change = async |node: usize, change: fn(&mut SourceSettings)| {
+        let changed = |settings: &SourceSettings| {
+            let mut settings = settings.clone();
+            change(&mut settings);
+            Ok::<_, spoor_indexer::Error>(settings)
+        };
+        cluster.nodes[node].indexer.change_source("logs", changed).await.unwrap();
+    };
+    tokio::join!(change(0, |it| it.retention_days = Some(9)), change(1, |it| it.exclude.push("x".into())));
+    let snapshot = cluster.node().catalog.confirmed().await.unwrap();
+    let expected = SourceSettings { retention_days: Some(9), ..excluding("x") };
+    assert_eq!(snapshot.source_named("logs").unwrap().source.settings, expected);
+}
