@@ -3,6 +3,7 @@
 mod access;
 mod accounts;
 mod credentials;
+mod in_use;
 mod lag;
 mod lifecycle;
 mod overlap;

@@ -43,8 +43,13 @@ impl Site {
     }
 
     pub async fn start_program(&self, spoor: PathBuf) -> Cluster {
+        self.start_with(spoor, &[]).await
+    }
+
+    pub async fn start_with(&self, spoor: PathBuf, options: &[&str]) -> Cluster {
         let (index, s3_endpoint) = ("s3://site/index".to_owned(), Some(self.server.endpoint()));
-        let node_args = vec!["--cores=2".into(), "--block-bytes=40000".into()];
+        let node_args =
+            ["--cores=2", "--block-bytes=40000"].iter().chain(options).map(|&it| it.into()).collect();
         let setup = Setup { spoor, index, s3_endpoint, node_args, ..setup(self.scratch.path()) };
         Cluster { nodes: vec![Node::start(&setup).await.unwrap()], setup }
     }
