@@ -35,6 +35,7 @@ pub mod vector;
 mod view;
 
 pub use block::{Block, OwnedBlock, RawRecord};
+pub use codec::text_of;
 pub use decode::{Hidden, composed, find_hidden};
 pub use error::ReadError;
 pub use field_set::{FieldSet, Sighted};
@@ -43,7 +44,7 @@ pub use nodes::Kind;
 pub use path::FieldPath;
 pub use preamble::preamble_of;
 pub use preview::{Preview, PreviewRecord, preview};
-pub use read::{FileSummary, ReadOptions, check_settings, loose_file, read_file};
+pub use read::{FileSummary, Following, ReadOptions, check_settings, follow_file, loose_file, read_file};
 pub use record::{Parser, Record};
 pub use reopen::BlockReader;
 pub use resume::{is_asides, narrow, needs_sidecar, own_records};

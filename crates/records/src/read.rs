@@ -48,6 +48,16 @@ pub struct FileSummary {
     pub warning: Option<String>,
     /// Why the rest of the file cannot be read. The records before the damage were given.
     pub unreadable: Option<String>,
+    /// The last record of an [open](Following::is_open) file was left out.
+    pub is_unfinished: bool,
+}
+
+/// For a reader that follows a log from version to version.
+pub struct Following<'a> {
+    /// Its writer may be in the middle of a record, so a last one that is not plainly whole is left out.
+    pub is_open: bool,
+    /// Is given all the text in order, up to a record that is left out. A block's text comes after the block.
+    pub on_text: &'a mut dyn FnMut(&[u8]),
 }
 
 /// Refuses an unknown format, time zone or time layout. Call it when a source is saved.
@@ -73,14 +83,17 @@ pub fn read_file(
     options: ReadOptions,
     mut sink: impl FnMut(&Block<'_>) -> ControlFlow<()>,
 ) -> Result<FileSummary, ReadError> {
-    read_blocks(&mut input, file, settings, options, &mut sink)
+    let following = Following { is_open: false, on_text: &mut |_| {} };
+    follow_file(&mut input, file, settings, options, following, &mut sink)
 }
 
-fn read_blocks(
+/// As [`read_file`].
+pub fn follow_file(
     input: &mut dyn Read,
     file: Arc<FileRef>,
     settings: &ReadSettings,
     options: ReadOptions,
+    Following { is_open, on_text }: Following<'_>,
     sink: &mut dyn FnMut(&Block<'_>) -> ControlFlow<()>,
 ) -> Result<FileSummary, ReadError> {
     formats::check_name(settings.format.as_deref())?;
@@ -89,17 +102,19 @@ fn read_blocks(
     let mut content = Content::open(input, options.block_bytes.clamp(1, 16 << 20), settings.copy)?;
     let mut summary = FileSummary { encodings: content.encodings(), ..FileSummary::default() };
 
+    skip_zeros(&mut content, on_text)?;
     let mut asides = Asides::default();
     let Detected { mut framer, preamble, is_unnamed_table } =
         Framer::detect(read_head(&mut content)?, &file.key, settings.format.as_deref(), &mut asides);
     context.is_unnamed_table = is_unnamed_table;
+    on_text(&content.bytes()[..preamble]);
     content.advance(preamble);
 
     let (mut spans, mut carry) = (Vec::new(), Carry::default());
     // Asides have the time of the first record, so that a search of the records' time finds them.
     let (mut first_time, mut flow) = (None, ControlFlow::Continue(()));
     while !content.is_finished() && flow.is_continue() {
-        let (progress, starts) = frame_next(&mut content, &mut framer, &mut spans, summary.records)?;
+        let (progress, starts) = frame_next(&mut content, &mut framer, &mut spans, summary.records, is_open)?;
         progress.asides.iter().for_each(|aside| aside.add_to(&mut asides, content.bytes()));
         let framed = progress.position;
         if !spans.is_empty() {
@@ -136,6 +151,8 @@ fn read_blocks(
             summary.records += spans.len() as u64;
             summary.blocks += 1;
         }
+        summary.is_unfinished |= is_open && progress.kept < framed;
+        on_text(&content.bytes()[..progress.kept]);
         content.advance(framed);
         if flow.is_continue() && asides.is_full() {
             flow = asides.take(&file, &context, first_time).map_or(flow, |block| sink(&block.as_block()));
@@ -151,6 +168,19 @@ fn read_blocks(
     summary.bytes = content.position();
     summary.warning = context.time.warning().or_else(|| warning_of_layout(&context));
     Ok(summary)
+}
+
+/// A log that is truncated under a writer which keeps its place starts with as many zeros as it had bytes.
+fn skip_zeros(content: &mut Content<'_>, on_text: &mut dyn FnMut(&[u8])) -> Result<(), ReadError> {
+    loop {
+        content.fill(HEAD_BYTES)?;
+        let zeros = content.bytes().iter().take_while(|&&byte| byte == 0).count();
+        if zeros == 0 {
+            return Ok(());
+        }
+        on_text(&content.bytes()[..zeros]);
+        content.advance(zeros);
+    }
 }
 
 fn read_head<'a>(content: &'a mut Content<'_>) -> Result<&'a [u8], ReadError> {
@@ -225,6 +255,7 @@ fn frame_next(
     framer: &mut Framer,
     spans: &mut Vec<Span>,
     records_before: u64,
+    is_open: bool,
 ) -> Result<(Progress, Vec<SectionStart>), ReadError> {
     let too_long = |index: usize| {
         let (number, mebibytes) = (records_before + index as u64 + 1, limits::RECORD_BYTES >> 20);
@@ -252,7 +283,7 @@ fn frame_next(
     }
     progress.kept = progress.position;
     // Half a line could match what the whole one does not.
-    if content.damage().is_some()
+    if (content.damage().is_some() || (is_open && content.has_all()))
         && let Some(cut_off) = spans.pop_if(|last| {
             let rest = &content.bytes()[last.start as usize..];
             progress.position == content.bytes().len() && !framer.is_complete(last.of(content.bytes()), rest)

@@ -147,6 +147,11 @@ impl<'a> Layer<'a> {
     }
 }
 
+/// The file's text as its blocks have it, up to any damage.
+pub fn text_of<'a>(input: &'a mut dyn Read) -> Result<impl Read + 'a, ReadError> {
+    Ok(Layer::open(input)?.0)
+}
+
 /// For a layer that another one decodes further, which makes its seek points useless.
 impl Read for Layer<'_> {
     fn read(&mut self, output: &mut [u8]) -> io::Result<usize> {

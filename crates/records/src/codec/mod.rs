@@ -21,6 +21,7 @@ use std::cell::RefCell;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use content::{Content, Location};
+pub use layers::text_of;
 pub(crate) use reopener::{Reopener, Stored};
 
 /// How a block's bytes follow from its range of the log file and its sidecar. Decoding starts `skip` decoded
