@@ -11,10 +11,10 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 use tokio_util::sync::DropGuard;
 
-use crate::cluster::{self, Node, owner};
+use crate::cluster::{self, Node};
 use crate::log::Bucket;
 use crate::replica::{Replica, View};
-use crate::{CatalogError, Command, CommitError, Committed, Config, Ledger, Member, Pin, Snapshot};
+use crate::{CatalogError, Command, CommitError, Committed, Config, Declined, Ledger, Member, Pin, Snapshot};
 
 const FIRST_CONTACT_LIMIT: Duration = Duration::from_secs(1);
 const CUT_OFF_READ_LIMIT: Duration = Duration::from_secs(1);
@@ -127,7 +127,7 @@ impl Catalog {
         self.node.silent_nodes().await.unwrap_or_default()
     }
 
-    /// Follows [`Self::members`].
+    /// Follows [`Self::members`], and wakes whenever else a duty may have another owner.
     pub fn member_changes(&self) -> watch::Receiver<Arc<[Member]>> {
         self.node.members.subscribe()
     }
@@ -164,14 +164,32 @@ impl Catalog {
     /// The member that should run a duty that one node is enough for. A node that has just started knows
     /// of none, or a thousand that start together would each take on every duty.
     pub fn owner(&self, duty: &str) -> Option<NodeAddress> {
-        let members = self.node.members.borrow();
-        owner(&members, duty).filter(|_| self.node.knows_members.load(Relaxed)).cloned()
+        self.node.owner(duty)
     }
 
     /// Whether this node should run the duty. For a moment two nodes may think so, or none, so this
     /// saves work and guarantees nothing.
     pub fn owns(&self, duty: &str) -> bool {
         self.owner(duty).is_some_and(|owner| owner == self.me().address)
+    }
+
+    /// Once a duty has failed for 20 s, this node declines it for five minutes, and another tries.
+    pub fn duty_failed(&self, duty: &str, cause: &str) {
+        self.node.duty_failed(duty, cause);
+    }
+
+    pub fn duty_worked(&self, duty: &str) {
+        self.node.duty_worked(duty);
+    }
+
+    /// Runs a loop until it returns. One that panics is started again, and declined if it is a duty.
+    pub async fn keep_running<F: Future<Output = ()>>(&self, name: &str, run: impl FnMut() -> F) {
+        self.node.keep_running(name, run).await;
+    }
+
+    /// What has lately kept failing, or panicked, on any node.
+    pub fn declined(&self) -> Arc<[Declined]> {
+        self.node.declined.lock().clone()
     }
 
     /// Leaves the member list and hands on the leadership, if there is anyone to take it. The node can

@@ -32,10 +32,18 @@ pub fn seal(value: &impl Serialize) -> Bytes {
     let plain = encode(value);
     let length = u32::try_from(plain.len()).expect("no catalog object comes near 4 GiB").to_le_bytes();
     let packed = zstd::bulk::compress(&plain, ZSTD_LEVEL).expect("zstd compresses any input");
+    let checksum = checksum(VERSION, &[&length, &packed]).to_le_bytes();
+    [&MAGIC[..], &[VERSION], &checksum, &length, &packed].concat().into()
+}
+
+/// From format 3 on it covers the version, which one flipped bit would otherwise turn into an earlier one.
+fn checksum(version: u8, parts: &[&[u8]]) -> u32 {
     let mut checksum = crc32fast::Hasher::new();
-    checksum.update(&length);
-    checksum.update(&packed);
-    [&MAGIC[..], &[VERSION], &checksum.finalize().to_le_bytes(), &length, &packed].concat().into()
+    if version >= 3 {
+        checksum.update(&[version]);
+    }
+    parts.iter().for_each(|part| checksum.update(part));
+    checksum.finalize()
 }
 
 pub fn unseal<T: DeserializeOwned>(sealed: &[u8]) -> Result<T, CatalogError> {
@@ -51,7 +59,7 @@ pub fn unpack(sealed: &[u8]) -> Result<Bytes, CatalogError> {
         return Err(corrupt(format!("an object has format {}; this Spoor reads up to {VERSION}", sealed[3])));
     }
     let word = |at: usize| u32::from_le_bytes([sealed[at], sealed[at + 1], sealed[at + 2], sealed[at + 3]]);
-    if word(4) != crc32fast::hash(&sealed[8..]) {
+    if word(4) != checksum(sealed[3], &[&sealed[8..]]) {
         return Err(corrupt("an object fails its checksum"));
     }
     zstd::bulk::decompress(&sealed[HEADER_BYTES..], word(8) as usize).map(Bytes::from).map_err(corrupt)

@@ -7,6 +7,9 @@ pub enum CatalogError {
     Unavailable(String),
     #[error("the catalog is damaged: {0}")]
     Corrupt(String),
+    /// It passes if this node's own history comes back.
+    #[error("another catalog, or an earlier state of it, was put in this one's place; restart every node")]
+    Displaced,
     /// An object that an older head named is gone. A newer head may no longer need it.
     #[error("the catalog object {0} is missing")]
     Missing(String),

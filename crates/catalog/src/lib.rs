@@ -18,7 +18,7 @@ mod state;
 
 pub use archive::{export, import};
 pub use catalog::Catalog;
-pub use cluster::{Member, Pin};
+pub use cluster::{Declined, Member, Pin};
 pub use config::Config;
 pub use error::CatalogError;
 pub use ledger::Ledger;

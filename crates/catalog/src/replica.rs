@@ -1,6 +1,8 @@
 //! A node's copy of the catalog, and how it catches up.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
@@ -19,7 +21,7 @@ const CONFIRMATIONS_IN_FLIGHT: usize = 8;
 const CHUNK_READS_IN_FLIGHT: usize = 64;
 
 /// The catalog as of one version of the head.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct View {
     pub head: Head,
     pub etag: String,
@@ -36,7 +38,11 @@ pub struct Replica {
     pub views: watch::Sender<Arc<View>>,
     /// These two follow `views`, and wake their readers only for what concerns them.
     pub snapshots: watch::Sender<Arc<Snapshot>>,
+    /// Names nobody until the node is admitted.
     pub leaders: watch::Sender<Option<NodeAddress>>,
+    admitted: AtomicBool,
+    /// Whether the store's head, when last read, was of another catalog or history.
+    pub displaced: watch::Sender<bool>,
     advancing: tokio::sync::Mutex<()>,
     /// A read of the head that has not been sent yet, and so is fresh for anyone who joins it.
     unsent: Mutex<Option<Confirmation>>,
@@ -76,6 +82,8 @@ impl Replica {
             views: Default::default(),
             snapshots: Default::default(),
             leaders: Default::default(),
+            admitted: false.into(),
+            displaced: Default::default(),
             advancing: Default::default(),
             unsent: Mutex::default(),
             confirmations: Semaphore::new(CONFIRMATIONS_IN_FLIGHT),
@@ -110,21 +118,51 @@ impl Replica {
         let task = tokio::spawn(async move {
             let _permit = self.confirmations.acquire().await;
             self.unsent.lock().take();
-            let known = self.view();
-            match self.bucket.head_unless(&known.etag).await? {
-                Some(stored)
-                    if stored.head.identity == known.head.identity
-                        && stored.head.write < known.head.write =>
-                {
-                    Err(codec::corrupt("an older head was put in its place; restart every node"))
-                }
-                Some(stored) => self.absorb(stored).await,
-                None => Ok(()),
+            // One stale reply from a gateway must not cost the node its duties.
+            let outcome = match self.catch_up().await {
+                Err(CatalogError::Displaced) => self.catch_up().await,
+                outcome => outcome,
+            };
+            if let Ok(()) | Err(CatalogError::Displaced) = outcome {
+                let displaced = outcome.is_err();
+                self.displaced.send_if_modified(|was| std::mem::replace(was, displaced) != displaced);
             }
+            outcome
         });
         task.map(|ended| ended.unwrap_or_else(|error| Err(CatalogError::Unavailable(error.to_string()))))
             .boxed()
             .shared()
+    }
+
+    async fn catch_up(&self) -> Result<(), CatalogError> {
+        let known = self.view();
+        let Some(stored) = self.bucket.head_unless(&known.etag).await? else { return Ok(()) };
+        if !stored.head.descends_from(&known.head) {
+            return Err(CatalogError::Displaced);
+        }
+        if stored.head.write > known.head.write {
+            return self.absorb(stored).await;
+        }
+        // It was touched or copied in place, and can be swapped only by its new tag.
+        let _advancing = self.advancing.lock().await;
+        if Arc::ptr_eq(&known, &self.view()) {
+            self.publish(View { etag: stored.etag, ..View::clone(&known) });
+        }
+        Ok(())
+    }
+
+    pub fn is_displaced(&self) -> bool {
+        *self.displaced.borrow()
+    }
+
+    /// Whether the leaders that the head names are known to use this very store, and not one that it was copied from.
+    pub fn is_admitted(&self) -> bool {
+        self.admitted.load(Relaxed)
+    }
+
+    pub fn admit(&self) {
+        self.admitted.store(true, Relaxed);
+        self.publish_leader();
     }
 
     /// Moves up to this head, unless the replica is past it. Its tail may leave out what the replica has.
@@ -132,11 +170,13 @@ impl Replica {
         let _advancing = self.advancing.lock().await;
         let known = self.view();
         loop {
-            if !known.etag.is_empty() && stored.head.identity != known.head.identity {
-                return Err(codec::corrupt("another catalog was put in its place; restart every node"));
-            }
-            if !known.etag.is_empty() && stored.head.write <= known.head.write {
-                return Ok(());
+            if !known.etag.is_empty() {
+                if known.head.descends_from(&stored.head) {
+                    return Ok(());
+                }
+                if !stored.head.descends_from(&known.head) {
+                    return Err(CatalogError::Displaced);
+                }
             }
             match self.advance(&known, stored.clone()).await {
                 Ok(view) => {
@@ -197,13 +237,19 @@ impl Replica {
 
     fn publish(&self, view: View) {
         let snapshot = view.state.snapshot.clone();
-        let leader = view.head.leadership.holder.as_ref().map(|holder| holder.address.clone());
         // Readers of `views` may rely on `snapshots` being as new.
         self.views.send_modify(|current| {
             *current = Arc::new(view);
             self.snapshots.send_if_modified(|old| std::mem::replace(old, snapshot).seq() != old.seq());
         });
-        self.leaders.send_if_modified(|old| std::mem::replace(old, leader) != *old);
+        self.publish_leader();
+    }
+
+    fn publish_leader(&self) {
+        self.leaders.send_if_modified(|old| {
+            let holder = self.view().head.leadership.holder.clone().filter(|_| self.is_admitted());
+            std::mem::replace(old, holder.map(|holder| holder.address)) != *old
+        });
     }
 }
 

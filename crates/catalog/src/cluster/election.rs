@@ -15,7 +15,7 @@ use super::members::{followers, rank};
 use super::node::{Node, Question};
 use super::{feed, leading};
 use crate::CatalogError;
-use crate::log::{LeaderInfo, Leadership, Swap};
+use crate::log::{LeaderInfo, Swap};
 use crate::replica::View;
 
 /// Two of the leader's renewals.
@@ -145,7 +145,7 @@ fn wave(place: u32) -> u32 {
 
 fn wave_delay(node: &Node, leader: Option<&LeaderInfo>) -> Duration {
     let wave = wave(place(node, leader));
-    let reluctance = if node.is_leaving() { PATIENCE } else { Duration::ZERO };
+    let reluctance = if node.is_leaving() || node.inability().is_some() { PATIENCE } else { Duration::ZERO };
     WAVE_GAP * wave + node.jitter(WAVE_GAP * wave.min(1)) + reluctance
 }
 
@@ -247,8 +247,7 @@ async fn take_over(node: &Arc<Node>, view: &View, reason: &str) -> Result<(), Ca
         support: inherited.len() as u32,
         renews: node.has_peers(),
     };
-    let mut head = view.head.successor(&node.environment);
-    head.leadership = Leadership { epoch: view.head.leadership.epoch + 1, holder: Some(holder) };
+    let head = view.head.first_of_term(holder, &node.environment);
     let swap = tokio::select! {
         biased;
         swap = node.replica.bucket.swap_head(Some(&view.etag), &head) => swap?,
@@ -257,7 +256,9 @@ async fn take_over(node: &Arc<Node>, view: &View, reason: &str) -> Result<(), Ca
     };
     if let Swap::Won(stored) = swap {
         tracing::info!(epoch = head.leadership.epoch, replaces = ousted, reason, "leading the catalog");
-        node.spawn(feed::announce(node.clone(), head.leadership.epoch, ousted.cloned()));
+        if node.replica.is_admitted() {
+            node.spawn(feed::announce(node.clone(), head.leadership.epoch, ousted.cloned()));
+        }
         leading::lead(node, *stored, inherited).await?;
     }
     // Whoever came first may be out of reach, and must not find this node a lone, silent leader later.

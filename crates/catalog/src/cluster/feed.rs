@@ -50,6 +50,7 @@ impl Question for Announcement {
     type Answer = ();
 
     async fn answer(self, node: Arc<Node>) -> Option<()> {
+        node.replica.is_admitted().then_some(())?;
         let mut heads = subscribe(&node, &self.leader);
         while node.leadership().epoch < self.epoch {
             node.replica.absorb(heads.next().await?.ok()?).await.ok()?;
@@ -104,7 +105,10 @@ async fn listen(node: &Node, parent: Option<&NodeAddress>) {
     let mut heads = subscribe(node, parent);
     while let Ok(Some(Ok(head))) = timeout(SILENCE_LIMIT, heads.next()).await {
         if let Err(error) = node.replica.absorb(head).await {
-            tracing::warn!(%error, "cannot follow the catalog");
+            if !node.replica.is_displaced() {
+                tracing::warn!(%error, "cannot follow the catalog");
+                node.replica.confirm_in_background();
+            }
             break;
         }
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use spoor_model::Seq;
 use spoor_net::NodeAddress;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 use super::members::{Member, is_large};
 use super::node::{Contact, HEARTBEAT_INTERVAL, Node, Question};
@@ -19,8 +19,6 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 const TIME_LIMIT: Duration = Duration::from_secs(2);
 /// A node that reaches its relay but not the leader can commit nothing, and must leave the member list.
 const DIRECT_BEAT_INTERVAL: Duration = Duration::from_secs(5);
-const STORE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
-const STORE_CHECK_LIMIT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Heartbeat {
@@ -35,6 +33,7 @@ pub struct Heartbeat {
 pub struct Reply {
     news: MemberChanges,
     seq: Seq,
+    write: u64,
     store_trouble: bool,
 }
 
@@ -50,7 +49,8 @@ impl Question for Heartbeat {
         let mut roster = leader.roster.lock();
         self.reports.into_iter().for_each(|report| roster.hear(report, Instant::now()));
         let news = roster.news_since(self.roster_version);
-        Some(Reply { news, seq: node.replica.view().head.seq, store_trouble: leader.has_store_trouble() })
+        let head = &node.replica.view().head;
+        Some(Reply { news, seq: head.seq, write: head.write, store_trouble: leader.has_store_trouble() })
     }
 }
 
@@ -63,9 +63,14 @@ impl Heartbeat {
         node.to_pass_on.lock().extend(self.reports);
         let news = match self.roster_version {
             Some(known) if known >= contact.roster_version => MemberChanges::none(known),
-            _ => MemberChanges::whole(contact.roster_version, &node.members()),
+            _ => MemberChanges::whole(contact.roster_version, &node.members(), &node.declined.lock()),
         };
-        Some(Reply { news, seq: contact.leader_seq, store_trouble: contact.store_trouble })
+        Some(Reply {
+            news,
+            seq: contact.leader_seq,
+            write: contact.leader_write,
+            store_trouble: contact.store_trouble,
+        })
     }
 }
 
@@ -113,7 +118,8 @@ impl Node {
         let mut reports = std::mem::take(&mut *self.to_pass_on.lock());
         reports.push(Report {
             member: Member { cores: self.cores_for_work(), ..self.me.clone() },
-            listed: !self.is_leaving() && !self.lacks_store.load(Relaxed),
+            listed: !self.is_leaving() && self.inability().is_none(),
+            declined: self.own_declines(),
             floor: self.pins.oldest().map_or(floor, |pinned| pinned.min(floor)),
             incarnation: self.incarnation,
             number: self.reports_made.fetch_add(1, Relaxed),
@@ -128,11 +134,13 @@ impl Node {
         if self.leader().is_some() && is_large(&self.members()) { 0 } else { self.me.cores }
     }
 
-    fn hear(&self, Reply { news, seq, store_trouble }: Reply, epoch: u64, direct: bool) {
+    fn hear(&self, Reply { mut news, seq, write, store_trouble }: Reply, epoch: u64, direct: bool) {
         let (roster_version, known) = (news.version, self.members());
+        let declined = news.declined.take().filter(|declined| **declined != **self.declined.lock());
+        let duties_moved = declined.map(|declined| *self.declined.lock() = declined.into()).is_some();
         let changed = news.applied_to(&known).filter(|members| **members != *known);
         let first = !self.knows_members.load(Relaxed);
-        if let Some(members) = changed.map(Arc::from).or(first.then_some(known)) {
+        if let Some(members) = changed.map(Arc::from).or((first || duties_moved).then_some(known)) {
             members.iter().for_each(|member: &Member| self.note_peer(&member.address));
             self.members.send_modify(|list| {
                 *list = members;
@@ -140,7 +148,15 @@ impl Node {
             });
         }
         let at = Instant::now();
-        let contact = Contact { epoch, at, direct, roster_version, leader_seq: seq, store_trouble };
+        let contact = Contact {
+            epoch,
+            at,
+            direct,
+            roster_version,
+            leader_seq: seq,
+            leader_write: write,
+            store_trouble,
+        };
         self.contact.send_replace(Some(contact));
     }
 }
@@ -174,17 +190,5 @@ pub async fn run(node: Arc<Node>) {
             () = node.beat_now.notified() => {}
             () = node.pause(epoch, pause - node.jitter(pause / 10)) => {}
         }
-    }
-}
-
-/// A node that reaches its peers but not the store must leave the member list, or its duties would stall.
-pub async fn watch_store(node: Arc<Node>) {
-    loop {
-        sleep(STORE_CHECK_INTERVAL - node.jitter(STORE_CHECK_INTERVAL / 2)).await;
-        let before = node.replica.view().head.write;
-        let reached = matches!(timeout(STORE_CHECK_LIMIT, node.replica.confirm()).await, Ok(Ok(_)));
-        // If the leader's writes have stopped too, the store is down for all and the list should stay.
-        let others_reach_it = node.replica.view().head.write > before + 1;
-        node.lacks_store.store(!reached && others_reach_it, Relaxed);
     }
 }

@@ -44,7 +44,7 @@ pub struct Leader {
     pub epoch: u64,
     pub roster: Mutex<Roster>,
     pub proposals: mpsc::Sender<Proposal>,
-    /// Since when a write has been waiting without any sign of life from the store.
+    /// Since when a turn has been waiting without any sign of life from the store.
     pub store_silent_since: Mutex<Option<Instant>>,
     pub resign: CancellationToken,
 }

@@ -6,6 +6,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// The first followers pass commits down to the others, and heartbeats up. Two levels reach a thousand.
 pub const RELAYS: usize = 32;
+/// How many nodes try a duty that fails. Each may have to list a whole source first.
+const CANDIDATES: usize = 3;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Member {
@@ -24,8 +26,24 @@ fn choose<'a>(among: impl Iterator<Item = &'a NodeAddress>, key: &str) -> Option
     among.max_by_key(|address| xxh3_64_with_seed(address.as_bytes(), seed))
 }
 
-pub fn owner<'a>(members: &'a [Member], duty: &str) -> Option<&'a NodeAddress> {
-    choose(members.iter().filter(|member| member.cores > 0).map(|member| &member.address), duty)
+/// The first of the duty's candidates that does not decline it. What all decline is no node's fault, and stays with
+/// the last.
+pub fn owner<'a>(
+    members: &'a [Member],
+    duty: &str,
+    declines: impl Fn(&NodeAddress) -> bool,
+) -> Option<&'a NodeAddress> {
+    let working = members.iter().filter(|member| member.cores > 0).map(|member| &member.address);
+    let mut passed_over = Vec::new();
+    while passed_over.len() < CANDIDATES
+        && let Some(next) = choose(working.clone().filter(|address| !passed_over.contains(address)), duty)
+    {
+        if !declines(next) {
+            return Some(next);
+        }
+        passed_over.push(next);
+    }
+    passed_over.pop()
 }
 
 pub fn followers<'a>(
@@ -88,6 +106,7 @@ mod tests {
     fn a_departure_moves_only_the_leavers_duties() {
         let members = cluster(10);
         let mut moved = 0;
+        let owner = |members, duty: &String| owner(members, duty, |_| false);
         for duty in (0..1_000).map(|number| format!("discover/{number}")) {
             if owner(&members, &duty) != owner(&members[1..], &duty) {
                 assert_eq!(owner(&members, &duty), Some(&members[0].address));

@@ -1,6 +1,8 @@
 //! How nodes find each other, follow the leader and replace it. All of this is for speed and liveness;
 //! the head's compare-and-swap alone keeps the catalog correct.
 
+mod admission;
+mod duties;
 mod election;
 mod feed;
 mod heartbeat;
@@ -10,19 +12,22 @@ mod members;
 mod node;
 mod pins;
 mod roster;
+mod store_watch;
 mod submit;
 
 use std::sync::Arc;
 
 use spoor_net::Services;
 
-pub use members::{Member, owner};
+pub use duties::Declined;
+pub use members::Member;
 pub use node::Node;
 pub use pins::Pin;
 pub use roster::Roster;
 
 /// Has the node answer its peers, follow the leader, and stand in for one that fails.
 pub fn join(node: &Arc<Node>, services: &Services) {
+    node.offer::<admission::Knock>(services);
     node.offer::<heartbeat::Heartbeat>(services);
     node.offer::<heartbeat::OldestPin>(services);
     node.offer::<heartbeat::SilentNodes>(services);
@@ -30,8 +35,10 @@ pub fn join(node: &Arc<Node>, services: &Services) {
     node.offer::<submit::Submission>(services);
     node.offer::<feed::Announcement>(services);
     feed::offer(node, services);
-    node.spawn(heartbeat::run(node.clone()));
-    node.spawn(heartbeat::watch_store(node.clone()));
-    node.spawn(feed::follow(node.clone()));
-    node.spawn(election::run(node.clone()));
+    node.run_loop("admission", admission::run);
+    node.run_loop("heartbeats", heartbeat::run);
+    node.run_loop("watching the store", store_watch::run);
+    node.run_loop("watching the history", store_watch::follow_displacement);
+    node.run_loop("following the catalog", feed::follow);
+    node.run_loop("elections", election::run);
 }

@@ -16,6 +16,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use super::Member;
+use super::duties::{Declined, Failures};
 use super::leader::Leader;
 use super::members::relay_of;
 use super::pins::Pins;
@@ -45,6 +46,7 @@ pub struct Contact {
     pub direct: bool,
     pub roster_version: u64,
     pub leader_seq: Seq,
+    pub leader_write: u64,
     pub store_trouble: bool,
 }
 
@@ -66,7 +68,14 @@ pub struct Node {
     pub leading: Mutex<Option<Arc<Leader>>>,
     pub beat_now: Notify,
     pub stop: CancellationToken,
+    /// Whether this node cannot read the store, and whether it cannot write there, while others can.
     pub lacks_store: AtomicBool,
+    pub cannot_write: AtomicBool,
+    /// Whether the last look at the store worked, be it down for this node or for all.
+    pub reached_store: AtomicBool,
+    pub failures: Mutex<Failures>,
+    /// Of all members. It changes before `members` wakes its readers.
+    pub declined: Mutex<Arc<[Declined]>>,
     has_peers: AtomicBool,
     leaving: AtomicBool,
 }
@@ -96,6 +105,10 @@ impl Node {
             beat_now: Notify::new(),
             stop: CancellationToken::new(),
             lacks_store: false.into(),
+            cannot_write: false.into(),
+            reached_store: true.into(),
+            failures: Mutex::default(),
+            declined: Mutex::new([].into()),
             has_peers: false.into(),
             leaving: false.into(),
         })
@@ -103,6 +116,29 @@ impl Node {
 
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
         tokio::spawn(self.stop.clone().run_until_cancelled_owned(task));
+    }
+
+    pub(super) fn run_loop<F>(self: &Arc<Self>, name: &'static str, run: fn(Arc<Self>) -> F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let node = self.clone();
+        self.spawn(async move { node.keep_running(name, || run(node.clone())).await });
+    }
+
+    pub fn admit(&self) {
+        self.replica.admit();
+        self.beat_now.notify_one();
+    }
+
+    /// What keeps this node from the catalog that others can use.
+    pub fn inability(&self) -> Option<&'static str> {
+        let causes = [
+            (self.replica.is_displaced(), "the index holds another catalog or history; restart the node"),
+            (self.lacks_store.load(Relaxed), "it cannot read the index"),
+            (self.cannot_write.load(Relaxed), "it cannot write to the index"),
+        ];
+        causes.into_iter().find_map(|(holds, cause)| holds.then_some(cause))
     }
 
     pub(super) fn offer<Q: Question>(self: &Arc<Self>, services: &Services) {
@@ -136,7 +172,7 @@ impl Node {
         limit: Duration,
     ) -> Option<Q::Answer> {
         let Leadership { epoch, holder } = self.leadership();
-        let holder = holder?;
+        let holder = holder.filter(|_| self.replica.is_admitted())?;
         tokio::select! {
             biased;
             answer = self.ask(&holder.address, question) => answer.ok().flatten(),

@@ -8,7 +8,7 @@ use spoor_model::Seq;
 use spoor_net::NodeAddress;
 use tokio::time::Instant;
 
-use super::Member;
+use super::{Declined, Member};
 
 /// A node that has been silent this long no longer counts as following the leader.
 const SUPPORT_LAPSE: Duration = Duration::from_millis(1_500);
@@ -22,6 +22,7 @@ pub struct Report {
     pub member: Member,
     /// False if the node is draining, or cannot reach the store.
     pub listed: bool,
+    pub declined: Vec<Declined>,
     /// The node uses no snapshot before this.
     pub floor: Seq,
     pub incarnation: u64,
@@ -38,16 +39,18 @@ pub struct MemberChanges {
     /// Whether the changes apply to an empty list rather than to the asker's.
     from_nothing: bool,
     changes: Vec<Change>,
+    /// All that members decline, unless it is as the asker knows.
+    pub declined: Option<Vec<Declined>>,
 }
 
 impl MemberChanges {
     pub fn none(version: u64) -> Self {
-        Self { version, from_nothing: false, changes: Vec::new() }
+        Self { version, from_nothing: false, changes: Vec::new(), declined: None }
     }
 
-    pub fn whole(version: u64, members: &[Member]) -> Self {
+    pub fn whole(version: u64, members: &[Member], declined: &[Declined]) -> Self {
         let changes = members.iter().map(|member| (member.address.clone(), Some(member.cores)));
-        Self { version, from_nothing: true, changes: changes.collect() }
+        Self { version, from_nothing: true, changes: changes.collect(), declined: Some(declined.to_vec()) }
     }
 
     /// `None` if the list stays as it is.
@@ -77,6 +80,7 @@ pub struct Roster {
     nodes: BTreeMap<NodeAddress, Presence>,
     /// Nodes that left the list without saying so, and when they were last heard.
     silent: BTreeMap<NodeAddress, Instant>,
+    declined: BTreeMap<NodeAddress, Vec<Declined>>,
     version: u64,
     /// The last of these made `version`.
     changes: VecDeque<Change>,
@@ -93,6 +97,7 @@ impl Roster {
         Self {
             nodes: inherited.into_iter().map(|member| (member.address, presence(member.cores))).collect(),
             silent: BTreeMap::new(),
+            declined: BTreeMap::new(),
             version: 0,
             changes: VecDeque::new(),
             pin_lease,
@@ -100,7 +105,15 @@ impl Roster {
         }
     }
 
-    pub fn hear(&mut self, Report { member, listed, floor, incarnation, number }: Report, now: Instant) {
+    /// So that duties do not go back to those nodes until they have reported.
+    pub fn inherit(&mut self, declined: &[Declined]) {
+        for declined in declined.iter().filter(|it| self.nodes.contains_key(&it.node)) {
+            self.declined.entry(declined.node.clone()).or_default().push(declined.clone());
+        }
+    }
+
+    pub fn hear(&mut self, report: Report, now: Instant) {
+        let Report { member, listed, declined, floor, incarnation, number } = report;
         let last = self.nodes.get(&member.address).and_then(|node| node.last_report);
         if last.is_some_and(|last| last.0 == incarnation && last.1 > number) {
             return;
@@ -109,6 +122,10 @@ impl Roster {
         let listed_cores = listed.then_some(member.cores);
         let presence = Presence { listed_cores, floor, heard: now, last_report: Some((incarnation, number)) };
         let before = self.nodes.insert(member.address.clone(), presence);
+        let declines_others = self.declined.remove(&member.address).unwrap_or_default() != declined;
+        if !declined.is_empty() {
+            self.declined.insert(member.address.clone(), declined);
+        }
         if before.and_then(|before| before.listed_cores) != listed_cores {
             let news = if listed {
                 "a node joined"
@@ -116,6 +133,8 @@ impl Roster {
                 "a node is draining or cannot reach the store, and gives up its duties"
             };
             tracing::info!(node = member.address, "{news}");
+            self.record((member.address, listed_cores));
+        } else if declines_others {
             self.record((member.address, listed_cores));
         }
     }
@@ -133,6 +152,10 @@ impl Roster {
         }
         self.silent.retain(|_, heard| now - *heard <= SILENCE_REPORTED);
         self.nodes.retain(|_, node| node.listed_cores.is_some() || now - node.heard <= self.pin_lease);
+        let gone = self.declined.extract_if(.., |address, _| !self.nodes.contains_key(address));
+        for (address, _) in gone.collect::<Vec<_>>() {
+            self.record((address, None));
+        }
     }
 
     pub fn note_silent(&mut self, address: NodeAddress, since: Instant) {
@@ -158,7 +181,8 @@ impl Roster {
             Some(first) => self.changes.range(first..).cloned().collect(),
             None => self.nodes.iter().map(|(address, node)| (address.clone(), node.listed_cores)).collect(),
         };
-        MemberChanges { version: self.version, from_nothing: first_missed.is_none(), changes }
+        let declined = (missed != Some(0)).then(|| self.declined.values().flatten().cloned().collect());
+        MemberChanges { version: self.version, from_nothing: first_missed.is_none(), changes, declined }
     }
 
     pub fn support(&self, now: Instant) -> u32 {
@@ -178,7 +202,7 @@ mod tests {
 
     fn report(address: &str, floor: Seq) -> Report {
         let member = Member { address: address.into(), cores: 2 };
-        Report { member, listed: true, floor, incarnation: 1, number: 0 }
+        Report { member, listed: true, declined: Vec::new(), floor, incarnation: 1, number: 0 }
     }
 
     #[test]

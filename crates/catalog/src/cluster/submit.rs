@@ -8,6 +8,7 @@ use tokio::time::{sleep, timeout};
 
 use super::leader::Answer;
 use super::node::{Node, Question};
+use crate::log::Mark;
 use crate::state::{Request, RequestId, Verdict};
 use crate::{Command, CommitError, Committed, Refusal};
 
@@ -18,15 +19,20 @@ const RETRY_PAUSE_MAX: Duration = Duration::from_secs(1);
 const FEED_ALLOWANCE: Duration = Duration::from_millis(50);
 
 #[derive(Serialize, Deserialize)]
-pub struct Submission(Request);
+pub struct Submission {
+    request: Request,
+    /// Of the head that the sender knows.
+    mark: Mark,
+}
 
 impl Question for Submission {
     const SERVICE: &'static str = "catalog.commit";
     type Answer = Result<Answer, String>;
 
     async fn answer(self, node: Arc<Node>) -> Option<Self::Answer> {
-        node.leader()?
-            .submit(&node.replica, &node.environment, self.0)
+        node.leader()
+            .filter(|_| node.replica.view().head.shares_history_with(self.mark))?
+            .submit(&node.replica, &node.environment, self.request)
             .await
             .map_err(|error| error.to_string())
             .transpose()
@@ -55,7 +61,8 @@ impl Node {
         let mut pause = RETRY_PAUSE_FIRST;
         loop {
             let epoch = self.leadership().epoch;
-            match self.ask_leader(Submission(request.clone()), ATTEMPT_LIMIT).await {
+            let submission = Submission { request: request.clone(), mark: self.replica.view().head.mark() };
+            match self.ask_leader(submission, ATTEMPT_LIMIT).await {
                 Some(Ok(Answer { verdict, write })) => {
                     self.catch_up(write).await;
                     return verdict;

@@ -9,13 +9,16 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{Error, GetOptions, PutMode, PutOptions, UpdateVersion};
 use spoor_model::ObjectKind;
 use spoor_store::{Again, Hedger, Path, Priority, ReadError, Reader, Retry, Store, put_immutable, sent_once};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::{CheckpointRef, Head, Name, StoredHead};
 use crate::{CatalogError, Snapshot, codec};
 
 const HEAD: &str = "catalog/head";
 const OBJECTS: &str = "catalog/objects";
+const PROBE: &str = "catalog/probe";
+const PROBE_LIMIT: Duration = Duration::from_secs(5);
+const PROBE_PAUSE: Duration = Duration::from_secs(1);
 /// Encoding a snapshot of more segments than this can take long enough to delay heartbeats.
 const SMALL_SNAPSHOT_SEGMENTS: usize = 1_000;
 
@@ -115,7 +118,7 @@ impl Bucket {
         if body.len() as u64 != size {
             return Err(unavailable("the store's reply was cut short"));
         }
-        Ok(HeadRead::Found(Box::new(StoredHead { head: codec::unseal(&body)?, etag })))
+        Ok(HeadRead::Found(Box::new(StoredHead { head: codec::decode_grown(&codec::unpack(&body)?)?, etag })))
     }
 
     /// Replaces the head that has the tag `replaces`, or creates the first. It tries until it knows the
@@ -202,6 +205,34 @@ impl Bucket {
             ReadError::Missing => CatalogError::Missing(path.to_string()),
             other => unavailable(other),
         })
+    }
+
+    /// `None` if the store does not say.
+    pub async fn holds(&self, name: Name) -> Option<bool> {
+        match self.get(name, 0, 0..1).await {
+            Ok(_) => Some(true),
+            Err(CatalogError::Missing(_)) => Some(false),
+            Err(_) => None,
+        }
+    }
+
+    /// Returns once the store has considered a write. All but the first are refused for their condition, and
+    /// so leave no version behind.
+    pub async fn prove_writable(&self) {
+        let attempt = async || {
+            let options = PutOptions { mode: PutMode::Create, extensions: sent_once(), ..Default::default() };
+            match self.store().put_opts(&PROBE.into(), "x".into(), options).await {
+                Ok(_) | Err(Error::AlreadyExists { .. } | Error::Precondition { .. }) => Ok(()),
+                Err(error) => Err(error),
+            }
+        };
+        while !matches!(timeout(PROBE_LIMIT, attempt()).await, Ok(Ok(()))) {
+            sleep(PROBE_PAUSE).await;
+        }
+    }
+
+    pub async fn discard(&self, name: Name) {
+        self.delete(vec![path(name, 0)]).await;
     }
 
     pub async fn list(&self) -> Result<Vec<(Name, Path)>, CatalogError> {

@@ -8,6 +8,9 @@ use spoor_net::NodeAddress;
 use crate::state::Commit;
 use crate::{CatalogError, codec};
 
+/// A node that sleeps through more changes of leader than this can no longer tell a fork.
+const TERMS_KEPT: usize = 32;
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Head {
     /// Tells this catalog from one that was made in its place.
@@ -22,6 +25,23 @@ pub struct Head {
     /// `tail` holds the commits after this one. Some may be in `layout` too.
     pub tail_after: Seq,
     pub tail: Vec<Group>,
+    /// The last leaders' terms, oldest first. Heads before format 3 have none.
+    pub terms: Vec<Term>,
+}
+
+/// The writes of one leader. They follow each other in one line, so a history can fork only where a term begins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Term {
+    first_write: u64,
+    first_nonce: u64,
+}
+
+/// A version of the head, told apart from those of other catalogs and other histories.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Mark {
+    identity: u64,
+    write: u64,
+    term: Option<Term>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -96,6 +116,31 @@ impl Head {
     /// A copy to change and swap in.
     pub fn successor(&self, environment: &Environment) -> Self {
         Self { write: self.write + 1, nonce: environment.random(), ..self.clone() }
+    }
+
+    /// The successor with which a node takes the lead.
+    pub fn first_of_term(&self, holder: LeaderInfo, environment: &Environment) -> Self {
+        let mut head = self.successor(environment);
+        head.leadership = Leadership { epoch: self.leadership.epoch + 1, holder: Some(holder) };
+        head.terms.push(Term { first_write: head.write, first_nonce: head.nonce });
+        head.terms.drain(..head.terms.len().saturating_sub(TERMS_KEPT));
+        head
+    }
+
+    pub fn mark(&self) -> Mark {
+        Mark { identity: self.identity, write: self.write, term: self.terms.last().copied() }
+    }
+
+    /// Whether the marked head is one before this, this, or a later one of the same term.
+    pub fn shares_history_with(&self, mark: Mark) -> bool {
+        let term_then = self.terms.iter().rfind(|term| term.first_write <= mark.write).copied();
+        let forgotten = term_then.is_none() && self.terms.len() == TERMS_KEPT;
+        self.identity == mark.identity && (term_then == mark.term || forgotten)
+    }
+
+    pub fn descends_from(&self, earlier: &Self) -> bool {
+        let follows = self.write > earlier.write || self.nonce == earlier.nonce;
+        follows && self.shares_history_with(earlier.mark())
     }
 
     pub fn groups_after(&self, seq: Seq) -> &[Group] {

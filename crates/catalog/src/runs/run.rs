@@ -9,6 +9,7 @@ use futures::{StreamExt, TryStreamExt};
 use quick_cache::{OptionsBuilder, Weighter};
 use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::filter::Filter;
 use crate::log::{Bucket, Extent, Name, RunRef};
@@ -96,11 +97,20 @@ impl Cache {
     }
 }
 
+/// Goes on while its caller is not polled, as a read-ahead is not when its reader is slow. A read holds things
+/// that others wait for: its slot in the cache, and its place among the node's requests.
+async fn unattended<T: Send + 'static>(
+    read: impl Future<Output = Result<T, CatalogError>> + Send + 'static,
+) -> Result<T, CatalogError> {
+    let ended = AbortOnDropHandle::new(tokio::spawn(read)).await;
+    ended.map_err(|error| CatalogError::Unavailable(error.to_string()))?
+}
+
 pub struct Run {
     pub reference: RunRef,
     bucket: Arc<Bucket>,
     cache: Arc<Cache>,
-    index: OnceCell<Directory>,
+    index: OnceCell<Arc<Directory>>,
 }
 
 impl Run {
@@ -112,22 +122,49 @@ impl Run {
         self.bucket.get(self.reference.name, extent.part, extent.start..extent.start + extent.length).await
     }
 
-    async fn index(&self) -> Result<&Directory, CatalogError> {
-        self.index.get_or_try_init(|| async { codec::unseal(&self.read(self.reference.index).await?) }).await
+    async fn index(self: &Arc<Self>) -> Result<Arc<Directory>, CatalogError> {
+        if let Some(index) = self.index.get() {
+            return Ok(index.clone());
+        }
+        let run = self.clone();
+        unattended(async move {
+            let load = async || codec::unseal(&run.read(run.reference.index).await?).map(Arc::new);
+            run.index.get_or_try_init(load).await.cloned()
+        })
+        .await
     }
 
-    async fn partition(&self, extent: Extent) -> Result<Arc<Partition>, CatalogError> {
-        let load = async { codec::unseal(&self.read(extent).await?).map(Arc::new) };
-        self.cache.partitions.get_or_insert_async(&(self.reference.name, extent), load).await
+    async fn partition(self: &Arc<Self>, extent: Extent) -> Result<Arc<Partition>, CatalogError> {
+        self.cached(|cache| &cache.partitions, extent, codec::unseal).await
     }
 
-    async fn block(&self, extent: Extent) -> Result<Arc<Block>, CatalogError> {
-        let load = async { decode_block(&self.read(extent).await?).map(Arc::new) };
-        self.cache.blocks.get_or_insert_async(&(self.reference.name, extent), load).await
+    async fn block(self: &Arc<Self>, extent: Extent) -> Result<Arc<Block>, CatalogError> {
+        self.cached(|cache| &cache.blocks, extent, decode_block).await
+    }
+
+    async fn cached<T: Send + Sync + 'static>(
+        self: &Arc<Self>,
+        shelf: fn(&Cache) -> &Shelf<T>,
+        extent: Extent,
+        decode: fn(&[u8]) -> Result<T, CatalogError>,
+    ) -> Result<Arc<T>, CatalogError>
+    where
+        BytesHeld: Weighter<(Name, Extent), Arc<T>>,
+    {
+        let key = (self.reference.name, extent);
+        if let Some(found) = shelf(&self.cache).get(&key) {
+            return Ok(found);
+        }
+        let run = self.clone();
+        unattended(async move {
+            let load = async { decode(&run.read(extent).await?).map(Arc::new) };
+            shelf(&run.cache).get_or_insert_async(&key, load).await
+        })
+        .await
     }
 
     /// The row of this key, whose filter hash is `hash`.
-    pub async fn get(&self, key: &[u8], hash: u64) -> Result<Option<Row>, CatalogError> {
+    pub async fn get(self: &Arc<Self>, key: &[u8], hash: u64) -> Result<Option<Row>, CatalogError> {
         let Some(extent) = self.index().await?.holder_of(key) else { return Ok(None) };
         let partition = self.partition(extent).await?;
         let holder = partition.filter.may_hold(hash).then(|| partition.blocks.holder_of(key));
@@ -156,7 +193,7 @@ impl Run {
             stream::iter(blocks.await?).map(|block| Ok(Arc::unwrap_or_clone(block))).boxed()
         } else {
             let whole = Extent { length: extents.iter().map(|extent| extent.length).sum(), ..extents[0] };
-            let mut sealed = self.read(whole).await?;
+            let mut sealed = unattended(async move { self.read(whole).await }).await?;
             // Decoded only when wanted, so that reading ahead holds compressed bytes.
             let next = move |extent: Extent| {
                 decode_block(&sealed.split_to(sealed.len().min(extent.length as usize)))

@@ -209,17 +209,32 @@ async fn a_node_that_alone_lacks_the_store_refuses_to_confirm_within_a_second() 
     nodes[1].confirmed().await.unwrap();
 }
 
+/// `phase` is in tenths of the time between renewals.
+async fn cut_off_while_refusing(phase: u32) -> Vec<Node> {
+    let nodes = Cluster::new().start_all(3).await;
+    nodes[0].commit(add_source("twice")).await.unwrap();
+    seconds(2.0 + f64::from(phase) / 10.0).await;
+    nodes[0].store.set_faults(cut_off());
+    let leader = nodes[0].clone();
+    tokio::spawn(async move { leader.commit(add_source("twice")).await });
+    nodes
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_leader_that_loses_the_store_while_it_refuses_a_command_is_replaced() {
     for phase in 0..10 {
-        let nodes = Cluster::new().start_all(3).await;
-        nodes[0].commit(add_source("twice")).await.unwrap();
-        seconds(2.0 + f64::from(phase) / 10.0).await;
-        nodes[0].store.set_faults(cut_off());
-        let leader = nodes[0].clone();
-        tokio::spawn(async move { leader.commit(add_source("twice")).await });
+        let nodes = cut_off_while_refusing(phase).await;
         seconds(60.0).await;
         nodes[0].store.set_faults(Faults::s3());
+        commits_soon(&nodes[2]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failover_does_not_wait_for_the_read_that_confirms_a_refusal() {
+    for phase in 0..10 {
+        let nodes = cut_off_while_refusing(phase).await;
+        seconds(0.05).await;
         commits_soon(&nodes[2]).await;
     }
 }

@@ -82,6 +82,12 @@ impl Cluster {
         Self { config, ..Self::new() }
     }
 
+    /// Another index area, whose nodes are on the same network.
+    pub fn beside(&self, bucket: Store) -> Self {
+        let seeds = (self.seeds.load(Relaxed) + 1_000).into();
+        Self { bucket, network: self.network.clone(), config: self.config.clone(), seeds, ..Self::new() }
+    }
+
     pub async fn try_start(&self, address: &str) -> Result<Node, CatalogError> {
         let seed = self.seeds.fetch_add(1, Relaxed);
         let store = FaultyStore::new(self.bucket.clone(), seed, Faults { error_rate: 0.01, ..Faults::s3() });

@@ -4,5 +4,7 @@ mod commands;
 mod failover;
 mod fixture;
 mod format;
+mod half_broken;
+mod histories;
 mod large;
 mod storage;

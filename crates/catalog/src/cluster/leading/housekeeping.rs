@@ -12,8 +12,8 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::cluster::Node;
-use crate::log::{Bucket, CheckpointRef, ChunkRef, Group, Head, Layout, Name, RunRef};
-use crate::replica::View;
+use crate::log::{CheckpointRef, ChunkRef, Group, Head, Layout, Name, RunRef};
+use crate::replica::{Replica, View};
 use crate::runs::{RunWriter, choose_compaction, compact};
 use crate::{CatalogError, Config, RegisterUpdate, Snapshot, codec};
 
@@ -22,6 +22,7 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(2);
 /// The newest groups stay in the head although a chunk has them, so that one read of it serves a
 /// replica that is a few writes behind.
 const SPARE_GROUPS: usize = 6;
+const DELETIONS_PER_CONFIRMATION: usize = 1_000;
 const TAIL_CHUNKS_MAX: usize = 8;
 /// A large snapshot is worth writing less often, but the head must not list chunks without end.
 const CHECKPOINT_DELAY_MAX: usize = 4;
@@ -137,7 +138,7 @@ impl Housekeeping {
             let keep = layout.names().chain(self.jobs.keys().chain(runs).copied()).collect();
             let condemned = std::mem::take(&mut self.condemned);
             self.start(Job::Sweep, |node, name| async move {
-                sweep(&node.replica.bucket, name.epoch, keep, condemned).await.map(Product::Listing)
+                sweep(&node.replica, name.epoch, keep, condemned).await.map(Product::Listing)
             });
         }
     }
@@ -235,15 +236,20 @@ async fn write_checkpoint(
 
 /// An object that was listed earlier, and is now neither named nor being written, can never be named:
 /// earlier leaders are fenced, and this one has given it up. That holds even if this one is fenced too.
+/// Names say nothing of whose catalog they are in, so the head must show that the store is still this one's.
 async fn sweep(
-    bucket: &Bucket,
+    replica: &Arc<Replica>,
     epoch: u64,
     keep: BTreeSet<Name>,
     condemned: Vec<(Name, Path)>,
 ) -> Result<Vec<(Name, Path)>, CatalogError> {
     let unnamed = |(name, _): &(Name, Path)| name.epoch <= epoch && !keep.contains(name);
-    bucket.delete(condemned.into_iter().filter(unnamed).map(|(_, path)| path).collect()).await;
-    Ok(bucket.list().await?.into_iter().filter(unnamed).collect())
+    let doomed: Vec<_> = condemned.into_iter().filter(unnamed).map(|(_, path)| path).collect();
+    for batch in doomed.chunks(DELETIONS_PER_CONFIRMATION) {
+        replica.confirm().await?;
+        replica.bucket.delete(batch.to_vec()).await;
+    }
+    Ok(replica.bucket.list().await?.into_iter().filter(unnamed).collect())
 }
 
 #[cfg(test)]
@@ -251,16 +257,20 @@ mod tests {
     use object_store::memory::InMemory;
 
     use super::*;
+    use crate::log::Bucket;
 
     #[tokio::test]
     async fn a_sweep_spares_what_has_been_named_since_and_all_of_later_leaders() {
         let bucket = Bucket::new(Arc::new(InMemory::new()), Duration::from_secs(1));
+        let replica =
+            Replica::open_or_create(bucket, 1 << 20, &spoor_model::Environment::system()).await.unwrap();
+        let bucket = &replica.bucket;
         let names = [(1, 1), (2, 2), (2, 3), (3, 4)].map(|(epoch, random)| Name { epoch, random });
         for name in names {
             bucket.put(name, 0, "x".into()).await.unwrap();
         }
-        let condemned = sweep(&bucket, 2, BTreeSet::new(), Vec::new()).await.unwrap();
-        sweep(&bucket, 2, [names[2]].into(), condemned).await.unwrap();
+        let condemned = sweep(&replica, 2, BTreeSet::new(), Vec::new()).await.unwrap();
+        sweep(&replica, 2, [names[2]].into(), condemned).await.unwrap();
         assert!(bucket.list().await.unwrap().into_iter().map(|(name, _)| name).eq([names[2], names[3]]));
     }
 }

@@ -21,6 +21,7 @@ pub async fn lead(node: &Arc<Node>, won: StoredHead, inherited: Vec<Member>) -> 
     let (proposals, queue) = mpsc::channel(PROPOSALS_WAITING_MAX);
     let ousted = node.members().iter().find(|member| !inherited.contains(member)).cloned();
     let mut roster = Roster::new(inherited, epoch == 1, node.config.pin_lease, Instant::now());
+    roster.inherit(&node.declined.lock());
     if let Some(member) = ousted {
         roster.note_silent(member.address, Instant::now());
     }
@@ -32,9 +33,9 @@ pub async fn lead(node: &Arc<Node>, won: StoredHead, inherited: Vec<Member>) -> 
         resign: CancellationToken::new(),
     });
     *node.leading.lock() = Some(leader.clone());
-    node.beat_now.notify_one();
     let _term = StepDownOnDrop(node);
     node.replica.absorb(won).await?;
+    node.admit();
     tokio::select! {
         biased;
         ended = sequencer::run(node, &leader, queue) => ended,

@@ -21,10 +21,10 @@ const TICK: Duration = Duration::from_millis(100);
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 /// Bounds the head, and the time that one turn takes.
 const CHANGES_PER_WRITE_MAX: usize = 8_192;
-const STALLED_WRITE_PROBE: Duration = Duration::from_millis(400);
+const STALLED_REQUEST_PROBE: Duration = Duration::from_millis(400);
 const PROBES_IN_FLIGHT: usize = 8;
-/// After this, reads that still work no longer excuse a write that does not.
-const STALLED_WRITE_LIMIT: Duration = Duration::from_secs(10);
+/// After this, reads that still work no longer excuse a request that does not.
+const STALLED_REQUEST_LIMIT: Duration = Duration::from_secs(10);
 /// A leader that writes without a break wins every race for the head. One that has lost most of its
 /// followers therefore leaves gaps, for as long as they could need to replace it.
 const MINORITY_WRITE_GAP: Duration = Duration::from_millis(600);
@@ -85,7 +85,7 @@ impl Sequencer<'_> {
             sleep_until(self.last_exchange + MINORITY_WRITE_GAP).await;
         }
         let view = self.node.replica.view();
-        if view.head.leadership.epoch != self.leader.epoch {
+        if view.head.leadership.epoch != self.leader.epoch || self.node.replica.is_displaced() {
             return Ok(false);
         }
         let (commits, waiting) = self.decide_waiting(&view, first);
@@ -101,12 +101,13 @@ impl Sequencer<'_> {
             head.seq += commits.len() as u64;
             head.tail.extend(Group::of(&commits));
             self.housekeeping.trim_tail(&mut head, purge_through(&view.state.snapshot));
-            let Swap::Won(stored) = self.write(&view, &head).await? else { return Ok(false) };
+            let swap = self.node.replica.bucket.swap_head(Some(&view.etag), &head);
+            let Swap::Won(stored) = self.wait_for_store(swap).await? else { return Ok(false) };
             self.node.replica.absorb(*stored).await?;
             self.last_exchange = Instant::now();
         } else if !waiting.is_empty() {
             // A verdict that changes nothing must still not come from a leader that has been replaced.
-            if self.node.replica.confirm().await?.head.write != view.head.write {
+            if self.wait_for_store(self.node.replica.confirm()).await?.head.write != view.head.write {
                 return Ok(false);
             }
         } else if overdue {
@@ -173,11 +174,12 @@ impl Sequencer<'_> {
         leadership
     }
 
-    /// While the write is slow, reads show whether the store is slow or out of this node's reach.
-    async fn write(&self, view: &View, head: &Head) -> Result<Swap, CatalogError> {
+    /// For every request that holds up the turn. While it is slow, further reads show whether the store is slow or
+    /// out of this node's reach, and heartbeats tell the followers.
+    async fn wait_for_store<T>(&self, request: impl Future<Output = T>) -> T {
         let (replica, started) = (&self.node.replica, Instant::now());
         let silent_since = |since| *self.leader.store_silent_since.lock() = since;
-        let moments = stream::repeat(()).then(|()| sleep(STALLED_WRITE_PROBE));
+        let moments = stream::repeat(()).then(|()| sleep(STALLED_REQUEST_PROBE));
         let probes = moments.map(|()| {
             self.take_attendance();
             replica.confirm()
@@ -185,19 +187,19 @@ impl Sequencer<'_> {
         let mut probes = pin!(probes.buffer_unordered(PROBES_IN_FLIGHT));
         let watch_probes = async {
             loop {
-                if matches!(probes.next().await, Some(Ok(_))) && started.elapsed() < STALLED_WRITE_LIMIT {
+                if matches!(probes.next().await, Some(Ok(_))) && started.elapsed() < STALLED_REQUEST_LIMIT {
                     silent_since(Some(Instant::now()));
                 }
             }
         };
         silent_since(Some(started));
-        let swap = tokio::select! {
+        let reply = tokio::select! {
             biased;
-            swap = replica.bucket.swap_head(Some(&view.etag), head) => swap,
+            reply = request => reply,
             never = watch_probes => never,
         };
         silent_since(None);
-        swap
+        reply
     }
 }
 

@@ -1,0 +1,91 @@
+//! A node that reaches its peers but cannot use the store must leave the member list and give up the lead, or its
+//! duties and everyone's commits would stall.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+
+use super::node::Node;
+
+const READ_INTERVAL: Duration = Duration::from_secs(5);
+const READ_LIMIT: Duration = Duration::from_secs(5);
+/// A write costs as much as twelve reads.
+const WRITE_INTERVAL: Duration = Duration::from_secs(30);
+const WRITE_LIMIT: Duration = Duration::from_secs(12);
+
+pub async fn run(node: Arc<Node>) {
+    tokio::join!(watch_reads(&node), watch_writes(&node));
+}
+
+async fn watch_reads(node: &Node) {
+    loop {
+        sleep(READ_INTERVAL - node.jitter(READ_INTERVAL / 2)).await;
+        let before = newest_write(node);
+        let reached = timeout(READ_LIMIT, can_read(node)).await.unwrap_or(false);
+        node.reached_store.store(reached, Relaxed);
+        judge(node, &node.lacks_store, reached, before);
+    }
+}
+
+async fn can_read(node: &Node) -> bool {
+    let Ok(view) = node.replica.confirm().await else { return false };
+    // Commits wait for the leader's reads of the ledger.
+    if let Some(run) = view.head.layout.runs.last().filter(|_| node.has_peers())
+        && (node.leader().is_some() || node.lacks_store.load(Relaxed))
+    {
+        while node.replica.bucket.holds(run.name).await.is_none() {
+            sleep(READ_LIMIT / 5).await;
+        }
+    }
+    true
+}
+
+async fn watch_writes(node: &Node) {
+    loop {
+        let interval = if node.cannot_write.load(Relaxed) { READ_INTERVAL } else { WRITE_INTERVAL };
+        sleep(interval - node.jitter(interval / 4)).await;
+        if node.has_peers() {
+            let before = newest_write(node);
+            let reached = timeout(WRITE_LIMIT, node.replica.bucket.prove_writable()).await.is_ok();
+            judge(node, &node.cannot_write, reached, before);
+        }
+    }
+}
+
+/// A node that cannot read may be unable to follow the feed, so the leader's word counts too.
+fn newest_write(node: &Node) -> u64 {
+    let told = node.contact.borrow().map_or(0, |contact| contact.leader_write);
+    told.max(node.replica.view().head.write)
+}
+
+fn judge(node: &Node, is_unable: &AtomicBool, reached: bool, write_before: u64) {
+    if reached {
+        return is_unable.store(false, Relaxed);
+    }
+    // If the leader's writes have stopped too, the store is down for all and the list should stay as it is.
+    if newest_write(node) > write_before + 1 {
+        is_unable.store(true, Relaxed);
+        if let Some(leader) = node.leader()
+            && node.members().iter().any(|member| member.address != node.me.address)
+        {
+            tracing::warn!("this node cannot use the store, and hands on the leadership");
+            leader.resign();
+        }
+    }
+}
+
+/// Wakes those who hold duties, which a displaced node owns none of.
+pub async fn follow_displacement(node: Arc<Node>) {
+    let mut displaced = node.replica.displaced.subscribe();
+    while displaced.changed().await.is_ok() {
+        if *displaced.borrow_and_update() {
+            tracing::error!("{}", crate::CatalogError::Displaced);
+        } else {
+            tracing::info!("this node's catalog is back in the store");
+        }
+        node.members.send_modify(|_| {});
+    }
+}

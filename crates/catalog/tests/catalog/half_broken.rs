@@ -1,0 +1,109 @@
+//! Nodes that are alive but unable, and readers that stop reading.
+
+use std::ops::Bound::Unbounded;
+use std::time::Duration;
+
+use futures::StreamExt;
+use spoor_catalog::Command;
+use spoor_store::testing::{Broken, Faults, Verb};
+use tokio::time::timeout;
+
+use crate::fixture::*;
+
+const HANGS: Duration = Duration::from_secs(30);
+
+fn broken(verb: Verb, keys: &'static str, after: Duration) -> Faults {
+    Faults { broken: Some(Broken { verb, keys, after }), ..Faults::s3() }
+}
+
+fn key(id: u64) -> String {
+    format!("file{id:04}")
+}
+
+fn publish_files(ids: impl Iterator<Item = u64>, as_of: u64) -> Command {
+    let files = ids.map(|id| file(&key(id), as_of + id, (as_of > 0).then_some(id))).collect();
+    Command::Publish { files, segments: vec![], alerts: vec![] }
+}
+
+/// Nodes whose caches are empty, on a catalog whose ledger has 1,000 files in its runs.
+async fn with_stored_ledger(cluster: &Cluster, count: usize) -> Vec<Node> {
+    let writer = cluster.start_all(1).await.remove(0);
+    for start in (0..1_000).step_by(50) {
+        writer.commit(publish_files(start..start + 50, 0)).await.unwrap();
+    }
+    seconds(20.0).await;
+    writer.shut_down().await;
+    let mut nodes = Vec::new();
+    for number in 0..count {
+        nodes.push(cluster.start(&format!("fresh{number}")).await);
+        seconds(1.5).await;
+    }
+    assert!(nodes[0].is_leader());
+    nodes
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_scan_that_is_not_read_on_holds_up_no_commit() {
+    for polls in 1..12 {
+        let cluster = Cluster::tiny();
+        let node = with_stored_ledger(&cluster, 1).await.remove(0);
+        let mut paused = node.ledger().files(SOURCE, (Unbounded, Unbounded));
+        let _ = timeout(Duration::from_millis(10 * polls), async { while paused.next().await.is_some() {} })
+            .await;
+        let commit = node.commit(publish_files((0..1_000).step_by(10), 5_000));
+        timeout(Duration::from_secs(10), commit).await.expect("it waits for the scan").unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_can_write_but_not_read_is_replaced() {
+    for keys in ["", "catalog/objects"] {
+        for after in [Duration::ZERO, HANGS] {
+            let cluster = Cluster::tiny();
+            let nodes = with_stored_ledger(&cluster, 3).await;
+            nodes[0].store.set_faults(broken(Verb::Get, keys, after));
+            let commit = nodes[1].commit(publish_files(0..20, 5_000));
+            timeout(Duration::from_secs(30), commit).await.expect("the leader stays").unwrap();
+            let leader = nodes[1].leader_changes();
+            seconds(120.0).await;
+            assert!(!nodes[0].is_leader() && !leader.has_changed().unwrap(), "{keys} {after:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_without_the_store_stays_off_the_list_though_it_has_fallen_behind() {
+    let cluster = Cluster::tiny();
+    let nodes = cluster.start_all(3).await;
+    nodes[2].store.set_faults(Faults { cut_off: true, ..Faults::s3() });
+    cluster.network.isolate(&nodes[2].me().address);
+    for id in 0..30 {
+        nodes[0].commit(publish(&key(id), id, None)).await.unwrap();
+    }
+    seconds(10.0).await;
+    cluster.network.heal();
+    seconds(15.0).await;
+    for _ in 0..60 {
+        assert_eq!(nodes[0].members().len(), 2);
+        seconds(1.0).await;
+    }
+    nodes[2].store.set_faults(Faults::s3());
+    seconds(15.0).await;
+    assert_eq!(nodes[0].members().len(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_that_cannot_write_gives_up_its_duties_until_it_can() {
+    for after in [Duration::ZERO, HANGS] {
+        let nodes = Cluster::new().start_all(3).await;
+        for (faults, members) in [(broken(Verb::Put, "", after), 2), (Faults::s3(), 3)] {
+            nodes[1].store.set_faults(faults);
+            seconds(45.0).await;
+            for _ in 0..30 {
+                assert_eq!(nodes[0].members().len(), members);
+                nodes[1].confirmed().await.unwrap();
+                seconds(1.0).await;
+            }
+        }
+    }
+}
