@@ -184,7 +184,7 @@ pub fn open_index(url: &str) -> Result<(String, Store)> {
         let created = std::fs::DirBuilder::new().recursive(true).mode(0o700).create(&path);
         created.with_context(|| format!("cannot create {}", path.display()))?;
     }
-    let url = Location::parse(url)?.to_string();
+    let url = Location::of_index(url)?.to_string();
     let store = spoor_store::open(&url)?;
     Ok((url, store))
 }

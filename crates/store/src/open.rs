@@ -25,7 +25,7 @@ pub enum OpenError {
 /// A parsed URL. It prints in a form that means the same in any working directory.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Location {
-    /// `prefix` has no slash at either end, and may be empty.
+    /// `prefix` has no slash at its end, and may be empty. It starts with one if the keys do.
     S3 {
         bucket: String,
         prefix: String,
@@ -44,7 +44,7 @@ impl Location {
                 if !bucket.starts_with(char::is_alphanumeric) || !bucket.chars().all(is_plain) {
                     return Err(bad_url());
                 }
-                Ok(Self::S3 { bucket: bucket.to_owned(), prefix: prefix.trim_matches('/').to_owned() })
+                Ok(Self::S3 { bucket: bucket.to_owned(), prefix: prefix.trim_end_matches('/').to_owned() })
             }
             Some(("file", path)) => Self::parse(path),
             Some(_) => Err(bad_url()),
@@ -55,10 +55,25 @@ impl Location {
         }
     }
 
-    /// The key prefix (with no slash at either end) at which `inner` lies within this location, if it does.
+    /// Spoor names an index's keys itself and starts none with a slash, so `s3://b//a` is where `s3://b/a` is.
+    pub fn of_index(url: &str) -> Result<Self, OpenError> {
+        Ok(match Self::parse(url)? {
+            Self::S3 { bucket, prefix } => {
+                Self::S3 { bucket, prefix: prefix.trim_start_matches('/').to_owned() }
+            }
+            directory => directory,
+        })
+    }
+
+    /// The key prefix (with no slash at its end) at which `inner` lies within this location, if it does.
     pub fn prefix_of(&self, inner: &Self) -> Option<String> {
-        let (outer, inner) = (PathBuf::from(self.to_string()), PathBuf::from(inner.to_string()));
-        inner.strip_prefix(outer).ok().map(|rest| rest.to_string_lossy().into_owned())
+        if let (Self::Directory(outer), Self::Directory(inner)) = (self, inner) {
+            return inner.strip_prefix(outer).ok().map(|rest| rest.to_string_lossy().into_owned());
+        }
+        match inner.to_string().strip_prefix(&self.to_string())? {
+            "" => Some(String::new()),
+            rest => rest.strip_prefix('/').map(str::to_owned),
+        }
     }
 }
 
@@ -72,9 +87,9 @@ impl fmt::Display for Location {
     }
 }
 
-/// Opens `s3://bucket/prefix`, with the process's own settings, or an existing directory. It makes no request.
+/// Opens an index area: `s3://bucket/prefix`, with the process's own settings, or an existing directory. It makes no request.
 pub fn open(url: &str) -> Result<Store, OpenError> {
-    Cloud::of_this_process().open(url, &Access::default())
+    Cloud::of_this_process().open(&Location::of_index(url)?.to_string(), &Access::default())
 }
 
 impl Cloud {
@@ -85,7 +100,7 @@ impl Cloud {
             Location::S3 { bucket, prefix } => (bucket, prefix),
         };
         self.check_has_credentials(access)?;
-        let whole = self.bucket(&bucket, access, true)?;
+        let whole = self.bucket(&bucket, &prefix, access, true)?;
         let store: Store = match prefix.as_str() {
             "" => Arc::new(whole),
             prefix => Arc::new(PrefixStore::new(whole, object_path(prefix))),
@@ -96,7 +111,7 @@ impl Cloud {
 
     /// A whole bucket whose every failure shows, for tests of a store.
     pub fn open_without_retries(self: &Arc<Self>, bucket: &str) -> Result<Store, OpenError> {
-        Ok(Arc::new(self.bucket(bucket, &Access::default(), false)?))
+        Ok(Arc::new(self.bucket(bucket, "", &Access::default(), false)?))
     }
 }
 
@@ -121,5 +136,8 @@ mod tests {
         assert_eq!(within("s3://b", "s3://b/x/index").as_deref(), Some("x/index"));
         assert_eq!(within("s3://b/x", "s3://b/x").as_deref(), Some(""));
         assert_eq!(within("s3://b/x", "s3://b/xy"), None);
+        assert_eq!((within("s3://b/x", "s3://b//x"), within("s3://b//x", "s3://b/x/index")), (None, None));
+        assert_eq!(within("s3://b", "s3://b/x//y").as_deref(), Some("x//y"));
+        assert_eq!(Location::of_index("s3://b//x/").unwrap().to_string(), "s3://b/x");
     }
 }

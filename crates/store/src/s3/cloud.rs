@@ -17,7 +17,7 @@ use super::broker::Line;
 use super::endpoint::{Variant, is_aws, is_aws_region, is_loopback, origin_of};
 use super::profile::Profile;
 use super::renewed::{Fetched, Renewed};
-use super::sign::Signer;
+use super::sign::{Signer, SigningClock};
 use super::sts::{Keys, Proof, Sts};
 use crate::clock::BucketClock;
 use crate::traffic::Traffic;
@@ -65,6 +65,8 @@ pub struct Grant {
     pub region: String,
     #[serde(skip)]
     signer: Signer,
+    #[serde(skip)]
+    pub(super) clock: SigningClock,
 }
 
 /// Those for one source's settings.
@@ -110,7 +112,7 @@ pub(super) fn is_region(name: &str) -> bool {
 impl Grant {
     pub async fn sign(&self, request: &mut HttpRequest, service: &str, region: &str) -> Result<(), Refusal> {
         let Some(keys) = &self.keys else { return Ok(()) };
-        self.signer.sign(request, keys, (service, region), jiff::Timestamp::now()).await
+        self.signer.sign(request, keys, (service, region), self.clock.now()).await
     }
 }
 
@@ -314,10 +316,8 @@ impl Cloud {
         if let Some(role) = &access.role_arn {
             identity = assume(sts()?, role, identity.proof(access.external_id.as_deref())?).await?;
         }
-        Ok((
-            Grant { who: identity.who, keys: identity.keys, endpoint, region, signer: Signer::default() },
-            identity.good_for,
-        ))
+        let (Identity { who, keys, good_for }, (signer, clock)) = (identity, Default::default());
+        Ok((Grant { who, keys, endpoint, region, signer, clock }, good_for))
     }
 
     async fn own_identity(&self) -> Result<Identity, Refusal> {

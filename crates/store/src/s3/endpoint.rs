@@ -61,10 +61,18 @@ pub(super) struct Variant {
 
 impl Variant {
     pub fn host(self, service: &str, region: &str) -> String {
-        let fips = if self.fips { "-fips" } else { "" };
-        let dual_stack = if self.dual_stack && service == "s3" { ".dualstack" } else { "" };
-        let china = if region.starts_with("cn-") { ".cn" } else { "" };
-        format!("{service}{fips}{dual_stack}.{region}.amazonaws.com{china}")
+        let (is_s3, china) = (service == "s3", region.starts_with("cn-"));
+        // GovCloud's ordinary STS is the one for FIPS.
+        let is_fips_anyway = !is_s3 && !self.dual_stack && region.starts_with("us-gov-");
+        let fips = if self.fips && !is_fips_anyway { "-fips" } else { "" };
+        let dual_stack = if self.dual_stack && is_s3 { ".dualstack" } else { "" };
+        let domain = match (self.dual_stack && !is_s3, china) {
+            (false, false) => "amazonaws.com",
+            (false, true) => "amazonaws.com.cn",
+            (true, false) => "api.aws",
+            (true, true) => "api.amazonwebservices.com.cn",
+        };
+        format!("{service}{fips}{dual_stack}.{region}.{domain}")
     }
 }
 

@@ -14,6 +14,7 @@ mod refusal;
 mod renewed;
 mod service;
 mod sign;
+mod silence;
 mod sts;
 
 pub use client::http_client;

@@ -9,7 +9,6 @@ use std::io;
 use std::pin::Pin;
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
 
 use bytes::Bytes;
 use http::Uri;
@@ -24,14 +23,18 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, Sleep, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::client::{CONNECT_TIMEOUT, CONNECTION_IDLE_FOR, TLS, addresses_of};
+use super::silence::{Metered, PATIENCE, Progress, timed_out};
 
 /// About as many handshakes as one thread can compute while the first one's replies travel.
 const OPENING_MAX: usize = 32;
 
-type Connection = SendRequest<HttpRequestBody>;
+struct Connection {
+    requests: SendRequest<HttpRequestBody>,
+    sent: Progress,
+}
 
 pub(super) struct Pool {
     server: Uri,
@@ -53,16 +56,11 @@ struct Opening(Arc<Pool>);
 struct Reply {
     body: Incoming,
     has_ended: bool,
-    deadline: Pin<Box<Sleep>>,
     reusable: Option<(Connection, Arc<Pool>)>,
 }
 
 fn failed(cause: impl std::error::Error + Send + Sync + 'static) -> HttpError {
     HttpError::new(HttpErrorKind::Unknown, cause)
-}
-
-fn timed_out() -> HttpError {
-    failed(io::Error::from(io::ErrorKind::TimedOut))
 }
 
 impl Pool {
@@ -72,37 +70,39 @@ impl Pool {
         pool
     }
 
-    /// The request names only a path and a query. `patience` is for the reply's body too.
-    pub async fn send(
-        self: &Arc<Self>,
-        request: HttpRequest,
-        patience: Duration,
-    ) -> Result<HttpResponse, HttpError> {
-        let mut deadline = Box::pin(sleep(patience));
-        let (reply, connection) = tokio::select! {
-            biased;
-            sent = self.send_on_any(request) => sent?,
-            () = &mut deadline => return Err(timed_out()),
-        };
+    /// The request names only a path and a query.
+    pub async fn send(self: &Arc<Self>, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let (reply, connection) = self.send_on_any(request).await?;
         let is_last = reply.headers().get(CONNECTION).is_some_and(|it| it == "close");
         let reusable = (!is_last).then(|| (connection, self.clone()));
-        Ok(reply.map(|body| HttpResponseBody::new(Reply { body, has_ended: false, deadline, reusable })))
+        Ok(reply.map(|body| HttpResponseBody::new(Reply { body, has_ended: false, reusable })))
     }
 
     async fn send_on_any(
         self: &Arc<Self>,
         mut request: HttpRequest,
     ) -> Result<(http::Response<Incoming>, Connection), HttpError> {
+        let sent_by = Instant::now() + PATIENCE;
+        loop {
+            let mut connection = timeout_at(sent_by, self.take_ready()).await.map_err(|_| timed_out())??;
+            let reply = tokio::select! {
+                biased;
+                reply = connection.requests.try_send_request(request) => reply,
+                error = connection.sent.stalled() => return Err(error),
+            };
+            match reply {
+                Ok(reply) => return Ok((reply, connection)),
+                // It closed before anything was sent.
+                Err(mut error) => request = error.take_message().ok_or_else(|| failed(error.into_error()))?,
+            }
+        }
+    }
+
+    async fn take_ready(self: &Arc<Self>) -> Result<Connection, HttpError> {
         loop {
             let mut connection = self.take().await.map_err(failed)?;
-            if connection.ready().await.is_ok() {
-                match connection.try_send_request(request).await {
-                    Ok(reply) => return Ok((reply, connection)),
-                    // It closed before anything was sent.
-                    Err(mut error) => {
-                        request = error.take_message().ok_or_else(|| failed(error.into_error()))?
-                    }
-                }
+            if connection.requests.ready().await.is_ok() {
+                return Ok(connection);
             }
         }
     }
@@ -167,17 +167,20 @@ impl Pool {
 }
 
 async fn speak_http(stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static) -> io::Result<Connection> {
-    let (connection, traffic) = handshake(TokioIo::new(stream)).await.map_err(io::Error::other)?;
+    let sent = Progress::new();
+    let (requests, traffic) =
+        handshake(TokioIo::new(Metered(stream, sent.clone()))).await.map_err(io::Error::other)?;
     tokio::spawn(traffic);
-    Ok(connection)
+    Ok(Connection { requests, sent })
 }
 
 async fn close_idle(pool: Weak<Pool>) {
     loop {
         sleep(CONNECTION_IDLE_FOR / 10).await;
         let Some(pool) = pool.upgrade() else { return };
-        let is_kept =
-            |(it, since): &(Connection, Instant)| !it.is_closed() && since.elapsed() < CONNECTION_IDLE_FOR;
+        let is_kept = |(it, since): &(Connection, Instant)| {
+            !it.requests.is_closed() && since.elapsed() < CONNECTION_IDLE_FOR
+        };
         pool.state.lock().idle.retain(is_kept);
     }
 }
@@ -196,10 +199,7 @@ impl Body for Reply {
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, HttpError>>> {
-        let Poll::Ready(frame) = Pin::new(&mut self.body).poll_frame(context) else {
-            ready!(self.deadline.as_mut().poll(context));
-            return Poll::Ready(Some(Err(timed_out())));
-        };
+        let frame = ready!(Pin::new(&mut self.body).poll_frame(context));
         self.has_ended = frame.is_none();
         Poll::Ready(frame.map(|frame| frame.map_err(failed)))
     }
@@ -215,6 +215,38 @@ impl Drop for Reply {
             self.reusable.take().filter(|_| self.has_ended || self.body.is_end_stream())
         {
             pool.hand_on(Ok(connection));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn an_upload_takes_as_long_as_it_moves_and_a_silent_server_is_given_up() {
+        for (seconds_of_reading, is_answered) in [(100, true), (50, false)] {
+            let (ours, mut theirs) = tokio::io::duplex(1_000);
+            let pool = Pool::start(Uri::default());
+            pool.hand_on(speak_http(ours).await);
+            let server = async {
+                for _ in 0..seconds_of_reading {
+                    sleep(Duration::from_secs(1)).await;
+                    theirs.read_exact(&mut [0; 40_000]).await.unwrap();
+                }
+                if is_answered {
+                    theirs.write_all(b"HTTP/1.1 204 Done\r\n\r\n").await.unwrap();
+                }
+            };
+            let (request, started) =
+                (http::Request::put("/a").body(vec![0; 4_000_000].into()), Instant::now());
+            let (reply, ()) = tokio::join!(pool.send(request.unwrap()), server);
+            assert_eq!(reply.is_ok(), is_answered);
+            assert!(started.elapsed() <= Duration::from_secs(seconds_of_reading) + PATIENCE);
         }
     }
 }

@@ -5,15 +5,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use http::header::{CONTENT_LENGTH, DATE, HOST, USER_AGENT};
-use http::{HeaderValue, Method, Uri};
+use http::header::{CONTENT_LENGTH, DATE, ETAG, HOST, RANGE, USER_AGENT};
+use http::{HeaderMap, HeaderValue, Method, Uri};
 use hyper_util::client::proxy::matcher::Matcher;
 use object_store::aws::{AmazonS3, AmazonS3ConfigKey, AwsCredential};
 use object_store::client::{HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService};
 use object_store::{ClientOptions, RetryConfig, StaticCredentialProvider};
 use parking_lot::Mutex;
 use percent_encoding::percent_decode_str;
+use quick_xml::events::Event;
 use spoor_model::Access;
+use tokio::time::timeout;
 
 use super::client::AGENT;
 use super::cloud::{Grants, Learnt, is_region};
@@ -21,11 +23,15 @@ use super::endpoint::origin_of;
 use super::marks::{mark_listing, unmark_target};
 use super::pool::Pool;
 use super::refusal::{Complaint, Deed};
+use super::silence::{PATIENCE, timed_out, until_stalled};
 use super::{Cloud, Grant, Refusal, http_client};
 use crate::Retry;
+use crate::keys::mark;
 use crate::traffic::SentOnce;
 
-const TIMEOUT: Duration = Duration::from_secs(30);
+/// Only a last resort: requests are timed by their progress.
+const LONGEST_PROXIED: Duration = Duration::from_secs(86_400);
+const PROXIED_PART_BYTES: usize = 1 << 20;
 /// The host, the agent, the payer, and four for the signature.
 const OWN_HEADERS: usize = 7;
 const CHARGED_CLASSES: [&str; 3] = ["STANDARD_IA", "ONEZONE_IA", "GLACIER_IR"];
@@ -63,10 +69,11 @@ enum Way {
 }
 
 impl Cloud {
-    /// Paths for it come from [`crate::object_path`]. It makes no request.
+    /// Paths for it come from [`crate::object_path`], and will start with `prefix`. It makes no request.
     pub(crate) fn bucket(
         self: &Arc<Self>,
         name: &str,
+        prefix: &str,
         access: &Access,
         retries: bool,
     ) -> object_store::Result<AmazonS3> {
@@ -80,7 +87,12 @@ impl Cloud {
             route: Arc::default(),
         };
         let nobody = AwsCredential { key_id: String::new(), secret_key: String::new(), token: None };
-        self.builder()
+        let builder = match mark(prefix) == prefix {
+            true => self.builder(),
+            // A batch names its keys in its body, under checksums, where marks cannot be taken out.
+            false => self.builder().with_disable_bulk_delete(true),
+        };
+        builder
             .with_bucket_name(name)
             // Where the library thinks that it sends to, and says so in its errors.
             .with_config(AmazonS3ConfigKey::S3Endpoint, format!("s3://{}", name.replace(':', "-")))
@@ -121,11 +133,43 @@ fn is_listing(request: &HttpRequest) -> bool {
     request.uri().query().is_some_and(|query| query.split('&').any(|pair| pair == "list-type=2"))
 }
 
+/// The library takes any XML, such as a gateway's page, for a listing of nothing.
+fn holds_a_listing(body: &[u8]) -> bool {
+    let mut reader = quick_xml::Reader::from_reader(body);
+    loop {
+        match reader.read_event() {
+            Ok(Event::Start(root) | Event::Empty(root)) => {
+                return matches!(root.local_name().as_ref(), b"ListBucketResult" | b"ListObjectsV2Result");
+            }
+            Ok(Event::Eof) | Err(_) => return false,
+            Ok(_) => {}
+        }
+    }
+}
+
+/// An object keeps whatever headers it was uploaded with, and the library refuses it for one that is not ASCII.
+fn drop_unreadable(headers: &mut HeaderMap) {
+    let unreadable = headers.iter().filter(|(_, value)| value.to_str().is_err());
+    for name in Vec::from_iter(unreadable.map(|(name, _)| name.clone())) {
+        headers.remove(name);
+    }
+}
+
 impl Service {
+    fn not_from_the_store(&self, status: http::StatusCode) -> Refusal {
+        Refusal::passing(format!(
+            "{} for {self:?}, but not as S3 answers. Check the endpoint, and any gateway before it",
+            status.as_u16()
+        ))
+    }
+
     /// A body that breaks off is then a failed try like any other.
     async fn send_and_read(&self, request: &HttpRequest) -> Result<HttpResponse, Refusal> {
         let (mut head, body) = self.send(request).await?.into_parts();
         let body = body.bytes().await.map_err(|error| Refusal::unreachable(&format!("{self:?}"), &error))?;
+        if head.status.is_success() && is_listing(request) && !holds_a_listing(&body) {
+            return Err(self.not_from_the_store(head.status));
+        }
         if head.status.is_success() && (is_listing(request) || request.method() == Method::HEAD) {
             head.headers.get(DATE).inspect(|date| self.learnt.clock.note(date));
         }
@@ -136,25 +180,43 @@ impl Service {
         Ok(HttpResponse::from_parts(head, body.into()))
     }
 
-    /// What only says how things stand, such as 404 and 412, is left for the library to read.
+    /// What only says how things stand, such as NoSuchKey and 412, is left for the library to read.
     async fn send(&self, request: &HttpRequest) -> Result<HttpResponse, Refusal> {
         let (grant, _) = self.grants.current().await?;
-        let mut has_moved = false;
+        let (mut has_moved, mut has_set_clock) = (false, false);
         loop {
             let found = self.region.clone().or_else(|| self.learnt.region.lock().clone());
             let region = found.as_deref().unwrap_or(&grant.region);
+            let signed_at = grant.clock.now();
             let mut response = self.exchange(request, &grant, region).await?;
+            let reads_object =
+                matches!(*request.method(), Method::GET | Method::HEAD) && !is_listing(request);
+            if reads_object && response.status().is_success() && !response.headers().contains_key(ETAG) {
+                return Err(self.not_from_the_store(response.status()));
+            }
             if matches!(response.status().as_u16(), 200..300 | 304 | 412 | 416) {
                 let class = response.headers().get("x-amz-storage-class");
                 if class.is_some_and(|class| CHARGED_CLASSES.iter().any(|charged| class == charged)) {
                     response.extensions_mut().insert(Cold);
                 }
+                drop_unreadable(response.headers_mut());
                 return Ok(response);
             }
             let (head, body) = response.into_parts();
             let complaint = Complaint::read(head.status, body).await;
             if head.status == 404 && complaint.code != "NoSuchBucket" {
-                return Ok(HttpResponse::from_parts(head, complaint.code.into()));
+                let is_missing = match *request.method() {
+                    Method::HEAD => Box::pin(self.get_finds_nothing(request)).await?,
+                    _ => complaint.code == "NoSuchKey" && !is_listing(request),
+                };
+                return match is_missing {
+                    true => Ok(HttpResponse::from_parts(head, complaint.code.into())),
+                    false => Err(self.not_from_the_store(head.status)),
+                };
+            }
+            if !has_set_clock && grant.clock.learn_from_refusal(&head, signed_at) {
+                has_set_clock = true;
+                continue;
             }
             let named = head.headers.get("x-amz-bucket-region").and_then(|region| region.to_str().ok());
             let elsewhere =
@@ -172,6 +234,14 @@ impl Service {
                 }
             }
         }
+    }
+
+    /// The reply to a HEAD has no body to tell the store's 404 from a gateway's.
+    async fn get_finds_nothing(&self, head: &HttpRequest) -> Result<bool, Refusal> {
+        let mut get = head.clone();
+        *get.method_mut() = Method::GET;
+        get.headers_mut().insert(RANGE, HeaderValue::from_static("bytes=0-0"));
+        Ok(self.send(&get).await?.status() == 404)
     }
 
     async fn exchange(
@@ -197,10 +267,17 @@ impl Service {
         }
         grant.sign(&mut request, "s3", region).await?;
         let reply = match &route.way {
-            Way::Direct(pool) => pool.send(request, TIMEOUT).await,
-            Way::Proxied(client) => client.execute(with_origin(request, &route.base)?).await,
+            Way::Direct(pool) => pool.send(request).await,
+            Way::Proxied(client) => {
+                // This client does not show how far an upload has come, so each part of it gets its time.
+                let parts = 1 + request.body().content_length() / PROXIED_PART_BYTES;
+                let sending = client.execute(with_origin(request, &route.base)?);
+                timeout(PATIENCE * parts as u32, sending).await.unwrap_or_else(|_| Err(timed_out()))
+            }
         };
-        reply.map_err(|error| Refusal::unreachable(&route.base.to_string(), &error))
+        reply
+            .map(|reply| reply.map(until_stalled))
+            .map_err(|error| Refusal::unreachable(&route.base.to_string(), &error))
     }
 
     /// The last one serves, with its connections, for as long as it leads to the same place.
@@ -215,7 +292,7 @@ impl Service {
         let (origin, base) = (origin_of(&url)?, url.parse::<Uri>().map_err(Refusal::lasting)?);
         let host = origin.split_once("://").unwrap_or_default().1.try_into().map_err(Refusal::lasting)?;
         let way = match Matcher::from_env().intercept(&base) {
-            Some(_) => Way::Proxied(http_client(&url, TIMEOUT)),
+            Some(_) => Way::Proxied(http_client(&url, LONGEST_PROXIED)),
             None => Way::Direct(Pool::start(base.clone())),
         };
         let (endpoint, prefix) = (grant.endpoint.clone(), base.path().trim_end_matches('/').to_owned());

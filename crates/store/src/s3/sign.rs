@@ -7,15 +7,41 @@ use std::sync::Arc;
 
 use aws_lc_rs::{digest, hmac};
 use http::HeaderValue;
-use http::header::{AUTHORIZATION, CONTENT_LENGTH, HOST, USER_AGENT};
+use http::header::{AUTHORIZATION, CONTENT_LENGTH, DATE, HOST, USER_AGENT};
 use http_body_util::BodyExt;
-use jiff::Timestamp;
+use jiff::{SignedDuration, Timestamp};
 use object_store::client::HttpRequest;
 use parking_lot::Mutex;
 
 use super::Refusal;
 use super::marks::{RESERVED, respell};
 use super::sts::Keys;
+
+/// AWS refuses signatures that are five minutes off, and S3 those that are fifteen.
+const SKEW_TOLERATED: SignedDuration = SignedDuration::from_mins(4);
+
+/// This machine's clock, put right by the server's once that has refused it.
+#[derive(Default)]
+pub(super) struct SigningClock(Mutex<SignedDuration>);
+
+impl SigningClock {
+    pub fn now(&self) -> Timestamp {
+        Timestamp::now().saturating_add(*self.0.lock()).expect("a duration has no calendar units")
+    }
+
+    /// Whether the time may be why the request was refused. The code is no help, as a HEAD's reply has none.
+    pub fn learn_from_refusal(&self, reply: &http::response::Parts, signed_at: Timestamp) -> bool {
+        let date = date_of(reply).filter(|date| {
+            matches!(reply.status.as_u16(), 400 | 403)
+                && date.duration_since(signed_at).abs() > SKEW_TOLERATED
+        });
+        date.inspect(|date| *self.0.lock() = date.duration_since(Timestamp::now())).is_some()
+    }
+}
+
+pub(super) fn date_of(reply: &http::response::Parts) -> Option<Timestamp> {
+    jiff::fmt::rfc2822::DateTimeParser::new().parse_timestamp(reply.headers.get(DATE)?).ok()
+}
 
 /// The last scope that was signed for, and its key.
 #[derive(Default)]

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::refusal::{Complaint, Deed};
 use super::renewed::Fetched;
-use super::sign::Signer;
+use super::sign::{Signer, SigningClock, date_of};
 use super::{Refusal, RefusalKind, http_client};
 use crate::Retry;
 
@@ -36,8 +36,8 @@ impl From<&AwsCredential> for Keys {
 }
 
 impl Keys {
-    fn with_life(self) -> (Self, Duration) {
-        let left = |end: Timestamp| end.duration_since(Timestamp::now()).try_into().unwrap_or_default();
+    fn with_life(self, now: Timestamp) -> (Self, Duration) {
+        let left = |end: Timestamp| end.duration_since(now).try_into().unwrap_or_default();
         let life = self.expiration.map_or(SESSION, left).min(SESSION);
         (self, life)
     }
@@ -54,7 +54,7 @@ impl Keys {
         }
         // What it printed may hold secrets, so none of that is passed on.
         serde_json::from_slice(&output.stdout)
-            .map(Self::with_life)
+            .map(|keys: Self| keys.with_life(Timestamp::now()))
             .map_err(|_| failed("printed no credentials"))
     }
 }
@@ -101,28 +101,31 @@ impl Sts {
             .extend_pairs(extra)
             .finish();
         let (client, deed) = (http_client(&self.url, TIMEOUT), Deed { who, action, resource: role.into() });
+        let clock = SigningClock::default();
         let attempt = || async {
+            let signed_at = clock.now();
             let mut request = http::Request::post(&self.url)
                 .header("content-type", "application/x-www-form-urlencoded")
                 .body(HttpRequestBody::from(form.clone()))
                 .map_err(Refusal::lasting)?;
             if let Proof::Keys { keys, .. } = &proof {
-                Signer::default().sign(&mut request, keys, ("sts", &self.region), Timestamp::now()).await?;
+                Signer::default().sign(&mut request, keys, ("sts", &self.region), signed_at).await?;
             }
             let unreachable = |error| Refusal::unreachable(&self.url, &error);
             let (head, body) = client.execute(request).await.map_err(unreachable)?.into_parts();
             if !head.status.is_success() {
-                return Err(Complaint::read(head.status, body).await.refusal(&deed));
+                let refusal = Complaint::read(head.status, body).await.refusal(&deed);
+                let may_pass = clock.learn_from_refusal(&head, signed_at);
+                return Err(if may_pass { Refusal::passing(refusal) } else { refusal });
             }
-            let reply = quick_xml::de::from_reader(&*body.bytes().await.map_err(unreachable)?);
-            reply.map_err(|_| Refusal::lasting(format!("{} does not answer as STS does", self.url)))
+            let reply: Reply = quick_xml::de::from_reader(&*body.bytes().await.map_err(unreachable)?)
+                .map_err(|_| Refusal::lasting(format!("{} does not answer as STS does", self.url)))?;
+            Ok(reply.result.credentials.with_life(date_of(&head).unwrap_or(signed_at)))
         };
-        let reply: Reply =
-            Retry::BRIEFLY.run(attempt, |it| it.kind.may_pass().into()).await.map_err(|it| {
-                // The bucket's pace is not to blame for STS's quota.
-                let kind = if it.kind.may_pass() { RefusalKind::Passing } else { it.kind };
-                Refusal::new(kind, format!("cannot assume {role}: {it}"))
-            })?;
-        Ok(reply.result.credentials.with_life())
+        Retry::BRIEFLY.run(attempt, |it| it.kind.may_pass().into()).await.map_err(|it| {
+            // The bucket's pace is not to blame for STS's quota.
+            let kind = if it.kind.may_pass() { RefusalKind::Passing } else { it.kind };
+            Refusal::new(kind, format!("cannot assume {role}: {it}"))
+        })
     }
 }

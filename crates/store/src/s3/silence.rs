@@ -1,0 +1,153 @@
+//! A transfer may take any time while its bytes keep moving.
+
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use bytes::Bytes;
+use hyper::body::{Body, Frame, SizeHint};
+use object_store::client::{HttpError, HttpErrorKind, HttpResponseBody};
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::time::{Instant, Sleep, sleep};
+
+/// A request is given up when less than a step has moved for so long.
+pub(super) const PATIENCE: Duration = Duration::from_secs(30);
+/// A trickle of single bytes is no progress.
+const STEP_BYTES: usize = 32 << 10;
+
+/// When the last whole step had moved, and the bytes since.
+#[derive(Clone)]
+pub(super) struct Progress(Arc<Mutex<(Instant, usize)>>);
+
+impl Progress {
+    pub fn new() -> Self {
+        Self(Arc::new(Mutex::new((Instant::now(), 0))))
+    }
+
+    fn note(&self, bytes: usize) {
+        let mut last = self.0.lock();
+        last.1 += bytes;
+        if last.1 >= STEP_BYTES {
+            *last = (Instant::now(), 0);
+        }
+    }
+
+    fn poll_stalled(&self, mut timer: Pin<&mut Sleep>, context: &mut Context<'_>) -> Poll<HttpError> {
+        loop {
+            ready!(timer.as_mut().poll(context));
+            let due = self.0.lock().0 + PATIENCE;
+            if due <= Instant::now() {
+                return Poll::Ready(timed_out());
+            }
+            timer.as_mut().reset(due);
+        }
+    }
+
+    pub async fn stalled(&self) -> HttpError {
+        let mut timer = std::pin::pin!(sleep(PATIENCE));
+        std::future::poll_fn(|context| self.poll_stalled(timer.as_mut(), context)).await
+    }
+}
+
+pub(super) fn timed_out() -> HttpError {
+    HttpError::new(HttpErrorKind::Unknown, io::Error::from(io::ErrorKind::TimedOut))
+}
+
+/// A connection that notes what it has sent.
+pub(super) struct Metered<S>(pub S, pub Progress);
+
+impl<S: AsyncRead + Unpin> AsyncRead for Metered<S> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        into: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_read(context, into)
+    }
+}
+
+impl<S: AsyncWrite + Unpin> AsyncWrite for Metered<S> {
+    fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        parts: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        let written = ready!(Pin::new(&mut self.0).poll_write_vectored(context, parts))?;
+        self.1.note(written);
+        Poll::Ready(Ok(written))
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.0.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_shutdown(context)
+    }
+}
+
+/// A reply's body that fails once it has stalled.
+pub(super) fn until_stalled(body: HttpResponseBody) -> HttpResponseBody {
+    HttpResponseBody::new(Watched { body, progress: Progress::new(), timer: Box::pin(sleep(PATIENCE)) })
+}
+
+struct Watched {
+    body: HttpResponseBody,
+    progress: Progress,
+    timer: Pin<Box<Sleep>>,
+}
+
+impl Body for Watched {
+    type Data = Bytes;
+    type Error = HttpError;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, HttpError>>> {
+        let Self { body, progress, timer } = &mut *self;
+        let Poll::Ready(frame) = Pin::new(body).poll_frame(context) else {
+            return progress.poll_stalled(timer.as_mut(), context).map(|error| Some(Err(error)));
+        };
+        if let Some(Ok(frame)) = &frame {
+            progress.note(frame.data_ref().map_or(0, Bytes::len));
+        }
+        Poll::Ready(frame)
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::{StreamExt, stream};
+    use http_body_util::StreamBody;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_body_arrives_and_a_trickle_is_given_up() {
+        for (bytes_a_second, seconds) in [(4_000, 100), (1, 30)] {
+            let chunks = stream::repeat(Bytes::from(vec![0; bytes_a_second])).take(100).then(|chunk| async {
+                sleep(Duration::from_secs(1)).await;
+                Ok(Frame::data(chunk))
+            });
+            let started = Instant::now();
+            let read = until_stalled(HttpResponseBody::new(StreamBody::new(chunks))).bytes().await;
+            assert_eq!((read.is_ok(), started.elapsed().as_secs()), (seconds == 100, seconds));
+        }
+    }
+}

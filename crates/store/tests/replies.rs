@@ -1,0 +1,126 @@
+//! What the S3 client makes of servers that are not quite S3, and of slow ones.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::{Error, ObjectStoreExt};
+use parking_lot::Mutex;
+use spoor_store::{Cloud, ReadError, Reader, RefusalKind, Store, object_path};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
+
+const OBJECT: &str = "ETag: \"1\"\r\nLast-Modified: Sun, 01 Mar 2026 10:00:00 GMT\r\n";
+const NO_SUCH_KEY: &str = "<Error><Code>NoSuchKey</Code></Error>";
+
+type Answer = (u16, String, &'static str);
+
+/// Answers each request, given as its head and body, with a status, headers and a body.
+async fn store_at(url: &str, answer: impl Fn(&str) -> Answer + Send + Sync + 'static) -> Store {
+    let (listener, answer) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Arc::new(answer));
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(async move {
+        while let Ok((stream, _)) = listener.accept().await {
+            let answer = answer.clone();
+            tokio::spawn(async move { serve(stream, &*answer).await });
+        }
+    });
+    let settings =
+        [("AWS_ENDPOINT_URL", &*endpoint), ("AWS_ACCESS_KEY_ID", "id"), ("AWS_SECRET_ACCESS_KEY", "secret")];
+    Cloud::new(settings).open(url, &Default::default()).unwrap()
+}
+
+async fn serve(stream: TcpStream, answer: impl Fn(&str) -> Answer) -> Option<()> {
+    let mut stream = BufReader::new(stream);
+    loop {
+        let mut request = String::new();
+        while !request.ends_with("\r\n\r\n") {
+            stream.read_line(&mut request).await.ok().filter(|read| *read > 0)?;
+        }
+        let length = header(&request, "content-length").map_or(0, |it| it.parse().unwrap());
+        (&mut stream).take(length).read_to_string(&mut request).await.ok()?;
+        let (status, headers, body) = answer(&request);
+        let head = format!("HTTP/1.1 {status} X\r\n{headers}Content-Length: {}\r\n\r\n", body.len());
+        let reply = if request.starts_with("HEAD") { head } else { head + body };
+        stream.write_all(reply.as_bytes()).await.ok()?;
+    }
+}
+
+fn header<'a>(request: &'a str, name: &str) -> Option<&'a str> {
+    request.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(": "))
+}
+
+fn may_pass<T>(outcome: Result<T, Error>) -> bool {
+    outcome.is_err_and(|error| RefusalKind::of(&error) == RefusalKind::Passing)
+}
+
+#[tokio::test]
+async fn only_no_such_key_means_that_an_object_is_missing() {
+    let path = object_path("a");
+    let s3 = store_at("s3://b", |_| (404, String::new(), NO_SUCH_KEY)).await;
+    assert!(matches!(s3.get(&path).await, Err(Error::NotFound { .. })));
+    assert!(matches!(s3.head(&path).await, Err(Error::NotFound { .. })));
+
+    let gateway = store_at("s3://b", |_| (404, String::new(), "404 page not found")).await;
+    let flickering = store_at("s3://b", |request| match request.starts_with("HEAD") {
+        true => (404, String::new(), ""),
+        false => (206, format!("{OBJECT}Content-Range: bytes 0-0/1\r\n"), "x"),
+    });
+    let (flickering, reader) = (flickering.await, Reader::from(gateway.clone()));
+    let (read, head, deleted, flickered) =
+        tokio::join!(reader.whole(&path), gateway.head(&path), gateway.delete(&path), flickering.head(&path));
+    assert!(matches!(read, Err(ReadError::Unavailable(_))), "{read:?}");
+    assert_eq!([may_pass(head), may_pass(deleted), may_pass(flickered)], [true; 3]);
+}
+
+#[tokio::test]
+async fn a_page_that_is_not_the_stores_is_no_listing_and_no_object() {
+    let list = async |page| {
+        store_at("s3://b", move |_| (200, String::new(), page)).await.list(None).try_collect::<Vec<_>>().await
+    };
+    let empty = "<?xml version=\"1.0\"?>\n<ListBucketResult xmlns=\"x\"><Name>b</Name></ListBucketResult>\n";
+    assert_eq!(list(empty).await.unwrap(), []);
+    let pages = [
+        "<html><body>Down for maintenance</body></html>",
+        "<Error><Code>InternalError</Code></Error>",
+        "<ListAllMyBucketsResult></ListAllMyBucketsResult>",
+        "<html><!-- <ListBucketResult> --></html>",
+    ];
+    let (store, path) = (store_at("s3://b", move |_| (200, String::new(), pages[0])).await, object_path("a"));
+    let (lists, read, head) =
+        tokio::join!(futures::future::join_all(pages.map(list)), store.get(&path), store.head(&path));
+    assert!(lists.into_iter().all(may_pass) && may_pass(read) && may_pass(head));
+}
+
+#[tokio::test]
+async fn an_object_is_read_whatever_headers_it_was_stored_with() {
+    let headers = format!("{OBJECT}Content-Disposition: accès.log\r\nx-amz-meta-by: Zoë\r\n");
+    let store = store_at("s3://b", move |_| (200, headers.clone(), "line")).await;
+    assert_eq!(Reader::from(store).whole(&object_path("a")).await.unwrap(), "line");
+}
+
+#[tokio::test]
+async fn requests_are_signed_by_the_stores_clock_once_it_has_refused_ours() {
+    let answer = |request: &str| match header(request, "x-amz-date").unwrap().starts_with("20200301T10") {
+        true => (200, OBJECT.to_owned(), "line"),
+        false => (403, "Date: Sun, 01 Mar 2020 10:00:00 GMT\r\n".to_owned(), ""),
+    };
+    let path = object_path("a");
+    store_at("s3://b", answer).await.head(&path).await.unwrap();
+    store_at("s3://b", answer).await.put(&path, "line".into()).await.unwrap();
+}
+
+#[tokio::test]
+async fn keys_with_empty_segments_are_read_and_deleted_as_they_are_spelt() {
+    for (url, key) in [("s3://b/c//d", "c//d/a"), ("s3://b//c/", "/c/a")] {
+        let (seen, path) = (Arc::new(Mutex::new(Vec::new())), object_path("a"));
+        let log = seen.clone();
+        let store = store_at(url, move |request| {
+            log.lock().push(request.split(" HTTP").next().unwrap().to_owned());
+            (200, OBJECT.to_owned(), "<DeleteResult><Deleted><Key>a</Key></Deleted></DeleteResult>")
+        });
+        let store = store.await;
+        store.get(&path).await.unwrap();
+        store.delete_stream(stream::iter([Ok(path)]).boxed()).try_collect::<Vec<_>>().await.unwrap();
+        assert_eq!(*seen.lock(), [format!("GET /b/{key}"), format!("DELETE /b/{key}")]);
+    }
+}
