@@ -12,6 +12,7 @@ mod duties;
 mod error;
 mod expiry;
 mod listing;
+mod losses;
 mod retention;
 mod stand_in;
 mod stopwatch;

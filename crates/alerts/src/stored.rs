@@ -4,14 +4,17 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use spoor_catalog::{Catalog, Command, CommitError, Refusal, RegisterUpdate};
 use spoor_model::{AlertBatchMeta, Environment, ObjectId, ObjectKind, Seq};
 use spoor_seal::ClusterKey;
 use spoor_store::{ReadError, Reader, Store, object_path, put_immutable};
+use tokio::time::{Instant, sleep};
 
 use crate::error::{AlertsError, Result};
+use crate::losses::{LOOK_AGAIN_AFTER, Losses};
 
 const FORMAT: u8 = 1;
 const ZSTD_LEVEL: i32 = 1;
@@ -59,6 +62,7 @@ pub(crate) struct Backend {
     pub environment: Environment,
     pub cluster_key: ClusterKey,
     reader: Reader,
+    losses: Arc<Mutex<Losses>>,
 }
 
 impl Backend {
@@ -68,6 +72,7 @@ impl Backend {
             environment,
             cluster_key: ClusterKey::default(),
             reader: Reader::new(store, Arc::default(), Arc::default()),
+            losses: Arc::default(),
         }
     }
 
@@ -79,8 +84,49 @@ impl Backend {
         ObjectId::new(&self.environment, self.catalog.latest().seq())
     }
 
-    /// An object that is gone or cut short is `Damaged`, since waiting will not bring it back.
+    /// An object is `Damaged` only once it has stayed gone or cut short, which this waits to see.
     pub async fn read(&self, kind: ObjectKind, id: ObjectId, range: Option<Range<u64>>) -> Result<Bytes> {
+        self.until_sure(id, range.clone(), || self.read_once(kind, id, range.clone())).await
+    }
+
+    /// As [`Self::read`], for which a wrong checksum is damage too.
+    pub async fn read_packed<T: DeserializeOwned>(
+        &self,
+        kind: ObjectKind,
+        id: ObjectId,
+        range: Option<Range<u64>>,
+    ) -> Result<T> {
+        self.until_sure(id, range.clone(), || self.read_packed_once(kind, id, range.clone())).await
+    }
+
+    async fn until_sure<T, F: Future<Output = Result<T>>>(
+        &self,
+        id: ObjectId,
+        range: Option<Range<u64>>,
+        read: impl Fn() -> F,
+    ) -> Result<T> {
+        let part = (id, range.map_or(u64::MAX, |range| range.start));
+        loop {
+            let damage = match read().await {
+                Err(damage @ AlertsError::Damaged(_)) => damage,
+                outcome => return outcome.inspect(|_| self.losses.lock().clear(part)),
+            };
+            // A store that has lost the catalog too is not to be believed.
+            self.catalog.confirmed().await?;
+            if self.losses.lock().is_lost(part, Instant::now()) {
+                return Err(damage);
+            }
+            sleep(LOOK_AGAIN_AFTER).await;
+        }
+    }
+
+    /// Believes one reply, so it is only for those who give nothing up if the object is `Damaged`.
+    pub async fn read_once(
+        &self,
+        kind: ObjectKind,
+        id: ObjectId,
+        range: Option<Range<u64>>,
+    ) -> Result<Bytes> {
         let (path, wanted) =
             (object_path(&id.key(kind)), range.as_ref().map_or(0, |range| range.end - range.start));
         let bytes = match range {
@@ -97,17 +143,14 @@ impl Backend {
         }
     }
 
-    /// Bytes that fail their checksum are fetched once more, in case they were spoilt on the way.
-    pub async fn read_packed<T: DeserializeOwned>(
+    /// As [`Self::read_once`].
+    pub async fn read_packed_once<T: DeserializeOwned>(
         &self,
         kind: ObjectKind,
         id: ObjectId,
         range: Option<Range<u64>>,
     ) -> Result<T> {
-        if let Ok(value) = unpack(&self.read(kind, id, range.clone()).await?) {
-            return Ok(value);
-        }
-        unpack(&self.read(kind, id, range).await?).map_err(|error| match error {
+        unpack(&self.read_once(kind, id, range).await?).map_err(|error| match error {
             AlertsError::Damaged(cause) => AlertsError::Damaged(format!("{}: {cause}", id.key(kind))),
             error => error,
         })

@@ -54,7 +54,7 @@ pub(super) async fn read(backend: &Backend, register: &Register) -> Result<Bytes
 }
 
 async fn read_one(backend: &Backend, blob: ObjectId) -> Result<Bytes> {
-    let bytes = backend.read(ObjectKind::Blob, blob, None).await?;
+    let bytes = backend.read_once(ObjectKind::Blob, blob, None).await?;
     match zstd::decode_all(&bytes[..]) {
         Ok(text) if !text.is_empty() => Ok(bytes),
         _ => Err(AlertsError::Damaged(format!("{} is corrupt", blob.key(ObjectKind::Blob)))),

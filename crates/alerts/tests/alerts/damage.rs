@@ -69,7 +69,7 @@ async fn counting_starts_afresh_if_its_windows_are_damaged() {
 
         let duties = cluster.double(&node);
         node.land("b.log", &failure("bob", 1).repeat(3)).await;
-        seconds(30.0).await;
+        seconds(30.0 + 45.0).await;
         assert_eq!(alerting_users(&node).await, ["bob"]);
         assert!(duties.status().await.unwrap().counting.last_loss.unwrap().message.contains("open windows"));
     }

@@ -118,6 +118,18 @@ impl Cluster {
         }
     }
 
+    /// For so many seconds an object is other bytes, or with None is missing.
+    pub async fn lie_about(&self, key: &str, lie: Option<String>, span: f64) {
+        let path = object_path(key);
+        let truth = self.bucket.get(&path).await.unwrap().bytes().await.unwrap();
+        match lie {
+            Some(text) => drop(self.bucket.put(&path, text.into()).await.unwrap()),
+            None => self.bucket.delete(&path).await.unwrap(),
+        }
+        seconds(span).await;
+        self.bucket.put(&path, truth.into()).await.unwrap();
+    }
+
     /// Sets the nodes' wall clock forward.
     pub fn skip_ahead(&self, seconds: f64) {
         *self.clock.skipped.lock() += Duration::from_secs_f64(seconds);

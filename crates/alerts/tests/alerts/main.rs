@@ -7,4 +7,5 @@ mod delivery;
 mod expiry;
 mod fixture;
 mod http;
+mod lies;
 mod listing;

@@ -1,0 +1,47 @@
+//! A store or a clock that is wrong for a while changes nothing.
+
+use spoor_alerts::{AlertFilter, DestinationKind};
+use spoor_model::ObjectKind;
+
+use crate::counting::{RULE, failure};
+use crate::fixture::{Cluster, Node, seconds, word_rule};
+
+async fn batch_of(node: &Node, file: &str) -> String {
+    let source = node.catalog.latest().source_named("logs").unwrap().source.id;
+    let entry = node.catalog.confirmed_ledger().await.unwrap().file(source, file).await.unwrap();
+    entry.unwrap().alerts[0].key(ObjectKind::Alerts)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_seems_lost_for_half_a_minute_is_delivered_listed_and_counted() {
+    for lie in [None, Some("<html>Down for maintenance</html>".repeat(100))] {
+        let cluster = Cluster::new(1);
+        let node = cluster.start("a").await;
+        node.add_rules([word_rule("evil"), RULE.to_owned()]).await;
+        node.add_destination("hook", DestinationKind::Webhook).await;
+        node.alerts.stop().await;
+        node.land("a.log", &("evil\n".to_owned() + &failure("ann", 1).repeat(3))).await;
+        let (batch, duties) = (batch_of(&node, "a.log").await, cluster.double(&node));
+        let filter = AlertFilter { rule: Some("evil".into()), ..Default::default() };
+        let ((), listed) = tokio::join!(biased; cluster.lie_about(&batch, lie, 30.0), node.list(filter));
+        seconds(60.0).await;
+        let recorded = node.all_ids().await;
+        assert!(recorded.len() == 2 && recorded.contains(&listed[0].id), "{recorded:?} {listed:?}");
+        assert_eq!(recorded, cluster.receiver.ids("hook").into_iter().collect());
+        assert_eq!(duties.status().await.unwrap().counting.last_loss, None);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_lost_batches_are_not_waited_for_one_by_one() {
+    let cluster = Cluster::new(2);
+    let node = cluster.start("a").await;
+    node.add_rules([word_rule("evil")]).await;
+    for file in (0..400).map(|number| format!("{number}.log")) {
+        node.land(&file, "evil").await;
+        cluster.damage(&batch_of(&node, &file).await, |_| None).await;
+    }
+    let started = tokio::time::Instant::now();
+    assert_eq!(node.all_ids().await.len(), 400);
+    assert!(started.elapsed().as_secs() < 90, "{:?}", started.elapsed());
+}
