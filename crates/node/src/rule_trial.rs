@@ -7,6 +7,21 @@ use anyhow::{Context, Result, bail};
 use serde_json::{Value, json};
 use spoor_model::{Source, SourceId, SourceSettings, Timestamp};
 use spoor_rules::{Finding, Rule, RuleKind, RuleSet, Trial};
+use tokio::sync::Semaphore;
+use tokio::task::JoinError;
+
+/// Fitting rules together takes time that grows faster than their number.
+const DRAFTS_MAX: usize = 10_000;
+
+/// Runs work on a caller's rules off the threads that serve, and two at most, since each may take much memory.
+pub(crate) async fn in_turn<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Result<T, JoinError> {
+    static TURNS: Semaphore = Semaphore::const_new(2);
+    let turn = TURNS.acquire().await;
+    // The turn lasts as long as the work, also if the caller has left.
+    tokio::task::spawn_blocking(move || (work(), turn).0).await
+}
 
 pub struct RuleTrial {
     rules: RuleSet,
@@ -28,6 +43,9 @@ pub fn load_rules(yaml: &[u8]) -> Result<Vec<Rule>> {
 
 /// The saved rules with the drafts laid over, or the reason why one would not be saved.
 pub(crate) fn with_drafts(saved: &RuleSet, drafts: &[Rule]) -> Result<RuleSet> {
+    if drafts.len() > DRAFTS_MAX {
+        bail!("at most {DRAFTS_MAX} rules can be tried at once");
+    }
     let mut ids = BTreeSet::new();
     if let Some(twin) = drafts.iter().find(|rule| !ids.insert(&rule.info().id)) {
         bail!("two rules have the ID `{}`", twin.info().id);

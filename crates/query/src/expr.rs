@@ -46,7 +46,7 @@ impl Expr {
         }
     }
 
-    fn has_negation(&self) -> bool {
+    pub fn has_negation(&self) -> bool {
         match self {
             Self::And(terms) | Self::Or(terms) => terms.iter().any(Self::has_negation),
             Self::Not(_) => true,

@@ -14,6 +14,7 @@ mod routing;
 mod rule;
 mod set;
 mod sigma;
+mod size;
 mod trial;
 mod yaml;
 
@@ -21,6 +22,7 @@ pub use correlator::{Correlator, CountedAlert, WallClockCorrelator, Window};
 pub use counting::Tally;
 pub use detector::{Detector, Match};
 pub use id::alert_id;
-pub use rule::{Refusal, Rule, RuleKind, load};
+pub use rule::{Refusal, Rule, RuleKind, load, load_within};
 pub use set::RuleSet;
+pub use size::{Allowance, MAX_TOTAL_BYTES};
 pub use trial::{BacktestSearch, CountingBacktest, Finding, FoundLine, Trial};

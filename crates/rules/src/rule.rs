@@ -7,10 +7,15 @@ use spoor_model::{Level, LogSource, RuleInfo};
 use spoor_query::Expr;
 
 use crate::counting::{self, Counting};
+use crate::size::{Allowance, Size};
 use crate::yaml::{self, Node};
 use crate::{routing, sigma};
 
 const MAX_DOCUMENT_BYTES: usize = 8 << 20;
+/// What any rule takes, however short.
+const LEAST_BYTES: usize = 2 << 10;
+/// A regular expression that was refused for its size took as long as several that fit.
+const REFUSED_REGEX_BYTES: usize = 1 << 20;
 const MAX_ID_BYTES: usize = 200;
 /// A misspelt `sources` or `window` would otherwise change a rule in silence.
 const NATIVE_KEYS: &str = "id name title level enabled sources logsource query window description author tags \
@@ -18,7 +23,12 @@ const NATIVE_KEYS: &str = "id name title level enabled sources logsource query w
 
 /// One result for each document of a YAML file, in order.
 pub fn load(yaml: &[u8]) -> Vec<Result<Rule, Refusal>> {
-    let refuse = |reason| vec![Err(Refusal { rule: None, reason })];
+    load_within(yaml, &Allowance::default())
+}
+
+/// As [`load`], for one of several files that share a limit. The first refusal for that limit is the last result.
+pub fn load_within(yaml: &[u8], allowance: &Allowance) -> Vec<Result<Rule, Refusal>> {
+    let refuse = |reason: String| vec![Err(Refusal { rule: None, reason })];
     let text = match yaml::decode(yaml) {
         Ok(text) => text,
         Err(reason) => return refuse(reason),
@@ -27,10 +37,15 @@ pub fn load(yaml: &[u8]) -> Vec<Result<Rule, Refusal>> {
     if documents.is_empty() {
         return refuse("the file holds no rule".into());
     }
-    documents
-        .into_iter()
-        .map(|(lines_before, document)| Rule::parse(document, lines_before, check_new))
-        .collect()
+    let mut results = Vec::new();
+    for (lines_before, document) in documents {
+        if let Err(reason) = allowance.check() {
+            results.extend(refuse(format!("from line {} on, nothing was read: {reason}", lines_before + 1)));
+            break;
+        }
+        results.push(Rule::parse(document, lines_before, check_new, allowance));
+    }
+    results
 }
 
 /// Why a rule cannot be saved or run.
@@ -64,6 +79,8 @@ pub struct Rule {
 pub(crate) struct Body {
     text: String,
     kind: RuleKind,
+    bytes: usize,
+    expr_bytes: usize,
     pub name: Option<String>,
     pub logsource: LogSource,
     /// Source names; empty for all.
@@ -78,26 +95,42 @@ pub(crate) struct Body {
 impl Rule {
     /// Takes what `load` has come to refuse, so that a saved rule never stops at an upgrade.
     pub fn restore(text: &str, version: u32) -> Result<Self, Refusal> {
-        Ok(Self::parse(text, 0, |_| Ok(()))?.with_version(version))
+        Ok(Self::parse(text, 0, |_| Ok(()), &Allowance::default())?.with_version(version))
     }
 
     fn parse(
         text: &str,
         lines_before: usize,
         check: fn(&Node) -> Result<(), String>,
+        allowance: &Allowance,
     ) -> Result<Self, Refusal> {
         let nameless = |reason| Refusal { rule: None, reason };
+        allowance.spend(LEAST_BYTES);
         if text.len() > MAX_DOCUMENT_BYTES {
             return Err(nameless(format!("a rule may be at most {} MiB", MAX_DOCUMENT_BYTES >> 20)));
         }
-        let document = yaml::parse(text, lines_before).map_err(nameless)?;
+        let document = yaml::parse(text, lines_before, allowance).map_err(nameless)?;
         let id = id(&document).map_err(nameless)?;
-        let read = || {
-            let (info, body) = (Arc::new(info(&id, &document)?), Arc::new(body(text, &document)?));
+        let mut work = Size::default();
+        let mut read = || {
+            let (info, body) = (Arc::new(info(&id, &document)?), Arc::new(body(text, &document, &mut work)?));
             check(&document)?;
             Ok(Self { info, body, enabled: enabled(&document) != Some(false) })
         };
-        read().map_err(|reason| Refusal { rule: Some(id.clone()), reason })
+        let rule = read().map_err(|reason: String| Refusal { rule: Some(id.clone()), reason });
+        let has_bad_regex = rule.as_ref().is_err_and(|it| it.reason.contains("regular expression"));
+        let kept = rule.as_ref().map_or(0, Self::bytes);
+        allowance.spend(work.bytes.max(kept) + if has_bad_regex { REFUSED_REGEX_BYTES } else { 0 });
+        rule
+    }
+
+    /// About what it takes in memory.
+    pub fn bytes(&self) -> usize {
+        self.body.bytes + self.body.expr_bytes
+    }
+
+    pub(crate) fn expr_bytes(&self) -> usize {
+        self.body.expr_bytes
     }
 
     /// Its version is 1 after `load`.
@@ -125,7 +158,7 @@ impl Rule {
 
     /// Sentences on the parts of its `query` that probably do not say what was meant.
     pub fn hints(&self) -> Vec<String> {
-        let document = yaml::parse(self.text(), 0).ok();
+        let document = yaml::parse(self.text(), 0, &Allowance::default()).ok();
         document.and_then(|it| Some(spoor_query::hints(it.text("query").ok()??))).unwrap_or_default()
     }
 
@@ -198,7 +231,8 @@ fn info(id: &str, document: &Node) -> Result<RuleInfo, String> {
     })
 }
 
-fn body(text: &str, document: &Node) -> Result<Body, String> {
+/// `work` grows by what is made on the way, also if the rule is then refused.
+fn body(text: &str, document: &Node, work: &mut Size) -> Result<Body, String> {
     let sections = ["detection", "query", "correlation", "filter"];
     let mut present = sections.into_iter().filter(|section| document.get(section).is_some());
     let (Some(section), None) = (present.next(), present.next()) else {
@@ -208,6 +242,8 @@ fn body(text: &str, document: &Node) -> Result<Body, String> {
     let mut body = Body {
         text: format!("{}\n", text.trim_end_matches('\n')),
         kind: RuleKind::Sigma,
+        bytes: LEAST_BYTES + text.len() + document.weight_beside(&["detection", "filter"]),
+        expr_bytes: 0,
         name: document.text("name")?.map(str::to_owned),
         logsource: logsource(document)?,
         sources: document.texts("sources")?,
@@ -215,12 +251,15 @@ fn body(text: &str, document: &Node) -> Result<Body, String> {
         counting: None,
         targets: Vec::new(),
     };
+    let mut size = Size::default();
     match section {
-        "detection" => body.expr = Some(sigma::detection(document.entries(section)?.iter())?),
+        "detection" => {
+            body.expr = Some(sigma::detection(document.entries(section)?.iter(), work, &mut size)?)
+        }
         "correlation" => body.counting = Some(counting::from_sigma(document)?),
         "filter" => {
             let entries = document.entries(section)?.iter().filter(|(key, _)| key != "rules");
-            (body.kind, body.expr) = (RuleKind::Filter, Some(sigma::detection(entries)?));
+            (body.kind, body.expr) = (RuleKind::Filter, Some(sigma::detection(entries, work, &mut size)?));
             let filter = document.require(section)?;
             filter.require("rules")?;
             body.targets = filter.texts("rules")?;
@@ -230,10 +269,13 @@ fn body(text: &str, document: &Node) -> Result<Body, String> {
             let query = spoor_query::parse(document.required_text(section)?);
             let query = query.map_err(|error| format!("`query`: {error}"))?;
             spoor_query::Matcher::new(&query.filter).map_err(|error| format!("`query`: {error}"))?;
+            size = Size::of(&query.filter);
+            work.bytes = size.bytes;
             body.counting = counting::from_pipeline(&query.pipeline, document)?;
             (body.kind, body.expr) = (RuleKind::Native, Some(query.filter));
         }
     }
+    body.expr_bytes = size.bytes;
     if body.counting.is_some() {
         body.kind = RuleKind::Counting;
     }

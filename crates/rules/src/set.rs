@@ -1,6 +1,6 @@
 //! All the rules that run together, and their matching tables.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -91,14 +91,30 @@ impl RuleSet {
 
     /// The rules that match records on behalf of this one; itself, if it does so.
     pub(crate) fn base_rules(&self, index: usize) -> Vec<usize> {
-        if self.linked.matches_records(index) {
-            return vec![index];
+        let (mut reached, mut waiting) = (BTreeSet::from([index]), vec![index]);
+        while let Some(at) = waiting.pop() {
+            if !self.linked.matches_records(at) {
+                waiting.extend(self.linked.links[at].inputs.iter().filter(|&&input| reached.insert(input)));
+            }
         }
-        let mut bases: Vec<_> =
-            self.linked.links[index].inputs.iter().flat_map(|&at| self.base_rules(at)).collect();
-        bases.sort_unstable();
-        bases.dedup();
-        bases
+        reached.into_iter().filter(|&at| self.linked.matches_records(at)).collect()
+    }
+
+    /// About what a backtest's searches of this source take, each of which holds its rule's filters anew.
+    pub fn backtest_bytes(&self, rule: &Rule, source: &Source) -> usize {
+        let (tables, rules) = (self.tables(source), self.rules());
+        let routes = tables.families.iter().flat_map(|family| &family.routes);
+        let namings = Vec::from_iter(routes.map(|route| (route, route.names.places("field").len())));
+        let bytes = |index: usize| {
+            let logsource = rules[index].logsource();
+            let served = namings.iter().filter(|(route, _)| route.serves(logsource));
+            let copies = served.map(|(_, places)| places).sum::<usize>()
+                + usize::from(*logsource == LogSource::default());
+            let filters = self.linked.links[index].filters.iter();
+            copies * filters.chain([&index]).map(|&at| rules[at].expr_bytes()).sum::<usize>()
+        };
+        let bases = self.position(rule).map(|index| self.base_rules(index)).unwrap_or_default();
+        bases.into_iter().filter(|&index| rules[index].reads(&source.name)).map(bytes).sum()
     }
 
     /// A rule's expression with its filters, under the names of the records.
@@ -161,8 +177,8 @@ impl RuleSet {
                 && rule.reads(&tables.source)
                 && serves(rule.logsource())
         };
-        Engine::new(
-            self.rules().iter().enumerate().filter(runs).map(|(index, _)| (index, self.expr(index, names))),
-        )
+        let named = |at: usize| self.rules()[at].body.expr.as_ref().map_or(Expr::TRUE, |it| names.apply(it));
+        let members = self.rules().iter().enumerate().filter(runs);
+        Engine::new(members.map(|(index, _)| (index, &self.linked.links[index].filters[..])), named)
     }
 }

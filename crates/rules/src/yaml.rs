@@ -4,9 +4,13 @@ use std::collections::HashMap;
 
 use saphyr_parser::{Event, Parser, ScalarStyle};
 
+use crate::size::Allowance;
+
 const MAX_DEPTH: usize = 32;
 /// Bounds what aliases can expand to. The largest public rule has a hundredth of this.
 const MAX_WEIGHT: usize = 32 << 20;
+/// Five times the values that a rule may hold.
+const MAX_NODES: usize = 1_000_000;
 const NODE_WEIGHT: usize = size_of::<Node>();
 
 #[derive(Clone, Debug)]
@@ -86,6 +90,20 @@ impl Node {
         }
     }
 
+    /// Of a map's values, but for those under these keys.
+    pub fn weight_beside(&self, keys: &[&str]) -> usize {
+        let Self::Map(entries) = self else { return 0 };
+        entries.iter().filter(|(key, _)| !keys.contains(&key.as_str())).map(|(_, value)| value.weight()).sum()
+    }
+
+    fn depth(&self) -> usize {
+        match self {
+            Self::Null | Self::Scalar { .. } => 0,
+            Self::List(items) => 1 + items.iter().map(Self::depth).max().unwrap_or(0),
+            Self::Map(entries) => 1 + entries.iter().map(|(_, value)| value.depth()).max().unwrap_or(0),
+        }
+    }
+
     fn weight(&self) -> usize {
         NODE_WEIGHT
             + match self {
@@ -140,8 +158,15 @@ pub fn documents(text: &str) -> Vec<(usize, &str)> {
     found
 }
 
-pub fn parse(document: &str, lines_before: usize) -> Result<Node, String> {
+/// What its aliases expand to is charged to the allowance, also if it is refused.
+pub fn parse(document: &str, lines_before: usize, allowance: &Allowance) -> Result<Node, String> {
     let mut builder = Builder::default();
+    let outcome = build(&mut builder, document, lines_before);
+    allowance.spend(builder.weight);
+    outcome.map(|()| builder.root.unwrap_or(Node::Null))
+}
+
+fn build(builder: &mut Builder, document: &str, lines_before: usize) -> Result<(), String> {
     for event in Parser::new_from_str(document) {
         let (event, span) = event.map_err(|error| {
             format!("invalid YAML on line {}: {}", lines_before + error.marker().line(), error.info())
@@ -150,7 +175,7 @@ pub fn parse(document: &str, lines_before: usize) -> Result<Node, String> {
             .take(event)
             .map_err(|reason| format!("line {}: {reason}", lines_before + span.start.line()))?;
     }
-    Ok(builder.root.unwrap_or(Node::Null))
+    Ok(())
 }
 
 #[derive(Default)]
@@ -159,6 +184,7 @@ struct Builder {
     open: Vec<(usize, Vec<Node>)>,
     anchors: HashMap<usize, Node>,
     weight: usize,
+    nodes: usize,
     root: Option<Node>,
 }
 
@@ -180,6 +206,9 @@ impl Builder {
             }
             Event::Alias(anchor) => {
                 let node = self.anchors.get(&anchor).ok_or("an alias refers to itself")?;
+                if self.open.len() + node.depth() > MAX_DEPTH {
+                    return Err("nested too deeply".into());
+                }
                 self.weight += node.weight();
                 (0, node.clone())
             }
@@ -191,6 +220,10 @@ impl Builder {
         }
         if self.weight > MAX_WEIGHT {
             return Err("aliases expand too far".into());
+        }
+        self.nodes += 1;
+        if self.nodes > MAX_NODES {
+            return Err(format!("it is too large: a rule may have {MAX_NODES} keys and values"));
         }
         match self.open.last_mut() {
             Some((_, children)) => children.push(node),

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use spoor_model::Timestamp;
-use spoor_rules::{Refusal, Rule, RuleSet};
+use spoor_rules::{MAX_TOTAL_BYTES, Refusal, Rule, RuleSet};
 
 use crate::error::{AlertsError, Result};
 use crate::stored::{pack, unpack};
@@ -89,6 +89,7 @@ impl Edition {
     ) -> (Self, Vec<SaveOutcome>) {
         let mut outcomes: Vec<SaveOutcome> =
             rules.iter().map(|rule| self.outcome_of(rule, replace)).collect();
+        self.refuse_past_the_total(rules, &mut outcomes);
         // Each round refuses at least one more rule, and a refusal can leave another without its input.
         loop {
             let mut next = self.clone();
@@ -115,6 +116,24 @@ impl Edition {
             blamed
                 .into_iter()
                 .for_each(|(index, reason)| outcomes[index] = SaveOutcome::Refused { reason, exists: false });
+        }
+    }
+
+    /// Every node holds all rules in memory. One that makes them no larger can always be saved.
+    fn refuse_past_the_total(&self, rules: &[Rule], outcomes: &mut [SaveOutcome]) {
+        let mut total: usize = self.loaded.values().flatten().map(Rule::bytes).sum();
+        for (rule, outcome) in rules.iter().zip(outcomes) {
+            let (SaveOutcome::Added { .. } | SaveOutcome::Updated { .. }) = outcome else { continue };
+            let replaced =
+                self.loaded.get(&rule.info().id).into_iter().flatten().map(Rule::bytes).sum::<usize>();
+            let next = total - replaced + rule.bytes();
+            if next > MAX_TOTAL_BYTES.max(total) {
+                let reason =
+                    format!("once expanded, the saved rules may take {} MiB together", MAX_TOTAL_BYTES >> 20);
+                *outcome = SaveOutcome::Refused { reason, exists: false };
+            } else {
+                total = next;
+            }
         }
     }
 

@@ -11,7 +11,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use spoor_catalog::{Catalog, Register, RegisterUpdate, Snapshot};
 use spoor_model::{Environment, LogSource, ObjectId, RuleInfo, Seq, SourceId, Timestamp};
-use spoor_rules::{Refusal, Rule, RuleKind, RuleSet};
+use spoor_rules::{Allowance, Refusal, Rule, RuleKind, RuleSet};
 use spoor_store::Store;
 use tokio::sync::Mutex;
 
@@ -297,8 +297,9 @@ fn unreadable(id: &str, version: u32) -> RuleInfo {
 
 /// Every document with the name of its file. Of two rules with one ID, the later is refused.
 fn load_files(files: &[RuleFile]) -> Vec<(String, std::result::Result<Rule, Refusal>)> {
+    let allowance = Allowance::default();
     let load = |file: &RuleFile| {
-        let mut documents = spoor_rules::load(file.text.as_bytes());
+        let mut documents = spoor_rules::load_within(file.text.as_bytes(), &allowance);
         if documents.is_empty() {
             documents.push(Err(Refusal { rule: None, reason: "the file holds no rule".to_owned() }));
         }

@@ -1,5 +1,6 @@
 //! A rule run over the past, as indexed searches.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::bail;
@@ -10,10 +11,10 @@ use serde::Deserialize;
 use serde_json::{Map, Value, json};
 use spoor_alerts::RuleBook;
 use spoor_catalog::Snapshot;
-use spoor_model::{Source, Timestamp};
+use spoor_model::{Source, SourceId, Timestamp};
 use spoor_query::Expr;
 use spoor_rules::{CountingBacktest, FoundLine, Rule, RuleKind, RuleSet};
-use spoor_search::{Event, SearchRequest, Status, Summary, Uncovered};
+use spoor_search::{Event, Reservation, SearchError, SearchRequest, Status, Summary, Uncovered};
 
 use super::body::Input;
 use super::search::{answer, lag_of, on_behalf_of};
@@ -21,7 +22,7 @@ use super::{Reply, Shared};
 use crate::access::Caller;
 use crate::error::ApiError;
 use crate::rule_scope;
-use crate::rule_trial::{describe, load_rules, with_drafts};
+use crate::rule_trial::{describe, in_turn, load_rules, with_drafts};
 use crate::state::Node;
 
 /// A counting rule's windows are held in memory, each match with its line and this much more.
@@ -65,7 +66,9 @@ pub(super) struct Backtest {
 pub(super) async fn backtest(State(node): Shared, caller: Caller, Input(test): Input<Backtest>) -> Reply {
     let snapshot = node.catalog.confirmed().await?;
     let saved = node.alerts.rules().for_snapshot(&snapshot).await?;
-    let (rules, chosen) = choose(saved, &test, &caller).map_err(ApiError::invalid)?;
+    let choosing = in_turn(move || (choose(saved, &test, &caller), test, caller));
+    let (choice, test, caller) = choosing.await.map_err(ApiError::unavailable)?;
+    let (rules, chosen) = choice.map_err(ApiError::invalid)?;
     let rule =
         chosen.first().ok_or_else(|| ApiError::no_such("rule", test.id.as_deref().unwrap_or_default()))?;
     let details = json!({
@@ -74,23 +77,16 @@ pub(super) async fn backtest(State(node): Shared, caller: Caller, Input(test): I
         "from": test.from,
         "to": test.to,
         "sources": test.sources,
+        "pipeline": test.pipeline,
     });
     node.audit.note(&caller, "backtest", details);
-    let sources: Vec<Source> = match &test.sources {
-        Some(names) => names
-            .iter()
-            .map(|name| Ok(Source::clone(&caller.source_named(&snapshot, name)?.source)))
-            .collect::<Reply<_>>()?,
-        // The audit log too, if a rule names it.
-        None => {
-            let bases: Vec<_> = chosen.iter().flat_map(|rule| rules.bases_of(rule)).collect();
-            let is_read = |name: &str| caller.may_read(name) && bases.iter().any(|rule| rule.reads(name));
-            let read = snapshot.sources().filter(|state| is_read(&state.source.name));
-            read.map(|state| Source::clone(&state.source)).collect()
-        }
-    };
-    let names: Vec<_> = sources.iter().map(|source| source.name.clone()).collect();
-    let doubts = doubts(&rules, &chosen, &sources, &snapshot)?;
+    let (memory, asked) = (
+        node.searcher.reserve(&on_behalf_of(&caller, SearchRequest::default())?.principal),
+        test.sources.clone(),
+    );
+    let planning = in_turn(move || (Plan::new(&rules, &chosen, asked, &caller, &snapshot, memory), caller));
+    let (plan, caller) = planning.await.map_err(ApiError::unavailable)?;
+    let Plan { names, doubts, hints, searches, memory } = plan?;
     let request = SearchRequest {
         from: test.from,
         to: test.to,
@@ -100,28 +96,23 @@ pub(super) async fn backtest(State(node): Shared, caller: Caller, Input(test): I
     };
     let request = on_behalf_of(&caller, request)?;
     let lag = lag_of(&node, &caller, Some(&names));
-    let events = match CountingBacktest::new(&rules, rule, &sources) {
-        Some(_) if test.pipeline.is_some() || test.cursor.is_some() => {
+    let events = match searches {
+        Searches::Counting(_) if test.pipeline.is_some() || test.cursor.is_some() => {
             return Err(ApiError::invalid("a counting rule's backtest takes no pipeline or cursor"));
         }
-        Some(counting) => {
+        Searches::Counting(counting) => {
             let (sender, events) = mpsc::channel(1);
             // Polled with the response, so that it ends when the client leaves.
-            let counting = stream::once(count(node.clone(), counting, request, test.limit, sender));
+            let counting = stream::once(count(node.clone(), *counting, request, test.limit, sender));
             stream::select(events, counting.filter_map(async |()| None)).boxed()
         }
-        None => {
-            let filters = sources.iter().filter_map(|source| {
-                let each =
-                    Vec::from_iter(chosen.iter().filter_map(|rule| rules.backtest_filter(rule, source)));
-                (!each.is_empty()).then(|| (source.id, Expr::any(each)))
-            });
+        Searches::Plain(filters) => {
             // Without its first bar, `count` would be a word to search for.
             let stages = test.pipeline.as_deref().unwrap_or_default().trim().trim_start_matches('|');
             let query = if stages.is_empty() { String::new() } else { format!("* | {stages}") };
             let request = SearchRequest {
                 query,
-                filters: Some(filters.collect()),
+                filters: Some(filters.into_iter().collect()),
                 limit: test.limit,
                 cursor: test.cursor,
                 fields: test.fields,
@@ -131,15 +122,83 @@ pub(super) async fn backtest(State(node): Shared, caller: Caller, Input(test): I
         }
     };
     let events = events.map(move |mut event| {
+        let _held_until_the_end = &memory;
         if let Event::Summary(summary) = &mut event {
             summary.hints.clone_from(&doubts);
             if summary.lines == 0 {
-                summary.hints.extend(chosen.iter().take(DOUBTS_MAX).flat_map(Rule::hints));
+                summary.hints.extend_from_slice(&hints);
             }
         }
         event
     });
     Ok(answer(lag, events.boxed()))
+}
+
+/// What to search for. Making it can take seconds.
+struct Plan {
+    /// Of the sources.
+    names: Vec<String>,
+    doubts: Vec<String>,
+    /// For an answer with no line.
+    hints: Vec<String>,
+    searches: Searches,
+    /// What the searches' filters take.
+    memory: Reservation,
+}
+
+enum Searches {
+    Counting(Box<CountingBacktest>),
+    Plain(Vec<(SourceId, Expr)>),
+}
+
+impl Plan {
+    fn new(
+        rules: &RuleSet,
+        chosen: &[Rule],
+        asked: Option<Vec<String>>,
+        caller: &Caller,
+        snapshot: &Snapshot,
+        mut memory: Reservation,
+    ) -> Reply<Self> {
+        let sources: Vec<Source> = match asked {
+            Some(names) => BTreeSet::from_iter(names)
+                .iter()
+                .map(|name| Ok(Source::clone(&caller.source_named(snapshot, name)?.source)))
+                .collect::<Reply<_>>()?,
+            // The audit log too, if a rule names it.
+            None => {
+                let is_read_by = |rule, name: &str| rules.bases_of(rule).iter().any(|base| base.reads(name));
+                let is_read =
+                    |name: &str| caller.may_read(name) && chosen.iter().any(|rule| is_read_by(rule, name));
+                let read = snapshot.sources().filter(|state| is_read(&state.source.name));
+                read.map(|state| Source::clone(&state.source)).collect()
+            }
+        };
+        let mut bytes = 0;
+        for (source, rule) in sources.iter().flat_map(|source| chosen.iter().map(move |rule| (source, rule)))
+        {
+            bytes += rules.backtest_bytes(rule, source);
+            memory.hold(bytes).map_err(|_| {
+                let advice = "with their filters, the rules need more memory than the node has left; \
+                    backtest fewer rules or sources at once";
+                SearchError::TooLarge(advice.into())
+            })?;
+        }
+        let filter = |source: &Source| {
+            let each = Vec::from_iter(chosen.iter().filter_map(|rule| rules.backtest_filter(rule, source)));
+            (!each.is_empty()).then(|| (source.id, Expr::any(each)))
+        };
+        Ok(Self {
+            names: sources.iter().map(|source| source.name.clone()).collect(),
+            doubts: doubts(rules, chosen, &sources, snapshot)?,
+            hints: chosen.iter().take(DOUBTS_MAX).flat_map(Rule::hints).collect(),
+            searches: match CountingBacktest::new(rules, &chosen[0], &sources) {
+                Some(counting) => Searches::Counting(Box::new(counting)),
+                None => Searches::Plain(sources.iter().filter_map(filter).collect()),
+            },
+            memory,
+        })
+    }
 }
 
 /// The saved rules with the given text laid over them, and the rules to run. Those run even if disabled.

@@ -5,7 +5,8 @@ mod needs;
 mod nibbles;
 mod prefilter;
 
-use std::sync::OnceLock;
+use std::collections::HashMap;
+use std::sync::{Arc, OnceLock};
 
 use prefilter::Prefilter;
 pub use prefilter::Scratch;
@@ -19,9 +20,36 @@ pub struct Engine {
 
 struct Member {
     key: usize,
+    own: Condition,
+    /// Shared, since one long filter may apply to thousands of rules.
+    filters: Vec<Arc<Condition>>,
+}
+
+struct Condition {
     expr: Expr,
+    has_negation: bool,
     /// Most rules never get past the prefilter, so never need one.
     matcher: OnceLock<Matcher>,
+}
+
+impl Condition {
+    fn new(expr: Expr) -> Self {
+        Self { has_negation: expr.has_negation(), expr, matcher: OnceLock::new() }
+    }
+
+    fn holds(&self, record: &Record<'_>) -> bool {
+        self.matcher.get_or_init(|| matcher(&self.expr)).matches(record)
+    }
+}
+
+impl Member {
+    /// What [`Expr::or_as_written`] makes of the conjunction of its conditions.
+    fn matches(&self, record: &Record<'_>) -> bool {
+        let conditions = || [&self.own].into_iter().chain(self.filters.iter().map(Arc::as_ref));
+        let holds = |record: &Record<'_>| conditions().all(|condition| condition.holds(record));
+        holds(record)
+            || (conditions().any(|it| it.has_negation) && record.is_decoded() && holds(&record.as_written()))
+    }
 }
 
 /// For expressions that were checked when their rule was loaded.
@@ -30,11 +58,17 @@ pub fn matcher(expr: &Expr) -> Matcher {
 }
 
 impl Engine {
-    /// Each expression comes with the key that `matches` reports for it.
-    pub fn new(expressions: impl Iterator<Item = (usize, Expr)>) -> Self {
-        let members: Vec<_> =
-            expressions.map(|(key, expr)| Member { key, expr, matcher: OnceLock::new() }).collect();
-        Self { prefilter: Prefilter::new(members.iter().map(|member| &member.expr)), members }
+    /// Each rule is the key that `matches` reports, with those of its filters. `expr` is asked once for each key.
+    pub fn new<'a>(rules: impl Iterator<Item = (usize, &'a [usize])>, expr: impl Fn(usize) -> Expr) -> Self {
+        let mut shared = HashMap::new();
+        let mut filter =
+            |&key: &usize| shared.entry(key).or_insert_with(|| Arc::new(Condition::new(expr(key)))).clone();
+        let members = Vec::from_iter(rules.map(|(key, filters)| Member {
+            key,
+            own: Condition::new(expr(key)),
+            filters: filters.iter().map(&mut filter).collect(),
+        }));
+        Self { prefilter: Prefilter::new(members.iter().map(|member| &member.own.expr)), members }
     }
 
     pub fn matches(&self, record: &Record<'_>, scratch: &mut Scratch, mut found: impl FnMut(usize)) {
@@ -43,7 +77,7 @@ impl Engine {
         }
         for &candidate in self.prefilter.candidates(record, scratch) {
             let member = &self.members[candidate as usize];
-            if member.matcher.get_or_init(|| matcher(&member.expr.clone().or_as_written())).matches(record) {
+            if member.matches(record) {
                 found(member.key);
             }
         }
@@ -88,8 +122,10 @@ mod tests {
                 Expr::all((0..random.random_range(1..3)).map(|_| Expr::any([leaf(random), leaf(random)])))
             };
             let rules: Vec<_> = (0..random.random_range(1..30)).map(|_| rule(&mut random)).collect();
-            let (engine, matchers) =
-                (Engine::new(rules.iter().cloned().enumerate()), Vec::from_iter(rules.iter().map(matcher)));
+            let (engine, matchers) = (
+                Engine::new((0..rules.len()).map(|key| (key, &[][..])), |key| rules[key].clone()),
+                Vec::from_iter(rules.iter().map(matcher)),
+            );
             for _ in 0..30 {
                 let line =
                     serde_json::json!({ "f": text(&mut random, 30), "g": { "h": text(&mut random, 5) } })

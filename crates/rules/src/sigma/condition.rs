@@ -1,14 +1,24 @@
 //! The `condition` language: `or`, `and`, `not`, `1 of`, `all of` and brackets.
 
+use std::collections::HashMap;
+
 use spoor_query::Expr;
 
-const MAX_DEPTH: usize = 32;
-/// Each mention of a selection copies it, so a short condition could otherwise fill memory.
-const MAX_LEAVES: usize = 200_000;
+use crate::size::Size;
 
-/// Several conditions are alternatives.
-pub fn parse(conditions: &[&str], selections: &[(&str, Expr)]) -> Result<Expr, String> {
-    let mut leaves = 0;
+const MAX_DEPTH: usize = 32;
+/// Each `of` goes through the names of all selections.
+const MAX_NAME_BYTES_READ: usize = 64 << 20;
+
+pub struct Selection<'a> {
+    pub name: &'a str,
+    pub expr: Expr,
+    pub size: Size,
+}
+
+/// Several conditions are alternatives. Each mention of a selection copies it, and adds to `size`.
+pub fn parse(conditions: &[&str], selections: &[Selection<'_>], size: &mut Size) -> Result<Expr, String> {
+    let (by_name, mut name_bytes_read) = (selections.iter().map(|it| (it.name, it)).collect(), 0);
     let mut alternatives = Vec::new();
     for text in conditions {
         if text.contains('|') {
@@ -18,7 +28,13 @@ pub fn parse(conditions: &[&str], selections: &[(&str, Expr)]) -> Result<Expr, S
         }
         let spaced = text.replace('(', " ( ").replace(')', " ) ");
         let tokens: Vec<_> = spaced.split_whitespace().collect();
-        let mut parser = Parser { tokens: &tokens, selections, leaves: &mut leaves };
+        let mut parser = Parser {
+            tokens: &tokens,
+            selections,
+            by_name: &by_name,
+            size,
+            name_bytes_read: &mut name_bytes_read,
+        };
         alternatives.push(parser.whole().map_err(|why| format!("`condition`: {why}"))?);
     }
     Ok(Expr::any(alternatives))
@@ -26,8 +42,10 @@ pub fn parse(conditions: &[&str], selections: &[(&str, Expr)]) -> Result<Expr, S
 
 struct Parser<'a> {
     tokens: &'a [&'a str],
-    selections: &'a [(&'a str, Expr)],
-    leaves: &'a mut usize,
+    selections: &'a [Selection<'a>],
+    by_name: &'a HashMap<&'a str, &'a Selection<'a>>,
+    size: &'a mut Size,
+    name_bytes_read: &'a mut usize,
 }
 
 impl<'a> Parser<'a> {
@@ -73,13 +91,19 @@ impl<'a> Parser<'a> {
         }
         let word = self.next()?;
         if !self.eat("of") {
-            return self.select(word, |name| name == word).map(Expr::any);
+            return self.select(word, self.by_name.get(word).copied()).map(Expr::any);
         }
         let pattern = self.next()?;
-        let chosen = self.select(pattern, |name| match pattern {
-            "them" => !name.starts_with('_'),
-            _ => fits(pattern, name),
-        })?;
+        *self.name_bytes_read +=
+            self.selections.iter().map(|it| it.name.len() + pattern.len()).sum::<usize>();
+        if *self.name_bytes_read > MAX_NAME_BYTES_READ {
+            return Err("it is too large: it has too many `of` for so many selections".into());
+        }
+        let wanted = self.selections.iter().filter(|it| match pattern {
+            "them" => !it.name.starts_with('_'),
+            _ => fits(pattern, it.name),
+        });
+        let chosen = self.select(pattern, wanted)?;
         match word.to_ascii_lowercase().as_str() {
             "1" | "any" => Ok(Expr::any(chosen)),
             "all" => Ok(Expr::all(chosen)),
@@ -87,14 +111,15 @@ impl<'a> Parser<'a> {
         }
     }
 
-    fn select(&mut self, written: &str, wanted: impl Fn(&str) -> bool) -> Result<Vec<Expr>, String> {
+    fn select(
+        &mut self,
+        written: &str,
+        wanted: impl IntoIterator<Item = &'a Selection<'a>>,
+    ) -> Result<Vec<Expr>, String> {
         let mut chosen = Vec::new();
-        for (_, selection) in self.selections.iter().filter(|(name, _)| wanted(name)) {
-            selection.for_each_leaf(&mut |_| *self.leaves += 1);
-            if *self.leaves > MAX_LEAVES {
-                return Err(format!("it holds more than {MAX_LEAVES} values"));
-            }
-            chosen.push(selection.clone());
+        for selection in wanted {
+            self.size.add(selection.size)?;
+            chosen.push(selection.expr.clone());
         }
         if chosen.is_empty() { Err(format!("`{written}` names no selection")) } else { Ok(chosen) }
     }

@@ -4,6 +4,8 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use spoor_query::Part;
 
+use crate::size::{check_bytes, parts_bytes};
+
 const DASHES: [char; 5] = ['-', '/', '\u{2013}', '\u{2014}', '\u{2015}'];
 const MAX_SPELLINGS: usize = 4096;
 
@@ -19,10 +21,14 @@ pub enum Encoding {
 
 /// The alternatives that a value stands for once the encodings are applied in order.
 pub fn spellings(value: &str, encodings: &[Encoding]) -> Result<Vec<Vec<Part>>, String> {
+    check_bytes(parts_bytes(2 * value.matches(['*', '?']).count(), value.len()))?;
     let mut spellings = vec![wildcards(value)];
     let mut steps = encodings.iter().copied();
     while let Some(step) = steps.next() {
         if step == Encoding::Windash {
+            let dashes =
+                |part: &Part| if let Part::Literal(it) = part { it.matches(DASHES).count() } else { 0 };
+            check_bytes(parts_bytes(2 * spellings.iter().flatten().map(dashes).sum::<usize>(), 0))?;
             spellings = spellings.into_iter().map(any_dash).collect();
             continue;
         }
@@ -35,10 +41,13 @@ pub fn spellings(value: &str, encodings: &[Encoding]) -> Result<Vec<Vec<Part>>, 
             spellings = spellings.into_iter().map(|parts| widen(parts, step)).collect::<Result<_, _>>()?;
             continue;
         };
-        let mut encoded = Vec::new();
+        let (mut encoded, mut bytes) = (Vec::new(), 0);
         for parts in &spellings {
             for text in plain_texts(parts)? {
-                encoded.extend(to_base64(&to_bytes(&text, step), base64));
+                let more = to_base64(&to_bytes(&text, step), base64);
+                bytes += more.iter().map(String::len).sum::<usize>();
+                check_bytes(bytes)?;
+                encoded.extend(more);
             }
             check_count(encoded.len())?;
         }
@@ -101,8 +110,12 @@ fn plain_texts(parts: &[Part]) -> Result<Vec<String>, String> {
     let mut texts = vec![String::new()];
     for part in parts {
         match part {
-            Part::Literal(more) => texts.iter_mut().for_each(|text| text.push_str(more)),
+            Part::Literal(more) => {
+                check_bytes(texts.len() * (texts[0].len() + more.len()))?;
+                texts.iter_mut().for_each(|text| text.push_str(more));
+            }
             Part::OneOf(chars) => {
+                check_bytes(texts.len() * chars.len() * texts[0].len())?;
                 texts =
                     texts.iter().flat_map(|text| chars.iter().map(move |c| format!("{text}{c}"))).collect();
                 check_count(texts.len())?;

@@ -6,6 +6,7 @@ use spoor_records::FieldPath;
 
 use super::encoding::{Encoding, spellings};
 use super::pcre;
+use crate::size::{Size, check_bytes};
 use crate::yaml::Node;
 
 /// How the values are read. At most one modifier may set it.
@@ -33,7 +34,7 @@ struct Modifiers {
     expand: bool,
 }
 
-pub fn parse(key: &str, values: &[Node]) -> Result<Expr, String> {
+pub fn parse(key: &str, values: &[Node], size: &mut Size) -> Result<Expr, String> {
     let mut names = key.split('|');
     let field = names.next().filter(|name| !name.is_empty()).map(FieldPath::new);
     let mut modifiers = Modifiers::default();
@@ -42,8 +43,11 @@ pub fn parse(key: &str, values: &[Node]) -> Result<Expr, String> {
     if values.is_empty() {
         return Err("the list of values is empty".into());
     }
-    let terms = values.iter().map(|value| modifiers.term(field.as_ref(), value));
-    let terms = terms.collect::<Result<Vec<_>, _>>()?;
+    let terms = values.iter().map(|value| {
+        let term = modifiers.term(field.as_ref(), value)?;
+        size.add(Size::of(&term)).map(|()| term)
+    });
+    let terms = terms.collect::<Result<Vec<_>, String>>()?;
     let expr = if modifiers.all { Expr::all(terms) } else { Expr::any(terms) };
     Ok(if modifiers.negated { expr.negated() } else { expr })
 }
@@ -182,7 +186,9 @@ impl Modifiers {
         } else {
             text
         };
-        Ok(Expr::any(spellings(text, &self.encodings)?.into_iter().map(|parts| {
+        let spellings = spellings(text, &self.encodings)?;
+        check_bytes(spellings.len() * field.map_or(0, |field| field.as_str().len()))?;
+        Ok(Expr::any(spellings.into_iter().map(|parts| {
             let pattern = Pattern::new(start, parts, end).with_case(self.cased);
             Expr::leaf(field.cloned(), Test::Pattern(pattern))
         })))

@@ -2,6 +2,7 @@
 
 mod cloud;
 mod counting;
+mod limits;
 mod loading;
 mod modifiers;
 mod pcre;
