@@ -2,6 +2,7 @@
 
 use regex_syntax::hir::{Class, Hir, HirKind};
 
+use crate::regex_size::syntax_tree;
 use crate::text::{Network, fold, fold_char, is_unspaced};
 use crate::{Edge, Expr, Part, Pattern, Test};
 
@@ -93,8 +94,7 @@ impl Test {
         match self {
             Self::Pattern(pattern) => of_pattern(pattern),
             Self::Regex(regex) => {
-                let hir = regex_syntax::ParserBuilder::new().utf8(false).build().parse(regex);
-                hir.map_or(Required::NOTHING, |hir| of_regex(&hir).into_required())
+                syntax_tree(regex).map_or(Required::NOTHING, |hir| of_regex(&hir).into_required())
             }
             Self::Network { network, .. } => Required::Network(*network),
             Self::Mac { mac, .. } => {

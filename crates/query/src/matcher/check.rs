@@ -96,6 +96,12 @@ pub(super) fn compile(tests: &[&Test]) -> Result<Vec<Check>, InvalidRegex> {
 }
 
 pub(crate) fn compile_regex(regex: &str) -> Result<Regex, InvalidRegex> {
+    if !crate::regex_size::is_affordable(regex) {
+        return Err(InvalidRegex {
+            regex: regex.to_owned(),
+            reason: "it has too many large classes".to_owned(),
+        });
+    }
     RegexBuilder::new(regex).build().map_err(|error| {
         // A syntax error is a drawing of the pattern, with the reason on its last line.
         let error = error.to_string();

@@ -146,7 +146,8 @@ fn scope_of(Leaf { field, test }: &Leaf) -> Scope {
 
 /// It has no `^`, `$` or `\b`.
 fn ignores_surroundings(regex: &str) -> bool {
-    regex_syntax::parse(regex).is_ok_and(|hir| hir.properties().look_set().is_empty())
+    crate::regex_size::is_affordable(regex)
+        && regex_syntax::parse(regex).is_ok_and(|hir| hir.properties().look_set().is_empty())
 }
 
 fn names_null(test: &Test) -> bool {

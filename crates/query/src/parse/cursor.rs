@@ -10,6 +10,8 @@ pub(super) struct Cursor<'a> {
     pub at: usize,
     pub regexes: usize,
     pub regex_bytes: usize,
+    /// Bytes passed in search of the ends of regular expressions.
+    pub looked_ahead: usize,
     /// Where each term read so far is, and each value of a list. Regular expressions are left out.
     pub terms: Vec<Range<usize>>,
 }
@@ -35,7 +37,7 @@ pub(super) fn ends_word(c: char) -> bool {
 
 impl<'a> Cursor<'a> {
     pub fn new(text: &'a str) -> Self {
-        Self { text, at: 0, regexes: 0, regex_bytes: 0, terms: Vec::new() }
+        Self { text, at: 0, regexes: 0, regex_bytes: 0, looked_ahead: 0, terms: Vec::new() }
     }
 
     pub fn rest(&self) -> &'a str {

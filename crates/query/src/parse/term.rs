@@ -4,7 +4,7 @@ use spoor_records::FieldPath;
 
 use super::cursor::{Cursor, Word, ends_word};
 use super::filter::{Context, group};
-use super::{MAX_REGEXES, ParseError, Parsed, quote};
+use super::{MAX_QUERY_BYTES, MAX_REGEXES, ParseError, Parsed, quote};
 use crate::matcher::compile_regex;
 use crate::regex_size::{MAX_REGEX_BYTES, regex_bytes};
 use crate::text::names::{domain_name, is_invisible};
@@ -219,7 +219,7 @@ fn list(cursor: &mut Cursor<'_>, field: &FieldPath) -> Parsed<Expr> {
 }
 
 fn equals(cursor: &mut Cursor<'_>, field: &FieldPath, in_list: bool) -> Parsed<Expr> {
-    if let Some((regex, length)) = regex_at(cursor.rest()).filter(|(regex, _)| looks_like_regex(regex)) {
+    if let Some((regex, length)) = regex_ahead(cursor)?.filter(|(regex, _)| looks_like_regex(regex)) {
         return Err(ParseError::new(cursor.at..cursor.at + length, "`=` does not take a regular expression")
             .suggest(format!("write `{field}:/^(?:{regex})$/`, or put the text in quotes")));
     }
@@ -229,7 +229,7 @@ fn equals(cursor: &mut Cursor<'_>, field: &FieldPath, in_list: bool) -> Parsed<E
 
 /// What `word` means alone and in `field:word`.
 fn contains(cursor: &mut Cursor<'_>, field: Option<&FieldPath>) -> Parsed<Expr> {
-    let test = if let Some((regex, length)) = regex_at(cursor.rest()) {
+    let test = if let Some((regex, length)) = regex_ahead(cursor)? {
         let span = cursor.at..cursor.at + length;
         cursor.at = span.end;
         cursor.regexes += 1;
@@ -327,9 +327,9 @@ fn domain(cursor: &mut Cursor<'_>) -> Parsed<Test> {
     })
 }
 
-/// The expression and length of the `/regex/` or `/regex/i` that starts the text. `/etc/passwd` is not one.
-fn regex_at(text: &str) -> Option<(String, usize)> {
-    let body = text.strip_prefix('/')?;
+/// The expression and length of the `/regex/` or `/regex/i` that comes next. `/etc/passwd` is not one.
+fn regex_ahead(cursor: &mut Cursor<'_>) -> Parsed<Option<(String, usize)>> {
+    let Some(body) = cursor.rest().strip_prefix('/') else { return Ok(None) };
     let (mut escaped, mut in_class) = (false, false);
     let close = body.find(|c| {
         match (std::mem::take(&mut escaped), c) {
@@ -339,7 +339,17 @@ fn regex_at(text: &str) -> Option<(String, usize)> {
             _ => {}
         }
         false
-    })?;
+    });
+    cursor.looked_ahead += close.unwrap_or(body.len());
+    if cursor.looked_ahead > 16 * MAX_QUERY_BYTES {
+        return Err(cursor
+            .error("too many terms start like a regular expression and are none")
+            .suggest("put them in quotes"));
+    }
+    Ok(close.and_then(|close| closed_regex(body, close)))
+}
+
+fn closed_regex(body: &str, close: usize) -> Option<(String, usize)> {
     let (regex, after) = (&body[..close], &body[close + 1..]);
     let ends = |text: &str| text.chars().next().is_none_or(|c| c.is_whitespace() || matches!(c, ')' | '|'));
     match after.strip_prefix('i') {

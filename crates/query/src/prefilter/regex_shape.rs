@@ -7,6 +7,7 @@ use regex_syntax::hir::{Class, ClassUnicode, ClassUnicodeRange, Hir, HirKind};
 
 use super::may_be_escaped;
 use super::shape::{Shape, range_of};
+use crate::regex_size::syntax_tree;
 use crate::text::next_beyond_ascii;
 
 /// A longer run is no more telling.
@@ -32,7 +33,7 @@ impl RegexShape {
     /// None if it would tell no more than the expression's literals.
     pub fn of(regex: &str) -> Option<Self> {
         let mut characters = Vec::new();
-        flatten(&regex_syntax::ParserBuilder::new().utf8(false).build().parse(regex).ok()?, &mut characters);
+        flatten(&syntax_tree(regex)?, &mut characters);
         let shapes = characters.split(Option::is_none).filter_map(|run| {
             let run = || run.iter().flatten().take(MOST_STEPS);
             run().any(|character| character.range.len() > 1).then(|| Self {

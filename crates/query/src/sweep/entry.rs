@@ -50,6 +50,7 @@ pub(super) fn target(text: &str) -> Result<Target, String> {
         return Err("it has no letter or digit".to_owned());
     }
     match kind {
+        Kind::Text if is_verbatim(text) => Ok(Target::Word(fold(value))),
         Kind::Text => Ok(Target::Word(fold(&refang(value)))),
         Kind::Hash(digits) if value.len() != digits || !is_hex(value) => {
             Err(format!("a hash of this kind is {digits} hexadecimal digits"))
@@ -60,6 +61,11 @@ pub(super) fn target(text: &str) -> Result<Target, String> {
         },
         Kind::Hash(_) | Kind::Other => by_shape(&refang(value)),
     }
+}
+
+/// What follows `text:` is searched for letter for letter.
+pub(super) fn is_verbatim(entry: &str) -> bool {
+    entry.get(..5).is_some_and(|label| label.eq_ignore_ascii_case("text:"))
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -105,7 +111,7 @@ fn by_shape(text: &str) -> Result<Target, String> {
     if let Some(mac) = Mac::typed(text) {
         return Ok(Target::Mac(mac, is_hex(text)));
     }
-    if let Some(target) = host(text).map(Url::of_host).or_else(|| Url::target(text)) {
+    if let Some(target) = host(text).map(|host| Url::of_host(host, text)).or_else(|| Url::target(text)) {
         return Ok(target);
     }
     static MISTAKES: LazyLock<[(Regex, &str); 7]> = LazyLock::new(|| {
@@ -172,6 +178,9 @@ pub(super) fn has_shape(text: &str) -> bool {
         LazyLock::new(|| regex(r"^([0-9]+\[?\.\]?){3}|^[0-9a-fA-F]{6,}(…|\.\.\.)|\[\.|\.\]"));
     let is_hash_or_address =
         |(kind, value): (Kind, &str)| matches!(kind, Kind::Hash(_) | Kind::Address) && !value.is_empty();
+    if text.len() < 12 && text.bytes().all(|byte| byte.is_ascii_alphanumeric()) {
+        return false;
+    }
     text.contains("://")
         || !is_among("e.g i.e a.k.a etc", text)
             && match Indicator::parse(text) {

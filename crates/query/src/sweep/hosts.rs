@@ -1,5 +1,7 @@
 //! Tells addresses, networks and host names from what only looks like one.
 
+use std::net::Ipv4Addr;
+
 use regex::Regex;
 
 use super::Target;
@@ -17,13 +19,37 @@ pub(super) fn is_among(words: &str, word: &str) -> bool {
 /// An address, network or name. Feeds list `10.1.2.3:443` and `[2001:db8::1]:443`, and logs keep the port in
 /// another field.
 pub(super) fn host(text: &str) -> Option<Target> {
+    let text = without_service(text);
     let bare = split_port(text).0;
     let network = Network::parse(text)
         .or_else(|| Network::parse(bare.trim_matches(['[', ']'])))
-        .or_else(|| network_with_stars(text));
-    // Block lists write `||evil.com^`, and reports `@evil.com` for any sender.
-    let name = || domain_name(bare.trim_start_matches(['|', '@']).trim_end_matches('^'));
+        .or_else(|| network_with_stars(text))
+        .or_else(|| network_with_mask(text));
+    let name = || domain_name(written_name(text));
     network.map(Target::Network).or_else(|| name().filter(|name| is_host_name(name)).map(Target::Domain))
+}
+
+/// The name in its own letters. Block lists write `||evil.com^`, and reports `@evil.com` for any sender.
+pub(super) fn written_name(text: &str) -> &str {
+    let name = split_port(without_service(text)).0.trim_start_matches(['|', '@']).trim_end_matches('^');
+    name.strip_prefix("*.").unwrap_or(name).trim_matches('.')
+}
+
+/// Without the end of `10.1.2.3:443/tcp` or `10.1.2.3:80/443`.
+fn without_service(text: &str) -> &str {
+    let Some((host, rest)) = text.split_once('/') else { return text };
+    let has_port = host.contains('.') && split_port(host).1.is_some();
+    let is_service =
+        |it: &str| is_among("tcp udp", &it.to_ascii_lowercase()) || has_port && it.parse::<u16>().is_ok();
+    if rest.split('/').all(is_service) { host } else { text }
+}
+
+/// `10.1.2.0/255.255.255.0`, or as access lists write it, `10.1.2.0/0.0.0.255`.
+fn network_with_mask(text: &str) -> Option<Network> {
+    let (address, mask) = text.split_once('/')?;
+    let mask = mask.parse::<Ipv4Addr>().ok()?.to_bits();
+    let mask = [mask, !mask].into_iter().find(|&it| it != 0 && it.leading_ones() == it.count_ones())?;
+    Network::parse(&format!("{address}/{}", mask.count_ones()))
 }
 
 pub(super) fn split_port(text: &str) -> (&str, Option<u16>) {
@@ -44,9 +70,27 @@ fn network_with_stars(text: &str) -> Option<Network> {
 
 /// `evil.exe` has the shape of a name, but a file of that name must be found in `not-evil.exe.bak` too.
 pub(super) fn is_host_name(name: &str) -> bool {
-    name.rsplit_once('.').is_some_and(|(_, last)| last.starts_with(char::is_alphabetic))
-        && !is_file_name(name)
+    let is_last = |label: &str| {
+        label.starts_with(char::is_alphabetic) && (label.starts_with("xn--") || !label.contains(['-', '_']))
+    };
+    name.rsplit_once('.').is_some_and(|(_, last)| is_last(last)) && !is_file_name(name)
 }
+
+/// For places where most dotted words are no names. A country's ending counts unless files or fields share it.
+pub(super) fn has_usual_ending(name: &str) -> bool {
+    let last = name.rsplit_once('.').map_or(String::new(), |(_, last)| last.to_ascii_lowercase());
+    match last.len() {
+        2 => {
+            last.bytes().all(|it| it.is_ascii_alphabetic())
+                && !is_among("db gz id ip js md os py sh so xz", &last)
+        }
+        _ => last.starts_with("xn--") || is_among(USUAL_ENDINGS, &last),
+    }
+}
+
+const USUAL_ENDINGS: &str = "app asia best biz bond buzz cam cfd click cloud club com cyou dev digital edu example fun \
+    gov icu info internal invalid life live local lol mobi monster net onion online org pro quest rest sbs shop site \
+    space store support tech test today top vip website win work world xyz";
 
 pub(super) fn is_file_name(name: &str) -> bool {
     name.rsplit_once('.').is_some_and(|(_, last)| is_among(FILE_TYPES, &last.to_ascii_lowercase()))

@@ -1,24 +1,90 @@
 //! Where in a line of a list its indicators stand.
 
 use std::borrow::Cow;
+use std::sync::LazyLock;
+
+use regex::{Captures, Regex};
 
 use super::entry::{bare_title, has_shape};
-use super::hosts::is_among;
+use super::hosts::{is_among, is_file_name, regex};
 
 /// Titles of columns that hold indicators, with all but letters and digits removed.
-const INDICATOR_COLUMNS: &str = "indicator indicators ioc iocs iocvalue indicatorvalue observable value ip ips ipaddress \
-    address dstip srcip cidr network domain domains host hostname fqdn url hash filehash md5 sha1 sha256 md5hash \
-    sha1hash sha256hash email pattern";
+const INDICATOR_COLUMNS: &str = "indicator ioc iocvalue indicatorvalue observable value ip ipaddress address dstip \
+    srcip cidr network domain host hostname fqdn url hash filehash md5 sha1 sha256 md5hash sha1hash sha256hash email \
+    pattern mutex useragent regkey registrykey namedpipe";
+/// Titles of columns that name the file of a hash.
+const FILE_COLUMNS: &str = "file filename filepath";
+/// Titles under which a feed cites its sources, or leads to its other pages.
+const REFERENCE_COLUMNS: &str = "reference ref externalreference permalink urlhauslink next previous";
+/// Titles under which a feed talks about its indicators.
+const COMMENTARY_COLUMNS: &str = "galaxy tag org orgc relatedevent comment datetime";
+/// Titles that stand beside those of indicators, and are hardly ever a value.
+const USUAL_COLUMNS: &str = "type note description firstseen lastseen date";
 const MAX_LINES_OF_A_ROW: usize = 200;
+const MAX_HEADER_BYTES: usize = 16 << 10;
 pub(super) const SEPARATORS: [char; 3] = ['\t', ';', ','];
 pub(super) const QUOTES: [char; 8] = ['"', '\'', '`', '“', '”', '‘', '’', '\u{200b}'];
 
-pub(super) enum Layout {
-    /// A header names the columns that hold indicators.
-    Columns { separator: char, wanted: Vec<usize> },
-    /// What has the shape of an indicator is one and the rest is remarks. URLs may hold commas and semicolons, so
-    /// only the `separator` of a table ends one.
-    Loose { separator: Option<char> },
+/// What a title says of the values under it. The later it comes here, the less is taken from them.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Role {
+    /// Each is an entry, whatever it looks like.
+    Listed,
+    File,
+    /// Only what looks like an indicator is one.
+    Other,
+    /// The same, and no title below it says otherwise.
+    Commentary,
+    /// Only addresses and hashes.
+    Reference,
+}
+
+impl Role {
+    pub fn of(title: &str) -> Self {
+        let title = bare_title(title.rsplit('.').next().unwrap_or(title));
+        let forms = [Some(&*title), title.strip_suffix('s'), title.strip_suffix("es")];
+        let known = [
+            (INDICATOR_COLUMNS, Self::Listed),
+            (FILE_COLUMNS, Self::File),
+            (COMMENTARY_COLUMNS, Self::Commentary),
+            (REFERENCE_COLUMNS, Self::Reference),
+        ];
+        let is_its = |titles| forms.iter().flatten().any(|form| is_among(titles, form));
+        known.into_iter().find(|(titles, _)| is_its(titles)).map_or(Self::Other, |(_, role)| role)
+    }
+}
+
+pub(super) struct Table {
+    pub separator: char,
+    pub roles: Vec<Role>,
+}
+
+/// Closes the spaces of `evil [.] com` and `10.1.2.0 255.255.255.0`, and gives the rows of a Markdown table tabs for bars.
+pub(super) fn tidy(text: &str) -> Cow<'_, str> {
+    static UNTIDY: LazyLock<Regex> = LazyLock::new(|| {
+        regex(concat!(
+            r"(?imR)(?<verbatim>^[^A-Za-z\n]{0,8}text:.*)| ?[\[({] ?(?:\.|dot|at|@) ?[\])}] ?|^ *\|(?<row>.*[^|\n].*)\| *$",
+            r"|(?<end>[.\]][0-9]{1,3})(?: +(?:(?:net)?mask )?(?<mask>255(?:\.[0-9]+){3})| +/ ?(?<length>3[0-2]|[12][0-9]|[89])(?-u:\b))",
+        ))
+    });
+    UNTIDY.replace_all(text, |found: &Captures<'_>| {
+        match (found.name("row"), found.name("mask").or_else(|| found.name("length"))) {
+            _ if found.name("verbatim").is_some() => found[0].to_owned(),
+            (Some(row), _) => tidy(&row.as_str().replace('|', "\t")).into_owned(),
+            (_, Some(mask)) => format!("{}/{}", &found["end"], mask.as_str()),
+            _ => found[0].replace(' ', ""),
+        }
+    })
+}
+
+/// The line under the header of a Markdown table.
+pub(super) fn is_rule(line: &str) -> bool {
+    line.contains("--") && line.contains('\t') && line.chars().all(|c| "-: \t".contains(c))
+}
+
+/// The folder is often the one in which the list's author kept the sample.
+pub(super) fn without_folder(path: &str) -> &str {
+    path.rsplit(['/', '\\']).next().unwrap_or(path)
 }
 
 pub(super) fn is_comment(line: &str) -> bool {
@@ -33,39 +99,59 @@ pub(super) fn common_separator<'a>(lines: impl Iterator<Item = &'a str> + Clone)
     SEPARATORS.into_iter().find(|&separator| rows_with(separator) >= enough)
 }
 
-pub(super) fn is_indicator_title(title: &str) -> bool {
-    is_among(INDICATOR_COLUMNS, &bare_title(title))
-}
-
-/// The layout that the line announces, if it is a header.
-pub(super) fn header(line: &str) -> Option<Layout> {
-    let separator = SEPARATORS.into_iter().max_by_key(|&separator| cells(line, separator).count())?;
-    let titles: Vec<&str> = cells(line, separator).collect();
-    let wanted: Vec<usize> = (0..titles.len()).filter(|&at| is_indicator_title(titles[at])).collect();
-    match titles[..] {
-        _ if wanted.is_empty() || titles.iter().any(|title| has_shape(title)) => None,
-        [_] => Some(Layout::Loose { separator: None }),
-        _ => Some(Layout::Columns { separator, wanted }),
+impl Table {
+    /// The table that the line heads. Where a header is not `expected`, two of its titles must be known.
+    pub fn headed(line: &str, expected: bool, is_above_rule: bool) -> Option<Self> {
+        // Most lines are rows, and show it at once.
+        let may_be_titles =
+            expected || is_above_rule || !line.contains(['.', ':']) && line.contains(SEPARATORS);
+        (may_be_titles && line.len() <= MAX_HEADER_BYTES).then_some(())?;
+        let separator = SEPARATORS.into_iter().max_by_key(|&separator| cells(line, separator).count())?;
+        let titles: Vec<&str> = cells(line, separator).collect();
+        let table = Self { separator, roles: titles.iter().map(|title| Role::of(title)).collect() };
+        let is_known = |(title, role): &(&&str, &Role)| {
+            **role != Role::Other || is_among(USUAL_COLUMNS, &bare_title(title))
+        };
+        let is_header = table.lists_any()
+            && (expected || is_above_rule || titles.iter().zip(&table.roles).filter(is_known).count() > 1)
+            || is_above_rule
+                && titles.iter().all(|title| title.chars().all(|c| c.is_alphabetic() || " _".contains(c)));
+        (is_header && !titles.iter().any(|title| has_shape(title) || is_file_name(title))).then_some(table)
     }
-}
 
-impl Layout {
+    pub fn width(&self) -> usize {
+        self.roles.len()
+    }
+
+    pub fn lists_any(&self) -> bool {
+        self.roles.contains(&Role::Listed)
+    }
+
+    /// A row may lack its last cells, but a line of one cell, or one of another width after a gap, is something else.
+    pub fn has_row(&self, line: &str, follows_gap: bool) -> bool {
+        let width = cells(line, self.separator).count();
+        width == self.width() || width > 1 && !follows_gap || self.end_of(Place::Start, line) == Place::Quoted
+    }
+
+    fn end_of(&self, start: Place, line: &str) -> Place {
+        line.chars().fold(start, |place, c| place.after(c, self.separator))
+    }
+
     /// The row that starts with this line. It takes more lines while a quoted cell is open, if that ever closes.
     pub fn row<'a>(
         &self,
         line: &'a str,
         rest: &mut (impl Iterator<Item = (usize, &'a str)> + Clone),
     ) -> Cow<'a, str> {
-        let Self::Columns { separator, .. } = *self else { return line.into() };
-        let after = |place: Place, line: &str| line.chars().fold(place, |place, c| place.after(c, separator));
-        let (mut place, mut row, mut ahead) = (after(Place::Start, line), Cow::from(line), rest.clone());
+        let (mut place, mut row, mut ahead) =
+            (self.end_of(Place::Start, line), Cow::from(line), rest.clone());
         for _ in 0..MAX_LINES_OF_A_ROW {
             if place != Place::Quoted {
                 *rest = ahead;
                 return row;
             }
             let Some((_, next)) = ahead.next() else { break };
-            place = after(place, next);
+            place = self.end_of(place, next);
             row.to_mut().extend([" ", next]);
         }
         line.into()

@@ -1,6 +1,7 @@
 //! Indicators for sweeps: reading a list of them, and finding them all in one pass.
 
 mod anchors;
+mod builder;
 mod entry;
 mod feeds;
 mod hosts;
@@ -8,13 +9,14 @@ mod layout;
 mod list;
 mod matcher;
 mod remarks;
+mod spot;
 mod tokens;
 mod url;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::builder::{IndicatorList, ListError, MAX_INDICATORS, Rejected};
 pub use self::entry::refang;
-pub use self::list::{IndicatorList, ListError, MAX_INDICATORS, Rejected};
 pub use self::url::{IndicatorMatcher, SweepBuffers, Url};
 use spoor_records::composed;
 

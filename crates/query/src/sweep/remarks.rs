@@ -5,9 +5,10 @@ use std::sync::LazyLock;
 use regex::Regex;
 
 use super::Indicator;
-use super::entry::{Kind, has_shape, labelled};
-use super::hosts::{is_among, is_file_name, regex};
-use super::layout::{QUOTES, SEPARATORS, cells, is_indicator_title};
+use super::entry::{has_shape, is_verbatim, labelled, refang};
+use super::hosts::{has_usual_ending, host, is_among, is_file_name, regex};
+use super::layout::{QUOTES, Role, SEPARATORS, cells, without_folder};
+use super::spot::{SINKS, holds_any};
 
 /// A line of nothing but these words introduces a part of the list.
 const HEADING_WORDS: &str = "indicators iocs of compromise ip ips ipv4 ipv6 addresses network networks domain \
@@ -29,7 +30,7 @@ pub(super) fn entries(line: &str, separator: Option<char>) -> Result<Vec<&str>, 
         LazyLock::new(|| regex(r"^(?:[A-Za-z-]+/[0-9]|[^\s,;]*\\[^.]|~?/[\w.])"));
 
     let line = &line[BULLET.find(line).map_or(0, |bullet| bullet.end())..];
-    if labelled(line).is_some_and(|(kind, _)| kind == Kind::Text) && line.starts_with("text") {
+    if is_verbatim(line) {
         return Ok(vec![line]);
     }
     let line = [" #", "\t#", " ;"].iter().fold(line, |line, mark| line.split(mark).next().unwrap_or(line));
@@ -40,19 +41,24 @@ pub(super) fn entries(line: &str, separator: Option<char>) -> Result<Vec<&str>, 
     let value = labelled(whole).map_or(whole, |(_, value)| value);
     let is_agent_or_path = AGENT_OR_PATH.is_match(value);
     if is_agent_or_path && value.starts_with("Mozilla/") {
-        return Ok(vec![whole]);
+        return Ok(whole.split('\t').take(1).collect());
     }
     let mut found = with_shape(line, separator);
     // `psexec, rclone` is a list, but `evil.com, phishing` an indicator with a remark.
     let words: Vec<_> = whole.split(", ").map(unwrapped).collect();
     let is_list = words.len() > if found.is_empty() { 1 } else { 2 };
-    if is_list && separator.is_none() && !words.iter().any(|word| word.contains(char::is_whitespace)) {
+    if is_list && separator.is_none() && !words.iter().any(|word| word.contains(ends_word)) {
         return Ok(words);
     }
     if is_agent_or_path {
         // `my report.zip` in a path is no name, but a hash may follow the path.
-        found.retain(|it| Indicator::parse(it).is_ok_and(|it| it.target.kind() != "domain"));
+        found.retain(|word| {
+            Indicator::parse(word).is_ok_and(|it| it.target.kind() != "domain" || has_usual_ending(word))
+        });
     } else if !found.is_empty() {
+        if found != [line] {
+            found.extend(file_names(line, separator));
+        }
         return Ok(found);
     }
 
@@ -87,24 +93,67 @@ pub(super) fn entries(line: &str, separator: Option<char>) -> Result<Vec<&str>, 
 pub(super) fn with_shape(line: &str, separator: Option<char>) -> Vec<&str> {
     static RANGE: LazyLock<Regex> =
         LazyLock::new(|| regex(r"([0-9]+\.){3}[0-9]+ ?[-–] ?([0-9]+\.){3}[0-9]+"));
-    let words = RANGE
-        .split(line)
-        .flat_map(|part| cells(part, separator.unwrap_or('\t')))
-        .flat_map(|cell| {
-            cell.split(|c: char| c.is_whitespace() || matches!(c, '"' | '<' | '>') || is_wide_mark(c))
-        })
-        .flat_map(|word| word.split("]("));
-    let mut found: Vec<&str> = words.flat_map(items).filter(|item| has_shape(item)).collect();
+    let words = RANGE.split(line).flat_map(|part| words(part, separator));
+    let mut found: Vec<&str> = words.filter(|item| has_shape(item)).collect();
     found.extend(RANGE.find_iter(line).map(|range| range.as_str()));
-    if matches!(found[..], ["0.0.0.0" | "127.0.0.1" | "::1" | "::", _, ..]) {
+    if matches!(found[..], [first, _, ..] if SINKS.contains(&first)) {
         found.remove(0);
     }
     found
 }
 
-/// Chinese and Japanese put no space beside these.
-fn is_wide_mark(c: char) -> bool {
-    !c.is_ascii() && "，、；：（）【】「」".contains(c)
+/// The files that a line names beside its indicators. One with no known ending can be told only by a path.
+pub(super) fn file_names(line: &str, separator: Option<char>) -> impl Iterator<Item = &str> {
+    words(line, separator).filter_map(|word| {
+        // `sha256sum` puts a star before the name.
+        let name = without_folder(word).trim_start_matches('*');
+        let name = if is_file_name(&refang(name)) {
+            Some(unwrapped(name.rsplit([':', '=']).next()?)).filter(|name| !name.starts_with('.'))?
+        } else {
+            let is_path = word.strip_prefix('/').is_some_and(|rest| rest.trim_matches('/').contains('/'));
+            word.strip_prefix("./").or(is_path.then_some(word))?
+        };
+        (!has_shape(word)).then_some(name)
+    })
+}
+
+fn words(text: &str, separator: Option<char>) -> impl Iterator<Item = &str> {
+    cells(text, separator.unwrap_or('\t'))
+        .flat_map(|cell| cell.split(ends_word))
+        .flat_map(|word| word.split("]("))
+        .flat_map(items)
+        .flat_map(hosts_between_slashes)
+        .map(without_attachments)
+}
+
+/// `a.com/b.com` is no URL.
+fn hosts_between_slashes(word: &str) -> impl Iterator<Item = &str> {
+    let is_host = |part: &str| {
+        let part = refang(part);
+        host(&part).is_some_and(|it| it.kind() == "address" || has_usual_ending(&part))
+    };
+    let is_list = word.contains('/') && word.split('/').all(is_host) && host(&refang(word)).is_none();
+    word.split(move |c| is_list && c == '/')
+}
+
+/// Without a bullet or a remark in brackets that touches an indicator. Before a name, a star is a wildcard.
+fn without_attachments(word: &str) -> &str {
+    let after_star =
+        word.strip_prefix('*').filter(|rest| host(&refang(rest)).is_some_and(|it| it.kind() != "domain"));
+    let mut bare = after_star.unwrap_or_else(|| word.trim_start_matches(['-', '+', '–']));
+    if bare.ends_with([')', ']'])
+        && let Some(open) = bare.rfind(['(', '['])
+    {
+        bare = unwrapped(&bare[..open]);
+    }
+    if bare.len() < word.len() && (has_shape(bare) || is_file_name(bare)) { bare } else { word }
+}
+
+/// Footnotes, dashes and arrows need no space beside them, and Chinese and Japanese put none beside any mark.
+fn ends_word(c: char) -> bool {
+    c.is_whitespace()
+        || matches!(c, '"' | '<' | '>')
+        || !c.is_ascii() && "，、；：（）【】「」—†‡•→⇒«»¹²³⁰⁴⁵⁶⁷⁸⁹".contains(c)
 }
 
 /// Splits at commas, semicolons, bars and `#`, but inside a URL's path only where another indicator follows.
@@ -112,7 +161,7 @@ fn items(word: &str) -> Vec<&str> {
     let (mut spans, mut start, mut in_path) = (Vec::new(), 0, false);
     for part in word.split([',', ';', '|', '#']) {
         let end = start + part.len();
-        if in_path && !has_shape(unwrapped(part)) {
+        if in_path && !has_shape(unwrapped(part)) && !holds_any(part) {
             start = spans.pop().map_or(start, |(start, _)| start);
         } else {
             in_path = part.split_once("//").is_some_and(|(_, rest)| rest.contains('/'));
@@ -131,7 +180,8 @@ fn unwrapped(mut text: &str) -> &str {
         inner = inner.strip_prefix("**").unwrap_or(inner);
         inner = inner.strip_suffix("**").unwrap_or(inner);
         if !inner.ends_with("..") {
-            inner = inner.strip_suffix(['.', '!', '。']).unwrap_or(inner);
+            inner =
+                inner.strip_suffix(['.', '!', '?', '。']).filter(|it| !it.ends_with('?')).unwrap_or(inner);
         }
         for (open, close) in [('(', ')'), ('[', ']'), ('<', '>')] {
             let (opens, closes) = (inner.matches(open).count(), inner.matches(close).count());
@@ -154,7 +204,8 @@ fn unwrapped(mut text: &str) -> &str {
 
 fn is_heading(line: &str) -> bool {
     let title = line.trim_end_matches([':', '*']).to_ascii_lowercase();
-    is_indicator_title(&title) || title.split([' ', '/']).all(|word| is_among(HEADING_WORDS, word))
+    Role::of(&title) == Role::Listed && !title.contains('.')
+        || title.split([' ', '/']).all(|word| is_among(HEADING_WORDS, word))
 }
 
 fn is_identifier(word: &str) -> bool {

@@ -9,9 +9,10 @@ use percent_encoding::percent_decode_str;
 use serde::{Deserialize, Serialize};
 use spoor_records::Record;
 
-use super::hosts::{host, is_among, split_port};
+use super::hosts::{host, is_among, split_port, written_name};
 use super::matcher::{Buffers, Finder};
 use super::{Indicator, Target};
+use crate::text::names::domain_name;
 use crate::text::{fold, is_word_char};
 use crate::{Edge, Expr, Matcher, Pattern, Test};
 
@@ -27,15 +28,18 @@ pub struct Url {
     queries: Vec<Target>,
 }
 
-/// A name in another script is logged as it reads, or as DNS has it: `xn--...`.
-fn other_spelling(host: &Target) -> Option<String> {
-    let Target::Domain(name) = host else { return None };
-    let other = match name.is_ascii() {
-        true if name.contains("xn--") => fold(&idna::domain_to_unicode(name).0),
-        true => return None,
-        false => idna::domain_to_ascii(name).ok()?,
+/// A name in another script is logged as it reads, or as DNS has it: `xn--...`. Folding may change that form, as it
+/// does for a final sigma, and older software folds first.
+fn other_spellings(host: &Target, written: &str) -> Vec<String> {
+    let Target::Domain(name) = host else { return Vec::new() };
+    let mut others = match name.is_ascii() {
+        true if name.contains("xn--") => Vec::from_iter(domain_name(&idna::domain_to_unicode(name).0)),
+        true => return Vec::new(),
+        false => [written, name].into_iter().filter_map(|it| idna::domain_to_ascii(it).ok()).collect(),
     };
-    (other != *name && !other.contains(char::REPLACEMENT_CHARACTER)).then_some(other)
+    others.dedup();
+    others.retain(|other| other != name);
+    others
 }
 
 /// As listed, and as a log that decodes URLs has it.
@@ -65,9 +69,12 @@ fn stands_apart(hosts: &[Target]) -> Expr {
 }
 
 impl Url {
-    pub(super) fn of_host(host: Target) -> Target {
-        let Some(other) = other_spelling(&host) else { return host };
-        let hosts = vec![host, Target::Domain(other)];
+    pub(super) fn of_host(host: Target, text: &str) -> Target {
+        let others = other_spellings(&host, written_name(text));
+        if others.is_empty() {
+            return host;
+        }
+        let hosts = [host].into_iter().chain(others.into_iter().map(Target::Domain)).collect();
         Target::Url(Self { hosts, paths: Vec::new(), queries: Vec::new() }.into())
     }
 
@@ -101,8 +108,10 @@ impl Url {
         }
         let mut ports = vec![80, 443];
         ports.extend(port.filter(|port| !ports.contains(port)));
-        let (other, mut before) = (other_spelling(&host), vec![String::new()]);
-        for name in [name.trim_start_matches("*.").trim_end_matches('.')].into_iter().chain(other.as_deref())
+        let (others, mut before) = (other_spellings(&host, written_name(authority)), vec![String::new()]);
+        for name in [name.trim_start_matches("*.").trim_end_matches('.')]
+            .into_iter()
+            .chain(others.iter().map(String::as_str))
         {
             before.push(name.to_owned());
             before.extend(ports.iter().map(|port| format!("{name}:{port}")));
@@ -111,9 +120,9 @@ impl Url {
         let paths =
             spellings(path).flat_map(|path| before.iter().map(move |it| word(&[it, &*path].concat())));
         let queries = spellings(query.trim_end_matches('*')).map(|query| word(&query));
-        let hosts = [host.clone()].into_iter().chain(other.map(Target::Domain));
+        let hosts = [host.clone()].into_iter().chain(others.into_iter().map(Target::Domain));
         let url = Self { hosts: hosts.collect(), paths: paths.collect(), queries: queries.collect() };
-        Some(if url.is_only_host() { Self::of_host(host) } else { Target::Url(url.into()) })
+        Some(if url.is_only_host() { Self::of_host(host, authority) } else { Target::Url(url.into()) })
     }
 
     pub(super) fn to_expr(&self) -> Expr {

@@ -2,11 +2,13 @@
 
 mod addresses;
 mod aggregates;
+mod costly;
 mod decoding;
 mod errors;
 mod fixture;
 mod habits;
 mod language;
+mod planted;
 mod random;
 mod real_logs;
 mod short_cuts;

@@ -99,7 +99,7 @@ fn a_list_is_read_however_it_was_saved() {
         "ip-dst|port: 10.1.2.3|443\ndomain:evil.com",
         "[network-traffic:dst_ref.type = 'ipv4-addr' AND network-traffic:dst_ref.value = '10.1.2.3' AND \
          network-traffic:dst_port = 443] OR [domain-name:value IN ('evil.com', 'EVIL.com')]",
-        r#"{"type": "bundle", "objects": [{"pattern": "[ipv4-addr:value = '10.1.2.3']", "name": "a.example",
+        r#"{"type": "bundle", "objects": [{"pattern": "[ipv4-addr:value = '10.1.2.3']", "name": "evil.com",
             "external_references": [{"url": "https://blog.example/x"}]}, {"type": "domain-name", "value": "evil.com"}]}"#,
         r#"{"Event": {"Attribute": [{"type": "ip-dst|port", "value": "10.1.2.3|80"},
             {"type": "link", "value": "https://blog.example/x"}, {"type": "domain", "value": "evil.com"}]}}"#,

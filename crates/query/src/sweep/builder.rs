@@ -1,0 +1,235 @@
+//! Collects a list's entries. Whatever in a line or cell looks like an indicator is taken or reported.
+
+use foldhash::HashSet;
+use serde::{Deserialize, Serialize};
+
+use super::entry::{has_shape, is_verbatim};
+use super::hosts::{has_usual_ending, is_among};
+use super::layout::{Role, tidy, without_folder};
+use super::spot::{holds_any, spot};
+use super::{Indicator, Target, feeds, remarks};
+
+pub const MAX_INDICATORS: usize = 100_000;
+pub(super) const MAX_LIST_BYTES: usize = 64 << 20;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IndicatorList {
+    /// In the order listed, each once.
+    pub indicators: Vec<Indicator>,
+    /// To be shown: these were not searched for.
+    pub rejected: Vec<Rejected>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rejected {
+    /// From 1.
+    pub line: usize,
+    pub text: String,
+    pub reason: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ListError {
+    #[error("the list holds no indicators; give one a line")]
+    Empty,
+    #[error("the list holds nothing that can be searched for; line {}, `{}`: {}", .0.line, .0.text, .0.reason)]
+    AllRejected(Rejected),
+    #[error("the list is not text; save it as CSV, or with one indicator a line")]
+    Binary,
+    #[error("a sweep takes {MAX_INDICATORS} indicators, in a list of up to {} MiB; split this one", MAX_LIST_BYTES >> 20)]
+    TooLong,
+}
+
+/// What tables put in a cell that has no value.
+const BLANKS: &str = "n/a none null unknown";
+
+pub(super) type Added = Result<(), ListError>;
+
+#[derive(Default)]
+pub(super) struct Builder {
+    list: IndicatorList,
+    seen: HashSet<Target>,
+    /// The line, or in JSON the item, that is being read.
+    pub line: usize,
+    /// Whether an entry other than plain text has come since this was last cleared.
+    pub has_unmistakable: bool,
+}
+
+impl Builder {
+    pub fn is_empty(&self) -> bool {
+        self.list.indicators.is_empty()
+    }
+
+    /// A line of free text.
+    pub fn add_line(&mut self, line: &str, separator: Option<char>) -> Added {
+        if let Some(pattern) = feeds::stix_within(line) {
+            return self.add_among(line, vec![pattern]);
+        }
+        match remarks::entries(line, separator) {
+            Ok(entries) => self.add_among(line, entries),
+            Err(_) if holds_any(line) => self.add_among(line, Vec::new()),
+            Err(reason) => self.add(Err((line, reason.to_owned()))),
+        }
+    }
+
+    /// Somebody may have put an entry out of use, or written it as a heading. A feed's banner names its own site.
+    pub fn add_comment(&mut self, comment: &str) -> Added {
+        let is_banner = self.is_empty() && !comment.contains("[.]") && !comment.contains("hxxp");
+        let (text, mut is_entry) = (comment.trim_start_matches(['#', ';', '/', ' ']), false);
+        spot(text, |it| {
+            is_entry |= !is_banner || is_address_or_hash(it) || it == text && !it.contains("://")
+        });
+        if is_entry { self.add(Err((comment, "it stands in a comment".to_owned()))) } else { Ok(()) }
+    }
+
+    pub fn add_cell(&mut self, role: Role, cell: &str) -> Added {
+        if cell.trim_matches(['-', ':']).is_empty()
+            || cell.len() < 8 && is_among(BLANKS, &cell.to_ascii_lowercase())
+        {
+            return Ok(());
+        }
+        match role {
+            Role::Listed => self.add_item(cell),
+            Role::File if has_shape(cell) || without_folder(cell).is_empty() => self.add_item(cell),
+            Role::File => {
+                self.add_item(without_folder(cell)).and_then(|()| self.add_spotted(cell, is_address_or_hash))
+            }
+            Role::Other | Role::Commentary => {
+                let cell = &*tidy(cell);
+                let mut entries =
+                    feeds::stix_within(cell).map_or_else(|| remarks::with_shape(cell, None), |it| vec![it]);
+                // A description that mentions a common program does not list it.
+                if !cell.contains(' ') && role == Role::Other {
+                    entries.extend(remarks::file_names(cell, None));
+                }
+                self.add_among(cell, entries)
+            }
+            Role::Reference => self.add_spotted(cell, is_address_or_hash),
+        }
+    }
+
+    /// A title or a key. Those of fields are often dotted.
+    pub fn add_title(&mut self, title: &str) -> Added {
+        self.add_spotted(title, is_unlike_a_file_or_field)
+    }
+
+    /// One entry, which may be a phrase, unless it holds indicators.
+    pub fn add_item(&mut self, item: &str) -> Added {
+        // MISP joins a file's path and its hash with a bar.
+        let is_one = item.contains('\\') && !item.rsplit_once('|').is_some_and(|(_, last)| has_shape(last))
+            || item.starts_with("Mozilla/")
+            || feeds::stix(item).is_some()
+            || is_verbatim(item);
+        if is_one {
+            return self.add_among(item, vec![item]);
+        }
+        let text = &*tidy(item);
+        let mut entries = remarks::with_shape(text, None);
+        let files = if entries == [text] { Vec::new() } else { remarks::file_names(text, None).collect() };
+        match entries[..] {
+            [] if files.len() < 2 || text.contains(' ') && !text.contains([',', ';', '\n']) => {
+                entries.push(text)
+            }
+            [only] => {
+                if only != item
+                    && let Ok(indicator) = parse(only)
+                {
+                    self.add(Ok(Indicator { text: item.to_owned(), ..indicator }))?;
+                }
+                entries.extend(files);
+            }
+            _ => entries.extend(files),
+        }
+        self.add_among(text, entries)
+    }
+
+    /// Adds `entries`, which are parts of `text`, and then whatever they leave over.
+    fn add_among<'a>(&mut self, text: &'a str, entries: Vec<&'a str>) -> Added {
+        let mut settled = Vec::new();
+        for entry in entries {
+            if self.add_entry(entry)? {
+                settled.push(entry);
+            }
+        }
+        self.add_between(text, settled)
+    }
+
+    fn add_between<'a>(&mut self, text: &'a str, mut parts: Vec<&'a str>) -> Added {
+        parts.sort_unstable_by_key(|part| part.as_ptr());
+        let mut from = 0;
+        for part in parts {
+            let start = part.as_ptr().addr() - text.as_ptr().addr();
+            self.add_spotted(&text[from..start.max(from)], |_| true)?;
+            from = from.max(start + part.len());
+        }
+        self.add_spotted(&text[from..], |_| true)
+    }
+
+    /// False if the entry may be an indicator together with something that touches it.
+    fn add_entry(&mut self, entry: &str) -> Result<bool, ListError> {
+        if let Some(mut all) = feeds::stix(entry) {
+            if let [Ok(only)] = &mut all[..] {
+                entry.clone_into(&mut only.text);
+            }
+            return all.into_iter().try_for_each(|read| self.add(read)).map(|()| true);
+        }
+        let read = parse(entry);
+        // What was refused as a query or as markup may still hold indicators.
+        let is_text = read.as_ref().map_or(entry.contains(['=', '<', '>']), |it| it.target.kind() == "text");
+        let is_settled = read.is_err() && !is_text || is_verbatim(entry);
+        self.add(read)?;
+        if is_text && !is_settled && (entry.contains('\\') || entry.starts_with(['/', '~'])) {
+            return self.add_spotted(entry, is_unlike_a_file_or_field).map(|()| true);
+        }
+        Ok(is_settled
+            || !is_text && entry.is_ascii() && !entry.starts_with(['-', '_']) && !entry.ends_with('_'))
+    }
+
+    fn add_spotted(&mut self, text: &str, is_wanted: fn(&str) -> bool) -> Added {
+        let mut added = Ok(());
+        spot(text, |found| {
+            if added.is_ok() && is_wanted(found) {
+                added = self.add(parse(found));
+            }
+        });
+        added
+    }
+
+    fn add(&mut self, read: Result<Indicator, (&str, String)>) -> Added {
+        match read {
+            Ok(indicator) => {
+                self.has_unmistakable |= indicator.target.kind() != "text";
+                if self.seen.insert(indicator.target.clone()) {
+                    self.list.indicators.push(indicator);
+                }
+            }
+            Err((text, reason)) => self.list.rejected.push(Rejected {
+                line: self.line,
+                text: text.chars().take(200).collect(),
+                reason,
+            }),
+        }
+        let longest = self.list.indicators.len().max(self.list.rejected.len());
+        if longest > MAX_INDICATORS { Err(ListError::TooLong) } else { Ok(()) }
+    }
+
+    pub fn finish(self) -> Result<IndicatorList, ListError> {
+        if !self.is_empty() {
+            return Ok(self.list);
+        }
+        Err(self.list.rejected.into_iter().next().map_or(ListError::Empty, ListError::AllRejected))
+    }
+}
+
+fn parse(entry: &str) -> Result<Indicator, (&str, String)> {
+    Indicator::parse(entry).map_err(|reason| (entry, reason))
+}
+
+fn is_address_or_hash(text: &str) -> bool {
+    Indicator::parse(text).is_ok_and(|it| matches!(it.target.kind(), "address" | "network" | "hash"))
+}
+
+fn is_unlike_a_file_or_field(text: &str) -> bool {
+    has_usual_ending(text)
+        || Indicator::parse(text).is_ok_and(|it| it.target.kind() != "domain" || text.contains(':'))
+}
