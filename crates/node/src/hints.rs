@@ -20,6 +20,10 @@ const PATIENCE: Duration = Duration::from_secs(5);
 const MOST_FIELDS: usize = 4;
 const MOST_SOURCES_SAMPLED: usize = 16;
 const SAMPLE_LINES: u64 = 100;
+/// Of the lines whose fields one further search keeps, at many times their size.
+const MOST_BYTES_SAMPLED: usize = 2 << 20;
+/// Comparing two names takes the product of their lengths.
+const MOST_BYTES_OF_A_NAME: usize = 200;
 /// For each further search: about a core-second.
 const MOST_BYTES_SCANNED: u64 = 256 << 20;
 /// Of two names, from 0 to 1. Holding the wanted value counts as much.
@@ -30,9 +34,19 @@ type Fields = Map<String, Value>;
 
 /// Adds hints to the summary, if the answer holds nothing or a field may have had no effect on it.
 pub(crate) fn hinted(searcher: Searcher, request: SearchRequest, events: Events) -> Events {
-    let Some(query) = spoor_query::parse(&request.query).ok().filter(|_| request.cursor.is_none()) else {
+    if request.cursor.is_some() {
         return events;
+    }
+    let followed = async move {
+        match searcher.read_query(&request, spoor_query::parse).await {
+            Ok(Ok(query)) => followed_up(searcher, request, query, events),
+            _ => events,
+        }
     };
+    stream::once(followed).flatten().boxed()
+}
+
+fn followed_up(searcher: Searcher, request: SearchRequest, query: Query, events: Events) -> Events {
     let (unseen, uncovered) = (Unseen::of(&query), Vec::new());
     let follow_up = FollowUp { searcher, request, query, uncovered, is_empty: true, unseen };
     // The follow-up is dropped once the results leave no doubt, and the rest of the answer passes untouched.
@@ -106,7 +120,7 @@ impl Unseen {
 
 impl FollowUp {
     async fn hints(&self) -> Vec<String> {
-        let habits = spoor_query::hints(&self.request.query);
+        let habits = self.searcher.read_query(&self.request, spoor_query::hints).await.unwrap_or_default();
         let mut tested = Vec::new();
         wanted_fields(&self.query.filter, &mut tested);
         if let Pipeline::Aggregate { aggregate, .. } = &self.query.pipeline {
@@ -206,13 +220,14 @@ impl FollowUp {
         join_all(samples.collect::<Vec<_>>()).await.into_iter().flatten().flatten().collect()
     }
 
-    /// The fields of the newest matches. None if that would take a long scan, or failed.
+    /// The fields of the newest matches, if several are wanted. None if that would take a long scan or much memory,
+    /// or failed.
     async fn newest(&self, filter: Expr, most: u64, source: Option<String>) -> Option<Vec<Fields>> {
         let request = SearchRequest {
             query: filter.to_string(),
             limit: Some(most),
             sources: source.map(|name| vec![name]).or_else(|| self.request.sources.clone()),
-            fields: true,
+            fields: most > 1,
             ..self.request.clone()
         };
         let plan = self.searcher.explain(request.clone()).await.ok()?;
@@ -222,9 +237,16 @@ impl FollowUp {
         }
         let request = SearchRequest { max_scan_bytes: Some(most_bytes), ..request };
         let (mut events, mut lines) = (self.searcher.search(request).await.ok()?, Vec::new());
+        let mut bytes = 0;
         loop {
             match events.next().await? {
-                Event::Line(line) => lines.push(line.fields.unwrap_or_default()),
+                Event::Line(line) => {
+                    bytes += line.fields.as_ref().map_or(0, |_| line.raw.len());
+                    if line.fields_cut || bytes > MOST_BYTES_SAMPLED {
+                        return None;
+                    }
+                    lines.push(line.fields.unwrap_or_default());
+                }
                 Event::Summary(summary) => {
                     let is_known = |gap| self.uncovered.contains(gap);
                     return (!lines.is_empty() || summary.uncovered.iter().all(is_known)).then_some(lines);
@@ -317,6 +339,9 @@ fn likely_field<'a>(wanted: &FieldPath, test: &Test, lines: &'a [Fields]) -> Opt
         fitting.map(|(path, held)| (holds(held), path.as_str())).collect();
     let wanted = fold(wanted.as_str());
     let likeness = |path: &str| {
+        if path.len().max(wanted.len()) > MOST_BYTES_OF_A_NAME {
+            return 0.0;
+        }
         let path = fold(path);
         let last = path.rsplit('.').next().unwrap_or_default();
         strsim::normalized_damerau_levenshtein(&wanted, &path)

@@ -19,6 +19,7 @@ mod outcome;
 mod piece;
 mod position;
 mod protocol;
+mod reading;
 mod running;
 mod scatter;
 mod schedule;

@@ -13,6 +13,9 @@ use spoor_records::{Kind, Record};
 use crate::Line;
 use crate::position::Position;
 
+const PATH_BYTES_PER_BYTE: usize = 8;
+const SPARE_PATH_BYTES: usize = 16 << 10;
+
 /// The matches of one block, packed so that no line costs an allocation.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BlockLines {
@@ -27,6 +30,7 @@ struct Head {
     time: Timestamp,
     record: u64,
     time_guessed: bool,
+    fields_cut: bool,
     /// The raw line starts here in the text, and its fields follow it.
     start: usize,
     raw_bytes: usize,
@@ -40,7 +44,7 @@ pub struct BlockLinesBuilder {
 }
 
 impl BlockLinesBuilder {
-    pub fn push(&mut self, record: &Record<'_>, fields: Option<&Map<String, Value>>) {
+    pub fn push(&mut self, record: &Record<'_>, fields: Option<&Map<String, Value>>, fields_cut: bool) {
         let (start, raw_bytes) = (self.text.len(), record.raw().len());
         self.text.extend_from_slice(record.raw());
         if let Some(fields) = fields {
@@ -50,6 +54,7 @@ impl BlockLinesBuilder {
             time: record.time(),
             record: record.number(),
             time_guessed: record.time_is_guessed(),
+            fields_cut,
             start,
             raw_bytes,
             field_bytes: self.text.len() - start - raw_bytes,
@@ -90,6 +95,7 @@ impl BlockLines {
             Hit {
                 position: Position { time: head.time, source, file, record: head.record },
                 time_guessed: head.time_guessed,
+                fields_cut: head.fields_cut,
                 raw: self.text.slice(head.start..fields_start),
                 fields: self.text.slice(fields_start..fields_start + head.field_bytes),
             }
@@ -102,6 +108,7 @@ impl BlockLines {
 pub struct Hit {
     pub position: Position,
     pub time_guessed: bool,
+    pub fields_cut: bool,
     pub raw: Bytes,
     /// A JSON object, or nothing.
     pub fields: Bytes,
@@ -124,24 +131,45 @@ impl Hit {
         };
         let Position { time, record, ref file, .. } = self.position;
         let (file, fields) = (file.clone(), self.field_values());
-        Line { source, file, record, time, time_guessed: self.time_guessed, raw, raw_base64, fields }
+        Line {
+            source,
+            file,
+            record,
+            time,
+            time_guessed: self.time_guessed,
+            raw,
+            raw_base64,
+            fields,
+            fields_cut: self.fields_cut,
+        }
     }
 }
 
 /// Every field of the record by dotted path. A path with several values gets a list.
-pub fn all_fields(record: &Record<'_>) -> Map<String, Value> {
+///
+/// Each path repeats the keys above it, so they could take the square of the record's size. They stop at a multiple
+/// of it, and the flag is then set.
+pub fn all_fields(record: &Record<'_>) -> (Map<String, Value>, bool) {
+    let most_bytes = SPARE_PATH_BYTES + PATH_BYTES_PER_BYTE * record.raw().len();
+    let mut path_bytes = 0;
     let (mut fields, mut path) = (Map::new(), Vec::new());
     for field in record.fields() {
         path.clear();
         field.write_path(&mut path);
-        let value = json_value(field.value);
-        match fields.get_mut(String::from_utf8_lossy(&path).as_ref()) {
+        let (name, value) = (String::from_utf8_lossy(&path), json_value(field.value));
+        let known = fields.get_mut(name.as_ref());
+        // A path that comes again takes only time.
+        path_bytes += if known.is_some() { name.len() / 16 } else { name.len() };
+        if path_bytes > most_bytes {
+            return (fields, true);
+        }
+        match known {
             Some(Value::Array(values)) => values.push(value),
             Some(first) => *first = Value::Array(vec![first.take(), value]),
-            None => _ = fields.insert(String::from_utf8_lossy(&path).into_owned(), value),
+            None => _ = fields.insert(name.into_owned(), value),
         }
     }
-    fields
+    (fields, false)
 }
 
 fn json_value(value: spoor_records::Value<'_>) -> Value {

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures::{FutureExt, StreamExt, stream};
 use spoor_catalog::Catalog;
 use spoor_net::{Services, Transport, serve_stream};
-use spoor_query::IndicatorList;
+use spoor_query::{IndicatorList, Query};
 use spoor_segment::Plan;
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
@@ -16,6 +16,7 @@ use crate::coordinator::{Events, Gather, Outlet, Question, answer};
 use crate::job::Goal;
 use crate::local_node::{LocalNode, SERVICE};
 use crate::metrics::Counters;
+use crate::reading::Readers;
 use crate::running::{Queries, Request, Running};
 use crate::schedule::memory::{Claim, OverBudget};
 use crate::seal::{seal, unseal};
@@ -26,6 +27,8 @@ use crate::{Config, Event, Explanation, Metrics, QueryState, SearchError, Search
 pub struct Searcher {
     pub(crate) local: Arc<LocalNode>,
     admission: Arc<Admission>,
+    readers: Arc<Readers>,
+    list_readers: Arc<Readers>,
     running: Arc<Running>,
     counters: Arc<Counters>,
 }
@@ -54,25 +57,57 @@ impl Searcher {
         let (cores, first_worker) = (me.cores.max(1) as usize, xxh3_64(me.address.as_bytes()));
         let pool = Pool::start(launcher, &config, cores, first_worker, counters.clone());
         let admission = Arc::new(Admission::new(&config, cores));
+        let [readers, list_readers] =
+            [(); 2].map(|()| Arc::new(Readers::new(cores, config.waiting_per_principal)));
         let running = Arc::new(Running::start(catalog.clone(), transport.clone(), services));
         let local = Arc::new(LocalNode::new(catalog, transport, services, pool, index_url, config));
         tokio::spawn(LocalNode::keep_peers_ready(Arc::downgrade(&local)));
         let serving = Arc::downgrade(&local);
         let run = move |task| stream::iter(serving.upgrade().map(|local| local.run(task))).flatten();
         services.register(SERVICE, serve_stream(run));
-        Self { local, admission, running, counters }
+        Self { local, admission, readers, list_readers, running, counters }
     }
 
     /// Returns once the query has something to say, and until then it may be refused.
     pub async fn search(&self, request: SearchRequest) -> Result<Events, SearchError> {
         let started = Instant::now();
-        self.ask(Question::search(&self.local, request)?.0, started).await
+        self.ask(self.question(request).await?.0, started).await
+    }
+
+    async fn question(&self, request: SearchRequest) -> Result<(Question, Query), SearchError> {
+        if request.filters.is_none() && Readers::is_quick(&request.query) {
+            return Question::search(&self.local, request);
+        }
+        let (principal, local) = (request.principal.clone(), self.local.clone());
+        self.readers.run(&principal, move || Question::search(&local, request)).await?
+    }
+
+    /// Applies `read` to the text of the query, where it cannot hold up other requests.
+    pub async fn read_query<T: Send + 'static>(
+        &self,
+        request: &SearchRequest,
+        read: fn(&str) -> T,
+    ) -> Result<T, SearchError> {
+        if Readers::is_quick(&request.query) {
+            return Ok(read(&request.query));
+        }
+        let query = request.query.clone();
+        self.readers.run(&request.principal, move || read(&query)).await
+    }
+
+    /// For work on a principal's list that may take seconds. Few such run at once.
+    pub async fn read_aside<T: Send + 'static>(
+        &self,
+        principal: &str,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, SearchError> {
+        self.list_readers.run(principal, work).await
     }
 
     pub async fn sweep(&self, mut request: SweepRequest) -> Result<Events, SearchError> {
         let (started, local) = (Instant::now(), self.local.clone());
-        // A hundred thousand indicators take long enough to read that other queries would notice.
-        let read = tokio::task::spawn_blocking(move || {
+        let principal = request.principal.clone();
+        let read = self.read_aside(&principal, move || {
             let list = match (request.list.take(), std::mem::take(&mut request.indicators)) {
                 (None, items) => IndicatorList::from_items(items),
                 (Some(text), items) if items.is_empty() => IndicatorList::read(text.as_bytes()),
@@ -81,16 +116,15 @@ impl Searcher {
             let list = list.map_err(|error| SearchError::Invalid(error.to_string()))?;
             Ok::<_, SearchError>((Question::sweep(&local, request, list.indicators)?, list.rejected))
         });
-        let (question, rejected) =
-            read.await.map_err(|error| SearchError::Unavailable(error.to_string()))??;
+        let (question, rejected) = read.await??;
         let events = self.ask(question, started).await?;
         Ok(stream::iter(rejected).map(Event::Rejected).chain(events).boxed())
     }
 
     pub async fn explain(&self, request: SearchRequest) -> Result<Explanation, SearchError> {
-        let (question, query) = Question::search(&self.local, request)?;
+        let (question, query) = self.question(request).await?;
         let selection = question.select(self.local.catalog.confirmed().await?)?;
-        let plans: Vec<_> = question.filters.iter().map(|filter| Plan::new(filter).describe()).collect();
+        let plans: Vec<_> = question.plans.iter().map(Plan::describe).collect();
         let pruned = selection.snapshot.segment_count() - selection.segments.len();
         Ok(Explanation {
             query: query.to_string(),

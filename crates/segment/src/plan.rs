@@ -37,6 +37,11 @@ impl Plan {
         *self.need(generation) == Need::Anything
     }
 
+    /// The most that a probe makes. Its memory grows with them.
+    pub fn lookups(&self) -> usize {
+        self.needs.iter().map(Need::lookups).max().unwrap_or(0)
+    }
+
     pub fn describe(&self) -> String {
         match self.need(Generation::Current) {
             Need::Anything => "every block: nothing in the filter is in the index".to_owned(),

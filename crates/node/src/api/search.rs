@@ -42,10 +42,9 @@ pub(super) async fn explain(
     caller: Caller,
     Input(request): Input<SearchRequest>,
 ) -> Reply<Json<Explanation>> {
-    let query = request.query.clone();
-    let plan =
-        node.searcher.explain(on_behalf_of(&caller, request)?).await.map_err(ApiError::in_query(&query))?;
-    Ok(Json(Explanation { hints: spoor_query::hints(&query), ..plan }))
+    let request = on_behalf_of(&caller, request)?;
+    let plan = node.searcher.explain(request.clone()).await.map_err(ApiError::in_query(&request.query))?;
+    Ok(Json(Explanation { hints: node.searcher.read_query(&request, spoor_query::hints).await?, ..plan }))
 }
 
 pub(super) async fn context(

@@ -46,7 +46,11 @@ pub(super) async fn sweep(State(node): Shared, caller: Caller, Input(request): I
     Ok(answer(lag, noted(events)))
 }
 
-pub(super) async fn read_list(_: Caller, Input(List { list }): Input<List>) -> Reply<Json<Value>> {
+pub(super) async fn read_list(
+    State(node): Shared,
+    caller: Caller,
+    Input(List { list }): Input<List>,
+) -> Reply<Json<Value>> {
     let read = move || {
         let IndicatorList { indicators, rejected } =
             IndicatorList::read(list.as_bytes()).map_err(ApiError::invalid)?;
@@ -55,5 +59,5 @@ pub(super) async fn read_list(_: Caller, Input(List { list }): Input<List>) -> R
             json!({ "indicators": Vec::from_iter(indicators.iter().map(describe)), "rejected": rejected }),
         ))
     };
-    tokio::task::spawn_blocking(read).await.map_err(ApiError::unavailable)?
+    node.searcher.read_aside(&caller.name, read).await?
 }

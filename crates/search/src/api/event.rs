@@ -52,6 +52,9 @@ pub struct Line {
     /// From dotted path to value, or to a list if the path has several.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fields: Option<Map<String, Value>>,
+    /// Its paths would take many times its own size, so `fields` holds only the first. All can be searched.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub fields_cut: bool,
 }
 
 /// What a sweep found of one indicator. Each distinct indicator gets one, in the order given.

@@ -10,6 +10,7 @@ use super::backlog::{Flight, Flights, Occupancy, Queue};
 use super::question::{Question, Selection};
 use super::recall::{Found, Known, Recall};
 use super::routes::{Routes, Target, discard_router};
+use crate::job::Goal;
 use crate::large_jobs::LargeJob;
 use crate::local_node::LocalNode;
 use crate::outcome::{Cause, Done, Outcome, PIECE_BYTES};
@@ -225,7 +226,10 @@ impl Gather {
     fn probe(&mut self, targets: Vec<Target>) {
         for (id, indicators) in targets {
             let meta = &self.selection.snapshot.segment(id).expect("only selected segments are probed").meta;
-            let weight = indicators.as_ref().map_or(self.question.probe_weight, |it| probe_weight(it.len()));
+            let weight = match (&indicators, &self.question.goal) {
+                (Some(named), Goal::Sweep(_)) => probe_weight(named.len()),
+                _ => self.question.probe_weight,
+            };
             self.lookups.push(Piece::new(
                 id,
                 meta.time,

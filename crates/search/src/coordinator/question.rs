@@ -23,8 +23,12 @@ use crate::{ContextRequest, SearchError, SearchRequest, SweepRequest, Tuning};
 
 /// Regular expressions that take more are bulk work, which has few processes to compile them in.
 const MOST_REGEX_BYTES_OF_A_HUNT: usize = 2 << 20;
+/// So is a filter of more, since a node holds them for each of the hundreds of segments that it probes at once.
+const MOST_LOOKUPS_OF_A_HUNT: usize = 1000;
 /// A sweep of more is bulk work, and gives way to hunts.
 const MOST_INDICATORS_OF_A_HUNT: usize = 100;
+/// In a plan, with the term of the filter that it comes from.
+const LOOKUP_BYTES: usize = 256;
 const MOST_LINES_OF_A_HUNT: u64 = 10_000;
 
 #[derive(Clone)]
@@ -47,6 +51,8 @@ pub struct Question {
     scope: Scope,
     /// Each once.
     pub filters: Vec<Expr>,
+    /// One for each filter.
+    pub plans: Arc<[Plan]>,
     /// None if the first filter applies to every source.
     filter_of_source: Option<BTreeMap<SourceId, usize>>,
     pub index_url: String,
@@ -79,6 +85,7 @@ impl Question {
             principal,
             scope,
             filters: Vec::new(),
+            plans: Arc::default(),
             filter_of_source: None,
             index_url: local.index_url.clone(),
         }
@@ -123,17 +130,22 @@ impl Question {
         // The newest lines of all are found in the first blocks read.
         let is_glance = filters == [Expr::TRUE]
             && matches!(goal, Goal::Lines(LineGoal { limit: Some(..=MOST_LINES_OF_A_HUNT), .. }));
-        let must_scan = !is_glance && filters.iter().any(|filter| Plan::new(filter).must_scan());
         let regex_bytes = regex_bytes(&filters)?;
-        let is_bulk = must_scan || regex_bytes > MOST_REGEX_BYTES_OF_A_HUNT;
+        let plans: Arc<[Plan]> = filters.iter().map(Plan::new).collect();
+        let must_scan = !is_glance && plans.iter().any(Plan::must_scan);
+        let lookups: usize = plans.iter().map(Plan::lookups).sum();
+        let has_many_lookups = lookups > MOST_LOOKUPS_OF_A_HUNT;
+        let is_bulk = must_scan || has_many_lookups || regex_bytes > MOST_REGEX_BYTES_OF_A_HUNT;
         let question = Self {
             text: request.query,
             most_rows: request.limit,
             must_scan,
             scan_limit: request.max_scan_bytes.unwrap_or(local.config.scan_limit_bytes),
             lane: if is_bulk { Lane::Background } else { Lane::Quick },
+            probe_weight: if has_many_lookups { probe_weight(lookups) } else { LOOKUP_WEIGHT },
             tuning: request.tuning,
             filters,
+            plans,
             filter_of_source,
             ..Self::new(local, scope, goal, request.principal)
         };
@@ -194,6 +206,7 @@ impl Question {
         Self {
             text: "(surrounding lines)".into(),
             filters: vec![Expr::TRUE],
+            plans: [Plan::new(&Expr::TRUE)].into(),
             ..Self::new(local, Scope { time, sources, default_sources }, goal, request.principal.clone())
         }
     }
@@ -220,6 +233,7 @@ impl Question {
         let indicators = if let Goal::Sweep(indicators) = &self.goal { &indicators[..] } else { &[] };
         let texts = indicators.iter().map(|indicator| indicator.text.len() + size_of::<Indicator>());
         4 * (self.text.len() + texts.sum::<usize>())
+            + LOOKUP_BYTES * self.plans.iter().map(Plan::lookups).sum::<usize>()
     }
 
     /// False if it may stop at its limit, or count blocks by their rows.

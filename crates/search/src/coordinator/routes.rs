@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use spoor_catalog::{Catalog, Command, RegisterUpdate, Snapshot};
 use spoor_model::{ObjectId, SegmentId, SegmentMeta, Seq, TimeRange};
-use spoor_segment::{Named, Plan, Router};
+use spoor_segment::{Named, Router};
 
 use super::question::{Question, Selection};
 use crate::job::Goal;
@@ -92,12 +92,11 @@ impl Routes {
                 None => unrouted.push(meta.id),
             }
         }
-        let plans = std::cell::LazyCell::new(|| Vec::from_iter(question.filters.iter().map(Plan::new)));
         for ((.., router), (time, members)) in routers.all.iter().zip(wanted) {
             let excerpt = match question.goal {
                 _ if members.len() < 2 || self.0.contains_key(&router.id()) => None,
                 Goal::Sweep(_) => Some(router.whole(members.len())),
-                _ => router.excerpt(&plans, members.len()),
+                _ => router.excerpt(&question.plans, members.len()),
             };
             match excerpt {
                 Some(excerpt) => {

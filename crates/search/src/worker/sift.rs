@@ -112,12 +112,13 @@ impl<'a> Sifter<'a> {
                 .is_none_or(|below| position < (below.time, below.source, &below.file, below.record))
                 && goal.within.as_ref().is_none_or(|(_, records)| records.contains(&record.number()))
             {
-                let fields = match &goal.fields {
+                let (fields, are_cut) = match &goal.fields {
                     Fields::None => None,
                     Fields::All => Some(all_fields(record)),
-                    Fields::Only(inputs) => Some(project(inputs, record, origin(source, info))),
-                };
-                lines.push(record, fields.as_ref());
+                    Fields::Only(inputs) => Some((project(inputs, record, origin(source, info)), false)),
+                }
+                .unzip();
+                lines.push(record, fields.as_ref(), are_cut == Some(true));
             }
             Ok(())
         })?;

@@ -1,6 +1,7 @@
 //! Whole clusters in one process, on paused time: real catalog, segments and workers, seeded faults.
 
 mod answers;
+mod bounds;
 mod confined;
 mod faults;
 mod limits;

@@ -15,6 +15,9 @@ use crate::{BlockSet, Plan, SegmentError};
 
 /// Up to this many candidates, the block table sorts out sources and files with no extra round trip.
 const UNNARROWED_MAX: usize = 256;
+/// Small networks are looked up address by address only if they have so many in all. Otherwise the blocks of their
+/// neighbours are read too.
+const MEMBER_KEYS_MAX: usize = 2048;
 
 impl SegmentReader {
     /// The blocks that may hold a match: one round trip for an indicator, none for a scan.
@@ -57,10 +60,13 @@ impl SegmentReader {
     /// One round trip, which gives the short lists and the lengths of the long ones.
     async fn look_up<'a>(
         &self,
-        lookups: Vec<&'a Lookup>,
+        mut lookups: Vec<&'a Lookup>,
         answers: &mut Answers<'a>,
     ) -> Result<(), SegmentError> {
         let mut by_table: [Vec<(Keys, &Lookup)>; Table::COUNT] = Default::default();
+        if lookups.iter().map(|lookup| lookup.member_keys()).sum::<usize>() > MEMBER_KEYS_MAX {
+            lookups.retain(|lookup| lookup.member_keys() == 0);
+        }
         for lookup in lookups.into_iter().filter(|lookup| answers.ask(lookup)) {
             lookup
                 .ranges()

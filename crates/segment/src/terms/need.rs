@@ -37,6 +37,17 @@ pub enum Lookup {
 }
 
 impl Lookup {
+    /// How many addresses it asks for, if it only narrows what a network's own lookup gives.
+    pub fn member_keys(&self) -> usize {
+        if let Self::Members(network) = self
+            && !network.is_single()
+        {
+            1 << (128 - network.prefix())
+        } else {
+            0
+        }
+    }
+
     pub fn ranges(&self) -> Vec<(Table, Keys)> {
         match *self {
             Self::Terms(first, last) => {
@@ -123,6 +134,14 @@ impl Need {
             Self::Any(needs) => {
                 needs.iter().map(Self::rarity).min().unwrap_or(Rarity::Identifier { variety: u8::MAX })
             }
+        }
+    }
+
+    pub fn lookups(&self) -> usize {
+        match self {
+            Self::Anything => 0,
+            Self::Lookup(..) => 1,
+            Self::All(needs) | Self::Any(needs) => needs.iter().map(Self::lookups).sum(),
         }
     }
 

@@ -128,3 +128,16 @@ async fn a_long_list_is_read_only_if_many_candidates_remain() {
     let both = lines.iter().filter(|line| line.starts_with("everywhere often")).count();
     assert_eq!(probe("everywhere often").await, (both, 4));
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_a_few_small_networks_are_looked_up_address_by_address() {
+    let mut texts = Texts::new(1);
+    let (mut bucket, subnet) = (Bucket::new(1), |n: u32| format!("10.{}.{}", n / 256, n % 256));
+    let text: String = (0..1000).map(|n| format!("{START} {}.200\n", subnet(n))).collect();
+    let meta = bucket.index(&[LogFile::new(&mut texts.0, 0, text.into(), 1600)]).await;
+    for (networks, is_ruled_out) in [(4, true), (1000, false)] {
+        let listed = Vec::from_iter((0..networks).map(|n| format!("{}.0/25", subnet(n))));
+        let plan = Plan::new(&query(&listed.join(" OR ")));
+        assert_eq!(bucket.open(&meta).probe(&plan, &Scope::ALL).await.unwrap().is_empty(), is_ruled_out);
+    }
+}
