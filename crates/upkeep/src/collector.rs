@@ -125,6 +125,8 @@ async fn delete(context: &Context, paths: Vec<Path>) -> Result<()> {
     if paths.is_empty() {
         return Ok(());
     }
+    // This fails if another catalog, or another history of this one, has come to lie at the index's URL.
+    context.catalog.confirmed().await?;
     let deletions = context.store.delete_stream(stream::iter(paths).map(Ok).boxed());
     let gone = deletions.map(|result| match result {
         Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(()),

@@ -102,6 +102,12 @@ pub enum Command {
     },
     /// All or none. Each is judged by the state before the commit, so they must not change the same file, segment or register.
     Together(Vec<Command>),
+    /// Does nothing, and is refused unless the source has these settings.
+    RequireSettings {
+        id: SourceId,
+        #[serde(with = "as_json")]
+        settings: SourceSettings,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -75,7 +75,7 @@ async fn hunts_are_exact_on_minio() {
 async fn keys_with_empty_segments_are_found_across_pages_and_searched() {
     let scratch = tempfile::tempdir().unwrap();
     let server = Server::start(store::Args::local(scratch.path().join("store"))).await.unwrap();
-    hunt_under_keys(scratch.path(), server.endpoint(), |n| format!("fire//hose//2026//a b+{n}")).await;
+    hunt_under_keys(scratch.path(), server.endpoint(), 1_100, |n| format!("fire//hose//2026//a b+{n}")).await;
 }
 
 /// MinIO refuses `//`, but unlike the stand-in it checks signatures.
@@ -84,20 +84,46 @@ async fn keys_with_empty_segments_are_found_across_pages_and_searched() {
 async fn keys_with_control_characters_are_signed_as_minio_expects() {
     let scratch = tempfile::tempdir().unwrap();
     let minio = start_minio(scratch.path()).await;
-    hunt_under_keys(scratch.path(), minio.endpoint.clone(), |n| format!("fire/a\tb c+{n}")).await;
+    hunt_under_keys(scratch.path(), minio.endpoint.clone(), 1_100, |n| format!("fire/a\tb c+{n}")).await;
 }
 
-async fn hunt_under_keys(scratch: &Path, endpoint: String, key: impl Fn(usize) -> String) {
+/// Pages start inside folders whose names begin those of their neighbours, and some keys cannot be written in XML.
+fn unkind_key(n: usize) -> String {
+    match n {
+        0..1_100 => format!("fire/trail-digest/eu/{n:04}"),
+        1_100..1_300 => format!("fire/trail/eu.old/{n}"),
+        1_300..3_000 => format!("fire/trail/eu/{n}"),
+        3_000 => "fire/trail0".into(),
+        _ => format!("fire/\u{1b}[0m %41+&/{n}"),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_key_is_found_beside_sibling_folders_and_control_characters() {
+    let scratch = tempfile::tempdir().unwrap();
+    let server = Server::start(store::Args::local(scratch.path().join("store"))).await.unwrap();
+    hunt_under_keys(scratch.path(), server.endpoint(), 3_003, unkind_key).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs SPOOR_TEST_MINIO"]
+async fn every_key_is_found_beside_sibling_folders_and_control_characters_on_minio() {
+    let scratch = tempfile::tempdir().unwrap();
+    let minio = start_minio(scratch.path()).await;
+    hunt_under_keys(scratch.path(), minio.endpoint.clone(), 3_003, unkind_key).await;
+}
+
+async fn hunt_under_keys(scratch: &Path, endpoint: String, count: usize, key: impl Fn(usize) -> String) {
     let bucket = spoor_lab::harness::bucket(&endpoint, "logs").unwrap();
     let put = async |n| drop(bucket.put(&object_path(&key(n)), "odd\n".into()).await.unwrap());
-    futures::stream::iter(0..1_100).for_each_concurrent(32, put).await;
+    futures::stream::iter(0..count).for_each_concurrent(32, put).await;
     let cluster = start_cluster(scratch, Some(endpoint), 1, 200_000).await;
     cluster.add_source("fire", "s3://logs/fire").await.unwrap();
     cluster.wait_until_indexed().await.unwrap();
-    let found = cluster.run(&["search", "odd", "--limit=2000", "-ojsonl"]).await.unwrap();
+    let found = cluster.run(&["search", "odd", "--limit=5000", "-ojsonl"]).await.unwrap();
     let events = found.lines().map(|line| serde_json::from_str::<serde_json::Value>(line).unwrap());
     let files = events.filter_map(|event| Some(format!("fire/{}", event["file"].as_str()?)));
-    assert_eq!(BTreeSet::from_iter(files), (0..1_100).map(key).collect());
+    assert_eq!(BTreeSet::from_iter(files), (0..count).map(key).collect());
 }
 
 /// Half the files are there first and half land later. At the end every node is killed and replaced.

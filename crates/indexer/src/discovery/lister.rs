@@ -7,8 +7,11 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use object_store::ObjectStoreExt;
 use spoor_model::Source;
-use spoor_store::{Hedger, Location, ReadError, Refusal, Store, is_addressable, is_draft, object_path};
-use tokio::time::{Instant, timeout};
+use spoor_store::{
+    Hedger, Location, ReadError, Refusal, Store, is_addressable, is_draft, list_folder_by_folder,
+    object_path, while_pages_come,
+};
+use tokio::time::Instant;
 
 use super::directory::{IsListed, Walker};
 use super::page::{ListedFile, Page};
@@ -25,6 +28,8 @@ const LISTING_WEIGHT_BYTES: u64 = 16 << 20;
 pub(crate) struct Lister {
     store: Store,
     hedger: Hedger,
+    /// Only AWS is known to list rightly from any key.
+    is_at_aws: bool,
     /// A directory store lists in no order, and cannot start in the middle.
     walker: Option<Arc<Walker>>,
     /// With its slash, if it lies inside the source.
@@ -68,7 +73,8 @@ impl Lister {
             Location::S3 { .. } => None,
         };
         let excluded = Exclusions::of_globs(exclude)?;
-        Ok(Self { store, hedger: Hedger::default(), walker, index_area, excluded })
+        let is_at_aws = cloud.server_of(access).is_none();
+        Ok(Self { store, hedger: Hedger::default(), is_at_aws, walker, index_area, excluded })
     }
 
     /// It also leaves out the files that belong to other sources now.
@@ -99,7 +105,8 @@ impl Lister {
             }
             None => {
                 let listing = self.hedger.run(LISTING_WEIGHT_BYTES, |_| self.bucket_page(after, through));
-                let listed = timeout(LISTING_TIMEOUT, listing).await.map_err(|_| "the listing timed out")?;
+                let listed =
+                    while_pages_come(LISTING_TIMEOUT, listing).await.ok_or("the listing timed out")?;
                 listed.map_err(|error| Refusal::explain(&error))?
             }
         };
@@ -119,7 +126,8 @@ impl Lister {
     async fn bucket_page(&self, after: &str, through: Option<&str>) -> object_store::Result<Page> {
         let list = |after: &str| match after {
             "" => self.store.list(None),
-            _ => self.store.list_with_offset(None, &object_path(after)),
+            _ if self.is_at_aws => self.store.list_with_offset(None, &object_path(after)),
+            _ => list_folder_by_folder(&self.store, after, through),
         };
         let (mut listing, mut page, mut jumped) = (list(after), Page::default(), false);
         while let Some(file) = listing.try_next().await?.map(ListedFile::from) {

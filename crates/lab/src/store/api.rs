@@ -14,7 +14,7 @@ use s3s::{S3, S3Error, S3Request, S3Response, S3Result, s3_error};
 use tempfile::TempPath;
 
 use super::disk::{Disk, Wait, read_chunk};
-use super::listing::{Query, position_after};
+use super::listing::{Query, position_after, siblings, spell_in_listing};
 use super::object::Meta;
 use super::request::{decode, key_of};
 use super::shards::Shards;
@@ -136,6 +136,17 @@ fn get(disk: &Disk, input: &GetObjectInput, wait: Wait) -> io::Result<S3Result<G
     }))
 }
 
+impl Api {
+    /// As MinIO does, it counts keys before the start against the page, and ends the listing if they leave less than a page.
+    async fn room_beside_siblings(&self, query: &Query) -> anyhow::Result<Option<usize>> {
+        let mut room = query.limit + query.limit / 16;
+        for siblings in siblings(query) {
+            room = room.saturating_sub(self.shards.list(siblings).await?.entries.len());
+        }
+        Ok((room < query.limit).then_some(room))
+    }
+}
+
 #[async_trait::async_trait]
 impl S3 for Api {
     async fn get_object(&self, request: S3Request<GetObjectInput>) -> Reply<GetObjectOutput> {
@@ -210,13 +221,19 @@ impl S3 for Api {
     async fn list_objects_v2(&self, request: S3Request<ListObjectsV2Input>) -> Reply<ListObjectsV2Output> {
         let input = request.input;
         let named = |key: &Option<String>| format!("{}/{}", input.bucket, key.as_deref().unwrap_or(""));
-        let query = Query {
+        let mut query = Query {
             prefix: named(&input.prefix),
             delimiter: input.delimiter.clone().filter(|delimiter| !delimiter.is_empty()),
             after: input.continuation_token.as_deref().map_or_else(|| named(&input.start_after), decode),
             limit: input.max_keys.map_or(MOST_KEYS, |keys| MOST_KEYS.min(keys.max(0) as usize)),
         };
-        let page = self.shards.list(query).await.map_err(internal)?;
+        let room = match input.continuation_token {
+            None => self.room_beside_siblings(&query).await.map_err(internal)?,
+            Some(_) => None,
+        };
+        query.limit = room.unwrap_or(query.limit);
+        let mut page = self.shards.list(query).await.map_err(internal)?;
+        page.more &= room.is_none();
         let next = page
             .entries
             .last_key_value()
@@ -224,7 +241,7 @@ impl S3 for Api {
             .map(|(name, meta)| position_after(name, meta));
         let (mut objects, mut folders) = (Vec::new(), Vec::new());
         for (name, meta) in &page.entries {
-            let key = Some(key_of(name).to_string());
+            let key = Some(spell_in_listing(key_of(name), input.encoding_type.is_some()));
             match *meta {
                 None => folders.push(CommonPrefix { prefix: key }),
                 Some(meta) => objects.push(Object {
@@ -238,7 +255,8 @@ impl S3 for Api {
         }
         Ok(S3Response::new(ListObjectsV2Output {
             name: Some(input.bucket),
-            prefix: input.prefix,
+            prefix: input.prefix.map(|prefix| spell_in_listing(&prefix, input.encoding_type.is_some())),
+            encoding_type: input.encoding_type,
             key_count: Some(page.entries.len() as i32),
             is_truncated: Some(next.is_some()),
             next_continuation_token: next

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::{Deserialize, Serialize};
 
 use super::object::{Meta, Object};
@@ -26,6 +27,23 @@ pub struct Page {
 /// Where to go on after an entry: for a common prefix, past every name that starts with it.
 pub fn position_after(name: &str, meta: &Option<Meta>) -> String {
     if meta.is_some() { name.into() } else { format!("{name}{}", char::MAX) }
+}
+
+/// For a listing that starts inside `a/`, those of `a-b/` and `a.b/`, which sort just before it.
+pub fn siblings(query: &Query) -> Vec<Query> {
+    let slashes = query.after.match_indices('/').map(|(at, _)| at).filter(|at| *at >= query.prefix.len());
+    let prefixes = slashes.flat_map(|at| ["-", "."].map(|next| [&query.after[..at], next].concat()));
+    prefixes
+        .map(|prefix| Query { prefix, delimiter: None, after: String::new(), limit: 2 * query.limit })
+        .collect()
+}
+
+/// Unless it is asked to encode keys, MinIO replaces the characters that XML cannot hold.
+pub fn spell_in_listing(key: &str, encoded: bool) -> String {
+    match encoded {
+        true => utf8_percent_encode(key, NON_ALPHANUMERIC).to_string().replace("%20", "+"),
+        false => key.replace(|it: char| it < ' ' && !"\t\n\r".contains(it), "\u{fffd}"),
+    }
 }
 
 /// Costs one seek per entry, however many objects lie under a common prefix.

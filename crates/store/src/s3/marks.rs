@@ -39,16 +39,26 @@ pub(super) fn unmark_target(uri: &http::Uri) -> Cow<'_, str> {
         .into()
 }
 
-pub(super) fn mark_listing(mut listing: &str) -> String {
-    let mut marked = String::with_capacity(listing.len());
-    while let Some((before, rest)) = listing.split_once("<Key>")
-        && let Some((written, after)) = rest.split_once("</Key>")
-    {
-        let key = unescape(written).unwrap_or(written.into());
-        marked.extend([before, "<Key>", &escape(mark(&key)), "</Key>"]);
-        listing = after;
+pub(super) fn mark_listing(listing: &str) -> String {
+    // A server may ignore the request to encode its keys.
+    if !listing.contains("<EncodingType>url</EncodingType>") {
+        return rewrite(listing, "Key", |key| mark(key).into());
     }
-    marked + listing
+    let decode = |name: &str| percent_decode_str(&name.replace('+', " ")).decode_utf8_lossy().into_owned();
+    rewrite(&rewrite(listing, "Prefix", decode), "Key", |key| mark(&decode(key)).into())
+}
+
+fn rewrite(mut xml: &str, element: &str, change: impl Fn(&str) -> String) -> String {
+    let (mut rewritten, start, end) =
+        (String::with_capacity(xml.len()), format!("<{element}>"), format!("</{element}>"));
+    while let Some((before, rest)) = xml.split_once(&start)
+        && let Some((written, after)) = rest.split_once(&end)
+    {
+        let text = unescape(written).unwrap_or(written.into());
+        rewritten.extend([before, &start, &escape(change(&text)), &end]);
+        xml = after;
+    }
+    rewritten + xml
 }
 
 #[cfg(test)]
@@ -60,6 +70,10 @@ mod tests {
         assert_eq!(
             mark_listing("<a><Key>b&amp;//&#x9;</Key><Prefix>//</Prefix><Key>c</Key></a>"),
             "<a><Key>b&amp;/\u{fdd0}/\u{fdd0}0009</Key><Prefix>//</Prefix><Key>c</Key></a>"
+        );
+        assert_eq!(
+            mark_listing("<Prefix>a+b/</Prefix><Key>%1B%2B+%26</Key><EncodingType>url</EncodingType>"),
+            "<Prefix>a b/</Prefix><Key>\u{fdd0}001b+ &amp;</Key><EncodingType>url</EncodingType>"
         );
         assert_eq!(crate::keys::MARK.to_string(), percent_decode_str(MARK_IN_URLS).decode_utf8_lossy());
         assert_eq!(unmark_target(&"/b/a/%EF%B7%90/c%20d%2B".parse().unwrap()), "/b/a//c%20d%2B");

@@ -174,6 +174,7 @@ impl Service {
             head.headers.get(DATE).inspect(|date| self.learnt.clock.note(date));
         }
         if head.status.is_success() && is_listing(request) {
+            crate::listing::note_page();
             head.headers.remove(CONTENT_LENGTH);
             return Ok(HttpResponse::from_parts(head, mark_listing(&String::from_utf8_lossy(&body)).into()));
         }
@@ -250,7 +251,11 @@ impl Service {
         grant: &Grant,
         region: &str,
     ) -> Result<HttpResponse, Refusal> {
-        let (route, target) = (self.route(grant, region)?, unmark_target(made.uri()));
+        let (route, mut target) = (self.route(grant, region)?, unmark_target(made.uri()));
+        if is_listing(made) {
+            // XML cannot hold every character that a key can.
+            target += "&encoding-type=url";
+        }
         // A request on the bucket itself has no slash after its name.
         let target =
             if target.starts_with("/?") && !route.prefix.is_empty() { &target[1..] } else { &target };

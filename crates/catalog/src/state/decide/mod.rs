@@ -180,14 +180,13 @@ impl<'a> Draft<'a> {
                 Some(self.add_source(name, url, *added_at, settings)?)
             }
             Command::UpdateSource { id, replaces, settings } => {
-                if self.source(*id)?.source.settings != **replaces {
-                    return Err(Refusal::SourceChanged(*id).into());
-                }
+                self.require_settings(*id, replaces)?;
                 return self.change_source(*id, |state, seq| {
                     Arc::make_mut(&mut state.source).settings = settings.clone();
                     state.revised = seq;
                 });
             }
+            Command::RequireSettings { id, settings } => return Ok(self.require_settings(*id, settings)?),
             Command::RemoveSource { id } => Some(Change::RemoveSource(self.source(*id)?.source.id)),
             Command::MarkDamaged { segment, cause } => {
                 let unmarked = self.segment(*segment)?.damaged.is_none();
@@ -216,6 +215,10 @@ impl<'a> Draft<'a> {
 
     fn source(&self, id: SourceId) -> Result<&'a SourceState, Refusal> {
         self.snapshot.source(id).ok_or(Refusal::UnknownSource(id))
+    }
+
+    fn require_settings(&self, id: SourceId, settings: &SourceSettings) -> Result<(), Refusal> {
+        if self.source(id)?.source.settings == *settings { Ok(()) } else { Err(Refusal::SourceChanged(id)) }
     }
 
     fn segment(&self, id: SegmentId) -> Result<&'a Segment, Refusal> {

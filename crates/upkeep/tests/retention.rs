@@ -1,0 +1,70 @@
+//! Retention on simulated time, under clocks that lie.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
+use std::time::Duration;
+
+use object_store::memory::InMemory;
+use spoor_catalog::{Catalog, Command, Member};
+use spoor_model::{Clock, Environment, SourceId, SourceSettings, Timestamp};
+use spoor_net::Services;
+use spoor_net::memory::Network;
+use spoor_upkeep::Upkeep;
+use tokio::time::{Instant, sleep};
+
+const DAY: i64 = 86_400;
+/// So long ago that the store's clock, which is the machine's, never holds the bound back.
+const START: i64 = 10_000 * DAY;
+
+#[derive(Debug)]
+struct Stepping {
+    started: Instant,
+    seconds_ahead: AtomicI64,
+}
+
+impl Clock for Stepping {
+    fn now(&self) -> Timestamp {
+        Timestamp::from_seconds(START + self.seconds_ahead.load(Ordering::SeqCst))
+            .plus(self.started.elapsed())
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_clock_that_jumps_for_a_moment_gives_up_nothing_and_one_that_stays_is_followed() {
+    let clock = Arc::new(Stepping { started: Instant::now(), seconds_ahead: 0.into() });
+    let (environment, store) = (Environment::seeded(1, clock.clone()), Arc::new(InMemory::new()));
+    let (services, me) = (Services::default(), Member { address: "a".into(), cores: 1 });
+    let transport = Network::default().join("a", services.clone());
+    let catalog = Catalog::start(
+        store.clone(),
+        transport.clone(),
+        &services,
+        me,
+        environment.clone(),
+        Default::default(),
+    );
+    let catalog = catalog.await.unwrap();
+    let settings = SourceSettings { retention_days: Some(30), ..Default::default() };
+    let add = Command::AddSource { name: "a".into(), url: "/a".into(), added_at: clock.now(), settings };
+    catalog.commit(add).await.unwrap();
+    let bound_after_run = async |days_ahead: i64, seconds| {
+        clock.seconds_ahead.store(days_ahead * DAY, Ordering::SeqCst);
+        let (catalog, store, transport) = (catalog.clone(), store.clone(), transport.clone());
+        let _upkeep = Upkeep::start(
+            catalog.clone(),
+            store,
+            transport,
+            &services,
+            environment.clone(),
+            Default::default(),
+        );
+        sleep(Duration::from_secs(seconds)).await;
+        (catalog.latest().source(SourceId(1)).unwrap().retained_from.seconds() - START).div_euclid(DAY)
+    };
+    assert_eq!(bound_after_run(0, 30).await, -30);
+    assert_eq!(bound_after_run(365, 60).await, -30);
+    assert_eq!(bound_after_run(0, 30).await, -30);
+    // An hour's proof, gathered over two runs.
+    assert_eq!(bound_after_run(1, 2_500).await, -30);
+    assert_eq!(bound_after_run(1, 2_500).await, -29);
+}
