@@ -14,8 +14,6 @@ use crate::{Config, RuleBook, counting, delivery, destination};
 /// How long a duty that is given up may take to save its progress.
 const HANDOVER: Duration = Duration::from_secs(3);
 const RESTART_PAUSE: Duration = Duration::from_secs(1);
-/// A duty that panics ends without a sign, and would stay down until a member or a destination changed.
-const ROLL_CALL_INTERVAL: Duration = Duration::from_secs(10);
 
 struct Duty {
     stop: CancellationToken,
@@ -44,9 +42,7 @@ pub(crate) async fn supervise(
         let snapshot = changes.borrow_and_update().clone();
         let duties = destinations(&snapshot).chain([counting::REGISTER]);
         let ours: Vec<&str> = duties.filter(|duty| catalog.owns(duty)).collect();
-        for (_, duty) in
-            running.extract_if(.., |name, duty| !ours.contains(&name.as_str()) || duty.task.is_finished())
-        {
+        for (_, duty) in running.extract_if(.., |name, _| !ours.contains(&name.as_str())) {
             leaving.spawn(duty.finish());
         }
         for name in ours {
@@ -60,7 +56,6 @@ pub(crate) async fn supervise(
             true = other_destinations.map(|changed| changed.is_ok()) => {}
             Ok(()) = members.changed() => {}
             Some(_) = leaving.join_next() => {}
-            () = tokio::time::sleep(ROLL_CALL_INTERVAL) => {}
         }
     }
     futures::future::join_all(running.into_values().map(Duty::finish)).await;
@@ -77,19 +72,23 @@ fn start(duty: &str, backend: &Backend, rules: &RuleBook, config: &Config) -> Du
     let stop = CancellationToken::new();
     let stopped = stop.clone();
     let task = tokio::spawn(async move {
-        while !stopped.is_cancelled() {
-            let outcome = match duty.strip_prefix(destination::PREFIX) {
-                Some(name) => delivery::run(&backend, &rules, name, &config, &stopped).await,
-                None => stopped
-                    .run_until_cancelled(counting::run(&backend, &rules, &config))
-                    .await
-                    .unwrap_or(Ok(())),
-            };
-            if let Err(error) = outcome {
-                tracing::warn!(duty, %error, "an alerting duty failed, and will start again");
+        let run = || async {
+            while !stopped.is_cancelled() {
+                let outcome = match duty.strip_prefix(destination::PREFIX) {
+                    Some(name) => delivery::run(&backend, &rules, name, &config, &stopped).await,
+                    None => stopped
+                        .run_until_cancelled(counting::run(&backend, &rules, &config))
+                        .await
+                        .unwrap_or(Ok(())),
+                };
+                if let Err(error) = outcome {
+                    tracing::warn!(duty, %error, "an alerting duty failed, and will start again");
+                    backend.catalog.duty_failed(&duty, &error.to_string());
+                }
+                stopped.run_until_cancelled(tokio::time::sleep(RESTART_PAUSE)).await;
             }
-            stopped.run_until_cancelled(tokio::time::sleep(RESTART_PAUSE)).await;
-        }
+        };
+        backend.catalog.keep_running(&duty, run).await;
     });
     Duty { stop, task: AbortOnDropHandle::new(task) }
 }

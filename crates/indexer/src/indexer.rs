@@ -41,6 +41,28 @@ pub struct Indexer {
     working: TaskTracker,
 }
 
+struct Loops {
+    node: Arc<Node>,
+    services: Services,
+    stopped: CancellationToken,
+}
+
+impl Loops {
+    /// The first run is made at once, since that registers its services.
+    fn supervised<F, R>(&self, name: &'static str, run: R) -> impl Future<Output = Option<()>> + use<F, R>
+    where
+        F: Future<Output = ()>,
+        R: Fn(Arc<Node>, &Services) -> F,
+    {
+        let (node, services) = (self.node.clone(), self.services.clone());
+        let mut first = Some(run(node.clone(), &services));
+        self.stopped.clone().run_until_cancelled_owned(async move {
+            let next = || first.take().unwrap_or_else(|| run(node.clone(), &services));
+            node.catalog.keep_running(name, next).await;
+        })
+    }
+}
+
 impl Indexer {
     pub fn start(
         catalog: Catalog,
@@ -56,14 +78,16 @@ impl Indexer {
             (CancellationToken::new(), CancellationToken::new(), TaskTracker::new());
         lag_relay::offer(&node, services);
         let worker = Worker::new(node.clone());
-        tokio::spawn(stopped.clone().run_until_cancelled_owned(dispatch::run(node.clone(), services)));
-        tokio::spawn(stopped.clone().run_until_cancelled_owned(discovery::run(node.clone(), services)));
-        tokio::spawn(stopped.clone().run_until_cancelled_owned(rebuild::run(node.clone())));
-        tokio::spawn(stopped.clone().run_until_cancelled_owned(recheck::run(node.clone())));
-        tokio::spawn(stopped.clone().run_until_cancelled_owned(reindex::run(node.clone())));
-
-        tokio::spawn(stopped.clone().run_until_cancelled_owned(worker.clone().beat()));
-        working.spawn(stopped.clone().run_until_cancelled_owned(worker.clone().work(draining.clone())));
+        let loops = Loops { node: node.clone(), services: services.clone(), stopped: stopped.clone() };
+        tokio::spawn(loops.supervised("dispatch", dispatch::run));
+        tokio::spawn(loops.supervised("discovery", discovery::run));
+        tokio::spawn(loops.supervised("rebuild", |node, _| rebuild::run(node)));
+        tokio::spawn(loops.supervised("recheck", |node, _| recheck::run(node)));
+        tokio::spawn(loops.supervised("reindex", |node, _| reindex::run(node)));
+        tokio::spawn(loops.supervised("lag", |node, _| lag_relay::follow_leaders(node)));
+        let (beating, indexing, until) = (worker.clone(), worker.clone(), draining.clone());
+        tokio::spawn(loops.supervised("leases", move |_, _| beating.clone().beat()));
+        working.spawn(loops.supervised("indexing", move |_, _| indexing.clone().work(until.clone())));
         working.close();
         Self { node, draining, stopped: Arc::new(stopped.drop_guard()), worker, working }
     }
@@ -80,10 +104,14 @@ impl Indexer {
     pub async fn status(&self) -> Status {
         let (asked, mut status) = (Instant::now(), Status::default());
         if let Some(overview) = self.node.insist(&ShowOverview, STATUS_PATIENCE).await {
+            let snapshot = self.node.catalog.latest();
+            let is_behind = overview.sources.iter().any(|(source, _)| snapshot.source(*source).is_none());
             self.node.lag.hear_health(overview.sources, asked);
+            // Otherwise a source that this node has not heard of would count as having no lag.
+            status.current = !is_behind
+                || matches!(timeout(STATUS_PATIENCE, self.node.catalog.confirmed()).await, Ok(Ok(_)));
             (status.bytes_per_second, status.files_per_second) =
                 (overview.bytes_per_second, overview.files_per_second);
-            status.current = true;
         }
         let mut overlaps: HashMap<_, _> = overlap_notes(&self.node.catalog.latest()).collect();
         status.sources = self.sources();

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use spoor_catalog::Snapshot;
+use spoor_catalog::{Snapshot, SourceState};
 use spoor_model::SourceId;
 use tokio::time::Instant;
 
@@ -19,7 +19,7 @@ pub(crate) struct LagView(Mutex<Known>);
 #[derive(Default)]
 struct Known {
     sources: HashMap<SourceId, (Health, Instant)>,
-    /// `None` until this node has first heard from the dispatcher.
+    /// `None` until this node has heard from the present dispatcher.
     others_added_within: Option<Age>,
 }
 
@@ -51,6 +51,11 @@ impl LagView {
         }
     }
 
+    /// A leader that was replaced may not have known of the newest sources.
+    pub fn forget_other_sources(&self) {
+        self.0.lock().others_added_within = None;
+    }
+
     pub fn lags(&self) -> Option<Lags> {
         let (known, now) = (self.0.lock(), Instant::now());
         let sources =
@@ -68,19 +73,18 @@ impl LagView {
 
     pub fn sources(&self, snapshot: &Snapshot) -> Vec<SourceStatus> {
         let (known, now) = (self.0.lock(), Instant::now());
-        snapshot
-            .sources()
-            .map(|state| source_status(state.source.id, known.health(state.source.id, now)))
-            .collect()
+        snapshot.sources().map(|state| source_status(state, known.health(state.source.id, now))).collect()
     }
 }
 
-fn source_status(source: SourceId, health: Health) -> SourceStatus {
+fn source_status(state: &SourceState, health: Health) -> SourceStatus {
+    // A file's own date may be wrong, but it was not written after it was indexed.
+    let all_indexed_at = state.totals.last_published.filter(|_| health.files_pending == 0);
     let Ages { listing, full_listing, oldest_pending } = health.ages;
     let lag_since =
         |listing: Option<Duration>| seconds_if_known(listing?.max(oldest_pending.unwrap_or_default()));
     SourceStatus {
-        source,
+        source: state.source.id,
         lag: Lag { seconds: lag_since(listing), late_seconds: lag_since(full_listing) },
         files_pending: health.files_pending,
         files_skipped: health.files_skipped,
@@ -88,7 +92,7 @@ fn source_status(source: SourceId, health: Health) -> SourceStatus {
         oldest_pending_seconds: oldest_pending.and_then(seconds_if_known),
         listing_age_seconds: listing.and_then(seconds_if_known),
         full_listing_age_seconds: full_listing.and_then(seconds_if_known),
-        last_file_at: health.last_file_at,
+        last_file_at: health.last_file_at.map(|dated| dated.min(all_indexed_at.unwrap_or(dated))),
         overlap: None,
         listing_error: health.listing_error,
         indexing_error: health.indexing_error,

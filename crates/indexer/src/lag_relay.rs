@@ -22,3 +22,10 @@ pub(crate) async fn ask_relay(node: &Node, patience: Duration) -> Option<Lags> {
     let relay = node.catalog.relay()?;
     timeout(patience, call(&*node.transport, &relay, SERVICE, &())).await.ok()?.ok()?
 }
+
+pub(crate) async fn follow_leaders(node: Arc<Node>) {
+    let mut leaders = node.catalog.leader_changes();
+    while leaders.changed().await.is_ok() {
+        node.lag.forget_other_sources();
+    }
+}

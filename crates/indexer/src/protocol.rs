@@ -32,6 +32,9 @@ pub(crate) struct Report {
     pub watch: Watch,
     pub offers: Vec<Task>,
     pub health: Health,
+    /// From hearing the session's last reply to taking `health`. It dates a report that was long under way, or has
+    /// waited for a paused leader.
+    pub made_after: Duration,
 }
 
 impl Request for Report {

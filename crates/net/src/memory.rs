@@ -23,6 +23,8 @@ struct Wiring {
     cut: BTreeSet<(NodeAddress, NodeAddress)>,
     isolated: BTreeSet<NodeAddress>,
     delay: Duration,
+    /// On top of that, by sender.
+    lags: BTreeMap<NodeAddress, Duration>,
 }
 
 impl Network {
@@ -62,12 +64,18 @@ impl Network {
         self.0.send_modify(|wiring| wiring.delay = delay);
     }
 
+    /// Makes all that one node sends travel this much longer.
+    pub fn set_lag(&self, address: &str, lag: Duration) {
+        self.0.send_modify(|wiring| _ = wiring.lags.insert(address.to_owned(), lag));
+    }
+
     async fn wait_until(&self, condition: impl FnMut(&Wiring) -> bool) {
         let _ = self.0.subscribe().wait_for(condition).await;
     }
 
     async fn travel(&self, from: &NodeAddress, to: &NodeAddress) {
-        let delay = self.0.borrow().delay;
+        let lag = self.0.borrow().lags.get(from).copied().unwrap_or_default();
+        let delay = self.0.borrow().delay + lag;
         if !delay.is_zero() {
             tokio::time::sleep(delay).await;
         }

@@ -59,7 +59,7 @@ struct Discoverer {
     /// Answered after the next report, so that whoever waited reads a status that agrees.
     satisfied: Vec<Reply>,
     being_reported: Vec<Reply>,
-    ready_to_report: Option<oneshot::Sender<(Vec<Task>, Health)>>,
+    ready_to_report: Option<oneshot::Sender<(Vec<Task>, Health, Instant)>>,
     report_due: bool,
     /// A file that is new to a listing cannot have landed before this.
     all_listed_at: Option<Instant>,
@@ -93,6 +93,9 @@ pub(super) async fn run(
         tokio::select! {
             biased;
             Some(event) = session.recv() => discoverer.on_session(event, Instant::now()),
+            Some(Err(error)) = companions.join_next() => {
+                return tracing::error!(source = source.name, %error, "discovery stopped");
+            }
             _ = rounds.tick() => discoverer.on_round(Instant::now()),
             Some((order, reply)) = orders.recv() => discoverer.on_order(order, reply, Instant::now()),
             Some(event) = discoverer.work.join_next() => match event {
@@ -407,7 +410,7 @@ impl Discoverer {
             unknown_notifications: queue.unknown_messages,
         };
         self.being_reported.append(&mut self.satisfied);
-        self.report_due = ready.send((self.pending.take_offers(OFFERS_PER_REPORT), health)).is_err();
+        self.report_due = ready.send((self.pending.take_offers(OFFERS_PER_REPORT), health, now)).is_err();
     }
 
     fn release_waiters(&mut self, all_queued_at: Option<Instant>, now: Instant) {

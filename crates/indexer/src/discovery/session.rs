@@ -7,8 +7,9 @@ use futures::StreamExt;
 use spoor_model::SourceId;
 use spoor_net::call_stream;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
+use super::remote::duty;
 use crate::node::{Node, RETRY_PAUSE};
 use crate::protocol::{Health, News, Report, WATCH, Watch};
 use crate::task::Task;
@@ -24,8 +25,8 @@ pub(super) enum SessionEvent {
     /// The dispatcher may know nothing of this source.
     Opened,
     News(News),
-    /// Answer when there is something to report.
-    ReadyToReport(oneshot::Sender<(Vec<Task>, Health)>),
+    /// Answer when there is something to report, with the time at which it held.
+    ReadyToReport(oneshot::Sender<(Vec<Task>, Health, Instant)>),
     /// The last report arrived, and this many files of each kind may be on offer.
     Reported(u64),
 }
@@ -61,12 +62,16 @@ async fn converse(
         }
     };
     let report = async {
+        let mut answered = Instant::now();
         loop {
             let (ready, report) = oneshot::channel();
             events.send(SessionEvent::ReadyToReport(ready)).ok()?;
-            let (offers, health) = report.await.ok()?;
+            let (offers, health, made) = report.await.ok()?;
+            judge_duty(node, watch.source, &health);
             let pause = BETWEEN_REPORTS_PER_FILE.mul_f64(health.files_pending as f64);
-            let allowance = node.ask_dispatcher(&Report { watch, offers, health }, PATIENCE).await?;
+            let report = Report { watch, offers, health, made_after: made - answered };
+            let allowance = node.ask_dispatcher(&report, PATIENCE).await?;
+            answered = Instant::now();
             events.send(SessionEvent::Reported(allowance)).ok()?;
             sleep(pause.clamp(BETWEEN_REPORTS, BETWEEN_REPORTS_MAX)).await;
         }
@@ -74,5 +79,13 @@ async fn converse(
     tokio::select! {
         ended = listen => ended,
         ended = report => ended,
+    }
+}
+
+fn judge_duty(node: &Node, source: SourceId, health: &Health) {
+    match &health.listing_error {
+        Some(cause) => node.catalog.duty_failed(&duty(source), cause),
+        None if health.ages.full_listing.is_some() => node.catalog.duty_worked(&duty(source)),
+        None => {}
     }
 }

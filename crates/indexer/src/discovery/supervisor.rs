@@ -1,14 +1,16 @@
 //! Runs a discoverer for each source that this node owns.
 
 use std::collections::BTreeMap;
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use spoor_model::{Source, SourceId};
 use spoor_net::{Services, serve};
-use tokio::sync::{mpsc, oneshot};
-use tokio::time::timeout;
+use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::discoverer;
@@ -17,23 +19,26 @@ use crate::node::Node;
 
 /// An order may arrive just before this node hears of its source.
 const CATCH_UP: Duration = Duration::from_secs(1);
+const RESTART_PAUSE: Duration = Duration::from_secs(1);
 
 struct Running {
     source: Arc<Source>,
     /// Those that it divides its files with.
     neighbours: Vec<Arc<Source>>,
     orders: mpsc::UnboundedSender<(Order, oneshot::Sender<Answer>)>,
-    task: AbortOnDropHandle<()>,
+    _task: AbortOnDropHandle<()>,
 }
 
 struct Supervisor {
     node: Arc<Node>,
     running: Mutex<BTreeMap<SourceId, Running>>,
+    /// A discoverer ends only if a part of it panics.
+    ended: Arc<Notify>,
 }
 
 /// Registers the service at once. Dropping the future stops every discoverer.
 pub(crate) fn run(node: Arc<Node>, services: &Services) -> impl Future<Output = ()> + use<> {
-    let supervisor = Arc::new(Supervisor { node, running: Mutex::default() });
+    let supervisor = Arc::new(Supervisor { node, running: Mutex::default(), ended: Arc::default() });
     let weak = Arc::downgrade(&supervisor);
     let obey = move |(source, order): (SourceId, Order)| {
         let weak = weak.clone();
@@ -63,7 +68,7 @@ pub(crate) fn run(node: Arc<Node>, services: &Services) -> impl Future<Output = 
             tokio::select! {
                 Some(()) = new_sources => {}
                 Ok(()) = members.changed() => {}
-                else => return,
+                () = supervisor.ended.notified() => {}
             }
         }
     }
@@ -82,7 +87,7 @@ impl Supervisor {
                 let neighbours: Vec<_> =
                     pairs.filter(|pair| pair.contains(&source)).flatten().cloned().collect();
                 let is_current = |it: &Running| it.source == *source && it.neighbours == neighbours;
-                let kept = before.remove(&source.id).filter(|it| is_current(it) && !it.task.is_finished());
+                let kept = before.remove(&source.id).filter(|it| is_current(it) && !it.orders.is_closed());
                 running.insert(source.id, kept.unwrap_or_else(|| self.start(source.clone(), neighbours)));
             }
         }
@@ -91,8 +96,15 @@ impl Supervisor {
     fn start(&self, source: Arc<Source>, neighbours: Vec<Arc<Source>>) -> Running {
         tracing::info!(source = source.name, "this node now discovers the source's files");
         let (orders, inbox) = mpsc::unbounded_channel();
-        let task = tokio::spawn(discoverer::run(self.node.clone(), source.clone(), inbox));
-        Running { source, neighbours, orders, task: AbortOnDropHandle::new(task) }
+        let discovering = AssertUnwindSafe(discoverer::run(self.node.clone(), source.clone(), inbox));
+        let (node, ended, duty) = (self.node.clone(), self.ended.clone(), duty(source.id));
+        let task = tokio::spawn(async move {
+            let _ = discovering.catch_unwind().await;
+            node.catalog.duty_failed(&duty, "it panicked");
+            sleep(RESTART_PAUSE).await;
+            ended.notify_one();
+        });
+        Running { source, neighbours, orders, _task: AbortOnDropHandle::new(task) }
     }
 
     async fn pass_on(&self, source: SourceId, order: Order) -> Option<oneshot::Receiver<Answer>> {
@@ -100,7 +112,7 @@ impl Supervisor {
             // Settings that were changed before the wait began must apply to it.
             self.node.catalog.confirmed().await.ok()?;
             self.adjust();
-        } else if self.running.lock().get(&source).is_none_or(|running| running.task.is_finished()) {
+        } else if self.running.lock().get(&source).is_none_or(|running| running.orders.is_closed()) {
             let mut snapshots = self.node.catalog.changes();
             drop(timeout(CATCH_UP, snapshots.wait_for(|it| it.source(source).is_some())).await.ok()?);
             self.adjust();

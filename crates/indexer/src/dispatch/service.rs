@@ -31,6 +31,7 @@ const PENDING_PAGE: usize = 20_000;
 
 struct Discoverer {
     session: u64,
+    answered: Instant,
     news: mpsc::UnboundedSender<News>,
 }
 
@@ -131,7 +132,8 @@ fn register(shared: &Shared, services: &Services) {
         let (news, mut receiver) = mpsc::unbounded_channel();
         if let Some(dispatcher) = &mut *dispatcher.lock() {
             let _ = news.send(News::new());
-            dispatcher.discoverers.insert(watch.source, Discoverer { session: watch.session, news });
+            let discoverer = Discoverer { session: watch.session, answered: Instant::now(), news };
+            dispatcher.discoverers.insert(watch.source, discoverer);
         }
         stream::poll_fn(move |context| receiver.poll_recv(context))
     };
@@ -246,13 +248,15 @@ impl Dispatcher {
     }
 
     fn report(&mut self, report: Report, now: Instant) -> Option<u64> {
-        let Report { watch, offers, mut health } = report;
-        self.discoverers.get(&watch.source).filter(|known| known.session == watch.session)?;
+        let Report { watch, offers, mut health, made_after } = report;
+        let discoverer =
+            self.discoverers.get_mut(&watch.source).filter(|known| known.session == watch.session)?;
+        let under_way = (now - std::mem::replace(&mut discoverer.answered, now)).saturating_sub(made_after);
         let before = match self.health.get(&watch.source) {
             Some((before, heard)) => before.ages.after(now - *heard),
             None => Health::of_source_added(Some(now - self.sources_counted)).ages,
         };
-        health.ages = before.updated(health.ages);
+        health.ages = before.updated(health.ages.after(under_way));
         self.health.insert(watch.source, (health, now));
         offers.into_iter().for_each(|task| self.lease_queue.offer(task));
         self.hand_out(now);

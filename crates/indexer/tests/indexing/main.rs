@@ -5,6 +5,7 @@ mod discovery;
 mod faults;
 mod files;
 mod finding;
+mod half_broken;
 mod live_logs;
 mod placement;
 mod queue;

@@ -1,0 +1,108 @@
+//! Nodes that are alive but unable, or slow to be heard. Nothing is indexed, so time can be simulated.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use object_store::ObjectStoreExt;
+use object_store::memory::InMemory;
+use spoor_catalog::Command;
+use spoor_model::Timestamp;
+use spoor_store::testing::{Broken, Faults, Verb};
+use tokio::time::{Instant, sleep};
+
+use crate::cluster::{Cluster, eventually};
+
+/// Enough that every node discovers some.
+const SOURCES: usize = 12;
+
+async fn only_discovering(nodes: usize) -> Cluster {
+    let mut cluster = Cluster::empty(Arc::new(InMemory::new()));
+    for _ in 0..nodes {
+        cluster.add_node(|config| config.threads = 0).await;
+    }
+    cluster
+}
+
+async fn add_sources(cluster: &Cluster) {
+    for number in 0..SOURCES {
+        let (name, url) = (format!("s{number}"), format!("s3://bucket/s{number}"));
+        let added = Command::AddSource { name, url, added_at: Timestamp(1), settings: Default::default() };
+        cluster.node().catalog.commit(added).await.unwrap();
+    }
+    sleep(Duration::from_secs(5)).await;
+}
+
+async fn land_and_find(cluster: &Cluster, name: &str) {
+    let pending = async || cluster.node().indexer.pending_files().await.unwrap();
+    for number in 0..SOURCES {
+        cluster.bucket.put(&format!("s{number}/{name}").into(), "a line\n".into()).await.unwrap();
+    }
+    eventually(async || pending().await.iter().filter(|file| file.key == name).count() == SOURCES).await;
+}
+
+fn cannot_list(after: Duration) -> Faults {
+    Faults { broken: Some(Broken { verb: Verb::List, keys: "", after }), ..Faults::default() }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_sources_of_a_node_that_cannot_list_are_discovered_by_others() {
+    for after in [Duration::ZERO, Duration::from_secs(30)] {
+        let cluster = only_discovering(3).await;
+        add_sources(&cluster).await;
+        cluster.nodes[1].logs.set_faults(cannot_list(after));
+        land_and_find(&cluster, "first").await;
+        let declined = cluster.node().catalog.declined();
+        assert!(!declined.is_empty() && declined.iter().all(|it| it.node == "node1"), "{declined:?}");
+        // By then it has been given another try.
+        sleep(Duration::from_secs(305)).await;
+        land_and_find(&cluster, "second").await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_source_that_no_node_can_list_shows_its_error_and_recovers() {
+    let cluster = only_discovering(4).await;
+    add_sources(&cluster).await;
+    cluster.nodes.iter().for_each(|node| node.logs.set_faults(cannot_list(Duration::ZERO)));
+    sleep(Duration::from_secs(150)).await;
+    let status = cluster.node().indexer.status().await;
+    assert!(status.sources.iter().all(|it| it.listing_error.is_some() && it.lag.seconds > Some(149.0)));
+    cluster.nodes.iter().for_each(|node| node.logs.set_faults(Faults::default()));
+    land_and_find(&cluster, "late").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn discovery_that_has_panicked_starts_again_by_itself() {
+    let (mut cluster, panics) = (Cluster::empty(Arc::new(InMemory::new())), Arc::new(AtomicBool::new(true)));
+    let configure = |config: &mut spoor_indexer::Config| {
+        let (open, panics) = (config.open.clone(), panics.clone());
+        config.threads = 0;
+        config.open = Arc::new(move |url, access| {
+            assert!(!panics.load(Relaxed), "planted");
+            open(url, access)
+        });
+    };
+    cluster.add_node(configure).await;
+    add_sources(&cluster).await;
+    panics.store(false, Relaxed);
+    land_and_find(&cluster, "first").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_report_that_was_long_under_way_does_not_lower_the_lag() {
+    let cluster = only_discovering(2).await;
+    add_sources(&cluster).await;
+    land_and_find(&cluster, "waiting").await;
+    sleep(Duration::from_secs(20)).await;
+    let lags = async || {
+        cluster.nodes[0].indexer.status().await.sources.into_iter().map(|it| it.lag.seconds.unwrap())
+    };
+    let (before, since) = (Vec::from_iter(lags().await), Instant::now());
+    cluster.network.set_lag("node1", Duration::from_millis(1_500));
+    for _ in 0..20 {
+        sleep(Duration::from_millis(500)).await;
+        let waited = since.elapsed().as_secs_f64();
+        assert!(lags().await.zip(&before).all(|(lag, before)| lag > before + waited - 0.2), "after {waited}");
+    }
+}
