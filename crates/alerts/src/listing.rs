@@ -191,13 +191,16 @@ impl Selection {
         if !self.filter.allows_source(&section.source) {
             return Vec::new();
         }
-        let state =
-            |it: &Stored| Some((it.destination.name.clone(), it.cursor.state_of(&at, &it.destination)?));
-        let (delivery, place): (BTreeMap<_, _>, _) =
-            (destinations.iter().filter_map(state).collect(), at.place);
+        let delivery = |entry: u64| {
+            let state = |Stored { destination, cursor, .. }: &Stored| {
+                Some((destination.name.clone(), cursor.state_of_entries(&at, entry, entry, destination)?))
+            };
+            destinations.iter().filter_map(state).collect()
+        };
         let is_wanted = |mark| (self.first..=self.last).contains(&mark) && Some(mark) != self.skipped;
-        let alerts = section.into_alerts(at).enumerate().filter(|(index, _)| is_wanted((place, *index)));
-        let alerts = alerts.map(|(_, alert)| ListedAlert { delivery: delivery.clone(), ..alert });
+        let alerts =
+            section.into_alerts(at.clone()).enumerate().filter(|(index, _)| is_wanted((at.place, *index)));
+        let alerts = alerts.map(|(index, alert)| ListedAlert { delivery: delivery(index as u64), ..alert });
         if self.filter.newest_first { alerts.rev().collect() } else { alerts.collect() }
     }
 }

@@ -8,7 +8,7 @@ use spoor_model::Level;
 
 use super::Request;
 use crate::ListedAlert;
-use crate::batch::Place;
+use crate::destination::aside::Stretch;
 use crate::destination::{Destination, Secrets};
 
 pub(super) const SAMPLES: usize = 3;
@@ -17,20 +17,21 @@ const SLACK_SECTION_CHARS: usize = 3_000;
 const PAGERDUTY_SUMMARY_CHARS: usize = 1_024;
 const LINE_CHARS: usize = 1_500;
 
-pub(super) struct Digest {
-    pub count: u64,
-    pub first: Place,
-    pub last: Place,
+pub(super) struct Digest<'a> {
+    pub turn: Stretch,
+    pub is_of_whole_sections: bool,
+    /// False if the logs' text has been taken out of the alerts.
+    pub has_text: bool,
     /// The first of the alerts. Never empty.
-    pub alerts: Vec<ListedAlert>,
+    pub alerts: &'a [ListedAlert],
 }
 
-impl Digest {
+impl Digest<'_> {
     fn headline(&self) -> String {
-        let ListedAlert { level, title, historical, .. } = &self.alerts[0];
+        let (ListedAlert { title, historical, .. }, level) = (&self.alerts[0], self.turn.level);
         let (kind, plural) =
-            (if *historical { "historical " } else { "" }, if self.count == 1 { "" } else { "s" });
-        format!("{level:?}: {} ({} {kind}alert{plural})", inert(title, 500), self.count)
+            (if *historical { "historical " } else { "" }, if self.turn.alerts == 1 { "" } else { "s" });
+        format!("{level:?}: {} ({} {kind}alert{plural})", inert(title, 500), self.turn.alerts)
     }
 
     fn command(&self, destination: &Destination) -> String {
@@ -41,10 +42,16 @@ impl Digest {
             Level::Informational => String::new(),
             level => format!(" --min-level {level:?}").to_lowercase(),
         };
-        format!(
-            "spoor alerts --rule='{rule}' --historical {historical}{level} --range {}..{}",
-            self.first, self.last
-        )
+        let (first, (place, entry)) = (&self.alerts[0].cursor, self.turn.last);
+        let range = match first.rsplit_once('.').filter(|_| self.is_of_whole_sections) {
+            Some((first_place, _)) => format!("{first_place}..{place}"),
+            None => format!("{first}..{place}.{entry}"),
+        };
+        format!("spoor alerts --rule='{rule}' --historical {historical}{level} --range {range}")
+    }
+
+    fn line(&self, alert: &ListedAlert) -> String {
+        inert(if self.has_text { &alert.raw } else { "(A message with the line was rejected.)" }, LINE_CHARS)
     }
 
     fn ids(&self) -> Vec<&str> {
@@ -66,18 +73,13 @@ impl Digest {
                     window.group.iter().map(|(field, value)| format!(" {field}={value}")).collect();
                 inert(&format!(" (value {}{group})", window.value), 500)
             });
-            section(format!(
-                "{} {place} record {}{finding}\n{}",
-                alert.time,
-                alert.record,
-                inert(&alert.raw, LINE_CHARS)
-            ))
+            section(format!("{} {place} record {}{finding}\n{}", alert.time, alert.record, self.line(alert)))
         };
         let ListedAlert { rule, rule_version, author, .. } = &self.alerts[0];
         let author = author.as_ref().map_or(String::new(), |author| format!(", by {}", inert(author, 300)));
         let ids = self.ids();
-        let others = if self.count > ids.len() as u64 {
-            format!(" and {} more", self.count - ids.len() as u64)
+        let others = if self.turn.alerts > ids.len() as u64 {
+            format!(" and {} more", self.turn.alerts - ids.len() as u64)
         } else {
             String::new()
         };
@@ -105,20 +107,24 @@ impl Digest {
     pub fn for_pagerduty(&self, destination: &Destination, secrets: &Secrets) -> Request {
         let first = &self.alerts[0];
         let sample = |alert: &ListedAlert| {
+            let mut window = alert.window.clone();
+            for (field, value) in window.iter_mut().flat_map(|window| &mut window.group) {
+                (*field, *value) = (inert(field, 255), inert(value, 1_024));
+            }
             json!({
                 "id": alert.id, "source": alert.source, "file": inert(&alert.file, 1_024), "record": alert.record,
-                "time": alert.time, "window": alert.window, "raw": inert(&alert.raw, LINE_CHARS),
+                "time": alert.time, "window": window, "raw": self.line(alert),
             })
         };
         let body = json!({
             "routing_key": String::from_utf8_lossy(&secrets.key),
             "event_action": "trigger",
-            "dedup_key": format!("spoor-{}-{}", first.id, self.count),
+            "dedup_key": format!("spoor-{}-{}", first.id, self.turn.alerts),
             "client": "Spoor",
             "payload": {
                 "summary": inert(&self.headline(), PAGERDUTY_SUMMARY_CHARS),
                 "source": first.source,
-                "severity": severity(first.level),
+                "severity": severity(self.turn.level),
                 "timestamp": first.recorded_at,
                 "class": inert(&first.rule, 255),
                 "custom_details": {
@@ -126,7 +132,7 @@ impl Digest {
                     "rule_version": first.rule_version,
                     "author": first.author.as_ref().map(|author| inert(author, 1_024)),
                     "tags": inert(&first.tags.join(" "), 1_024),
-                    "count": self.count,
+                    "count": self.turn.alerts,
                     "ids": self.ids(),
                     "all_alerts": self.command(destination),
                     "alerts": self.alerts.iter().take(SAMPLES).map(sample).collect::<Vec<_>>(),

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
-use reqwest::header::{CONTENT_TYPE, RETRY_AFTER};
+use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, RETRY_AFTER};
 use reqwest::{Client, Response, StatusCode, redirect};
 
 use super::refusal::reason;
@@ -27,6 +27,10 @@ pub enum Outcome {
         reason: String,
         retry_after: Option<Duration>,
     },
+    /// A failure that may be due to what this message holds.
+    Rejected {
+        reason: String,
+    },
 }
 
 /// Lets a simulation stand in for the network.
@@ -44,8 +48,7 @@ impl Sender for HttpSender {
     fn send(&self, request: Request) -> BoxFuture<'_, Outcome> {
         Box::pin(async move {
             match self.post(&request).await {
-                Ok((response, _)) if response.status().is_success() => Outcome::Accepted,
-                Ok((response, answer)) => refusal(&response, reason(&answer, &request)),
+                Ok(outcome) => outcome,
                 Err(reason) => Outcome::Failed { reason, retry_after: None },
             }
         })
@@ -53,11 +56,20 @@ impl Sender for HttpSender {
 }
 
 impl HttpSender {
-    async fn post(&self, Request { url, headers, body }: &Request) -> Result<(Response, Vec<u8>), String> {
+    async fn post(&self, request: &Request) -> Result<Outcome, String> {
+        let Request { url, headers, body } = request;
         let client = self.client.get_or_init(|| client().map_err(describe)).as_ref()?;
         let post = client.post(check_url(url)?).header(CONTENT_TYPE, "application/json").body(body.clone());
         let post = headers.iter().fold(post, |post, (name, value)| post.header(*name, value));
-        let mut response = post.send().await.map_err(describe)?;
+        let post = post.build().map_err(describe)?;
+        // The client moves a URL's password into a header.
+        let authorization = post.headers().get(AUTHORIZATION).cloned();
+        let mut response = match client.execute(post).await {
+            Ok(response) => response,
+            Err(error) if error.is_connect() => return Err(describe(error)),
+            // Some firewalls cut the connection, or go silent, at what they dislike.
+            Err(error) => return Ok(Outcome::Rejected { reason: describe(error) }),
+        };
         // A connection is reused only once its body has been read, but only a refusal's is worth waiting for.
         let patience =
             if response.status().is_success() { Duration::from_millis(200) } else { REFUSAL_TIMEOUT };
@@ -70,7 +82,11 @@ impl HttpSender {
             }
         };
         let _ = tokio::time::timeout(patience, read).await;
-        Ok((response, answer))
+        if response.status().is_success() {
+            return Ok(Outcome::Accepted);
+        }
+        let authorization = authorization.as_ref().and_then(|it| it.to_str().ok()).unwrap_or_default();
+        Ok(refusal(&response, reason(&answer, request, authorization)))
     }
 }
 
@@ -112,7 +128,12 @@ fn refusal(response: &Response, reason: Option<String>) -> Outcome {
     let retry_after = response.headers().get(RETRY_AFTER).and_then(|value| wait_asked(value.to_str().ok()?));
     let retry_after = retry_after.or(wait_implied(status));
     let reason = reason.map(|reason| format!(": {reason}")).unwrap_or_default();
-    Outcome::Failed { reason: format!("the destination answered {status}{reason}{advice}"), retry_after }
+    let reason = format!("the destination answered {status}{reason}{advice}");
+    let is_of_the_receiver = matches!(status.as_u16(), 300..=399 | 401 | 404 | 405 | 407 | 408 | 503);
+    match retry_after.is_some() || is_of_the_receiver {
+        true => Outcome::Failed { reason, retry_after },
+        false => Outcome::Rejected { reason },
+    }
 }
 
 /// These answers speak of the receiver and not of one message, so the other rules wait too.
@@ -147,10 +168,11 @@ fn a_receiver_that_is_overloaded_or_gone_is_left_alone() {
         let response = axum::http::Response::builder().status(status);
         let response =
             headers.iter().fold(response, |response, (name, value)| response.header(*name, *value));
-        let Outcome::Failed { retry_after, .. } = refusal(&response.body("").unwrap().into(), None) else {
-            panic!()
-        };
-        retry_after.map(|wait| wait.as_secs())
+        match refusal(&response.body("").unwrap().into(), None) {
+            Outcome::Failed { retry_after, .. } => retry_after.map(|wait| wait.as_secs()),
+            Outcome::Rejected { .. } => None,
+            Outcome::Accepted => panic!(),
+        }
     };
     assert_eq!(
         [429, 502, 410, 400, 500].map(|status| wait(status, &[])),

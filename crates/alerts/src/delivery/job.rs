@@ -1,15 +1,19 @@
-//! One turn of one lane: find its next alerts, read them and send them.
+//! One turn of one queue: find its next alerts, read them and send them.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use spoor_model::{Level, Timestamp};
 
 use super::digest::{Digest, SAMPLES};
+use super::schedule::Queue;
 use super::{Outcome, Request, Sender, webhook};
 use crate::batch::{READ_AHEAD, SectionRef, sections_of};
-use crate::destination::Destination;
-use crate::destination::cursor::{Attempt, Lane, LaneKey};
+use crate::destination::aside::{Mark, Stretch};
+use crate::destination::cursor::{Attempt, LaneKey};
+use crate::destination::{Destination, Secrets};
 use crate::error::{AlertsError, Result};
 use crate::stored::Backend;
 use crate::{DestinationKind, ListedAlert, RuleBook};
@@ -23,102 +27,148 @@ pub(super) struct Job {
     pub rules: RuleBook,
     pub sender: Arc<dyn Sender>,
     pub destination: Arc<Destination>,
-    pub key: LaneKey,
-    pub lane: Lane,
+    pub queue: Queue,
+    pub from: Mark,
+    /// The most alerts to send.
+    pub wanted: u64,
+    pub attempt: Option<Attempt>,
     pub messages_at_once: usize,
+    /// A message that is rejected is at once sent again without the logs' text.
+    pub may_leave_out_text: bool,
 }
 
 pub(super) enum Report {
-    Delivered { alerts: u64, last: SectionRef },
-    Failed { reason: String, retry_after: Option<Duration>, attempt: Option<Attempt> },
+    Delivered {
+        turn: Tried,
+        left_out_text: bool,
+    },
+    /// `rejected` is None unless these very alerts may be the cause.
+    Failed {
+        reason: String,
+        retry_after: Option<Duration>,
+        attempt: Option<Attempt>,
+        rejected: Option<Tried>,
+    },
 }
 
-/// The alerts of one turn.
-struct Load {
-    alerts: u64,
-    /// For a digest, only the first few.
-    sections: Vec<SectionRef>,
-    last: SectionRef,
+#[derive(Clone, Copy)]
+pub(super) struct Tried {
+    pub stretch: Stretch,
+    pub last_recorded_at: Timestamp,
 }
+
+/// Some alerts of a section.
+type Piece = (SectionRef, Range<u64>);
 
 impl Job {
-    pub async fn run(self) -> (LaneKey, Report) {
+    pub async fn run(self) -> (Queue, Report) {
         let unread = |error: AlertsError| Report::Failed {
             reason: error.to_string(),
             retry_after: None,
-            attempt: self.lane.attempt,
+            attempt: self.attempt,
+            rejected: None,
         };
-        (self.key, self.deliver().await.unwrap_or_else(unread))
+        (self.queue, self.deliver().await.unwrap_or_else(unread))
     }
 
     async fn deliver(&self) -> Result<Report> {
         let secrets = self.destination.secrets(&self.backend.cluster_key)?;
-        let Load { alerts: count, sections, last } = self.gather().await?;
-        let first = sections[0].place;
-        let reads = stream::iter(sections)
-            .map(|section| section.read_or_stand_in(self.backend.clone(), self.rules.clone()))
-            .buffered(READ_AHEAD);
-        let alerts: Vec<ListedAlert> = reads
-            .map_ok(|(at, section)| section.into_alerts(at).map(without_bulk).collect::<Vec<_>>())
-            .try_concat()
-            .await?;
-        let digest = |alerts| Digest { count, first, last: last.place, alerts };
-        let already_sent = self.lane.attempt.map_or(0, |attempt| attempt.messages_sent);
-        let requests: Box<dyn Iterator<Item = Request> + Send> = match self.destination.kind {
-            DestinationKind::Webhook => Box::new(
-                webhook::messages(&alerts)
-                    .skip(already_sent)
-                    .map(|message| message.signed(&secrets, self.backend.environment.now())),
-            ),
-            DestinationKind::Slack => {
-                Box::new([digest(alerts).for_slack(&self.destination, &secrets)].into_iter())
-            }
-            DestinationKind::Pagerduty => {
-                Box::new([digest(alerts).for_pagerduty(&self.destination, &secrets)].into_iter())
-            }
-        };
+        let (turn, pieces) = self.gather().await?;
+        let reads = stream::iter(pieces).map(|piece| self.read(piece)).buffered(READ_AHEAD);
+        let alerts: Vec<ListedAlert> = reads.try_concat().await?;
+        let per_message = if self.is_digest() { alerts.len() } else { webhook::IDS_PER_MESSAGE };
+        let already_sent = self.attempt.map_or(0, |attempt| attempt.messages_sent);
         // Those after a failed one are sent again, so a receiver that has failed gets one at a time.
-        let at_once = if self.lane.attempt.is_some() { 1 } else { self.messages_at_once };
-        let sends = stream::iter(requests).map(|request| self.sender.send(request)).buffered(at_once);
-        let mut outcomes = stream::iter(already_sent..).zip(sends.boxed());
-        while let Some((messages_sent, outcome)) = outcomes.next().await {
-            if let Outcome::Failed { reason, retry_after } = outcome {
-                return Ok(Report::Failed {
-                    reason,
-                    retry_after,
-                    attempt: Some(Attempt { alerts: count, messages_sent }),
-                });
-            }
+        let at_once = if self.attempt.is_some() { 1 } else { self.messages_at_once };
+        let messages = alerts.chunks(per_message).skip(already_sent);
+        let sends = Vec::from_iter(messages.map(|alerts| self.send(alerts, turn.stretch, &secrets)));
+        let mut outcomes = stream::iter(already_sent..).zip(stream::iter(sends).buffered(at_once).boxed());
+        let mut left_out_text = false;
+        while let Some((messages_sent, (outcome, lacks_text))) = outcomes.next().await {
+            left_out_text |= lacks_text;
+            let (reason, retry_after, rejected) = match outcome {
+                Outcome::Accepted => continue,
+                Outcome::Failed { reason, retry_after } => (reason, retry_after, None),
+                Outcome::Rejected { reason } => (reason, None, Some(turn)),
+            };
+            let attempt = Some(Attempt { alerts: turn.stretch.alerts, messages_sent });
+            return Ok(Report::Failed { reason, retry_after, attempt, rejected });
         }
-        Ok(Report::Delivered { alerts: count, last })
+        Ok(Report::Delivered { turn, left_out_text })
     }
 
-    /// Reads only the catalog's summaries.
-    async fn gather(&self) -> Result<Load> {
-        let is_digest = self.destination.kind != DestinationKind::Webhook;
-        let wanted = self.lane.attempt.map_or(self.lane.pending, |attempt| attempt.alerts);
-        let (mut alerts, mut sections) = (0, Vec::new());
-        let mut batches = self.backend.catalog.ledger().alert_batches(self.lane.next.batch - 1);
+    fn is_digest(&self) -> bool {
+        self.destination.kind != DestinationKind::Webhook
+    }
+
+    async fn read(&self, (section, entries): Piece) -> Result<Vec<ListedAlert>> {
+        let (at, section) = section.read_or_stand_in(self.backend.clone(), self.rules.clone()).await?;
+        let alerts = section.into_alerts(at).take(entries.end as usize).skip(entries.start as usize);
+        Ok(alerts.map(without_bulk).collect())
+    }
+
+    /// Also says whether the logs' text was left out. That follows a rejection of the whole message at once, so a
+    /// receiver that was only down for a while gets the text.
+    async fn send(&self, alerts: &[ListedAlert], turn: Stretch, secrets: &Secrets) -> (Outcome, bool) {
+        match self.sender.send(self.request(alerts, true, turn, secrets)).await {
+            Outcome::Rejected { .. } if self.may_leave_out_text => {
+                let bare = Vec::from_iter(alerts.iter().map(without_log_text));
+                (self.sender.send(self.request(&bare, false, turn, secrets)).await, true)
+            }
+            outcome => (outcome, false),
+        }
+    }
+
+    fn request(&self, alerts: &[ListedAlert], has_text: bool, turn: Stretch, secrets: &Secrets) -> Request {
+        let digest = Digest { turn, is_of_whole_sections: !self.queue.is_aside, has_text, alerts };
+        match self.destination.kind {
+            DestinationKind::Webhook => {
+                webhook::message(alerts, has_text).signed(secrets, self.backend.environment.now())
+            }
+            DestinationKind::Slack => digest.for_slack(&self.destination, secrets),
+            DestinationKind::Pagerduty => digest.for_pagerduty(&self.destination, secrets),
+        }
+    }
+
+    /// Reads only the catalog's summaries. For a digest, the pieces are only the first few.
+    async fn gather(&self) -> Result<(Tried, Vec<Piece>)> {
+        let (from, mut pieces) = (self.from, Vec::new());
+        let (mut alerts, mut level, mut since) = (0, Level::Informational, Timestamp::MAX);
+        let mut batches = self.backend.catalog.ledger().alert_batches(from.0.batch - 1);
         while let Some(batch) = batches.try_next().await? {
             for section in sections_of(&batch)? {
-                if section.place < self.lane.next
-                    || LaneKey::of(&section, &self.destination) != Some(self.key)
+                let start = if section.place == from.0 { from.1 } else { 0 };
+                if section.place < from.0
+                    || start >= section.matches
+                    || LaneKey::of(&section, &self.destination) != Some(self.queue.key)
                 {
                     continue;
                 }
-                if !is_digest || alerts < SAMPLES as u64 {
-                    sections.push(section.clone());
+                // A lane's place cannot point inside a section.
+                let most = if self.queue.is_aside { start + self.wanted - alerts } else { u64::MAX };
+                let end = section.matches.min(most);
+                if !self.is_digest() || alerts < SAMPLES as u64 {
+                    pieces.push((section.clone(), start..end));
                 }
-                alerts += section.matches;
-                if alerts >= wanted
-                    || (!is_digest && (alerts >= ALERTS_PER_TURN || sections.len() == SECTIONS_PER_TURN))
+                alerts += end - start;
+                (level, since) = (level.max(section.label.level), since.min(section.recorded_at));
+                if alerts >= self.wanted
+                    || (!self.is_digest() && (alerts >= ALERTS_PER_TURN || pieces.len() == SECTIONS_PER_TURN))
                 {
-                    return Ok(Load { alerts, sections, last: section });
+                    let stretch = Stretch { from, last: (section.place, end - 1), alerts, since, level };
+                    return Ok((Tried { stretch, last_recorded_at: section.recorded_at }, pieces));
                 }
             }
         }
         Err(AlertsError::Damaged("the catalog has fewer alerts than are waiting".to_owned()))
     }
+}
+
+/// A firewall before the receiver may take a logged exploit for an attack on itself.
+fn without_log_text(alert: &ListedAlert) -> ListedAlert {
+    let mut bare = ListedAlert { raw: String::new(), file: String::new(), ..alert.clone() };
+    bare.window.iter_mut().for_each(|window| window.group.clear());
+    bare
 }
 
 /// No message could hold the rest of a longer line, and a turn must fit in memory whatever its lines.

@@ -13,20 +13,20 @@ mod webhook;
 
 use std::sync::Arc;
 
-use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
-use spoor_catalog::{Ledger, RegisterUpdate};
+use spoor_catalog::Ledger;
 use spoor_model::Seq;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
-use self::job::{Job, Report};
-use self::schedule::{Next, Pace, Schedule};
-use crate::destination::cursor::{Cursor, LaneKey};
-use crate::destination::{Destination, Stored, cursor_register, settings_register};
+use self::job::{Job, Report, Tried};
+use self::schedule::{Next, Pace, Queue, Schedule};
+use crate::destination::cursor::Cursor;
+use crate::destination::registers::{self, cursor_register};
+use crate::destination::{Destination, Stored, settings_register};
 use crate::error::{AlertsError, Failure, Result};
-use crate::stored::{Backend, encode};
+use crate::stored::Backend;
 use crate::{Config, RuleBook};
 
 pub use self::http::{HttpSender, Outcome, Sender};
@@ -65,8 +65,8 @@ pub(crate) async fn run(
                 }
             }
             Some(finished) = deliverer.jobs.join_next() => {
-                let (key, report) = finished.map_err(|error| AlertsError::Unavailable(error.to_string()))?;
-                deliverer.record(key, report);
+                let (queue, report) = finished.map_err(|error| AlertsError::Unavailable(error.to_string()))?;
+                deliverer.record(queue, report);
             }
             Some(()) = OptionFuture::from(wake_at.map(sleep_until)) => {}
         }
@@ -87,7 +87,7 @@ struct Deliverer<'a> {
     cursor_version: Seq,
     is_unsaved: bool,
     schedule: Schedule,
-    jobs: JoinSet<(LaneKey, Report)>,
+    jobs: JoinSet<(Queue, Report)>,
 }
 
 impl<'a> Deliverer<'a> {
@@ -140,50 +140,83 @@ impl<'a> Deliverer<'a> {
     /// Starts all that may start now, and says when another may.
     fn start_jobs(&mut self) -> Option<Instant> {
         loop {
-            let key = match self.schedule.next(&self.cursor, Instant::now()) {
-                Next::Send(key) => key,
+            let queue = match self.schedule.next(&self.cursor, Instant::now()) {
+                Next::Send(queue) => queue,
                 Next::WaitUntil(instant) => return Some(instant),
                 Next::Idle => return None,
+            };
+            let (from, wanted, attempt) = if queue.is_aside {
+                let (stretch, wanted) = self.cursor.aside.next(queue.key, self.cursor.delivered);
+                (stretch.from, wanted, None)
+            } else {
+                let lane = &self.cursor.lanes[&queue.key];
+                ((lane.next, 0), lane.attempt.map_or(lane.pending, |attempt| attempt.alerts), lane.attempt)
             };
             let job = Job {
                 backend: self.backend.clone(),
                 rules: self.rules.clone(),
                 sender: self.config.sender.clone(),
                 destination: self.destination.clone(),
-                key,
-                lane: self.cursor.lanes[&key].clone(),
+                queue,
+                from,
+                wanted,
+                attempt,
+                may_leave_out_text: self.schedule.may_leave_out_text(queue),
                 messages_at_once: self.schedule.messages_at_once(),
             };
             self.jobs.spawn(job.run());
         }
     }
 
-    fn record(&mut self, key: LaneKey, report: Report) {
-        let now = self.backend.environment.now();
+    fn record(&mut self, queue: Queue, report: Report) {
+        let (now, key, cursor) = (self.backend.environment.now(), queue.key, &mut self.cursor);
         self.is_unsaved = true;
         match report {
-            Report::Delivered { alerts, last } => {
-                self.cursor.advance(key, alerts, &last, now);
-                self.schedule.succeeded(key, Instant::now());
-                self.cursor.last_error.take_if(|_| !self.schedule.is_failing());
+            Report::Delivered { turn: Tried { stretch, last_recorded_at }, left_out_text } => {
+                if queue.is_aside {
+                    cursor.aside.accepted(key, stretch);
+                } else {
+                    cursor.aside.overtaken(key);
+                    cursor.advance(key, stretch, last_recorded_at);
+                }
+                (cursor.delivered, cursor.last_delivered_at) = (cursor.delivered + stretch.alerts, Some(now));
+                self.schedule.succeeded(queue, left_out_text, Instant::now());
+                cursor.last_error.take_if(|_| !self.schedule.is_failing() && cursor.aside.0.is_empty());
             }
-            Report::Failed { reason, retry_after, attempt } => {
+            Report::Failed { reason, retry_after, attempt, rejected } => {
                 tracing::warn!(
                     destination = self.destination.name,
                     reason,
                     "a delivery failed, and will be tried again"
                 );
-                self.cursor.lanes.entry(key).and_modify(|lane| lane.attempt = attempt);
-                self.cursor.last_error = Some(Failure { at: now, message: reason });
-                self.schedule.failed(key, retry_after, Instant::now());
+                cursor.last_error = Some(Failure { at: now, message: reason });
+                if queue.is_aside {
+                    rejected.inspect(|turn| cursor.aside.rejected(key, turn.stretch, cursor.delivered));
+                } else if let Some(turn) = rejected
+                    && self.schedule.is_hopeless(queue)
+                    && cursor.set_aside(key, turn.stretch, turn.last_recorded_at)
+                {
+                    return self.schedule.moved_on(queue, Instant::now());
+                } else {
+                    cursor.lanes.entry(key).and_modify(|lane| lane.attempt = attempt);
+                }
+                self.schedule.failed(queue, retry_after, Instant::now());
             }
         }
     }
 
+    /// None if someone else has changed the cursor.
     fn save(&mut self) -> BoxFuture<'a, Result<Option<Seq>>> {
         self.is_unsaved = false;
-        let name = cursor_register(&self.destination.name);
-        let update = RegisterUpdate::set(name, Some(self.cursor_version), encode(&self.cursor));
-        self.backend.transact(vec![update], Vec::new()).boxed()
+        let (backend, name, expected) =
+            (self.backend, self.destination.name.clone(), Some(self.cursor_version));
+        let cursor = self.cursor.clone();
+        Box::pin(async move {
+            let mut snapshot = backend.catalog.latest();
+            if snapshot.register(&cursor_register(&name)).map(|it| it.version) < expected {
+                snapshot = backend.catalog.confirmed().await?;
+            }
+            backend.transact(registers::write(&snapshot, &name, expected, cursor), Vec::new()).await
+        })
     }
 }

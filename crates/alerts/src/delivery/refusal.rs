@@ -2,6 +2,8 @@
 
 use std::collections::HashSet;
 
+use percent_encoding::percent_decode_str;
+use reqwest::Url;
 use serde_json::Value;
 
 use super::Request;
@@ -18,10 +20,17 @@ fn is_separator(c: char) -> bool {
 }
 
 impl Secrets {
-    fn of(request: &Request) -> Self {
+    fn of(request: &Request, authorization: &str) -> Self {
         let body = serde_json::from_slice::<Value>(&request.body).unwrap_or_default();
         let values = request.headers.iter().map(|(_, value)| value.as_str());
-        let texts = values.chain([request.url.as_str()]).chain(body["routing_key"].as_str());
+        // A receiver sees the URL's parts with their escapes undone, and its password in Base64.
+        let encoded = authorization.strip_prefix("Basic ").unwrap_or_default();
+        let (sent, decoded) = (
+            Url::parse(&request.url).map(String::from),
+            percent_decode_str(&request.url).decode_utf8_lossy(),
+        );
+        let of_url = [&request.url, sent.as_deref().unwrap_or_default(), &decoded, encoded];
+        let texts = values.chain(of_url).chain(body["routing_key"].as_str());
         Self(texts.flat_map(|text| text.split(is_separator)).map(str::to_owned).collect())
     }
 
@@ -37,7 +46,7 @@ impl Secrets {
 
 /// Slack answers with a code such as `channel_is_archived`, and PagerDuty with `message` and `errors` in JSON.
 /// Other text is dropped, since an error page may repeat the request in a form that could not be recognised.
-pub(super) fn reason(answer: &[u8], request: &Request) -> Option<String> {
+pub(super) fn reason(answer: &[u8], request: &Request, authorization: &str) -> Option<String> {
     let text = str::from_utf8(answer).ok()?.trim();
     let reason = match serde_json::from_str::<Value>(text) {
         Ok(json) => {
@@ -53,5 +62,5 @@ pub(super) fn reason(answer: &[u8], request: &Request) -> Option<String> {
         }
         Err(_) => return None,
     };
-    (!reason.is_empty()).then(|| inert(&Secrets::of(request).hidden_in(&reason), REASON_CHARS))
+    (!reason.is_empty()).then(|| inert(&Secrets::of(request, authorization).hidden_in(&reason), REASON_CHARS))
 }

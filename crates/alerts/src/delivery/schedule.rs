@@ -15,6 +15,17 @@ const FIRST_HUSH: Duration = Duration::from_secs(1);
 /// For a rule that has the destination to itself.
 const MESSAGES_AT_ONCE: usize = 10;
 
+/// So many rejections in a row are no chance. The message is then also tried without the logs' text.
+const REJECTIONS_TO_LEAVE_OUT_TEXT: u32 = 4;
+const REJECTIONS_TO_SET_ASIDE: u32 = 6;
+
+/// A lane, or what has been set aside from it. The two take turns as if they were of different rules.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Queue {
+    pub key: LaneKey,
+    pub is_aside: bool,
+}
+
 #[derive(Clone, Copy)]
 pub(super) struct Pace {
     in_flight: usize,
@@ -43,7 +54,7 @@ pub(super) struct Schedule {
     pace: Pace,
     first_retry: Duration,
     longest_retry: Duration,
-    turns: BTreeMap<LaneKey, Turn>,
+    turns: BTreeMap<Queue, Turn>,
     in_flight: usize,
     open_at: Instant,
     /// Lanes that have failed share one wait, so that a thousand of them do not hammer a dead receiver.
@@ -58,11 +69,12 @@ struct Turn {
     last_started: Instant,
     ready_at: Instant,
     failures: u32,
+    rejections: u32,
     hush: Duration,
 }
 
 pub(super) enum Next {
-    Send(LaneKey),
+    Send(Queue),
     WaitUntil(Instant),
     Idle,
 }
@@ -87,15 +99,18 @@ impl Schedule {
         if self.in_flight >= self.pace.in_flight {
             return Next::Idle;
         }
-        let waiting = cursor.lanes.iter().filter(|(_, lane)| lane.pending > 0).filter_map(|(key, lane)| {
-            let turn = self.turns.get(key);
+        let lanes = cursor.lanes.iter().filter(|(_, lane)| lane.pending > 0);
+        let lanes = lanes.map(|(&key, lane)| (Queue { key, is_aside: false }, lane.level));
+        let aside = cursor.aside.lanes().map(|(key, level)| (Queue { key, is_aside: true }, level));
+        let waiting = lanes.chain(aside).filter_map(|(queue, level)| {
+            let turn = self.turns.get(&queue);
             let retry_at = turn.filter(|turn| turn.failures > 0).map(|_| self.retry_at);
             let ready_at = [turn.map(|turn| turn.ready_at), retry_at]
                 .into_iter()
                 .flatten()
                 .fold(self.open_at.max(now), Ord::max);
-            let order = (ready_at, key.historical, turn.map(|turn| turn.last_started), Reverse(lane.level));
-            turn.is_none_or(|turn| !turn.is_sending).then_some((order, *key))
+            let order = (ready_at, queue.key.historical, turn.map(|turn| turn.last_started), Reverse(level));
+            turn.is_none_or(|turn| !turn.is_sending).then_some((order, queue))
         });
         match waiting.min() {
             None => Next::Idle,
@@ -107,9 +122,15 @@ impl Schedule {
         }
     }
 
-    fn start(&mut self, key: LaneKey, now: Instant) {
-        let fresh =
-            Turn { is_sending: false, last_started: now, ready_at: now, failures: 0, hush: Duration::ZERO };
+    fn start(&mut self, key: Queue, now: Instant) {
+        let fresh = Turn {
+            is_sending: false,
+            last_started: now,
+            ready_at: now,
+            failures: 0,
+            rejections: 0,
+            hush: Duration::ZERO,
+        };
         let turn = self.turns.entry(key).or_insert(fresh);
         let was_quiet = now > turn.ready_at + self.pace.longest_hush;
         *turn = Turn {
@@ -129,15 +150,34 @@ impl Schedule {
         (MESSAGES_AT_ONCE / self.in_flight).max(1)
     }
 
-    pub fn succeeded(&mut self, key: LaneKey, now: Instant) {
+    pub fn may_leave_out_text(&self, key: Queue) -> bool {
+        key.is_aside || self.turns[&key].rejections >= REJECTIONS_TO_LEAVE_OUT_TEXT
+    }
+
+    /// Notes a rejection, and says whether there have been enough to stop waiting for this message.
+    pub fn is_hopeless(&mut self, key: Queue) -> bool {
+        let turn = self.turns.get_mut(&key).expect("only a lane that was started is rejected");
+        turn.rejections = turn.rejections.saturating_add(1);
+        turn.rejections >= REJECTIONS_TO_SET_ASIDE
+    }
+
+    /// The alerts behind those that were set aside have not failed yet.
+    pub fn moved_on(&mut self, key: Queue, now: Instant) {
+        let turn = self.end(key, now);
+        (turn.failures, turn.ready_at) = (0, now + FIRST_HUSH);
+    }
+
+    /// If text had to be left out, the next rejection is believed at once.
+    pub fn succeeded(&mut self, key: Queue, left_out_text: bool, now: Instant) {
         (self.failures_in_a_row, self.retry_at) = (0, now);
         let longest_hush = self.pace.longest_hush;
         let turn = self.end(key, now);
         turn.hush = (turn.hush * 2).max(FIRST_HUSH).min(longest_hush);
         (turn.failures, turn.ready_at) = (0, now + turn.hush);
+        turn.rejections = if left_out_text { REJECTIONS_TO_LEAVE_OUT_TEXT } else { 0 };
     }
 
-    pub fn failed(&mut self, key: LaneKey, retry_after: Option<Duration>, now: Instant) {
+    pub fn failed(&mut self, key: Queue, retry_after: Option<Duration>, now: Instant) {
         self.failures_in_a_row = self.failures_in_a_row.saturating_add(1);
         self.open_at = self.open_at.max(now + retry_after.unwrap_or_default());
         let failures = self.turns[&key].failures.saturating_add(1);
@@ -156,7 +196,7 @@ impl Schedule {
         self.turns.values_mut().filter(|turn| turn.failures > 0).for_each(|turn| turn.ready_at = now);
     }
 
-    fn end(&mut self, key: LaneKey, now: Instant) -> &mut Turn {
+    fn end(&mut self, key: Queue, now: Instant) -> &mut Turn {
         self.in_flight -= 1;
         self.open_at = self.open_at.max(now + self.pace.gap);
         let turn = self.turns.get_mut(&key).expect("only a lane that was started ends");

@@ -15,7 +15,7 @@ use crate::destination::Secrets;
 /// The size that the specification advises staying under.
 pub(super) const MAX_BODY_BYTES: usize = 20_000;
 /// Leaves room for at least one alert in full.
-const IDS_PER_MESSAGE: usize = 400;
+pub(super) const IDS_PER_MESSAGE: usize = 400;
 const SHORTENED_TEXT_BYTES: usize = 400;
 
 pub(super) struct Message {
@@ -23,12 +23,8 @@ pub(super) struct Message {
     body: Vec<u8>,
 }
 
-/// Takes the alerts of one rule. The same alerts always give the same messages.
-pub(super) fn messages(alerts: &[ListedAlert]) -> impl Iterator<Item = Message> {
-    alerts.chunks(IDS_PER_MESSAGE).map(message)
-}
-
-fn message(alerts: &[ListedAlert]) -> Message {
+/// Takes alerts of one rule. The same alerts always give the same message.
+pub(super) fn message(alerts: &[ListedAlert], has_text: bool) -> Message {
     let first = &alerts[0];
     let ids: Vec<&str> = alerts.iter().map(|alert| alert.id.as_str()).collect();
     let mut body = json!({
@@ -39,13 +35,23 @@ fn message(alerts: &[ListedAlert]) -> Message {
     let mut room = MAX_BODY_BYTES.saturating_sub(body.to_string().len());
     let mut fits =
         |alert: &Value| room.checked_sub(alert.to_string().len() + 1).map(|left| room = left).is_some();
-    let mut details: Vec<Value> = alerts.iter().map(|alert| json!(alert)).take_while(&mut fits).collect();
+    let detail = |alert| {
+        let mut value = json!(alert);
+        if !has_text {
+            value["raw_truncated"] = true.into();
+        }
+        value
+    };
+    let mut details: Vec<Value> = alerts.iter().map(detail).take_while(&mut fits).collect();
     if details.is_empty() {
         details.extend(Some(shortened(first)).filter(fits));
     }
     body["data"]["alerts"] = details.into();
     let mut hash = Xxh3::new();
     ids.iter().for_each(|id| hash.update(id.as_bytes()));
+    if !has_text {
+        hash.update(b"without text");
+    }
     Message { id: format!("msg_{:032x}", hash.digest128()), body: body.to_string().into_bytes() }
 }
 

@@ -11,17 +11,21 @@ use spoor_catalog::{AlertPosition, Ledger};
 use spoor_model::{Level, Timestamp};
 
 use super::Destination;
+use super::aside::{Aside, Stretch};
 use crate::batch::{Label, Place, RuleKey, SectionRef, sections_of};
 use crate::error::{Failure, Result};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Cursor {
-    /// Every alert up to this batch has been delivered, is counted in a lane, or is not for this destination.
+    /// Every alert up to this batch has been delivered, is counted in a lane, is set aside, or is not for this destination.
     pub scanned: AlertPosition,
     pub lanes: BTreeMap<LaneKey, Lane>,
     pub delivered: u64,
     pub last_delivered_at: Option<Timestamp>,
     pub last_error: Option<Failure>,
+    /// Stored apart.
+    #[serde(skip)]
+    pub aside: Aside,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,6 +74,10 @@ impl LaneKey {
     }
 }
 
+fn place_after(Stretch { last: (place, _), .. }: Stretch) -> Place {
+    Place { section: place.section + 1, ..place }
+}
+
 impl Cursor {
     /// Takes in replays and new batches. Any node can do this to a copy, to learn the true backlog.
     pub async fn catch_up(&mut self, ledger: &Ledger, destination: &Destination) -> Result<()> {
@@ -110,20 +118,27 @@ impl Cursor {
         }
     }
 
-    /// Notes that the lane's first `alerts` have been delivered, which ended with this section.
-    pub fn advance(&mut self, key: LaneKey, alerts: u64, last: &SectionRef, now: Timestamp) {
+    /// Moves the lane past its first alerts, which end with a section that was recorded at `recorded_at`.
+    pub fn advance(&mut self, key: LaneKey, past: Stretch, recorded_at: Timestamp) {
         let Some(lane) = self.lanes.get_mut(&key) else { return };
-        lane.next = Place { section: last.place.section + 1, ..last.place };
-        (lane.pending, lane.since, lane.attempt) = (lane.pending - alerts, last.recorded_at, None);
+        lane.next = place_after(past);
+        (lane.pending, lane.since, lane.attempt) = (lane.pending - past.alerts, recorded_at, None);
         if lane.pending + lane.withheld == 0 {
             self.lanes.remove(&key);
         }
-        self.delivered += alerts;
-        self.last_delivered_at = Some(now);
+    }
+
+    /// As [`Self::advance`], but they stay pending. False if there is no room for that.
+    pub fn set_aside(&mut self, key: LaneKey, rejected: Stretch, recorded_at: Timestamp) -> bool {
+        let is_done = self.aside.add(key, rejected, self.delivered);
+        if is_done {
+            self.advance(key, rejected, recorded_at);
+        }
+        is_done
     }
 
     pub fn backlog(&self) -> u64 {
-        self.lanes.values().map(|lane| lane.pending).sum()
+        self.lanes.values().map(|lane| lane.pending).chain(self.aside.stretches().map(|it| it.alerts)).sum()
     }
 
     pub fn withheld(&self) -> u64 {
@@ -131,11 +146,26 @@ impl Cursor {
     }
 
     pub fn waiting_since(&self) -> Option<Timestamp> {
-        self.lanes.values().filter(|lane| lane.pending > 0).map(|lane| lane.since).min()
+        let lanes = self.lanes.values().filter(|lane| lane.pending > 0).map(|lane| lane.since);
+        lanes.chain(self.aside.stretches().map(|it| it.since)).min()
     }
 
+    /// It is delivered only if all of its alerts are.
     pub fn state_of(&self, section: &SectionRef, destination: &Destination) -> Option<DeliveryState> {
+        self.state_of_entries(section, 0, section.matches.saturating_sub(1), destination)
+    }
+
+    pub fn state_of_entries(
+        &self,
+        section: &SectionRef,
+        first: u64,
+        last: u64,
+        destination: &Destination,
+    ) -> Option<DeliveryState> {
         let key = LaneKey::of(section, destination)?;
+        if self.aside.holds(key, (section.place, first), (section.place, last)) {
+            return Some(DeliveryState::Pending);
+        }
         let lane = self.lanes.get(&key);
         let replayed =
             destination.replayed_through(key.rule).max(lane.map_or(0, |lane| lane.replayed_through));

@@ -2,8 +2,10 @@
 //!
 //! Each has two registers: its settings, which users change, and its cursor, which delivery changes.
 
+pub(crate) mod aside;
 pub(crate) mod cursor;
 pub(crate) mod guard;
+pub(crate) mod registers;
 mod sealing;
 mod settings;
 
@@ -12,9 +14,10 @@ use spoor_catalog::{Ledger, RegisterUpdate, Snapshot};
 use spoor_model::{Level, Seq, Timestamp};
 
 use self::cursor::Cursor;
+use self::registers::cursor_register;
 use crate::batch::RuleKey;
 use crate::error::{AlertsError, Result};
-use crate::stored::{Backend, decode, encode};
+use crate::stored::Backend;
 use crate::{Failure, retention};
 
 pub use self::sealing::seal_destinations;
@@ -56,10 +59,6 @@ pub(crate) fn settings_register(name: &str) -> String {
     format!("{PREFIX}{name}")
 }
 
-pub(crate) fn cursor_register(name: &str) -> String {
-    format!("delivery/{name}")
-}
-
 impl Stored {
     pub fn find(snapshot: &Snapshot, name: &str) -> Result<Option<Self>> {
         let registers =
@@ -68,7 +67,7 @@ impl Stored {
         Ok(Some(Self {
             destination: Destination::from_bytes(&settings.value)?,
             version: settings.version,
-            cursor: decode(&cursor.value)?,
+            cursor: registers::read(snapshot, name, &cursor.value)?,
             cursor_version: cursor.version,
         }))
     }
@@ -141,7 +140,7 @@ pub(crate) async fn add(backend: &Backend, new: NewDestination) -> Result<AddedD
             // Finds the historical alerts that were recorded before it, for a replay to send.
             let mut cursor = Cursor::default();
             cursor.catch_up(&ledger, &destination).await?;
-            updates.push(RegisterUpdate::set(cursor_register(&name), None, encode(&cursor)));
+            updates.extend(registers::write(ledger.snapshot(), &name, None, cursor));
             updates.push(retention::guard(ledger.snapshot())?);
         }
         if backend.transact(updates, Vec::new()).await?.is_some() {
@@ -152,11 +151,11 @@ pub(crate) async fn add(backend: &Backend, new: NewDestination) -> Result<AddedD
 
 pub(crate) async fn remove(backend: &Backend, name: &str) -> Result<DestinationStatus> {
     loop {
-        let stored = Stored::current(&backend.catalog.confirmed_ledger().await?, name).await?;
-        let updates =
-            [(settings_register(name), stored.version), (cursor_register(name), stored.cursor_version)];
-        let updates = updates.map(|(name, version)| RegisterUpdate::delete(name, version));
-        if backend.transact(updates.into(), Vec::new()).await?.is_some() {
+        let ledger = backend.catalog.confirmed_ledger().await?;
+        let stored = Stored::current(&ledger, name).await?;
+        let mut updates = registers::delete(ledger.snapshot(), name, stored.cursor_version);
+        updates.push(RegisterUpdate::delete(settings_register(name), stored.version));
+        if backend.transact(updates, Vec::new()).await?.is_some() {
             return Ok(stored.status(backend.environment.now()));
         }
     }

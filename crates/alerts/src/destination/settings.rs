@@ -32,7 +32,9 @@ pub enum DestinationKind {
 #[serde(default, deny_unknown_fields)]
 pub struct NewDestination {
     pub name: String,
-    pub kind: DestinationKind,
+    /// If not given, a webhook, or what is being replaced.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub kind: Option<DestinationKind>,
     /// PagerDuty needs none, except in another region.
     pub url: Option<String>,
     /// A webhook's signing secret, which is made up if not given, or PagerDuty's routing key.
@@ -85,6 +87,7 @@ impl NewDestination {
                 "a destination's name is 1 to 64 letters, digits, dots, dashes and underscores".to_owned()
             );
         }
+        let kind = kind.or(earlier.as_ref().map(|it| it.kind)).unwrap_or_default();
         let mut destination = earlier.unwrap_or_else(|| Destination {
             name,
             identity: environment.random(),

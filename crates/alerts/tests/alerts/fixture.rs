@@ -163,7 +163,7 @@ impl Node {
     pub async fn add_destination(&self, name: &str, kind: DestinationKind) {
         let secret = (kind == DestinationKind::Pagerduty).then(|| "routing-key".to_owned());
         let url = Some(format!("https://{name}.invalid/hook"));
-        let new = NewDestination { name: name.into(), kind, url, secret, ..Default::default() };
+        let new = NewDestination { name: name.into(), kind: Some(kind), url, secret, ..Default::default() };
         self.alerts.add_destination(new).await.unwrap();
     }
 

@@ -103,12 +103,27 @@ async fn a_refusal_keeps_its_reason_and_no_secret() {
         ("/pager/SECRET", "400 Bad Request: Event object is invalid; no key … at /…/…\u{fffd}"),
     ] {
         let (url, body) = (format!("http://127.0.0.1:{port}{path}"), br#"{"routing_key":"KEY1"}"#.to_vec());
-        let Outcome::Failed { reason, .. } = sender.send(Request { url, headers: Vec::new(), body }).await
+        let (Outcome::Failed { reason, .. } | Outcome::Rejected { reason }) =
+            sender.send(Request { url, headers: Vec::new(), body }).await
         else {
             panic!("{path} was accepted");
         };
         assert_eq!(reason, format!("the destination answered {expected}"));
     }
+}
+
+#[tokio::test]
+async fn a_password_is_hidden_in_the_form_in_which_it_was_sent() {
+    let echo = async |headers: axum::http::HeaderMap| {
+        let said = format!("got {}", headers["authorization"].to_str().unwrap());
+        (axum::http::StatusCode::UNAUTHORIZED, serde_json::json!({ "error": said }).to_string())
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://spoor:hunter%3F2@{}/", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(echo)).into_future());
+    let outcome = HttpSender::default().send(Request { url, headers: Vec::new(), body: Vec::new() }).await;
+    let Outcome::Failed { reason, .. } = outcome else { panic!("{outcome:?}") };
+    assert_eq!(reason.trim_end_matches('='), "the destination answered 401 Unauthorized: got Basic …");
 }
 
 #[tokio::test]

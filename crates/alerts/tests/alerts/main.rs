@@ -9,3 +9,4 @@ mod fixture;
 mod http;
 mod lies;
 mod listing;
+mod rejections;

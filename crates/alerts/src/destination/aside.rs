@@ -1,0 +1,152 @@
+//! Alerts that the receiver kept rejecting, set aside so that those behind them can go. No I/O.
+//!
+//! They stay pending and are tried for ever. A rejected stretch is halved until the culprits stand alone.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use spoor_model::{Level, Timestamp};
+
+use super::cursor::LaneKey;
+use crate::batch::Place;
+
+/// A receiver that rejects everything tells nothing by it, so a rule's alerts are cut no finer than this.
+const STRETCHES_BLINDLY: usize = 8;
+const STRETCHES_OF_A_RULE: usize = 1_000;
+/// Beyond so many, a rejected message holds up its rule.
+const STRETCHES_IN_ALL: usize = 10_000;
+
+/// An alert's place in the one order of all alerts.
+pub(crate) type Mark = (Place, u64);
+
+/// Consecutive alerts of one lane.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Stretch {
+    /// At or before its first alert, and after any earlier one of the lane.
+    pub from: Mark,
+    pub last: Mark,
+    pub alerts: u64,
+    /// None was recorded before this.
+    pub since: Timestamp,
+    pub level: Level,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Rejected {
+    stretch: Stretch,
+    tries: u32,
+    /// How many alerts the destination had accepted when this was cut.
+    delivered_before: u64,
+    /// No later alert of its lane has been delivered, so what is rejected next can be joined to it.
+    borders_its_lane: bool,
+}
+
+/// Each lane's are in order.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct Aside(pub BTreeMap<LaneKey, Vec<Rejected>>);
+
+impl Aside {
+    pub fn stretches(&self) -> impl Iterator<Item = &Stretch> {
+        self.0.values().flatten().map(|it| &it.stretch)
+    }
+
+    pub fn lanes(&self) -> impl Iterator<Item = (LaneKey, Level)> {
+        self.0.iter().map(|(key, all)| (*key, all[0].stretch.level))
+    }
+
+    /// Whether any alert from `first` to `last` is here.
+    pub fn holds(&self, key: LaneKey, first: Mark, last: Mark) -> bool {
+        let all = self.0.get(&key).map_or(&[][..], Vec::as_slice);
+        all.get(all.partition_point(|it| it.stretch.last < first)).is_some_and(|it| it.stretch.from <= last)
+    }
+
+    fn has_room(&self) -> bool {
+        self.0.values().map(Vec::len).sum::<usize>() < STRETCHES_IN_ALL
+    }
+
+    /// False if there is no room for it.
+    pub fn add(&mut self, key: LaneKey, stretch: Stretch, delivered: u64) -> bool {
+        let crowded = self.0.get_mut(&key).filter(|all| all.len() >= STRETCHES_BLINDLY);
+        let newest = crowded.and_then(|all| all.last_mut()).filter(|it| it.borders_its_lane);
+        if let Some(Rejected { stretch: joined, tries, .. }) = newest {
+            (joined.last, joined.alerts, *tries) = (stretch.last, joined.alerts + stretch.alerts, 0);
+        } else if self.has_room() {
+            self.0.entry(key).or_default().push(Rejected {
+                stretch,
+                tries: 0,
+                delivered_before: delivered,
+                borders_its_lane: true,
+            });
+        } else {
+            return false;
+        }
+        true
+    }
+
+    /// Notes that the lane has delivered alerts that come after all of these.
+    pub fn overtaken(&mut self, key: LaneKey) {
+        self.0.get_mut(&key).into_iter().flatten().for_each(|it| it.borders_its_lane = false);
+    }
+
+    /// The stretch to try next, and how many of its alerts.
+    pub fn next(&self, key: LaneKey, delivered: u64) -> (Stretch, u64) {
+        let all = &self.0[&key];
+        let next = all.iter().min_by_key(|it| it.tries).expect("no lane is kept empty");
+        (
+            next.stretch,
+            if self.may_cut(key, next, delivered) {
+                next.stretch.alerts.div_ceil(2)
+            } else {
+                next.stretch.alerts
+            },
+        )
+    }
+
+    fn may_cut(&self, key: LaneKey, rejected: &Rejected, delivered: u64) -> bool {
+        let most =
+            if delivered > rejected.delivered_before { STRETCHES_OF_A_RULE } else { STRETCHES_BLINDLY };
+        self.0[&key].len() < most && self.has_room()
+    }
+
+    /// `tried` is the start of a stretch, or all of it.
+    pub fn accepted(&mut self, key: LaneKey, tried: Stretch) {
+        let Some((all, at)) = self.find(key, tried) else { return };
+        all[..at].iter_mut().for_each(|it| it.borders_its_lane = false);
+        if !all[at].drop_start(tried) {
+            all.remove(at);
+        }
+        self.0.retain(|_, all| !all.is_empty());
+    }
+
+    pub fn rejected(&mut self, key: LaneKey, tried: Stretch, delivered: u64) {
+        let Some(old) = self.find(key, tried).map(|(all, at)| all[at]) else { return };
+        let cuts = tried.alerts < old.stretch.alerts && self.may_cut(key, &old, delivered);
+        let Some((all, at)) = self.find(key, tried) else { return };
+        if cuts {
+            all[at].drop_start(tried);
+            // A lone alert has had its try, so the rest goes first.
+            let tries = old.tries + u32::from(tried.alerts == 1);
+            all.insert(
+                at,
+                Rejected { stretch: tried, tries, delivered_before: delivered, borders_its_lane: false },
+            );
+        } else {
+            all[at].tries = old.tries.saturating_add(1);
+        }
+    }
+
+    fn find(&mut self, key: LaneKey, tried: Stretch) -> Option<(&mut Vec<Rejected>, usize)> {
+        let all = self.0.get_mut(&key)?;
+        let at = all.iter().position(|it| it.stretch.from == tried.from)?;
+        Some((all, at))
+    }
+}
+
+impl Rejected {
+    /// False if nothing is left.
+    fn drop_start(&mut self, start: Stretch) -> bool {
+        self.stretch.from = (start.last.0, start.last.1 + 1);
+        self.stretch.alerts -= start.alerts;
+        self.stretch.alerts > 0
+    }
+}

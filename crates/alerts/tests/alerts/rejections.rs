@@ -1,0 +1,149 @@
+//! Messages that a receiver will not take, and destinations with very many rules waiting.
+
+use std::collections::BTreeSet;
+
+use spoor_alerts::DestinationKind::{Pagerduty, Slack, Webhook};
+use spoor_alerts::{AlertFilter, DeliveryState, NewDestination, Outcome};
+
+use crate::fixture::{Cluster, Node, lines, seconds, word_rule};
+
+fn reject_if_it_holds(cluster: &Cluster, text: String) {
+    cluster.receiver.answer(move |request| match request.body.to_string().contains(&text) {
+        true => Outcome::Rejected { reason: "403".into() },
+        false => Outcome::Accepted,
+    });
+}
+
+async fn pending(node: &Node, name: &str) -> Vec<String> {
+    let alerts = node.list(AlertFilter::default()).await.into_iter();
+    alerts.filter(|alert| alert.delivery[name] != DeliveryState::Delivered).map(|alert| alert.id).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn alerts_whose_text_is_rejected_arrive_without_it() {
+    for kind in [Webhook, Slack, Pagerduty] {
+        let cluster = Cluster::new(1);
+        let node = cluster.start("a").await;
+        node.add_rules([word_rule("evil")]).await;
+        node.add_destination("soc", kind).await;
+        reject_if_it_holds(&cluster, "${jndi:".into());
+        node.land("${jndi:.log", "evil ${jndi:ldap}\n").await;
+        seconds(2.0).await;
+        node.land("b.log", "evil harmless\n").await;
+        seconds(30.0).await;
+        let accepted = cluster.receiver.requests("soc").into_iter().filter(|it| it.accepted);
+        let accepted: String = accepted.map(|it| it.body.to_string()).collect();
+        assert!(node.all_ids().await.iter().all(|id| accepted.contains(id)), "{kind:?} {accepted}");
+        assert!(accepted.contains("evil harmless") && pending(&node, "soc").await.is_empty());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_alert_that_is_rejected_in_any_form_stays_pending_and_holds_up_no_other() {
+    for (kind, neighbours) in [(Webhook, 900), (Slack, 20)] {
+        let cluster = Cluster::new(2);
+        let node = cluster.start("a").await;
+        node.add_rules([word_rule("evil")]).await;
+        node.add_destination("soc", kind).await;
+        node.alerts.stop().await;
+        node.land("a.log", &lines("evil", neighbours)).await;
+        let poison = node.list(AlertFilter::default()).await.remove(neighbours / 2).id;
+        reject_if_it_holds(&cluster, poison.clone());
+        let duties = cluster.double(&node);
+        seconds(2.0).await;
+        node.land("b.log", "evil\n").await;
+        seconds(30.0).await;
+        let last = node.list(AlertFilter::default()).await.pop().unwrap();
+        assert_eq!(last.delivery["soc"], DeliveryState::Delivered);
+
+        duties.abort();
+        let _next_owner = cluster.double(&node);
+        seconds(600.0).await;
+        let status = node.status_of("soc").await;
+        assert_eq!((pending(&node, "soc").await, status.backlog), (vec![poison.clone()], 1));
+        assert!(status.backlog_seconds > 600.0 && status.last_error.is_some());
+        let requests = cluster.receiver.requests("soc");
+        let accepted: String =
+            requests.iter().filter(|it| it.accepted).map(|it| it.body.to_string()).collect();
+        assert!(node.all_ids().await.iter().all(|id| accepted.contains(id) == (*id != poison)));
+        assert!(requests.len() < 200, "{}", requests.len());
+
+        cluster.receiver.fail_if(|_| false);
+        let status = node.drained("soc").await;
+        assert_eq!((status.delivered, status.last_error), (neighbours as u64 + 1, None));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_receiver_that_rejects_all_for_an_hour_then_gets_every_line() {
+    let cluster = Cluster::new(3);
+    let node = cluster.start("a").await;
+    node.add_rules([word_rule("evil")]).await;
+    node.add_destination("soc", Webhook).await;
+    cluster.receiver.answer(|_| Outcome::Rejected { reason: "500".into() });
+    for file in 0..60 {
+        node.land(&format!("{file}.log"), &lines("evil", 5)).await;
+        seconds(60.0).await;
+    }
+    assert_eq!(pending(&node, "soc").await.len(), 300);
+    assert!(cluster.receiver.requests("soc").len() < 800);
+    cluster.receiver.fail_if(|_| false);
+    assert_eq!(node.drained("soc").await.delivered, 300);
+    assert_eq!(node.all_ids().await, cluster.receiver.ids("soc").into_iter().collect());
+    let accepted = cluster.receiver.requests("soc").into_iter().filter(|it| it.accepted);
+    assert!(accepted.into_iter().all(|it| it.body["data"]["alerts"][0]["raw"] != ""));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_digest_has_the_highest_level_of_its_alerts_and_an_inert_group() {
+    let cluster = Cluster::new(4);
+    let node = cluster.start("a").await;
+    node.add_destination("pager", Pagerduty).await;
+    node.alerts.stop().await;
+    for (file, level) in ["low", "low", "low", "low", "critical", "low"].into_iter().enumerate() {
+        node.add_rules([word_rule("evil").replace("high", level)]).await;
+        node.land(&format!("{file}.log"), "evil").await;
+    }
+    node.add_rules(["id: r\nwindow: 1h\nquery: 'fail | count by user | where count >= 1'".to_owned()]).await;
+    node.land("users.json", "{\"act\":\"fail\",\"user\":\"ad\u{202e}min\\u001b[2J\"}\n").await;
+    let _duties = cluster.double(&node);
+    seconds(60.0).await;
+    let events = cluster.receiver.requests("pager");
+    let of = |rule| &events.iter().find(|it| it.body["payload"]["class"] == rule).unwrap().body["payload"];
+    assert_eq!(
+        [&of("evil")["severity"], &of("evil")["summary"]],
+        ["critical", "Critical: Saw evil (6 alerts)"]
+    );
+    assert_eq!(of("r")["custom_details"]["alerts"][0]["window"]["group"][0][1], "ad\u{fffd}min\u{fffd}[2J");
+}
+
+#[tokio::test(start_paused = true)]
+async fn replacing_a_destination_keeps_its_kind() {
+    let cluster = Cluster::new(5);
+    let node = cluster.start("a").await;
+    node.add_destination("chat", Slack).await;
+    let url = Some("https://other.invalid/".to_owned());
+    let new = NewDestination { name: "chat".into(), url, replace: true, ..Default::default() };
+    node.alerts.add_destination(new).await.unwrap();
+    assert_eq!(node.status_of("chat").await.kind, Slack);
+}
+
+#[tokio::test(start_paused = true)]
+async fn delivery_goes_on_while_more_rules_wait_than_one_register_could_name() {
+    const RULES: usize = 42_000;
+    let cluster = Cluster::new(6);
+    let node = cluster.start("a").await;
+    node.add_rules([(0..RULES).map(|at| format!("---\nid: r{at}\nquery: h{at:06}x\n")).collect()]).await;
+    node.add_destination("early", Webhook).await;
+    let hashes = |count| (0..count).map(|at| format!("h{at:06}x\n")).collect::<String>();
+    node.land_in("logs", "old.log", &hashes(RULES), true).await;
+    node.add_destination("late", Webhook).await;
+    node.land("new.log", &hashes(100)).await;
+    for name in ["early", "late"] {
+        let status = node.drained(name).await;
+        assert_eq!((status.delivered, status.withheld), (100, RULES as u64));
+        assert_eq!(BTreeSet::from_iter(cluster.receiver.ids(name)).len(), 100);
+        node.alerts.remove_destination(name).await.unwrap();
+    }
+    assert_eq!(node.catalog.latest().registers("delivery").count(), 0);
+}
