@@ -15,6 +15,23 @@ groups:
         expr: max by (destination) (min_over_time(spoor_delivery_backlog[15m])) > 0
         annotations:
           summary: "{{ $labels.destination }} has not caught up in 15 minutes"
+      - alert: SpoorCountingBehind
+        expr: max(spoor_counting_lag_seconds) > 120
+        for: 5m
+        annotations:
+          summary: "Matches wait {{ $value | humanizeDuration }} for the counting rules"
+      - alert: SpoorCountingHeld
+        expr: max by (rule) (spoor_counting_held_seconds) > 600
+        annotations:
+          summary: "A verdict of {{ $labels.rule }} has waited {{ $value | humanizeDuration }} for files to be indexed"
+      - alert: SpoorCountingForgets
+        expr: max by (rule) (spoor_counting_forgotten unless spoor_counting_forgotten == spoor_counting_forgotten offset 1h) > 0
+        annotations:
+          summary: "Counting is out of memory, so {{ $labels.rule }} may miss alerts"
+      - alert: SpoorCountingDamaged
+        expr: max(spoor_counting_loss) == 1
+        annotations:
+          summary: "Stored matches or windows were damaged, so counting rules may have missed alerts"
       - alert: SpoorSourceSilent
         expr: time() - max by (source) (spoor_last_file_timestamp_seconds) > 3600
         annotations:

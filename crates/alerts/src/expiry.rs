@@ -63,13 +63,13 @@ async fn expire(backend: &Backend, expired_through: &mut AlertPosition) -> Resul
 struct Readers<'a> {
     snapshot: &'a Snapshot,
     destinations: Vec<Stored>,
-    counted_through: AlertPosition,
+    needed_after: AlertPosition,
 }
 
 impl<'a> Readers<'a> {
     fn of(snapshot: &'a Snapshot) -> Result<Self> {
-        let (destinations, counted_through) = (Stored::all(snapshot)?, counting::counted_through(snapshot)?);
-        Ok(Self { snapshot, destinations, counted_through })
+        let (destinations, needed_after) = (Stored::all(snapshot)?, counting::needed_after(snapshot)?);
+        Ok(Self { snapshot, destinations, needed_after })
     }
 
     fn release(&self, batch: &RecordedBatch) -> Result<Option<ExpiredBatch>> {
@@ -82,7 +82,7 @@ impl<'a> Readers<'a> {
     fn awaits(&self, section: &SectionRef) -> bool {
         let mut states =
             self.destinations.iter().filter_map(|it| it.cursor.state_of(section, &it.destination));
-        (section.label.has_tallies && section.place.batch > self.counted_through)
+        (section.label.has_tallies && section.place.batch > self.needed_after)
             || states.any(|state| state != DeliveryState::Delivered)
     }
 

@@ -30,7 +30,7 @@ use tokio_util::task::TaskTracker;
 
 pub use crate::batch::{Batch, BatchWriter, FormerNames, Lineage, MatchedLine, Recorded};
 pub use crate::book::{ListedRule, RuleBook, RuleFile, SaveOutcome, SavedRule, Saving};
-pub use crate::counting::CountingStatus;
+pub use crate::counting::{CountingStatus, IndexingLag};
 pub use crate::delivery::{HttpSender, Outcome, Request, Sender};
 pub use crate::destination::cursor::DeliveryState;
 pub use crate::destination::{
@@ -51,8 +51,12 @@ pub struct Config {
     pub longest_retry: Duration,
     /// How often delivery saves its progress. A crash repeats at most this much.
     pub save_interval: Duration,
-    /// The least time between two rounds of counting, each of which stores all open windows.
+    /// The least time between two rounds of counting, unless it is behind.
     pub counting_interval: Duration,
+    /// The memory for the open windows of all counting rules.
+    pub counting_bytes: usize,
+    /// A verdict that more matches could undo waits for the files that had landed.
+    pub indexing_lag: IndexingLag,
 }
 
 impl Default for Config {
@@ -64,6 +68,8 @@ impl Default for Config {
             longest_retry: Duration::from_secs(15),
             save_interval: Duration::from_secs(1),
             counting_interval: Duration::from_millis(500),
+            counting_bytes: 512 << 20,
+            indexing_lag: std::sync::Arc::new(|_| [Some(Duration::ZERO); 2]),
         }
     }
 }
@@ -137,7 +143,7 @@ impl Alerts {
         Ok(AlertsStatus {
             alerts_recorded: ledger.snapshot().alert_count(),
             destinations: destination::statuses(&self.backend, &ledger).await?,
-            counting: counting::status(ledger.snapshot(), self.backend.environment.now())?,
+            counting: counting::status(&ledger, self.backend.environment.now()).await?,
         })
     }
 

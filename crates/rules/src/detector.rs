@@ -1,7 +1,8 @@
 //! Runs a rule set over records as they are indexed.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::str::Utf8Chunk;
+use std::sync::{Arc, LazyLock};
 
 use serde_json::Value;
 use spoor_model::{LogSource, RuleInfo, Source};
@@ -9,9 +10,9 @@ use spoor_query::project_field;
 use spoor_records::{FieldPath, Record};
 
 use crate::engine::Scratch;
-use crate::routing::{Memo, Names};
+use crate::routing::{Memo, Names, Routing};
 use crate::set::Tables;
-use crate::{RuleSet, Tally};
+use crate::{RuleKind, RuleSet, Tally};
 
 /// One thread's matcher for one source.
 pub struct Detector {
@@ -53,7 +54,11 @@ impl Detector {
         let mut report = |index: usize, names: &Names| {
             if !matched.contains(&index) {
                 matched.push(index);
-                let read = |name: &str| field_text(&names.places(name), |place| project_field(place, record));
+                let read = |name: &str| {
+                    field_text(&rules.names_for(index, names).places(name), |place| {
+                        exact_field(place, record)
+                    })
+                };
                 if let Some(matched) = rules.match_of(index, read) {
                     found(matched);
                 }
@@ -76,6 +81,15 @@ impl Detector {
 }
 
 impl RuleSet {
+    /// A native rule with no log source is a search, so it reads fields as a search does, with no field map.
+    pub(crate) fn names_for<'a>(&self, index: usize, names: &'a Names) -> &'a Names {
+        static AS_WRITTEN: LazyLock<Names> =
+            LazyLock::new(|| Routing::new(&Default::default()).plain_names());
+        let rule = &self.linked.rules[index];
+        let is_native = matches!(rule.kind(), RuleKind::Native | RuleKind::Counting);
+        if is_native && *rule.logsource() == LogSource::default() { &AS_WRITTEN } else { names }
+    }
+
     /// None if nothing would come of the match.
     pub(crate) fn match_of(&self, index: usize, read: impl Fn(&str) -> Option<String>) -> Option<Match<'_>> {
         let output = &self.linked.links[index].matches;
@@ -83,6 +97,19 @@ impl RuleSet {
         let rule = self.rules()[index].info();
         (output.alerts || !tallies.is_empty()).then_some(Match { rule, alerts: output.alerts, tallies })
     }
+}
+
+/// As `| fields` shows it, except that each byte that is not UTF-8 is followed by its value, so that names in other
+/// encodings stay apart.
+fn exact_field(place: &FieldPath, record: &Record<'_>) -> Value {
+    if record.get(place).all(|value| str::from_utf8(value.bytes).is_ok()) {
+        return project_field(place, record);
+    }
+    let spell = |chunk: Utf8Chunk<'_>| {
+        let bytes = chunk.invalid().iter().map(|byte| format!("{}{byte:02x}", char::REPLACEMENT_CHARACTER));
+        chunk.valid().to_owned() + &String::from_iter(bytes)
+    };
+    record.get(place).map(|value| String::from_iter(value.bytes.utf8_chunks().map(spell))).collect()
 }
 
 /// What counting rules read of a field: the first of its places that has a value, an array's joined. `value` gives

@@ -18,7 +18,10 @@ mod size;
 mod trial;
 mod yaml;
 
-pub use correlator::{Correlator, CountedAlert, WallClockCorrelator, Window};
+pub use correlator::{
+    Correlator, CountedAlert, Horizon, Line, LinePlace, Observed, SettledCorrelator, SourceLag, Verdict,
+    WallClockCorrelator, Window,
+};
 pub use counting::Tally;
 pub use detector::{Detector, Match};
 pub use id::alert_id;

@@ -1,8 +1,8 @@
 //! Resolves the references between rules: filters to their targets, counting rules to their inputs.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
-use crate::counting::{Counting, Feed};
+use crate::counting::{Counting, Feed, stable_hash};
 use crate::routing::is_part_of;
 use crate::{Refusal, Rule, RuleKind};
 
@@ -23,7 +23,10 @@ pub struct Links {
     pub matches: Output,
     /// Of a counting rule's windows.
     pub findings: Output,
+    /// Of a counting rule. Matches that were tallied under another shape mean something else, and are not counted.
     pub shape: Option<u64>,
+    /// What earlier versions took for its shape.
+    pub outline: Option<u64>,
 }
 
 #[derive(Default)]
@@ -31,6 +34,8 @@ pub struct Linked {
     pub rules: Vec<Rule>,
     pub links: Vec<Links>,
     pub by_id: HashMap<String, usize>,
+    /// By ID and by name.
+    by_reference: HashMap<String, BTreeSet<usize>>,
     /// Counting rules, each after those it reads.
     pub counting_order: Vec<usize>,
     /// The sources that any rule is limited to.
@@ -51,6 +56,7 @@ pub fn link(rules: impl IntoIterator<Item = Rule>) -> Linked {
         let mut linked = Linked::unlinked(rules);
         let broken = linked.resolve();
         if broken.is_empty() {
+            linked.fill_in_shapes();
             linked.switch_off_disabled();
             return Linked { refusals, ..linked };
         }
@@ -66,7 +72,13 @@ impl Linked {
         let links = Links { matches: alone.clone(), findings: alone, ..Links::default() };
         let by_id = rules.iter().enumerate().map(|(index, rule)| (rule.info().id.clone(), index)).collect();
         let named_sources = rules.iter().flat_map(Rule::sources).cloned().collect();
-        Self { links: vec![links; rules.len()], by_id, named_sources, rules, ..Self::default() }
+        let mut by_reference = HashMap::<_, BTreeSet<_>>::new();
+        for (index, rule) in rules.iter().enumerate() {
+            for reference in rule.body.name.iter().chain([&rule.info().id]) {
+                by_reference.entry(reference.clone()).or_default().insert(index);
+            }
+        }
+        Self { links: vec![links; rules.len()], by_id, by_reference, named_sources, rules, ..Self::default() }
     }
 
     fn resolve(&mut self) -> Vec<Refusal> {
@@ -84,7 +96,28 @@ impl Linked {
         if broken.is_empty() { self.order_counting() } else { broken }
     }
 
-    /// Last, so that they can still be named, and a disabled correlation's inputs do not start to alert.
+    /// A shape takes in what the inputs match, but not their filters: saving one must not reset every rule of its kind.
+    fn fill_in_shapes(&mut self) {
+        for &index in &self.counting_order {
+            let of_input = |&input: &usize| {
+                let body = &self.rules[input].body;
+                let inner = body.counting.as_ref().filter(|_| input != index).map(|inner| {
+                    let bounds = inner.bounds.iter().map(|(it, bound)| (it, bound.normalized().to_string()));
+                    (self.links[input].shape, inner.span, Vec::from_iter(bounds))
+                });
+                (&body.expr, &body.logsource, &body.sources, inner)
+            };
+            let inputs = Vec::from_iter(self.links[index].inputs.iter().map(of_input));
+            self.links[index].shape = Some(stable_hash(&(self.links[index].outline, inputs)));
+        }
+        let shapes = Vec::from_iter(self.links.iter().map(|links| links.shape.unwrap_or_default()));
+        for links in &mut self.links {
+            let feeds = links.matches.feeds.iter_mut().chain(&mut links.findings.feeds);
+            feeds.for_each(|feed| feed.shape = shapes[self.by_id[&feed.rule]]);
+        }
+    }
+
+    /// Last, so that they can still be named.
     fn switch_off_disabled(&mut self) {
         let (rules, by_id) = (&self.rules, &self.by_id);
         for (links, rule) in self.links.iter_mut().zip(rules) {
@@ -96,18 +129,15 @@ impl Linked {
         }
     }
 
+    /// An ID does not win over a name, or saving one rule would redirect those that name another.
     fn find(&self, reference: &str) -> Result<usize, String> {
-        if let Some(&index) = self.by_id.get(reference) {
-            return Ok(index);
-        }
-        let mut named =
-            (0..self.rules.len()).filter(|&at| self.rules[at].body.name.as_deref() == Some(reference));
+        let mut named = self.by_reference.get(reference).into_iter().flatten().copied();
         match (named.next(), named.next()) {
             (Some(index), None) => Ok(index),
             (None, _) => {
                 Err(format!("it names the rule `{reference}`, and there is none with that ID or name"))
             }
-            _ => Err(format!("several rules have the name `{reference}`")),
+            _ => Err(format!("several rules have the name or ID `{reference}`")),
         }
     }
 
@@ -142,16 +172,15 @@ impl Linked {
         counting: &Counting,
         generated: &mut Vec<usize>,
     ) -> Result<(), String> {
-        let shape = counting.shape();
         let feed = Feed {
             rule: self.rules[index].info().id.clone(),
-            shape,
+            shape: 0,
             input: 0,
             measure: counting.measure,
             group_by: counting.group_by.clone(),
             fields: counting.fields.clone(),
         };
-        self.links[index].shape = Some(shape);
+        self.links[index].outline = Some(counting.outline());
         if counting.inputs.is_empty() {
             self.links[index].matches = Output { alerts: false, feeds: vec![feed] };
             self.links[index].inputs = vec![index];
@@ -170,10 +199,11 @@ impl Linked {
                 names.iter().map(|name| self.name_in(input, name, counting)).collect()
             };
             let (group_by, fields) = (own_names(&counting.group_by)?, own_names(&counting.fields)?);
+            let is_enabled = self.rules[index].is_enabled();
             let output = self.output(input);
             output.feeds.push(Feed { input: position, group_by, fields, ..feed.clone() });
-            output.alerts = false;
-            generated.extend(counting.generate.then_some(input));
+            output.alerts &= !is_enabled;
+            generated.extend((counting.generate && is_enabled).then_some(input));
         }
         self.links[index].inputs = inputs;
         Ok(())
@@ -199,7 +229,7 @@ impl Linked {
 
     fn order_counting(&mut self) -> Vec<Refusal> {
         let mut waiting: Vec<_> =
-            (0..self.rules.len()).filter(|&at| self.links[at].shape.is_some()).collect();
+            (0..self.rules.len()).filter(|&at| self.links[at].outline.is_some()).collect();
         for _ in 0..MAX_CHAIN {
             let unordered: HashSet<_> = waiting.iter().copied().collect();
             let is_ready = |at: &mut usize| {

@@ -120,13 +120,9 @@ impl RuleSet {
     /// A rule's expression with its filters, under the names of the records.
     pub(crate) fn expr(&self, index: usize, names: &Names) -> Expr {
         let parts = [index].into_iter().chain(self.linked.links[index].filters.iter().copied());
-        Expr::all(
-            parts.filter_map(|at| self.linked.rules[at].body.expr.as_ref()).map(|expr| names.apply(expr)),
-        )
-    }
-
-    pub(crate) fn shape_of(&self, id: &str) -> Option<u64> {
-        self.linked.links[*self.linked.by_id.get(id)?].shape
+        let apply =
+            |at: usize| Some(self.names_for(at, names).apply(self.linked.rules[at].body.expr.as_ref()?));
+        Expr::all(parts.filter_map(apply))
     }
 
     pub(crate) fn counting_in_order(&self) -> impl Iterator<Item = (&Rule, &Counting, &Output)> {

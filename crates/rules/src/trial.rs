@@ -6,13 +6,16 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use serde_json::Value;
-use spoor_model::{Alert, AlertId, FileRef, LogSource, Source, SourceId, Timestamp};
+use spoor_model::{Alert, AlertId, FileRef, LogSource, Source, SourceId, TimeRange, Timestamp};
 use spoor_query::Expr;
 use spoor_records::{FieldPath, FileSummary, Parser, ReadError, ReadOptions, read_file};
 
 use crate::detector::field_text;
 use crate::routing::Names;
-use crate::{Correlator, CountedAlert, Detector, Match, Rule, RuleKind, RuleSet, Window, alert_id};
+use crate::{
+    Correlator, CountedAlert, Detector, Horizon, Line, LinePlace, Match, Observed, Rule, RuleKind, RuleSet,
+    Tally, Verdict, Window, alert_id,
+};
 
 /// An alert that would have been raised.
 #[derive(Clone, Debug, PartialEq)]
@@ -53,12 +56,40 @@ fn alert(matched: &Match<'_>, source: SourceId, line: FoundLine<'_>) -> Alert {
     }
 }
 
-/// Closes every window, as if all logs had arrived together long ago.
-fn conclude(mut correlator: Correlator, rules: &RuleSet) -> Vec<Finding> {
-    let mut findings: Vec<_> =
-        correlator.advance(rules, Timestamp::MAX).into_iter().map(Finding::from).collect();
-    findings.sort_by_key(|finding| finding.alert.time);
-    findings
+/// Counts matches as if all had arrived together long ago.
+#[derive(Default)]
+struct Count {
+    correlator: Correlator,
+    lines: Vec<Line>,
+    unsearched: Vec<TimeRange>,
+}
+
+impl Count {
+    fn observe(&mut self, rules: &RuleSet, alert: &Alert, tallies: Vec<Tally>) {
+        if tallies.is_empty() {
+            return;
+        }
+        let &Alert { id, source, record, time, historical, ref file, ref raw, .. } = alert;
+        self.lines.push(Line { id, source, file: file.clone(), record, time, raw: raw.clone() });
+        // Each line is a batch of its own.
+        let line = LinePlace { batch: self.lines.len() as u64, ..LinePlace::default() };
+        let observed = Observed { line, source, file, record, time, historical };
+        self.correlator.observe(rules, observed, tallies, Timestamp::default());
+    }
+
+    /// Closes every window.
+    fn conclude(mut self, rules: &RuleSet) -> Vec<Finding> {
+        let verdicts = self
+            .correlator
+            .advance(rules, &Horizon { unsearched: self.unsearched, ..Horizon::at(Timestamp::MAX) });
+        let finding = |verdict: Verdict| {
+            let line = self.lines[verdict.line.batch as usize - 1].clone();
+            Finding::from(verdict.with_line(line))
+        };
+        let mut findings = Vec::from_iter(verdicts.into_iter().map(finding));
+        findings.sort_by_key(|finding| finding.alert.time);
+        findings
+    }
 }
 
 /// Runs rules over local files exactly as indexing would.
@@ -66,14 +97,14 @@ pub struct Trial {
     rules: RuleSet,
     source: Source,
     detector: Detector,
-    correlator: Correlator,
+    count: Count,
 }
 
 impl Trial {
     /// `source` gives the settings, and the name that a rule's `sources` are held against.
     pub fn new(rules: &RuleSet, source: &Source) -> Self {
         let detector = Detector::new(rules, source);
-        Self { rules: rules.clone(), source: source.clone(), detector, correlator: Correlator::default() }
+        Self { rules: rules.clone(), source: source.clone(), detector, count: Count::default() }
     }
 
     /// Reports plain matches as they are found. Make `file` with `spoor_records::loose_file`.
@@ -95,7 +126,7 @@ impl Trial {
                         raw: raw.bytes,
                     };
                     let alert = alert(&matched, self.source.id, line);
-                    self.correlator.observe(&self.rules, &alert, &matched.tallies, Timestamp::default());
+                    self.count.observe(&self.rules, &alert, matched.tallies);
                     if matched.alerts {
                         found(Finding { alert, window: None });
                     }
@@ -112,7 +143,7 @@ impl Trial {
 
     /// What the counting rules find in all the files together, oldest first.
     pub fn finish(self) -> Vec<Finding> {
-        conclude(self.correlator, &self.rules)
+        self.count.conclude(&self.rules)
     }
 }
 
@@ -135,7 +166,10 @@ impl RuleSet {
             return ways;
         }
         if *rule.logsource() == LogSource::default() {
-            ways.push((tables.plain_names.clone(), self.expr(index, &tables.plain_names).or_as_written()));
+            ways.push((
+                self.names_for(index, &tables.plain_names).clone(),
+                self.expr(index, &tables.plain_names).or_as_written(),
+            ));
         }
         for family in &tables.families {
             for route in family.routes.iter().filter(|route| route.serves(rule.logsource())) {
@@ -156,7 +190,7 @@ pub struct CountingBacktest {
     searches: Vec<BacktestSearch>,
     /// A record may be found by several searches for one rule.
     counted: HashSet<AlertId>,
-    correlator: Correlator,
+    count: Count,
 }
 
 pub struct BacktestSearch {
@@ -186,7 +220,7 @@ impl CountingBacktest {
             }
         }
         let (id, rules) = (rule.info().id.clone(), rules.clone());
-        Some(Self { rules, id, searches, counted: HashSet::new(), correlator: Correlator::default() })
+        Some(Self { rules, id, searches, counted: HashSet::new(), count: Count::default() })
     }
 
     /// Run each, and give every line of it to `feed`, in any order.
@@ -201,13 +235,18 @@ impl CountingBacktest {
         let Some(matched) = self.rules.match_of(search.base_rule, read) else { return };
         let alert = alert(&matched, search.source, line);
         if self.counted.insert(alert.id) {
-            self.correlator.observe(&self.rules, &alert, &matched.tallies, Timestamp::default());
+            self.count.observe(&self.rules, &alert, matched.tallies);
         }
+    }
+
+    /// A window that reaches into time that was not searched gets no verdict that more lines could undo.
+    pub fn not_searched(&mut self, time: TimeRange) {
+        self.count.unsearched.push(time);
     }
 
     /// Oldest first.
     pub fn finish(self) -> Vec<Finding> {
-        let mut findings = conclude(self.correlator, &self.rules);
+        let mut findings = self.count.conclude(&self.rules);
         findings.retain(|finding| finding.alert.rule.id == self.id);
         findings
     }

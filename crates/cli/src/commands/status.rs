@@ -132,6 +132,18 @@ fn show(status: &Value) -> std::io::Result<()> {
     if let Some(loss) = status["counting"]["last_loss"]["message"].as_str() {
         say(loss)?;
     }
+    if let Some(lag @ 10.0..) = status["counting"]["lag_seconds"].as_f64() {
+        say(&format!(
+            "Counting is {lag:.0} s behind, with {} matches to go.",
+            status["counting"]["backlog"]
+        ))?;
+    }
+    for (rule, seconds) in status["counting"]["held_seconds"].as_object().into_iter().flatten() {
+        say(&format!("A verdict of rule {rule} has waited {seconds} s for files to be indexed."))?;
+    }
+    for (rule, windows) in status["counting"]["not_judged"].as_object().into_iter().flatten() {
+        say(&format!("Rule {rule} gave no verdict on {windows} windows that may have lacked matches."))?;
+    }
     for (rule, matches) in status["counting"]["forgotten_early"].as_object().into_iter().flatten() {
         say(&format!("Rule {rule} outgrew its memory and forgot {matches} matches early."))?;
     }

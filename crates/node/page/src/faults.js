@@ -121,6 +121,14 @@ export function faults(status) {
       status.counting.last_loss.message,
       "Backtest the counting rules over that time to see what they missed.",
     ],
+    status.counting?.lag_seconds >= 60 && [
+      `Counting is ${count(Math.round(status.counting.lag_seconds))} s behind, with ${count(status.counting.backlog)} matches to go.`,
+      "No match is skipped, but the alerts of counting rules are late. Narrow the rules that match most.",
+    ],
+    ...Object.entries(status.counting?.held_seconds ?? {}).map(([rule, seconds]) => [
+      `A verdict of rule ${rule} has waited ${count(Number(seconds))} s for files to be indexed.`,
+      "It is given once the sources that the rule reads have caught up.",
+    ]),
     ...forgotten.map(([rule, matches]) => [
       `Rule ${rule} outgrew its memory and forgot ${count(Number(matches))} matches early.`,
       "Narrow the rule, shorten its window, or group by a field with fewer values.",

@@ -5,6 +5,7 @@ use std::fmt::Write;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
+use spoor_alerts::AlertsStatus;
 
 use super::status::{self, SourceHealth, Status};
 use super::{Reply, Shared};
@@ -72,6 +73,18 @@ fn cluster(page: &mut Page, status: &Status) {
         destinations()
             .map(|destination| (destination.name.as_str(), destination.last_error.is_some().into())),
     );
+    if let Some(AlertsStatus { counting, .. }) = &status.alerting {
+        page.one("counting_backlog", "Matches recorded but not yet counted", counting.backlog as f64);
+        page.one("counting_lag_seconds", "Age of the oldest of them", counting.lag_seconds);
+        page.one("counting_loss", "1 for a week after damage", counting.last_loss.is_some().into());
+        for (name, help, by_rule) in [
+            ("counting_held_seconds", "How long a verdict has waited for files", &counting.held_seconds),
+            ("counting_forgotten", "Matches forgotten for lack of memory", &counting.forgotten_early),
+            ("counting_not_judged", "Verdicts not given for lack of matches", &counting.not_judged),
+        ] {
+            page.family(name, help, "rule", by_rule.iter().map(|(rule, it)| (rule.as_str(), *it as f64)));
+        }
+    }
     page.one("nodes", "Nodes in the cluster", status.nodes.len() as f64);
     page.one("segments", "Live segments", status.segments as f64);
     page.one("routers", "Routers over the segments", status.routers as f64);

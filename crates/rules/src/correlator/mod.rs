@@ -1,178 +1,326 @@
 //! The state of every counting rule. Pure: the caller supplies the time and stores the state.
 //!
 //! That time is a stopwatch's. It may start anywhere, and is never compared with a record's.
+//!
+//! Only an alert mutes, so a match that raised nothing is kept, and a late one can add an alert.
 
+mod event;
 mod group;
+mod horizon;
+mod memory;
+mod sequence;
+mod sliding;
+mod state;
 mod stored;
-
-pub use stored::WallClockCorrelator;
+mod unknown;
+mod verdict;
+mod waiting;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
+pub use event::LinePlace;
+use event::{Event, Kind, short_hash};
+use group::{Finding, Stretch};
+pub use horizon::{Horizon, SourceLag};
 use serde::{Deserialize, Serialize};
-use spoor_model::{Alert, SourceId, TimeRange, Timestamp};
+use spoor_model::{RuleInfo, SourceId, TimeRange, Timestamp};
+use state::{RuleState, Session};
+pub use stored::{SettledCorrelator, WallClockCorrelator};
+pub use verdict::{CountedAlert, Line, Verdict, Window};
 
 use crate::RuleSet;
-use crate::counting::{Counting, Tally};
-use crate::id::window_id;
-use group::{Event, Group, Line, delay_of};
+use crate::counting::{Counting, Feed, Tally};
 
-/// How long past its rule's span a match is remembered, from its arrival, to be joined by late ones.
-const MEMORY: Duration = Duration::from_secs(24 * 3600);
-/// Forgetting a match sooner than this past the span is reported as overflow.
-const PROMISED_MEMORY: Duration = Duration::from_secs(3600);
-const MAX_RULE_BYTES: usize = 16 << 20;
+/// Looking for old matches takes a pass over all of them.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(600);
 
 /// The open windows of all counting rules. Store it (postcard) with the cursor and the alerts it gave.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Correlator {
-    pub(super) rules: BTreeMap<String, RuleState>,
+    rules: BTreeMap<String, RuleState>,
+    /// From versions that kept lines with the windows.
+    inherited_lines: Vec<Line>,
+    /// No kept match or alert is of an earlier batch.
+    oldest_batch: Option<u64>,
+    swept_at: Timestamp,
+    /// Nothing has been removed since [`Self::mark_stored`].
+    #[serde(skip)]
+    has_only_grown: bool,
+    /// Those last given to [`Self::keep_only`].
+    #[serde(skip)]
+    sources: Option<BTreeSet<SourceId>>,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct RuleState {
-    pub shape: u64,
-    pub groups: BTreeMap<Vec<String>, Group>,
-    pub overflow: u64,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct CountedAlert {
-    /// Names the counting rule, and holds the line that completed the window.
-    pub alert: Alert,
-    pub window: Window,
-    /// Of all the matches in the window, if known.
-    pub sources: Option<BTreeSet<SourceId>>,
-}
-
-/// What a counting rule found.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Window {
-    /// Each `group-by` field with its value.
-    pub group: Vec<(String, String)>,
-    /// The count, or whatever else the rule measures.
-    pub value: f64,
-    pub time: TimeRange,
+/// A recorded match.
+#[derive(Clone, Copy)]
+pub struct Observed<'a> {
+    pub line: LinePlace,
+    pub source: SourceId,
+    pub file: &'a str,
+    pub record: u64,
+    pub time: Timestamp,
+    pub historical: bool,
 }
 
 impl Correlator {
     /// Takes one recorded match, once, in any order of event time. `now` is no earlier than it was recorded.
-    pub fn observe(&mut self, rules: &RuleSet, matched: &Alert, tallies: &[Tally], now: Timestamp) {
-        if tallies.is_empty() {
-            return;
-        }
-        let Alert { id, source, record, time, historical, .. } = *matched;
-        let (file, raw) = (matched.file.clone(), matched.raw.clone());
-        let line = Arc::new(Line { id, source, file, record, time, historical, raw });
-        for tally in tallies {
-            self.add(rules, tally.clone(), &line, (time, Some(source)), now);
-        }
+    pub fn observe(&mut self, rules: &RuleSet, matched: Observed<'_>, tallies: Vec<Tally>, now: Timestamp) {
+        let Observed { line, source, file, record, time, historical } = matched;
+        let event = Event {
+            source: Some(source),
+            line,
+            file: short_hash(&(source, file)),
+            record,
+            kind: Kind::of(historical),
+            ..Event::new(time, now)
+        };
+        tallies.into_iter().for_each(|tally| self.add(rules, tally, event.clone()));
     }
 
-    fn add(
-        &mut self,
-        rules: &RuleSet,
-        tally: Tally,
-        line: &Arc<Line>,
-        (time, source): (Timestamp, Option<SourceId>),
-        arrived: Timestamp,
-    ) {
-        let Tally { rule, shape, input, group, value } = tally;
-        if rules.shape_of(&rule) != Some(shape) {
-            return;
+    fn add(&mut self, rules: &RuleSet, mut tally: Tally, event: Event) {
+        let Some((shape, counting)) = rules.counting_of(&tally.rule, tally.shape) else { return };
+        let exact = tally.take_exact(counting).map(Box::new);
+        let Tally { rule, input, group, value, .. } = tally;
+        if self.rules.get(&rule).is_some_and(|state| rules.counting_of(&rule, state.shape).is_none()) {
+            self.rules.remove(&rule);
+            self.has_only_grown = false;
         }
+        self.oldest_batch = self.oldest_batch.into_iter().chain(event.line.in_batch()).min();
         let state = self.rules.entry(rule).or_default();
-        if state.shape != shape {
-            *state = RuleState { shape, ..RuleState::default() };
-        }
-        let event = Event { time, arrived, source, input, value, line: Some(line.clone()) };
-        state.groups.entry(group).or_default().push(event);
+        state.shape = shape;
+        state.groups.entry(group).or_default().push(Event { input, value, exact, ..event });
     }
 
     /// Judges what was observed. Call it before storing the state, and again by `next_due`.
-    pub fn advance(&mut self, rules: &RuleSet, now: Timestamp) -> Vec<CountedAlert> {
-        self.rules.retain(|id, state| rules.shape_of(id) == Some(state.shape));
-        let (mut alerts, mut delays) = (Vec::new(), BTreeMap::<&str, Duration>::new());
+    pub fn advance(&mut self, rules: &RuleSet, horizon: &Horizon) -> Vec<Verdict> {
+        self.judge(rules, horizon, false)
+    }
+
+    /// For rebuilding lost windows: takes an alert that was recorded, in its place among the matches.
+    pub fn recall(
+        &mut self,
+        rules: &RuleSet,
+        rule: &RuleInfo,
+        window: &Window,
+        seen: Observed<'_>,
+        at: Timestamp,
+    ) {
+        let key = Vec::from_iter(window.group.iter().map(|(_, value)| value.clone()));
+        let matches = self.rules.get(&rule.id).and_then(|state| state.groups.get(&key));
+        // With no match before it, the alert of an earlier version may be of something else.
+        let is_current = rules.get(&rule.id).is_some_and(|now| now.info().version == rule.version);
+        let Some((shape, counting)) = rules.counting(&rule.id).filter(|_| is_current || matches.is_some())
+        else {
+            return;
+        };
+        // Such a threshold is judged again, since the rules that read it need its findings.
+        if counting.is_threshold() && rules.is_counted(&rule.id) {
+            return;
+        }
+        let batch = matches.and_then(|group| group.batches().max()).unwrap_or(seen.line.batch);
+        self.oldest_batch = self.oldest_batch.into_iter().chain([batch]).min();
+        let state =
+            self.rules.entry(rule.id.clone()).or_insert_with(|| RuleState { shape, ..RuleState::default() });
+        let (group, first) = (state.groups.entry(key).or_default(), window.time.from);
+        group.alerted.add(Stretch {
+            first,
+            last: first.plus(counting.span),
+            kind: Kind::of(seen.historical),
+            at,
+            batch,
+        });
+        (group.changed, group.is_stored) = (true, false);
+    }
+
+    /// In place of `advance` while rebuilding. Windows that wait to close wait again, and only they can alert later.
+    pub fn advance_silently(&mut self, rules: &RuleSet) {
+        self.judge(rules, &Horizon::at(Timestamp::MIN), true);
+    }
+
+    fn judge(&mut self, rules: &RuleSet, horizon: &Horizon, is_replay: bool) -> Vec<Verdict> {
+        self.follow(rules);
+        let mut verdicts = Vec::new();
+        // How much later than its lines a rule's inputs may come, and how far from their own time those may lie.
+        let mut inputs = BTreeMap::<&str, (Duration, Duration)>::new();
         for (rule, counting, output) in rules.counting_in_order() {
             let info = rule.info();
-            let delay = delays.get(&*info.id).copied().unwrap_or_default();
+            let (delay, reach) = inputs.get(&*info.id).copied().unwrap_or_default();
             for feed in &output.feeds {
-                let longest = delays.entry(&feed.rule).or_default();
-                *longest = (*longest).max(delay + delay_of(counting));
+                let (longest, farthest) = inputs.entry(&feed.rule).or_default();
+                *longest = (*longest).max(delay + waiting::delay_of(counting));
+                *farthest = (*farthest).max(reach + counting.span);
             }
             let Some(state) = self.rules.get_mut(&info.id) else { continue };
-            let mut found = Vec::new();
-            for (key, group) in &mut state.groups {
-                found.extend(
-                    group.judge(counting, delay, now).into_iter().map(|finding| (key.clone(), finding)),
-                );
+            let widened = |it: &TimeRange| TimeRange { from: it.from.minus(reach), to: it.to.plus(reach) };
+            let unsearched = &Vec::from_iter(horizon.unsearched.iter().map(widened));
+            let complete_at = horizon.complete_at(rules, rule);
+            let found =
+                state.judge(&Session { rule: counting, output, delay, complete_at, unsearched, is_replay });
+            for feed in &output.feeds {
+                let is_of_moments = feed.measure.is_temporal() && counting.is_threshold();
+                for (key, finding) in if is_of_moments { &found.moments } else { &found.alerts } {
+                    self.pass_on(rules, counting, key, finding, feed);
+                }
             }
-            state.forget(counting, now);
-            for (key, finding) in found {
-                let id = window_id(&info.id, &key, finding.line.id);
-                let line = Arc::new(Line { id, ..Line::clone(&finding.line) });
-                let group: Vec<_> = counting.group_by.iter().cloned().zip(key).collect();
-                let read = |field: &str| Some(group.iter().find(|(name, _)| name == field)?.1.clone());
-                let only = finding
-                    .sources
-                    .as_ref()
-                    .filter(|all| all.len() == 1)
-                    .and_then(|all| all.first().copied());
-                for tally in output.feeds.iter().filter_map(|feed| feed.tally(read)) {
-                    self.add(rules, tally, &line, (finding.last, only), finding.at);
-                }
-                if output.alerts {
-                    let Line { id, source, file, record, time, historical, raw } = Arc::unwrap_or_clone(line);
-                    let alert = Alert { id, rule: info.clone(), source, file, record, time, historical, raw };
-                    let time = TimeRange::at(finding.first).hull(TimeRange::at(finding.last));
-                    let window = Window { group, value: finding.value, time };
-                    alerts.push(CountedAlert { alert, window, sources: finding.sources });
-                }
+            for (key, finding) in found.alerts.into_iter().filter(|_| output.alerts) {
+                let Finding { shown, value, first, last, sources, .. } = finding;
+                let group = counting.group_by.iter().cloned().zip(key).collect();
+                verdicts.push(Verdict {
+                    line: shown.line,
+                    rule: info.clone(),
+                    historical: shown.kind == Kind::Historical,
+                    window: Window { group, value, time: TimeRange::at(first).hull(TimeRange::at(last)) },
+                    sources,
+                    is_derived: shown.is_derived,
+                });
             }
         }
-        alerts
+        verdicts
+    }
+
+    /// Drops the windows of rules that are gone or count something else now.
+    fn follow(&mut self, rules: &RuleSet) {
+        let before = self.rules.len();
+        self.rules.retain(|id, state| {
+            rules.counting_of(id, state.shape).inspect(|(shape, _)| state.shape = *shape).is_some()
+        });
+        self.has_only_grown &= self.rules.len() == before;
+    }
+
+    /// Makes a finding of `inner` a match of the rule that reads it.
+    fn pass_on(&mut self, rules: &RuleSet, inner: &Counting, key: &[String], finding: &Finding, feed: &Feed) {
+        let read = |field: &str| Some(key[inner.group_by.iter().position(|name| name == field)?].clone());
+        let Some(tally) = feed.tally(read) else { return };
+        let Finding { shown, sources, .. } = finding;
+        let mut event = Event {
+            source: sources.as_ref().filter(|all| all.len() == 1).and_then(|all| all.first().copied()),
+            line: shown.line,
+            file: shown.file,
+            record: shown.record,
+            kind: shown.kind,
+            is_derived: true,
+            ..Event::new(finding.last, finding.at)
+        };
+        if !feed.measure.is_temporal() {
+            (event.file, event.record) = (short_hash(&key), finding.first.0 as u64);
+            // A burst that was found as historical and then as live is one burst.
+            let is_replaced = |old: &Event| {
+                (old.input, old.file, old.kind) == (tally.input, event.file, Kind::Historical)
+                    && (old.record as i64).abs_diff(finding.first.0) <= inner.span.as_nanos() as u64
+            };
+            let group = self.rules.get_mut(&tally.rule).and_then(|state| state.groups.get_mut(&tally.group));
+            if let Some(group) = group.filter(|_| event.kind == Kind::Live) {
+                group.retain(|old| !is_replaced(old));
+            }
+        }
+        self.add(rules, tally, event);
+    }
+
+    /// Drops the matches of every other source.
+    pub fn keep_only(&mut self, sources: &BTreeSet<SourceId>) {
+        if self.sources.as_ref().is_none_or(|known| !known.is_subset(sources)) {
+            for state in self.rules.values_mut() {
+                self.has_only_grown &= !state.keep_only(sources);
+            }
+        }
+        self.sources = Some(sources.clone());
+    }
+
+    /// Matches of some rules were lost unread, and may have belonged in any window of theirs that waits to close.
+    pub fn doubt_waiting(&mut self, rules: &RuleSet, is_lost: impl Fn(&str) -> bool) {
+        for (rule, counting, _) in rules.counting_in_order().filter(|(_, it, _)| !it.is_threshold()) {
+            let is_hit = rules.bases_of(rule).iter().any(|base| is_lost(&base.info().id));
+            let Some(state) = self.rules.get_mut(&rule.info().id).filter(|_| is_hit) else { continue };
+            for (key, group) in &state.groups {
+                for event in group.events.iter().filter(|event| event.is_fresh()) {
+                    state.forgotten.add(key, TimeRange::at(event.time), counting.span);
+                }
+            }
+            self.has_only_grown = false;
+        }
+    }
+
+    /// Forgets what is old, and then what does not fit in `budget` bytes. Call it after `advance`.
+    pub fn forget(&mut self, rules: &RuleSet, horizon: &Horizon, budget: usize) {
+        let (mut is_swept, mut weights) = (false, Vec::new());
+        let sweeps = self.next_sweep().is_some_and(|due| due <= horizon.at);
+        for (rule, counting, _) in rules.counting_in_order() {
+            let Some(state) = self.rules.get_mut(&rule.info().id) else { continue };
+            if sweeps {
+                let all_read = horizon.behind(rules, rule, |lag| lag.longest);
+                is_swept |= state.forget_old(counting, all_read.minus(counting.span + memory::MEMORY));
+            }
+            weights.push((state.bytes(), &rule.info().id, counting));
+        }
+        if weights.iter().map(|(bytes, ..)| bytes).sum::<usize>() > budget {
+            // Only rules that take more than an equal share of what the others leave give way.
+            weights.sort_by_key(|(bytes, ..)| *bytes);
+            // With room to spare, or every later round would have to do this again.
+            let mut room = budget / 8 * 7;
+            for (done, &(bytes, id, counting)) in weights.iter().enumerate() {
+                let share = room / (weights.len() - done);
+                if let Some(state) = self.rules.get_mut(id).filter(|_| bytes > share) {
+                    state.shrink_to(counting, share);
+                }
+                room -= bytes.min(share);
+            }
+            is_swept = true;
+        }
+        self.swept_at = if sweeps { horizon.at } else { self.swept_at };
+        if is_swept {
+            self.has_only_grown = false;
+            self.oldest_batch = self.groups().flat_map(group::Group::batches).min();
+        }
+        if sweeps && !self.inherited_lines.is_empty() && !self.has_inherited_match() {
+            (self.inherited_lines, self.has_only_grown) = (Vec::new(), false);
+        }
+        if self.groups().next().is_none() {
+            self.oldest_batch = None;
+        }
+    }
+
+    fn groups(&self) -> impl Iterator<Item = &group::Group> {
+        self.rules.values().flat_map(|state| state.groups.values())
     }
 
     /// When a window that waits to close (`count < 3`, an average) must be judged.
     pub fn next_due(&self) -> Option<Timestamp> {
-        self.rules.values().flat_map(|state| state.groups.values()).filter_map(|group| group.due).min()
+        self.rules.values().filter_map(|state| state.due).min()
     }
 
-    /// Matches forgotten early because a rule's state was full, by rule ID. Belongs in `status`.
-    pub fn overflow(&self) -> Vec<(String, u64)> {
-        let full = self.rules.iter().filter(|(_, state)| state.overflow > 0);
-        full.map(|(id, state)| (id.clone(), state.overflow)).collect()
+    /// When `forget` should be called, even if nothing was observed.
+    pub fn next_sweep(&self) -> Option<Timestamp> {
+        self.groups().next().map(|_| self.swept_at.plus(SWEEP_INTERVAL))
     }
-}
 
-impl RuleState {
-    fn forget(&mut self, rule: &Counting, now: Timestamp) {
-        let weights = || {
-            self.groups.iter().flat_map(|(key, group)| {
-                let key_bytes: usize = key.iter().map(|value| size_of::<String>() + value.len()).sum();
-                let youngest = group.weights().map(|(age, _)| age).max();
-                group.weights().chain(youngest.map(|age| (age, size_of::<Group>() + key_bytes)))
-            })
+    /// Each rule with a window that is due, and for how long that has been held back by files that are not indexed.
+    pub fn overdue(&self, rules: &RuleSet, horizon: &Horizon) -> Vec<(String, Option<Duration>)> {
+        let of = |(id, state): (&String, &RuleState)| {
+            let due = state.due.filter(|due| *due <= horizon.at)?;
+            let is_held = rules.get(id).is_some_and(|rule| horizon.complete_at(rules, rule) < due);
+            Some((id.clone(), is_held.then(|| horizon.at.since(due))))
         };
-        let mut limit = (now.minus(rule.span + MEMORY), Timestamp::MIN);
-        if weights().map(|(_, bytes)| bytes).sum::<usize>() > MAX_RULE_BYTES {
-            let mut kept: Vec<_> = weights().collect();
-            kept.sort_unstable();
-            let mut room = MAX_RULE_BYTES;
-            let newest_that_does_not_fit = kept.iter().rev().find(|(_, bytes)| {
-                room = room.saturating_sub(*bytes);
-                room == 0
-            });
-            limit = newest_that_does_not_fit.map_or(limit, |(age, _)| limit.max(*age));
-        }
-        let promised = now.minus(rule.span + PROMISED_MEMORY);
-        self.groups.retain(|_, group| {
-            if group.due.is_none() || limit.1 != Timestamp::MIN {
-                group.forget(limit, |arrived| self.overflow += u64::from(arrived > promised));
-            }
-            !group.is_empty()
-        });
+        self.rules.iter().filter_map(of).collect()
+    }
+
+    /// The batches from this one on hold the lines of the kept matches, and what would rebuild the windows.
+    pub fn oldest_batch(&self) -> Option<u64> {
+        self.oldest_batch
+    }
+
+    /// Matches forgotten early because the state was full, by rule ID. Belongs in `status`.
+    pub fn overflow(&self) -> Vec<(String, u64)> {
+        self.by_rule(|state| state.overflow)
+    }
+
+    /// Verdicts that were not given because their windows may lack matches, by rule ID.
+    pub fn doubted(&self) -> Vec<(String, u64)> {
+        self.by_rule(|state| state.doubted)
+    }
+
+    fn by_rule(&self, count: fn(&RuleState) -> u64) -> Vec<(String, u64)> {
+        let counts = self.rules.iter().map(|(id, state)| (id.clone(), count(state)));
+        counts.filter(|(_, count)| *count > 0).collect()
     }
 }

@@ -1,44 +1,126 @@
-//! The open windows as versions up to 0.2.0 stored them.
+//! How the windows are stored: whole, as the changes since then, and as earlier versions stored them.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use serde::Deserialize;
-use spoor_model::Timestamp;
+use spoor_model::{AlertId, SourceId, Timestamp};
 
-use super::group::{Event, Group, Line, Settled};
-use super::{Correlator, RuleState};
+use super::event::{Event, Kind, LinePlace, Progress};
+use super::group::{Group, Stretch, Stretches};
+use super::state::RuleState;
+use super::{Correlator, Line};
+use crate::RuleSet;
 
-/// Its arrivals are by the wall clock, and its matches have no source.
+impl Correlator {
+    /// Call it when the whole has been stored, or read.
+    pub fn mark_stored(&mut self) {
+        self.has_only_grown = true;
+        let groups = self.rules.values_mut().flat_map(|state| state.groups.values_mut());
+        groups.for_each(|group| group.is_stored = true);
+    }
+
+    /// What [`Self::apply`] needs to make this of the stored whole. None if the whole must be stored anew.
+    pub fn changes(&self) -> Option<Self> {
+        let changes = |(id, state): (&String, &RuleState)| {
+            let changed = state.groups.iter().filter(|(_, group)| !group.is_stored);
+            let groups = changed.map(|(key, group)| (key.clone(), group.clone())).collect();
+            (id.clone(), RuleState { groups, forgotten: Default::default(), ..*state })
+        };
+        let sizes = self.groups().map(|group| (group.events.len() + 1, group.is_stored));
+        let (all, changed) = sizes.fold((0, 0), |(all, changed), (size, is_stored)| {
+            (all + size, changed + size * usize::from(!is_stored))
+        });
+        // They are copied in order to be stored, which only pays while they are few.
+        (self.has_only_grown && changed <= all / 8).then(|| Self {
+            rules: self.rules.iter().map(changes).collect(),
+            inherited_lines: Vec::new(),
+            sources: None,
+            ..*self
+        })
+    }
+
+    pub fn apply(&mut self, changes: Self) {
+        (self.oldest_batch, self.swept_at) = (changes.oldest_batch, changes.swept_at);
+        for (id, changed) in changes.rules {
+            let state = self.rules.entry(id).or_default();
+            state.groups.extend(changed.groups);
+            (state.shape, state.due, state.doubted) = (changed.shape, changed.due, changed.doubted);
+        }
+    }
+
+    /// The line of a match that an earlier version counted, if it kept it.
+    pub fn inherited_line(&self, place: LinePlace) -> Option<&Line> {
+        self.inherited_lines.get(place.entry.checked_sub(1).filter(|_| place.batch == 0)? as usize)
+    }
+
+    pub(super) fn has_inherited_match(&self) -> bool {
+        self.groups().flat_map(|group| &group.events).any(|it| self.inherited_line(it.line).is_some())
+    }
+}
+
+/// The windows as versions up to 0.2.0 stored them. Arrivals are by the wall clock, and matches have no source.
 #[derive(Deserialize)]
-pub struct WallClockCorrelator(BTreeMap<String, OldRuleState>);
+pub struct WallClockCorrelator(OldRules<(Timestamp, Timestamp, u16, u64, Option<OldLine>)>);
 
-type OldRuleState = (u64, BTreeMap<Vec<String>, OldGroup>, u64);
-type OldGroup = (Vec<OldEvent>, Vec<Settled>, bool, Option<Timestamp>);
-type OldEvent = (Timestamp, Timestamp, u16, u64, Option<Arc<Line>>);
+/// The windows as 0.3.0-dev stored them while every verdict, even no alert, settled a span and took its matches.
+#[derive(Deserialize)]
+pub struct SettledCorrelator(OldRules<OldEvent>);
+
+type OldRules<E> = BTreeMap<String, (u64, BTreeMap<Vec<String>, OldGroup<E>>, u64)>;
+type OldGroup<E> = (Vec<E>, Vec<(Timestamp, Timestamp, Timestamp)>, bool, Option<Timestamp>);
+type OldEvent = (Timestamp, Timestamp, Option<SourceId>, u16, u64, Option<OldLine>);
+type OldLine = (AlertId, SourceId, String, u64, Timestamp, bool, String);
 
 /// Everything counts as having arrived when the stopwatch starts, which can only make it wait longer.
-impl From<WallClockCorrelator> for Correlator {
+impl From<WallClockCorrelator> for SettledCorrelator {
     fn from(WallClockCorrelator(rules): WallClockCorrelator) -> Self {
         let start = Timestamp::default();
-        let event = |(time, _, input, value, line): OldEvent| Event {
-            time,
-            arrived: start,
-            source: None,
-            input,
-            value,
-            line,
-        };
-        let group = |(events, settled, changed, due): OldGroup| Group {
-            events: events.into_iter().map(event).collect(),
-            settled: settled.into_iter().map(|it| Settled { at: start, ..it }).collect(),
-            changed,
-            due: due.map(|_| start),
+        let event = |(time, _, input, value, line)| (time, start, None, input, value, line);
+        let group = |(events, settled, changed, due): OldGroup<_>| {
+            let settled = settled.into_iter().map(|(first, last, _)| (first, last, start));
+            (events.into_iter().map(event).collect(), settled.collect(), changed, due.map(|_| start))
         };
         let rules = rules.into_iter().map(|(id, (shape, groups, overflow))| {
-            let groups = groups.into_iter().map(|(key, old)| (key, group(old))).collect();
-            (id, RuleState { shape, groups, overflow })
+            (id, (shape, groups.into_iter().map(|(key, old)| (key, group(old))).collect(), overflow))
         });
-        Self { rules: rules.collect() }
+        Self(rules.collect())
     }
+}
+
+impl SettledCorrelator {
+    pub fn upgrade(self, rules: &RuleSet) -> Correlator {
+        let mut new = Correlator::default();
+        for (id, (shape, groups, overflow)) in self.0 {
+            let Some((shape, rule)) = rules.counting_of(&id, shape) else { continue };
+            let mut state = RuleState { shape, overflow, ..RuleState::default() };
+            for (key, (events, settled, _, due)) in groups {
+                let progress = if rule.is_threshold() { Progress::Judged } else { Progress::Fresh };
+                let events = events.into_iter().zip(0..).map(|(old, record)| Event {
+                    progress,
+                    record,
+                    ..inherit(old, &mut new.inherited_lines)
+                });
+                let mut group = Group { events: events.collect(), changed: true, due, ..Group::default() };
+                // Their matches are gone, so a verdict that needs them all must not be given there again.
+                if rule.is_threshold() || rule.can_be_undone() {
+                    let stretch = |(first, last, at)| Stretch { first, last, kind: Kind::Live, at, batch: 0 };
+                    group.alerted = Stretches(settled.into_iter().map(stretch).collect());
+                }
+                state.due = state.due.into_iter().chain(due).min();
+                state.groups.extend((!group.is_empty()).then_some((key, group)));
+            }
+            new.rules.insert(id, state);
+        }
+        new
+    }
+}
+
+/// A match without its line is not known to be live, so it leaves that to the others of its window.
+fn inherit((time, arrived, source, input, value, line): OldEvent, lines: &mut Vec<Line>) -> Event {
+    let mut event = Event { source, input, value, ..Event::new(time, arrived) };
+    if let Some((id, source, file, record, time, historical, raw)) = line {
+        lines.push(Line { id, source, file, record, time, raw });
+        (event.line.entry, event.kind) = (lines.len() as u32, Kind::of(historical));
+    }
+    event
 }

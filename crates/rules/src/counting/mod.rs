@@ -1,10 +1,12 @@
 //! Rules that judge many matches together, over a window of event time.
 
+mod lookup;
 mod parse;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bigdecimal::BigDecimal;
 pub use parse::{from_pipeline, from_sigma};
 use serde::{Deserialize, Serialize};
 use spoor_query::Comparison;
@@ -24,7 +26,7 @@ pub struct Counting {
     /// What `measure` reads.
     pub fields: Vec<String>,
     /// All must hold.
-    pub bounds: Vec<(Comparison, f64)>,
+    pub bounds: Vec<(Comparison, BigDecimal)>,
     /// The inputs alert by themselves too.
     pub generate: bool,
 }
@@ -45,28 +47,62 @@ pub enum Measure {
     InputsInOrder,
 }
 
+impl Measure {
+    pub fn is_temporal(self) -> bool {
+        matches!(self, Self::Inputs | Self::InputsInOrder)
+    }
+}
+
+pub fn decimal(number: Number) -> BigDecimal {
+    let (units, exponent) = number.parts();
+    BigDecimal::new(units.into(), -i64::from(exponent))
+}
+
+/// The shortest number that rounds to it.
+fn shortest(float: f64) -> Number {
+    Number::parse(format!("{float:e}").as_bytes()).unwrap_or_default()
+}
+
+pub fn decimal_of_float(float: f64) -> BigDecimal {
+    decimal(shortest(float))
+}
+
+pub fn stable_hash(of: &impl Serialize) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(&postcard::to_stdvec(of).expect("plain data always encodes"))
+}
+
 impl Counting {
-    pub(crate) fn holds(&self, value: f64) -> bool {
-        let holds = |(comparison, bound): &(Comparison, f64)| {
-            value.partial_cmp(bound).is_some_and(|ordering| comparison.holds(ordering))
-        };
-        self.bounds.iter().all(holds)
+    pub(crate) fn holds(&self, value: &BigDecimal) -> bool {
+        self.bounds.iter().all(|(comparison, bound)| comparison.holds(value.cmp(bound)))
     }
 
     /// Whether the condition can be declared met before the window is over.
     pub(crate) fn is_threshold(&self) -> bool {
         use Measure::{Count, Distinct, Inputs, InputsInOrder, Sum};
-        let is_floor =
-            |(comparison, _): &_| matches!(comparison, Comparison::Greater | Comparison::GreaterOrEqual);
-        matches!(self.measure, Count | Distinct | Sum | Inputs | InputsInOrder)
-            && self.bounds.iter().all(is_floor)
+        matches!(self.measure, Count | Distinct | Sum | Inputs | InputsInOrder) && self.has_only_floors()
     }
 
-    /// Changes when old tallies would be misread, but not with a new threshold or title.
-    pub fn shape(&self) -> u64 {
+    fn has_only_floors(&self) -> bool {
+        self.bounds.iter().all(|(it, _)| matches!(it, Comparison::Greater | Comparison::GreaterOrEqual))
+    }
+
+    /// Whether a window that meets the condition might not if it had more matches.
+    pub(crate) fn can_be_undone(&self) -> bool {
+        match self.measure {
+            Measure::Sum => true,
+            Measure::Max => !self.has_only_floors(),
+            Measure::Min => {
+                !self.bounds.iter().all(|(it, _)| matches!(it, Comparison::Less | Comparison::LessOrEqual))
+            }
+            _ => !self.is_threshold(),
+        }
+    }
+
+    /// Changes when old tallies would be misread, but not with a new threshold or title. It leaves out what the
+    /// inputs match. Earlier versions stored it as the rule's whole shape.
+    pub fn outline(&self) -> u64 {
         let closes_after = (!self.is_threshold()).then_some(self.span);
-        let parts = (&self.inputs, &self.group_by, &self.aliases, self.measure, &self.fields, closes_after);
-        xxhash_rust::xxh3::xxh3_64(&postcard::to_stdvec(&parts).expect("plain data always encodes"))
+        stable_hash(&(&self.inputs, &self.group_by, &self.aliases, self.measure, &self.fields, closes_after))
     }
 }
 
@@ -76,9 +112,18 @@ pub struct Tally {
     pub(crate) rule: String,
     pub(crate) shape: u64,
     pub(crate) input: u16,
+    /// The `group-by` values, and then the number's digits if a double would round it.
     pub(crate) group: Vec<String>,
     /// A number's bits or a text's hash, as the measure needs.
     pub(crate) value: u64,
+}
+
+impl Tally {
+    /// Leaves only the `group-by` values in `group`.
+    pub(crate) fn take_exact(&mut self, rule: &Counting) -> Option<Number> {
+        let digits = self.group.drain(rule.group_by.len().min(self.group.len())..).next()?;
+        Number::parse(digits.as_bytes())
+    }
 }
 
 /// The link from a rule to a counting rule that reads its matches.
@@ -96,6 +141,7 @@ pub struct Feed {
 impl Feed {
     /// None when the match lacks what is measured. A missing `group-by` field groups as the empty text.
     pub fn tally(&self, mut read: impl FnMut(&str) -> Option<String>) -> Option<Tally> {
+        let mut digits = None;
         let value = match self.measure {
             Measure::Count => 0,
             Measure::Inputs | Measure::InputsInOrder => self.input.into(),
@@ -109,11 +155,14 @@ impl Feed {
                 hash.digest()
             }
             _ => {
-                let number = Number::parse(read(self.fields.first()?)?.as_bytes())?.to_f64();
-                number.is_finite().then_some(number.to_bits())?
+                let number = Number::parse(read(self.fields.first()?)?.trim_ascii().as_bytes())?;
+                let float = Some(number.to_f64()).filter(|float| float.is_finite())?;
+                digits = (shortest(float) != number).then(|| number.to_string());
+                float.to_bits()
             }
         };
-        let group = self.group_by.iter().map(|field| shorten(read(field).unwrap_or_default())).collect();
+        let group = self.group_by.iter().map(|field| shorten(read(field).unwrap_or_default()));
+        let group = group.chain(digits).collect();
         Some(Tally { rule: self.rule.clone(), shape: self.shape, input: self.input, group, value })
     }
 }

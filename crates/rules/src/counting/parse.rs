@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bigdecimal::{BigDecimal, RoundingMode};
 use spoor_query::text::Number;
 use spoor_query::{Comparison, Expr, Function, Input, Key, Leaf, Pipeline, RowOperator, Test};
 
-use super::{Counting, Measure};
+use super::{Counting, Measure, decimal};
 use crate::sigma::comparison;
 use crate::yaml::Node;
 
@@ -51,8 +52,8 @@ pub fn from_sigma(document: &Node) -> Result<Counting, String> {
         measure,
         fields,
     };
-    let every_input = (Comparison::GreaterOrEqual, counting.inputs.len() as f64);
-    let needs_every_input = counting.holds(every_input.1) && !counting.holds(every_input.1 - 1.0);
+    let every_input = (Comparison::GreaterOrEqual, BigDecimal::from(counting.inputs.len() as u64));
+    let needs_every_input = counting.holds(&every_input.1) && !counting.holds(&(&every_input.1 - 1));
     match measure {
         Measure::Inputs | Measure::InputsInOrder if counting.bounds.is_empty() || needs_every_input => {
             counting.bounds = vec![every_input];
@@ -69,8 +70,10 @@ pub fn from_sigma(document: &Node) -> Result<Counting, String> {
 /// A window opens with a match, so the absence of matches is never seen.
 fn checked(counting: Counting) -> Result<Counting, String> {
     let counts = matches!(counting.measure, Measure::Count | Measure::Distinct | Measure::Inputs);
-    let mut worth_trying = counting.bounds.iter().flat_map(|(_, bound)| [bound.ceil(), bound.floor() + 1.0]);
-    if counts && !counting.holds(1.0) && !worth_trying.any(|count| count >= 1.0 && counting.holds(count)) {
+    let floors = counting.bounds.iter().map(|(_, bound)| bound.with_scale_round(0, RoundingMode::Floor));
+    let one = BigDecimal::from(1);
+    let mut worth_trying = floors.flat_map(|floor| [&floor + &one, floor]).chain([one.clone()]);
+    if counts && !worth_trying.any(|count| count >= one && counting.holds(&count)) {
         return Err(
             "no count of one or more meets the condition, and a lack of matches cannot be detected".into()
         );
@@ -78,14 +81,14 @@ fn checked(counting: Counting) -> Result<Counting, String> {
     Ok(counting)
 }
 
-fn number(node: &Node, key: &str) -> Result<f64, String> {
+fn number(node: &Node, key: &str) -> Result<Number, String> {
     let number = node.as_text().and_then(|text| Number::parse(text.as_bytes()));
-    number.map(Number::to_f64).ok_or_else(|| format!("`{key}` must be a number"))
+    number.ok_or_else(|| format!("`{key}` must be a number"))
 }
 
 fn measure(name: &str, condition: &Node) -> Result<Measure, String> {
     let percentile = condition.get("percentile").map(|node| number(node, "percentile")).transpose()?;
-    Ok(match (name, percentile) {
+    Ok(match (name, percentile.map(Number::to_f64)) {
         ("value_percentile", Some(percent @ 0.0..=100.0)) => Measure::Percentile(percent),
         (_, Some(_)) => return Err("`percentile` is 0 to 100, and goes with `value_percentile`".into()),
         ("value_percentile", None) => Measure::Share,
@@ -100,7 +103,7 @@ fn measure(name: &str, condition: &Node) -> Result<Measure, String> {
     })
 }
 
-fn bounds(section: &Node) -> Result<Vec<(Comparison, f64)>, String> {
+fn bounds(section: &Node) -> Result<Vec<(Comparison, BigDecimal)>, String> {
     let mut bounds = Vec::new();
     for (key, value) in section.entries("condition")? {
         let comparison = match key.as_str() {
@@ -109,7 +112,7 @@ fn bounds(section: &Node) -> Result<Vec<(Comparison, f64)>, String> {
             other => comparison(other),
         };
         if let Some(comparison) = comparison {
-            bounds.push((comparison, number(value, key)?));
+            bounds.push((comparison, decimal(number(value, key)?)));
         }
     }
     Ok(bounds)
@@ -185,14 +188,18 @@ fn field(input: &Input) -> Result<String, String> {
     }
 }
 
-fn add_bounds(condition: &Expr, column: &str, bounds: &mut Vec<(Comparison, f64)>) -> Result<(), String> {
+fn add_bounds(
+    condition: &Expr,
+    column: &str,
+    bounds: &mut Vec<(Comparison, BigDecimal)>,
+) -> Result<(), String> {
     let unfit = || format!("a rule's `where` compares `{column}` with numbers, joined by AND");
     let bound = |expr: &Expr| match expr {
         Expr::Leaf(Leaf { field: Some(field), test }) if field.as_str().eq_ignore_ascii_case(column) => {
             match test {
-                Test::Compare(comparison, number) => Some((*comparison, number.to_f64())),
+                Test::Compare(comparison, number) => Some((*comparison, decimal(*number))),
                 Test::Pattern(pattern) => {
-                    Some((Comparison::Equal, Number::parse(pattern.as_literal()?.as_bytes())?.to_f64()))
+                    Some((Comparison::Equal, decimal(Number::parse(pattern.as_literal()?.as_bytes())?)))
                 }
                 _ => None,
             }

@@ -5,11 +5,12 @@ use std::collections::BTreeSet;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
-use spoor_model::{Alert, Timestamp};
+use spoor_model::{TimeRange, Timestamp};
 use spoor_query::Matcher;
 use spoor_records::{Parser, loose_file};
 use spoor_rules::{
-    Correlator, CountedAlert, CountingBacktest, Detector, FoundLine, RuleSet, Trial, alert_id,
+    Correlator, CountedAlert, CountingBacktest, Detector, FoundLine, Horizon, Line, LinePlace, Observed,
+    RuleSet, SettledCorrelator, Trial, WallClockCorrelator, alert_id,
 };
 
 use crate::{for_each_record, rule_set, source};
@@ -67,12 +68,12 @@ fn assert_windows(set: &RuleSet, events: &[Event<'_>], expected: &[(&str, f64)])
 struct Live {
     set: RuleSet,
     state: Vec<u8>,
-    records: u64,
+    lines: Vec<Line>,
 }
 
 impl Live {
     fn new(set: RuleSet) -> Self {
-        Self { set, state: postcard::to_stdvec(&Correlator::default()).unwrap(), records: 0 }
+        Self { set, state: postcard::to_stdvec(&Correlator::default()).unwrap(), lines: Vec::new() }
     }
 
     fn correlator(&self) -> Correlator {
@@ -90,24 +91,24 @@ impl Live {
         let (mut detector, mut parser) = (Detector::new(&self.set, &source), Parser::default());
         for &event in events {
             let (raw, time) = (line(event), Timestamp::from_seconds(EPOCH + event.0));
-            self.records += 1;
+            let (source, record) = (source.id, self.lines.len() as u64 + 1);
+            // Each is in a file of its own, so nothing orders those of one second.
+            let file = record.to_string();
+            let id = alert_id("", source, &file, record, raw.as_bytes());
             detector.detect(&parser.parse_line(raw.as_bytes()), |matched| {
-                let (source, record, rule) = (source.id, self.records, matched.rule.clone());
-                let id = alert_id(&rule.id, source, "f", record, raw.as_bytes());
-                let alert = Alert {
-                    id,
-                    rule,
-                    source,
-                    file: "f".into(),
-                    record,
-                    time,
-                    historical: false,
-                    raw: raw.clone(),
-                };
-                correlator.observe(&self.set, &alert, &matched.tallies, now);
+                let line = LinePlace { batch: record, ..LinePlace::default() };
+                let observed = Observed { line, source, file: &file, record, time, historical: false };
+                correlator.observe(&self.set, observed, matched.tallies, now);
             });
+            self.lines.push(Line { id, source, file, record, time, raw });
         }
-        let alerts = correlator.advance(&self.set, Timestamp::from_seconds(EPOCH + all_read));
+        let horizon = Horizon::at(Timestamp::from_seconds(EPOCH + all_read));
+        let with_line = |it: spoor_rules::Verdict| {
+            let line = self.lines[it.line.batch as usize - 1].clone();
+            it.with_line(line)
+        };
+        let alerts = correlator.advance(&self.set, &horizon).into_iter().map(with_line).collect();
+        correlator.forget(&self.set, &horizon, 16 << 20);
         self.state = postcard::to_stdvec(&correlator).unwrap();
         alerts
     }
@@ -265,12 +266,13 @@ fn state_is_bounded_and_says_when_it_overflowed() {
     let mut live = Live::new(correlation(THREE));
     live.land(&(0..).zip(&users).map(|(second, user)| (second, "a", &**user, "")).collect::<Vec<_>>(), 0);
     assert!(live.state.len() < 16 << 20);
-    assert!(matches!(&live.correlator().overflow()[..], [(rule, 1..20_000)] if rule == "r"));
+    assert!(matches!(&live.correlator().overflow()[..], [(rule, 1..24_000)] if rule == "r"));
     assert_eq!(live.land(&at(&[39_999, 39_999], &users[39_999]), 1).len(), 1);
     live.land(&[], 2 * 24 * 3600);
     assert!(live.state.len() < 100);
 
-    let mut live = Live::new(correlation("type: value_count, rules: [a], condition: {field: v, gte: 2}"));
+    // The matches of a span that has alerted take no room.
+    let mut live = Live::new(correlation(THREE));
     live.land(&at(&Vec::from_iter(0..3000), "x"), 0);
     assert!(live.state.len() < 1000);
 }
@@ -351,7 +353,7 @@ fn a_disabled_rule_neither_alerts_nor_counts_nor_filters() {
         let set = rule_set(
             &Vec::from_iter(rules.map(|(it, off)| format!("{it}enabled: {}\n", !off))).join("---\n"),
         );
-        assert!(!set.alerts_by_itself(set.get("a").unwrap()));
+        assert_eq!(set.alerts_by_itself(set.get("a").unwrap()), disabled[1]);
         assert_eq!(Live::new(set).land(&three, 0).len(), alerts, "{disabled:?}");
     }
 }
@@ -359,14 +361,49 @@ fn a_disabled_rule_neither_alerts_nor_counts_nor_filters() {
 #[test]
 fn windows_that_an_earlier_version_stored_go_on() {
     let mut live = Live::new(correlation(THREE));
-    live.land(&at(&[0, 1], "x"), 0);
-    // One rule, with its shape, and one group of two matches that have no source.
-    let shape = postcard::from_bytes::<(u8, String, u64)>(&live.state).unwrap().2;
+    // One rule, with the shape that it had then, and one group of two matches that have no source.
+    let parts = (vec!["a"], vec!["user"], 0u8, 0u8, 0u8, 0u8);
+    let shape = xxhash_rust::xxh3::xxh3_64(&postcard::to_stdvec(&parts).unwrap());
     let event = |second| (Timestamp::from_seconds(EPOCH + second), Timestamp::MAX, 0u16, 0u64, None::<u8>);
     let group = (vec!["x"], vec![event(0), event(1)], Vec::<u8>::new(), false, None::<u8>);
     let old = postcard::to_stdvec(&vec![("r", shape, vec![group], 0u64)]).unwrap();
-    let restored = Correlator::from(postcard::from_bytes::<spoor_rules::WallClockCorrelator>(&old).unwrap());
+    let restored = SettledCorrelator::from(postcard::from_bytes::<WallClockCorrelator>(&old).unwrap())
+        .upgrade(&live.set);
     live.state = postcard::to_stdvec(&restored).unwrap();
     let alerts = live.land(&at(&[2], "x"), -EPOCH);
     assert!(matches!(&alerts[..], [alert] if alert.window.value == 3.0 && alert.sources.is_none()));
+}
+
+#[test]
+fn a_backtest_gives_no_verdict_on_a_window_that_its_range_cuts() {
+    for (condition, expected) in
+        [("count by user | where count < 3", 1), ("stats max(v) by user | where max(v) > 0", 2)]
+    {
+        let set = rule_set(&format!("id: r\nwindow: 5m\nquery: kind=a | {condition}"));
+        let mut backtest = CountingBacktest::new(&set, set.get("r").unwrap(), &[source("s")]).unwrap();
+        for record in [1, 1000] {
+            let time = Timestamp::from_seconds(EPOCH + record as i64);
+            backtest.feed(0, FoundLine { file: "f", record, time, raw: b"" }, |_| 1.into());
+        }
+        backtest.not_searched(TimeRange { from: Timestamp::from_seconds(EPOCH + 1100), to: Timestamp::MAX });
+        assert_eq!(backtest.finish().len(), expected, "{condition}");
+    }
+}
+
+#[test]
+fn a_window_whose_matches_have_grown_old_is_not_taken_for_empty() {
+    let mut live = Live::new(correlation("type: event_count, rules: [a], condition: {lt: 3}"));
+    assert_eq!(live.land(&at(&[1, 2, 3], "x"), 0), []);
+    assert_eq!(live.land(&[], 2 * 86_400), []);
+    assert_eq!(live.land(&[at(&[0], "x"), at(&[0], "y")].concat(), 2 * 86_400), []);
+    assert_eq!(live.land(&[], 3 * 86_400).iter().map(|it| &*it.window.group[0].1).collect::<Vec<_>>(), ["y"]);
+    assert_eq!(live.correlator().doubted(), [("r".to_owned(), 1)]);
+}
+
+/// Stored windows and matches carry it, so a release that computes it otherwise must migrate them.
+#[test]
+fn the_shape_of_a_rule_stays_as_it_is_stored() {
+    let mut live = Live::new(correlation(THREE));
+    live.land(&at(&[0], "x"), 0);
+    assert_eq!(postcard::from_bytes::<(u8, String, u64)>(&live.state).unwrap().2, 7_700_834_046_222_717_130);
 }

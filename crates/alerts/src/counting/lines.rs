@@ -1,0 +1,73 @@
+//! Fetches the lines that counting alerts show. The windows keep only where each was recorded.
+
+use std::collections::BTreeMap;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use spoor_catalog::Ledger;
+use spoor_model::{AlertId, SourceId};
+use spoor_rules::{Correlator, Line, LinePlace, Verdict};
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::BatchWriter;
+use crate::batch::{Entry, READ_AHEAD, sections_of};
+use crate::error::{AlertsError, Result};
+use crate::stored::Backend;
+
+pub(super) async fn write_alerts(
+    backend: &Backend,
+    ledger: &Ledger,
+    windows: &Correlator,
+    verdicts: Vec<Verdict>,
+) -> Result<BatchWriter> {
+    let mut by_section = BTreeMap::<_, Vec<Verdict>>::new();
+    for verdict in verdicts {
+        by_section.entry((verdict.line.batch, verdict.line.section)).or_default().push(verdict);
+    }
+    let fetch = |verdicts: Vec<Verdict>| async { (read(backend, ledger, verdicts[0].line).await, verdicts) };
+    let mut sections = stream::iter(by_section.into_values()).map(fetch).buffered(READ_AHEAD);
+    let name = |id| ledger.snapshot().source(id).map_or("(removed)", |it| &it.source.name).into();
+    let mut writer = BatchWriter::default();
+    while let Some((section, verdicts)) = sections.next().await {
+        let (source, entries) = section?;
+        for verdict in verdicts {
+            let recorded = entries.get(verdict.line.entry as usize).map(|entry| {
+                let &Entry { id, record, time, ref file, ref raw, .. } = entry;
+                Line { id, source, file: file.clone(), record, time, raw: raw.clone() }
+            });
+            let line = recorded.or_else(|| windows.inherited_line(verdict.line).cloned());
+            let line = line.unwrap_or_else(|| stand_in(source, &verdict));
+            writer.push_counted(verdict.with_line(line), name);
+        }
+    }
+    Ok(writer)
+}
+
+/// No entries if they are lost, since the alert is due all the same.
+async fn read(backend: &Backend, ledger: &Ledger, place: LinePlace) -> Result<(SourceId, Vec<Entry>)> {
+    let batch = match place.batch.checked_sub(1) {
+        Some(before) => ledger.alert_batches(before).try_next().await?,
+        None => None,
+    };
+    let sections = batch.as_ref().map(sections_of).transpose()?.unwrap_or_default();
+    let Some(section) = sections.get(place.section as usize) else { return Ok((SourceId(0), Vec::new())) };
+    let entries = match section.read(backend).await {
+        Err(error @ AlertsError::Damaged(_)) => {
+            tracing::error!(%error, "the line of a counting alert is lost");
+            Vec::new()
+        }
+        read => read?.entries,
+    };
+    Ok((section.label.source, entries))
+}
+
+fn stand_in(source: SourceId, verdict: &Verdict) -> Line {
+    let time = verdict.window.time.from;
+    Line {
+        id: AlertId(xxh3_128(format!("{:?} {time}", verdict.line).as_bytes()).to_be_bytes()),
+        source,
+        file: String::new(),
+        record: 0,
+        time,
+        raw: "Evidence lost: the stored line is damaged. A backtest of the rule finds it.".to_owned(),
+    }
+}

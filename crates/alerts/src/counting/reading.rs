@@ -1,0 +1,119 @@
+//! Gives recorded matches to the windows: new ones, or all those of windows that were lost.
+
+use std::ops::RangeInclusive;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use spoor_catalog::{AlertPosition, Ledger};
+use spoor_model::Timestamp;
+use spoor_rules::{Correlator, Horizon, LinePlace, Observed, RuleSet, Verdict};
+
+use crate::batch::{Counted, Entry, READ_AHEAD, RuleKey, Section, SectionRef, sections_of};
+use crate::error::{AlertsError, Result};
+use crate::stored::{Backend, compute};
+
+/// A batch is read in one round however large it is, so this bounds what is held before it is judged.
+const UNJUDGED_TALLIES: usize = 500_000;
+
+/// Owns the windows while they are brought up to date.
+pub(super) struct Reading<'a> {
+    pub backend: &'a Backend,
+    pub ledger: &'a Ledger,
+    pub rules: RuleSet,
+    pub budget: usize,
+    /// By the stopwatch.
+    pub now: Timestamp,
+    pub windows: Correlator,
+    pub verdicts: Vec<Verdict>,
+    /// What was damaged last, and how.
+    pub loss: Option<(String, AlertsError)>,
+}
+
+impl Reading<'_> {
+    /// `before` holds until these are read, and `after` from then on.
+    pub async fn count(
+        &mut self,
+        sections: Vec<SectionRef>,
+        before: &Horizon,
+        after: &Horizon,
+    ) -> Result<()> {
+        self.read(sections, Some(before)).await?;
+        self.judge(Some(after)).await
+    }
+
+    /// The matches and the alerts that they gave are all recorded, so the windows follow from them.
+    pub async fn rebuild(&mut self, positions: RangeInclusive<AlertPosition>) -> Result<()> {
+        let counting = Vec::from_iter(self.rules.counting_ids().map(RuleKey::of));
+        let bears =
+            |it: &SectionRef| it.label.has_tallies || (it.label.alerts && counting.contains(&it.label.rule));
+        let (mut batches, mut sections) = (self.ledger.alert_batches(positions.start() - 1), Vec::new());
+        while let Some(batch) = batches.try_next().await?.filter(|it| positions.contains(&it.position)) {
+            sections.extend(sections_of(&batch)?.into_iter().filter(bears));
+        }
+        self.read(sections, None).await?;
+        self.judge(None).await
+    }
+
+    /// With no horizon, they were judged once before.
+    async fn read(&mut self, mut sections: Vec<SectionRef>, horizon: Option<&Horizon>) -> Result<()> {
+        let (backend, snapshot, mut unjudged) = (self.backend, self.ledger.snapshot(), 0);
+        sections.retain(|it| !it.label.has_tallies || snapshot.source(it.label.source).is_some());
+        let read = |place: SectionRef| async move { (place.read(backend).await, place) };
+        let mut reads = stream::iter(sections).map(read).buffered(READ_AHEAD);
+        while let Some((section, place)) = reads.next().await {
+            match section {
+                Ok(section) => unjudged += self.observe(&place, section),
+                // Waiting for damaged data would stop every counting rule for ever. Any other error may pass.
+                Err(error @ AlertsError::Damaged(_)) => {
+                    self.windows.doubt_waiting(&self.rules, |rule| RuleKey::of(rule) == place.label.rule);
+                    self.loss = Some((format!("went on without {} matches", place.matches), error));
+                }
+                Err(error) => return Err(error),
+            }
+            if unjudged >= UNJUDGED_TALLIES {
+                unjudged = 0;
+                self.judge(horizon).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// How many tallies it held.
+    fn observe(&mut self, at: &SectionRef, section: Section) -> usize {
+        let (source, historical, mut count) = (at.label.source, at.label.historical, 0);
+        for (Entry { file, record, time, tallies, counted, .. }, entry) in
+            section.entries.into_iter().zip(0..)
+        {
+            let line = LinePlace { batch: at.place.batch, section: at.place.section, entry };
+            let matched = Observed { line, source, file: &file, record, time, historical };
+            if let Counted::In(_, window) | Counted::InUnknownSources(window) = counted {
+                self.windows.recall(&self.rules, &section.rule, &window, matched, self.now);
+            }
+            count += tallies.len();
+            self.windows.observe(&self.rules, matched, tallies, self.now);
+        }
+        count
+    }
+
+    async fn judge(&mut self, horizon: Option<&Horizon>) -> Result<()> {
+        let (mut windows, rules, budget) =
+            (std::mem::take(&mut self.windows), self.rules.clone(), self.budget);
+        let sources = self.ledger.snapshot().sources().map(|state| state.source.id).collect();
+        let horizon = horizon.cloned();
+        let verdicts;
+        (self.windows, verdicts) = compute(move || {
+            windows.keep_only(&sources);
+            let verdicts = match &horizon {
+                Some(horizon) => windows.advance(&rules, horizon),
+                None => {
+                    windows.advance_silently(&rules);
+                    Vec::new()
+                }
+            };
+            windows.forget(&rules, &horizon.unwrap_or(Horizon::at(Timestamp::MIN)), budget);
+            (windows, verdicts)
+        })
+        .await?;
+        self.verdicts.extend(verdicts);
+        Ok(())
+    }
+}

@@ -1,0 +1,54 @@
+//! How far the matches that were observed are known to be all that there are.
+
+use std::time::Duration;
+
+use spoor_model::{TimeRange, Timestamp};
+
+use crate::{Rule, RuleSet};
+
+/// How long a file of a source may have waited to be indexed. `None` if that is not known.
+#[derive(Clone, Debug)]
+pub struct SourceLag {
+    pub name: String,
+    /// A file that is known, or that landed where files have been landing.
+    pub usual: Option<Duration>,
+    /// Any file.
+    pub longest: Option<Duration>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Horizon {
+    /// By the stopwatch. Every match that was recorded by then has been observed.
+    pub at: Timestamp,
+    /// The lags at that time.
+    pub lags: Vec<SourceLag>,
+    /// Event time that a backtest did not search.
+    pub unsearched: Vec<TimeRange>,
+}
+
+impl Horizon {
+    /// With no file waiting.
+    pub fn at(at: Timestamp) -> Self {
+        Self { at, lags: Vec::new(), unsearched: Vec::new() }
+    }
+
+    /// The time by which every file that had landed for this rule has been observed.
+    pub(super) fn behind(
+        &self,
+        rules: &RuleSet,
+        rule: &Rule,
+        lag: fn(&SourceLag) -> Option<Duration>,
+    ) -> Timestamp {
+        let bases = rules.bases_of(rule);
+        let read = self.lags.iter().filter(|it| bases.iter().any(|base| base.reads(&it.name)));
+        read.map(|it| lag(it).map_or(Timestamp::MIN, |lag| self.at.minus(lag))).fold(self.at, Timestamp::min)
+    }
+
+    /// The time as of which the rule's windows may be closed.
+    pub(super) fn complete_at(&self, rules: &RuleSet, rule: &Rule) -> Timestamp {
+        match rule.body.counting.as_ref().is_some_and(|it| !it.is_threshold() && it.can_be_undone()) {
+            true => self.behind(rules, rule, |lag| lag.usual),
+            false => self.at,
+        }
+    }
+}

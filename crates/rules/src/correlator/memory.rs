@@ -1,0 +1,146 @@
+//! What is forgotten: matches that are old or of a removed source, and what does not fit.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use spoor_model::{SourceId, TimeRange, Timestamp};
+
+use super::event::{Event, Kind};
+use super::group::{Group, Stretch};
+use super::state::RuleState;
+use super::waiting::windows;
+use crate::counting::{Counting, Measure};
+
+/// How long past its rule's span a match is remembered, from its arrival, to be joined by late ones.
+pub const MEMORY: Duration = Duration::from_secs(24 * 3600);
+/// What the allocator adds to a small allocation.
+const OVERHEAD: usize = 16;
+
+/// From the first to be pushed out to the last.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Worth {
+    /// A backfill must not push out live counts. It goes newest first, and only its newest lines meet live ones.
+    Historical {
+        time: Timestamp,
+    },
+    Live {
+        arrived: Timestamp,
+        time: Timestamp,
+    },
+    Alert {
+        at: Timestamp,
+    },
+}
+
+impl Worth {
+    fn of(event: &Event) -> Self {
+        match event.kind {
+            Kind::Historical => Self::Historical { time: event.time },
+            Kind::Live => Self::Live { arrived: event.arrived, time: event.time },
+        }
+    }
+}
+
+/// Beside its matches and alerts. The nodes of a B-tree are about two thirds full.
+fn bare_bytes(key: &[String]) -> usize {
+    let texts: usize = key.iter().map(|value| size_of::<String>() + value.len() + OVERHEAD).sum();
+    (size_of::<Vec<String>>() + size_of::<Group>()) * 3 / 2 + 2 * OVERHEAD + texts
+}
+
+/// What is forgotten together: a window that waits goes whole, so that the next still opens where it did.
+fn units<'a>(events: &'a mut [Event], rule: &Counting) -> impl Iterator<Item = &'a mut [Event]> + use<'a> {
+    windows(events, if rule.is_threshold() { Duration::ZERO } else { rule.span })
+}
+
+impl RuleState {
+    pub fn bytes(&self) -> usize {
+        let of = |(key, group): (&Vec<String>, &Group)| {
+            bare_bytes(key)
+                + group.events.capacity() * size_of::<Event>()
+                + group.alerted.0.capacity() * size_of::<Stretch>()
+        };
+        self.groups.iter().map(of).sum()
+    }
+
+    /// Whether any went. A source that is added again has another ID, and its lines are counted anew.
+    pub fn keep_only(&mut self, sources: &BTreeSet<SourceId>) -> bool {
+        let mut is_changed = false;
+        self.groups.retain(|_, group| {
+            let before = group.events.len();
+            group.retain(|event| event.source.is_none_or(|source| sources.contains(&source)));
+            is_changed |= group.events.len() < before;
+            !group.is_empty()
+        });
+        is_changed
+    }
+
+    /// Forgets what had arrived by `limit` and has had its verdict. Whether there was any.
+    pub fn forget_old(&mut self, rule: &Counting, limit: Timestamp) -> bool {
+        let is_old = |unit: &[Event]| unit.iter().all(|event| event.arrived <= limit && !event.is_fresh());
+        self.forget(rule, is_old, |stretch| stretch.at <= limit) > 0
+    }
+
+    /// Forgets what is worth least, until the rest takes no more than `room`.
+    pub fn shrink_to(&mut self, rule: &Counting, mut room: usize) {
+        let worth = |unit: &[Event]| unit.iter().map(Worth::of).max();
+        let mut kept = Vec::new();
+        for (key, group) in &mut self.groups {
+            group.events.shrink_to_fit();
+            group.alerted.0.shrink_to_fit();
+            let start = kept.len();
+            kept.extend(units(&mut group.events, rule).map(|unit| (worth(unit), size_of_val(unit))));
+            kept.extend(
+                group.alerted.0.iter().map(|it| (Some(Worth::Alert { at: it.at }), size_of::<Stretch>())),
+            );
+            if let Some((_, bytes)) = kept[start..].iter_mut().max() {
+                *bytes += bare_bytes(key);
+            }
+        }
+        // All matches of a file may have one time, so of equals only as many go as must.
+        kept.sort_unstable_by_key(|&(worth, bytes)| (std::cmp::Reverse(worth), bytes));
+        let fits = |(_, bytes): &(_, usize)| room.checked_sub(*bytes).inspect(|left| room = *left).is_some();
+        let fitting = kept.iter().copied().take_while(fits).count();
+        let Some(&(limit, _)) = kept.get(fitting) else { return };
+        let spared = std::cell::Cell::new(kept[..fitting].iter().filter(|(it, _)| *it == limit).count());
+        drop(kept);
+        let goes = |worth: Option<Worth>| match spared.get() {
+            left @ 1.. if worth == limit => {
+                spared.set(left - 1);
+                false
+            }
+            _ => worth <= limit,
+        };
+        self.overflow +=
+            self.forget(rule, |unit| goes(worth(unit)), |it| goes(Some(Worth::Alert { at: it.at })));
+        self.groups.values_mut().for_each(|group| group.events.shrink_to_fit());
+    }
+
+    /// How many matches and alerts went.
+    fn forget(
+        &mut self,
+        rule: &Counting,
+        unit_goes: impl Fn(&[Event]) -> bool,
+        stretch_goes: impl Fn(&Stretch) -> bool,
+    ) -> u64 {
+        // With fewer matches a threshold is only harder to reach, unless they were refunds.
+        let matters = |it: &Event| !rule.is_threshold() || (rule.measure == Measure::Sum && it.is_negative());
+        let mut count = 0;
+        self.groups.retain(|key, group| {
+            let (before, mut stays) = (group.events.len() + group.alerted.0.len(), Vec::new());
+            for unit in units(&mut group.events, rule) {
+                let goes = unit_goes(unit);
+                stays.resize(stays.len() + unit.len(), !goes);
+                if goes && unit.iter().any(matters) {
+                    let time = TimeRange::at(unit[0].time).hull(TimeRange::at(unit[unit.len() - 1].time));
+                    self.forgotten.add(key, time, rule.span);
+                }
+            }
+            let mut stays = stays.into_iter();
+            group.retain(|_| stays.next().unwrap_or(true));
+            group.alerted.0.retain(|stretch| !stretch_goes(stretch));
+            count += (before - group.events.len() - group.alerted.0.len()) as u64;
+            !group.is_empty()
+        });
+        count
+    }
+}

@@ -1,0 +1,184 @@
+//! Thresholds: windows that end at each match, and alert as soon as they are met.
+
+use std::collections::{BTreeSet, HashMap};
+use std::ops::{ControlFlow, Range};
+
+use bigdecimal::{BigDecimal, ToPrimitive};
+use spoor_model::{SourceId, Timestamp};
+
+use super::event::{Event, Kind};
+use super::group::{Finding, Group};
+use super::sequence::Sequences;
+use super::unknown::Unknown;
+use crate::counting::{Counting, Measure};
+
+/// Judges the windows that hold a fresh match. The others were tried before.
+pub struct Slider<'a> {
+    pub rule: &'a Counting,
+    pub unknown: Unknown<'a>,
+    pub now: Timestamp,
+}
+
+impl Slider<'_> {
+    /// One for each span. Live windows go first, since they also mute historical ones.
+    pub fn alerts(&self, group: &mut Group) -> Vec<Finding> {
+        let (near, span, mut found) = (self.near_fresh(&group.events), self.rule.span, Vec::new());
+        for kind in [Kind::Live, Kind::Historical] {
+            let open = group.events[near.clone()].iter().filter(|it| !group.alerted.covers(it.time, kind));
+            let open: Vec<&Event> = open.collect();
+            if !open.iter().any(|event| event.kind == kind) {
+                continue;
+            }
+            let mut rest = &open[..];
+            loop {
+                let unmuted = |met: Met| match group.alerted.mutes(met.first, span, kind) {
+                    true => ControlFlow::Continue(()),
+                    false => ControlFlow::Break(self.finding(rest, &met)),
+                };
+                let ControlFlow::Break(finding) = self.slide(rest, kind, unmuted) else { break };
+                group.alerted.add_finding(&finding, span);
+                rest = &rest[rest.partition_point(|event| event.time <= finding.first.plus(span))..];
+                found.push(finding);
+            }
+        }
+        found
+    }
+
+    /// One for each match at which the threshold holds, muted or not, unless it was reported before.
+    pub fn moments(&self, group: &mut Group) -> Vec<Finding> {
+        let (near, mut found) = (self.near_fresh(&group.events), Vec::new());
+        let events = &mut group.events[near];
+        for kind in [Kind::Live, Kind::Historical] {
+            let (all, mut reported) = (Vec::from_iter(events.iter()), Vec::new());
+            let _ = self.slide::<()>(&all, kind, |met| {
+                if all[met.end].reported < Some(kind) {
+                    found.push(self.finding(&all, &met));
+                    reported.push(met.end);
+                }
+                ControlFlow::Continue(())
+            });
+            reported.into_iter().for_each(|at| events[at].reported = Some(kind));
+        }
+        found
+    }
+
+    fn near_fresh(&self, events: &[Event]) -> Range<usize> {
+        let fresh = || events.iter().filter(|event| event.is_fresh());
+        let Some((first, last)) = fresh().next().zip(fresh().next_back()) else { return 0..0 };
+        events.partition_point(|it| it.time < first.time.minus(self.rule.span))
+            ..events.partition_point(|it| it.time <= last.time.plus(self.rule.span))
+    }
+
+    /// Visits each window of this kind that is met.
+    fn slide<T>(
+        &self,
+        events: &[&Event],
+        kind: Kind,
+        mut visit: impl FnMut(Met) -> ControlFlow<T>,
+    ) -> ControlFlow<T> {
+        let mut running = Running::new(self.rule);
+        let (mut left, mut fresh, mut live, mut of_kind, mut fresh_of_kind) = (0, None, None, None, None);
+        // Where each source was last seen, so that a window's sources cost no pass over it.
+        let mut sources = HashMap::new();
+        for (end, event) in events.iter().enumerate() {
+            while events[left].time.plus(self.rule.span) < event.time {
+                running.remove(events[left]);
+                left += 1;
+            }
+            running.add(event);
+            sources.insert(event.source, end);
+            fresh = event.is_fresh().then_some(end).or(fresh);
+            live = (event.kind == Kind::Live).then_some(end).or(live);
+            of_kind = (event.kind == kind).then_some(end).or(of_kind);
+            fresh_of_kind = (event.is_fresh() && event.kind == kind).then_some(end).or(fresh_of_kind);
+            // A sequence is live by its own steps, and any other window by any of its matches.
+            let is_live = live >= Some(left) && self.rule.measure != Measure::InputsInOrder;
+            if fresh < Some(left) || (is_live && kind == Kind::Historical) {
+                continue;
+            }
+            let Some((value, first)) = running.value(events[left].time, kind) else { continue };
+            let within = |at: &usize| events[*at].time >= first;
+            let Some(shown) = fresh_of_kind.filter(within).or(of_kind.filter(within)) else { continue };
+            if self.rule.holds(&value) && !self.unknown.meets(first, event.time) {
+                let sources =
+                    sources.iter().filter(|(_, at)| within(at)).map(|(source, _)| *source).collect();
+                visit(Met { end, shown, first, value, sources })?;
+            }
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn finding(&self, events: &[&Event], met: &Met) -> Finding {
+        let (shown, last) = (events[met.shown], events[met.end]);
+        Finding {
+            // Within its second, a temporal rule orders it as the match at which it holds.
+            shown: Event { file: last.file, record: last.record, ..shown.clone() },
+            value: met.value.to_f64().unwrap_or_default(),
+            first: met.first,
+            last: last.time,
+            sources: met.sources.clone(),
+            at: self.now,
+        }
+    }
+}
+
+/// A window that is met. Matches are named by their position.
+struct Met {
+    end: usize,
+    shown: usize,
+    first: Timestamp,
+    value: BigDecimal,
+    sources: Option<BTreeSet<SourceId>>,
+}
+
+/// The measure of a sliding window.
+enum Running {
+    Count(u64),
+    Sum(BigDecimal),
+    Distinct(HashMap<u64, usize>),
+    InOrder(Sequences),
+}
+
+impl Running {
+    fn new(rule: &Counting) -> Self {
+        match rule.measure {
+            Measure::Sum => Self::Sum(BigDecimal::default()),
+            Measure::Distinct | Measure::Inputs => Self::Distinct(HashMap::new()),
+            Measure::InputsInOrder => Self::InOrder(Sequences::new(rule.inputs.len())),
+            _ => Self::Count(0),
+        }
+    }
+
+    fn add(&mut self, event: &Event) {
+        match self {
+            Self::Count(count) => *count += 1,
+            Self::Sum(sum) => *sum += event.number(),
+            Self::Distinct(values) => *values.entry(event.value).or_default() += 1,
+            Self::InOrder(sequences) => sequences.add(event),
+        }
+    }
+
+    fn remove(&mut self, event: &Event) {
+        match self {
+            Self::Count(count) => *count -= 1,
+            Self::Sum(sum) => *sum -= event.number(),
+            Self::Distinct(values) => match values.get_mut(&event.value) {
+                Some(times @ 2..) => *times -= 1,
+                _ => drop(values.remove(&event.value)),
+            },
+            Self::InOrder(_) => {}
+        }
+    }
+
+    /// The measure, and the time of the first match that it rests on.
+    fn value(&self, oldest: Timestamp, kind: Kind) -> Option<(BigDecimal, Timestamp)> {
+        Some(match self {
+            Self::Count(count) => ((*count).into(), oldest),
+            Self::Sum(sum) => (sum.clone(), oldest),
+            Self::Distinct(values) => ((values.len() as u64).into(), oldest),
+            Self::InOrder(sequences) => {
+                ((sequences.steps() as u64).into(), sequences.just_ended(kind).filter(|it| *it >= oldest)?)
+            }
+        })
+    }
+}

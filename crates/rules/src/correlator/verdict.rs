@@ -1,0 +1,65 @@
+//! A window that is to alert, and the alert that it becomes once its line has been fetched.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use spoor_model::{Alert, AlertId, RuleInfo, SourceId, TimeRange, Timestamp};
+
+use super::event::LinePlace;
+use crate::id::window_id;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CountedAlert {
+    /// Names the counting rule, and holds a line of the window.
+    pub alert: Alert,
+    pub window: Window,
+    /// Of all the matches in the window, if known.
+    pub sources: Option<BTreeSet<SourceId>>,
+}
+
+/// What a counting rule found.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Window {
+    /// Each `group-by` field with its value.
+    pub group: Vec<(String, String)>,
+    /// The count, or whatever else the rule measures.
+    pub value: f64,
+    pub time: TimeRange,
+}
+
+/// The line of a match.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Line {
+    pub id: AlertId,
+    pub source: SourceId,
+    pub file: String,
+    pub record: u64,
+    pub time: Timestamp,
+    pub raw: String,
+}
+
+#[derive(Clone, Debug)]
+pub struct Verdict {
+    pub line: LinePlace,
+    pub(super) rule: Arc<RuleInfo>,
+    pub(super) historical: bool,
+    pub window: Window,
+    pub(super) sources: Option<BTreeSet<SourceId>>,
+    /// The line stands for another rule's finding, and may stand for others in other windows.
+    pub(super) is_derived: bool,
+}
+
+impl Verdict {
+    pub fn with_line(self, Line { id, source, file, record, time, raw }: Line) -> CountedAlert {
+        let Self { rule, historical, window, sources, is_derived, .. } = self;
+        let values = window.group.iter().map(|(_, value)| value.clone());
+        let start = is_derived.then(|| format!("{} {historical}", window.time.from.0));
+        let id = window_id(&rule.id, &Vec::from_iter(values.chain(start)), id);
+        CountedAlert {
+            alert: Alert { id, rule, source, file, record, time, historical, raw },
+            window,
+            sources,
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! Conditions that need a whole window, such as `count < 3` or an average.
+//!
+//! Each window opens at the first match after the one before. A late match has those judged again that it changes.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use bigdecimal::{BigDecimal, ToPrimitive};
+use spoor_model::Timestamp;
+
+use super::event::{Event, Kind, Progress};
+use super::group::{Finding, Group, Stretches};
+use super::unknown::Unknown;
+use crate::counting::{Counting, Measure, decimal_of_float};
+
+/// How long a window that must be complete waits for files that are on their way.
+const GRACE: Duration = Duration::from_secs(120);
+
+/// How much later than a window's last match its finding may come.
+pub fn delay_of(rule: &Counting) -> Duration {
+    if rule.is_threshold() { Duration::ZERO } else { rule.span + GRACE }
+}
+
+/// The windows of matches that are in time order.
+pub fn windows(mut events: &mut [Event], span: Duration) -> impl Iterator<Item = &mut [Event]> {
+    std::iter::from_fn(move || {
+        let last = events.first()?.time.plus(span);
+        let length = events.partition_point(|event| event.time <= last);
+        events.split_off_mut(..length)
+    })
+}
+
+pub struct Closer<'a> {
+    pub rule: &'a Counting,
+    pub unknown: Unknown<'a>,
+    /// The rule's inputs may come this much later than the lines that they rest on.
+    pub delay: Duration,
+    /// Every match that had landed by then has been observed.
+    pub now: Timestamp,
+}
+
+impl Closer<'_> {
+    /// Adds to `doubted` each window that gets no verdict since it may lack matches.
+    pub fn alerts(&self, group: &mut Group, doubted: &mut u64) -> Vec<Finding> {
+        let (span, mut found) = (self.rule.span, Vec::new());
+        group.due = None;
+        for window in windows(&mut group.events, span) {
+            if window[0].progress == Progress::Opened && !window.iter().any(Event::is_fresh) {
+                continue;
+            }
+            let due = self.due(window);
+            if self.now < due {
+                window.iter_mut().for_each(|event| event.progress = Progress::Fresh);
+                group.due = Some(group.due.map_or(due, |earlier| earlier.min(due)));
+                continue;
+            }
+            window.iter_mut().for_each(|event| event.progress = Progress::Judged);
+            window[0].progress = Progress::Opened;
+            if self.unknown.meets(window[0].time, window[0].time.plus(span)) {
+                *doubted += 1;
+            } else if let Some(finding) = self.verdict(window, &group.alerted) {
+                group.alerted.add_finding(&finding, span);
+                found.push(finding);
+            }
+        }
+        found
+    }
+
+    fn due(&self, window: &[Event]) -> Timestamp {
+        let arrivals = || window.iter().map(|event| event.arrived);
+        // A match happened before it arrived, so a span later its window is over, whatever any clock says.
+        let over = arrivals().fold(Timestamp::MAX, Timestamp::min).plus(self.rule.span);
+        arrivals().fold(over, Timestamp::max).plus(GRACE + self.delay)
+    }
+
+    fn verdict(&self, window: &[Event], alerted: &Stretches) -> Option<Finding> {
+        let (rule, first) = (self.rule, window.first()?.time);
+        let (value, telling) = measure_if_met(rule, &Vec::from_iter(window))?;
+        let unheard = |kind| window.iter().filter(move |event| !alerted.covers(event.time, kind));
+        let kind = unheard(Kind::Live).map(|event| event.kind).max()?;
+        let unheard = Vec::from_iter(unheard(kind));
+        // A second large payment is news, though its window shares some seconds with that of the first.
+        let is_of_values =
+            matches!(rule.measure, Measure::Min | Measure::Max | Measure::Average | Measure::Percentile(_));
+        if alerted.mutes(first, rule.span, kind)
+            && !(is_of_values && measure_if_met(rule, &unheard).is_some())
+        {
+            return None;
+        }
+        let candidates = unheard.into_iter().filter(|event| event.kind == kind);
+        let shown =
+            candidates.min_by_key(|it| (!it.has_line(), telling.is_some_and(|value| value != it.value)))?;
+        Some(Finding {
+            shown: shown.clone(),
+            value: value.to_f64()?,
+            first,
+            last: window.last()?.time,
+            sources: window.iter().map(|event| event.source).collect(),
+            at: self.now,
+        })
+    }
+}
+
+/// With a share, also the value whose share it is.
+fn measure_if_met(rule: &Counting, window: &[&Event]) -> Option<(BigDecimal, Option<u64>)> {
+    let numbers = || window.iter().map(|event| event.number());
+    let size = Some(window.len() as u64).filter(|size| *size > 0)?;
+    let counts = || {
+        let mut counts: HashMap<u64, f64> = HashMap::new();
+        window.iter().for_each(|event| *counts.entry(event.value).or_default() += 1.0);
+        counts
+    };
+    let value = match rule.measure {
+        Measure::Count => size.into(),
+        Measure::Distinct | Measure::Inputs | Measure::InputsInOrder => (counts().len() as u64).into(),
+        Measure::Sum => numbers().sum(),
+        // Rounded once, as a search rounds it.
+        Measure::Average => {
+            decimal_of_float((numbers().sum::<BigDecimal>() / BigDecimal::from(size)).to_f64()?)
+        }
+        Measure::Min => numbers().min()?,
+        Measure::Max => numbers().max()?,
+        Measure::Percentile(percent) => percentile(numbers().collect(), percent)?,
+        Measure::Share => {
+            let counts = counts();
+            let share = |value| (decimal_of_float(counts[&value] * 100.0 / size as f64), Some(value));
+            return window.iter().map(|event| share(event.value)).find(|(it, _)| rule.holds(it));
+        }
+    };
+    rule.holds(&value).then_some((value, None))
+}
+
+/// Interpolates between the two nearest ranks.
+fn percentile(mut numbers: Vec<BigDecimal>, percent: f64) -> Option<BigDecimal> {
+    numbers.sort();
+    let rank = decimal_of_float(percent) * BigDecimal::from(numbers.len() as u64 - 1) / BigDecimal::from(100);
+    let whole = rank.to_usize()?;
+    let below = numbers.get(whole)?;
+    let above = numbers.get(whole + 1).unwrap_or(below);
+    Some(below + (above - below) * (rank - BigDecimal::from(whole as u64)))
+}

@@ -1,0 +1,27 @@
+//! What counting asks of a rule set.
+
+use super::Counting;
+use crate::RuleSet;
+
+impl RuleSet {
+    /// The rule with its present shape.
+    pub(crate) fn counting(&self, id: &str) -> Option<(u64, &Counting)> {
+        let index = *self.linked.by_id.get(id)?;
+        self.linked.links[index].shape.zip(self.linked.rules[index].body.counting.as_ref())
+    }
+
+    /// The same, if what was tallied or stored under `shape` is still what it counts.
+    pub(crate) fn counting_of(&self, id: &str, shape: u64) -> Option<(u64, &Counting)> {
+        let links = &self.linked.links[*self.linked.by_id.get(id)?];
+        self.counting(id).filter(|_| [links.shape, links.outline].contains(&Some(shape)))
+    }
+
+    pub fn counting_ids(&self) -> impl Iterator<Item = &str> {
+        self.counting_in_order().map(|(rule, ..)| rule.info().id.as_str())
+    }
+
+    /// Whether another rule reads this counting rule's findings.
+    pub(crate) fn is_counted(&self, id: &str) -> bool {
+        self.linked.by_id.get(id).is_some_and(|&index| !self.linked.links[index].findings.feeds.is_empty())
+    }
+}
