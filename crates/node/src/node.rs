@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 use std::os::unix::fs::DirBuilderExt;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -24,6 +24,8 @@ use crate::server::Server;
 use crate::state::Node;
 use crate::{Config, api};
 
+/// An eighth of the memory that a node is advised to have.
+const COUNTING_BYTES_PER_CORE: usize = 256 << 20;
 /// How long searches under way may take to finish once the node is told to stop.
 const DRAIN_MAX: Duration = Duration::from_secs(20);
 const MERGE_NICENESS: i32 = 10;
@@ -88,7 +90,13 @@ impl RunningNode {
             );
         }
 
-        let alerting = spoor_alerts::Config { cluster_key, ..Default::default() };
+        let started_indexer = Arc::new(OnceLock::new());
+        let alerting = spoor_alerts::Config {
+            cluster_key,
+            counting_bytes: (config.cores * COUNTING_BYTES_PER_CORE).clamp(512 << 20, 2 << 30),
+            indexing_lag: indexing_lag(started_indexer.clone()),
+            ..Default::default()
+        };
         let alerts = Alerts::start(catalog.clone(), store.clone(), environment.clone(), alerting);
         let mut indexing = spoor_indexer::Config::new(me.clone(), store.clone(), index_url.clone());
         indexing.threads = config.cores;
@@ -104,6 +112,7 @@ impl RunningNode {
             environment.clone(),
             indexing,
         );
+        started_indexer.get_or_init(|| indexer.clone());
         let workers = Arc::new(WorkerCommand::new(config.program, vec!["worker".to_owned()]));
         let threads_of = |name, lane: Lane| -> Result<Vec<_>> {
             (0..config.cores).map(|_| SideRuntime::new(name, 1, lane.niceness())).collect()
@@ -224,4 +233,13 @@ impl Drop for SideRuntime {
             runtime.shutdown_background();
         }
     }
+}
+
+/// The indexer needs the rule book, so it starts after counting does. Until then the lag is not known.
+fn indexing_lag(indexer: Arc<OnceLock<Indexer>>) -> spoor_alerts::IndexingLag {
+    Arc::new(move |source| {
+        let lag = indexer.get().map(|indexer| indexer.lag(|id| id == source));
+        let seconds = lag.map_or([None; 2], |lag| [lag.seconds, lag.late_seconds]);
+        seconds.map(|seconds| Duration::try_from_secs_f64(seconds?).ok())
+    })
 }

@@ -173,7 +173,9 @@ impl RuleSet {
                 && rule.reads(&tables.source)
                 && serves(rule.logsource())
         };
-        let named = |at: usize| self.rules()[at].body.expr.as_ref().map_or(Expr::TRUE, |it| names.apply(it));
+        let named = |at: usize| {
+            self.rules()[at].body.expr.as_ref().map_or(Expr::TRUE, |it| self.names_for(at, names).apply(it))
+        };
         let members = self.rules().iter().enumerate().filter(runs);
         Engine::new(members.map(|(index, _)| (index, &self.linked.links[index].filters[..])), named)
     }

@@ -69,7 +69,7 @@ async fn count(backend: &Backend, book: &RuleBook, config: &Config) -> Result<()
     loop {
         changes.mark_unchanged();
         // The lag comes before the ledger, so that a file which it no longer shows is in that.
-        let horizon = horizon(&backend.catalog.latest(), config, counter.stopwatch.read());
+        let horizon = counter.horizon(&backend.catalog.latest(), config);
         let (now, windows) = (horizon.at, &counter.windows);
         let overdue = windows.overdue(&counter.rules, &horizon);
         let save = windows.next_due().map(|_| counter.saved_at.plus(STOPWATCH_SAVED_EVERY));
@@ -110,14 +110,6 @@ async fn count(backend: &Backend, book: &RuleBook, config: &Config) -> Result<()
             }
         }
     }
-}
-
-fn horizon(snapshot: &Snapshot, config: &Config, at: Timestamp) -> Horizon {
-    let lags = snapshot.sources().map(|state| {
-        let [usual, longest] = (config.indexing_lag)(state.source.id);
-        SourceLag { name: state.source.name.clone(), usual, longest }
-    });
-    Horizon { lags: lags.collect(), ..Horizon::at(at) }
 }
 
 struct Counter {
@@ -169,6 +161,18 @@ impl Counter {
             Err(error) => return Err(error),
         }
         Ok(counter)
+    }
+
+    /// Asking for every source's lag is not free, so it is left unknown unless something is due.
+    fn horizon(&mut self, snapshot: &Snapshot, config: &Config) -> Horizon {
+        let at = self.stopwatch.read();
+        let matters =
+            self.windows.next_due().into_iter().chain(self.windows.next_sweep()).any(|due| due <= at);
+        let lags = snapshot.sources().map(|state| {
+            let [usual, longest] = if matters { (config.indexing_lag)(state.source.id) } else { [None; 2] };
+            SourceLag { name: state.source.name.clone(), usual, longest }
+        });
+        Horizon { lags: lags.collect(), ..Horizon::at(at) }
     }
 
     /// Whole batches only, since the cursor cannot point inside one.
@@ -299,10 +303,11 @@ async fn read_windows(
         };
         return Ok(old.upgrade(rules));
     }
-    let mut windows: Correlator = backend.read_packed(ObjectKind::Blob, whole, None).await?;
+    // These can be rebuilt, which is quicker than waiting to be sure that they are lost.
+    let mut windows: Correlator = backend.read_packed_once(ObjectKind::Blob, whole, None).await?;
     windows.mark_stored();
     if let Some(&changes) = changes {
-        windows.apply(backend.read_packed(ObjectKind::Blob, changes, None).await?);
+        windows.apply(backend.read_packed_once(ObjectKind::Blob, changes, None).await?);
     }
     Ok(windows)
 }

@@ -11,7 +11,7 @@ use serde::Deserialize;
 use serde_json::{Map, Value, json};
 use spoor_alerts::RuleBook;
 use spoor_catalog::Snapshot;
-use spoor_model::{Source, SourceId, Timestamp};
+use spoor_model::{Source, SourceId, TimeRange, Timestamp};
 use spoor_query::Expr;
 use spoor_rules::{CountingBacktest, FoundLine, Rule, RuleKind, RuleSet};
 use spoor_search::{Event, Reservation, SearchError, SearchRequest, Status, Summary, Uncovered};
@@ -253,11 +253,14 @@ async fn count(
     let sources = request.sources.clone().unwrap_or_default();
     let mut memory = node.searcher.reserve(&request.principal);
     let hold = |bytes| memory.hold(bytes).map_err(|error| format!("{error}; choose a shorter time range"));
+    request.from.inspect(|&to| counting.not_searched(TimeRange { from: Timestamp::MIN, to }));
+    request.to.inspect(|&from| counting.not_searched(TimeRange { from, to: Timestamp::MAX }));
     let mut summary = match feed(&node, &mut counting, request, hold, &mut out).await {
         Ok(summary) => summary,
         Err(error) => return drop(out.send(Event::Error { error }).await),
     };
     let snapshot = node.catalog.latest();
+    summary.uncovered.iter().for_each(|gap| counting.not_searched(TimeRange { from: gap.from, to: gap.to }));
     for finding in counting.finish().into_iter().rev() {
         let source =
             snapshot.source(finding.alert.source).map(|state| state.source.name.clone()).unwrap_or_default();
