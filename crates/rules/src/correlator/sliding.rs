@@ -31,7 +31,7 @@ impl Slider<'_> {
             }
             let mut rest = &open[..];
             loop {
-                let unmuted = |met: Met| match group.alerted.mutes(met.first, span, kind) {
+                let unmuted = |met: Met| match group.alerted.mutes(met.oldest, span, kind) {
                     true => ControlFlow::Continue(()),
                     false => ControlFlow::Break(self.finding(rest, &met)),
                 };
@@ -102,7 +102,7 @@ impl Slider<'_> {
             if self.rule.holds(&value) && !self.unknown.meets(first, event.time) {
                 let sources =
                     sources.iter().filter(|(_, at)| within(at)).map(|(source, _)| *source).collect();
-                visit(Met { end, shown, first, value, sources })?;
+                visit(Met { end, shown, oldest: events[left].time, first, value, sources })?;
             }
         }
         ControlFlow::Continue(())
@@ -126,6 +126,8 @@ impl Slider<'_> {
 struct Met {
     end: usize,
     shown: usize,
+    oldest: Timestamp,
+    /// Of the matches that it rests on. A sequence may start after the oldest.
     first: Timestamp,
     value: BigDecimal,
     sources: Option<BTreeSet<SourceId>>,
