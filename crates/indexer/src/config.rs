@@ -44,6 +44,8 @@ pub struct Config {
     pub stall_limit: Duration,
     /// A local directory, the same after a restart, that names the files being read when the node died.
     pub breadcrumbs: Option<PathBuf>,
+    /// An object that is listed, or that the catalog names, is missing only once the store has said so for this long.
+    pub absence_patience: Duration,
     pub open: OpenSource,
     /// For what a [`Store`] cannot do: reading a queue, and telling where a bucket is.
     pub cloud: Arc<Cloud>,
@@ -67,6 +69,7 @@ impl Config {
             trial_command: None,
             stall_limit: Duration::from_secs(60),
             breadcrumbs: None,
+            absence_patience: Duration::from_secs(60),
             open: Arc::new(|url, access| Cloud::of_this_process().open(url, access)),
             cloud: Cloud::of_this_process(),
             sns_endpoint: ["AWS_ENDPOINT_URL_SNS", "AWS_ENDPOINT_URL"]

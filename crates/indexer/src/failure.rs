@@ -54,6 +54,8 @@ pub(crate) fn need(entry: Option<&FileEntry>, version: &FileVersion, settings: &
         return Need::Indexing;
     };
     match entry.outcome {
+        // Its lines may only have been misdated.
+        FileOutcome::Expired if entry.facts.reading != facts_under(settings).reading => Need::Indexing,
         _ if was_unreadable(entry) => Need::IndexingIfReadable,
         FileOutcome::Indexed { .. } | FileOutcome::Expired => Need::Nothing,
         FileOutcome::Failed { .. } if entry.facts.reading == facts_under(settings).reading => Need::Nothing,

@@ -3,15 +3,20 @@
 //! A message is only a hint to look at a key. What the store then says decides, so duplicates, disorder
 //! and the kind of event do not matter.
 
+use std::sync::Arc;
+
 use percent_encoding::percent_decode_str;
 use serde_json::Value;
 
 /// S3 inside SNS inside an SQS batch inside an array is the deepest real shape.
 const ENVELOPES_MAX: u8 = 6;
+/// S3's oldest buckets may have names this long, and newer ones a quarter of it.
+const BUCKET_NAME_MAX: usize = 255;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Object {
-    pub bucket: String,
+    /// Shared, since a message may name it once for any number of keys.
+    pub bucket: Arc<str>,
     pub key: String,
 }
 
@@ -83,7 +88,12 @@ impl Message {
     }
 
     fn push(&mut self, bucket: &str, key: String) {
-        let object = Object { bucket: bucket.to_owned(), key };
+        if bucket.len() > BUCKET_NAME_MAX {
+            self.unknown = true;
+            return;
+        }
+        let last = self.objects.last().map(|last| &last.bucket).filter(|last| ***last == *bucket);
+        let object = Object { bucket: last.cloned().unwrap_or_else(|| bucket.into()), key };
         if self.objects.last() != Some(&object) {
             self.objects.push(object);
         }
@@ -106,7 +116,7 @@ mod tests {
 
     fn keys(text: &str) -> Vec<String> {
         let message = parse(text.as_bytes());
-        assert!(!message.unknown && message.objects.iter().all(|object| object.bucket == "b"), "{text}");
+        assert!(!message.unknown && message.objects.iter().all(|object| &*object.bucket == "b"), "{text}");
         message.objects.into_iter().map(|object| object.key).collect()
     }
 
@@ -134,6 +144,12 @@ mod tests {
         {
             assert!(keys(test).is_empty());
         }
+    }
+
+    #[test]
+    fn a_name_that_no_bucket_can_have_is_not_kept_for_each_key() {
+        let message = json!({"s3Bucket": "b".repeat(BUCKET_NAME_MAX + 1), "s3ObjectKey": ["0", "1"]});
+        assert_eq!(parse(message.to_string().as_bytes()), Message { unknown: true, ..Message::default() });
     }
 
     #[test]

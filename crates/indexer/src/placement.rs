@@ -4,7 +4,6 @@ use std::collections::HashSet;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use futures::StreamExt;
 use object_store::ObjectStoreExt;
@@ -17,9 +16,6 @@ use crate::Error;
 use crate::discovery::{Lister, check_queue_url};
 use crate::exclusions::compile_globs;
 use crate::node::{Node, Place};
-
-/// Links that are not found in this time are still left out of listings.
-const LINK_SEARCH_LIMIT: Duration = Duration::from_secs(2);
 
 /// A bucket lists any prefix without complaint, so only what lies around an empty one shows that it is mistyped.
 /// A URL that ends with a slash is taken at its word.
@@ -78,10 +74,9 @@ pub(crate) async fn check_is_apart(
         }
     }
     let Ok(Location::Directory(root)) = Location::parse(url) else { return Ok(()) };
-    let deadline = Instant::now() + LINK_SEARCH_LIMIT;
     for other in others.into_iter().filter(|other| !other.url.starts_with("s3:")) {
         let (source, root) = (other.clone(), root.clone());
-        let found = tokio::task::spawn_blocking(move || link_to(&source, &root, deadline));
+        let found = tokio::task::spawn_blocking(move || link_to(&source, &root));
         if let Some(link) = found.await.map_err(Error::unavailable)? {
             return refuse(other, &format!("is reached by the link {} from", link.display()));
         }
@@ -127,10 +122,10 @@ fn prefix_within(outer: &str, inner: &str) -> Option<String> {
 }
 
 /// A link in `source` that leads into `root`, or to a folder above it.
-fn link_to(source: &Source, root: &Path, deadline: Instant) -> Option<PathBuf> {
+fn link_to(source: &Source, root: &Path) -> Option<PathBuf> {
     let (top, excluded) = (Path::new(&source.url), compile_globs(&source.settings.exclude).ok()?);
     let (mut folders, mut followed) = (vec![top.to_owned()], HashSet::new());
-    while let Some(folder) = folders.pop().filter(|_| Instant::now() < deadline) {
+    while let Some(folder) = folders.pop() {
         for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
             let Ok(kind) = entry.file_type() else { continue };
             if kind.is_file() || is_draft(&entry.file_name().to_string_lossy()) {

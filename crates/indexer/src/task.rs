@@ -17,6 +17,10 @@ pub(crate) struct Task {
     pub key: Arc<str>,
     pub version: FileVersion,
     pub reason: Reason,
+    /// Its oldest line that is not indexed came no earlier than this, by the store's clock.
+    pub waits_from: Timestamp,
+    /// It takes the place of other bytes, which may be put back while it is being indexed.
+    pub overwrites: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,7 +72,7 @@ pub(crate) enum Outcome {
 
 impl Task {
     pub fn of(FileRef { source, key, version, .. }: FileRef, reason: Reason) -> Self {
-        Self { source, key: key.into(), version, reason }
+        Self { source, key: key.into(), waits_from: version.modified, version, reason, overwrites: false }
     }
 
     /// A guess at the uncompressed size. It only sizes batches, so a misleading name does no harm.
@@ -111,7 +115,7 @@ pub(crate) fn date_in(key: &str) -> Option<i64> {
 #[cfg(test)]
 pub(crate) fn example(source: u32, key: &str, size: u64, reason: Reason) -> Task {
     let version = FileVersion { etag: format!("v{size}"), size, modified: Timestamp(0) };
-    Task { source: SourceId(source), key: key.into(), version, reason }
+    Task::of(FileRef { id: FileId(0), source: SourceId(source), key: key.into(), version }, reason)
 }
 
 #[cfg(test)]

@@ -34,6 +34,8 @@ pub struct Faults {
     pub ignores_conditions: bool,
     /// Objects can be listed but not read.
     pub denies_reads: bool,
+    /// Objects can be listed, but reads say that they are not there.
+    pub misses_reads: bool,
     pub broken: Option<Broken>,
 }
 
@@ -174,6 +176,9 @@ impl ObjectStore for FaultyStore {
     async fn get_opts(&self, location: &Path, options: GetOptions) -> Result<GetResult> {
         if self.state.lock().0.denies_reads {
             return Err(Error::PermissionDenied { path: location.to_string(), source: "injected".into() });
+        }
+        if self.state.lock().0.misses_reads {
+            return Err(Error::NotFound { path: location.to_string(), source: "injected".into() });
         }
         self.admit(Verb::Get, Some(location)).await?;
         self.read(self.inner.get_opts(location, options)).await

@@ -5,17 +5,19 @@
 //! too large for that does a time decide, and then it is read from the store's clock. A file whose
 //! time leaves any doubt is not historical.
 
-use std::time::{Duration, SystemTime};
+use std::path::PathBuf;
+use std::time::Duration;
 
 use bytes::Bytes;
 use object_store::ObjectStoreExt;
 use serde::{Deserialize, Serialize};
 use spoor_catalog::{Command, RegisterChange, RegisterUpdate, Snapshot};
 use spoor_model::{ObjectId, ObjectKind, Source, Timestamp};
-use spoor_store::{Location, Reader, object_path, put_immutable};
+use spoor_store::{Location, ReadError, Reader, object_path, put_immutable};
 use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::directory::Folders;
 use super::lister::Lister;
 use super::page::ListedFile;
 use crate::Error;
@@ -23,6 +25,8 @@ use crate::node::{Node, Place};
 use crate::task::Reason;
 
 const FINGERPRINTS_MAX: usize = 1_000_000;
+/// Only names are read, which is far quicker than a listing.
+const FOLDER_SEARCH_LIMIT: Duration = Duration::from_secs(15);
 const CLOCK_STEP: Duration = Duration::from_secs(1);
 /// S3 refuses requests from a machine whose clock is further off than this.
 const SIGNATURE_SKEW_MAX: Duration = Duration::from_secs(15 * 60);
@@ -31,7 +35,9 @@ const SIGNATURE_SKEW_MAX: Duration = Duration::from_secs(15 * 60);
 pub(super) enum Baseline {
     /// Sorted fingerprints.
     Listed(Vec<u64>),
-    WrittenBefore(Timestamp),
+    /// For a directory, with its root and the folders that it had. A folder that is written to after it was moved
+    /// has no date of that move.
+    WrittenBefore(Timestamp, Option<(PathBuf, Folders)>),
 }
 
 /// The register's value, in JSON.
@@ -44,6 +50,13 @@ enum Stored {
         checksum: u64,
     },
     WrittenBeforeV1(Timestamp),
+    /// The blob holds those of folders.
+    InFoldersV1 {
+        time: Timestamp,
+        blob: ObjectId,
+        checksum: u64,
+        unknown_from: Option<String>,
+    },
 }
 
 /// By name, because it is written before the source has an ID.
@@ -54,37 +67,58 @@ pub(crate) fn register_name(source_name: &str) -> String {
 impl Baseline {
     pub fn reason_for(&self, file: &ListedFile) -> Reason {
         match self {
-            Self::Listed(fingerprints) if fingerprints.binary_search(&file.fingerprint()).is_ok() => {
-                Reason::Historical
+            _ if self.names(file) => Reason::Historical,
+            Self::WrittenBefore(_, Some((root, folders))) if folders.lack_folder_of(root, &file.key) => {
+                Reason::Fresh
             }
-            Self::WrittenBefore(time) if file.landed_by < *time => Reason::Historical,
-            Self::WrittenBefore(time) if file.version.modified < *time => Reason::Doubtful,
+            Self::WrittenBefore(time, _) if file.landed_by < *time => Reason::Historical,
+            Self::WrittenBefore(time, _) if file.version.modified < *time => Reason::Doubtful,
             _ => Reason::Fresh,
         }
     }
 
-    pub async fn load(node: &Node, snapshot: &Snapshot, source: &Source) -> Result<Self, String> {
+    /// Whether it is known to have been there, whatever later listings have said.
+    pub fn names(&self, file: &ListedFile) -> bool {
+        matches!(self, Self::Listed(fingerprints) if fingerprints.binary_search(&file.fingerprint()).is_ok())
+    }
+
+    /// A list that is missing or damaged is an error, unless it has been so for long enough to `give_up`.
+    pub async fn load(
+        node: &Node,
+        snapshot: &Snapshot,
+        source: &Source,
+        give_up: bool,
+    ) -> Result<Self, String> {
         let Some(register) = snapshot.register(&register_name(&source.name)) else {
             return Ok(Self::Listed(Vec::new()));
         };
         let cannot =
             |cause: &dyn ToString| format!("cannot read which files are historical: {}", cause.to_string());
-        let (blob, checksum) =
-            match serde_json::from_slice(&register.value).map_err(|error| cannot(&error))? {
-                Stored::ListedV1 { blob, checksum } => (blob, checksum),
-                Stored::WrittenBeforeV1(time) => return Ok(Self::WrittenBefore(time)),
-            };
-        match Reader::from(node.config.index.clone()).whole(&object_path(&blob.key(ObjectKind::Blob))).await {
-            Ok(bytes) if xxh3_64(&bytes) == checksum => {
-                Ok(Self::Listed(bytes.as_chunks().0.iter().map(|&bytes| u64::from_le_bytes(bytes)).collect()))
+        let read = async |blob: ObjectId, checksum| {
+            match Reader::from(node.config.index.clone())
+                .whole(&object_path(&blob.key(ObjectKind::Blob)))
+                .await
+            {
+                Ok(bytes) if xxh3_64(&bytes) == checksum => {
+                    Ok(bytes.as_chunks().0.iter().map(|&bytes| u64::from_le_bytes(bytes)).collect())
+                }
+                // Paging for an old file is better than never indexing a new one.
+                Ok(_) | Err(ReadError::Missing) if give_up => {
+                    tracing::error!(source = source.name, "the list of historical files is damaged");
+                    Ok(Vec::new())
+                }
+                Ok(_) => Err(cannot(&"the list is damaged")),
+                Err(error) => Err(cannot(&error)),
             }
-            // Paging for an old file is better than never indexing a new one.
-            Ok(_) | Err(spoor_store::ReadError::Missing) => {
-                tracing::error!(source = source.name, "the list of historical files is damaged");
-                Ok(Self::Listed(Vec::new()))
+        };
+        Ok(match serde_json::from_slice(&register.value).map_err(|error| cannot(&error))? {
+            Stored::ListedV1 { blob, checksum } => Self::Listed(read(blob, checksum).await?),
+            Stored::WrittenBeforeV1(time) => Self::WrittenBefore(time, None),
+            Stored::InFoldersV1 { time, blob, checksum, unknown_from } => {
+                let folders = Folders { fingerprints: read(blob, checksum).await?, unknown_from };
+                Self::WrittenBefore(time, Some((source.url.clone().into(), folders)))
             }
-            Err(error) => Err(cannot(&error)),
-        }
+        })
     }
 }
 
@@ -101,15 +135,19 @@ pub(crate) async fn note_baseline(
         .map_err(|cause| Error::cannot_list(url, &cause))?
     {
         Some(fingerprints) => {
-            let bytes: Vec<u8> = fingerprints.iter().flat_map(|print| print.to_le_bytes()).collect();
-            let checksum = xxh3_64(&bytes);
-            let blob = put_blob(node, bytes.into()).await?;
+            let (blob, checksum) = put_fingerprints(node, &fingerprints).await?;
             (Stored::ListedV1 { blob, checksum }, vec![blob])
         }
         None => {
-            let time = Timestamp::from_seconds(store_time(node, url).await?.seconds()).plus(CLOCK_STEP);
+            let time = Timestamp::from_seconds(store_time(node, place).await?.seconds()).plus(CLOCK_STEP);
             sleep(CLOCK_STEP + CLOCK_STEP / 20).await;
-            (Stored::WrittenBeforeV1(time), Vec::new())
+            match lister.folders(FOLDER_SEARCH_LIMIT).await {
+                Some(Folders { fingerprints, unknown_from }) => {
+                    let (blob, checksum) = put_fingerprints(node, &fingerprints).await?;
+                    (Stored::InFoldersV1 { time, blob, checksum, unknown_from }, vec![blob])
+                }
+                None => (Stored::WrittenBeforeV1(time), Vec::new()),
+            }
         }
     };
     let name = register_name(name);
@@ -134,6 +172,12 @@ async fn list_all(lister: &Lister, limit: Duration) -> Result<Option<Vec<u64>>, 
     Ok(Some(fingerprints))
 }
 
+async fn put_fingerprints(node: &Node, fingerprints: &[u64]) -> Result<(ObjectId, u64), Error> {
+    let bytes: Vec<u8> = fingerprints.iter().flat_map(|print| print.to_le_bytes()).collect();
+    let checksum = xxh3_64(&bytes);
+    Ok((put_blob(node, bytes.into()).await?, checksum))
+}
+
 async fn put_blob(node: &Node, bytes: Bytes) -> Result<ObjectId, Error> {
     let blob = ObjectId::new(&node.environment, node.catalog.latest().seq());
     let path = object_path(&blob.key(ObjectKind::Blob));
@@ -142,10 +186,10 @@ async fn put_blob(node: &Node, bytes: Bytes) -> Result<ObjectId, Error> {
 }
 
 /// A time that the clock which dates the source's files has reached.
-async fn store_time(node: &Node, url: &str) -> Result<Timestamp, Error> {
+async fn store_time(node: &Node, place: Place<'_>) -> Result<Timestamp, Error> {
     let in_bucket = |url| matches!(Location::parse(url), Ok(Location::S3 { .. }));
-    if !in_bucket(url) {
-        return Ok(jiff::Timestamp::try_from(SystemTime::now()).map_err(Error::unavailable)?.into());
+    if !in_bucket(place.url) {
+        return Ok(node.time_at(place).from);
     }
     // Sources are only ever read, so the index area is dated instead. The collector removes the blob.
     let path = object_path(&put_blob(node, Bytes::new()).await?.key(ObjectKind::Blob));
@@ -156,6 +200,8 @@ async fn store_time(node: &Node, url: &str) -> Result<Timestamp, Error> {
 
 #[cfg(test)]
 mod tests {
+    use std::time::SystemTime;
+
     use object_store::ObjectMeta;
 
     use super::*;
@@ -163,7 +209,7 @@ mod tests {
     #[test]
     fn an_upload_that_may_have_been_under_way_pages_but_does_not_crowd_out_new_files() {
         let added = SystemTime::UNIX_EPOCH + Duration::from_secs(1_000_000);
-        let baseline = Baseline::WrittenBefore(Timestamp::from_seconds(1_000_000));
+        let baseline = Baseline::WrittenBefore(Timestamp::from_seconds(1_000_000), None);
         for (minutes_before, etag, reason) in [
             (0, "ab", Reason::Fresh),
             (10, "ab", Reason::Doubtful),

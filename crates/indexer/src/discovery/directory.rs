@@ -11,10 +11,11 @@ use parking_lot::Mutex;
 use spoor_model::{FileVersion, Timestamp};
 use spoor_store::{directory_e_tag, is_draft, object_path};
 use tokio::time::Instant;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::page::{ListedFile, Page};
 
-/// Whether a listing finds the file or folder at this path, which has no link in it, under its own name.
+/// Whether a listing finds the file or folder at this path, which has no link in it, under its own name, or it is the index's.
 pub(super) type IsListed = Box<dyn Fn(&Path) -> bool + Send + Sync>;
 
 /// A folder's names in order, those of folders with their slash.
@@ -72,6 +73,32 @@ impl Walker {
         Ok(walk.page)
     }
 
+    /// The folders that a listing enters, as far as they can be found by the deadline.
+    pub fn folders(&self, deadline: Instant) -> Folders {
+        let (mut folders, mut stack) = (Folders::default(), vec![(String::new(), Vec::new())]);
+        while let Some((prefix, mut ancestors)) = stack.pop() {
+            if Instant::now() >= deadline {
+                folders.unknown_from = Some(prefix);
+                break;
+            }
+            let folder = self.root.join(&prefix);
+            let (Ok(metadata), Ok(names)) = (fs::metadata(&folder), read_names(&folder)) else { continue };
+            if ancestors.contains(&(metadata.dev(), metadata.ino())) {
+                continue;
+            }
+            ancestors.push((metadata.dev(), metadata.ino()));
+            folders.fingerprints.push(folder_fingerprint(&prefix, &metadata));
+            let inner = names.sorted.iter().rev().filter_map(|name| name.strip_suffix('/'));
+            for key in inner.filter(|name| !is_draft(name)).map(|name| format!("{prefix}{name}/")) {
+                if Some(&key) != self.index_area.as_ref() && !self.is_alias(&key) {
+                    stack.push((key, ancestors.clone()));
+                }
+            }
+        }
+        folders.fingerprints.sort_unstable();
+        folders
+    }
+
     /// `moved` is when a folder above was last seen to be renamed.
     fn visit(
         &self,
@@ -81,7 +108,8 @@ impl Walker {
         walk: &mut Walk<'_>,
     ) -> io::Result<()> {
         let folder = self.root.join(prefix);
-        let metadata = fs::metadata(&folder)?;
+        // Through `.`, which is denied if its names can be read but its files cannot be looked at.
+        let metadata = fs::metadata(folder.join("."))?;
         let identity = (metadata.dev(), metadata.ino());
         // Adding a file to a folder sets both its times, while moving the folder sets only one.
         let moved =
@@ -99,6 +127,12 @@ impl Walker {
                 break;
             }
             let is_linked = through_link || names.links.contains(name);
+            // A link may be far younger than what it leads to.
+            let link = names
+                .links
+                .contains(name)
+                .then(|| fs::symlink_metadata(folder.join(name.trim_end_matches('/'))));
+            let moved = link.and_then(Result::ok).map_or(moved, |link| moved.max(changed(&link)));
             let visited = if Some(&key) == self.index_area.as_ref() {
                 Ok(())
             } else if is_draft(name.trim_end_matches('/')) || (is_linked && self.is_alias(&key)) {
@@ -170,6 +204,31 @@ impl Walk<'_> {
     }
 }
 
+/// The folders of a directory at one time.
+#[derive(Debug, Default)]
+pub(super) struct Folders {
+    /// Sorted.
+    pub fingerprints: Vec<u64>,
+    /// Nothing is known of the keys from this one on.
+    pub unknown_from: Option<String>,
+}
+
+impl Folders {
+    /// Whether the folder that holds this key has come to its place since.
+    pub fn lack_folder_of(&self, root: &Path, key: &str) -> bool {
+        let prefix = key.rfind('/').map_or("", |slash| &key[..=slash]);
+        let is_known =
+            |it: fs::Metadata| self.fingerprints.binary_search(&folder_fingerprint(prefix, &it)).is_ok();
+        self.unknown_from.as_deref().is_none_or(|unknown| prefix < unknown)
+            && !fs::metadata(root.join(prefix)).is_ok_and(is_known)
+    }
+}
+
+/// Baselines store these, so it must not change.
+fn folder_fingerprint(prefix: &str, metadata: &fs::Metadata) -> u64 {
+    xxh3_64_with_seed(prefix.as_bytes(), metadata.ino())
+}
+
 fn modified(metadata: &fs::Metadata) -> Timestamp {
     Timestamp(Timestamp::from_seconds(metadata.mtime()).0.saturating_add(metadata.mtime_nsec()))
 }
@@ -186,7 +245,12 @@ fn read_names(folder: &Path) -> io::Result<Names> {
         match entry.file_name().into_string() {
             Ok(name) if object_path(&name).as_ref() == name => {
                 let Ok(kind) = entry.file_type() else { continue };
-                let is_folder = kind.is_dir() || (kind.is_symlink() && entry.path().is_dir());
+                // A link that cannot be followed may lead to either, and a denied folder is a gap.
+                let may_be_folder = || {
+                    fs::metadata(entry.path())
+                        .map_or_else(|error| error.kind() == PermissionDenied, |it| it.is_dir())
+                };
+                let is_folder = kind.is_dir() || (kind.is_symlink() && may_be_folder());
                 let name = if is_folder { name + "/" } else { name };
                 names.links.extend(kind.is_symlink().then(|| name.clone()));
                 names.sorted.push(name);
@@ -253,6 +317,10 @@ mod tests {
         fs::write(root.path().join("public"), "x").unwrap();
         permit(root.path(), 0o755);
         permit(&root.path().join("private"), 0);
+        fs::create_dir(root.path().join("unentered")).unwrap();
+        fs::write(root.path().join("unentered/log"), "x").unwrap();
+        permit(&root.path().join("unentered"), 0o644);
+        std::os::unix::fs::symlink("private/log", root.path().join("link")).unwrap();
         let list = || {
             // SAFETY: it takes no pointers. Root could read anything, so this one thread becomes nobody.
             unsafe { libc::setfsuid(65_534) };
@@ -263,7 +331,8 @@ mod tests {
         };
         let files = std::thread::scope(|scope| scope.spawn(list).join().unwrap());
         permit(&root.path().join("private"), 0o755);
+        permit(&root.path().join("unentered"), 0o755);
         let listed: Vec<_> = files.iter().map(|file| (&*file.key, file.obstacle.is_some())).collect();
-        assert_eq!(listed, [("private/", true), ("public", false)]);
+        assert_eq!(listed, [("link/", true), ("private/", true), ("public", false), ("unentered/", true)]);
     }
 }

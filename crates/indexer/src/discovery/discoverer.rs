@@ -114,7 +114,7 @@ fn age_by_dates(task: &Task, source_added: Timestamp, store_time: Timestamp) -> 
     let age = |date: Timestamp| {
         if date.since(store_time) > DATES_DIFFER_BY { UNKNOWN } else { store_time.since(date) }
     };
-    match age(task.version.modified) {
+    match age(task.waits_from) {
         UNKNOWN if task.reason == Reason::Fresh => UNKNOWN,
         written => written.min(age(source_added)),
     }
@@ -153,9 +153,10 @@ impl Discoverer {
 
     fn open(&mut self, pause: Duration) {
         let (node, source) = (self.node.clone(), self.source.clone());
+        let has_failed_for = self.failing.as_ref().map_or(Duration::ZERO, |(_, since)| since.elapsed());
         self.work.spawn(async move {
             sleep(pause).await;
-            Event::Opened(Reconciler::new(node, source).await)
+            Event::Opened(Reconciler::new(node, source, has_failed_for).await)
         });
     }
 
@@ -182,6 +183,7 @@ impl Discoverer {
             SessionEvent::Opened => {
                 // Offers that were handed to the old session would be lost.
                 self.ready_to_report = None;
+                self.satisfied.append(&mut self.being_reported);
                 self.pending.offer_all_again();
                 self.report_due = true;
             }
@@ -341,8 +343,15 @@ impl Discoverer {
             return;
         }
         match asker {
-            None => keys.iter().for_each(|key| self.pending.drop_if_stale(key)),
-            Some((reply, false)) => drop(reply.send(Ok(()))),
+            None => {
+                for key in &keys {
+                    if let (true, Some((_, ranges))) = (self.pending.drop_if_stale(key), &mut self.listing) {
+                        ranges.distrust(key);
+                    }
+                }
+            }
+            // Not before the dispatcher has them, or they would be forgotten if discovery moved.
+            Some((reply, false)) => self.satisfied.push(reply),
             Some((reply, true)) => {
                 self.waiters.push(Waiter {
                     reply,
@@ -379,7 +388,7 @@ impl Discoverer {
     }
 
     fn report(&mut self, now: Instant) {
-        if !self.report_due && !self.pending.has_offers() {
+        if !self.report_due && self.pending.offers() == 0 {
             return;
         }
         let Some(ready) = self.ready_to_report.take() else { return };
@@ -409,7 +418,9 @@ impl Discoverer {
             queue_error: queue.error,
             unknown_notifications: queue.unknown_messages,
         };
-        self.being_reported.append(&mut self.satisfied);
+        if self.pending.offers() <= OFFERS_PER_REPORT {
+            self.being_reported.append(&mut self.satisfied);
+        }
         self.report_due = ready.send((self.pending.take_offers(OFFERS_PER_REPORT), health, now)).is_err();
     }
 

@@ -13,7 +13,7 @@ use spoor_store::{
 };
 use tokio::time::Instant;
 
-use super::directory::{IsListed, Walker};
+use super::directory::{Folders, IsListed, Walker};
 use super::page::{ListedFile, Page};
 use crate::exclusions::{Exclusions, compile_globs};
 use crate::node::{Node, Place};
@@ -40,7 +40,11 @@ pub(crate) struct Lister {
 /// By the folder at `root`, which may not be a source yet, or by any source.
 fn is_listed(node: &Node, root: &Path, exclude: &[String]) -> IsListed {
     let (snapshots, root, exclude) = (node.catalog.changes(), root.to_owned(), exclude.to_vec());
+    let index = Location::parse(&node.config.index_url).ok();
     Box::new(move |target| {
+        if matches!(&index, Some(Location::Directory(index)) if target.starts_with(index)) {
+            return true;
+        }
         let lists = |root: &Path, exclude: &[String]| {
             let Some(key) = target.strip_prefix(root).ok().and_then(Path::to_str) else { return false };
             // What is excluded from a folder is decided file by file.
@@ -85,6 +89,12 @@ impl Lister {
 
     pub fn page_files(&self) -> usize {
         if self.walker.is_some() { DIRECTORY_PAGE_FILES } else { S3_PAGE_FILES }
+    }
+
+    /// `None` for a bucket.
+    pub(super) async fn folders(&self, limit: Duration) -> Option<Folders> {
+        let (walker, deadline) = (self.walker.clone()?, Instant::now() + limit);
+        tokio::task::spawn_blocking(move || walker.folders(deadline)).await.ok()
     }
 
     pub fn excludes(&self, key: &str) -> bool {
@@ -150,6 +160,24 @@ impl Lister {
         page.files.sort_by(|a, b| a.key.cmp(&b.key));
         page.files.dedup_by(|a, b| a.key == b.key);
         Ok(page)
+    }
+
+    /// The file as a bucket's listing shows it, which may differ from what a HEAD says.
+    pub async fn listed_file(&self, key: &str) -> Result<Option<ListedFile>, String> {
+        let may_be_listed =
+            self.walker.is_none() && is_addressable(key) && !self.excludes(key) && !self.in_index_area(key);
+        let Some((at, last)) = key.char_indices().next_back().filter(|_| may_be_listed) else {
+            return Ok(None);
+        };
+        let mut after = Some(key[..at].to_owned() + &String::from_iter(('\u{1}'..last).next_back()));
+        while let Some(from) = after {
+            let mut page = self.page(&from, Some(key), Instant::now()).await?;
+            if let Some(file) = page.files.pop_if(|file| file.key == key) {
+                return Ok(Some(file));
+            }
+            after = page.rest_after;
+        }
+        Ok(None)
     }
 
     /// The file as it is now. `None` if there is none, or if listings leave it out.

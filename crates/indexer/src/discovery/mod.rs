@@ -1,5 +1,6 @@
 //! Finds the files that the ledger lacks. Each source has one discoverer, on the node that owns it.
 
+mod absences;
 mod baseline;
 mod directory;
 mod discoverer;

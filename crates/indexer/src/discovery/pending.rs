@@ -22,6 +22,11 @@ struct Entry {
     superseded: Option<Instant>,
     /// The version on offer was not there, so the key is being looked at again.
     stale: bool,
+    /// It is committed, and the key is being looked at again in case the old bytes were put back meanwhile.
+    committed: bool,
+    /// It was found in that way, and holds up those who waited for the version before it.
+    inherited: bool,
+    added: Instant,
     troubled: bool,
 }
 
@@ -53,7 +58,7 @@ impl Pending {
     /// Whether a task that the ledger lacked at `as_of` is news.
     pub fn lacks(&self, task: &Task, as_of: Instant) -> bool {
         match self.entries.get(&task.key) {
-            Some(entry) => entry.stale || !entry.task.same_work(task),
+            Some(entry) => (entry.stale && !entry.committed) || !entry.task.same_work(task),
             None => {
                 !self.finished.get(&task.key).is_some_and(|(done, at)| *at >= as_of && done.same_work(task))
             }
@@ -68,10 +73,19 @@ impl Pending {
             entered: now,
             superseded: None,
             stale: false,
+            committed: false,
+            inherited: false,
+            added: now,
             troubled: false,
         };
         match self.remove(&key) {
             Some(before) if before.task.reason.redoes().is_some() => entry.entered = before.entered,
+            Some(before) if before.committed => {
+                entry.age = Age::new(age.min(now - before.added), now);
+                if !before.inherited {
+                    (entry.entered, entry.inherited) = (before.entered, true);
+                }
+            }
             // A file that keeps changing keeps its age, but holds nobody up for ever.
             Some(before) if before.stale && !before.task.same_work(&entry.task) => entry.age = before.age,
             Some(before) => {
@@ -95,7 +109,10 @@ impl Pending {
 
     /// True if the key must be looked at again.
     pub fn hear(&mut self, task: Task, outcome: Outcome, now: Instant) -> bool {
-        let Some(entry) = self.entries.get_mut(&task.key) else { return false };
+        // An earlier discoverer may have offered it.
+        let Some(entry) = self.entries.get_mut(&task.key) else {
+            return task.overwrites && outcome == Outcome::Done;
+        };
         match outcome {
             Outcome::Again => {}
             Outcome::Trouble(cause) => (entry.troubled, self.last_trouble) = (true, Some(cause)),
@@ -110,19 +127,23 @@ impl Pending {
                 return true;
             }
             Outcome::Done => {
-                self.remove(&task.key);
+                let looks_again = entry.task.overwrites;
+                (entry.stale, entry.committed) = (true, true);
+                if !looks_again {
+                    self.remove(&task.key);
+                }
                 self.finish_order.push_back((now, task.key.clone()));
                 self.finished.insert(task.key.clone(), (task, now));
+                return looks_again;
             }
         }
         false
     }
 
-    /// After looking at a key again, and adding what was found there.
-    pub fn drop_if_stale(&mut self, key: &str) {
-        if self.entries.get(key).is_some_and(|entry| entry.stale) {
-            self.remove(key);
-        }
+    /// After looking at a key again, and adding what was found there. True if a version was dropped unindexed.
+    pub fn drop_if_stale(&mut self, key: &str) -> bool {
+        self.entries.get(key).is_some_and(|entry| entry.stale)
+            && self.remove(key).is_some_and(|entry| !entry.committed)
     }
 
     pub fn forget_old_finishes(&mut self, now: Instant) {
@@ -139,8 +160,8 @@ impl Pending {
         self.unoffered = self.entries.keys().cloned().collect();
     }
 
-    pub fn has_offers(&self) -> bool {
-        !self.unoffered.is_empty()
+    pub fn offers(&self) -> usize {
+        self.unoffered.len()
     }
 
     pub fn take_offers(&mut self, most: usize) -> Vec<Task> {

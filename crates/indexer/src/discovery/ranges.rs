@@ -67,6 +67,8 @@ struct Range {
     watched_since: Option<Instant>,
     unqueued: Unqueued,
     failing: bool,
+    /// Since the listing that is under way began.
+    distrusted: bool,
     /// How many full pages in a row led here.
     chain: u8,
     queued: bool,
@@ -149,6 +151,13 @@ impl Ranges {
     pub fn touch(&mut self, key: &str, now: Instant) {
         if let Some((_, range)) = self.ranges.range_mut::<str, _>((Unbounded, Excluded(key))).next_back() {
             (range.idle, range.series) = (Some(Age::new(Duration::ZERO, now)), None);
+        }
+    }
+
+    /// A file that was listed here is not in the ledger after all, so the next listing must not pass over it.
+    pub fn distrust(&mut self, key: &str) {
+        if let Some((_, range)) = self.ranges.range_mut::<str, _>((Unbounded, Excluded(key))).next_back() {
+            (range.seen, range.distrusted) = (None, true);
         }
     }
 
@@ -335,7 +344,7 @@ impl Ranges {
             if !std::mem::take(&mut range.queued) || range.busy {
                 continue;
             }
-            range.busy = true;
+            (range.busy, range.distrusted) = (true, false);
             self.busy += 1;
             let only_new_files = range.listed.is_some() && range.unqueued.files == 0;
             let seen =
@@ -372,7 +381,7 @@ impl Ranges {
             listed: Some(scan.due),
             // A first listing is mostly of ranges that will not be polled.
             seen: merged
-                .filter(|_| before.listed.is_some())
+                .filter(|_| before.listed.is_some() && !before.distrusted)
                 .map(|merged| (listed.fingerprints.into(), merged)),
             idle: idle.min_by_key(|idle| idle.at(now)),
             grows_at_end: listed.grows_at_end,

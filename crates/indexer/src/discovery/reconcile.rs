@@ -2,20 +2,23 @@
 
 use std::ops::Bound;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use spoor_catalog::{Amend, Amendment, Command, CommitError, FileEntry, FileOutcome, Ledger, PublishedFile};
 use spoor_model::{FileId, FileRef, Source, Timestamp};
-use spoor_store::{Location, ReadError, Reader};
+use spoor_store::{ReadError, Reader, has_grown, is_addressable};
 use tokio::time::Instant;
 
+use super::absences::Absences;
 use super::baseline::Baseline;
 use super::lister::Lister;
 use super::page::ListedFile;
 use super::ranges::Scan;
 use super::review::Review;
 use super::series::Series;
-use crate::failure::{Failure, Need, facts_under, failed_in_earlier_release, need};
+use crate::failure::{Failure, Need, facts_under, failed_in_earlier_release, need, was_unreadable};
 use crate::node::{Node, Place};
 use crate::readable::can_be_read;
 use crate::task::{Reason, Task};
@@ -32,6 +35,7 @@ pub(super) struct Reconciler {
     lister: Lister,
     reader: Reader,
     baseline: Baseline,
+    absences: Mutex<Absences>,
 }
 
 pub(super) struct Missing {
@@ -58,11 +62,13 @@ fn text(error: impl ToString) -> String {
 }
 
 impl Reconciler {
-    pub async fn new(node: Arc<Node>, source: Arc<Source>) -> Result<Self, String> {
+    pub async fn new(node: Arc<Node>, source: Arc<Source>, has_failed_for: Duration) -> Result<Self, String> {
         let lister = Lister::of(&node, &source)?;
         let reader = node.reader(Place::of(&source)).map_err(text)?;
-        let baseline = Baseline::load(&node, &node.catalog.latest(), &source).await?;
-        Ok(Self { node, source, lister, reader, baseline })
+        let patience = node.config.absence_patience;
+        let baseline =
+            Baseline::load(&node, &node.catalog.latest(), &source, has_failed_for > patience).await?;
+        Ok(Self { node, source, lister, reader, baseline, absences: Mutex::new(Absences::new(patience)) })
     }
 
     pub fn page_files(&self) -> usize {
@@ -115,13 +121,27 @@ impl Reconciler {
         let files = stream::iter(keys).map(|key| self.current_version(key)).buffered(REQUESTS_AT_ONCE);
         let (files, ledger) = tokio::try_join!(files.try_collect::<Vec<_>>(), self.ledger())?;
         let pairs = self.look_up(&ledger, files.into_iter().flatten().collect()).await?;
+        // One that is indexed in another version stays pending, which keeps those lines and shows in the lag.
+        let is_blocked = |(file, entry): &Pair| {
+            file.obstacle.is_some()
+                && entry.as_ref().is_none_or(|entry| entry.outcome == FileOutcome::Forgotten)
+        };
+        let (blocked, pairs) = pairs.into_iter().partition(is_blocked);
+        self.record_obstacles(blocked).await?;
         Ok(Missing { tasks: self.tasks(pairs, false).await, as_of })
     }
 
     async fn current_version(&self, key: String) -> Result<Option<ListedFile>, String> {
         match self.lister.file(&key).await {
-            // The listing will give its version, and reading it will give the cause.
-            Err(ReadError::Denied(_) | ReadError::Archived) => Ok(None),
+            // The listing gives its version, and reading it will give the cause.
+            Err(ReadError::Denied(_) | ReadError::Archived) => self.lister.listed_file(&key).await,
+            Ok(None) => Ok(self.lister.listed_file(&key).await?.map(|mut file| {
+                if self.absences.lock().has_lasted(file.fingerprint(), Instant::now()) {
+                    file.obstacle
+                        .get_or_insert("it is listed, but the store says that it is not there".into());
+                }
+                file
+            })),
             other => other.map_err(text),
         }
     }
@@ -137,13 +157,17 @@ impl Reconciler {
         stream::iter(files).map(pair).buffered(REQUESTS_AT_ONCE).try_collect().await
     }
 
+    fn is_local(&self) -> bool {
+        !self.source.url.starts_with("s3:")
+    }
+
     fn review(&self) -> Review {
         let snapshot = self.node.catalog.latest();
         Review {
             retained_from: snapshot
                 .source(self.source.id)
                 .map_or(Timestamp::MIN, |state| state.retained_from),
-            dates_hold: matches!(Location::parse(&self.source.url), Ok(Location::S3 { .. })),
+            dates_hold: !self.is_local(),
             listed_after: snapshot.seq(),
         }
     }
@@ -164,11 +188,25 @@ impl Reconciler {
             let in_denied_folder = pairs[..at]
                 .last()
                 .is_some_and(|(file, _)| file.obstacle.is_some() && key.starts_with(&file.key));
+            let is_denied_link = || {
+                let folder = format!("{key}/");
+                pairs
+                    .binary_search_by(|(file, _)| file.key.cmp(&folder))
+                    .is_ok_and(|at| pairs[at].0.obstacle.is_some())
+            };
+            let in_denied_folder = in_denied_folder || (self.is_local() && is_denied_link());
             let pair = pairs.get_mut(at).filter(|(file, _)| file.key == *key);
             let change = review.of(&entry, pair.as_ref().map(|(file, _)| file));
             let is_only_unseen = |change: &Amend| {
                 *change == Amend::Gone(true) && (in_denied_folder || self.lister.excludes(key))
             };
+            // Lines that could never be read are lost with their file, and answers say so until that is dismissed.
+            let is_lost = was_unreadable(&entry)
+                && entry.is_unread()
+                && !entry.file.version.etag.is_empty()
+                && is_addressable(key)
+                && !self.lister.excludes(key);
+            let change = change.filter(|change| !(is_lost && *change == Amend::Forget));
             let failed = matches!(entry.outcome, FileOutcome::Failed { .. });
             amendments.extend(
                 change.filter(|change| !is_only_unseen(change)).map(|change| (entry.amend(change), failed)),
@@ -235,19 +273,34 @@ impl Reconciler {
     async fn tasks(&self, pairs: Vec<Pair>, only_new_files: bool) -> Vec<Task> {
         let (mut tasks, mut unreadable, review) = (Vec::new(), Vec::new(), self.review());
         for (file, entry) in pairs {
+            let held = entry.as_ref().filter(|entry| entry.is_listed()).map(|entry| &entry.file.version);
+            let grown = held.filter(|held| self.is_local() && has_grown(&held.etag, &file.version.etag));
+            let waits_from =
+                file.version.modified.min(file.landed_by).min(grown.map_or(Timestamp::MAX, |it| it.modified));
+            let overwrites = grown.is_none() && held.is_some_and(|held| !held.same_content(&file.version));
+            let entry_now = entry.as_ref().filter(|entry| entry.file.version.same_content(&file.version));
+            let has_expired = entry_now.is_some_and(|entry| entry.outcome == FileOutcome::Expired);
             let list = match need(entry.as_ref(), &file.version, &self.source.settings.read) {
                 Need::Nothing => continue,
                 _ if review.is_too_old(&file) => continue,
+                _ if has_expired && (Review { dates_hold: true, ..review }).is_too_old(&file) => continue,
                 Need::Indexing => &mut tasks,
                 Need::IndexingIfReadable => &mut unreadable,
             };
-            let reason = match entry.filter(|entry| entry.file.version.same_content(&file.version)) {
-                Some(entry) if entry.facts.kept.is_some() => Reason::reindex(&entry),
-                Some(entry) if failed_in_earlier_release(&entry) => Reason::Historical,
-                None if only_new_files => Reason::Fresh,
+            let reason = match entry_now {
+                Some(entry) if entry.facts.kept.is_some() => Reason::reindex(entry),
+                Some(entry) if has_expired || failed_in_earlier_release(entry) => Reason::Historical,
+                None if only_new_files && !self.baseline.names(&file) => Reason::Fresh,
                 _ => self.baseline.reason_for(&file),
             };
-            list.push(Task { source: self.source.id, key: file.key.into(), version: file.version, reason });
+            list.push(Task {
+                source: self.source.id,
+                key: file.key.into(),
+                version: file.version,
+                reason,
+                waits_from,
+                overwrites,
+            });
         }
         unreadable.sort_by_cached_key(|_| self.node.environment.random());
         let others = unreadable.split_off(unreadable.len().min(UNREADABLE_SAMPLE));

@@ -82,7 +82,7 @@ pub(crate) async fn announce(node: &Node, objects: &[Object], wait: bool) -> Res
 
 fn key_within<'a>(place: &Location, object: &'a Object) -> Option<&'a str> {
     match place {
-        Location::S3 { bucket, prefix } if *bucket == object.bucket => match prefix.as_str() {
+        Location::S3 { bucket, prefix } if **bucket == *object.bucket => match prefix.as_str() {
             "" => Some(&object.key),
             prefix => object.key.strip_prefix(prefix)?.strip_prefix('/'),
         },

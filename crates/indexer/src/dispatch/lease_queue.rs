@@ -3,7 +3,7 @@
 //! Nothing here is durable or needed for safety: the ledger refuses a file that is indexed twice, and
 //! discovery offers everything again to a new dispatcher.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,6 +30,12 @@ pub(crate) const TICK: Duration = Duration::from_millis(500);
 const LOSSES_UNTIL_SUSPECT: u8 = 2;
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 const RETRY_DOUBLINGS_MAX: u8 = 5;
+/// More would follow an outage of the store with a flood of tiny batches.
+const HALVINGS_FOR_TROUBLE: u8 = 4;
+/// A source whose files held a thread for this long, and all in vain, is taken to hang.
+const HANGS_AFTER: Duration = Duration::from_secs(20);
+/// Sources that hang get one thread in this many, and at least one.
+const THREADS_PER_PROBE: u64 = 4;
 /// A file that changes is indexed again whole. Resting it between versions keeps a large log that never
 /// stops growing from taking a core.
 const REST_WORK_PER_SECOND: u64 = 16 * MIB;
@@ -69,6 +75,8 @@ enum Rank {
 struct Entry {
     file: LeasedFile,
     losses: u8,
+    /// Half of a batch that it came back from, which may have been too slow to commit.
+    batch_work_max: u64,
     lane: Lane,
     rank: Rank,
 }
@@ -78,6 +86,14 @@ struct Held {
     silent_ticks: u8,
     /// The IDs under which the same files were leased before.
     earlier: Vec<LeaseId>,
+    began: Instant,
+    is_probe: bool,
+}
+
+impl Held {
+    fn of(files: Vec<FileKey>, began: Instant) -> Self {
+        Self { files, silent_ticks: 0, earlier: Vec::new(), began, is_probe: false }
+    }
 }
 
 #[derive(Default)]
@@ -93,6 +109,9 @@ pub(crate) struct LeaseQueue {
     queues: [Queue; 2],
     paused: BTreeMap<Instant, Vec<FileKey>>,
     resting_until: HashMap<FileKey, Instant>,
+    /// The sources that hang, with their waiting files by lane. Those are leased one at a time until one is read.
+    hanging: BTreeMap<SourceId, [VecDeque<FileKey>; 2]>,
+    last_probed: Option<SourceId>,
     leases: BTreeMap<LeaseId, Held>,
     virtual_time: u64,
     virtual_times: HashMap<SourceId, u64>,
@@ -120,7 +139,7 @@ impl LeaseQueue {
             (Lane::Bulk, Rank::Backfill { source: task.source, newest_first: -task.day() })
         };
         let file = LeasedFile { task, suspect: false, troubles: 0 };
-        self.entries.insert(key.clone(), Entry { file, losses: 0, lane, rank });
+        self.entries.insert(key.clone(), Entry { file, losses: 0, batch_work_max: u64::MAX, lane, rank });
         match self.resting_until.get(&key) {
             Some(&until) => self.paused.entry(until).or_default().push(key),
             None => self.enqueue(key),
@@ -129,6 +148,9 @@ impl LeaseQueue {
 
     fn enqueue(&mut self, key: FileKey) {
         if let Some(entry) = self.entries.get(&key) {
+            if let Some(waiting) = self.hanging.get_mut(&key.0) {
+                return waiting[entry.lane as usize].push_back(key);
+            }
             let (queue, work) = (&mut self.queues[entry.lane as usize], entry.file.task.work());
             queue.work += work;
             queue.files.insert((entry.rank, key), work);
@@ -138,13 +160,16 @@ impl LeaseQueue {
     /// The next batch, if one is ready. Batches shrink with the backlog, so that the cluster's `threads`
     /// finish together.
     pub fn lease(&mut self, lane: Lane, id: LeaseId, threads: u64, now: Instant) -> Option<Lease> {
+        if let Some(key) = self.next_probe(lane, threads) {
+            return Some(self.grant(id, Held { is_probe: true, ..Held::of(vec![key], now) }));
+        }
         let (least, most) = lane.batch_work();
         let gathering = lane == Lane::Fresh && self.gathering_until.is_some_and(|until| now < until);
         let queue = &mut self.queues[lane as usize];
         if gathering && queue.work < least {
             return None;
         }
-        let target = (queue.work / threads.max(1)).clamp(least, most);
+        let mut target = (queue.work / threads.max(1)).clamp(least, most);
         let mut from = queue.files.keys().next()?;
         if matches!(from.0, Rank::Backfill { .. }) {
             let source = SourceId(self.next_backfill);
@@ -153,6 +178,7 @@ impl LeaseQueue {
         }
         let (mut places, mut total) = (Vec::new(), 0);
         for (place, &work) in queue.files.range(from.clone()..).take(BATCH_FILES_MAX) {
+            target = target.min(self.entries[&place.1].batch_work_max);
             if total > 0 && total + work > target {
                 break;
             }
@@ -172,13 +198,52 @@ impl LeaseQueue {
             self.gathering_until = Some(now + GATHER);
         }
         let keys: Vec<FileKey> = places.into_iter().map(|(_, key)| key).collect();
-        Some(self.grant(id, keys, Vec::new()))
+        Some(self.grant(id, Held::of(keys, now)))
     }
 
-    fn grant(&mut self, id: LeaseId, mut keys: Vec<FileKey>, earlier: Vec<LeaseId>) -> Lease {
-        keys.retain(|key| self.entries.contains_key(key));
-        let files = keys.iter().map(|key| self.entries[key].file.clone()).collect();
-        self.leases.insert(id, Held { files: keys, silent_ticks: 0, earlier });
+    /// Sources that hang take turns.
+    fn next_probe(&mut self, lane: Lane, threads: u64) -> Option<FileKey> {
+        let waiting = self.hanging.iter().filter(|(_, files)| !files[lane as usize].is_empty());
+        let source =
+            waiting.map(|(source, _)| *source).min_by_key(|it| (Some(*it) <= self.last_probed, *it))?;
+        let probes = self.leases.values().filter(|held| held.is_probe);
+        if probes.count() as u64 >= (threads / THREADS_PER_PROBE).max(1) {
+            return None;
+        }
+        self.last_probed = Some(source);
+        self.hanging.get_mut(&source)?[lane as usize].pop_front()
+    }
+
+    fn note_whether_sources_hang(&mut self, files: &[FileKey], outcomes: &[Outcome], took: Duration) {
+        let mut in_vain = BTreeMap::new();
+        for ((source, _), outcome) in files.iter().zip(outcomes).filter(|(_, it)| **it != Outcome::Again) {
+            *in_vain.entry(*source).or_insert(true) &= matches!(outcome, Outcome::Trouble(_));
+        }
+        for (source, in_vain) in in_vain {
+            let mut moving = Vec::new();
+            if !in_vain || took < HANGS_AFTER {
+                moving.extend(self.hanging.remove(&source).into_iter().flatten().flatten());
+            } else if !self.hanging.contains_key(&source) {
+                moving = self.unqueue(source);
+                self.hanging.insert(source, Default::default());
+            }
+            moving.into_iter().for_each(|key| self.enqueue(key));
+        }
+    }
+
+    fn unqueue(&mut self, source: SourceId) -> Vec<FileKey> {
+        let mut keys = Vec::new();
+        for queue in &mut self.queues {
+            keys.extend(queue.files.extract_if(.., |(_, key), _| key.0 == source).map(|((_, key), _)| key));
+            queue.work = queue.files.values().sum();
+        }
+        keys
+    }
+
+    fn grant(&mut self, id: LeaseId, mut held: Held) -> Lease {
+        held.files.retain(|key| self.entries.contains_key(key));
+        let files = held.files.iter().map(|key| self.entries[key].file.clone()).collect();
+        self.leases.insert(id, Held { silent_ticks: 0, ..held });
         Lease { id, files }
     }
 
@@ -194,7 +259,7 @@ impl LeaseQueue {
         if held.silent_ticks > TICKS_PER_HEARTBEAT {
             self.count_loss(&held.files);
         }
-        Some(self.grant(id, held.files, held.earlier))
+        Some(self.grant(id, held))
     }
 
     pub fn renew(&mut self, id: LeaseId) {
@@ -212,7 +277,19 @@ impl LeaseQueue {
         };
         let held =
             self.leases.remove(&id).or_else(|| Some(self.leases.extract_if(.., is_overtaken).next()?.1));
-        let keys = held.map(|held| held.files).unwrap_or_default();
+        let Some(Held { files: keys, began, .. }) = held else { return Vec::new() };
+        self.note_whether_sources_hang(&keys, &outcomes, now - began);
+        let work: u64 =
+            keys.iter().filter_map(|key| self.entries.get(key)).map(|it| it.file.task.work()).sum();
+        for (key, outcome) in keys.iter().zip(&outcomes) {
+            match (self.entries.get_mut(key), outcome) {
+                (Some(entry), Outcome::Trouble(_)) if entry.file.troubles >= HALVINGS_FOR_TROUBLE => {}
+                (Some(entry), Outcome::Again | Outcome::Trouble(_)) if keys.len() > 1 => {
+                    entry.batch_work_max = work / 2
+                }
+                _ => {}
+            }
+        }
         let mut news = Vec::new();
         for (key, outcome) in
             keys.into_iter().zip(outcomes.into_iter().chain(std::iter::repeat(Outcome::Again)))
@@ -269,10 +346,8 @@ impl LeaseQueue {
     pub fn forget_source(&mut self, source: SourceId) {
         self.entries.retain(|key, _| key.0 != source);
         self.virtual_times.remove(&source);
-        for queue in &mut self.queues {
-            queue.files.retain(|(_, key), _| key.0 != source);
-            queue.work = queue.files.values().sum();
-        }
+        self.hanging.remove(&source);
+        self.unqueue(source);
     }
 
     /// Queued, paused and leased alike, in order of source and key.
@@ -393,6 +468,32 @@ mod tests {
             }
             assert_eq!(lease.files[0].suspect, suspect);
         }
+    }
+
+    #[test]
+    fn a_batch_that_comes_back_whole_is_leased_again_in_halves() {
+        let (mut lease_queue, now) = (LeaseQueue::default(), Instant::now());
+        (0..8).for_each(|n| lease_queue.offer(example(1, &n.to_string(), 1, Reason::Historical)));
+        for (id, files) in [(1, 8), (2, 4), (3, 2), (4, 1), (5, 1)] {
+            let lease = lease_queue.lease(Lane::Bulk, LeaseId(id), 1, now).unwrap();
+            assert_eq!(lease.files.len(), files);
+            lease_queue.finish(lease.id, vec![Outcome::Again; files], now);
+        }
+    }
+
+    #[test]
+    fn a_source_whose_reads_hang_holds_one_thread_until_a_file_is_read() {
+        let (mut lease_queue, start) = (LeaseQueue::default(), Instant::now());
+        (0..9).for_each(|n| lease_queue.offer(example(1, &n.to_string(), 200 * MIB, Reason::Fresh)));
+        let (first, now) =
+            (lease_queue.lease(Lane::Fresh, LeaseId(1), 2, start).unwrap(), start + TICK * 120);
+        lease_queue.finish(first.id, vec![Outcome::Trouble("timed out".into())], now);
+        let probe = lease_queue.lease(Lane::Fresh, LeaseId(2), 2, now).unwrap();
+        assert!(lease_queue.lease(Lane::Fresh, LeaseId(3), 2, now).is_none());
+        lease_queue.offer(example(2, "healthy", 1, Reason::Fresh));
+        assert_eq!(keys(&lease_queue.lease(Lane::Fresh, LeaseId(4), 2, now).unwrap()), ["healthy"]);
+        lease_queue.finish(probe.id, vec![Outcome::Done], now);
+        assert_eq!((5..).map_while(|id| lease_queue.lease(Lane::Fresh, LeaseId(id), 2, now)).count(), 7);
     }
 
     proptest! {

@@ -1,5 +1,6 @@
 //! Fetches files ahead of the thread that reads them, in ranges that are conditional on their version.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
@@ -12,6 +13,7 @@ use spoor_model::FileRef;
 use spoor_store::{ReadError, Reader, object_path};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::download::{Download, Fetching};
@@ -47,12 +49,14 @@ impl Fetcher {
 
     /// The inputs must be read, or dropped, in order.
     pub fn start(&self, files: impl IntoIterator<Item = (Origin, Arc<FileRef>)>) -> Vec<FileInput> {
-        let mut downloads = Vec::new();
+        let (mut downloads, mut timeouts) = (Vec::new(), HashMap::<_, CancellationToken>::new());
         let growth_left = Arc::new(AtomicUsize::new(WINDOW_BYTES_MAX - WINDOW_BYTES));
         let input = |(origin, file): (Origin, Arc<FileRef>)| {
             let parts = match origin {
                 Origin::Directory(root) => return FileInput::local(root, file),
-                Origin::Bucket(reader) => ranges_of(reader, file.clone()),
+                Origin::Bucket(reader) => {
+                    ranges_of(reader, file.clone(), timeouts.entry(file.source).or_default().clone())
+                }
                 Origin::Copy(copy) => blocks_of(copy),
             };
             let (sender, ranges) = mpsc::unbounded_channel();
@@ -93,10 +97,11 @@ impl Fetcher {
     }
 }
 
-fn ranges_of(reader: Reader, file: Arc<FileRef>) -> Parts {
+/// Once one of a job's ranges has `timed_out`, the others of its source fail at once, or each would hold the thread as long.
+fn ranges_of(reader: Reader, file: Arc<FileRef>, timed_out: CancellationToken) -> Parts {
     Box::new((0..file.version.size.max(1)).step_by(RANGE_BYTES as usize).map(move |start| {
         let end = file.version.size.min(start + RANGE_BYTES);
-        (end - start, fetch(reader.clone(), file.clone(), start..end).boxed())
+        (end - start, fetch(reader.clone(), file.clone(), start..end, timed_out.clone()).boxed())
     }))
 }
 
@@ -107,7 +112,12 @@ fn blocks_of(copy: Arc<IndexCopy>) -> Parts {
     )
 }
 
-async fn fetch(reader: Reader, file: Arc<FileRef>, range: std::ops::Range<u64>) -> Result<Bytes, ReadError> {
+async fn fetch(
+    reader: Reader,
+    file: Arc<FileRef>,
+    range: std::ops::Range<u64>,
+    timed_out: CancellationToken,
+) -> Result<Bytes, ReadError> {
     let (path, etag, wanted) = (object_path(&file.key), &file.version.etag, range.end - range.start);
     let read = async {
         if wanted > 0 {
@@ -117,7 +127,10 @@ async fn fetch(reader: Reader, file: Arc<FileRef>, range: std::ops::Range<u64>) 
         let options = GetOptions { head: true, if_match: Some(etag.clone()), ..Default::default() };
         Ok(reader.store().get_opts(&path, options).await.map(|_| Bytes::new())?)
     };
-    let bytes =
-        timeout(RANGE_TIMEOUT, read).await.map_err(|_| ReadError::Unavailable("timed out".into()))??;
+    let Some(Ok(bytes)) = timed_out.run_until_cancelled(timeout(RANGE_TIMEOUT, read)).await else {
+        timed_out.cancel();
+        return Err(ReadError::Unavailable("timed out".into()));
+    };
+    let bytes = bytes?;
     if bytes.len() as u64 == wanted { Ok(bytes) } else { Err(ReadError::Changed) }
 }

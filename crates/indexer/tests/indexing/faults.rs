@@ -21,6 +21,7 @@ const STALLED: Faults = Faults {
     cut_off: false,
     ignores_conditions: false,
     denies_reads: false,
+    misses_reads: false,
     broken: None,
 };
 

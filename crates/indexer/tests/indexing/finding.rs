@@ -1,8 +1,32 @@
 //! Files that are hard to find, or to keep hold of.
 
-use futures::StreamExt;
+use std::fs;
+use std::io::Write;
+use std::os::unix::fs::symlink;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
-use crate::cluster::Cluster;
+use futures::StreamExt;
+use object_store::ObjectStoreExt;
+use serde_json::json;
+use spoor_catalog::Command;
+use spoor_model::{SourceSettings, Timestamp};
+use spoor_store::testing::{Faults, FaultyStore};
+
+use crate::cluster::{Cluster, eventually};
+use crate::sources::with_held_commits;
+
+async fn add_folder(cluster: &Cluster, folder: &std::path::Path) {
+    cluster.node().indexer.add_source("logs", folder.to_str().unwrap(), Default::default()).await.unwrap();
+}
+
+/// What a node that finds files but indexes none reports, once it has found one.
+async fn lag_after_restart(cluster: &mut Cluster) -> Option<f64> {
+    cluster.add_node(|config| config.threads = 0).await;
+    let indexer = &cluster.node().indexer;
+    eventually(async || indexer.status().await.files_pending() == 1).await;
+    indexer.status().await.lag().seconds
+}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn folder_markers_do_not_stop_discovery() {
@@ -23,4 +47,188 @@ async fn folder_markers_do_not_stop_discovery() {
     cluster.settle().await;
     let alerts = cluster.alerts().await;
     assert_eq!((alerts.len(), alerts.iter().filter(|(.., historical)| !historical).count()), (1_001, 1));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_that_is_put_back_while_its_successor_is_indexed_is_indexed_again() {
+    let (cluster, gate) = with_held_commits().await;
+    let folder = tempfile::tempdir().unwrap();
+    let path = |name| folder.path().join(name);
+    gate.send_replace(Some(false));
+    fs::write(path("a"), "one\n").unwrap();
+    add_folder(&cluster, folder.path()).await;
+    cluster.settle().await;
+    gate.send_replace(None);
+    fs::hard_link(path("a"), path(".old")).unwrap();
+    fs::write(path(".new"), "two\nlines\n").unwrap();
+    fs::rename(path(".new"), path("a")).unwrap();
+    eventually(async || gate.borrow().is_some()).await;
+    fs::rename(path(".old"), path("a")).unwrap();
+    // A listing that has found this file has seen the old one back.
+    fs::write(path("b"), "x\n").unwrap();
+    let open_gate = async {
+        eventually(async || cluster.node().indexer.status().await.files_pending() == 2).await;
+        gate.send_replace(Some(false));
+    };
+    tokio::join!(cluster.settle(), open_gate);
+    assert_eq!(cluster.ledger().await["a"], Ok(1));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_that_is_listed_but_not_there_waits_then_fails_and_is_read_when_it_comes() {
+    let mut cluster = Cluster::of(0).await;
+    cluster.add_node(|config| config.absence_patience = Duration::from_secs(1)).await;
+    cluster.add_rule("evil").await;
+    cluster.add_source().await;
+    cluster.node().logs.set_faults(Faults { misses_reads: true, ..Faults::default() });
+    cluster.put("a", "evil\n").await;
+    cluster.settle().await;
+    assert!(cluster.ledger().await["a"].is_err());
+    cluster.node().logs.set_faults(Faults::default());
+    cluster.settle().await;
+    assert_eq!(cluster.alerts().await, [("a".to_owned(), 1, false)]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn old_files_do_not_page_because_their_list_was_missing_for_a_moment() {
+    let mut cluster = Cluster::of(0).await;
+    cluster.add_node(|config| config.threads = 0).await;
+    cluster.add_rule("evil").await;
+    cluster.put("old", "evil\n").await;
+    cluster.add_source().await;
+    cluster.kill(0);
+    let index =
+        FaultyStore::new(cluster.index.clone(), 1, Faults { misses_reads: true, ..Faults::default() });
+    cluster.add_node(|config| config.index = Arc::new(index.clone())).await;
+    let indexer = &cluster.node().indexer;
+    let has_begun = async || {
+        indexer.status().await.sources[0].listing_error.is_some() || cluster.files_indexed().await > 0
+    };
+    eventually(has_begun).await;
+    index.set_faults(Faults::default());
+    cluster.settle().await;
+    assert_eq!(cluster.alerts().await, [("old".to_owned(), 1, true)]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_notification_is_acknowledged_only_once_the_dispatcher_has_its_file_even_if_that_is_denied() {
+    let mut cluster = Cluster::of(0).await;
+    cluster.add_node(|config| config.threads = 0).await;
+    cluster.add_source().await;
+    let node = cluster.node();
+    for number in 1..=10 {
+        node.logs.set_faults(Faults { denies_reads: number > 5, ..Faults::default() });
+        cluster.put(&number.to_string(), "x\n").await;
+        let message = json!({"s3Bucket": "bucket", "s3ObjectKey": [format!("logs/{number}")]});
+        node.indexer.notify(message.to_string().as_bytes()).await.unwrap();
+        assert_eq!(node.indexer.pending_files().await.unwrap().len(), number);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_denied_file_that_is_deleted_unread_stays_a_gap_until_it_is_dismissed() {
+    let cluster = Cluster::of(1).await;
+    let (source, node) = (cluster.add_source().await, cluster.node());
+    node.logs.set_faults(Faults { denies_reads: true, ..Faults::default() });
+    cluster.put("a", "x\n").await;
+    cluster.settle().await;
+    cluster.bucket.delete(&"logs/a".into()).await.unwrap();
+    node.logs.set_faults(Faults::default());
+    cluster.settle().await;
+    assert!(node.catalog.latest().source(source.id).unwrap().gap().is_some());
+    assert_eq!(node.indexer.dismiss_lost_files(&source).await.unwrap(), 1);
+    cluster.settle().await;
+    assert!(cluster.ledger().await.is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_that_expired_by_the_wrong_time_is_read_again_with_the_right_one() {
+    let cluster = Cluster::of(1).await;
+    let (source, node) = (cluster.add_source().await.id, cluster.node());
+    cluster.put("a", "{\"date\":\"2019-05-01T00:00:00Z\",\"seen\":\"2022-05-01T00:00:00Z\"}\n").await;
+    node.catalog
+        .commit(Command::Retain { source, from: "2020-01-01".parse::<Timestamp>().unwrap() })
+        .await
+        .unwrap();
+    cluster.settle().await;
+    cluster.settle().await;
+    assert_eq!(cluster.files_indexed().await, 0);
+    let mut settings = SourceSettings::default();
+    settings.read.time_field = Some("seen".into());
+    node.indexer.update_source("logs", settings).await.unwrap();
+    cluster.settle().await;
+    cluster.settle().await;
+    assert_eq!(cluster.files_indexed().await, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn in_a_large_directory_a_folder_that_is_moved_in_and_written_to_is_not_historical() {
+    let (mut cluster, folder) = (Cluster::of(0).await, tempfile::tempdir().unwrap());
+    let path = |name| folder.path().join(name);
+    for file in ["logs/old/a", "spool/new/a", "spool/linked"].map(path) {
+        fs::create_dir_all(file.parent().unwrap()).unwrap();
+        fs::write(&file, format!("evil {}\n", file.display())).unwrap();
+    }
+    cluster.add_node(|config| (config.threads, config.baseline_listing_limit) = (0, Duration::ZERO)).await;
+    cluster.add_rule("evil").await;
+    add_folder(&cluster, &path("logs")).await;
+    cluster.kill(0);
+    fs::rename(path("spool/new"), path("logs/new")).unwrap();
+    fs::write(path("logs/new/b"), "x\n").unwrap();
+    symlink(path("spool/linked"), path("logs/link")).unwrap();
+    cluster.add_node(|_| {}).await;
+    cluster.settle().await;
+    let expected = [("link", false), ("new/a", false), ("old/a", true)];
+    assert_eq!(cluster.alerts().await, expected.map(|(file, historical)| (file.into(), 1, historical)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_link_leads_into_the_index() {
+    let (mut cluster, folder) = (Cluster::of(0).await, tempfile::tempdir().unwrap());
+    let path = |name| folder.path().join(name);
+    for file in ["logs/a", "data/index/audit/b"].map(path) {
+        fs::create_dir_all(file.parent().unwrap()).unwrap();
+        fs::write(file, "x\n").unwrap();
+    }
+    for (target, link) in
+        [("data", "logs/above"), ("data/index/audit", "logs/inside"), ("data/index/audit/b", "logs/file")]
+    {
+        symlink(path(target), path(link)).unwrap();
+    }
+    cluster.add_node(|config| config.index_url = path("data/index").display().to_string()).await;
+    add_folder(&cluster, &path("logs")).await;
+    cluster.settle().await;
+    assert!(cluster.ledger().await.into_keys().eq(["a"]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_lag_of_a_growing_log_counts_from_its_indexed_version_after_a_restart() {
+    let (mut cluster, folder) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
+    let mut log = fs::File::create(folder.path().join("log")).unwrap();
+    writeln!(log, "indexed").unwrap();
+    add_folder(&cluster, folder.path()).await;
+    cluster.settle().await;
+    cluster.kill(0);
+    writeln!(log, "waits").unwrap();
+    let written = std::time::Instant::now();
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    writeln!(log, "later").unwrap();
+    let waited = written.elapsed();
+    let lag = lag_after_restart(&mut cluster).await;
+    assert!(lag.is_none_or(|lag| lag >= waited.as_secs_f64()), "{lag:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_is_as_old_as_its_landing_though_its_writer_dated_it_later() {
+    let (mut cluster, folder) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
+    add_folder(&cluster, folder.path()).await;
+    cluster.settle().await;
+    cluster.kill(0);
+    let mut log = fs::File::create(folder.path().join("log")).unwrap();
+    writeln!(log, "waits").unwrap();
+    let ahead = Duration::from_secs(2);
+    log.set_modified(SystemTime::now() + ahead).unwrap();
+    tokio::time::sleep(ahead).await;
+    let lag = lag_after_restart(&mut cluster).await;
+    assert!(lag.is_none_or(|lag| lag >= ahead.as_secs_f64()), "{lag:?}");
 }

@@ -15,7 +15,7 @@ fn excluding(glob: &str) -> SourceSettings {
 }
 
 /// One node, and a gate that tells when a job has come to its commit, which waits until the gate says `false`.
-async fn with_held_commits() -> (Cluster, watch::Sender<Option<bool>>) {
+pub async fn with_held_commits() -> (Cluster, watch::Sender<Option<bool>>) {
     let (mut cluster, gate) = (Cluster::of(0).await, watch::Sender::new(None));
     let own = gate.clone();
     cluster
