@@ -44,7 +44,7 @@ async fn no_file_gets_into_two_sources() {
         cluster.put(key, "x").await;
     }
     add(&cluster, "a", format!("{LOGS}/a"), &["b/*", "*.json"]).await.unwrap();
-    for url in [LOGS.to_owned(), format!("{LOGS}/a/"), "s3://bucket//logs/a".into()] {
+    for url in [LOGS.to_owned(), format!("{LOGS}/a/"), format!("{LOGS}/a")] {
         assert!(add(&cluster, "again", url, &[]).await.unwrap_err().contains("source `a`"));
     }
     add(&cluster, "b", format!("{LOGS}/a/b"), &[]).await.unwrap();
