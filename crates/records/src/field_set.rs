@@ -10,6 +10,8 @@ pub struct FieldSet {
     /// Positions in `groups`, the first of which is empty.
     by_signature: Box<[u32; 1 << 16]>,
     groups: Vec<Vec<Spelling>>,
+    /// The paths that start with [`FieldPath::IN_USER_DATA`], without that, and their numbers in this set.
+    in_user_data: Option<Box<(Self, Vec<u32>)>>,
 }
 
 struct Spelling {
@@ -39,7 +41,7 @@ impl Sighted {
 impl Default for FieldSet {
     fn default() -> Self {
         let by_signature = vec![0; 1 << 16].try_into().expect("the length is right");
-        Self { paths: Vec::new(), by_signature, groups: vec![Vec::new()] }
+        Self { paths: Vec::new(), by_signature, groups: vec![Vec::new()], in_user_data: None }
     }
 }
 
@@ -51,6 +53,11 @@ impl FieldSet {
         }
         let (field, whole) = (self.paths.len(), path.as_str().as_bytes());
         self.paths.push(path.clone());
+        if let Some(rest) = path.as_str().strip_prefix(FieldPath::IN_USER_DATA) {
+            let (set, numbers) = &mut **self.in_user_data.get_or_insert_default();
+            set.add(&FieldPath::new(rest));
+            numbers.push(field as u32);
+        }
         let inner = whole.strip_prefix(b"message.").map(|inner| (inner, true));
         for (path, is_inner) in [(whole, false)].into_iter().chain(inner) {
             let group = &mut self.by_signature[usize::from(signature_of(path))];
@@ -67,8 +74,21 @@ impl FieldSet {
     #[inline]
     pub fn find(&self, record: &Record<'_>, mut visit: impl FnMut(Sighted)) {
         self.find_in(record.view(), 0, &mut visit);
+        self.find_in_user_data(record.view(), 0, &mut visit);
         if let Some(inner) = record.view().unwrapped() {
             self.find_in(inner, 4, &mut visit);
+            self.find_in_user_data(inner, 4, &mut visit);
+        }
+    }
+
+    #[inline]
+    fn find_in_user_data(&self, view: View<'_>, least_rank: u8, visit: &mut impl FnMut(Sighted)) {
+        if let Some((set, numbers)) = self.in_user_data.as_deref()
+            && let Some(view) = view.user_data()
+        {
+            set.find_in(view, least_rank, &mut |it| {
+                visit(Sighted { field: numbers[it.field as usize], ..it })
+            });
         }
     }
 

@@ -12,6 +12,10 @@ use serde::{Deserialize, Serialize};
 pub struct FieldPath(String);
 
 impl FieldPath {
+    /// A Windows event keeps its `UserData` in one element, which each provider names as it likes. A path that
+    /// starts so goes on inside that element.
+    pub const IN_USER_DATA: &str = "Event.UserData.*.";
+
     pub fn new(path: impl Into<String>) -> Self {
         Self(path.into())
     }

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use crate::FieldPath;
 use crate::decode::Reading;
 use crate::fields::{Table, Value};
 use crate::nodes::{KeyHome, Kind, LANES, Node, Span, signature, signature_of};
@@ -49,6 +50,29 @@ impl<'a> View<'a> {
         let wrapper = self.table.wrapper?;
         let root_signature = signature(self.key(&self.table.nodes.all()[wrapper]).len() + 1, 0) & 0xff00;
         Some(Self { root: wrapper as u32 + 1, root_signature, ..self })
+    }
+
+    /// A view whose paths start where [`FieldPath::IN_USER_DATA`] ends.
+    pub fn user_data(self) -> Option<Self> {
+        const PATH: &[u8] = b"Event.UserData";
+        let (parent, nodes) = (self.find(PATH).next()?, self.table.nodes.all());
+        let element = (parent + 1..nodes.len()).find(|&at| {
+            let node = &nodes[at];
+            node.parent as usize == parent + 1
+                && node.kind == Kind::Object
+                && !self.key(node).ends_with(b"attributes")
+        })?;
+        let length = signature(PATH.len() + self.key(&nodes[element]).len() + 2, 0) & 0xff00;
+        Some(Self {
+            root: element as u32 + 1,
+            root_signature: self.root_signature.wrapping_add(length),
+            ..self
+        })
+    }
+
+    #[inline(never)]
+    fn find_in_user_data<'p>(self, path: &'p [u8]) -> Option<Matches<'a, 'p>> {
+        Some(self.user_data()?.find(path))
     }
 
     #[inline]
@@ -149,6 +173,11 @@ impl<'a> View<'a> {
     /// The indexes of the nodes at a path.
     #[inline(always)]
     pub fn find<'p>(self, path: &'p [u8]) -> Matches<'a, 'p> {
+        if let Some(rest) = path.strip_prefix(FieldPath::IN_USER_DATA.as_bytes())
+            && let Some(matches) = self.find_in_user_data(rest)
+        {
+            return matches;
+        }
         let found = self
             .table
             .nodes

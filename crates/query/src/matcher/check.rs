@@ -148,7 +148,10 @@ impl Check {
             Self::Glob(glob) => glob.matches(subject.folded()),
             Self::CasedGlob(glob) => glob.matches(text),
             Self::Literals(literals) => literals.matches(subject.folded()),
-            Self::Regex(regex) => regex.is_match(text),
+            Self::Regex(regex) => {
+                regex.is_match(text)
+                    || with_stray_bytes_as_characters(text).is_some_and(|it| regex.is_match(it.as_bytes()))
+            }
             Self::Networks { networks, whole: true } => {
                 parse_address(text).is_some_and(|it| networks.contains(it))
             }
@@ -170,6 +173,21 @@ impl Check {
             }
         }
     }
+}
+
+/// None for valid UTF-8. `.` and `[^;]` match only characters, so one Latin-1 letter would hide a line from them.
+fn with_stray_bytes_as_characters(text: &[u8]) -> Option<String> {
+    /// Not U+FFFD, which an expression may spell out, and the index would then look for.
+    const NONCHARACTER: char = '\u{10fffe}';
+    if text.is_ascii() || str::from_utf8(text).is_ok() {
+        return None;
+    }
+    let mut mended = String::new();
+    for chunk in text.utf8_chunks() {
+        mended.push_str(chunk.valid());
+        mended.extend(chunk.invalid().iter().map(|_| NONCHARACTER));
+    }
+    Some(mended)
 }
 
 fn has_domain(text: &[u8], name: &Finder<'_>) -> bool {

@@ -26,9 +26,10 @@ const ACCESS_LOG: Renames = &[
 ];
 
 const W3C: Renames = &[
-    ("c-uri", &["c-uri", "cs-uri-stem", "cs-uri-query"]),
-    ("cs-uri", &["cs-uri", "cs-uri-stem", "cs-uri-query"]),
-    ("cs-uri-query", &["cs-uri-query", "cs-uri-stem"]),
+    ("c-uri", &["c-uri", "cs-uri-stem", "?cs-uri-query"]),
+    ("cs-uri", &["cs-uri", "cs-uri-stem", "?cs-uri-query"]),
+    ("c-uri-query", &["c-uri-query", "?cs-uri-query", "cs-uri-stem"]),
+    ("cs-uri-query", &["?cs-uri-query", "cs-uri-stem"]),
     ("cs-host", &["cs-host", "cs(Host)"]),
     ("cs-cookie", &["cs(Cookie)", "cs-cookie"]),
     ("cs-referer", &["cs(Referer)", "cs-referer"]),
@@ -107,6 +108,15 @@ fn family(formats: &'static [&str], fields: &[&[&str]], kinds: &[&str], renames:
     Family { formats, claim: has_each(fields), routes: vec![route(kinds, Expr::TRUE, renames)] }
 }
 
+fn web(formats: &'static [&str], fields: &[&[&str]], renames: Renames) -> Family {
+    let naming = Naming { dash_is_null: true, ..Naming::renaming(renames) };
+    Family {
+        formats,
+        claim: has_each(fields),
+        routes: vec![super::route(&["/webserver"], Expr::TRUE, naming)],
+    }
+}
+
 pub fn families() -> Vec<Family> {
     let cloudtrail: &[&[&str]] =
         &[&["eventSource"], &["eventName"], &["eventVersion", "eventTime", "awsRegion", "userIdentity"]];
@@ -136,14 +146,9 @@ pub fn families() -> Vec<Family> {
         family(&[], &[&["logtype"], &["node_id", "logdata"]], &["opencanary/application"], &[]),
         family(&[], &[&["logid"], &["cfgpath", "logdesc"]], &["fortigate//event", "fortios//sslvpnd"], &[]),
         zeek(),
-        family(&["web-access"], &[], &["/webserver"], ACCESS_LOG),
-        family(
-            &["w3c", "cloudfront", "json", "csv"],
-            &[&["cs-uri-stem", "cs-uri-query", "cs-uri"]],
-            &["/webserver"],
-            W3C,
-        ),
-        family(&["alb", "elb"], &[], &["/webserver"], LOAD_BALANCER),
+        web(&["web-access"], &[], ACCESS_LOG),
+        web(&["w3c", "cloudfront", "json", "csv"], &[&["cs-uri-stem", "cs-uri-query", "cs-uri"]], W3C),
+        web(&["alb", "elb"], &[], LOAD_BALANCER),
         family(&["web-error"], &[], &["//apache", "//nginx"], &[]),
         family(&["auditd"], &[], &["linux", "linux//auditd"], &[]),
         syslog,

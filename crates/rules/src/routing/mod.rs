@@ -7,6 +7,7 @@ mod cloud;
 mod endpoints;
 mod names;
 mod router;
+mod split_url;
 mod windows;
 mod windows_layout;
 

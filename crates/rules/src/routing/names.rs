@@ -6,6 +6,7 @@ use spoor_query::text::Number;
 use spoor_query::{Comparison, Edge, Expr, Leaf, Part, Pattern, Test};
 use spoor_records::FieldPath;
 
+use super::split_url::{across, is_dash};
 use super::windows_layout::Layout;
 
 /// From a rule's name to every name that it may have in a record, marked with its [`Reach`].
@@ -28,6 +29,8 @@ enum Reach {
     BaseName,
     /// `[name`: an array of what lies between its spaces.
     Arguments,
+    /// `?name`: all of it, or the query of a URL whose path is in another field.
+    AfterPath,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -36,15 +39,16 @@ pub struct Naming {
     pub meanings: Meanings,
     /// What may stand before each name, with its dot.
     pub parents: &'static [&'static str],
-    /// Where Windows events put the renamed field, with the names of the channel's `UserData` elements.
-    pub layout: Option<(Layout, &'static [&'static str])>,
+    /// Where Windows events put the renamed field, and whether the channel's may have `UserData`.
+    pub layout: Option<(Layout, bool)>,
+    pub dash_is_null: bool,
 }
 
 impl Naming {
     pub const SAME: Self = Self::renaming(&[]);
 
     pub const fn renaming(renames: Renames) -> Self {
-        Self { renames, meanings: &[], parents: &[""], layout: None }
+        Self { renames, meanings: &[], parents: &[""], layout: None, dash_is_null: false }
     }
 
     fn places(&self, name: &str) -> Vec<(String, Reach)> {
@@ -54,11 +58,12 @@ impl Naming {
             ("~", name) => (name, Reach::Words),
             ("/", name) => (name, Reach::BaseName),
             ("[", name) => (name, Reach::Arguments),
+            ("?", name) => (name, Reach::AfterPath),
             _ => marked.strip_suffix('?').map_or((*marked, Reach::Whole), |name| (name, Reach::BeforeQuery)),
         };
         let names = renamed.map_or(vec![(name, Reach::Whole)], |(_, to)| to.iter().map(unmarked).collect());
         let paths = |name: &str| match self.layout {
-            Some((layout, elements)) => layout.places(name, elements),
+            Some((layout, has_user_data)) => layout.places(name, has_user_data),
             None => self.parents.iter().map(|parent| format!("{parent}{name}")).collect(),
         };
         names
@@ -139,14 +144,17 @@ impl Names {
             Expr::Not(inner) => self.apply(inner).negated(),
             Expr::Leaf(Leaf { field: None, .. }) => expr.clone(),
             Expr::Leaf(Leaf { field: Some(name), test }) => {
-                let leaves = self.marked_places(name.as_str()).into_iter().flat_map(|(place, reach)| {
+                let leaves = self.marked_places(name.as_str()).into_iter().map(|(place, reach)| {
                     let of_place = |test| Expr::field(place.clone(), test);
-                    let by_argument = match test {
-                        Test::Pattern(pattern) if reach == Reach::Arguments => arguments(pattern),
-                        _ => None,
+                    let others = match test {
+                        Test::Pattern(pattern) if reach == Reach::Arguments => Vec::from_iter(
+                            arguments(pattern).map(|all| Expr::all(all.into_iter().map(of_place))),
+                        ),
+                        Test::Pattern(pattern) if reach == Reach::AfterPath => across(pattern, &place),
+                        Test::Null if self.namings.iter().any(|it| it.dash_is_null) => vec![is_dash(&place)],
+                        _ => Vec::new(),
                     };
-                    let by_argument = by_argument.map(|all| Expr::all(all.into_iter().map(of_place)));
-                    Vec::from_iter(self.tests(test, reach).into_iter().map(of_place).chain(by_argument))
+                    Expr::any(self.tests(test, reach).into_iter().map(of_place).chain(others))
                 });
                 let namings = self.namings.iter().filter(|_| self.mapped(name.as_str()).is_none());
                 let meanings = namings.filter_map(|naming| naming.meaning(name.as_str(), test));

@@ -135,22 +135,8 @@ fn naming(layout: Layout, service: &str) -> Naming {
         "windefend" => DEFENDER,
         _ => &[],
     };
-    let elements: &[&str] = match service {
-        "applocker" => &["RuleAndFileData"],
-        "printservice-admin" => &["LoadPluginFailed"],
-        "security" | "system" => &["LogFileCleared"],
-        "smbserver-connectivity" => &["EventData"],
-        "terminalservices-localsessionmanager" => &["EventXML"],
-        "wmi" => &[
-            "Operation_ClientFailure",
-            "Operation_ESStoConsumerBinding",
-            "Operation_EssStarted",
-            "Operation_StartedOperational",
-            "Operation_TemporaryEssStarted",
-        ],
-        _ => &[],
-    };
-    Naming { renames, layout: Some((layout, elements)), ..Naming::SAME }
+    let has_user_data = !matches!(service, "sysmon" | "powershell" | "powershell-classic");
+    Naming { renames, layout: Some((layout, has_user_data)), ..Naming::SAME }
 }
 
 pub fn families() -> [Family; 3] {

@@ -1,5 +1,7 @@
 //! Where each way of exporting Windows events puts their fields.
 
+use spoor_records::FieldPath;
+
 /// How a shipper writes an event as JSON.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Layout {
@@ -11,7 +13,7 @@ pub enum Layout {
 }
 
 impl Layout {
-    pub fn places(self, name: &str, user_data_elements: &[&str]) -> Vec<String> {
+    pub fn places(self, name: &str, has_user_data: bool) -> Vec<String> {
         if let Some((_, names)) = SYSTEM_FIELDS.iter().find(|(sigma, _)| sigma.eq_ignore_ascii_case(name)) {
             let section = ["", "Event.System.", "winlog."][self as usize];
             return names[self as usize].iter().map(|name| format!("{section}{name}")).collect();
@@ -22,13 +24,12 @@ impl Layout {
             Self::Nested if name.starts_with("Event.") => vec![name.to_owned()],
             Self::Winlogbeat if name.starts_with("winlog.") || name == "Message" => vec![name.to_owned()],
             Self::Nested => {
-                let user_data =
-                    user_data_elements.iter().map(|element| format!("Event.UserData.{element}.{name}"));
+                let user_data = has_user_data.then(|| format!("{}{name}", FieldPath::IN_USER_DATA));
                 let unnamed = (name == "Data").then(|| "Event.EventData.Data.#text".to_owned());
                 [format!("Event.EventData.{name}")].into_iter().chain(unnamed).chain(user_data).collect()
             }
             Self::Winlogbeat => {
-                let user_data = (!user_data_elements.is_empty()).then(|| format!("winlog.user_data.{name}"));
+                let user_data = has_user_data.then(|| format!("winlog.user_data.{name}"));
                 [format!("winlog.event_data.{name}")].into_iter().chain(user_data).collect()
             }
         }

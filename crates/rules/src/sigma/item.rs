@@ -52,6 +52,13 @@ pub fn parse(key: &str, values: &[Node], size: &mut Size) -> Result<Expr, String
     Ok(if modifiers.negated { expr.negated() } else { expr })
 }
 
+/// The regular expression with the flags that a valid key gives it.
+pub fn with_flags(key: &str, regex: &str) -> String {
+    let mut modifiers = Modifiers::default();
+    key.split('|').skip(1).for_each(|name| _ = modifiers.add(name));
+    modifiers.with_flags(regex)
+}
+
 pub fn comparison(name: &str) -> Option<Comparison> {
     Some(match name {
         "lt" => Comparison::Less,
@@ -194,10 +201,14 @@ impl Modifiers {
         })))
     }
 
+    fn with_flags(&self, regex: &str) -> String {
+        let flags: String = "ims".chars().filter(|flag| self.regex_flags.contains(*flag)).collect();
+        if flags.is_empty() { regex.to_owned() } else { format!("(?{flags}){regex}") }
+    }
+
     /// A regular expression is found anywhere unless it anchors itself, whatever `contains` adds.
     fn regex(&self, text: &str) -> Result<Test, String> {
-        let flags: String = "ims".chars().filter(|flag| self.regex_flags.contains(*flag)).collect();
-        let text = if flags.is_empty() { text.to_owned() } else { format!("(?{flags}){text}") };
+        let text = self.with_flags(text);
         // A new rule has been refused by now. One that an earlier version saved goes on running as it did.
         let text = pcre::translate(&text).unwrap_or(text);
         let source = match self.relation {

@@ -4,6 +4,7 @@ mod condition;
 mod encoding;
 mod item;
 mod pcre;
+mod pcre_edges;
 
 pub use item::comparison;
 use spoor_query::Expr;
@@ -47,9 +48,9 @@ pub fn check_regexes(node: &Node) -> Result<(), String> {
     for (key, values) in entries {
         check_regexes(values)?;
         if key.split('|').skip(1).any(|modifier| modifier == "re") {
-            let mut patterns = values.items().iter().filter_map(Node::as_text);
-            patterns
-                .try_for_each(|it| pcre::translate(it).map(drop).map_err(|why| format!("`{key}`: {why}")))?;
+            let mut patterns =
+                values.items().iter().filter_map(Node::as_text).map(|it| item::with_flags(key, it));
+            patterns.try_for_each(|it| pcre::check(&it).map_err(|why| format!("`{key}`: {why}")))?;
         }
     }
     Ok(())

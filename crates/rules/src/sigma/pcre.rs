@@ -4,6 +4,8 @@
 
 use std::fmt::Write;
 
+use super::pcre_edges;
+
 const HORIZONTAL_SPACE: &str = r"\t\x20\xa0\x{1680}\x{180e}\x{2000}-\x{200a}\x{202f}\x{205f}\x{3000}";
 const VERTICAL_SPACE: &str = r"\n-\r\x85\x{2028}\x{2029}";
 const POSIX_CLASSES: &str =
@@ -15,6 +17,7 @@ const END: &str = r"(?:\n?\z)";
 struct Flags {
     multiline: bool,
     extended: bool,
+    caseless: bool,
 }
 
 enum Escape {
@@ -25,20 +28,35 @@ enum Escape {
     Other(String),
 }
 
+#[derive(Default)]
 struct Translator<'a> {
     rest: &'a str,
     out: String,
     flags: Flags,
     /// Of the groups around this one.
     outer: Vec<Flags>,
+    /// Where in `out` the last quantifier ends.
+    quantified_to: Option<usize>,
+    /// Why the translation may differ from PCRE. A rule that is already saved runs with it all the same.
+    doubt: Option<String>,
 }
 
 pub fn translate(pattern: &str) -> Result<String, String> {
-    let mut it = Translator { rest: pattern, out: String::new(), flags: Flags::default(), outer: Vec::new() };
+    Ok(translated(pattern)?.out)
+}
+
+/// Refuses a pattern whose translation is not sure to mean the same.
+pub fn check(pattern: &str) -> Result<(), String> {
+    let Translator { out, doubt, .. } = translated(pattern)?;
+    doubt.map_or_else(|| pcre_edges::check(&out), Err)
+}
+
+fn translated(pattern: &str) -> Result<Translator<'_>, String> {
+    let mut it = Translator { rest: pattern, ..Translator::default() };
     while let Some(c) = it.next() {
         it.element(c)?;
     }
-    Ok(it.out)
+    Ok(it)
 }
 
 impl<'a> Translator<'a> {
@@ -70,12 +88,12 @@ impl<'a> Translator<'a> {
         match c {
             '\\' if self.eat("Q") => self.until(r"\E").chars().for_each(|c| self.literal(c)),
             '\\' if self.eat("E") => {}
-            '\\' if self.eat("Z") => self.end()?,
+            '\\' if self.eat("Z") => self.out.push_str(END),
             '\\' => match self.escape()? {
                 Escape::Char(c) => self.literal(c),
                 // Or `(?i)\w` would take in the Kelvin sign.
-                Escape::Class(text) if text.starts_with('[') => self.out.extend(["(?-i:", &text, ")"]),
-                Escape::Class(text) | Escape::Other(text) => self.out.push_str(&text),
+                Escape::Class(text) => self.out.extend(["(?-i:", &text, ")"]),
+                Escape::Other(text) => self.out.push_str(&text),
             },
             '[' => self.class()?,
             '(' => self.group()?,
@@ -83,7 +101,7 @@ impl<'a> Translator<'a> {
                 self.flags = self.outer.pop().unwrap_or(self.flags);
                 self.out.push(c);
             }
-            '$' if !self.flags.multiline => self.end()?,
+            '$' if !self.flags.multiline => self.out.push_str(END),
             '*' | '+' | '?' => self.quantifier(&c.to_string())?,
             '{' => match self.count() {
                 Some(count) => self.quantifier(&count)?,
@@ -96,21 +114,17 @@ impl<'a> Translator<'a> {
         Ok(())
     }
 
-    /// The translation takes the last newline, so nothing after it could.
-    fn end(&mut self) -> Result<(), String> {
-        let newlines = [r"\n", r"\s", r"\R", r"\v", r"\D", r"\H", r"\W", "[^", "\n"];
-        if !self.flags.extended && newlines.iter().any(|next| self.rest.starts_with(next)) {
-            return Err(r"a newline after `$` or `\Z` is not supported; write `\n\z` or `\$`".into());
-        }
-        self.out.push_str(END);
-        Ok(())
-    }
-
     /// A brace that opens no count is itself.
     fn count(&mut self) -> Option<String> {
-        let end = self.rest.find(|c: char| !c.is_ascii_digit() && c != ',')?;
-        let (count, after) = (&self.rest[..end], self.rest[end..].strip_prefix('}')?);
-        if count.matches(',').count() > 1 || count.trim_matches(',').is_empty() {
+        let (count, after) =
+            self.rest.split_at(self.rest.bytes().take_while(|it| b"0123456789, \t".contains(it)).count());
+        let is_count = count.matches(',').count() <= 1 && count.contains(|c: char| c.is_ascii_digit());
+        let after = after.strip_prefix('}').filter(|_| is_count)?;
+        if count.starts_with(',') || count.contains([' ', '\t']) {
+            let advice = r"write a count with both numbers and no spaces, or `\{` for a brace";
+            self.doubt = Some(format!("versions of PCRE differ on `{{{count}}}`; {advice}"));
+        }
+        if count.contains([' ', '\t']) {
             return None;
         }
         self.rest = after;
@@ -118,10 +132,14 @@ impl<'a> Translator<'a> {
     }
 
     fn quantifier(&mut self, text: &str) -> Result<(), String> {
-        if self.eat("+") {
-            return Err(format!("the possessive `{text}+` is not supported; `{text}` mostly does the same"));
+        // A comment or a `\E` may stand between the two.
+        if text == "+" && self.quantified_to == Some(self.out.len()) {
+            return Err(
+                "a possessive quantifier is not supported; without its `+` it mostly does the same".into()
+            );
         }
         self.out.push_str(text);
+        self.quantified_to = Some(self.out.len());
         Ok(())
     }
 
@@ -147,8 +165,11 @@ impl<'a> Translator<'a> {
             }
             let (on, off) = letters.split_once('-').unwrap_or((letters, ""));
             let set = |flag: bool, letter| (flag || on.contains(letter)) && !off.contains(letter);
-            self.flags =
-                Flags { multiline: set(self.flags.multiline, 'm'), extended: set(self.flags.extended, 'x') };
+            self.flags = Flags {
+                multiline: set(self.flags.multiline, 'm'),
+                extended: set(self.flags.extended, 'x'),
+                caseless: set(self.flags.caseless, 'i'),
+            };
             self.out.extend(["(?", letters]);
             if self.eat(")") {
                 self.outer.pop();
@@ -163,7 +184,9 @@ impl<'a> Translator<'a> {
     /// In PCRE `[`, `&&`, `--` and `~~` are plain characters here, so every member is spelt out.
     fn class(&mut self) -> Result<(), String> {
         let opening = if self.eat("^") { "[^" } else { "[" };
-        self.out.push_str(opening);
+        let (start, mut classes) = (self.out.len(), String::new());
+        // Folding a range takes as long as it is wide.
+        let mut is_narrow = true;
         let (mut is_first, mut may_start_range, mut ends_range) = (true, false, false);
         loop {
             let member = match self.next().ok_or("a `[` is not closed")? {
@@ -185,15 +208,28 @@ impl<'a> Translator<'a> {
                 '\\' => self.escape()?,
                 c => Escape::Char(c),
             };
+            is_narrow &= !(ends_range && matches!(member, Escape::Char('\u{600}'..)));
             may_start_range = matches!(member, Escape::Char(_)) && !ends_range;
             (is_first, ends_range) = (false, false);
             match member {
                 Escape::Char(c) => self.literal(c),
-                Escape::Class(text) => self.out.push_str(&text),
+                Escape::Class(text) => classes.push_str(&text),
                 Escape::Other(_) => return Err("a class holds an escape that stands for no character".into()),
             }
         }
-        self.out.push(']');
+        let mut characters = self.out.split_off(start);
+        if !self.flags.caseless || classes.is_empty() || !is_narrow {
+            self.out.extend([opening, &characters, &classes, "]"]);
+            return Ok(());
+        }
+        // Only the characters match in either case, or `\w` would take in the Kelvin sign.
+        if !characters.is_empty() {
+            let folded = regex_syntax::parse(&format!("(?i)[{characters}]"));
+            let folded = folded.map_err(|_| "a range in a class ends before it starts")?.to_string();
+            // A class of one character is printed as that character.
+            characters = if folded.starts_with('[') { folded } else { characters };
+        }
+        self.out.extend(["(?-ix:", opening, &characters, &classes, "])"]);
         Ok(())
     }
 
@@ -210,7 +246,11 @@ impl<'a> Translator<'a> {
             return Err(format!("`[:{name}:]` is not a known class"));
         }
         self.rest = after;
-        Ok(Some(name))
+        Ok(Some(match name {
+            "lower" | "upper" if self.flags.caseless => "alpha",
+            "^lower" | "^upper" if self.flags.caseless => "^alpha",
+            _ => name,
+        }))
     }
 
     /// Without its option for Unicode, PCRE's `\d`, `\w`, `\s` and `\b` know only ASCII.
@@ -224,10 +264,24 @@ impl<'a> Translator<'a> {
             's' | 'S' => class(r"\t-\r\x20"),
             'h' | 'H' => class(HORIZONTAL_SPACE),
             'v' | 'V' => class(VERTICAL_SPACE),
-            'p' | 'P' if self.eat("{") => Escape::Class(format!(r"\{c}{{{}}}", self.until("}"))),
+            'p' | 'P' if self.eat("{") => {
+                let mut name = self.until("}");
+                if self.flags.caseless && matches!(name, "Lu" | "Ll" | "Lt") {
+                    self.doubt = Some(format!(
+                        r"versions of PCRE differ on `\{c}{{{name}}}` with `i`; write `\{c}{{L}}`"
+                    ));
+                    name = "LC";
+                }
+                Escape::Class(format!(r"\{c}{{{name}}}"))
+            }
             'p' | 'P' => Escape::Class(format!(r"\{c}{}", self.next().unwrap_or_default())),
             'b' | 'B' => Escape::Other(format!(r"(?-u:\{c})")),
-            'R' => Escape::Other(format!(r"(?:\r\n|[{VERTICAL_SPACE}])")),
+            // It never takes half of `\r\n`, in the middle of which this `^` does not hold.
+            'R' => Escape::Other(format!(r"(?:\r\n|\r(?mR:^)|[[{VERTICAL_SPACE}]--\r])")),
+            'z' if self.out.contains(END) => {
+                self.doubt = Some(r"`\z` after `$` is not supported; use one of them".into());
+                Escape::Other(r"\z".into())
+            }
             'N' => Escape::Other(r"[^\n]".into()),
             'x' => self.code(16, 2)?,
             'u' => self.code(16, 4)?,

@@ -4,6 +4,7 @@ mod cloud;
 mod counting;
 mod limits;
 mod loading;
+mod misses;
 mod modifiers;
 mod pcre;
 mod public_rules;

@@ -26,7 +26,14 @@ fn a_pattern_means_what_it_does_in_pcre() {
         (r"^[[:upper:]]$", "A", ":"),
         (r"^[\b]$", "\u{8}", "b"),
         (r"${jndi|\${a}", "${a}", "$a"),
-        (r"^a{,2}$", "aa", "aaa"),
+        (r"^a{,}$", "a{,}", "aa"),
+        (r"(?i)^[\w-]$", "K", "\u{212a}"),
+        (r"(?i)^[^\dk]$", "s", "\u{212a}"),
+        (r"(?i)^[^[:upper:]]$", "\u{17f}", "s"),
+        (r"a($|;)\s*", "a\n", "a "),
+        (r"a($|;)\s+b", "a; b", "a\n"),
+        (r"^\R\R", "\r\r", "\r\n"),
+        (r"a\Bb", "ab", "a b"),
         (r"\.exe$", "a.exe\n", "a.exe\nb"),
         (r"(?m:a$)|b$", "a\nc", "b\nc"),
         (r"a\Z", "a\n", "a\n\n"),
@@ -47,10 +54,33 @@ fn a_pattern_means_what_it_does_in_pcre() {
 
 #[test]
 fn what_cannot_be_translated_is_refused_unless_it_was_saved() {
-    for pattern in
-        [r"a++b", r"a{2}+", r"a(?R)b", r"[[:<:]]a", r"(?=a)", r"(?>a)", r"(a)\1", r"a\Kb", r"a$\n", r"a\Z\s"]
-    {
+    for pattern in [
+        r"a++b",
+        r"a{2}+",
+        r"a*(?#)+",
+        r"a(?R)b",
+        r"[[:<:]]a",
+        r"(?=a)",
+        r"(?>a)",
+        r"(a)\1",
+        r"a\Kb",
+        r"a$\n",
+        r"a\Z\s",
+        r"a$(?i)\n",
+        r"(a$|b)[^c]",
+        r"a$\B",
+        r"a$\z",
+        r"a{,2}",
+        r"a{1, 2}",
+        r"a*\B",
+        r"(?i)\p{Lu}",
+        r"(?m)^$",
+    ] {
         assert!(refusal(&rule(pattern)).contains("f|re"), "{pattern}");
     }
-    assert!(Rule::restore(&rule("a++b"), 1).is_ok());
+    assert!(refusal(&rule("^$").replace("f|re", "f|re|m")).contains("f|re"));
+    for (pattern, value) in [("a++b", "aab"), (r"^a{,2}\<$", "aa<"), (r"\Qa.\E$\z", "a.")] {
+        let set = spoor_rules::RuleSet::compile([Rule::restore(&rule(pattern), 1).unwrap()]);
+        assert_eq!(matched_ids(&set, &source("s"), &json!({ "f": value }).to_string()), ["r"], "{pattern}");
+    }
 }

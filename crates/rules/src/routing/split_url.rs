@@ -1,0 +1,42 @@
+//! A pattern for a whole URL, in logs that keep its path and its query apart.
+
+use spoor_query::{Edge, Expr, Part, Pattern, Test};
+use spoor_records::FieldPath;
+
+const PATH: &str = "cs-uri-stem";
+/// Each copies the pattern. A URL's first question mark is the one that counts.
+const CUTS_MAX: usize = 8;
+
+/// Web servers write this for what a request lacks.
+pub fn is_dash(field: &FieldPath) -> Expr {
+    Expr::field(field.clone(), Test::Pattern(Pattern::literal(Edge::Value, "-", Edge::Value)))
+}
+
+/// One condition for each place in the pattern where the question mark between the two could stand.
+pub fn across(pattern: &Pattern, query: &FieldPath) -> Vec<Expr> {
+    let cuts = pattern.parts.iter().enumerate().flat_map(|(at, part)| {
+        let literal = |text: &str| Some(Part::Literal(text.to_owned()));
+        let sides = match part {
+            Part::Literal(text) => {
+                Vec::from_iter(text.split_once('?').map(|(left, right)| (literal(left), literal(right))))
+            }
+            Part::AnyRun => vec![(Some(Part::AnyRun), Some(Part::AnyRun))],
+            Part::AnyChar => vec![(None, None)],
+            Part::OneOf(_) => Vec::new(),
+        };
+        sides.into_iter().map(move |sides| (at, sides))
+    });
+    let condition = |(at, (left, right)): (usize, (Option<Part>, Option<Part>))| {
+        let test = |start, parts: Vec<Part>, end| {
+            Test::Pattern(Pattern::new(start, parts, end).with_case(pattern.case_sensitive))
+        };
+        let before = pattern.parts[..at].iter().cloned().chain(left).collect();
+        let after = right.into_iter().chain(pattern.parts[at + 1..].iter().cloned()).collect();
+        Expr::all([
+            Expr::field(FieldPath::new(PATH), test(pattern.start, before, Edge::Value)),
+            Expr::field(query.clone(), test(Edge::Value, after, pattern.end)),
+            is_dash(query).negated(),
+        ])
+    };
+    cuts.take(CUTS_MAX).map(condition).collect()
+}

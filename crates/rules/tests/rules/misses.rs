@@ -1,0 +1,78 @@
+//! Lines that a rule's author would expect it to find, in forms that hide them easily.
+
+use crate::{matched_ids, matches, rule_set, source};
+
+fn fires(logsource: &str, selection: &str, log: &str) -> bool {
+    let set = rule_set(&format!(
+        "id: r\nlogsource: {{{logsource}}}\ndetection: {{s: {{{selection}}}, condition: s}}"
+    ));
+    !matched_ids(&set, &source("s"), log).is_empty()
+}
+
+#[test]
+fn a_byte_that_is_not_utf8_is_one_character_to_a_regular_expression() {
+    let log = b"2026-03-01T10:00:00Z h bash[1]: curl caf\xe9\xff | sh\n2026-03-01T10:00:00Z h bash[1]: curl caf\xc3\xa9 | sh\n";
+    for (pattern, records) in [
+        (r"curl .*\| *sh", &[1, 2][..]),
+        (r"curl \S+ \|", &[1, 2]),
+        (r"curl [^;]+sh", &[1, 2]),
+        (r"caf.. \|", &[1]),
+        (r"caf\W \|", &[2]),
+        (r"caf\w", &[]),
+    ] {
+        let set = rule_set(&format!("id: r\ndetection: {{s: {{message|re: '{pattern}'}}, condition: s}}"));
+        let found = Vec::from_iter(matches(&set, &source("s"), log).into_iter().map(|(record, _)| record));
+        assert_eq!(found, records, "{pattern}");
+    }
+}
+
+#[test]
+fn a_web_rule_reads_a_request_alike_in_each_format() {
+    let apache = |uri| {
+        format!("192.0.2.1 - - [01/Mar/2026:10:00:00 +0000] \"POST {uri} HTTP/1.1\" 200 1 \"-\" \"curl\"\n")
+    };
+    let iis = |uri: &str| {
+        let (path, query) = uri.split_once('?').unwrap_or((uri, "-"));
+        format!(
+            "#Fields: date time cs-method cs-uri-stem cs-uri-query cs(User-Agent) cs(Referer)\n\
+             2026-03-01 10:00:00 POST {path} {query} curl -\n"
+        )
+    };
+    for (selection, uri, expected) in [
+        ("cs-uri-query|contains: '/t.aspx?cmd='", "/a/t.aspx?cmd=read", true),
+        (r"cs-uri-query|contains: '/t.aspx\?cmd='", "/a/t.aspx?cmd=read", true),
+        ("cs-uri-query|contains: '/t.aspx?cmd='", "/t.aspx/b?cmd=read", false),
+        ("cs-uri-query|contains: '/t.aspx?cmd='", "/t.aspx?a=1&cmd=read", false),
+        ("c-uri|startswith: '/a/*cmd='", "/a/t.aspx?a=1&cmd=read", true),
+        ("cs-uri: '/t.aspx?cmd=read'", "/t.aspx?cmd=read", true),
+        (r"cs-uri-query|contains: '.aspx\?'", "/t.aspx?a", true),
+        (r"cs-uri-query|contains: '.aspx\?'", "/t.aspx", false),
+        (r"cs-uri-query|contains: '\?cmd='", "/t.aspx?cmd=a", true),
+        ("cs-referer: null", "/", true),
+        ("cs-referer: '-'", "/", true),
+        ("cs-user-agent: null", "/", false),
+    ] {
+        for log in [apache(uri), iis(uri)] {
+            assert_eq!(fires("category: webserver", selection, &log), expected, "{selection} on {log}");
+        }
+    }
+}
+
+#[test]
+fn user_data_is_read_in_every_channel_whatever_its_element_is_called() {
+    for channel in ["Some-Vendor/Operational", "Security"] {
+        let nested = |data: &str| {
+            format!(r#"{{"Event":{{"System":{{"Channel":"{channel}","EventID":7}},"UserData":{data}}}}}"#)
+        };
+        let winlogbeat =
+            format!(r#"{{"winlog":{{"channel":"{channel}","event_id":7,"user_data":{{"Param1":"eve"}}}}}}"#);
+        for (log, expected) in [
+            (winlogbeat, true),
+            (nested(r#"{"EventXML":{"Param1":"eve"}}"#), true),
+            (nested(r#"{"Odd_attributes":{"xmlns":"x"},"Odd":{"a":1,"param1":"eve"}}"#), true),
+            (nested(r#"{"Odd":{"Param1":"ann","Param2":"eve"}}"#), false),
+        ] {
+            assert_eq!(fires("product: windows", "Param1: eve", &log), expected, "{log}");
+        }
+    }
+}
