@@ -170,7 +170,12 @@ impl<'a> Session<'a> {
         if unreadable.is_empty() {
             return Ok(());
         }
-        let Ok(snapshot) = self.local.catalog.confirmed().await else { return Ok(()) };
+        let is_page = self.question.cursor.is_some();
+        let snapshot = match self.local.catalog.confirmed().await {
+            Ok(snapshot) => snapshot,
+            Err(error) if is_page => return Err(Halt::Refused(error.into())),
+            Err(_) => return Ok(()),
+        };
         for &&Unread { segment, ref cause, .. } in &unreadable {
             if let Some(live) = snapshot.segment(segment) {
                 if live.damaged.is_some() {
@@ -182,7 +187,9 @@ impl<'a> Session<'a> {
                         tracing::warn!(%segment, %error, "cannot mark a segment as damaged");
                     }
                 });
-            } else if self.sent == 0 && self.question.cursor.is_none() && self.tries < MOST_TRIES {
+            } else if is_page {
+                return Err(Halt::Refused(SearchError::CursorExpired));
+            } else if self.sent == 0 && self.tries < MOST_TRIES {
                 return Err(Halt::StartAgain);
             }
         }

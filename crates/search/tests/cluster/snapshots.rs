@@ -94,3 +94,18 @@ async fn a_limit_names_the_older_lines_of_a_damaged_segment_too() {
         .await
         .assert_honestly_partial(&scan(&rig.entries, |entry| entry.address == BUSY));
 }
+
+/// The collector may have decided before it heard of the page's pin, or after the pin had lapsed.
+#[tokio::test(start_paused = true)]
+async fn a_page_whose_segments_are_collected_under_it_is_refused() {
+    let mut rig = Rig::new(2).await;
+    let inputs = rig.publish((0..4).map(|n| vec![file(n, 40, 0..1000)]).collect()).await;
+    let cursor = rig.search(page(30, None)).await.summary.cursor;
+    rig.merge(&inputs).await;
+    for object in inputs.iter().flat_map(|meta| &meta.objects) {
+        let key = format!("index/{}", object.key(spoor_model::ObjectKind::Segment));
+        object_store::ObjectStoreExt::delete(&rig.bucket, &key.into()).await.unwrap();
+    }
+    let refusal = rig.nodes[0].searcher.search(page(100, cursor)).await.err();
+    assert!(matches!(refusal, Some(SearchError::CursorExpired)), "{refusal:?}");
+}
