@@ -1,10 +1,12 @@
-//! The whole catalog as one stream: a snapshot, the ledger's rows in key order, and an end mark.
+//! The whole catalog as one stream: a snapshot, the ledger's rows in key order, the registers' blobs, and an end mark.
 
+use std::collections::BTreeSet;
 use std::io;
 
+use bytes::Bytes;
 use futures::{SinkExt, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
-use spoor_model::{Environment, Seq};
+use spoor_model::{Environment, ObjectId, ObjectKind, Seq};
 use spoor_store::Store;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_util::codec::LengthDelimitedCodec;
@@ -16,12 +18,30 @@ use crate::state::rows::{Key, Row};
 use crate::{CatalogError, Config, Ledger, Snapshot, codec};
 
 const FRAME_BYTES_MAX: usize = 1 << 30;
+/// Routers are large, and are built again if they are lost.
+const ROUTER_REGISTERS: &str = "router/";
 
 #[derive(Serialize, Deserialize)]
 enum Frame {
     Snapshot(Snapshot),
     Rows(Vec<Row>),
-    End { rows: u64 },
+    End {
+        rows: u64,
+    },
+    /// Unlike alerts, it is deleted soon after it is replaced, and unlike a segment it cannot be made again.
+    Blob(ObjectId, Bytes),
+}
+
+#[derive(Debug)]
+pub struct Imported {
+    pub seq: Seq,
+    /// The keys of the segments and blobs that the export names and the index area lacks.
+    pub missing: Vec<String>,
+}
+
+fn vital_blobs(snapshot: &Snapshot) -> BTreeSet<ObjectId> {
+    let vital = snapshot.registers("").filter(|(name, _)| !name.starts_with(ROUTER_REGISTERS));
+    vital.flat_map(|(_, register)| register.blobs.iter().copied()).collect()
 }
 
 fn framing() -> tokio_util::codec::length_delimited::Builder {
@@ -33,6 +53,9 @@ pub async fn export(store: Store, output: impl AsyncWrite + Unpin) -> Result<Seq
     let config = Config::default();
     let replica =
         Replica::load(Bucket::new(store, config.read_timeout), config.ledger_cache_bytes, None).await?;
+    if replica.view().head.is_of_earlier_release() {
+        return Err(CatalogError::OfEarlierRelease);
+    }
     let ledger = Ledger::new(replica.clone(), replica.view());
     let mut frames = framing().new_write(output);
     let mut write = async |frame: Frame| {
@@ -47,6 +70,12 @@ pub async fn export(store: Store, output: impl AsyncWrite + Unpin) -> Result<Seq
         rows += block.len() as u64;
         write(Frame::Rows(block)).await?;
     }
+    for id in vital_blobs(ledger.snapshot()) {
+        // One that is lost must not prevent a backup of the rest. The import names it.
+        if let Some(bytes) = replica.bucket.blob(id).await? {
+            write(Frame::Blob(id, bytes)).await?;
+        }
+    }
     write(Frame::End { rows }).await?;
     Ok(ledger.snapshot().seq())
 }
@@ -56,7 +85,7 @@ pub async fn import(
     store: Store,
     environment: &Environment,
     input: impl AsyncRead + Unpin,
-) -> Result<Seq, CatalogError> {
+) -> Result<Imported, CatalogError> {
     let config = Config::default();
     let bucket = Bucket::new(store, config.read_timeout);
     if bucket.head().await?.is_some() {
@@ -66,7 +95,7 @@ pub async fn import(
     let mut frames = framing().new_read(input);
     let mut read =
         async || codec::unseal::<Frame>(&frames.next().await.and_then(Result::ok).ok_or_else(not_an_export)?);
-    let Frame::Snapshot(snapshot) = read().await? else { return Err(not_an_export()) };
+    let Frame::Snapshot(mut snapshot) = read().await? else { return Err(not_an_export()) };
 
     let mut writer = RunWriter::new(&bucket, Name::new(environment, 0), config.ledger_block_bytes);
     let (mut seen, mut last) = (0, Key::new());
@@ -81,15 +110,33 @@ pub async fn import(
                     writer.push(row).await?;
                 }
             }
+            Frame::Blob(id, bytes) => bucket.put_blob(id, bytes).await?,
             Frame::End { rows } if rows == seen => break,
             _ => return Err(not_an_export()),
         }
     }
     let runs = Vec::from_iter(writer.finish().await?);
+    let missing = take_stock(&bucket, &mut snapshot).await?;
     let checkpoint = bucket.put_checkpoint(Name::new(environment, 0), snapshot.into()).await?;
     let (seq, layout) = (checkpoint.seq, Layout { checkpoint: Some(checkpoint), chunks: Vec::new(), runs });
     match bucket.create_head(&Head { seq, tail_after: seq, layout, ..Head::first(environment) }).await? {
-        Swap::Won(_) => Ok(seq),
+        Swap::Won(_) => Ok(Imported { seq, missing }),
         Swap::Lost => Err(CatalogError::AlreadyExists),
     }
+}
+
+/// Gives what the snapshot names in vain. Objects that it does not know may then be their successors, with the
+/// only copy of some lines, and are spared by the collector.
+async fn take_stock(bucket: &Bucket, snapshot: &mut Snapshot) -> Result<Vec<String>, CatalogError> {
+    let segments = snapshot.segments().flat_map(|segment| segment.meta.objects.iter().copied()).collect();
+    let (mut missing, mut last_born) = (Vec::new(), None);
+    for (kind, named) in [(ObjectKind::Segment, segments), (ObjectKind::Blob, vital_blobs(snapshot))] {
+        let stored = bucket.stored(kind).await?;
+        missing.extend(named.difference(&stored).map(|id| id.key(kind)));
+        last_born = last_born.max(stored.difference(&named).map(|id| id.born).max());
+    }
+    if let Some(last_born) = last_born.filter(|_| !missing.is_empty()) {
+        snapshot.spare_orphans(last_born);
+    }
+    Ok(missing)
 }

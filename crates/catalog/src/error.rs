@@ -15,6 +15,11 @@ pub enum CatalogError {
     Missing(String),
     #[error("the index has no catalog/head; restore it, import an export, or start with an empty index")]
     NoHead,
+    #[error(
+        "this index is as an earlier release left it, and that release could not import an export in the present \
+         format; export it with that release, or upgrade it first by starting a node"
+    )]
+    OfEarlierRelease,
     #[error("the index already has a catalog")]
     AlreadyExists,
 }

@@ -112,7 +112,7 @@ impl Ledger {
     ) -> Result<Vec<ObjectId>, CatalogError> {
         let snapshot = self.snapshot();
         let mut orphans = candidates.to_vec();
-        orphans.retain(|object| object.born < snapshot.upload_fence());
+        orphans.retain(|object| object.born < snapshot.upload_fence() && !snapshot.spares(*object));
         let mut named: BTreeSet<ObjectId> = match kind {
             ObjectKind::Segment => snapshot.segments().flat_map(|live| &live.meta.objects).copied().collect(),
             ObjectKind::Blob => {

@@ -16,7 +16,7 @@ mod replica;
 mod runs;
 mod state;
 
-pub use archive::{export, import};
+pub use archive::{Imported, export, import};
 pub use catalog::Catalog;
 pub use cluster::{Declined, Member, Pin};
 pub use config::Config;

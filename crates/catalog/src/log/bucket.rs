@@ -1,13 +1,14 @@
 //! Every request that the catalog makes of the store.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::{Error, GetOptions, PutMode, PutOptions, UpdateVersion};
-use spoor_model::ObjectKind;
+use object_store::{Error, GetOptions, ObjectStoreExt, PutMode, PutOptions, UpdateVersion};
+use spoor_model::{ObjectId, ObjectKind};
 use spoor_store::{Again, Hedger, Path, Priority, ReadError, Reader, Retry, Store, put_immutable, sent_once};
 use tokio::time::{sleep, timeout};
 
@@ -241,6 +242,26 @@ impl Bucket {
             Ok(name_of(&object.location).map(|name| (name, object.location)))
         });
         named.try_collect().await.map_err(unavailable)
+    }
+
+    /// `None` if it is gone.
+    pub async fn blob(&self, id: ObjectId) -> Result<Option<Bytes>, CatalogError> {
+        let path = id.key(ObjectKind::Blob).into();
+        let read = async || self.store().get(&path).await?.bytes().await;
+        match Retry::BRIEFLY.run(read, |error| (!matches!(error, Error::NotFound { .. })).into()).await {
+            Err(Error::NotFound { .. }) => Ok(None),
+            read => read.map(Some).map_err(unavailable),
+        }
+    }
+
+    pub async fn put_blob(&self, id: ObjectId, bytes: Bytes) -> Result<(), CatalogError> {
+        put_immutable(self.store(), &id.key(ObjectKind::Blob).into(), bytes).await.map_err(unavailable)
+    }
+
+    pub async fn stored(&self, kind: ObjectKind) -> Result<BTreeSet<ObjectId>, CatalogError> {
+        let objects = self.store().list(Some(&kind.folder().into()));
+        let ids = objects.try_filter_map(async |object| Ok(ObjectId::from_key(object.location.as_ref())));
+        ids.try_collect().await.map_err(unavailable)
     }
 
     /// What fails to go is found again by the next listing.

@@ -110,7 +110,8 @@ pub struct Group {
 
 impl Head {
     pub fn first(environment: &Environment) -> Self {
-        Self { identity: environment.random(), nonce: environment.random(), ..Self::default() }
+        let (identity, nonce) = (environment.random(), environment.random());
+        Self { identity, nonce, terms: vec![Term { first_write: 0, first_nonce: nonce }], ..Self::default() }
     }
 
     /// A copy to change and swap in.
@@ -125,6 +126,10 @@ impl Head {
         head.terms.push(Term { first_write: head.write, first_nonce: head.nonce });
         head.terms.drain(..head.terms.len().saturating_sub(TERMS_KEPT));
         head
+    }
+
+    pub fn is_of_earlier_release(&self) -> bool {
+        self.terms.is_empty()
     }
 
     pub fn mark(&self) -> Mark {

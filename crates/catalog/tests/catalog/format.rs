@@ -15,7 +15,7 @@ const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/catalog/format
 /// other kind of change. Some rounds lie in each of checkpoint, runs, chunks and head.
 const ROUNDS: u64 = 5;
 
-async fn with_fixture(cluster: Cluster) -> Cluster {
+pub async fn with_fixture(cluster: Cluster) -> Cluster {
     let objects: Vec<(String, Vec<u8>)> = postcard::from_bytes(&std::fs::read(FIXTURE).unwrap()).unwrap();
     for (key, bytes) in objects {
         cluster.bucket.put(&key.into(), bytes.into()).await.unwrap();

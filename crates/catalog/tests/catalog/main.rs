@@ -1,5 +1,6 @@
 //! The catalog through its public interface, on paused time.
 
+mod backups;
 mod commands;
 mod failover;
 mod fixture;

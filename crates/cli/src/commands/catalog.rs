@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use spoor_catalog::Imported;
 use spoor_model::Environment;
 use tokio::fs::File;
 
@@ -45,8 +46,17 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Import(Transfer { index, file }) => {
             let input = File::open(&file).await.with_context(|| format!("cannot read {}", file.display()))?;
             let (_, store) = spoor_node::open_index(&index)?;
-            let seq = spoor_catalog::import(store, &Environment::system(), input).await?;
+            let Imported { seq, missing } =
+                spoor_catalog::import(store, &Environment::system(), input).await?;
             note(&format!("Imported the catalog as of commit {seq}."));
+            if !missing.is_empty() {
+                note(&format!("Objects that it names are missing from the index ({}):", missing.len()));
+                missing.iter().try_for_each(|key| say(key))?;
+                note(
+                    "Copy them there before a node starts, if you have them. Otherwise segments are rebuilt from the \
+                     log files that are left. Objects that the export does not know are kept, since they may have replaced these.",
+                );
+            }
         }
         Command::Ca { index } => say(&spoor_node::authority_certificate(&spoor_store::open(&index)?).await?)?,
     }
