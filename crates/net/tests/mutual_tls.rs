@@ -55,3 +55,17 @@ async fn an_unread_call_holds_up_no_other_and_dropping_it_cancels_it() {
     drop(unread);
     assert_eq!(all_dropped.recv().await, None);
 }
+
+/// RFC 5280 asks it of an authority, and strict clients insist.
+#[test]
+fn the_authority_says_that_its_key_signs_certificates() {
+    use rustls::pki_types::pem::PemObject;
+
+    const CRITICAL_KEY_USAGE: &[u8] = &[0x06, 0x03, 0x55, 0x1d, 0x0f, 0x01, 0x01, 0xff, 0x04];
+    const KEY_CERT_SIGN: u8 = 0x04;
+    let pem = Authority::from_key(&Authority::generate_key().unwrap()).unwrap().certificate_pem();
+    let der = rustls::pki_types::CertificateDer::from_pem_slice(pem.as_bytes()).unwrap();
+    let at = der.windows(CRITICAL_KEY_USAGE.len()).position(|bytes| bytes == CRITICAL_KEY_USAGE).unwrap();
+    // After the lengths, the tag and the count of unused bits.
+    assert_ne!(der[at + CRITICAL_KEY_USAGE.len() + 4] & KEY_CERT_SIGN, 0);
+}

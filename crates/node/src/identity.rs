@@ -35,6 +35,9 @@ struct Stored {
     certificate: String,
     /// In hexadecimal.
     sealed_key: String,
+    /// Earlier certificates do not, and strict clients refuse them.
+    #[serde(default)]
+    states_key_usage: bool,
 }
 
 /// Of nodes that start together, one makes the authority and all read that one. One that was kept in plain or under
@@ -50,7 +53,16 @@ pub(crate) async fn join(store: &Store, keys: &Keys, environment: &Environment) 
     for _ in 0..ATTEMPTS {
         let mode = match read(store).await {
             Ok(Some((stored, version))) => {
-                if let Some((authority, key)) = unseal(&stored, &key, keys)? {
+                if let Some((pem, key)) = unseal(&stored, &key, keys)? {
+                    // The key stays, so clients that trust the old certificate still can.
+                    if !stored.states_key_usage
+                        && let Err(error) =
+                            write(store, &pem, &key, PutMode::Update(version), environment).await
+                    {
+                        failure = Some(error);
+                        continue;
+                    }
+                    let authority = Authority::from_key(&pem)?;
                     return Ok(Identity { authority, key, key_is_new });
                 }
                 PutMode::Update(version)
@@ -68,14 +80,14 @@ pub(crate) async fn join(store: &Store, keys: &Keys, environment: &Environment) 
     Err(failure.context(format!("cannot keep {OBJECT} in the index area")))
 }
 
-/// `None` if it is outdated.
-fn unseal(stored: &Stored, key: &ClusterKey, keys: &Keys) -> Result<Option<(Authority, ClusterKey)>> {
+/// The authority's key in PEM, and the key that opened it. `None` if it is outdated.
+fn unseal(stored: &Stored, key: &ClusterKey, keys: &Keys) -> Result<Option<(String, ClusterKey)>> {
     let sealed = hex::decode(&stored.sealed_key).with_context(|| format!("{OBJECT} is damaged"))?;
     let open = |key: ClusterKey| Some((key.open(stored.certificate.as_bytes(), &sealed)?, key));
     let local = || ClusterKey::new(keys.local.as_deref().filter(|_| keys.current.is_none())?, None).ok();
     match open(key.clone()).or_else(|| open(local()?)) {
         Some((opened, _)) if opened.is_outdated => Ok(None),
-        Some((opened, key)) => Ok(Some((Authority::from_key(std::str::from_utf8(&opened.plain)?)?, key))),
+        Some((opened, key)) => Ok(Some((std::str::from_utf8(&opened.plain)?.to_owned(), key))),
         None => bail!(
             "this index is sealed with {} key: set SPOOR_CLUSTER_KEY to the one that its nodes have had. \
              To change keys, stop every node and give that one as SPOOR_OLD_CLUSTER_KEY. If it is lost, see docs/access.md",
@@ -89,10 +101,19 @@ async fn replace(store: &Store, key: &ClusterKey, mode: PutMode, environment: &E
         Ok(()) | Err(Error::NotFound { .. }) => {}
         Err(error) => return Err(error.into()),
     }
-    let pem = Authority::generate_key()?;
-    let certificate = Authority::from_key(&pem)?.certificate_pem();
-    let sealed_key = hex::encode(key.seal(certificate.as_bytes(), pem.into(), environment));
-    let stored = serde_json::to_vec(&Stored { certificate, sealed_key })?;
+    write(store, &Authority::generate_key()?, key, mode, environment).await
+}
+
+async fn write(
+    store: &Store,
+    pem: &str,
+    key: &ClusterKey,
+    mode: PutMode,
+    environment: &Environment,
+) -> Result<()> {
+    let certificate = Authority::from_key(pem)?.certificate_pem();
+    let sealed_key = hex::encode(key.seal(certificate.as_bytes(), pem.as_bytes().to_vec(), environment));
+    let stored = serde_json::to_vec(&Stored { certificate, sealed_key, states_key_usage: true })?;
     store.put_opts(&object_path(OBJECT), stored.into(), mode.into()).await?;
     Ok(())
 }
@@ -111,4 +132,26 @@ async fn read(store: &Store) -> Result<Option<(Stored, UpdateVersion)>> {
 /// The certificate, in PEM, that clients must trust to use HTTPS with the nodes' own certificates.
 pub async fn authority_certificate(store: &Store) -> Result<String> {
     Ok(read(store).await?.context("no node of this version has used this index yet")?.0.certificate)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn an_earlier_certificate_is_issued_again_for_the_same_key() {
+        let store: Store = std::sync::Arc::new(object_store::memory::InMemory::new());
+        let (pem, environment) = (Authority::generate_key().unwrap(), Environment::system());
+        let sealed = ClusterKey::default().seal(b"earlier", pem.clone().into(), &environment);
+        let stored = serde_json::json!({ "certificate": "earlier", "sealed_key": hex::encode(sealed) });
+        store.put(&object_path(OBJECT), stored.to_string().into()).await.unwrap();
+
+        let joined = join(&store, &Keys::default(), &environment).await.unwrap();
+        assert!(!joined.key_is_new);
+        assert_eq!(joined.authority.shared_key("x"), Authority::from_key(&pem).unwrap().shared_key("x"));
+        let certificate = authority_certificate(&store).await.unwrap();
+        assert!(certificate.starts_with("-----BEGIN CERTIFICATE-----"));
+        join(&store, &Keys::default(), &environment).await.unwrap();
+        assert_eq!(authority_certificate(&store).await.unwrap(), certificate);
+    }
 }
