@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::os::unix::fs::DirBuilderExt;
+use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -103,7 +104,7 @@ impl RunningNode {
         indexing.block_bytes = config.block_bytes.unwrap_or(indexing.block_bytes);
         indexing.segment_memory_bytes = indexing.segment_memory_bytes.div_ceil(config.scale_down);
         indexing.trial_command = Some(vec![config.program.clone().into(), "trial".into()]);
-        indexing.breadcrumbs = Some(std::env::temp_dir().join(format!("spoor-{me}.reading")));
+        indexing.breadcrumbs = Some(lasting_folder().join(format!("spoor-{me}.reading")));
         let indexer = Indexer::start(
             catalog.clone(),
             alerts.rules().clone(),
@@ -196,6 +197,12 @@ pub fn open_index(url: &str) -> Result<(String, Store)> {
     let url = Location::of_index(url)?.to_string();
     let store = spoor_store::open(&url)?;
     Ok((url, store))
+}
+
+/// For what must outlast a crash. Under systemd the temporary folder may be emptied at every restart.
+fn lasting_folder() -> PathBuf {
+    let given = std::env::var_os("STATE_DIRECTORY").and_then(|list| std::env::split_paths(&list).next());
+    given.unwrap_or_else(std::env::temp_dir)
 }
 
 fn default_advertised(listening: SocketAddr) -> String {

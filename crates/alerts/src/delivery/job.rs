@@ -68,7 +68,14 @@ impl Job {
             attempt: self.attempt,
             rejected: None,
         };
-        (self.queue, self.deliver().await.unwrap_or_else(unread))
+        let outcome = self.deliver().await;
+        // Unlike a receiver's refusal, this may be the node's own trouble.
+        if let Err(AlertsError::Unavailable(cause)) = &outcome {
+            self.backend
+                .catalog
+                .duty_failed(&format!("{}{}", crate::destination::PREFIX, self.destination.name), cause);
+        }
+        (self.queue, outcome.unwrap_or_else(unread))
     }
 
     async fn deliver(&self) -> Result<Report> {

@@ -6,6 +6,7 @@ mod damage;
 mod delivery;
 mod expiry;
 mod fixture;
+mod half_broken;
 mod http;
 mod lies;
 mod listing;

@@ -118,6 +118,10 @@ fn show(status: &Value) -> std::io::Result<()> {
             cell(&node["address"])
         ))?;
     }
+    for declined in each("declined_duties") {
+        let [node, duty, cause] = ["node", "duty", "cause"].map(|name| cell(&declined[name]));
+        say(&format!("Node {node} has given up a duty ({duty}): {cause}"))?;
+    }
     if status["current"] == false {
         say("The cluster did not answer just now; these are the last figures that this node heard.")?;
     }

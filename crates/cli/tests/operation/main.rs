@@ -6,6 +6,7 @@ mod credentials;
 mod in_use;
 mod lag;
 mod lifecycle;
+mod nodes;
 mod overlap;
 mod sealing;
 mod stored;

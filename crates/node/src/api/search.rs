@@ -1,5 +1,7 @@
 //! Searches and the lines around a hit.
 
+use std::collections::BTreeSet;
+
 use axum::Json;
 use axum::extract::State;
 use axum::response::Response;
@@ -72,15 +74,32 @@ pub(super) fn on_behalf_of(caller: &Caller, request: SearchRequest) -> Reply<Sea
 
 /// Of the sources searched. Take it before the query takes its snapshot: a file that is committed while
 /// the query runs lowers the lag, but is not in the answer.
-pub(super) fn lag_of(node: &Node, caller: &Caller, sources: Option<&[String]>) -> Lag {
-    let snapshot = node.catalog.latest();
-    let searched =
-        |name: &String| sources.map_or_else(|| caller.sees_by_default(name), |named| named.contains(name));
-    node.indexer.lag(|id| snapshot.source(id).is_some_and(|state| searched(&state.source.name)))
+pub(super) fn lag_of<'a>(
+    node: &'a Node,
+    caller: &'a Caller,
+    sources: Option<&[String]>,
+) -> impl FnOnce() -> Lag + use<'a> {
+    let named = sources.map(<[String]>::to_vec);
+    let searched = move || -> BTreeSet<_> {
+        let is_searched = |name: &String| {
+            named.as_ref().map_or_else(|| caller.sees_by_default(name), |it| it.contains(name))
+        };
+        let snapshot = node.catalog.latest();
+        snapshot
+            .sources()
+            .filter(|state| is_searched(&state.source.name))
+            .map(|state| state.source.id)
+            .collect()
+    };
+    let known = searched();
+    let lag = node.indexer.lag(|id| known.contains(&id));
+    // Confirming the snapshot may bring sources of which the node had not heard.
+    move || if searched().is_subset(&known) { lag } else { Lag { seconds: None, late_seconds: None } }
 }
 
-/// Streams the events, with the lag in the summary.
-pub(super) fn answer(lag: Lag, events: Events) -> Response {
+/// Streams the events of a query that has its snapshot, with the lag in the summary.
+pub(super) fn answer(lag: impl FnOnce() -> Lag, events: Events) -> Response {
+    let lag = lag();
     body::lines(events.map(move |mut event| {
         if let Event::Summary(summary) = &mut event {
             (summary.lag_seconds, summary.late_lag_seconds) = (lag.seconds, lag.late_seconds);

@@ -8,7 +8,7 @@ use axum::Json;
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use spoor_alerts::AlertsStatus;
-use spoor_catalog::{Snapshot, SourceTotals};
+use spoor_catalog::{Declined, Snapshot, SourceTotals};
 use spoor_indexer::SourceStatus;
 use spoor_upkeep::Debt;
 use spoor_upkeep::router_policy::routers_in;
@@ -47,6 +47,8 @@ pub(super) struct Status {
     pub nodes: Vec<NodeStatus>,
     /// Those that stopped answering in the last hour without having left: hung, killed or cut off.
     silent_nodes: Vec<SilentNode>,
+    /// What has kept failing on a node in the last minutes. Causes name sources, so a limited token gets none.
+    declined_duties: Vec<Declined>,
     pub sources: Vec<SourceHealth>,
     /// Left out for a token that is limited to some sources, since it counts the alerts of all.
     #[serde(flatten)]
@@ -189,6 +191,7 @@ pub(super) async fn gather(node: &Node, caller: &Caller) -> Status {
         silent_nodes: (silent.into_iter())
             .map(|(address, silence)| SilentNode { address, silent_seconds: silence.as_secs_f64() })
             .collect(),
+        declined_duties: if sees_index { node.catalog.declined().to_vec() } else { Vec::new() },
         sources: backlog.sources.iter().map(health).collect(),
         alerting_error: (node.alerts.lost_rules().map(|loss| loss.to_string()))
             .or(alerting.as_ref().err().cloned()),

@@ -1,0 +1,36 @@
+//! A node that cannot do an alerting duty hands it on.
+
+use std::time::Duration;
+
+use spoor_alerts::DestinationKind;
+use spoor_store::testing::{Broken, Faults, Verb};
+
+use crate::counting::{RULE, failure};
+use crate::fixture::{Cluster, seconds};
+
+#[tokio::test(start_paused = true)]
+async fn others_count_and_deliver_for_a_node_that_cannot_reach_some_objects() {
+    for (duty, verb, keys) in [
+        ("counting", Verb::Put, "blobs/"),
+        ("counting", Verb::Get, "alerts/"),
+        ("destinations/hook", Verb::Get, "alerts/"),
+    ] {
+        let cluster = Cluster::new(1);
+        let mut nodes = vec![cluster.start("a").await, cluster.start("b").await, cluster.start("c").await];
+        nodes[0].add_rules([RULE.to_owned()]).await;
+        nodes[0].add_destination("hook", DestinationKind::Webhook).await;
+        seconds(5.0).await;
+        let unable = nodes.remove(nodes.iter().position(|node| node.catalog.owns(duty)).unwrap());
+        let broken = Some(Broken { verb, keys, after: Duration::ZERO });
+        unable.store.set_faults(Faults { broken, ..Faults::s3() });
+
+        nodes[0].land("a.json", &(1..=3).map(|second| failure("ann", second)).collect::<String>()).await;
+        seconds(120.0).await;
+        assert_eq!(cluster.receiver.ids("hook").len(), 1, "{duty} {verb:?}");
+        let declined = nodes[0].catalog.declined();
+        assert!(
+            declined.iter().any(|it| it.duty == duty && it.node == unable.catalog.me().address),
+            "{duty} {verb:?} {declined:?}"
+        );
+    }
+}
