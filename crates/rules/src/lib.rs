@@ -19,8 +19,8 @@ mod trial;
 mod yaml;
 
 pub use correlator::{
-    Correlator, CountedAlert, Horizon, Line, LinePlace, Observed, SettledCorrelator, SourceLag, Verdict,
-    WallClockCorrelator, Window,
+    Correlator, CountedAlert, Horizon, Line, LinePlace, Observed, Omissions, SettledCorrelator, SourceLag,
+    Verdict, WallClockCorrelator, Window,
 };
 pub use counting::Tally;
 pub use detector::{Detector, Match};

@@ -153,9 +153,10 @@ impl Counter {
             Ok(windows) => (counter.windows, counter.whole) = (windows, Some(*whole)),
             Err(error @ AlertsError::Damaged(_)) => {
                 let details: Details = progress::read(snapshot, DETAILS_REGISTER)?.unwrap_or_default();
+                counter.windows = Correlator::after_loss(details.omissions);
                 let mut reading = counter.reading(backend, config, &ledger);
                 reading.loss = Some(("rebuilt its open windows from the stored matches".to_owned(), error));
-                reading.rebuild(details.needed_after + 1..=progress.counted_through).await?;
+                reading.rebuild(details.needed_after, progress.counted_through).await?;
                 counter.take_back(reading);
             }
             Err(error) => return Err(error),
@@ -285,6 +286,7 @@ impl Counter {
             needed_after: self.windows.oldest_batch().map_or(self.read_through, |oldest| oldest - 1),
             doubted: self.windows.doubted(),
             held_seconds: held.collect(),
+            omissions: self.windows.omissions(),
         }
     }
 }

@@ -7,6 +7,7 @@ use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use spoor_catalog::{AlertPosition, Ledger, Snapshot};
 use spoor_model::Timestamp;
+use spoor_rules::Omissions;
 
 use crate::Failure;
 use crate::batch::sections_of;
@@ -37,6 +38,7 @@ pub(super) struct Details {
     pub needed_after: AlertPosition,
     pub doubted: Vec<(String, u64)>,
     pub held_seconds: Vec<(String, u64)>,
+    pub omissions: Omissions,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -1,7 +1,5 @@
 //! Gives recorded matches to the windows: new ones, or all those of windows that were lost.
 
-use std::ops::RangeInclusive;
-
 use futures::{StreamExt, TryStreamExt, stream};
 use spoor_catalog::{AlertPosition, Ledger};
 use spoor_model::Timestamp;
@@ -41,12 +39,15 @@ impl Reading<'_> {
     }
 
     /// The matches and the alerts that they gave are all recorded, so the windows follow from them.
-    pub async fn rebuild(&mut self, positions: RangeInclusive<AlertPosition>) -> Result<()> {
+    pub async fn rebuild(&mut self, after: AlertPosition, counted_through: AlertPosition) -> Result<()> {
         let counting = Vec::from_iter(self.rules.counting_ids().map(RuleKey::of));
-        let bears =
-            |it: &SectionRef| it.label.has_tallies || (it.label.alerts && counting.contains(&it.label.rule));
-        let (mut batches, mut sections) = (self.ledger.alert_batches(positions.start() - 1), Vec::new());
-        while let Some(batch) = batches.try_next().await?.filter(|it| positions.contains(&it.position)) {
+        // The alerts of the last round lie past the matches that it counted.
+        let bears = |it: &SectionRef| match it.label.has_tallies {
+            true => it.place.batch <= counted_through,
+            false => it.label.alerts && counting.contains(&it.label.rule),
+        };
+        let (mut batches, mut sections) = (self.ledger.alert_batches(after), Vec::new());
+        while let Some(batch) = batches.try_next().await? {
             sections.extend(sections_of(&batch)?.into_iter().filter(bears));
         }
         self.read(sections, None).await?;

@@ -1,4 +1,8 @@
-//! Each match counts once.
+//! Each match counts once, and a counting rule alerts exactly when it should.
+
+mod cases;
+mod model;
+mod rig;
 
 use spoor_alerts::{AlertFilter, DestinationKind};
 

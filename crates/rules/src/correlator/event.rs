@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use spoor_model::{SourceId, Timestamp};
 use spoor_query::text::Number;
 
-use crate::counting::{decimal, decimal_of_float};
+use crate::counting::{Counting, Measure, decimal, decimal_of_float};
 
 /// Where the caller can find a match's line again.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -98,8 +98,9 @@ impl Event {
         self.exact.as_deref().map_or_else(|| decimal_of_float(f64::from_bits(self.value)), |it| decimal(*it))
     }
 
-    pub fn is_negative(&self) -> bool {
-        f64::from_bits(self.value) < 0.0
+    /// Whether it makes a sum smaller.
+    pub fn is_refund(&self, rule: &Counting) -> bool {
+        rule.measure == Measure::Sum && f64::from_bits(self.value) < 0.0
     }
 
     pub fn is_fresh(&self) -> bool {

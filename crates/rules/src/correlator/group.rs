@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use spoor_model::{SourceId, Timestamp};
 
 use super::event::{Event, Kind, Progress};
-use crate::counting::{Counting, Measure};
+use crate::counting::Counting;
 
 /// One span of event time that has had an alert, from the first match of its window.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -65,8 +65,8 @@ impl Group {
             self.events.sort_by_key(|it| (it.time, it.input, it.file, it.record));
         } else {
             // A sum must not be tried without a refund of the same instant.
-            let adds = |it: &Event| rule.measure != Measure::Sum || !it.is_negative();
-            self.events.sort_by_key(|it| (it.time, adds(it), it.file, it.record, it.value, it.input));
+            self.events
+                .sort_by_key(|it| (it.time, !it.is_refund(rule), it.file, it.record, it.value, it.input));
             self.events.dedup_by(|event, kept| event.is_echo_of(kept));
         }
     }
@@ -85,10 +85,10 @@ impl Group {
         }
     }
 
-    /// Every sliding window that holds such a match is muted.
-    pub fn drop_alerted(&mut self) {
+    /// Every sliding window that holds such a match is muted. A refund stays, in case the alert is forgotten first.
+    pub fn drop_alerted(&mut self, rule: &Counting) {
         let alerted = std::mem::take(&mut self.alerted);
-        self.retain(|event| !alerted.covers(event.time, Kind::Live));
+        self.retain(|event| event.is_refund(rule) || !alerted.covers(event.time, Kind::Live));
         self.alerted = alerted;
     }
 

@@ -9,7 +9,7 @@ use super::event::{Event, Kind};
 use super::group::{Group, Stretch};
 use super::state::RuleState;
 use super::waiting::windows;
-use crate::counting::{Counting, Measure};
+use crate::counting::Counting;
 
 /// How long past its rule's span a match is remembered, from its arrival, to be joined by late ones.
 pub const MEMORY: Duration = Duration::from_secs(24 * 3600);
@@ -123,7 +123,7 @@ impl RuleState {
         stretch_goes: impl Fn(&Stretch) -> bool,
     ) -> u64 {
         // With fewer matches a threshold is only harder to reach, unless they were refunds.
-        let matters = |it: &Event| !rule.is_threshold() || (rule.measure == Measure::Sum && it.is_negative());
+        let matters = |it: &Event| !rule.is_threshold() || it.is_refund(rule);
         let mut count = 0;
         self.groups.retain(|key, group| {
             let (before, mut stays) = (group.events.len() + group.alerted.0.len(), Vec::new());

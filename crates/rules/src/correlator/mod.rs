@@ -26,7 +26,7 @@ pub use horizon::{Horizon, SourceLag};
 use serde::{Deserialize, Serialize};
 use spoor_model::{RuleInfo, SourceId, TimeRange, Timestamp};
 use state::{RuleState, Session};
-pub use stored::{SettledCorrelator, WallClockCorrelator};
+pub use stored::{Omissions, SettledCorrelator, WallClockCorrelator};
 pub use verdict::{CountedAlert, Line, Verdict, Window};
 
 use crate::RuleSet;

@@ -71,7 +71,7 @@ impl RuleState {
                     if feeds_temporal {
                         findings.moments.extend(slider.moments(group).into_iter().map(keyed));
                     } else {
-                        group.drop_alerted();
+                        group.drop_alerted(rule);
                     }
                     group.mark_judged();
                 } else {

@@ -2,16 +2,46 @@
 
 use std::collections::BTreeMap;
 
-use serde::Deserialize;
-use spoor_model::{AlertId, SourceId, Timestamp};
+use serde::{Deserialize, Serialize};
+use spoor_model::{AlertId, SourceId, TimeRange, Timestamp};
 
 use super::event::{Event, Kind, LinePlace, Progress};
 use super::group::{Group, Stretch, Stretches};
 use super::state::RuleState;
+use super::unknown::Forgotten;
 use super::{Correlator, Line};
 use crate::RuleSet;
 
+/// What the recorded matches cannot tell of lost windows: that others had been forgotten. By rule, with its shape.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Omissions(Vec<(String, u64, u64, Vec<TimeRange>)>);
+
 impl Correlator {
+    /// Small enough to be stored apart from the windows.
+    pub fn omissions(&self) -> Omissions {
+        let lacking = self.rules.iter().filter(|(_, it)| it.overflow > 0 || !it.forgotten.summary.is_empty());
+        let brief = |(id, it): (&String, &RuleState)| {
+            (id.clone(), it.shape, it.overflow, it.forgotten.summary.clone())
+        };
+        Omissions(lacking.map(brief).collect())
+    }
+
+    /// Where rebuilding starts.
+    pub fn after_loss(Omissions(omissions): Omissions) -> Self {
+        let rules = omissions.into_iter().map(|(id, shape, overflow, summary)| {
+            (
+                id,
+                RuleState {
+                    shape,
+                    overflow,
+                    forgotten: Forgotten::of_summary(summary),
+                    ..RuleState::default()
+                },
+            )
+        });
+        Self { rules: rules.collect(), ..Self::default() }
+    }
+
     /// Call it when the whole has been stored, or read.
     pub fn mark_stored(&mut self) {
         self.has_only_grown = true;

@@ -11,42 +11,57 @@ use super::event::short_hash;
 /// A group that is forgotten must take no room, so groups share these by hash.
 const BUCKETS: u32 = 4096;
 const RANGES_PER_BUCKET: usize = 8;
+/// The summary is in every commit.
+const RANGES_IN_SUMMARY: usize = 3;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Forgotten(BTreeMap<u32, Vec<TimeRange>>);
+pub struct Forgotten {
+    buckets: BTreeMap<u32, Vec<TimeRange>>,
+    /// Covers everything else. It is stored apart from the windows too, in case they are lost.
+    pub summary: Vec<TimeRange>,
+    /// The summary of windows that were lost, which holds for every group.
+    anywhere: Vec<TimeRange>,
+}
 
 impl Forgotten {
-    pub fn add(&mut self, group: &[String], time: TimeRange, span: Duration) {
-        let ranges = self.0.entry(short_hash(&group) % BUCKETS).or_default();
-        ranges.insert(ranges.partition_point(|it| it.from <= time.from), time);
-        // The nearest two are joined while there are too many, or no window fits between them.
-        while let Some((gap, at)) =
-            (1..ranges.len()).map(|at| (ranges[at].from.since(ranges[at - 1].to), at)).min()
-            && (gap < span || ranges.len() > RANGES_PER_BUCKET)
-        {
-            let later = ranges.remove(at);
-            ranges[at - 1] = ranges[at - 1].hull(later);
-        }
+    pub fn of_summary(summary: Vec<TimeRange>) -> Self {
+        Self { buckets: BTreeMap::new(), anywhere: summary.clone(), summary }
     }
 
-    pub fn of(&self, group: &[String]) -> &[TimeRange] {
-        if self.0.is_empty() {
-            return &[];
-        }
-        self.0.get(&(short_hash(&group) % BUCKETS)).map_or(&[], Vec::as_slice)
+    pub fn add(&mut self, group: &[String], time: TimeRange, span: Duration) {
+        insert(self.buckets.entry(short_hash(&group) % BUCKETS).or_default(), time, span, RANGES_PER_BUCKET);
+        insert(&mut self.summary, time, span, RANGES_IN_SUMMARY);
+    }
+
+    pub fn of(&self, group: &[String]) -> [&[TimeRange]; 2] {
+        let bucket = || self.buckets.get(&(short_hash(&group) % BUCKETS));
+        let own = (!self.buckets.is_empty()).then(bucket).flatten();
+        [own.map_or(&[], Vec::as_slice), &self.anywhere]
+    }
+}
+
+/// The nearest two are joined while there are too many, or no window fits between them.
+fn insert(ranges: &mut Vec<TimeRange>, time: TimeRange, span: Duration, most: usize) {
+    ranges.insert(ranges.partition_point(|it| it.from <= time.from), time);
+    while let Some((gap, at)) =
+        (1..ranges.len()).map(|at| (ranges[at].from.since(ranges[at - 1].to), at)).min()
+        && (gap < span || ranges.len() > most)
+    {
+        let later = ranges.remove(at);
+        ranges[at - 1] = ranges[at - 1].hull(later);
     }
 }
 
 /// What one group may lack, if more matches could undo its rule's verdict.
 #[derive(Clone, Copy, Default)]
 pub struct Unknown<'a> {
-    pub forgotten: &'a [TimeRange],
+    pub forgotten: [&'a [TimeRange]; 2],
     pub unsearched: &'a [TimeRange],
 }
 
 impl Unknown<'_> {
     pub fn meets(&self, first: Timestamp, last: Timestamp) -> bool {
         let window = TimeRange::at(first).hull(TimeRange::at(last));
-        self.forgotten.iter().chain(self.unsearched).any(|range| range.overlaps(window))
+        self.forgotten.into_iter().flatten().chain(self.unsearched).any(|range| range.overlaps(window))
     }
 }

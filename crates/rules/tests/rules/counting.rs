@@ -407,3 +407,35 @@ fn the_shape_of_a_rule_stays_as_it_is_stored() {
     live.land(&at(&[0], "x"), 0);
     assert_eq!(postcard::from_bytes::<(u8, String, u64)>(&live.state).unwrap().2, 7_700_834_046_222_717_130);
 }
+
+#[test]
+fn names_that_are_not_utf8_stay_apart() {
+    let set = rule_set(
+        "id: same\nwindow: 5m\nquery: kind=a | count by user | where count >= 2\n---\n\
+         id: several\nwindow: 5m\nquery: kind=a | stats distinct(user) as n | where n >= 2",
+    );
+    let mut trial = Trial::new(&set, &source("s"));
+    let log = b"kind=a n=1 user=\xe0\xe1\nkind=a n=2 user=\xe1\xe2\n";
+    trial.read(&log[..], loose_file("f", Timestamp::default()), |_| {}).unwrap();
+    assert_eq!(Vec::from_iter(trial.finish().iter().map(|it| &it.alert.rule.id)), ["several"]);
+}
+
+#[test]
+fn a_native_rule_reads_fields_as_its_search_does_whatever_the_field_map() {
+    let mut source = source("s");
+    source.settings.field_map.insert("user".into(), "actor".into());
+    let set = rule_set(
+        "id: native\nquery: user=ann\n---\nid: sigma\ndetection: {s: {user: bob}, condition: s}\n---\n\
+         id: r\nwindow: 5m\nquery: user=ann | count by user | where count >= 1",
+    );
+    let log = r#"{"user":"ann","actor":"bob"}"#;
+    let mut trial = Trial::new(&set, &source);
+    let mut ids = BTreeSet::new();
+    let file = loose_file("f", Timestamp::default());
+    trial.read(log.as_bytes(), file, |it| ids.extend([it.alert.rule.id.clone()])).unwrap();
+    assert_eq!(Vec::from_iter(ids), ["native", "sigma"]);
+    assert_eq!(trial.finish()[0].window.as_ref().unwrap().group[0].1, "ann");
+    let search = set.backtest_filter(set.get("native").unwrap(), &source).unwrap();
+    let matcher = Matcher::new(&search).unwrap();
+    for_each_record(log.as_bytes(), &source, |record| assert!(matcher.matches(record)));
+}

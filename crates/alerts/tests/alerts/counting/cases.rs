@@ -1,0 +1,345 @@
+//! Single histories that once gave a wrong outcome.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use spoor_alerts::AlertFilter;
+use spoor_catalog::Command;
+use spoor_model::{ObjectKind, Timestamp};
+
+use super::rig::{BASES, Rig, line};
+use crate::fixture::seconds;
+
+const NONE: [&str; 0] = [];
+
+fn native(pipeline: &str) -> String {
+    format!("id: r\nwindow: 1m\nquery: 'a=true | {pipeline}'\n")
+}
+
+fn count(condition: &str) -> String {
+    native(&format!("count by user | where count {condition}"))
+}
+
+fn largest() -> String {
+    native("stats max(v) as m by user | where m > 100")
+}
+
+fn correlation(rest: &str) -> String {
+    format!("{BASES}id: r\ncorrelation: {{group-by: [user], timespan: 1m, {rest}}}\n")
+}
+
+fn a(user: &str, seconds: impl IntoIterator<Item = i64>) -> String {
+    seconds.into_iter().map(|second| line(second, user, r#""a":true"#)).collect()
+}
+
+fn b(user: &str, second: i64) -> String {
+    line(second, user, r#""b":true"#)
+}
+
+fn pays(user: &str, second: i64, amount: &str) -> String {
+    line(second, user, &format!(r#""a":true,"v":{amount}"#))
+}
+
+/// So many groups of one match each.
+fn crowd(size: usize) -> String {
+    (0..size).map(|user| a(&format!("u{user}"), [10])).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_match_that_comes_after_its_windows_verdict_is_judged() {
+    let mut rig = Rig::new(&largest()).await;
+    rig.land(&pays("eve", 0, "5")).await;
+    assert_eq!(rig.outcome().await, NONE);
+    rig.land(&pays("eve", 30, "999")).await;
+    assert_eq!(rig.outcome().await, ["eve 999"]);
+    // Its window shares some seconds with the one that has alerted.
+    rig.land(&pays("eve", -20, "101")).await;
+    assert_eq!(rig.outcome().await.len(), 2);
+    rig.land(&pays("eve", -30, "5")).await;
+    assert_eq!(rig.outcome().await.len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_match_is_judged_with_those_that_had_their_verdict() {
+    let mut rig = Rig::new(&count("< 3")).await;
+    rig.land(&a("web", 1..20)).await;
+    assert_eq!(rig.outcome().await, NONE);
+    rig.land(&(a("web", [0]) + &a("quiet", [0]))).await;
+    assert_eq!(rig.outcome().await, ["quiet 1"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn older_lines_that_keep_coming_hold_up_no_newer_window() {
+    let mut rig = Rig::new(&largest()).await;
+    rig.land(&pays("eve", 0, "999")).await;
+    for day in 1..5 {
+        rig.land(&pays("eve", -86_400 * day, "5")).await;
+        seconds(60.0).await;
+    }
+    assert_eq!(rig.so_far().await, ["eve 999"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_historical_alert_mutes_no_live_match() {
+    let mut rig = Rig::new(&count(">= 3")).await;
+    rig.land_as(&a("root", 0..3), true).await;
+    rig.land(&a("root", 10..20)).await;
+    rig.land_as(&a("root", 20..30), true).await;
+    assert_eq!(rig.outcome().await, ["root 3h", "root 4"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_window_is_live_although_a_historical_match_completes_it() {
+    let mut rig = Rig::new(&correlation("type: temporal_ordered, rules: [a, b]")).await;
+    rig.land(&b("eve", 30)).await;
+    rig.land_as(&a("eve", [0]), true).await;
+    assert_eq!(rig.outcome().await, ["eve 2"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_burst_alerts_once_although_its_files_come_newest_first() {
+    let mut rig = Rig::new(&count(">= 3")).await;
+    for start in [30, 20, 10, 0] {
+        rig.land(&a("eve", start..start + 10)).await;
+    }
+    assert_eq!(rig.outcome().await, ["eve 3"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_values_still_say_where_a_window_starts() {
+    let mut rig = Rig::new(&native("stats distinct(v) as n by user | where n >= 3")).await;
+    let tries = |tries: &[(i64, &str)]| String::from_iter(tries.iter().map(|(at, v)| pays("eve", *at, v)));
+    rig.land(&tries(&[(0, "1"), (12, "1"), (54, "1")])).await;
+    rig.land(&tries(&[(66, "2"), (66, "3"), (90, "4"), (96, "5"), (102, "6")])).await;
+    assert_eq!(rig.outcome().await, ["eve 3", "eve 3"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sequence_sees_every_moment_at_which_its_inner_threshold_holds() {
+    let inner = "---\nid: many\ncorrelation: {type: event_count, rules: [a], group-by: [user], timespan: 1m, condition: {gte: 10}}";
+    let mut rig = Rig::new(&(correlation("type: temporal_ordered, rules: [many, b]") + inner)).await;
+    rig.land(
+        &(a("steady", (0..88).step_by(3)) + &b("steady", 88) + &a("swapped", 6..21) + &b("swapped", 10)),
+    )
+    .await;
+    rig.land(&a("swapped", 0..6)).await;
+    assert_eq!(rig.outcome().await, ["steady 2", "swapped 2"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_burst_that_is_found_as_historical_and_then_as_live_counts_once() {
+    let inner = "---\nid: many\ncorrelation: {type: event_count, rules: [a], group-by: [user], timespan: 20s, condition: {gte: 2}}";
+    let mut rig =
+        Rig::new(&(correlation("type: event_count, rules: [many], condition: {gte: 2}") + inner)).await;
+    rig.land_as(&a("eve", 0..2), true).await;
+    rig.land(&a("eve", 2..4)).await;
+    assert_eq!(rig.so_far().await, NONE);
+    rig.land(&a("eve", 40..42)).await;
+    assert_eq!(rig.so_far().await, ["eve 2"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn lines_of_one_second_keep_the_order_of_their_file() {
+    let mut rig = Rig::new(&correlation("type: temporal_ordered, rules: [a, b]")).await;
+    rig.land(&[a("right", [0]), b("right", 0), b("wrong", 0), a("wrong", [0]), b("apart", 0)].concat()).await;
+    rig.land(&a("apart", [0])).await;
+    assert_eq!(rig.outcome().await, ["apart 2", "right 2"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_line_that_two_inputs_match_counts_once() {
+    let mut rig = Rig::new(&correlation("type: event_count, rules: [a, b], condition: {gte: 3}")).await;
+    let both = |user| line(0, user, r#""a":true,"b":true"#);
+    rig.land(&(both("two").repeat(2) + &both("three").repeat(3))).await;
+    assert_eq!(rig.outcome().await, ["three 3"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn sums_are_exact() {
+    for (condition, amounts, alerts) in [
+        (">= 0.8", ["0.1", "0.7"], 1),
+        ("> 0.3", ["0.1", "0.2"], 0),
+        ("> 9007199254740993", ["9007199254740993", "1"], 1),
+        ("> 9007199254740995", ["9007199254740995", "0"], 0),
+        ("= 0.3", ["0.1", "0.2"], 1),
+    ] {
+        let mut rig = Rig::new(&native(&format!("stats sum(v) as s by user | where s {condition}"))).await;
+        rig.land(&String::from_iter(amounts.map(|amount| pays("ann", 0, amount)))).await;
+        assert_eq!(rig.outcome().await.len(), alerts, "{condition}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_query_starts_afresh() {
+    let sigma = correlation("type: event_count, rules: [a], condition: {gte: 3}");
+    for (old, new) in [
+        (count(">= 3"), count(">= 3").replace("a=", "b=")),
+        (sigma.clone(), sigma.replace("{a: true", "{b: true")),
+    ] {
+        let mut rig = Rig::new(&old).await;
+        rig.land(&(a("ann", 0..2) + &a("eve", 0..3))).await;
+        assert!(rig.save(&new).await);
+        rig.land(&(b("ann", 5) + &b("eve", 5).repeat(3))).await;
+        assert_eq!(rig.outcome().await, ["eve 3", "eve 3"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_disabled_correlation_does_not_silence_its_inputs() {
+    let mut rig =
+        Rig::new(&(correlation("type: event_count, rules: [a], condition: {gte: 3}") + "enabled: false"))
+            .await;
+    rig.land(&a("eve", 0..3)).await;
+    let alerts = rig.node.list(AlertFilter::default()).await;
+    assert_eq!(Vec::from_iter(alerts.iter().map(|alert| &alert.rule)), ["a"; 3]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_rule_cannot_take_the_place_of_one_that_a_correlation_names() {
+    let rules = correlation("type: event_count, rules: [logon], condition: {gte: 3}");
+    let rig = Rig::new(&rules.replace("id: a\n", "id: a\nname: logon\n")).await;
+    for key in ["name", "id"] {
+        assert!(!rig.save(&format!("{key}: logon\nquery: vpn")).await, "{key}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_source_that_is_added_again_counts_once() {
+    let mut rig = Rig::new(&count(">= 5")).await;
+    rig.land(&a("ann", 0..3)).await;
+    let catalog = rig.node.catalog.clone();
+    let id = catalog.latest().source_named("logs").unwrap().source.id;
+    catalog.commit(Command::RemoveSource { id }).await.unwrap();
+    let (name, url) = ("logs".into(), "s3://logs".into());
+    let add = Command::AddSource { name, url, added_at: Timestamp(0), settings: Default::default() };
+    catalog.commit(add).await.unwrap();
+    rig.land_as(&a("ann", 0..3), true).await;
+    assert_eq!(rig.so_far().await, NONE);
+    rig.land(&a("ann", 3..5)).await;
+    assert_eq!(rig.so_far().await, ["ann 5"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_windows_are_rebuilt_with_their_counts_and_their_alerts() {
+    let mut rig = Rig::new(&count(">= 3")).await;
+    rig.land(&(a("open", 0..2) + &a("alerted", 0..3))).await;
+    rig.lose_windows().await;
+    rig.land(&(a("open", [2]) + &a("alerted", 3..6))).await;
+    assert_eq!(rig.outcome().await, ["alerted 3", "open 3"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crowd_of_other_groups_pushes_out_no_count() {
+    let mut rig = Rig::new(&count(">= 3")).await;
+    rig.land(&(a("slow", 0..2) + &a("twice", 0..3))).await;
+    rig.land(&crowd(150_000)).await;
+    rig.land(&a("new", 0..2)).await;
+    // The last file's changes are stored apart from the crowd.
+    rig.stop().await;
+    rig.start().await;
+    rig.land(&(a("slow", [20]) + &a("twice", 20..23) + &a("new", [20]))).await;
+    assert_eq!(rig.so_far().await, ["new 3", "slow 3", "twice 3"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_line_is_kept_with_the_windows() {
+    let mut rig = Rig::new(&count("< 3")).await;
+    let noise =
+        String::from_iter((0..5_000u64).map(|it| format!("{:x}", it.wrapping_mul(0x9e37_79b9_7f4a_7c15))));
+    let long = line(0, "eve", &format!(r#""a":true,"text":"{noise}""#));
+    rig.land(&long).await;
+    let blob = rig.node.catalog.latest().register("counting").unwrap().blobs[0];
+    let stays_small = |bytes: Vec<u8>| Some(bytes).inspect(|bytes| assert!(bytes.len() < 1_000));
+    rig.cluster.damage(&blob.key(ObjectKind::Blob), stays_small).await;
+    assert_eq!(rig.outcome().await, ["eve 1"]);
+    assert_eq!(rig.alerts().await[0].raw, long.trim_end());
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_line_of_a_waiting_window_outlasts_the_retention_of_alerts() {
+    let mut rig = Rig::new(&count("< 3").replace("1m", "26h")).await;
+    rig.node.alerts.set_retention_days(Some(1)).await.unwrap();
+    rig.land(&a("eve", [0])).await;
+    rig.cluster.skip_ahead(2.0 * 86_400.0);
+    assert!(rig.save(&count("< 3").replace("1m", "26h").replace("< 3", "< 2")).await);
+    seconds(27.0 * 3600.0).await;
+    assert_eq!(rig.alerts().await[0].raw, a("eve", [0]).trim_end());
+}
+
+#[tokio::test(start_paused = true)]
+async fn matches_that_have_alerted_take_no_room() {
+    let mut rig = Rig::with(1, &count(">= 5"), |config| config.counting_bytes = 20_000).await;
+    for file in 0..10 {
+        rig.land(&a(&format!("scanner{file}"), [0; 1_000])).await;
+    }
+    assert_eq!((rig.so_far().await.len(), rig.status().await.forgotten_early.len()), (10, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn matches_that_did_not_fit_are_reported_and_not_taken_for_none() {
+    let mut rig = Rig::with(1, &count("< 100"), |config| config.counting_bytes = 20_000).await;
+    rig.land(&a("busy", [0; 1_000])).await;
+    rig.land(&a("quiet", [5; 10])).await;
+    rig.lose_windows().await;
+    rig.land(&a("busy", [0; 10])).await;
+    assert_eq!(rig.outcome().await, ["quiet 10"]);
+    let status = rig.status().await;
+    assert_eq!((status.forgotten_early["r"], status.not_judged["r"]), (1_000, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rule_that_floods_the_memory_takes_nothing_from_a_small_one() {
+    let flood = count(">= 3").replace("id: r", "id: flood");
+    let rules = format!("{flood}---\n{}", count(">= 3").replace("a=", "b="));
+    let mut rig = Rig::with(1, &rules, |config| config.counting_bytes = 20_000).await;
+    rig.land(&b("eve", 0).repeat(2)).await;
+    rig.land(&crowd(1_000)).await;
+    rig.land(&b("eve", 1)).await;
+    assert_eq!(rig.so_far().await, ["eve 3"]);
+    assert_eq!(Vec::from_iter(rig.status().await.forgotten_early.into_keys()), ["flood"]);
+}
+
+/// With the seconds for which a file has been pending, which the test sets.
+async fn lagging(rule: &str) -> (Rig, Arc<AtomicU64>) {
+    let lag = Arc::new(AtomicU64::new(0));
+    let read = lag.clone();
+    let read = Arc::new(move |_| [Some(Duration::from_secs(read.load(Relaxed))); 2]);
+    (Rig::with(1, rule, |config| config.indexing_lag = read).await, lag)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_ceiling_waits_for_a_file_that_is_pending_and_says_so() {
+    let (mut rig, lag) = lagging(&count("< 3")).await;
+    rig.land(&(a("slow", [0]) + &a("quiet", [0]))).await;
+    lag.store(10_000, Relaxed);
+    assert_eq!(rig.outcome().await, NONE);
+    assert!(rig.status().await.held_seconds["r"] > 300);
+    rig.land(&a("slow", 1..3)).await;
+    lag.store(0, Relaxed);
+    assert_eq!(rig.outcome().await, ["quiet 1"]);
+    assert!(rig.status().await.held_seconds.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_match_is_remembered_for_as_long_as_a_file_is_pending() {
+    let (mut rig, lag) = lagging(&count(">= 2")).await;
+    rig.land(&a("eve", [0])).await;
+    lag.store(100_000, Relaxed);
+    seconds(26.0 * 3600.0).await;
+    rig.land(&a("other", [0])).await;
+    rig.land(&a("eve", [1])).await;
+    assert_eq!(rig.so_far().await, ["eve 2"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_status_shows_the_backlog_and_its_age() {
+    let mut rig = Rig::new(&count(">= 3")).await;
+    rig.stop().await;
+    rig.land(&a("eve", 0..7)).await;
+    seconds(50.0).await;
+    let status = rig.status().await;
+    assert!(status.backlog == 7 && (60.0..70.0).contains(&status.lag_seconds), "{status:?}");
+    rig.start().await;
+    assert_eq!(rig.status().await, Default::default());
+}

@@ -1,0 +1,278 @@
+//! Counting against brute force: any measure, order of arrival and mix of live and historical files, with restarts,
+//! lost windows and too little memory.
+//!
+//! `SPOOR_COUNTING_SEEDS=1000..2000` runs other seeds.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
+use spoor_alerts::ListedAlert;
+
+use super::rig::{BASES, EPOCH, Rig, line};
+use crate::fixture::seconds;
+
+const SPAN: i64 = 60;
+const USERS: [&str; 2] = ["ann", "bob"];
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Row {
+    time: i64,
+    user: usize,
+    a: bool,
+    b: bool,
+    tenths: i64,
+    file: usize,
+    record: usize,
+    live: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Windows {
+    /// One ends at each row.
+    Slide,
+    /// Each opens at the first row after the one before.
+    Wait,
+    /// `a` and then `b`.
+    Sequence,
+    /// Two of `a` within a span, and then `b`.
+    Chain,
+}
+
+type Holds = fn(&[Row]) -> bool;
+
+fn sum(rows: &[Row]) -> i64 {
+    rows.iter().map(|row| row.tenths).sum()
+}
+
+fn values(rows: &[Row]) -> BTreeSet<i64> {
+    rows.iter().map(|row| row.tenths).collect()
+}
+
+/// In hundredths of a tenth.
+fn percentile(rows: &[Row], percent: usize) -> i64 {
+    let mut sorted = Vec::from_iter(rows.iter().map(|row| row.tenths));
+    sorted.sort();
+    let (rank, part) = (percent * (rows.len() - 1) / 100, (percent * (rows.len() - 1) % 100) as i64);
+    sorted[rank] * (100 - part) + sorted.get(rank + 1).unwrap_or(&0) * part
+}
+
+fn inputs(rows: &[Row]) -> usize {
+    usize::from(rows.iter().any(|row| row.a)) + usize::from(rows.iter().any(|row| row.b))
+}
+
+/// Each `a` with a `b` that may have come after it.
+fn sequences(rows: &[Row]) -> Vec<[Row; 2]> {
+    let pairs = rows.iter().flat_map(|first| rows.iter().map(|then| [*first, *then]));
+    let may_follow = |[x, y]: &[Row; 2]| {
+        x.time < y.time || (x.time == y.time && (x.file != y.file || x.record <= y.record))
+    };
+    pairs.filter(|[x, y]| x.a && y.b).filter(may_follow).collect()
+}
+
+/// A native rule's pipeline, or a correlation's type and condition.
+const RULES: [(&str, Windows, Holds); 18] = [
+    ("event_count, condition: {gte: 4}", Windows::Slide, |rows| rows.len() >= 4),
+    ("value_count, condition: {field: v, gte: 3}", Windows::Slide, |rows| values(rows).len() >= 3),
+    ("value_sum, condition: {field: v, gte: 0.8}", Windows::Slide, |rows| sum(rows) >= 8),
+    ("value_sum, condition: {field: v, gt: 0.6}", Windows::Slide, |rows| sum(rows) > 6),
+    ("temporal", Windows::Slide, |rows| inputs(rows) == 2),
+    ("temporal_ordered", Windows::Sequence, |rows| !sequences(rows).is_empty()),
+    ("temporal_ordered", Windows::Chain, |rows| !sequences(rows).is_empty()),
+    ("event_count, condition: {lt: 3}", Windows::Wait, |rows| rows.len() < 3),
+    ("event_count, condition: {gte: 2, lte: 3}", Windows::Wait, |rows| (2..=3).contains(&rows.len())),
+    ("value_count, condition: {field: v, eq: 2}", Windows::Wait, |rows| values(rows).len() == 2),
+    ("value_sum, condition: {field: v, eq: 0.3}", Windows::Wait, |rows| sum(rows) == 3),
+    ("value_avg, condition: {field: v, gte: 0.2}", Windows::Wait, |rows| sum(rows) >= 2 * rows.len() as i64),
+    ("value_median, condition: {field: v, gt: 0.15}", Windows::Wait, |rows| percentile(rows, 50) > 150),
+    ("value_percentile, condition: {field: v, percentile: 90, lt: 0.3}", Windows::Wait, |rows| {
+        percentile(rows, 90) < 300
+    }),
+    ("value_percentile, condition: {field: v, gt: 50}", Windows::Wait, |rows| {
+        rows.iter().any(|it| 2 * rows.iter().filter(|row| row.tenths == it.tenths).count() > rows.len())
+    }),
+    ("temporal, condition: {lt: 2}", Windows::Wait, |rows| inputs(rows) < 2),
+    ("| stats max(v) as m by user | where m > 0.5", Windows::Wait, |rows| {
+        rows.iter().any(|it| it.tenths > 5)
+    }),
+    ("| stats min(v) as m by user | where m >= 0.2", Windows::Wait, |rows| {
+        rows.iter().all(|it| it.tenths >= 2)
+    }),
+];
+
+fn yaml(rule: &str, windows: Windows) -> String {
+    let correlation = |id, rules, rest| {
+        format!(
+            "id: {id}\ncorrelation: {{rules: [{rules}], group-by: [user], timespan: {SPAN}s, type: {rest}}}\n"
+        )
+    };
+    match windows {
+        _ if rule.starts_with('|') => format!("id: r\nwindow: {SPAN}s\nquery: 'v=* {rule}'\n"),
+        Windows::Chain => {
+            let inner = correlation("two", "a", "event_count, condition: {gte: 2}");
+            format!("{BASES}{inner}---\n{}", correlation("r", "two, b", rule))
+        }
+        _ => BASES.to_owned() + &correlation("r", "a, b", rule),
+    }
+}
+
+fn between(rows: &[Row], first: i64, last: i64) -> Vec<Row> {
+    rows.iter().copied().filter(|row| (first..=last).contains(&row.time)).collect()
+}
+
+/// What the rule sees of one user, in time order.
+fn seen(rows: &[Row], user: usize, windows: Windows) -> Vec<Row> {
+    let mut rows = Vec::from_iter(rows.iter().copied().filter(|row| row.user == user));
+    rows.sort_by_key(|row| row.time);
+    if windows != Windows::Chain {
+        return rows;
+    }
+    let all_a = Vec::from_iter(rows.iter().copied().filter(|row| row.a));
+    let mut seen = Vec::new();
+    for row in rows {
+        let inner = between(&all_a, row.time - SPAN, row.time);
+        let live = inner.iter().any(|row| row.live);
+        seen.extend((row.a && inner.len() >= 2).then_some(Row { b: false, live, ..row }));
+        seen.extend(row.b.then_some(Row { a: false, ..row }));
+    }
+    seen
+}
+
+/// The first time of each window that meets the condition, and whether it is live.
+fn due(rows: &[Row], windows: Windows, holds: Holds) -> Vec<(i64, bool)> {
+    let mut all: Vec<Vec<Row>> = Vec::new();
+    for row in rows {
+        if windows != Windows::Wait {
+            all.push(between(rows, row.time - SPAN, row.time));
+        } else if all.last().is_none_or(|window| row.time > window[0].time + SPAN) {
+            all.push(between(rows, row.time, row.time + SPAN));
+        }
+    }
+    all.retain(|window| holds(window));
+    if matches!(windows, Windows::Sequence | Windows::Chain) {
+        // Only the steps of a sequence make it live.
+        all = all.iter().flat_map(|window| sequences(window)).map(Vec::from).collect();
+    }
+    all.iter().map(|window| (window[0].time, window.iter().any(|row| row.live))).collect()
+}
+
+struct Raised {
+    user: usize,
+    first: i64,
+    last: i64,
+    live: bool,
+}
+
+fn raised(alert: &ListedAlert) -> Raised {
+    let window = alert.window.as_ref().unwrap();
+    let user = USERS.iter().position(|user| *user == window.group[0].1).unwrap();
+    assert!(alert.raw.contains(USERS[user]), "{alert:?}");
+    let (first, last) = (window.time.from.seconds() - EPOCH, window.time.to.seconds() - EPOCH);
+    Raised { user, first, last, live: !alert.historical }
+}
+
+fn is_true(alert: &Raised, landed: &[Row], windows: Windows, holds: Holds) -> bool {
+    let last = if windows == Windows::Wait { alert.first + SPAN } else { alert.last };
+    let window = between(&seen(landed, alert.user, windows), alert.first, last);
+    alert.last <= alert.first + SPAN
+        && !window.is_empty()
+        && holds(&window)
+        && (!alert.live || window.iter().any(|row| row.live))
+}
+
+fn files(random: &mut StdRng, windows: Windows) -> Vec<Vec<Row>> {
+    // Many rows share a second. In a chain none do, since it is open at which of them a count is reached.
+    let mut times =
+        Vec::from_iter((0..100).map(|it| if windows == Windows::Chain { it * 4 } else { it / 3 * 12 }));
+    times.shuffle(random);
+    let mut row = |&time| {
+        let (kind, tenths) = (random.random_range(0..7), [1, 1, 2, 2, 3, 7, -2][random.random_range(0..7)]);
+        Row { time, user: random.random_range(0..2), a: kind <= 3, b: kind >= 3, tenths, ..Row::default() }
+    };
+    let mut rows = Vec::from_iter(times[..40].iter().map(&mut row));
+    match random.random_range(0..3) {
+        0 => rows.sort_by_key(|row| row.time),
+        1 => rows.sort_by_key(|row| -row.time),
+        _ => {}
+    }
+    let share_live = [1.0, 0.5, 0.2][random.random_range(0..3)];
+    let mut files = Vec::from_iter(rows.chunks(random.random_range(2..12)).map(<[Row]>::to_vec));
+    for (file, rows) in files.iter_mut().enumerate() {
+        let live = random.random_bool(share_live);
+        rows.iter_mut().enumerate().for_each(|(record, row)| *row = Row { file, record, live, ..*row });
+    }
+    files
+}
+
+/// How many alerts there were.
+async fn try_seed(seed: u64) -> usize {
+    let (rule, windows, holds) = RULES[seed as usize % RULES.len()];
+    let mut random = StdRng::seed_from_u64(seed);
+    let (is_cramped, is_faulty) = (random.random_bool(0.2), random.random_bool(0.5));
+    let budget = if is_cramped { random.random_range(500..3_000) } else { 1 << 20 };
+    let mut rig = Rig::with(seed, &yaml(rule, windows), |config| config.counting_bytes = budget).await;
+    let (mut landed, mut alerts) = (Vec::new(), Vec::<Raised>::new());
+    let files = files(&mut random, windows);
+    for (number, file) in files.iter().enumerate() {
+        let text = |row: &Row| {
+            let fields = format!(r#""a":{},"b":{},"v":{}e-1"#, row.a, row.b, row.tenths);
+            line(row.time, USERS[row.user], &fields)
+        };
+        rig.land_as(&String::from_iter(file.iter().map(text)), !file[0].live).await;
+        let before = landed.len();
+        landed.extend(file);
+        match random.random_range(0..5) {
+            0 if is_faulty => rig.lose_windows().await,
+            1 if is_faulty => {
+                rig.stop().await;
+                rig.start().await;
+            }
+            2 | 3 => seconds(200.0).await,
+            _ => {}
+        }
+        if number + 1 == files.len() {
+            seconds(400.0).await;
+        }
+        for alert in rig.alerts().await[alerts.len()..].iter().map(raised) {
+            // It may have been raised while the file was landing.
+            let is_true = [&landed[..before], &landed].map(|rows| is_true(&alert, rows, windows, holds));
+            assert!(is_true.contains(&true), "seed {seed}, {rule}: false at {}", alert.first);
+            alerts.push(alert);
+        }
+    }
+    let ids = BTreeSet::from_iter(rig.alerts().await.into_iter().map(|alert| alert.id));
+    let has_forgotten = !rig.status().await.forgotten_early.is_empty();
+    assert!(is_cramped || !has_forgotten);
+    // With too little memory alerts may be missed or repeated, but only if the status says so.
+    for user in (0..USERS.len()).filter(|_| !has_forgotten) {
+        assert_eq!(ids.len(), alerts.len(), "seed {seed}, {rule}");
+        let own = Vec::from_iter(alerts.iter().filter(|alert| alert.user == user));
+        for (first, live) in due(&seen(&landed, user, windows), windows, holds) {
+            let covers = |alert: &&Raised| (alert.first - first).abs() <= SPAN && alert.live >= live;
+            assert!(own.iter().any(covers), "seed {seed}, {rule}: nothing for {} at {first}", USERS[user]);
+        }
+        for (at, alert) in own.iter().enumerate().filter(|_| windows == Windows::Slide) {
+            let mutes =
+                |earlier: &&Raised| (earlier.first - alert.first).abs() <= SPAN && earlier.live >= alert.live;
+            assert!(!own[..at].iter().any(mutes), "seed {seed}, {rule}: twice at {}", alert.first);
+        }
+    }
+    alerts.len()
+}
+
+fn seeds() -> Range<u64> {
+    let Ok(text) = std::env::var("SPOOR_COUNTING_SEEDS") else { return 0..10 * RULES.len() as u64 };
+    let (from, to) = text.split_once("..").expect("a range such as 1000..2000");
+    from.parse().unwrap()..to.parse().unwrap()
+}
+
+#[test]
+fn every_alert_is_true_and_every_window_that_is_met_has_one() {
+    let run = |seed| {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
+        runtime.unwrap().block_on(try_seed(seed))
+    };
+    assert!(seeds().map(run).sum::<usize>() >= seeds().count());
+}
