@@ -28,7 +28,7 @@ use spoor_store::Store;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-pub use crate::batch::{Batch, BatchWriter, FormerNames, Lineage, MatchedLine, Recorded};
+pub use crate::batch::{Batch, BatchWriter, FormerNames, Lineage, MatchedLine, MatchedText, Recorded};
 pub use crate::book::{ListedRule, RuleBook, RuleFile, SaveOutcome, SavedRule, Saving};
 pub use crate::counting::{CountingStatus, IndexingLag};
 pub use crate::delivery::{HttpSender, Outcome, Request, Sender};

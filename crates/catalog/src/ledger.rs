@@ -13,7 +13,8 @@ use crate::replica::{Replica, View};
 use crate::runs::filter;
 use crate::runs::scan::{self, Blocks};
 use crate::state::rows::{self, Key, Table};
-use crate::{AlertPosition, CatalogError, FileEntry, RecordedBatch, Snapshot, SourceTotals, codec};
+use crate::state::succession::displaced_key;
+use crate::{AlertPosition, CatalogError, FileEntry, Lead, RecordedBatch, Snapshot, SourceTotals, codec};
 
 const LOOKUPS_IN_FLIGHT: usize = 256;
 
@@ -41,7 +42,31 @@ impl Ledger {
         self.get(&key).await?.map(|value| FileEntry::decode(source, &key, &value)).transpose()
     }
 
-    /// The alert batches of every file that was published under this [`LogName`](crate::LogName).
+    /// The entries of the files that had this key before its present one.
+    pub async fn displaced(&self, source: SourceId, key: &str) -> Result<Vec<FileEntry>, CatalogError> {
+        let (first, last) = (displaced_key(key, 0), displaced_key(key, u64::MAX));
+        self.entries(source, (Bound::Included(&first), Bound::Included(&last))).try_collect().await
+    }
+
+    /// The newest streams that have this [`Clue`](crate::Clue), newest first.
+    pub async fn leads(&self, source: SourceId, clue: u64) -> Result<Vec<Lead>, CatalogError> {
+        self.get(&rows::clue_key(source, clue)).await?.map_or(Ok(Vec::new()), |row| codec::decode(&row))
+    }
+
+    /// The entry that holds the stream, unless it has passed to another name.
+    pub async fn follow(&self, source: SourceId, lead: &Lead) -> Result<Option<FileEntry>, CatalogError> {
+        match self.file(source, &lead.name).await? {
+            Some(entry) if entry.stream_id() == lead.stream => Ok(Some(entry)),
+            _ => self.file(source, &displaced_key(&lead.name, lead.stream)).await,
+        }
+    }
+
+    /// The links and copies whose lines are visible under another name. It reads no others.
+    pub fn duplicate_files(&self, source: SourceId, keys: (Bound<&str>, Bound<&str>)) -> Entries {
+        self.entries_in(Table::DuplicateFiles, source, keys)
+    }
+
+    /// The alert batches that a rotated log had before there were streams.
     pub async fn log_alerts(&self, source: SourceId, log: &str) -> Result<Vec<ObjectId>, CatalogError> {
         let row = self.get(&Table::LogAlerts.file_key(source, log)).await?;
         row.map_or(Ok(Vec::new()), |row| codec::decode(&row))

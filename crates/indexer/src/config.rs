@@ -42,6 +42,8 @@ pub struct Config {
     pub trial_command: Option<Vec<OsString>>,
     /// A thread that works for this long without asking for more of its file is taken to hang.
     pub stall_limit: Duration,
+    /// A local file's last line counts without a line end once the file has been still for this long.
+    pub writer_patience: Duration,
     /// A local directory, the same after a restart, that names the files being read when the node died.
     pub breadcrumbs: Option<PathBuf>,
     /// An object that is listed, or that the catalog names, is missing only once the store has said so for this long.
@@ -68,6 +70,7 @@ impl Config {
             baseline_listing_limit: Duration::from_secs(10),
             trial_command: None,
             stall_limit: Duration::from_secs(60),
+            writer_patience: Duration::from_secs(30),
             breadcrumbs: None,
             absence_patience: Duration::from_secs(60),
             open: Arc::new(|url, access| Cloud::of_this_process().open(url, access)),

@@ -42,27 +42,32 @@ impl Indexer {
         self.amend(source, amendments.err_into()).await
     }
 
-    /// Each must have failed, be cut short, or be indexed and gone from the source. Otherwise none is dismissed.
+    /// Each must have failed, be cut short, or be indexed and gone from the source, as are the earlier files of its name.
+    /// Otherwise none is dismissed.
     pub async fn dismiss_files(&self, source: &Source, keys: &[String]) -> Result<usize, Error> {
         let ledger = &self.node.catalog.confirmed_ledger().await?;
         // Without the source's exclusions, which would make a file that is there look gone.
         let lister = &Lister::new(&self.node, Place::of(source), &[]).map_err(Error::Unavailable)?;
         let judge = |key: String| async move {
-            let entry = ledger.file(source.id, &key).await?.filter(FileEntry::is_listed);
-            let entry =
-                entry.ok_or_else(|| Error::Invalid(format!("{} has no file `{key}`", source.name)))?;
-            if matches!(entry.outcome, FileOutcome::Failed { .. }) {
-                Ok(entry.amend(Amend::Dismiss))
-            } else if lister.file(&key).await.map_err(Error::unavailable)?.is_none() {
-                Ok(entry.amend(Amend::Forget))
-            } else if entry.facts.cut_short.is_some() {
-                Ok(entry.amend(Amend::Dismiss))
-            } else {
-                Err(Error::Invalid(format!("`{key}` is indexed, and still there")))
-            }
+            let displaced = ledger.displaced(source.id, &key).await?.into_iter().filter(FileEntry::is_listed);
+            let mut amendments = Vec::from_iter(displaced.map(|entry| entry.amend(Amend::Forget)));
+            let refusal = match ledger.file(source.id, &key).await?.filter(FileEntry::is_listed) {
+                None => format!("{} has no file `{key}`", source.name),
+                Some(entry) => {
+                    if matches!(entry.outcome, FileOutcome::Failed { .. }) {
+                        amendments.push(entry.amend(Amend::Dismiss));
+                    } else if lister.file(&key).await.map_err(Error::unavailable)?.is_none() {
+                        amendments.push(entry.amend(Amend::Forget));
+                    } else if entry.facts.cut_short.is_some() {
+                        amendments.push(entry.amend(Amend::Dismiss));
+                    }
+                    format!("`{key}` is indexed, and still there")
+                }
+            };
+            if amendments.is_empty() { Err(Error::Invalid(refusal)) } else { Ok(amendments) }
         };
         let judged = stream::iter(BTreeSet::from_iter(keys.to_vec())).map(judge).buffered(REQUESTS_AT_ONCE);
-        let amendments: Vec<_> = judged.try_collect().await?;
+        let amendments: Vec<_> = judged.try_concat().await?;
         self.amend(source, stream::iter(amendments).map(Ok)).await
     }
 

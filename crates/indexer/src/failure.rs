@@ -57,6 +57,7 @@ pub(crate) fn need(entry: Option<&FileEntry>, version: &FileVersion, settings: &
         // Its lines may only have been misdated.
         FileOutcome::Expired if entry.facts.reading != facts_under(settings).reading => Need::Indexing,
         _ if was_unreadable(entry) => Need::IndexingIfReadable,
+        _ if entry.facts.unfinished => Need::Indexing,
         FileOutcome::Indexed { .. } | FileOutcome::Expired => Need::Nothing,
         FileOutcome::Failed { .. } if entry.facts.reading == facts_under(settings).reading => Need::Nothing,
         FileOutcome::Failed { .. } | FileOutcome::Forgotten => Need::Indexing,

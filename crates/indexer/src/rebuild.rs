@@ -108,7 +108,14 @@ async fn current_files(node: &Node, id: SegmentId) -> Result<Vec<FileRef>, Error
     let current = |file: FileRef| {
         let ledger = &ledger;
         async move {
-            let entry = ledger.file(file.source, &file.key).await?;
+            let entry = match ledger.file(file.source, &file.key).await? {
+                Some(entry) if entry.file.id != file.id => ledger
+                    .displaced(file.source, &file.key)
+                    .await?
+                    .into_iter()
+                    .find(|it| it.file.id == file.id),
+                entry => entry,
+            };
             let is_kept = |entry: &FileEntry| entry.is_listed() && kept_from(file.source) < entry.time().to;
             Ok(entry.filter(|entry| entry.file.id == file.id && is_kept(entry)).map(|entry| entry.file))
         }

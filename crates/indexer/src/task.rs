@@ -68,6 +68,8 @@ pub(crate) enum Outcome {
     Again,
     /// Worth another try after a pause.
     Trouble(String),
+    /// The ledger holds all but a last record, which must wait for its writer.
+    Unfinished,
 }
 
 impl Task {

@@ -8,6 +8,11 @@ pub fn alert_id(rule: &str, source: SourceId, key: &str, record: u64, raw: &[u8]
     digest([b"match", rule.as_bytes(), &source.0.to_le_bytes(), key.as_bytes(), &record.to_le_bytes(), raw])
 }
 
+/// Tells a match from one of the same line and place in an earlier file of the same name.
+pub fn in_generation(id: AlertId, generation: u32) -> AlertId {
+    if generation == 0 { id } else { digest([&b"generation"[..], &id.0, &generation.to_le_bytes()]) }
+}
+
 /// For a counting rule. A match completes at most one window of a group.
 pub fn window_id(rule: &str, group: &[String], last_match: AlertId) -> AlertId {
     digest([b"window", rule.as_bytes(), &last_match.0].into_iter().chain(group.iter().map(String::as_bytes)))

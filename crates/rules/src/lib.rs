@@ -24,7 +24,7 @@ pub use correlator::{
 };
 pub use counting::Tally;
 pub use detector::{Detector, Match};
-pub use id::alert_id;
+pub use id::{alert_id, in_generation};
 pub use rule::{Refusal, Rule, RuleKind, load, load_within};
 pub use set::RuleSet;
 pub use size::{Allowance, MAX_TOTAL_BYTES};

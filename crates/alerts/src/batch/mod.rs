@@ -15,7 +15,7 @@ use spoor_catalog::{AlertPosition, RecordedBatch};
 use spoor_model::{AlertId, Level, ObjectId, ObjectKind, RuleInfo, SourceId, Timestamp};
 use spoor_rules::{Tally, Window};
 
-pub use self::recorded::{FormerNames, Lineage, Recorded};
+pub use self::recorded::{FormerNames, Lineage, MatchedText, Recorded};
 pub use self::writer::{Batch, BatchWriter, MatchedLine};
 use crate::error::{AlertsError, Result};
 use crate::stored::{Backend, decode};
@@ -41,7 +41,7 @@ pub(crate) struct Label {
     pub level: Level,
     pub source: SourceId,
     pub historical: bool,
-    /// False for matches that only feed counting rules, or are only noted so that they do not alert later.
+    /// False for matches that only feed counting rules.
     pub alerts: bool,
     pub has_tallies: bool,
 }

@@ -2,14 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use futures::{StreamExt, stream};
-use spoor_catalog::FileEntry;
-use spoor_model::{AlertId, FIRST_ASIDE, ObjectId, ObjectKind, SourceId};
-use spoor_rules::{Tally, alert_id};
+use spoor_model::{AlertId, ObjectId, ObjectKind, SourceId};
+use spoor_rules::alert_id;
 
 use super::reframed::MatchedTexts;
-use super::{Entry, READ_AHEAD, Section};
+use super::{READ_AHEAD, Section};
 use crate::error::{AlertsError, Result};
 use crate::stored::{Backend, unpack};
 
@@ -18,83 +17,48 @@ const FRAME_START: [u8; 4] = zstd::zstd_safe::MAGICNUMBER.to_le_bytes();
 /// Gives the names that a key may have had before it was rotated.
 pub type FormerNames = fn(&str) -> Vec<String>;
 
-/// Where a file's lines may have been before.
+/// Where a file's lines may have alerted before.
+#[derive(Default)]
 pub struct Lineage {
     pub source: String,
-    pub key: String,
+    /// Of the batches' matches, those count that were in a key which has or had one of these names.
+    pub names: BTreeSet<String>,
     pub batches: BTreeSet<ObjectId>,
-    /// The log that it is a file of. Its lines may have been in any key that has or had this name.
-    pub log: Option<String>,
-    /// Up to this number, records were last read another way, which may have numbered, cut or joined them otherwise.
-    pub reframed_through: u64,
-    /// The key and number of lines whose writer may not have finished them then.
-    pub unfinished: Vec<(String, u64)>,
+    /// The records were last read another way, which may have cut or joined them otherwise.
+    pub is_reframed: bool,
 }
 
-impl Lineage {
-    /// Only the earlier versions of the same key.
-    pub fn of_key(source: &str, key: &str, entry: Option<&FileEntry>) -> Self {
-        Self {
-            source: source.to_owned(),
-            key: key.to_owned(),
-            batches: entry.iter().flat_map(|entry| &entry.alerts).copied().collect(),
-            log: None,
-            reframed_through: 0,
-            unfinished: Vec::new(),
-        }
+/// A rule and a text that it matched, wherever that stood.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct MatchedText(AlertId);
+
+impl MatchedText {
+    pub fn of(rule: &str, text: &str) -> Self {
+        Self(alert_id(rule, SourceId(0), "", 0, text.as_bytes()))
     }
 }
 
 #[derive(Debug, Default)]
 pub struct Recorded {
-    ids: HashSet<AlertId>,
-    /// As [`nameless_id`] gives them.
-    under_other_names: HashSet<AlertId>,
-    beginnings: Vec<UnfinishedMatch>,
-    reframed_through: u64,
-    /// By rule, if any record may have been reframed.
+    counts: HashMap<MatchedText, u32>,
+    /// By rule, if records may have been reframed.
     texts: HashMap<String, MatchedTexts>,
     /// Some of the matches have expired, or are damaged.
     pub is_incomplete: bool,
 }
 
-/// A match of a line that may not have been finished.
-#[derive(Clone, Debug)]
-struct UnfinishedMatch {
-    rule: String,
-    record: u64,
-    text: String,
-    tallies: Vec<Tally>,
-}
-
-fn nameless_id(rule: &str, record: u64, text: &str) -> AlertId {
-    alert_id(rule, SourceId(0), "", record, text.as_bytes())
-}
-
 impl Recorded {
-    pub(super) fn has(&self, id: AlertId, rule: &str, record: u64, raw: &[u8]) -> bool {
-        let others = &self.under_other_names;
-        self.ids.contains(&id)
-            || (!others.is_empty()
-                && others.contains(&nameless_id(rule, record, &String::from_utf8_lossy(raw))))
+    pub fn is_empty(&self) -> bool {
+        self.counts.is_empty()
     }
 
-    /// For each time that the rule matched this line when only its beginning was written, what was counted.
-    pub(super) fn of_beginnings(
-        &self,
-        rule: &str,
-        record: u64,
-        text: &str,
-    ) -> impl Iterator<Item = &[Tally]> {
-        let begins =
-            move |it: &&UnfinishedMatch| it.rule == rule && it.record == record && text.starts_with(&it.text);
-        self.beginnings.iter().filter(begins).map(|it| &it.tallies[..])
+    pub fn count(&self, matched: MatchedText) -> u32 {
+        self.counts.get(&matched).copied().unwrap_or_default()
     }
 
-    /// Whether the rule matched this text under another number, or within other bounds.
-    pub(super) fn has_reframed(&self, rule: &str, record: u64, text: &str) -> bool {
-        let is_old = record <= self.reframed_through || (record >= FIRST_ASIDE && self.reframed_through > 0);
-        is_old && self.texts.get(rule).is_some_and(|texts| texts.covers(text))
+    /// Whether the rule matched this text, perhaps within other bounds.
+    pub fn has_reframed(&self, rule: &str, text: &str) -> bool {
+        self.texts.get(rule).is_some_and(|texts| texts.covers(text))
     }
 
     /// One for each lineage. Files that were indexed together share batches, so each is read once for all.
@@ -112,51 +76,38 @@ impl Recorded {
             (backend.read(ObjectKind::Alerts, object, None).await, readers)
         };
         let mut objects = stream::iter(readers).map(read).buffer_unordered(READ_AHEAD);
-        let empty =
-            |lineage: &Lineage| Self { reframed_through: lineage.reframed_through, ..Self::default() };
-        let mut all: Vec<Self> = lineages.iter().map(empty).collect();
+        let mut all: Vec<Self> = lineages.iter().map(|_| Self::default()).collect();
         while let Some((object, readers)) = objects.next().await {
-            let (mut by_key, mut by_log) =
-                (HashMap::<&str, Vec<_>>::default(), HashMap::<&str, Vec<_>>::default());
+            let mut by_name = HashMap::<&str, Vec<_>>::default();
             for &at in &readers {
-                by_key.entry(&lineages[at].key).or_default().push(at);
-                lineages[at].log.iter().for_each(|log| by_log.entry(log).or_default().push(at));
+                lineages[at].names.iter().for_each(|name| by_name.entry(name).or_default().push(at));
             }
             let concerned = |file: &String| {
                 let names = former_names(file).into_iter().chain([file.clone()]);
-                let of_logs = names.filter_map(|name| by_log.get(name.as_str()));
-                BTreeSet::from_iter(of_logs.chain(by_key.get(file.as_str())).flatten().copied())
+                BTreeSet::from_iter(names.filter_map(|name| by_name.get(name.as_str())).flatten().copied())
             };
             let add = |Section { rule, source, entries }| {
                 for of_file in entries.chunk_by(|a, b| a.file == b.file) {
                     for at in
                         concerned(&of_file[0].file).into_iter().filter(|&at| lineages[at].source == source)
                     {
-                        of_file.iter().for_each(|entry| all[at].add(&rule.id, entry, &lineages[at]));
+                        of_file.iter().for_each(|entry| all[at].add(&rule.id, &entry.raw, &lineages[at]));
                     }
                 }
             };
             if !unless_damaged(object)?.map_or(Ok(false), |object| each_section(&object, add))? {
                 readers.iter().for_each(|&at| all[at].is_incomplete = true);
             }
+            // A long history must not keep the node's other tasks from this thread.
+            tokio::task::yield_now().await;
         }
         Ok(all)
     }
 
-    fn add(&mut self, rule: &str, Entry { id, file, record, raw, tallies, .. }: &Entry, lineage: &Lineage) {
-        if *file == lineage.key {
-            self.ids.insert(*id);
-        } else {
-            self.under_other_names.insert(nameless_id(rule, *record, raw));
-        }
-        if self.reframed_through > 0 {
-            self.texts.entry(rule.to_owned()).or_default().add(raw);
-        }
-        if lineage.unfinished.iter().any(|line| line.0 == *file && line.1 == *record) {
-            // The writer may have paused inside a character.
-            let text = raw.trim_end_matches(char::REPLACEMENT_CHARACTER);
-            let (rule, text, tallies) = (rule.to_owned(), text.to_owned(), tallies.clone());
-            self.beginnings.push(UnfinishedMatch { rule, record: *record, text, tallies });
+    fn add(&mut self, rule: &str, text: &str, lineage: &Lineage) {
+        *self.counts.entry(MatchedText::of(rule, text)).or_default() += 1;
+        if lineage.is_reframed {
+            self.texts.entry(rule.to_owned()).or_default().add(text);
         }
     }
 }

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use spoor_model::{AlertBatchMeta, FileId, FileRef, ObjectId, RuleInfo, Source, SourceId, Timestamp};
-use spoor_rules::{CountedAlert, Match, alert_id};
+use spoor_rules::{CountedAlert, Match, alert_id, in_generation};
 
-use super::{Counted, Entry, Label, Recorded, RuleKey, Section, SummaryEntry};
+use super::{Counted, Entry, Label, RuleKey, Section, SummaryEntry};
 use crate::stored::{encode, pack};
 
 /// A section is the unit of reading and of delivery, so neither may grow with a storm.
@@ -20,6 +20,8 @@ const OPEN_BYTES: usize = 8 << 20;
 pub struct MatchedLine<'a> {
     pub source: &'a Source,
     pub file: &'a FileRef,
+    /// How often other text has taken the file's key.
+    pub generation: u32,
     pub record: u64,
     pub time: Timestamp,
     /// The file was already there when its source was added.
@@ -48,24 +50,14 @@ pub struct Batch {
 }
 
 impl BatchWriter {
-    /// Raises nothing if the line has had this match before.
-    pub fn push(&mut self, matched: Match<'_>, line: MatchedLine<'_>, earlier: &Recorded) {
-        let MatchedLine { source, file, record, time, historical, raw } = line;
-        let Match { rule, mut alerts, mut tallies } = matched;
-        let id = alert_id(&rule.id, source.id, &file.key, record, raw);
-        if earlier.has(id, &rule.id, record, raw) || (!alerts && tallies.is_empty()) {
+    pub fn push(&mut self, matched: Match<'_>, line: MatchedLine<'_>) {
+        let MatchedLine { source, file, generation, record, time, historical, raw } = line;
+        let Match { rule, alerts, tallies } = matched;
+        if !alerts && tallies.is_empty() {
             return;
         }
+        let id = in_generation(alert_id(&rule.id, source.id, &file.key, record, raw), generation);
         let raw = String::from_utf8_lossy(raw).into_owned();
-        // It is recorded even if nothing is left: it has another ID than before, for later versions to know.
-        for counted in earlier.of_beginnings(&rule.id, record, &raw) {
-            alerts = false;
-            // The writer may have paused inside the value that the line is counted under.
-            tallies.retain(|tally| !counted.contains(tally));
-        }
-        if earlier.has_reframed(&rule.id, record, &raw) {
-            (alerts, tallies) = (false, Vec::new());
-        }
         self.files.insert(file.id);
         let label = Label {
             rule: RuleKey::of(&rule.id),

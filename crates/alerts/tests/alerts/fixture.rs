@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use serde_json::Value;
 use spoor_alerts::{
     AlertFilter, Alerts, BatchWriter, Config, DestinationKind, DestinationStatus, Lineage, ListedAlert,
-    MatchedLine, NewDestination, Outcome, Request, RuleFile, SavedRule, Sender,
+    MatchedLine, MatchedText, NewDestination, Outcome, Request, RuleFile, SavedRule, Sender,
 };
 use spoor_catalog::{Catalog, Command, FileOutcome, Member, PublishedFile};
 use spoor_model::{Clock, Environment, FileId, FileRef, ObjectId, ObjectKind, TimeRange, Timestamp};
@@ -177,14 +177,18 @@ impl Node {
         let (snapshot, book) = (ledger.snapshot(), self.alerts.rules());
         let source = &snapshot.source_named(source).unwrap().source;
         let entry = ledger.file(source.id, key).await.unwrap();
-        let earlier = book
-            .recorded(&[Lineage::of_key(&source.name, key, entry.as_ref())], |_| vec![])
-            .await
-            .unwrap()
-            .remove(0);
+        let batches = entry.iter().flat_map(|entry| &entry.alerts).copied().collect();
+        let lineage = Lineage {
+            source: source.name.clone(),
+            names: [key.to_owned()].into(),
+            batches,
+            is_reframed: false,
+        };
+        let earlier = book.recorded(&[lineage], |_| vec![]).await.unwrap().remove(0);
         let file = Arc::unwrap_or_clone(loose_file(key, self.environment.now()));
         let file = FileRef { id: FileId(self.environment.random()), source: source.id, ..file };
         let mut detector = Detector::new(&book.for_snapshot(snapshot).await.unwrap(), source);
+        let mut met = std::collections::HashMap::new();
         let (mut writer, mut parser) = (BatchWriter::default(), Parser::default());
         read_file(
             text.as_bytes(),
@@ -197,12 +201,19 @@ impl Node {
                     let line = MatchedLine {
                         source,
                         file: &file,
+                        generation: 0,
                         record: raw.number,
                         time: record.time(),
                         historical,
                         raw: raw.bytes,
                     };
-                    detector.detect(&record, |matched| writer.push(matched, line, &earlier));
+                    detector.detect(&record, |matched| {
+                        let text = MatchedText::of(&matched.rule.id, &String::from_utf8_lossy(raw.bytes));
+                        if *met.entry(text).and_modify(|count| *count += 1).or_insert(1) > earlier.count(text)
+                        {
+                            writer.push(matched, line);
+                        }
+                    });
                 }
                 ControlFlow::Continue(())
             },

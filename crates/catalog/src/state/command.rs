@@ -8,7 +8,7 @@ use spoor_model::{
 };
 
 use super::file::FileOutcome;
-use super::{AlertPosition, FileEntry, FileFacts, Kept, as_json};
+use super::{AlertPosition, FileEntry, FileFacts, Kept, Succession, as_json};
 
 /// Each takes effect whole or not at all. Upload the objects that it names first.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -156,16 +156,8 @@ pub struct PublishedFile {
     pub facts: FileFacts,
     /// Those of the commit's alert batches that hold matches of this file.
     pub alerts: Vec<ObjectId>,
-    pub log: Option<LogName>,
-}
-
-/// Of a log whose lines move from file to file as it is rotated. The ledger lists the alert batches of all
-/// its files, in [`Ledger::log_alerts`](crate::Ledger::log_alerts).
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct LogName {
-    pub name: String,
-    /// A file with alerts is refused unless the list still has this length, as it may repeat the newer ones.
-    pub batches_seen: Option<usize>,
+    /// `None` replaces the entry under its key, and takes over its alert batches.
+    pub log: Option<Succession>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

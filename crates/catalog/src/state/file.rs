@@ -1,7 +1,14 @@
 //! What the ledger knows of a file.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use spoor_model::{FileRef, ObjectId, Reading, SegmentId, Seq, TimeRange, Timestamp};
+
+use super::succession::{Original, Stream};
+
+/// A line in a local time that names no zone can seem this much later than its file.
+const ZONES_AHEAD: Duration = Duration::from_hours(26);
 
 /// A field can be added at the end. In older rows it is zero, `false`, `None` or empty, as all are in those
 /// of 0.1.0 and 0.2.0.
@@ -25,6 +32,13 @@ pub struct FileFacts {
     pub kept: Option<Kept>,
     /// The commit whose settings and rules it was read with.
     pub read_as_of: Option<Seq>,
+    /// `None` if it has no text of its own.
+    pub stream: Option<Stream>,
+    /// Rises when other text takes the key, so that equal lines in equal places get other alert IDs.
+    pub generation: u32,
+    pub duplicate_of: Option<Original>,
+    /// Its last record was left out, since its writer may not have finished it.
+    pub unfinished: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,12 +56,15 @@ impl FileEntry {
                 time.hull(self.until_landed())
             }
             FileOutcome::Indexed { time, .. } if !time.is_empty() => time,
+            FileOutcome::Indexed { .. } => {
+                TimeRange { from: Timestamp::MIN, to: self.file.version.written_by() }
+            }
             _ => self.until_landed(),
         }
     }
 
     fn until_landed(&self) -> TimeRange {
-        TimeRange { from: Timestamp::MIN, to: self.file.version.written_by() }
+        TimeRange { from: Timestamp::MIN, to: self.file.version.written_by().plus(ZONES_AHEAD) }
     }
 
     /// Whether answers lack some of its lines, and must say so.

@@ -9,13 +9,14 @@ mod reindexing;
 pub mod rows;
 mod snapshot;
 mod source;
+pub(crate) mod succession;
 #[cfg(test)]
 mod tests;
 
 pub use change::{Commit, State};
 pub use command::{
-    Amend, Amendment, Command, CommitError, Committed, ExpiredBatch, LogName, PublishedFile, Refusal,
-    RegisterChange, RegisterUpdate,
+    Amend, Amendment, Command, CommitError, Committed, ExpiredBatch, PublishedFile, Refusal, RegisterChange,
+    RegisterUpdate,
 };
 pub use decide::{Decision, Facts, Request, Verdict, decide};
 pub use file::FileEntry;
@@ -28,6 +29,7 @@ pub use rows::RequestId;
 pub use snapshot::AlertPosition;
 pub use snapshot::{Register, Retired, Segment, Snapshot};
 pub use source::{SourceState, SourceTotals, Unread};
+pub use succession::{Former, Lead, Original, Succession, Taken};
 
 /// Stores a value as JSON inside a binary format, so that it can gain fields.
 mod as_json {

@@ -36,16 +36,27 @@ pub enum Table {
     Forwards = 5,
     /// Request, to the answer that it got.
     Requests = 6,
-    /// Source and name of a log, to the alert batches of all its files.
+    /// Source and name of a log, to the alert batches of its files from before there were streams.
     LogAlerts = 7,
     /// The rows of `Files` again, for the indexed files that have been deleted.
     GoneFiles = 8,
+    /// Source and [`Clue`](crate::Clue), to the streams that have it, newest first.
+    Clues = 9,
+    /// The rows of `Files` again, for the links and copies whose lines are visible under another name.
+    DuplicateFiles = 10,
 }
 
 const FILE_PREFIX_BYTES: usize = 5;
 
 impl Table {
-    const OF_SOURCES: [Self; 4] = [Self::Files, Self::TroubledFiles, Self::LogAlerts, Self::GoneFiles];
+    const OF_SOURCES: [Self; 6] = [
+        Self::Files,
+        Self::TroubledFiles,
+        Self::LogAlerts,
+        Self::GoneFiles,
+        Self::Clues,
+        Self::DuplicateFiles,
+    ];
 
     fn key(self, first: &[u8], second: &[u8]) -> Key {
         [&[self as u8], first, second].concat().into()
@@ -88,6 +99,10 @@ pub fn successor(key: &[u8]) -> Key {
 
 pub fn alert_batch_key(position: AlertPosition) -> Key {
     Table::AlertBatches.key(&position.to_be_bytes(), &[])
+}
+
+pub fn clue_key(source: SourceId, clue: u64) -> Key {
+    Table::Clues.key(&source.0.to_be_bytes(), &clue.to_be_bytes())
 }
 
 pub fn request_key(id: RequestId) -> Key {

@@ -65,6 +65,8 @@ pub struct SourceTotals {
     pub files_dismissed: u64,
     /// Indexed files that could not be indexed again, and so stay as they were.
     pub files_kept: u64,
+    /// Indexed files whose lines are visible under another name.
+    pub files_duplicate: u64,
 }
 
 impl SourceState {
@@ -116,6 +118,7 @@ impl SourceTotals {
                 (&mut self.files_cut_short, entry.is_unread().into()),
                 (&mut self.files_gone, facts.gone.into()),
                 (&mut self.files_kept, facts.kept.is_some().into()),
+                (&mut self.files_duplicate, facts.duplicate_of.is_some().into()),
             ],
             FileOutcome::Failed { .. } if facts.dismissed => {
                 vec![(&mut self.files_indexed, 1), (&mut self.files_dismissed, 1)]

@@ -223,9 +223,13 @@ async fn a_gap_is_not_narrowed_by_one_who_has_missed_a_failure() {
             .unwrap()
             .seq
     };
-    let end = || catalog.latest().source(SOURCE).unwrap().gap().map(|(time, _)| time.to.seconds());
-    let bound =
-        |as_of, until| Command::BoundUnread { source: SOURCE, as_of, until: Timestamp::from_seconds(until) };
+    let zones = 26 * 3_600;
+    let end = || catalog.latest().source(SOURCE).unwrap().gap().map(|(time, _)| time.to.seconds() - zones);
+    let bound = |as_of, until| Command::BoundUnread {
+        source: SOURCE,
+        as_of,
+        until: Timestamp::from_seconds(until + zones),
+    };
     fail("a", 10).await;
     fail("c", 30).await;
     let stale = catalog.commit(amend("c", 30, Amend::Dismiss)).await.unwrap().seq;

@@ -140,7 +140,7 @@ async fn a_dismissed_file_stays_so_when_delivered_again_unless_its_bytes_differ(
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn the_gap_of_a_failed_or_cut_file_ends_when_it_landed() {
+async fn the_gap_of_a_failed_or_cut_file_ends_26_hours_after_it_landed() {
     let (user, now) = (User::new().await, SystemClock.now());
     let mut gzip = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::none());
     gzip.write_all(line(now.minus(DAY * 11), "early").repeat(100).as_bytes()).unwrap();
@@ -153,11 +153,11 @@ async fn the_gap_of_a_failed_or_cut_file_ends_when_it_landed() {
         std::fs::rename(draft, user.path("logs").join(key)).unwrap();
     }
     user.land("sound.log", line(now, "fine")).await;
-    assert_eq!(user.search(&["fine", "--since=2d"]).await.len(), 1);
-    assert_eq!(user.gaps(&["fine", "--since=4d"]).await.len(), 1);
+    assert_eq!(user.search(&["fine", "--since=45h"]).await.len(), 1);
+    assert_eq!(user.gaps(&["fine", "--since=47h"]).await.len(), 1);
 
     user.ok(&["source", "dismiss", "logs", "table.parquet"]).await;
-    assert_eq!(user.search(&["fine", "--since=9d"]).await.len(), 1);
+    assert_eq!(user.search(&["fine", "--since=213h"]).await.len(), 1);
     let ran = user.run(&["search", "early"]).await;
     assert!(ran.code == 3 && ran.out.lines().count() > 40, "{}", ran.err);
     assert_eq!(user.json(&["files", "--state=cut"]).await[0]["file"], "cut.gz");

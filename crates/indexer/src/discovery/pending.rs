@@ -114,7 +114,7 @@ impl Pending {
             return task.overwrites && outcome == Outcome::Done;
         };
         match outcome {
-            Outcome::Again => {}
+            Outcome::Again | Outcome::Unfinished => {}
             Outcome::Trouble(cause) => (entry.troubled, self.last_trouble) = (true, Some(cause)),
             Outcome::Done | Outcome::Stale if !entry.task.same_work(&task) => {
                 if let (Outcome::Done, Some(superseded)) = (outcome, entry.superseded.take()) {

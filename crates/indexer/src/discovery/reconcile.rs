@@ -90,6 +90,7 @@ impl Reconciler {
             .as_ref()
             .filter(|seen| seen.iter().all(|print| fingerprints.binary_search(print).is_ok()));
         let mut files = page.files;
+        let duplicates = self.duplicates_to_check(&files).await?;
         files.retain(|file| seen.is_none_or(|seen| seen.binary_search(&file.fingerprint()).is_err()));
         let as_of = Instant::now();
         let pairs = match seen {
@@ -103,8 +104,10 @@ impl Reconciler {
         };
         let (blocked, pairs) = pairs.into_iter().partition(|(file, _)| file.obstacle.is_some());
         self.record_obstacles(blocked).await?;
+        let mut tasks = self.tasks(pairs, scan.only_new_files).await;
+        tasks.extend(duplicates);
         Ok(Scanned {
-            missing: Missing { tasks: self.tasks(pairs, scan.only_new_files).await, as_of },
+            missing: Missing { tasks, as_of },
             merged_with_ledger: seen.is_none(),
             fingerprints,
             skipped: page.skipped.len() as u64,
@@ -113,6 +116,31 @@ impl Reconciler {
             grows_at_end,
             series,
         })
+    }
+
+    /// A link or copy must take over the lines of an original that has lost them, though it has not changed itself.
+    async fn duplicates_to_check(&self, files: &[ListedFile]) -> Result<Vec<Task>, String> {
+        let (source, snapshot) = (self.source.id, self.node.catalog.latest());
+        let has_any = snapshot.source(source).is_some_and(|state| state.totals.files_duplicate > 0);
+        let Some((first, last)) = files.first().zip(files.last()).filter(|_| has_any) else {
+            return Ok(Vec::new());
+        };
+        let check = |entry: FileEntry| async move {
+            let listed = files.binary_search_by(|file| file.key.cmp(&entry.file.key)).map(|at| &files[at]);
+            let listed = listed.ok().filter(|file| file.version.same_content(&entry.file.version));
+            let Some((file, original)) = listed.zip(entry.facts.duplicate_of) else { return Ok(None) };
+            let now = self.lister.file(&original.key).await.ok().flatten();
+            let has_changed = now.is_none_or(|now| now.version.etag != original.etag);
+            Ok(has_changed.then(|| Task::of(entry.file, self.baseline.reason_for(file))))
+        };
+        let keys = (Bound::Included(&*first.key), Bound::Included(&*last.key));
+        self.ledger()
+            .await?
+            .duplicate_files(source, keys)
+            .try_filter_map(check)
+            .try_collect()
+            .await
+            .map_err(text)
     }
 
     /// Looks at these keys alone.

@@ -32,6 +32,7 @@ impl Review {
             FileOutcome::Forgotten => None,
             FileOutcome::Expired => listed.is_none_or(|file| self.is_too_old(file)).then_some(Amend::Forget),
             _ if entry.time().to <= self.retained_from => Some(Amend::Expire),
+            FileOutcome::Failed { .. } if entry.is_displaced() => None,
             FileOutcome::Failed { .. } => gone.then_some(Amend::Forget),
             // It stays, so that answers can name what they lack.
             FileOutcome::Indexed { .. } => (gone != entry.facts.gone).then_some(Amend::Gone(gone)),

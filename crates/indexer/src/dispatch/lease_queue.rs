@@ -120,11 +120,17 @@ pub(crate) struct LeaseQueue {
 }
 
 impl LeaseQueue {
-    /// A file that is already here stays as it is: its discoverer sees which version was finished.
+    /// A file that is already here stays as it is: its discoverer sees which version was finished. But new lines
+    /// do not wait in a backfill.
     pub fn offer(&mut self, task: Task) {
         let key = (task.source, task.key.clone());
-        if self.entries.contains_key(&key) {
-            return;
+        if let Some(entry) = self.entries.get(&key) {
+            let (queue, old) = (&mut self.queues[entry.lane as usize], &entry.file.task);
+            let overtakes = task.reason == Reason::Fresh && old.reason != Reason::Fresh;
+            match overtakes.then(|| queue.files.remove(&(entry.rank, key.clone()))).flatten() {
+                Some(work) => queue.work -= work,
+                None => return,
+            }
         }
         let work = task.work();
         let (lane, rank) = if task.reason == Reason::Fresh {
@@ -297,6 +303,7 @@ impl LeaseQueue {
             let Some(entry) = self.entries.get_mut(&key) else { continue };
             match outcome {
                 Outcome::Again => self.enqueue(key),
+                Outcome::Unfinished => self.paused.entry(now + TICK).or_default().push(key),
                 Outcome::Trouble(_) => {
                     let pause = RETRY_PAUSE * (1 << entry.file.troubles.min(RETRY_DOUBLINGS_MAX));
                     entry.file.troubles = entry.file.troubles.saturating_add(1);
@@ -387,6 +394,15 @@ mod tests {
         lease_queue.lease(Lane::Fresh, LeaseId(1), 4, now).unwrap();
         lease_queue.offer(example(2, "quiet", 10, Reason::Fresh));
         assert!(keys(&lease_queue.lease(Lane::Fresh, LeaseId(2), 4, now).unwrap()).contains(&"quiet"));
+    }
+
+    #[test]
+    fn a_file_that_changes_while_it_waits_in_a_backfill_leaves_it() {
+        let (mut lease_queue, now) = (LeaseQueue::default(), Instant::now());
+        lease_queue.offer(example(1, "a", 1, Reason::Historical));
+        lease_queue.offer(example(1, "a", 2, Reason::Fresh));
+        assert!(lease_queue.lease(Lane::Bulk, LeaseId(1), 1, now).is_none());
+        assert_eq!(lease_queue.lease(Lane::Fresh, LeaseId(2), 1, now).unwrap().files[0].task.version.size, 2);
     }
 
     #[test]

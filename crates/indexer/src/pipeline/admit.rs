@@ -5,22 +5,23 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
-use futures::future::OptionFuture;
 use futures::{StreamExt, stream};
-use spoor_alerts::{Lineage, Recorded};
-use spoor_catalog::{FileEntry, FileOutcome, Ledger, LogName, Overlap};
-use spoor_model::{FileId, FileRef, FileVersion, Source, SourceId};
-use spoor_store::directory_e_tag;
+use spoor_catalog::{FileEntry, FileOutcome, Ledger, Overlap};
+use spoor_model::{FileId, FileRef, Source, SourceId, Timestamp};
+use spoor_store::ReadError;
 
-use super::lineage;
+use super::folder::{Folder, Stat};
+use super::lineage::{Descent, Kin};
+use super::local::explain;
 use super::origin::Origin;
-use super::rotation::former_names;
+use super::past::Past;
 use crate::exclusions::Exclusions;
 use crate::failure::{Need, facts_under, need};
 use crate::node::{Node, Place};
 use crate::protocol::LeasedFile;
-use crate::task::{Outcome, Reason, Task};
+use crate::task::{Outcome, Reason};
 
 const LOOKUPS_AT_ONCE: usize = 64;
 
@@ -31,12 +32,12 @@ pub(super) struct Item {
     /// The sources that have the same lines, and take them to the rules that read both.
     pub also_in: Vec<String>,
     pub historical: bool,
-    /// Of a log that has grown, this much was indexed before, and read another way. Matches in it are only now found.
-    pub historical_bytes: u64,
     /// This version is indexed already.
     pub is_redone: bool,
-    /// What earlier versions have had recorded. `None` to run no rules at all.
-    pub recorded: Option<Recorded>,
+    /// Its writer may be in the middle of a record.
+    pub is_open: bool,
+    pub runs_rules: bool,
+    pub past: Past,
 }
 
 pub(super) struct Admitted {
@@ -47,10 +48,16 @@ pub(super) struct Admitted {
     pub origin: Origin,
     /// The ledger's entry for its key.
     pub replaces: Option<FileEntry>,
-    pub log: Option<LogName>,
+    pub folder: Option<Folder>,
+    pub kin: Kin,
 }
 
 impl Admitted {
+    pub fn descent(&self) -> Descent<'_> {
+        let reading = facts_under(&self.item.source.settings.read).reading;
+        Descent { kin: &self.kin, file: &self.item.file, own: self.replaces.as_ref(), reading }
+    }
+
     pub fn input(&self) -> (Origin, Arc<FileRef>) {
         let mut file = self.item.file.clone();
         if let Origin::Copy(copy) = &self.origin {
@@ -65,7 +72,7 @@ pub(super) async fn admit(
     node: &Node,
     ledger: &Ledger,
     files: Vec<LeasedFile>,
-) -> Result<Vec<Result<Admitted, Outcome>>, Outcome> {
+) -> Vec<Result<Admitted, Outcome>> {
     let mut sources: HashMap<SourceId, Result<_, Outcome>> = HashMap::new();
     for id in files.iter().map(|leased| leased.task.source) {
         sources.entry(id).or_insert_with(|| {
@@ -75,91 +82,109 @@ pub(super) async fn admit(
             Ok((source, origin, Arc::new(exclusions)))
         });
     }
-    let sources = &sources;
-    let check = |leased: LeasedFile| async move {
-        let (source, origin, exclusions) = sources[&leased.task.source].clone()?;
-        if leased.task.reason.redoes().is_none() && exclusions.contain(&leased.task.key) {
+    let repeats: Vec<_> = ledger.snapshot().overlaps().into_iter().filter(Overlap::is_repeat).collect();
+    let (sources, repeats) = (&sources, &repeats);
+    let admit_one = |(position, leased): (usize, LeasedFile)| async move {
+        let (task, (source, origin, exclusions)) = (&leased.task, sources[&leased.task.source].clone()?);
+        if task.reason.redoes().is_none() && exclusions.contain(&task.key) {
             return Err(Outcome::Stale);
         }
-        check(ledger, leased, source, origin).await
-    };
-    let mut checked: Vec<_> = stream::iter(files).map(check).buffered(LOOKUPS_AT_ONCE).collect().await;
-    let lineages: Vec<_> = checked.iter_mut().flatten().filter_map(|(_, lineage)| lineage.take()).collect();
-    let mut recorded = node.rules.recorded(&lineages, former_names).await.map_err(trouble)?.into_iter();
-    let repeats: Vec<_> = ledger.snapshot().overlaps().into_iter().filter(Overlap::is_repeat).collect();
-    let admit_one = |(position, checked): (usize, Result<(Checked, _), Outcome>)| {
-        let (Checked { leased, source, origin, replaces, log, runs_rules }, _) = checked?;
-        let (task, is_redone) = (&leased.task, leased.task.reason.redoes().is_some());
-        // Without all of a file's earlier matches, none of today's can be told from one that has alerted.
-        let recorded =
-            runs_rules.then(|| recorded.next()).flatten().filter(|it| !(is_redone && it.is_incomplete));
-        let file = Arc::new(FileRef {
-            id: FileId(node.environment.random()),
-            source: task.source,
-            key: task.key.to_string(),
-            version: task.version.clone(),
-        });
-        let historical = is_redone || task.reason == Reason::Historical;
+        let replaces = ledger.file(task.source, &task.key).await.map_err(trouble)?;
+        let folder = match &origin {
+            Origin::Directory(root) => Some(Folder { root: root.clone(), exclusions }),
+            _ => None,
+        };
+        let (id, key) = (FileId(node.environment.random()), task.key.to_string());
         let outers = repeats.iter().filter(|repeat| repeat.inner.source.id == source.id);
-        let also_in = outers.map(|repeat| repeat.outer.source.name.clone()).collect();
-        let item =
-            Arc::new(Item { file, source, also_in, historical, historical_bytes: 0, is_redone, recorded });
-        Ok(Admitted { position, leased, item, origin, replaces, log })
-    };
-    Ok(checked.into_iter().enumerate().map(admit_one).collect())
-}
-
-struct Checked {
-    leased: LeasedFile,
-    source: Arc<Source>,
-    origin: Origin,
-    replaces: Option<FileEntry>,
-    log: Option<LogName>,
-    runs_rules: bool,
-}
-
-/// With a lineage if it runs rules.
-async fn check(
-    ledger: &Ledger,
-    mut leased: LeasedFile,
-    source: Arc<Source>,
-    origin: Origin,
-) -> Result<(Checked, Option<Lineage>), Outcome> {
-    let (task, settings) = (&mut leased.task, &source.settings.read);
-    let entry = ledger.file(task.source, &task.key).await.map_err(trouble)?;
-    let runs_rules = match (task.reason.redoes(), &entry) {
-        (Some(id), Some(entry))
-            if entry.file.id == id && matches!(entry.outcome, FileOutcome::Indexed { .. }) =>
-        {
-            task.version = entry.file.version.clone();
-            let is_due = ledger.snapshot().source(task.source).is_some_and(|state| state.must_reindex(entry));
-            !matches!(task.reason, Reason::Rebuild(_))
-                || is_due
-                || entry.facts.reading != facts_under(settings).reading
+        let mut item = Item {
+            file: Arc::new(FileRef { id, source: task.source, key, version: task.version.clone() }),
+            also_in: outers.map(|repeat| repeat.outer.source.name.clone()).collect(),
+            source,
+            historical: task.reason == Reason::Historical,
+            is_redone: false,
+            is_open: false,
+            runs_rules: true,
+            past: Past::default(),
+        };
+        // A duplicate has no lines to index again, and may have new ones by now.
+        let is_duplicate = replaces.as_ref().is_some_and(|entry| entry.facts.duplicate_of.is_some());
+        match task.reason.redoes().filter(|_| !is_duplicate) {
+            Some(id) => {
+                check_redone(ledger, &mut item, task.reason, replaces.as_ref().filter(|it| it.file.id == id))?
+            }
+            None => check_version(node, &mut item, replaces.as_ref(), folder.clone()).await?,
         }
-        (None, entry) if need(entry.as_ref(), &task.version, settings) != Need::Nothing => true,
-        _ => return Err(Outcome::Done),
+        Ok(Admitted { position, leased, item: Arc::new(item), origin, replaces, folder, kin: Kin::default() })
     };
-    if entry.as_ref().is_some_and(|entry| is_later(&entry.file.version, &task.version)) {
-        check_is_current(&origin, task).await?;
-    }
-    let traced = runs_rules.then(|| lineage::trace(ledger, &source, &origin, task, entry.as_ref()));
-    let (lineage, log) = OptionFuture::from(traced).await.transpose().map_err(trouble)?.unzip();
-    Ok((Checked { leased, source, origin, replaces: entry, log: log.flatten(), runs_rules }, lineage))
+    stream::iter(files.into_iter().enumerate()).map(admit_one).buffered(LOOKUPS_AT_ONCE).collect().await
 }
 
-fn is_later(version: &FileVersion, other: &FileVersion) -> bool {
-    (version.modified, version.size) > (other.modified, other.size)
+fn check_redone(
+    ledger: &Ledger,
+    item: &mut Item,
+    reason: Reason,
+    entry: Option<&FileEntry>,
+) -> Result<(), Outcome> {
+    let entry = entry.filter(|it| matches!(it.outcome, FileOutcome::Indexed { .. })).ok_or(Outcome::Done)?;
+    Arc::make_mut(&mut item.file).version = entry.file.version.clone();
+    (item.is_redone, item.historical, item.is_open) = (true, true, entry.facts.unfinished);
+    item.runs_rules = !matches!(reason, Reason::Rebuild(_))
+        || ledger.snapshot().source(item.source.id).is_some_and(|state| state.must_reindex(entry))
+        || entry.facts.reading != facts_under(&item.source.settings.read).reading;
+    Ok(())
 }
 
-/// An old version of a local log can still be read after it has grown, so that read proves nothing.
-async fn check_is_current(origin: &Origin, task: &Task) -> Result<(), Outcome> {
-    let Origin::Directory(root) = origin else { return Ok(()) };
-    let metadata = tokio::fs::metadata(root.join(&*task.key)).await;
-    match metadata.and_then(|metadata| directory_e_tag(&metadata)) {
-        Ok(etag) if etag == task.version.etag => Ok(()),
-        _ => Err(Outcome::Stale),
+/// An old version of a local log can still be read after it has grown, and that read would prove nothing. So the
+/// version to read is the present one.
+async fn check_version(
+    node: &Node,
+    item: &mut Item,
+    entry: Option<&FileEntry>,
+    folder: Option<Folder>,
+) -> Result<(), Outcome> {
+    let is_duplicate = entry.is_some_and(|entry| entry.facts.duplicate_of.is_some());
+    let is_needed = |item: &Item| {
+        is_duplicate || need(entry, &item.file.version, &item.source.settings.read) != Need::Nothing
+    };
+    if !is_needed(item) {
+        return Err(Outcome::Done);
     }
+    let Some(folder) = folder else { return Ok(()) };
+    let key = item.file.key.clone();
+    let now = match tokio::task::spawn_blocking(move || folder.stat(&key).map_err(explain))
+        .await
+        .map_err(trouble)?
+    {
+        Ok(now) => now,
+        // Reading it will give the cause.
+        Err(ReadError::Denied(_)) => return Ok(()),
+        Err(ReadError::Missing) => return Err(Outcome::Stale),
+        Err(error) => return Err(trouble(error)),
+    };
+    let is_held = |item: &Item| {
+        entry.is_some_and(|it| it.facts.unfinished && it.file.version.same_content(&item.file.version))
+    };
+    if !now.version.same_content(&item.file.version) {
+        if is_held(item) {
+            return Err(Outcome::Done);
+        }
+        // It may have been emptied and filled anew, and new lines must not be taken for historical ones.
+        if item.historical {
+            return Err(Outcome::Stale);
+        }
+        Arc::make_mut(&mut item.file).version = now.version.clone();
+        if !is_needed(item) {
+            return Err(Outcome::Done);
+        }
+    }
+    item.is_open = is_being_written(&now, node.environment.now(), node.config.writer_patience);
+    if item.is_open && is_held(item) { Err(Outcome::Unfinished) } else { Ok(()) }
+}
+
+/// A date that lies far ahead comes from a wrong clock, and waiting for it would never end.
+fn is_being_written(file: &Stat, now: Timestamp, patience: Duration) -> bool {
+    let written = file.version.modified.min(file.changed);
+    now.since(written) < patience && written.since(now) < patience
 }
 
 pub(super) fn trouble(cause: impl ToString) -> Outcome {

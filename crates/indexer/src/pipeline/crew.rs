@@ -3,6 +3,7 @@
 //! Inflating is several times faster than indexing, so one reader keeps a few helpers busy. That is what
 //! spreads a single large file, or the last batch of a backfill, over the machine.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::ControlFlow;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -10,19 +11,21 @@ use std::sync::Arc;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use spoor_alerts::Batch;
+use spoor_catalog::Mark;
 use spoor_model::{Environment, LogSource, ObjectId, Seq, SourceId, TimeRange, Timestamp};
-use spoor_records::{Block, FileSummary, OwnedBlock, ReadOptions, read_file};
+use spoor_records::{Block, FileSummary, Following, OwnedBlock, ReadOptions, follow_file};
 use spoor_rules::RuleSet;
 use spoor_segment::{BuiltSegment, build_segment};
 use spoor_store::ReadError;
 use tokio::sync::mpsc;
 
 use super::admit::Item;
-use super::doubts::Doubts;
 use super::input::FileInput;
-use super::pass::Pass;
+use super::marks::Marker;
+use super::pass::{Findings, Pass};
 use super::pending_blocks::PendingBlocks;
 use super::pool::Pool;
+use super::stall_detector::StallDetector;
 
 const HELPERS_MAX: usize = 7;
 const WAITING_BYTES_MAX: usize = 6 << 20;
@@ -49,7 +52,8 @@ pub(super) enum Fault {
 pub(super) struct FileResult {
     pub read: Result<FileSummary, Fault>,
     pub time: TimeRange,
-    pub doubts: Doubts,
+    pub findings: Findings,
+    pub mark: Mark,
     pub digest: Option<u64>,
     /// Some block has no copy.
     pub in_place: bool,
@@ -74,11 +78,13 @@ pub(super) struct Plan {
     /// Closing it stops the crew.
     pub products: mpsc::Sender<Product>,
     pub pool: Arc<Pool>,
+    pub stall_detector: StallDetector,
 }
 
 #[derive(Default)]
 struct State {
-    blocks: VecDeque<(usize, OwnedBlock)>,
+    /// Each with its file's position in the plan, and its own in the file's text.
+    blocks: VecDeque<((usize, u64), OwnedBlock)>,
     read_all: bool,
     helpers: usize,
     pending_blocks: PendingBlocks,
@@ -100,7 +106,8 @@ pub(super) fn index(plan: Plan, inputs: Vec<FileInput>) -> ReadResults {
         time: TimeRange::EMPTY,
         digest: None,
         in_place: false,
-        doubts: Doubts::default(),
+        findings: Findings::default(),
+        mark: Mark::default(),
     };
     let results = ReadResults { files: plan.items.iter().map(unread).collect(), ..ReadResults::default() };
     let crew = Arc::new(Crew {
@@ -143,6 +150,25 @@ fn contain<T>(work: impl FnOnce() -> T) -> Result<T, Fault> {
     })
 }
 
+/// A local file that has grown while it was read may only look damaged, or may have been emptied and filled anew.
+fn as_of_its_version(
+    read: Result<FileSummary, Fault>,
+    item: &Item,
+    text: &Marker,
+    has_grown: bool,
+) -> Result<FileSummary, Fault> {
+    let changed = Fault::Store(ReadError::Changed);
+    let mut summary = read.map_err(|fault| if has_grown { changed.clone() } else { fault })?;
+    let is_judged_otherwise = item.past.mark.is_some_and(|mark| {
+        !text.has_passed(mark) && (text.mark().bytes >= mark.bytes || !summary.is_unfinished)
+    });
+    if (is_judged_otherwise && !item.is_redone) || (has_grown && (item.historical || !item.is_open)) {
+        return Err(changed);
+    }
+    summary.is_unfinished |= summary.unreadable.take_if(|_| has_grown).is_some();
+    Ok(summary)
+}
+
 impl Crew {
     fn update(&self, change: impl FnOnce(&mut State)) {
         change(&mut self.state.lock());
@@ -151,46 +177,49 @@ impl Crew {
 
     fn read(self: &Arc<Self>, at: usize, mut input: FileInput, pass: &mut Pass, bytes_read: &mut u64) {
         let (item, mut blocks, mut in_place) = (&self.plan.items[at], 0, false);
-        let sink = |block: &Block<'_>| {
+        let (mut text, offset) = (Marker::stopping_at(item.past.mark.map(|mark| mark.bytes)), Cell::new(0));
+        let mut sink = |block: &Block<'_>| {
             blocks += 1;
             in_place |= !block.is_copied();
             *bytes_read += block.bytes().len() as u64;
             // The reader learns of ambiguous dates only from blocks that it indexes itself.
-            if blocks == 1 || *bytes_read < BYTES_BEFORE_HELP || !self.pass_on(at, block) {
-                self.index_block(at, block, pass);
+            let is_alone = blocks == 1 || *bytes_read < BYTES_BEFORE_HELP || item.past.counts_repeats();
+            if is_alone || !self.pass_on((at, offset.get()), block) {
+                self.index_block((at, offset.get()), block, pass);
             }
             let wasted = self.plan.products.is_closed() || self.state.lock().results.files[at].read.is_err();
             if wasted { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         };
+        let on_text = &mut |bytes: &[u8]| {
+            text.add(bytes);
+            offset.update(|offset| offset + bytes.len() as u64);
+        };
+        let (settings, following) =
+            (&item.source.settings.read, Following { is_open: item.is_open, on_text });
         let read = contain(|| {
-            read_file(&mut input, item.file.clone(), &item.source.settings.read, self.plan.options, sink)
+            follow_file(&mut input, item.file.clone(), settings, self.plan.options, following, &mut sink)
         });
         let is_refused = matches!(read, Ok(Err(_))) && item.file.version.size <= MOST_BYTES_READ_IN_VAIN;
         if is_refused || matches!(read, Ok(Ok(FileSummary { unreadable: Some(_), .. }))) {
             // For its digest, so that the same bytes delivered again stay dismissed.
             input.skip_the_rest();
         }
+        let read = read.and_then(|read| read.map_err(|error| Fault::Content(error.to_string())));
         let read = match input.take_error() {
             Some(error) => Err(Fault::Store(error)),
-            // It may have been emptied and filled anew, and new lines must not be taken for historical ones.
-            None if input.has_grown() && item.is_redone => Err(Fault::Store(ReadError::Changed)),
-            None if input.has_grown()
-                && matches!(read, Ok(Err(_) | Ok(FileSummary { unreadable: Some(_), .. }))) =>
-            {
-                Err(Fault::Store(ReadError::Changed))
-            }
-            None => read.and_then(|read| read.map_err(|error| Fault::Content(error.to_string()))),
+            None => as_of_its_version(read, item, &text, input.has_grown()),
         };
         let results = &mut self.state.lock().results;
         results.spoiled |= read.is_err() && blocks > 0;
         (results.files[at].digest, results.files[at].in_place) = (input.digest(), in_place);
+        results.files[at].mark = text.mark();
         if results.files[at].read.is_ok() {
             results.files[at].read = read;
         }
     }
 
     /// False if the reader has to index the block itself.
-    fn pass_on(self: &Arc<Self>, at: usize, block: &Block<'_>) -> bool {
+    fn pass_on(self: &Arc<Self>, at: (usize, u64), block: &Block<'_>) -> bool {
         let mut state = self.state.lock();
         if state.helpers < HELPERS_MAX && (state.helpers == 0 || !state.blocks.is_empty()) {
             let crew = self.clone();
@@ -232,14 +261,15 @@ impl Crew {
         }
     }
 
-    fn index_block(&self, at: usize, block: &Block<'_>, pass: &mut Pass) {
-        let indexed = contain(|| pass.index(&self.plan.items[at], block));
+    fn index_block(&self, (at, offset): (usize, u64), block: &Block<'_>, pass: &mut Pass) {
+        let is_alive = || self.plan.stall_detector.progress();
+        let indexed = contain(|| pass.index(&self.plan.items[at], block, offset, &is_alive));
         let mut state = self.state.lock();
         let file = &mut state.results.files[at];
         match indexed {
-            Ok((rows, doubts)) => {
+            Ok((rows, findings)) => {
                 file.time = rows.iter().map(|row| row.time).fold(file.time, TimeRange::hull);
-                file.doubts.add(doubts);
+                file.findings.add(findings);
                 rows.into_iter()
                     .for_each(|row| state.pending_blocks.add(row, &self.plan.items[at].source, self.started));
             }

@@ -1,5 +1,5 @@
 //! Files that 0.1.0 or 0.2.0 indexed. Their entries have no digest and do not note copies, so their blocks are asked.
-//! So are those of a log that grows before its turn to be indexed again.
+//! So are those of a log that has no mark, and grows before its turn to be indexed again.
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -7,15 +7,15 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use spoor_catalog::{FileEntry, FileOutcome, Ledger};
-use spoor_model::{CopyPolicy, FileId, FileRef, Reading, SegmentId, Source, TimeRange};
+use spoor_model::{CopyPolicy, FIRST_ASIDE, FileId, FileRef, Reading, SegmentId, Source, TimeRange};
 use spoor_records::preamble_of;
 use spoor_segment::{Candidate, SegmentReader};
 use spoor_store::{ReadError, Reader, has_grown, object_path};
 
 use super::admit::{Admitted, trouble};
 use super::index_copy::{IndexCopy, open, unless_damaged};
+use super::lineage::is_unmarked;
 use super::origin::Origin;
-use crate::failure::facts_under;
 use crate::node::{Node, Place};
 use crate::readable::can_be_read;
 use crate::task::{Outcome, Reason};
@@ -28,7 +28,7 @@ pub(super) async fn consult(
     ledger: &Ledger,
     files: &mut Vec<Admitted>,
 ) -> Result<Vec<Admitted>, Outcome> {
-    let asked = stream::iter(0..files.len()).map(|at| needs_its_blocks(node, ledger, &files[at]));
+    let asked = stream::iter(0..files.len()).map(|at| needs_its_blocks(node, &files[at]));
     let needs: Vec<bool> = asked.buffered(FILES_AT_ONCE).collect().await;
     let entries =
         files.iter().zip(needs).filter_map(|(file, needs)| file.replaces.as_ref().filter(|_| needs));
@@ -59,7 +59,8 @@ pub(super) async fn consult(
 }
 
 fn has_been_added_to(Admitted { replaces, item, .. }: &Admitted) -> bool {
-    replaces.as_ref().is_some_and(|entry| has_grown(&entry.file.version.etag, &item.file.version.etag))
+    let has_grown = |entry: &FileEntry| has_grown(&entry.file.version.etag, &item.file.version.etag);
+    replaces.as_ref().is_some_and(|entry| is_unmarked(entry) && has_grown(entry))
 }
 
 /// The log may also have been emptied and filled anew, and then every match must page.
@@ -69,22 +70,19 @@ async fn note_old_part(
     file: &mut Admitted,
     blocks: &[Candidate],
 ) -> Result<(), Outcome> {
+    let records = &blocks[..blocks.partition_point(|block| block.info.first_record < FIRST_ASIDE)];
     let is_plain =
         |Candidate { info, .. }: &Candidate| info.raw.end - info.raw.start == u64::from(info.bytes);
-    if blocks.iter().all(is_plain)
-        && holds_the_same(node, index, file, blocks).await.map_err(trouble)?
-        && let Some((item, last)) = Arc::get_mut(&mut file.item).zip(blocks.last())
-    {
-        item.historical_bytes = last.info.raw.end;
+    if records.iter().all(is_plain) && holds_the_same(node, index, file, records).await.map_err(trouble)? {
+        file.kin.unmarked.old_bytes = records.iter().map(|block| block.info.raw.end).max();
     }
     Ok(())
 }
 
-async fn needs_its_blocks(node: &Node, ledger: &Ledger, admitted: &Admitted) -> bool {
+async fn needs_its_blocks(node: &Node, admitted: &Admitted) -> bool {
     let Admitted { replaces, item, leased, .. } = admitted;
-    if let Some(entry) = replaces.as_ref().filter(|_| has_been_added_to(admitted)) {
-        return entry.facts.reading != facts_under(&item.source.settings.read).reading
-            || ledger.snapshot().source(item.source.id).is_some_and(|state| state.must_reindex(entry));
+    if has_been_added_to(admitted) {
+        return true;
     }
     let is_inherited = |entry: &&FileEntry| entry.facts.reading == Reading::default() && entry.is_listed();
     let Some(FileEntry { file, .. }) = replaces.as_ref().filter(is_inherited) else { return false };

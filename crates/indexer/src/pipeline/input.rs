@@ -20,8 +20,7 @@ enum Supply {
     Open(LocalFile),
 }
 
-/// Gives only bytes of the file's version, and all of them or an error. Of a local file that has grown
-/// since, it leaves out an unfinished last line.
+/// Gives only bytes of the file's version, and all of them or an error.
 pub(crate) struct FileInput {
     file: Arc<FileRef>,
     supply: Supply,
@@ -63,7 +62,7 @@ impl FileInput {
 
     /// `None` unless every byte of the version has been given.
     pub(super) fn digest(&self) -> Option<u64> {
-        (self.left == Some(0) && !self.has_grown()).then(|| self.given.digest())
+        (self.left == Some(0)).then(|| self.given.digest())
     }
 
     /// Any error is kept for [`Self::take_error`].
@@ -102,7 +101,6 @@ impl Read for FileInput {
         self.stall_detector.beat();
         let supplied = self.error.take().map_or_else(|| self.supply(buffer), Err);
         self.stall_detector.beat();
-        let left = if matches!(&self.supply, Supply::Open(file) if file.is_at_end()) { 0 } else { left };
         match supplied {
             Ok(length) if length > 0 || left == 0 => {
                 self.left = Some(left.saturating_sub(length as u64));

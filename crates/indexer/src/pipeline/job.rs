@@ -7,22 +7,26 @@ use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use spoor_catalog::{
-    Amend, Amendment, Command, CommitError, FileFacts, FileOutcome, PublishedFile, Refusal, Snapshot,
+    Amend, Amendment, Command, CommitError, FileFacts, FileOutcome, Kept, PublishedFile, Refusal, Snapshot,
+    Succession,
 };
-use spoor_model::{AlertBatchMeta, FileId, ObjectId, ObjectKind, SegmentMeta, Seq, SourceId};
-use spoor_records::ReadOptions;
+use spoor_model::{AlertBatchMeta, FileId, ObjectId, ObjectKind, SegmentMeta, Seq, SourceId, TimeRange};
+use spoor_records::{FileSummary, ReadOptions};
 use spoor_rules::RuleSet;
 use spoor_store::{ReadError, object_path, put_immutable};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use super::admit::{Admitted, admit, trouble};
-use super::crew::{self, Fault, Plan, Product, ReadResults};
+use super::crew::{self, Fault, FileResult, Plan, Product, ReadResults};
 use super::fetch::Fetcher;
 use super::inherited;
 use super::input::FileInput;
+use super::lineage::Text;
 use super::origin::Origin;
+use super::pass::Findings;
 use super::pool::Pool;
 use super::stall_detector::StallDetector;
+use super::trace::{self, Untraced};
 use super::trial::{Setup, Trial, Verdict};
 use crate::failure::{Failure, damage_is_dismissed, facts_under};
 use crate::node::Node;
@@ -51,7 +55,7 @@ pub(super) struct Job {
     /// By position in the lease. `None` while a file is undecided.
     outcomes: Vec<Option<Outcome>>,
     to_read: Vec<Admitted>,
-    /// To be published as failed, with their positions.
+    /// To be published with no lines, as failed or as duplicates, with their positions.
     failed: Vec<(usize, PublishedFile)>,
     /// For files whose lines stay as they are, with their positions and outcomes.
     amendments: BTreeMap<SourceId, Vec<(usize, Amendment, Outcome)>>,
@@ -90,8 +94,12 @@ impl Job {
         let ledger = self.node.catalog.confirmed_ledger().await.map_err(trouble)?;
         self.as_of = Some(ledger.snapshot().seq());
         let rules = self.node.rules.for_snapshot(ledger.snapshot()).await.map_err(trouble)?;
-        for (position, admitted) in admit(&self.node, &ledger, files).await?.into_iter().enumerate() {
+        for (position, admitted) in admit(&self.node, &ledger, files).await.into_iter().enumerate() {
             match admitted {
+                Ok(admitted) if admitted.replaces.as_ref().is_some_and(|entry| entry.is_displaced()) => {
+                    let kept = Kept { cause: "replaced".into(), may_pass: false };
+                    self.amend(&admitted, Amend::Keep { kept, gone: true }, Outcome::Done);
+                }
                 Ok(admitted) => self.to_read.push(admitted),
                 Err(outcome) => self.outcomes[position] = Some(outcome),
             }
@@ -99,8 +107,23 @@ impl Job {
         for repeat in inherited::consult(&self.node, &ledger, &mut self.to_read).await? {
             self.retag(&repeat);
         }
-        self.pass_over_repeats().await?;
+        self.pass_over_repeats(|file| file.folder.is_none()).await?;
         self.try_suspects(ledger.snapshot()).await?;
+        for (admitted, traced) in trace::trace(&ledger, &self.tools, std::mem::take(&mut self.to_read)).await
+        {
+            match traced {
+                Err(Untraced(error)) => self.give_up(admitted, Fault::Store(error)),
+                Ok(()) if admitted.kin.duplicate_of.is_some() => {
+                    self.failed.push((admitted.position, duplicate(&admitted)));
+                }
+                Ok(()) => self.to_read.push(admitted),
+            }
+        }
+        // A log without times may say the same in its next generation, which only tracing tells.
+        let is_same_log = |file: &Admitted| file.descent().is_same_log();
+        self.pass_over_repeats(|file| file.folder.is_some() && is_same_log(file)).await?;
+        trace::leave_out_rivals(&mut self.to_read);
+        trace::recall(&self.node, &ledger, &mut self.to_read).await?;
         drop(ledger);
         let mut tried_all = false;
         // Segments and alert batches mix files, so leaving one out means reading the others again.
@@ -122,13 +145,14 @@ impl Job {
     }
 
     /// The same bytes under another ETag are no change. A file of the same size is read twice if they differ.
-    async fn pass_over_repeats(&mut self) -> Result<(), Outcome> {
+    async fn pass_over_repeats(&mut self, among: impl Fn(&Admitted) -> bool) -> Result<(), Outcome> {
         let known = |Admitted { replaces, item, .. }: &Admitted| {
             let entry = replaces.as_ref().filter(|entry| entry.outcome != FileOutcome::Forgotten)?;
             let (old, new) = (&entry.file.version, &item.file.version);
             entry.facts.digest.filter(|_| old.size == new.size && old.etag != new.etag)
         };
-        let alike: Vec<_> = self.to_read.extract_if(.., |admitted| known(admitted).is_some()).collect();
+        let alike: Vec<_> =
+            self.to_read.extract_if(.., |file| among(file) && known(file).is_some()).collect();
         if alike.is_empty() {
             return Ok(());
         }
@@ -217,7 +241,9 @@ impl Job {
         }
         let (node, catalog) = (&self.node, self.node.catalog.clone());
         let (products, receiver) = mpsc::channel(1);
+        let (stall_detector, pool) = (StallDetector::default(), &self.tools.pool);
         let plan = Plan {
+            stall_detector: stall_detector.clone(),
             items: self.to_read.iter().map(|admitted| admitted.item.clone()).collect(),
             rules,
             options: ReadOptions { block_bytes: node.config.block_bytes },
@@ -229,7 +255,6 @@ impl Job {
         };
         let (inputs, turn) =
             (self.tools.fetcher.start(self.to_read.iter().map(Admitted::input)), self.turn.take());
-        let (stall_detector, pool) = (StallDetector::default(), &self.tools.pool);
         let (inputs, started) =
             (inputs.into_iter().map(|it| it.watched_by(&stall_detector)).collect(), stall_detector.clone());
         let work = move || {
@@ -251,9 +276,9 @@ impl Job {
     /// Publishes what was read, unless a file that failed midway has spoilt it.
     async fn conclude(&mut self, results: ReadResults, mut uploaded: Uploaded) -> Result<(), Outcome> {
         assert_eq!(results.files.len(), self.to_read.len(), "each file that was read has a result");
-        let mut indexed = Vec::new();
+        let mut files = Vec::new();
         for (admitted, result) in std::mem::take(&mut self.to_read).into_iter().zip(results.files) {
-            match result.read {
+            match result.read.clone() {
                 Err(fault) => {
                     let position = admitted.position;
                     self.give_up(admitted, fault);
@@ -262,22 +287,8 @@ impl Job {
                     }
                 }
                 Ok(summary) => {
-                    let (records, log_bytes, warning) =
-                        (summary.records, summary.bytes, result.doubts.warning(summary.warning));
-                    let outcome = FileOutcome::Indexed { records, log_bytes, time: result.time, warning };
                     let alerts = uploaded.alerts_of.remove(&admitted.item.file.id).unwrap_or_default();
-                    let file = published(&admitted, outcome);
-                    // The digest of a copy is not its file's.
-                    let digest = result.digest.filter(|_| !matches!(admitted.origin, Origin::Copy(_)));
-                    let facts = FileFacts {
-                        guessed_times: result.doubts.guessed_times,
-                        records_without_fields: result.doubts.without_fields,
-                        cut_short: summary.unreadable,
-                        digest,
-                        copied: !result.in_place,
-                        ..file.facts
-                    };
-                    indexed.push((admitted.position, PublishedFile { alerts, facts, ..file }));
+                    files.push((admitted.position, indexed(&admitted, summary, result, alerts)));
                     self.to_read.push(admitted);
                 }
             }
@@ -292,7 +303,7 @@ impl Job {
             // Best effort, since the source's next file tells the same.
             async move { rules.note_recognised(source, &kinds).await.ok() }
         };
-        tokio::join!(self.publish(indexed, uploaded), join_all(results.recognised.into_iter().map(note))).0
+        tokio::join!(self.publish(files, uploaded), join_all(results.recognised.into_iter().map(note))).0
     }
 
     async fn publish(
@@ -314,10 +325,18 @@ impl Job {
             return Ok(());
         }
         files.iter_mut().for_each(|file| file.facts.read_as_of = self.as_of);
+        let done = |file: &PublishedFile| match file.facts.unfinished {
+            true => Outcome::Unfinished,
+            false => Outcome::Done,
+        };
+        let outcomes = Vec::from_iter(files.iter().map(done));
         let command = Command::Publish { files, segments, alerts };
         match (self.node.config.publish)(self.node.catalog.clone(), command).await {
             Ok(_) => {
-                positions.into_iter().for_each(|position| self.outcomes[position] = Some(Outcome::Done));
+                positions
+                    .into_iter()
+                    .zip(outcomes)
+                    .for_each(|(at, outcome)| self.outcomes[at] = Some(outcome));
                 self.to_read.clear();
                 self.failed.clear();
                 self.node.totals.lock().add(totals);
@@ -335,7 +354,8 @@ impl Job {
         }
     }
 
-    fn give_up(&mut self, admitted: Admitted, fault: Fault) {
+    fn give_up(&mut self, mut admitted: Admitted, fault: Fault) {
+        admitted.kin.continues = None;
         let LeasedFile { task, troubles, .. } = &admitted.leased;
         let gone = matches!(fault, Fault::Store(ReadError::Missing));
         let is_reindexed = matches!(task.reason, Reason::Reindex { .. });
@@ -352,16 +372,51 @@ impl Job {
             Ok(failure) => {
                 let (source, file) = (admitted.item.source.name.as_str(), &*task.key);
                 tracing::warn!(source, file, cause = failure.cause(), "cannot index a file");
+                // What cannot be fetched may well be the same bytes, archived.
+                let succession = admitted.descent().without_text(matches!(failure, Failure::Content(_)));
                 let outcome = failure.into_outcome(&admitted.item.source.settings.read);
-                self.failed.push((admitted.position, published(&admitted, outcome)));
+                self.failed.push((admitted.position, published(&admitted, outcome, succession)));
             }
             Err(outcome) => self.outcomes[admitted.position] = Some(outcome),
         }
     }
 }
 
-fn published(admitted: &Admitted, outcome: FileOutcome) -> PublishedFile {
-    let Admitted { item, replaces, log, origin, .. } = admitted;
+fn duplicate(admitted: &Admitted) -> PublishedFile {
+    let outcome = FileOutcome::Indexed { records: 0, log_bytes: 0, time: TimeRange::EMPTY, warning: None };
+    let mut file = published(admitted, outcome, admitted.descent().without_text(false));
+    file.facts.duplicate_of = admitted.kin.duplicate_of.clone();
+    file
+}
+
+fn indexed(
+    admitted: &Admitted,
+    summary: FileSummary,
+    result: FileResult,
+    alerts: Vec<ObjectId>,
+) -> PublishedFile {
+    let FileResult { time, findings: Findings { doubts, stated, asides, matched }, mark, .. } = result;
+    let (records, log_bytes, warning) = (summary.records, summary.bytes, doubts.warning(summary.warning));
+    let text = Text { mark, asides, stated, matched, has_alerts: !alerts.is_empty() };
+    let (succession, stream) = admitted.descent().conclude(text);
+    let file = published(admitted, FileOutcome::Indexed { records, log_bytes, time, warning }, succession);
+    // The bytes of a copy are not its file's.
+    let is_itself = !matches!(admitted.origin, Origin::Copy(_));
+    let facts = FileFacts {
+        guessed_times: doubts.guessed_times,
+        records_without_fields: doubts.without_fields,
+        unfinished: summary.is_unfinished && summary.unreadable.is_none(),
+        cut_short: summary.unreadable,
+        digest: result.digest.filter(|_| is_itself && !summary.is_unfinished),
+        copied: !result.in_place,
+        stream: stream.filter(|_| is_itself),
+        ..file.facts
+    };
+    PublishedFile { alerts, facts, ..file }
+}
+
+fn published(admitted: &Admitted, outcome: FileOutcome, succession: Succession) -> PublishedFile {
+    let Admitted { item, replaces, origin, .. } = admitted;
     let same_bytes = replaces.as_ref().filter(|entry| entry.file.version.same_content(&item.file.version));
     let dismissed = same_bytes.is_some_and(damage_is_dismissed);
     PublishedFile {
@@ -370,11 +425,12 @@ fn published(admitted: &Admitted, outcome: FileOutcome) -> PublishedFile {
         outcome,
         facts: FileFacts {
             dismissed,
+            generation: admitted.descent().generation(),
             gone: matches!(origin, Origin::Copy(_)) && same_bytes.is_some_and(|entry| entry.facts.gone),
             ..facts_under(&item.source.settings.read)
         },
         alerts: Vec::new(),
-        log: log.clone(),
+        log: Some(succession),
     }
 }
 

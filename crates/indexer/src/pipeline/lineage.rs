@@ -1,71 +1,273 @@
-//! Where a file's lines may have alerted before. In a directory, logs are written in place and rotated.
+//! What a version is to the entries before it, and what follows from that, as policy with no I/O.
 
-use std::path::Path;
+use std::collections::BTreeSet;
 
 use spoor_alerts::Lineage;
-use spoor_catalog::{CatalogError, FileEntry, FileOutcome, Ledger, LogName};
-use spoor_model::Source;
-use spoor_store::has_grown;
+use spoor_catalog::{Clue, FileEntry, FileOutcome, Former, LocalFile, Mark, Original, Stream, Succession};
+use spoor_model::{FileRef, ObjectId, Reading, TimeRange};
 
-use super::origin::Origin;
-use super::rotation::{former_names, uncompressed};
-use crate::failure::facts_under;
-use crate::task::{Reason, Task};
+use super::past::{Past, Repeats};
 
-/// `entry` is the ledger's for the task's own key.
-pub(super) async fn trace(
-    ledger: &Ledger,
-    source: &Source,
-    origin: &Origin,
-    task: &Task,
-    entry: Option<&FileEntry>,
-) -> Result<(Lineage, Option<LogName>), CatalogError> {
-    let mut lineage = Lineage::of_key(&source.name, &task.key, entry);
-    let reading = facts_under(&source.settings.read).reading;
-    lineage.reframed_through = match entry.filter(|entry| entry.facts.reading != reading) {
-        Some(entry) if entry.file.version.size == task.version.size => u64::MAX,
-        // A line that was added since is a new one, even if its text is not.
-        Some(FileEntry { outcome: FileOutcome::Indexed { records, .. }, .. }) => *records,
-        _ => 0,
-    };
-    let Origin::Directory(root) = origin else { return Ok((lineage, None)) };
-    let (name, live) = live_log(ledger, root, task).await?;
-    // Files that were all there together are not each other's earlier selves.
-    if task.reason == Reason::Historical {
-        return Ok((lineage, Some(LogName { name, batches_seen: None })));
-    }
-    let batches = ledger.log_alerts(task.source, &name).await?;
-    // Nor can lines have come from a file that alerted only after they were indexed.
-    let indexed = entry.filter(|_| task.reason.redoes().is_some()).map(|entry| entry.seq);
-    let log = LogName { name: name.clone(), batches_seen: indexed.is_none().then_some(batches.len()) };
-    // The live file's own list goes back to before logs had one.
-    let batches = batches.iter().chain(live.iter().flat_map(|live| &live.alerts));
-    lineage.batches.extend(batches.filter(|batch| indexed.is_none_or(|seq| batch.born < seq)));
-    lineage.log = Some(name);
-    for FileEntry { file, outcome, .. } in entry.into_iter().chain(&live) {
-        if let FileOutcome::Indexed { records, .. } = outcome
-            && has_grown(&file.version.etag, &task.version.etag)
-        {
-            lineage.unfinished.push((file.key.clone(), *records));
-        }
-    }
-    Ok((lineage, Some(log)))
+/// What was found out about a version before it is read.
+#[derive(Default)]
+pub(super) struct Kin {
+    /// It was there when its source was added, or is indexed already.
+    pub is_old: bool,
+    /// The name under which it was written, if it is in a directory.
+    pub log: String,
+    /// Likewise, for its links and for what it continues.
+    pub logs: Vec<String>,
+    pub local: Option<LocalFile>,
+    pub clues: Vec<Clue>,
+    /// The entry, under any key, whose text it extends.
+    pub continues: Option<FileEntry>,
+    pub duplicate_of: Option<Original>,
+    /// The text of its key's entry is under another name now.
+    pub has_moved: bool,
+    /// The latest files that had its key before that entry's. It may be a rewrite of one.
+    pub displaced: Vec<FileEntry>,
+    /// A log that was truncated, of which it may be a copy that lacks the end.
+    pub longer: Option<FileEntry>,
+    pub unmarked: Unmarked,
 }
 
-/// The name under which the file was written, with the ledger's entry if that is another key. A number in
-/// a name proves no rotation, so the name without it must be known too.
-async fn live_log(
-    ledger: &Ledger,
-    root: &Path,
-    task: &Task,
-) -> Result<(String, Option<FileEntry>), CatalogError> {
-    let own = uncompressed(&task.key);
-    for name in former_names(&task.key) {
-        let entry = ledger.file(task.source, &name).await?;
-        if entry.is_some() || (name != own && tokio::fs::try_exists(root.join(&name)).await.unwrap_or(false))
+/// What releases without marks left of its log.
+#[derive(Default)]
+pub(super) struct Unmarked {
+    pub batches: BTreeSet<ObjectId>,
+    pub is_reframed: bool,
+    /// This much of it is what its key's entry was indexed from.
+    pub old_bytes: Option<u64>,
+}
+
+/// What reading a version has shown.
+pub(super) struct Text {
+    pub mark: Mark,
+    pub asides: u64,
+    pub stated: TimeRange,
+    pub matched: BTreeSet<u32>,
+    pub has_alerts: bool,
+}
+
+/// Of the lines that state their own times.
+fn stated(entry: &FileEntry) -> TimeRange {
+    let facts = &entry.facts;
+    match (&facts.stream, &entry.outcome) {
+        (Some(stream), _) => stream.stated,
+        (None, FileOutcome::Indexed { time, .. })
+            if facts.guessed_times == 0 && facts.reading.version > 0 =>
         {
-            return Ok((name, entry));
+            *time
+        }
+        _ => TimeRange::EMPTY,
+    }
+}
+
+pub(super) fn is_dated(entry: &FileEntry) -> bool {
+    !stated(entry).is_empty()
+}
+
+/// Whether it is of a release without marks, and may have had matches.
+pub(super) fn is_unmarked(entry: &FileEntry) -> bool {
+    let has_lines = matches!(entry.outcome, FileOutcome::Indexed { records: 1.., .. });
+    entry.facts.stream.is_none() && (has_lines || !entry.alerts.is_empty())
+}
+
+/// Whether the new lines may be the old ones, corrected. A log that is cut in two often has one second in both parts.
+fn times_meet(old: TimeRange, new: TimeRange) -> bool {
+    let follows = old.from < new.from && old.to <= new.from.plus(std::time::Duration::from_nanos(1));
+    !old.is_empty() && !new.is_empty() && old.overlaps(new) && !follows
+}
+
+/// A version with all that is known of where it comes from.
+pub(super) struct Descent<'a> {
+    pub kin: &'a Kin,
+    pub file: &'a FileRef,
+    /// The ledger's entry for its key.
+    pub own: Option<&'a FileEntry>,
+    pub reading: Reading,
+}
+
+impl Descent<'_> {
+    fn is_local(&self) -> bool {
+        !self.kin.log.is_empty()
+    }
+
+    fn is_own(&self, entry: &FileEntry) -> bool {
+        entry.file.key == self.file.key
+    }
+
+    fn continued(&self) -> Option<&Stream> {
+        self.kin.continues.as_ref()?.facts.stream.as_ref()
+    }
+
+    /// Whether nothing has shown that its key's entry is of another text.
+    pub fn is_same_log(&self) -> bool {
+        match &self.kin.continues {
+            Some(entry) => self.is_own(entry),
+            None => self.own.is_some_and(|own| own.facts.stream.is_none()),
         }
     }
-    Ok((own.to_owned(), None))
+
+    pub fn generation(&self) -> u32 {
+        let Some(own) = self.own else { return 0 };
+        let goes_on = self.kin.continues.as_ref().is_some_and(|entry| self.is_own(entry))
+            || self.kin.unmarked.old_bytes.is_some()
+            || (is_unmarked(own) && own.file.version.same_content(&self.file.version));
+        own.facts.generation + u32::from(!goes_on && (own.facts.stream.is_some() || is_unmarked(own)))
+    }
+
+    /// The entries whose matches it may have again, in other places.
+    fn rewritten(&self) -> impl Iterator<Item = &FileEntry> {
+        let own = self.own.filter(|_| !self.kin.has_moved);
+        let displaced = self.kin.displaced.iter();
+        let displaced = displaced.filter(|entry| entry.facts.stream.as_ref().is_none_or(|it| !it.has_moved));
+        let may_repeat = |entry: &&FileEntry| !self.is_local() || is_dated(entry) || is_unmarked(entry);
+        let all = own.into_iter().chain(displaced).chain(&self.kin.longer);
+        all.filter(|_| self.kin.continues.is_none()).filter(may_repeat)
+    }
+
+    fn names_of(entry: &FileEntry) -> Vec<String> {
+        entry.facts.stream.as_ref().map_or_else(|| vec![entry.name().to_owned()], |it| it.alerted_as.clone())
+    }
+
+    /// How to judge it, and which recorded matches that needs. `is_due` says whether an entry is to be indexed again.
+    pub fn past(
+        &self,
+        source: &str,
+        is_redone: bool,
+        is_due: impl Fn(&FileEntry) -> bool,
+    ) -> (Past, Lineage) {
+        let Unmarked { batches, is_reframed, old_bytes } = &self.kin.unmarked;
+        let (stream, repeats) =
+            (self.continued(), if self.is_local() { Repeats::Dated } else { Repeats::Any });
+        let entries = Vec::from_iter(self.kin.continues.iter().chain(self.rewritten()));
+        let is_reframed = *is_reframed || entries.iter().any(|entry| entry.facts.reading != self.reading);
+        let old_bytes = stream.map(|it| it.mark.bytes).or(*old_bytes).or(is_redone.then_some(u64::MAX));
+        let is_rotated = self.is_local() && self.kin.log != self.file.key;
+        let past = Past {
+            mark: stream.map(|it| it.mark),
+            old_bytes: old_bytes.unwrap_or_default(),
+            old_asides: match stream {
+                Some(stream) if !is_reframed => stream.asides,
+                _ => old_bytes.map_or(0, |_| u64::MAX),
+            },
+            reviews: old_bytes.is_some() && (is_redone || is_reframed || entries.iter().any(|it| is_due(it))),
+            repeats: match stream {
+                Some(stream) if stream.is_rewrite => repeats,
+                _ if old_bytes.is_some() => Repeats::None,
+                // Without a mark, nothing but its matches shows that a text has grown or been rotated.
+                _ if is_rotated && !batches.is_empty() => Repeats::Any,
+                _ if self.own.is_some_and(|own| self.has_outgrown_unmarked(own)) => Repeats::Any,
+                _ => repeats,
+            },
+            reframed_through: match self.own.filter(|_| is_reframed && old_bytes.is_none()) {
+                _ if is_reframed && is_rotated && !batches.is_empty() => u64::MAX,
+                Some(own) if own.file.version.size == self.file.version.size => u64::MAX,
+                // A line that was added since is a new one, even if its text is not.
+                Some(FileEntry { outcome: FileOutcome::Indexed { records, .. }, .. }) => *records,
+                _ => 0,
+            },
+            matched: stream.map(|it| it.matched.clone()),
+            generation: self.generation(),
+            recorded: Default::default(),
+        };
+        let mut lineage = Lineage { source: source.to_owned(), is_reframed, ..Lineage::default() };
+        if past.reviews || past.repeats != Repeats::None {
+            lineage.batches =
+                entries.iter().flat_map(|entry| &entry.alerts).chain(batches).copied().collect();
+            lineage.names = entries.into_iter().flat_map(Self::names_of).collect();
+            lineage.names.extend((!batches.is_empty()).then(|| self.kin.log.clone()));
+        }
+        (past, lineage)
+    }
+
+    fn has_outgrown_unmarked(&self, own: &FileEntry) -> bool {
+        is_unmarked(own) && spoor_store::has_grown(&own.file.version.etag, &self.file.version.etag)
+    }
+
+    /// Whether the text under its key was another file's, whose lines must not vanish in silence.
+    fn is_another_file(&self, own: &FileEntry, text: &Text) -> bool {
+        let has_come_from_elsewhere = self.kin.duplicate_of.is_some()
+            || self.kin.continues.as_ref().is_some_and(|entry| entry.name() != self.file.key);
+        let has_other_times =
+            is_dated(own) && own.facts.reading == self.reading && !times_meet(stated(own), text.stated);
+        let was_deleted = self.is_local() && own.facts.gone && !times_meet(stated(own), text.stated);
+        self.kin.has_moved
+            || has_come_from_elsewhere
+            || text.mark.bytes == 0
+            || has_other_times
+            || was_deleted
+    }
+
+    /// For a version that has no lines of its own. `hides` is for one whose failure stands for the old lines too.
+    pub fn without_text(&self, hides: bool) -> Succession {
+        let is_shown_elsewhere = self.kin.duplicate_of.is_some() && self.kin.continues.is_some();
+        let former = match self.own {
+            _ if is_shown_elsewhere => Former::Replaced,
+            // Nothing could ever show that another name has its lines.
+            Some(own) if self.is_local() && is_unmarked(own) => Former::Remembered,
+            _ if hides && !self.kin.has_moved => Former::Remembered,
+            _ => Former::Stays { has_moved: self.kin.has_moved },
+        };
+        Succession { former, ..Succession::default() }
+    }
+
+    pub fn conclude(&self, text: Text) -> (Succession, Option<Stream>) {
+        let (kin, continued) = (self.kin, self.continued());
+        if text.mark.bytes == 0 && continued.is_none() {
+            return (self.without_text(false), None);
+        }
+        let former = match self.own {
+            _ if kin.continues.as_ref().is_some_and(|entry| self.is_own(entry)) => Former::Replaced,
+            Some(own) if own.facts.generation == self.generation() => Former::Replaced,
+            Some(own) if self.is_local() && is_unmarked(own) => Former::Remembered,
+            Some(own) if self.is_another_file(own, &text) => Former::Stays { has_moved: kin.has_moved },
+            _ if self.is_local() => Former::Remembered,
+            _ => Former::Replaced,
+        };
+        let is_cut_off =
+            |entry: &FileEntry| !text.stated.is_empty() && stated(entry).from == text.stated.from;
+        let is_superseded = |entry: &&FileEntry| match entry {
+            _ if self.is_own(entry) => !matches!(former, Former::Stays { .. }),
+            _ if kin.longer.as_ref() == Some(entry) => is_cut_off(entry),
+            _ => times_meet(stated(entry), text.stated) || (!entry.is_listed() && !is_dated(entry)),
+        };
+        let superseded = Vec::from_iter(self.rewritten().filter(is_superseded));
+        let sources = Vec::from_iter(kin.continues.iter().chain(superseded.iter().copied()));
+        let others = sources.iter().filter(|entry| !self.is_own(entry));
+        let mut taken =
+            Vec::from_iter(others.map(|it| it.taken(kin.longer.as_ref() == Some(it) && it.is_listed())));
+        // Only the last of a key's rewritten versions is remembered.
+        let is_spent = |entry: &&FileEntry| !entry.is_listed() && !sources.contains(entry);
+        let spent = kin.displaced.iter().filter(|_| former == Former::Remembered).filter(is_spent);
+        taken.extend(spent.map(|entry| entry.taken(false)));
+
+        let alerts = sources.iter().flat_map(|entry| &entry.alerts).chain(&kin.unmarked.batches);
+        let alerts = Vec::from_iter(BTreeSet::from_iter(alerts.copied()));
+        let alerting = sources.iter().filter(|entry| !entry.alerts.is_empty());
+        let mut alerted_as = BTreeSet::from_iter(alerting.flat_map(|entry| Self::names_of(entry)));
+        alerted_as.extend(text.has_alerts.then(|| self.file.key.clone()));
+        alerted_as.extend((!kin.unmarked.batches.is_empty()).then(|| kin.log.clone()));
+        let mut matched = text.matched;
+        matched.extend(sources.iter().flat_map(|entry| &entry.facts.stream).flat_map(|it| &it.matched));
+        let stream = Stream {
+            id: continued.map_or(self.file.id.0, |it| it.id),
+            // A line that was judged when half written is left out again while it grows.
+            mark: continued.map(|it| it.mark).filter(|it| it.bytes > text.mark.bytes).unwrap_or(text.mark),
+            asides: text.asides,
+            stated: text.stated,
+            matched: matched.into_iter().collect(),
+            alerted_as: alerted_as.into_iter().collect(),
+            is_rewrite: continued.map_or_else(
+                || superseded.iter().any(|entry| !is_unmarked(entry) && !entry.alerts.is_empty()),
+                |it| it.is_rewrite,
+            ),
+            has_moved: false,
+            local: kin.local,
+            logs: kin.logs.clone(),
+        };
+        let guard = |clue: &Clue| Clue { newest: clue.newest.filter(|_| continued.is_none()), ..*clue };
+        (Succession { former, taken, alerts, clues: kin.clues.iter().map(guard).collect() }, Some(stream))
+    }
 }

@@ -15,7 +15,7 @@ pub(super) struct LocalFile {
     file: File,
     etag: String,
     position: u64,
-    /// The version's size or, once the file has grown, the end of that version's last whole line.
+    /// The version's size.
     end: u64,
     pub grown: bool,
     given: Box<Xxh3Default>,
@@ -23,8 +23,7 @@ pub(super) struct LocalFile {
 
 impl LocalFile {
     pub fn open(path: &Path, version: &FileVersion) -> Result<Self, ReadError> {
-        // A pipe may have taken the file's place, and opening that would wait for ever.
-        let file = File::options().read(true).custom_flags(libc::O_NONBLOCK).open(path).map_err(explain)?;
+        let file = open(path).map_err(explain)?;
         let (etag, end) = (version.etag.clone(), version.size);
         Ok(Self { file, etag, position: 0, end, grown: false, given: Box::default() })
     }
@@ -34,7 +33,7 @@ impl LocalFile {
         let wanted = (self.end - self.position).min(buffer.len() as u64) as usize;
         let read = self.file.read(&mut buffer[..wanted]);
         self.check_version()?;
-        let length = read.map_err(explain)?.min((self.end - self.position) as usize);
+        let length = read.map_err(explain)?;
         self.given.update(&buffer[..length]);
         self.position += length as u64;
         let intact = match self.position == self.end {
@@ -42,10 +41,6 @@ impl LocalFile {
             false => length > 0,
         };
         if intact { Ok(length) } else { Err(ReadError::Changed) }
-    }
-
-    pub fn is_at_end(&self) -> bool {
-        self.position == self.end
     }
 
     fn check_version(&mut self) -> Result<(), ReadError> {
@@ -56,21 +51,8 @@ impl LocalFile {
         if !has_grown(&self.etag, &etag) {
             return Err(ReadError::Changed);
         }
-        if !std::mem::replace(&mut self.grown, true) {
-            // Half a line would alert now, and again when it is whole.
-            let end = self.end_of_last_line().map_err(explain)?;
-            self.end = end.filter(|&end| end >= self.position).ok_or(ReadError::Changed)?;
-        }
+        self.grown = true;
         Ok(())
-    }
-
-    fn end_of_last_line(&self) -> io::Result<Option<u64>> {
-        let start = self.end.saturating_sub(CHUNK_BYTES);
-        let mut tail = vec![0; (self.end - start) as usize];
-        self.file.read_exact_at(&mut tail, start)?;
-        let newline = tail.iter().rposition(|&byte| byte == b'\n');
-        // In little-endian UTF-16 the zero belongs to the newline.
-        Ok(newline.map(|at| start + at as u64 + if tail.get(at + 1) == Some(&0) { 2 } else { 1 }))
     }
 
     /// A longer file may also be one that was truncated and written anew while it was read.
@@ -85,7 +67,12 @@ impl LocalFile {
     }
 }
 
-fn explain(error: io::Error) -> ReadError {
+pub(super) fn open(path: &Path) -> io::Result<File> {
+    // A pipe may have taken the file's place, and opening that would wait for ever.
+    File::options().read(true).custom_flags(libc::O_NONBLOCK).open(path)
+}
+
+pub(super) fn explain(error: io::Error) -> ReadError {
     match error.kind() {
         io::ErrorKind::NotFound | io::ErrorKind::NotADirectory | io::ErrorKind::IsADirectory => {
             ReadError::Missing
@@ -111,28 +98,21 @@ mod tests {
         let (mut file, mut text) = (LocalFile::open(&path, &version)?, vec![0; 100]);
         let mut length = file.read(&mut text[..first])?;
         fs::write(&path, after).unwrap();
-        while !file.is_at_end() {
+        while length < before.len() {
             length += file.read(&mut text[length..length + 3])?;
         }
         Ok(String::from_utf8_lossy(&text[..length]).into())
     }
 
     #[test]
-    fn a_file_that_grows_gives_the_whole_lines_of_its_version() {
+    fn a_file_that_grows_gives_the_bytes_of_its_version() {
         assert_eq!(read_across("one\ntwo\n", 2, "one\ntwo\nthree\n").unwrap(), "one\ntwo\n");
-        assert_eq!(read_across("one\ntw", 2, "one\ntwo\n").unwrap(), "one\n");
-        assert_eq!(read_across("one\ntw", 4, "one\ntwo\n").unwrap(), "one\n");
-        assert_eq!(read_across("a\0\n\0b", 1, "a\0\n\0b\0").unwrap(), "a\0\n\0");
+        assert_eq!(read_across("one\ntw", 2, "one\ntwo\n").unwrap(), "one\ntw");
     }
 
     #[test]
-    fn bytes_of_two_versions_and_half_lines_are_never_given() {
-        for (before, first, after) in [
-            ("one\ntwo\n", 2, "ONE\ntwo\nthree\n"),
-            ("one\ntwo\n", 2, "one\n"),
-            ("one\ntwo", 5, "one\ntwo more\n"),
-            ("one", 1, "one more"),
-        ] {
+    fn bytes_of_two_versions_are_never_given() {
+        for (before, first, after) in [("one\ntwo\n", 2, "ONE\ntwo\nthree\n"), ("one\ntwo\n", 2, "one\n")] {
             assert_eq!(read_across(before, first, after), Err(ReadError::Changed), "{after}");
         }
     }

@@ -1,17 +1,21 @@
 //! One thread's single pass over blocks: each record is parsed once, for the index and for the rules.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::OnceLock;
 
-use spoor_alerts::{BatchWriter, MatchedLine};
-use spoor_model::{SourceId, TimeRange, Timestamp};
-use spoor_records::{Block, Parser};
-use spoor_rules::{Detector, RuleSet};
+use spoor_alerts::{BatchWriter, MatchedLine, MatchedText};
+use spoor_model::{FileId, SourceId, TimeRange, Timestamp};
+use spoor_records::{Block, Parser, TimeDoubt};
+use spoor_rules::{Detector, RuleSet, Tally};
 use spoor_segment::{Builder, IndexedBlocks};
 
 use super::admit::Item;
 use super::doubts::Doubts;
+use super::past::{Line, rule_hash};
 use super::strays;
+
+/// Slow rules can take minutes over a block, which is no hang.
+const RECORDS_PER_SIGN_OF_LIFE: usize = 16;
 
 /// Given each block's file key. Tests set it to stand for a record that panics or hangs.
 #[doc(hidden)]
@@ -24,6 +28,30 @@ pub(super) struct Row {
     pub is_stray: bool,
 }
 
+/// What a block has shown about its file.
+pub(super) struct Findings {
+    pub doubts: Doubts,
+    /// Of the records that state their own time.
+    pub stated: TimeRange,
+    pub asides: u64,
+    pub matched: BTreeSet<u32>,
+}
+
+impl Default for Findings {
+    fn default() -> Self {
+        Self { doubts: Doubts::default(), stated: TimeRange::EMPTY, asides: 0, matched: BTreeSet::new() }
+    }
+}
+
+impl Findings {
+    pub fn add(&mut self, more: Self) {
+        self.doubts.add(more.doubts);
+        self.stated = self.stated.hull(more.stated);
+        self.asides += more.asides;
+        self.matched.extend(more.matched);
+    }
+}
+
 pub(super) struct Pass {
     rules: RuleSet,
     parser: Parser,
@@ -33,33 +61,55 @@ pub(super) struct Pass {
     added: Vec<u32>,
     pub detectors: HashMap<SourceId, Detector>,
     pub alerts: BatchWriter,
+    /// For files that are compared with the matches of a version which they rewrite.
+    met: HashMap<FileId, HashMap<MatchedText, u32>>,
 }
 
 impl Pass {
     pub fn new(rules: RuleSet) -> Self {
-        let (parser, builder, times, added, detectors, alerts) = Default::default();
-        Self { rules, parser, builder, times, added, detectors, alerts }
+        let (parser, builder, times, added, detectors, alerts, met) = Default::default();
+        Self { rules, parser, builder, times, added, detectors, alerts, met }
     }
 
-    pub fn index(&mut self, item: &Item, block: &Block<'_>) -> (Vec<Row>, Doubts) {
-        let Self { rules, parser, builder, times, added, detectors, alerts } = self;
-        let Item { file, source, also_in, historical, historical_bytes, recorded, .. } = item;
+    /// `offset` is where the block starts in its file's text.
+    pub fn index(
+        &mut self,
+        item: &Item,
+        block: &Block<'_>,
+        offset: u64,
+        is_alive: &dyn Fn(),
+    ) -> (Vec<Row>, Findings) {
+        let Self { rules, parser, builder, times, added, detectors, alerts, met } = self;
+        let Item { file, source, also_in, historical, past, .. } = item;
         BEFORE_EACH_BLOCK.get().inspect(|trap| trap(&file.key));
-        let mut detection = recorded.as_ref().map(|recorded| {
-            (detectors.entry(source.id).or_insert_with(|| Detector::new(rules, source)), recorded)
-        });
-        let (mut range, mut doubts) = (TimeRange::EMPTY, Doubts::default());
-        let old_bytes = match *historical_bytes {
-            0 => 0,
-            bytes => bytes.saturating_sub(block.info(TimeRange::EMPTY).raw.start),
-        };
+        let mut detector = item
+            .runs_rules
+            .then(|| detectors.entry(source.id).or_insert_with(|| Detector::new(rules, source)));
+        let (mut range, mut findings, met) =
+            (TimeRange::EMPTY, Findings::default(), met.entry(file.id).or_default());
         times.clear();
         added.clear();
         builder.start_block(block);
         for raw in block.records() {
+            if times.len() % RECORDS_PER_SIGN_OF_LIFE == 0 {
+                is_alive();
+            }
+            let old_part = past.old_part(raw.number, offset + raw.offset as u64, raw.bytes.len());
+            let is_old = old_part == raw.bytes.len();
+            let earlier = match &mut detector {
+                Some(detector) if old_part > 0 && !is_old => {
+                    matches_of(&raw.bytes[..old_part], parser, detector)
+                }
+                _ => Vec::new(),
+            };
             let record = parser.parse(block, raw);
             let time = record.time();
-            doubts.note(&record);
+            findings.doubts.note(&record);
+            findings.asides += u64::from(record.is_aside());
+            let is_dated = !record.is_aside() && record.time_doubt() != Some(TimeDoubt::FromFile);
+            if is_dated {
+                findings.stated = findings.stated.hull(TimeRange::at(time));
+            }
             // A record that may be a stray waits until the times of all are known.
             if added.is_empty() || (range.from.minus(strays::GAP)..range.to.plus(strays::GAP)).contains(&time)
             {
@@ -68,29 +118,39 @@ impl Pass {
                 builder.add_record(&record);
             }
             times.push(time);
-            if let Some((detector, recorded)) = &mut detection {
-                let line = MatchedLine {
-                    source,
-                    file,
-                    record: raw.number,
-                    time,
-                    historical: *historical || raw.range().end as u64 <= old_bytes,
-                    raw: raw.bytes,
-                };
-                detector.detect(&record, |matched| {
-                    let reads =
-                        |other: &String| rules.get(&matched.rule.id).is_some_and(|rule| rule.reads(other));
-                    if !also_in.iter().any(reads) {
-                        alerts.push(matched, line, recorded);
-                    }
-                });
-            }
+            let Some(detector) = detector.as_mut().filter(|_| !is_old || past.judges_old_lines()) else {
+                continue;
+            };
+            let line = Line { number: raw.number, text: raw.bytes, is_old, is_dated };
+            detector.detect(&record, |mut matched| {
+                let rule = &matched.rule.id;
+                if also_in.iter().any(|other| rules.get(rule).is_some_and(|rule| rule.reads(other))) {
+                    return;
+                }
+                let is_new = past.is_new(rule, &line, met);
+                if is_new || !is_old || past.reviews {
+                    findings.matched.insert(rule_hash(rule));
+                }
+                for (_, counted) in earlier.iter().filter(|(earlier, _)| earlier == rule) {
+                    matched.alerts = false;
+                    // The writer may have paused inside the value that the line is counted under.
+                    matched.tallies.retain(|tally| !counted.contains(tally));
+                }
+                if is_new {
+                    let (generation, historical) = (past.generation, *historical || is_old);
+                    let (record, raw) = (raw.number, raw.bytes);
+                    alerts.push(
+                        matched,
+                        MatchedLine { source, file, generation, record, time, historical, raw },
+                    );
+                }
+            });
         }
         if added.len() < times.len() {
-            return (self.index_by_time(block), doubts);
+            return (self.index_by_time(block), findings);
         }
         builder.end_block(block.info(range), block.sidecar());
-        (vec![Row { blocks: builder.take(), time: range, is_stray: false }], doubts)
+        (vec![Row { blocks: builder.take(), time: range, is_stray: false }], findings)
     }
 
     fn index_by_time(&mut self, block: &Block<'_>) -> Vec<Row> {
@@ -113,4 +173,14 @@ impl Pass {
         };
         strays::rows(times).iter().enumerate().map(index_row).collect()
     }
+}
+
+/// What the beginning of a record matched when it was all that had been written, and so was read line by line.
+fn matches_of(beginning: &[u8], parser: &mut Parser, detector: &mut Detector) -> Vec<(String, Vec<Tally>)> {
+    let mut matches = Vec::new();
+    for line in beginning.split(|&byte| byte == b'\n').map(<[u8]>::trim_ascii_end).filter(|it| !it.is_empty())
+    {
+        detector.detect(&parser.parse_line(line), |it| matches.push((it.rule.id.clone(), it.tallies)));
+    }
+    matches
 }

@@ -7,22 +7,36 @@ pub(super) fn uncompressed(key: &str) -> &str {
     COMPRESSIONS.iter().find_map(|suffix| key.strip_suffix(suffix)).unwrap_or(key)
 }
 
-/// What the file may have been called while it was written, the likeliest first.
+/// What the file may have been called in its folder while it was written, the likeliest first.
 pub(super) fn former_names(key: &str) -> Vec<String> {
     let plain = uncompressed(key);
     let (folder, name) = plain.split_at(plain.rfind('/').map_or(0, |slash| slash + 1));
-    let stamp_last = without_stamp(name).map(|name| format!("{folder}{name}"));
-    let stamp_before_extension = name
-        .rsplit_once('.')
-        .and_then(|(stem, extension)| Some(format!("{folder}{}.{extension}", without_stamp(stem)?)));
+    let stamp_last = without_stamps(name).map(|name| format!("{folder}{name}"));
+    let stamp_before_extension = name.rsplit_once('.').into_iter().flat_map(|(stem, extension)| {
+        without_stamps(stem).map(move |stem| format!("{folder}{stem}.{extension}"))
+    });
     let only_compressed = (plain != key).then(|| plain.to_owned());
-    [stamp_last, stamp_before_extension, only_compressed].into_iter().flatten().collect()
+    stamp_last.chain(stamp_before_extension).chain(only_compressed).collect()
 }
 
-/// Takes off a date or a generation's number. Only a dot can start the latter: `worker-2` is another log.
-fn without_stamp(name: &str) -> Option<&str> {
+/// Each of those also in the folder above, from which logrotate's `olddir` takes it.
+pub(super) fn earlier_keys(key: &str) -> Vec<String> {
+    let with_above = |key: String| {
+        let above = key.rsplit_once('/').map(|(folder, name)| match folder.rsplit_once('/') {
+            Some((above, _)) => format!("{above}/{name}"),
+            None => name.to_owned(),
+        });
+        [key].into_iter().chain(above)
+    };
+    former_names(key).into_iter().flat_map(with_above).collect()
+}
+
+/// Takes off a date or a generation's number, the longest first. Only a dot can start the latter: `worker-2` is
+/// another log.
+fn without_stamps(name: &str) -> impl Iterator<Item = &str> {
     let letters = name.trim_end_matches(|c: char| c.is_ascii_digit() || ".-_:T".contains(c)).len();
-    let starts = name.match_indices(['.', '-', '_']).map(|(at, _)| at).filter(|at| *at >= letters.max(1));
+    let starts =
+        name.match_indices(['.', '-', '_']).map(|(at, _)| at).filter(move |at| *at >= letters.max(1));
     let is_stamp = |stamp: &str| match stamp.strip_prefix('.').map(str::parse::<u32>) {
         Some(Ok(_)) => true,
         _ => {
@@ -30,7 +44,7 @@ fn without_stamp(name: &str) -> Option<&str> {
             stamp[1..].starts_with("20") && digits.nth(DIGITS_OF_A_DATE - 1).is_some()
         }
     };
-    starts.map(|at| name.split_at(at)).find(|(_, stamp)| is_stamp(stamp)).map(|(name, _)| name)
+    starts.map(|at| name.split_at(at)).filter(move |(_, stamp)| is_stamp(stamp)).map(|(name, _)| name)
 }
 
 #[cfg(test)]

@@ -17,7 +17,12 @@ impl StallDetector {
         self.0.fetch_add(1, Relaxed);
     }
 
-    /// Ends once the thread has worked for `limit` without asking for more input.
+    /// Any thread of the crew has got further.
+    pub fn progress(&self) {
+        self.0.fetch_add(2, Relaxed);
+    }
+
+    /// Ends once the thread has worked for `limit` with no progress, and without asking for more input.
     pub async fn stalled(&self, limit: Duration) {
         let (mut last, mut unchanged) = (0, 0);
         while unchanged < LOOKS {

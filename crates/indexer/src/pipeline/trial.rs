@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use spoor_alerts::{Recorded, RuleBook};
+use spoor_alerts::RuleBook;
 use spoor_model::{Environment, FileRef, ObjectId};
 use spoor_records::{ReadOptions, read_file};
 use spoor_segment::build_segment;
@@ -65,9 +65,7 @@ impl Trial {
     pub fn read(&mut self, item: &Item, mut input: FileInput) -> Verdict {
         let case =
             Case { file: item.file.clone(), source: serde_json::to_vec(&item.source).unwrap_or_default() };
-        // The child counts on the full size, and a log that has grown may end sooner.
-        let mut bytes = input.by_ref().chain(io::repeat(b'\n')).take(item.file.version.size);
-        match (self.exchange(&case, &mut bytes), input.take_error()) {
+        match (self.exchange(&case, &mut input), input.take_error()) {
             (Ok(()), _) => Verdict::Survived,
             (Err(_), Some(error)) => Verdict::Unread(error),
             (Err(_), None) => Verdict::Died(match self.0.wait() {
@@ -130,16 +128,16 @@ fn serve(mut input: impl Read) -> io::Result<()> {
             source: serde_json::from_slice(&source)?,
             also_in: Vec::new(),
             historical: false,
-            historical_bytes: 0,
             is_redone: false,
-            recorded: Some(Recorded::default()),
+            is_open: false,
+            runs_rules: true,
+            past: Default::default(),
         };
         let mut bytes = input.by_ref().take(item.file.version.size);
         let options = ReadOptions { block_bytes: setup.block_bytes };
         // Damage is for the real pass to report.
         let _ = read_file(&mut bytes, item.file.clone(), &item.source.settings.read, options, |block| {
-            die_after(setup.stall_limit);
-            pass.index(&item, block)
+            pass.index(&item, block, 0, &|| die_after(setup.stall_limit))
                 .0
                 .into_iter()
                 .for_each(|row| pending_blocks.add(row, &item.source, environment.now()));

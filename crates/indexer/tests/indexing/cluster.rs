@@ -70,6 +70,7 @@ impl Cluster {
         let mut config = Config::new(address.clone(), self.index.clone(), "s3://bucket/logs/index".into());
         let bucket = logs.clone();
         config.threads = 2;
+        config.writer_patience = Duration::from_secs(1);
         config.open = Arc::new(move |url, _| match Location::parse(url)? {
             Location::S3 { prefix, .. } => {
                 Ok(Arc::new(PrefixStore::new(bucket.clone(), object_path(&prefix))))

@@ -89,18 +89,20 @@ pub(super) async fn list(State(node): Shared, caller: Caller, Params(params): Pa
 
 fn describe(source: &str, entry: FileEntry) -> Value {
     let state = if FileState::Failed.holds(&entry) { "failed" } else { "indexed" };
+    let (name, lost) = (entry.name().to_owned(), if entry.is_displaced() { "replaced" } else { "deleted" });
     let FileEntry { file, outcome, facts, .. } = entry;
     let (records, error, warning) = match outcome {
         FileOutcome::Indexed { records, warning, .. } => (records, facts.cut_short, warning),
         FileOutcome::Failed { cause, .. } => (0, Some(cause), None),
         FileOutcome::Forgotten | FileOutcome::Expired => (0, None, None),
     };
-    let mut file = json!({ "source": source, "file": file.key, "state": state, "records": records, "size": file.version.size });
+    let mut file = json!({ "source": source, "file": name, "state": state, "records": records, "size": file.version.size });
     let dismissed = error.as_ref().filter(|_| facts.dismissed).map(|cause| format!("dismissed: {cause}"));
-    let gone = if facts.copied { "deleted, but the index has a copy" } else { "deleted" };
+    let gone = if facts.copied { format!("{lost}, but the index has a copy") } else { lost.to_owned() };
+    let duplicate = facts.duplicate_of.map(|it| format!("its lines are shown under {}", it.key));
     let kept = facts.kept.filter(|_| !facts.gone).map(|kept| format!("not indexed again: {}", kept.cause));
     let warnings: Vec<_> =
-        [dismissed, facts.gone.then(|| gone.to_owned()), kept, warning].into_iter().flatten().collect();
+        [dismissed, facts.gone.then_some(gone), duplicate, kept, warning].into_iter().flatten().collect();
     if let Some(error) = error.filter(|_| !facts.dismissed) {
         file["error"] = error.into();
     }

@@ -11,17 +11,18 @@ use crate::state::rows::Table;
 use crate::state::{Amend, Amendment, FileEntry, FileFacts, FileOutcome, PublishedFile, Refusal};
 
 /// A key's entry before and after.
-type Replacement = (Option<FileEntry>, Option<FileEntry>);
+pub(super) type Replacement = (Option<FileEntry>, Option<FileEntry>);
 type Holds = fn(&FileEntry) -> bool;
 
-const TABLES: [(Table, Holds); 3] = [
+const TABLES: [(Table, Holds); 4] = [
     (Table::Files, |_| true),
     (Table::TroubledFiles, FileEntry::is_troubled),
     (Table::GoneFiles, |entry| entry.facts.gone),
+    (Table::DuplicateFiles, |entry| entry.facts.duplicate_of.is_some()),
 ];
 
 impl Draft<'_> {
-    fn entries<'k>(
+    pub(super) fn entries<'k>(
         &self,
         files: impl Iterator<Item = (SourceId, &'k str)>,
     ) -> Result<Vec<Option<FileEntry>>, Stop> {
@@ -55,52 +56,35 @@ impl Draft<'_> {
         if !changed.is_empty() {
             return Err(Refusal::FilesChanged(changed).into());
         }
-        self.add_to_logs(files)?;
-        self.hide(entries.iter().flatten())?;
+        let earlier_alerts = |(new, old): (&PublishedFile, &Option<FileEntry>)| match &new.log {
+            Some(succession) => succession.alerts.clone(),
+            None => old.as_ref().map(|old| old.alerts.clone()).unwrap_or_default(),
+        };
+        let earlier_alerts = Vec::from_iter(files.iter().zip(&entries).map(earlier_alerts));
+        let mut entries = self.succeed(files, entries)?;
+        self.hide(entries.hidden.iter())?;
         for meta in segments {
             meta.objects.iter().try_for_each(|object| self.admit(*object))?;
             self.add_segment(meta, Vec::new())?;
         }
         self.record_alerts(alerts)?;
 
-        let mut replaced = BTreeMap::<SourceId, Vec<Replacement>>::new();
-        for (new, old) in files.iter().zip(entries) {
+        for (new, earlier_alerts) in files.iter().zip(earlier_alerts) {
             let source = new.file.source;
             let in_commit = |object: &ObjectId| alerts.iter().any(|batch| batch.object == *object);
             require(new.alerts.iter().all(in_commit), "a file names an alert batch of another commit")?;
             let holders = segments.iter().filter(|meta| meta.sources.contains(&source));
-            let entry = FileEntry {
+            entries.put(FileEntry {
                 file: new.file.clone(),
                 outcome: new.outcome.clone(),
                 facts: new.facts.clone(),
                 seq: self.seq,
                 segments: holders.map(|meta| meta.id).collect(),
-                alerts: old.iter().flat_map(|old| &old.alerts).chain(&new.alerts).copied().collect(),
-            };
-            replaced.entry(source).or_default().push((old, Some(entry)));
+                alerts: [earlier_alerts, new.alerts.clone()].concat(),
+            });
         }
         let now = Some(self.now);
-        replaced.into_iter().try_for_each(|(source, entries)| self.replace(source, &entries, now))
-    }
-
-    fn add_to_logs(&mut self, files: &[PublishedFile]) -> Result<(), Stop> {
-        let alerting = files.iter().filter(|new| !new.alerts.is_empty());
-        let of_logs: Vec<_> = alerting.filter_map(|new| Some((new, new.log.as_ref()?))).collect();
-        let keys: Vec<_> =
-            of_logs.iter().map(|(new, log)| Table::LogAlerts.file_key(new.file.source, &log.name)).collect();
-        let (mut lists, mut overtaken) = (BTreeMap::new(), Vec::new());
-        for (((new, log), key), row) in of_logs.into_iter().zip(&keys).zip(self.read(&keys)?) {
-            let stored: Vec<ObjectId> = row.map(|row| codec::decode(row)).transpose()?.unwrap_or_default();
-            // Two files of one commit have not seen each other's alerts either.
-            let list = lists.entry(key.clone()).or_insert(stored);
-            overtaken.extend(log.batches_seen.filter(|seen| *seen != list.len()).map(|_| new.file.id));
-            list.extend(&new.alerts);
-        }
-        if !overtaken.is_empty() {
-            return Err(Refusal::FilesChanged(overtaken).into());
-        }
-        lists.into_iter().for_each(|(key, list)| self.write(key, Some(codec::encode(&list))));
-        Ok(())
+        entries.by_source().into_iter().try_for_each(|(source, entries)| self.replace(source, &entries, now))
     }
 
     pub(super) fn amend(&mut self, source: SourceId, files: &[Amendment]) -> Result<(), Stop> {
@@ -164,20 +148,21 @@ impl Draft<'_> {
     }
 }
 
+/// What must be known of a file whose lines have left the index, in case its text comes back.
+pub(super) fn memory(entry: FileEntry, outcome: FileOutcome) -> FileEntry {
+    let FileFacts { reading, digest, stream, generation, .. } = entry.facts;
+    let facts = FileFacts { reading, digest, stream, generation, ..FileFacts::default() };
+    FileEntry { outcome, facts, segments: Vec::new(), ..entry }
+}
+
 fn amended(mut entry: FileEntry, change: &Amend, retained_from: Timestamp, seq: Seq) -> Option<FileEntry> {
     let is_indexed = matches!(entry.outcome, FileOutcome::Indexed { .. });
-    let memory = |entry: FileEntry, outcome| {
-        let FileFacts { reading, digest, .. } = entry.facts;
-        FileEntry {
-            outcome,
-            facts: FileFacts { reading, digest, ..FileFacts::default() },
-            segments: Vec::new(),
-            ..entry
-        }
-    };
     match change {
         // Its time stays, since times that were guessed from it must.
         Amend::Retag(etag) => (entry.file.version.etag, entry.facts.gone) = (etag.clone(), false),
+        Amend::Gone(true) if entry.facts.duplicate_of.is_some() => {
+            return amended(entry, &Amend::Forget, retained_from, seq);
+        }
         Amend::Gone(gone) => entry.facts.gone = *gone && is_indexed,
         Amend::Keep { kept, gone } if is_indexed => {
             (entry.facts.kept, entry.facts.gone, entry.seq) = (Some(kept.clone()), *gone, seq);
@@ -187,7 +172,9 @@ fn amended(mut entry: FileEntry, change: &Amend, retained_from: Timestamp, seq: 
         Amend::Expire if entry.is_listed() && entry.time().to <= retained_from => {
             entry = memory(entry, FileOutcome::Expired)
         }
-        Amend::Forget if entry.alerts.is_empty() => return None,
+        Amend::Forget if entry.alerts.is_empty() && (entry.facts.generation == 0 || entry.is_displaced()) => {
+            return None;
+        }
         Amend::Forget => entry = memory(entry, FileOutcome::Forgotten),
         Amend::Keep { .. } | Amend::Expire => {}
     }

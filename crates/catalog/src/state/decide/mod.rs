@@ -2,6 +2,7 @@
 
 mod files;
 mod ownership;
+mod succession;
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;

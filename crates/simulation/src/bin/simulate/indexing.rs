@@ -42,6 +42,7 @@ async fn publish(
         world.history.lock().attempt(&published.file);
         if world.plant == Some(Plant::AlertAgain) {
             published.alerts.clear();
+            published.facts.stream = None;
         }
     }
     // Leases make races rare, and only races test the ledger. This commit meets that of the file's next lease.

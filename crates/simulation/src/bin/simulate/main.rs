@@ -30,7 +30,7 @@ pub enum Plant {
     NoPin,
     /// The store ignores the conditions of writes.
     NoFence,
-    /// The ledger forgets the alerts that a file has had.
+    /// The ledger forgets what has been judged of a file, and the alerts that it has had.
     AlertAgain,
 }
 

@@ -159,9 +159,11 @@ impl<'a> Answer<'a> {
     fn outlasts_the_damage(&self, gap: &Uncovered, page: &Page) -> bool {
         // A write that was given up on may still land, and move the date.
         const LEEWAY: jiff::SignedDuration = jiff::SignedDuration::from_secs(10);
+        // The lost lines may be in a local time that names no zone.
+        const ZONES_AHEAD: jiff::SignedDuration = jiff::SignedDuration::from_hours(26);
         let landings = self.world.damage_landed.get(&gap.source).into_iter().flatten();
         let last = landings.filter(|(sent, _)| *sent < page.end).map(|(_, at)| *at).max();
-        last.is_some_and(|last| gap.to > last + LEEWAY)
+        last.is_some_and(|last| gap.to > last + ZONES_AHEAD + LEEWAY)
     }
 
     fn has_lasting_cause(&self, gap: &Uncovered) -> bool {

@@ -1,0 +1,108 @@
+//! What a local source's files are at this moment. Every call blocks.
+
+use std::fs::{self, File, Metadata};
+use std::io::{self, Read};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use spoor_catalog::Mark;
+use spoor_model::{FileVersion, Timestamp};
+use spoor_store::directory_e_tag;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::local::open;
+use super::marks::{Marker, first_line};
+use crate::exclusions::Exclusions;
+
+#[derive(Clone)]
+pub(super) struct Folder {
+    pub root: Arc<Path>,
+    pub exclusions: Arc<Exclusions>,
+}
+
+#[derive(Clone)]
+pub(super) struct Stat {
+    pub version: FileVersion,
+    /// Stays the same through a rename, and tells a file from an earlier one whose inode it has got.
+    pub identity: u64,
+    /// `None` where the file system does not say.
+    pub born: Option<Timestamp>,
+    /// When it was last written, moved or linked.
+    pub changed: Timestamp,
+    pub has_links: bool,
+}
+
+impl Stat {
+    fn of(metadata: &Metadata) -> io::Result<Self> {
+        let time = |seconds, nanos| Timestamp(Timestamp::from_seconds(seconds).0.saturating_add(nanos));
+        let since_1970 = |time: SystemTime| time.duration_since(UNIX_EPOCH).ok();
+        let born = metadata.created().ok().and_then(since_1970).map(|it| Timestamp(it.as_nanos() as i64));
+        let modified = time(metadata.mtime(), metadata.mtime_nsec());
+        Ok(Self {
+            version: FileVersion { etag: directory_e_tag(metadata)?, size: metadata.len(), modified },
+            identity: xxh3_64_with_seed(&metadata.ino().to_le_bytes(), born.map_or(0, |it| it.0 as u64)),
+            born,
+            changed: time(metadata.ctime(), metadata.ctime_nsec()),
+            has_links: metadata.nlink() > 1,
+        })
+    }
+
+    /// A file that was finished before the other began is an earlier generation, however alike they are.
+    pub fn may_be_copy_of(&self, original: &Self) -> bool {
+        let began = original.born.map(|born| born.min(original.version.modified));
+        self.born >= original.born && Some(self.version.modified) >= began
+    }
+}
+
+impl Folder {
+    pub fn stat(&self, key: &str) -> io::Result<Stat> {
+        let metadata = fs::metadata(self.root.join(key))?;
+        if metadata.is_file() { Stat::of(&metadata) } else { Err(io::ErrorKind::NotFound.into()) }
+    }
+
+    /// `None` unless the source has such a file.
+    pub fn find(&self, key: &str) -> Option<Stat> {
+        self.stat(key).ok().filter(|_| !self.exclusions.contain(key))
+    }
+
+    pub fn open(&self, key: &str) -> io::Result<(File, Stat)> {
+        let file = open(&self.root.join(key))?;
+        let stat = Stat::of(&file.metadata()?)?;
+        Ok((file, stat))
+    }
+
+    pub fn starts_with(&self, key: &str, first: u64) -> bool {
+        self.open(key).is_ok_and(|(mut file, _)| first_line(&mut file) == Some(first))
+    }
+
+    /// The file's text as far as the mark's length.
+    pub fn read_to(&self, key: &str, mark: Mark) -> Marker {
+        let marker = Marker::stopping_at([mark.bytes]);
+        match self.open(key) {
+            Ok((file, stat)) => marker.read(&mut file.take(stat.version.size)),
+            Err(_) => marker,
+        }
+    }
+
+    pub fn holds(&self, key: &str, mark: Mark) -> bool {
+        self.read_to(key, mark).has_passed(mark)
+    }
+
+    /// The other keys in the file's folder and in those right below it, where rotation puts logs.
+    pub fn neighbours(&self, key: &str) -> Vec<String> {
+        let list = |prefix: &str| {
+            let entries = fs::read_dir(self.root.join(prefix)).into_iter().flatten().flatten();
+            Vec::from_iter(entries.filter_map(|entry| {
+                Some((format!("{prefix}{}", entry.file_name().to_str()?), entry.file_type().ok()?.is_dir()))
+            }))
+        };
+        let with_below = |(key, is_folder): (String, bool)| match is_folder {
+            true => list(&format!("{key}/")),
+            false => vec![(key, false)],
+        };
+        let all = list(&key[..key.rfind('/').map_or(0, |slash| slash + 1)]).into_iter().flat_map(with_below);
+        all.filter(|(other, is_folder)| !is_folder && other != key).map(|(key, _)| key).collect()
+    }
+}

@@ -1,0 +1,66 @@
+//! Hashes a file's text, to tell whether it extends one that has been judged.
+
+use std::io::{BufRead, BufReader, Read};
+
+use spoor_catalog::Mark;
+use spoor_records::text_of;
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
+
+const FIRST_LINE_BYTES_MAX: u64 = 4 << 10;
+const READ_BYTES: usize = 256 << 10;
+
+/// Takes a text in pieces, and notes its marks at given lengths.
+pub(super) struct Marker {
+    hash: Box<Xxh3Default>,
+    bytes: u64,
+    /// The longest first.
+    stops: Vec<u64>,
+    passed: Vec<Mark>,
+}
+
+impl Marker {
+    pub fn stopping_at(lengths: impl IntoIterator<Item = u64>) -> Self {
+        let mut stops = Vec::from_iter(lengths);
+        stops.sort_unstable_by(|a, b| b.cmp(a));
+        Self { hash: Box::default(), bytes: 0, stops, passed: Vec::new() }
+    }
+
+    /// Reads a stored file as far as the last stop. What cannot be decoded is for indexing to report.
+    pub fn read(mut self, stored: &mut dyn Read) -> Self {
+        let Ok(mut text) = text_of(stored) else { return self };
+        let mut buffer = vec![0; READ_BYTES];
+        while !self.stops.is_empty()
+            && let Ok(length @ 1..) = text.read(&mut buffer)
+        {
+            self.add(&buffer[..length]);
+        }
+        self
+    }
+
+    pub fn add(&mut self, mut text: &[u8]) {
+        while let Some(stop) = self.stops.pop_if(|stop| *stop - self.bytes <= text.len() as u64) {
+            let (before, after) = text.split_at((stop - self.bytes) as usize);
+            self.hash.update(before);
+            (self.bytes, text) = (stop, after);
+            self.passed.push(self.mark());
+        }
+        self.hash.update(text);
+        self.bytes += text.len() as u64;
+    }
+
+    /// Of all that it has taken.
+    pub fn mark(&self) -> Mark {
+        Mark { bytes: self.bytes, hash: self.hash.digest() }
+    }
+
+    pub fn has_passed(&self, mark: Mark) -> bool {
+        self.passed.contains(&mark)
+    }
+}
+
+/// A hash. `None` if the stored file has no text.
+pub(super) fn first_line(stored: &mut dyn Read) -> Option<u64> {
+    let mut line = Vec::new();
+    BufReader::new(text_of(stored).ok()?.take(FIRST_LINE_BYTES_MAX)).read_until(b'\n', &mut line).ok()?;
+    (!line.is_empty()).then(|| xxh3_64(line.trim_ascii_end()))
+}

@@ -1,0 +1,280 @@
+//! Finds whose text a local file has, since logs are written in place, renamed, linked, copied and compressed.
+//!
+//! Text alone proves nothing, as logs without times repeat themselves. It takes the same inode, the same key, a
+//! rotated name, or lines with times that have left another file.
+
+use std::io::{Read, Seek};
+use std::time::Duration;
+
+use spoor_catalog::{CatalogError, Clue, FileEntry, FileOutcome, Ledger, LocalFile, Original, Stream};
+use spoor_model::{FileRef, SourceId};
+use spoor_store::{ReadError, has_grown};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::folder::{Folder, Stat};
+use super::lineage::{Kin, is_dated};
+use super::local::explain;
+use super::marks::{Marker, first_line};
+use super::rotation::{earlier_keys, uncompressed};
+
+/// A log may be written to for this long between being copied and being truncated.
+const COPY_TIME: Duration = Duration::from_secs(60);
+
+const LOGS_MAX: usize = 8;
+
+/// A version of a local file, opened.
+pub(super) struct Sample {
+    folder: Folder,
+    key: String,
+    file: std::fs::File,
+    size: u64,
+    stat: Stat,
+    /// `None` if it has no text.
+    pub local: Option<LocalFile>,
+}
+
+/// The streams that a file's clues lead to, apart from the one under its key.
+#[derive(Default)]
+pub(super) struct Candidates {
+    same_inode: Vec<FileEntry>,
+    /// Of the same log, if the file has a rotated name.
+    same_log: Vec<FileEntry>,
+    same_start: Vec<FileEntry>,
+    pub clues: Vec<Clue>,
+}
+
+impl Sample {
+    pub fn open(folder: Folder, FileRef { key, version, .. }: &FileRef) -> Result<Self, ReadError> {
+        let (file, stat) = folder.open(key).map_err(explain)?;
+        if stat.version.etag != version.etag && !has_grown(&version.etag, &stat.version.etag) {
+            return Err(ReadError::Changed);
+        }
+        let first_line = first_line(&mut (&file).take(version.size));
+        let local = first_line.map(|first_line| LocalFile { identity: stat.identity, first_line });
+        Ok(Self { folder, key: key.clone(), file, size: version.size, stat, local })
+    }
+
+    fn read(&self, marker: Marker) -> Result<Marker, ReadError> {
+        (&self.file).rewind().map_err(explain)?;
+        Ok(marker.read(&mut (&self.file).take(self.size)))
+    }
+
+    /// Whether it is the entry's file, and its text has only grown. Most versions are, and need no clues.
+    pub fn extends(&self, own: &FileEntry) -> Result<bool, ReadError> {
+        match &own.facts.stream {
+            Some(stream) if stream.local.is_some() && stream.local == self.local => {
+                Ok(self.read(Marker::stopping_at([stream.mark.bytes]))?.has_passed(stream.mark))
+            }
+            _ => Ok(false),
+        }
+    }
+
+    /// The name under which the file was written. A number in a name proves no rotation, so the name without it
+    /// must be known too.
+    pub async fn log_name(&self, ledger: &Ledger, source: SourceId) -> Result<String, CatalogError> {
+        for name in earlier_keys(&self.key) {
+            let exists = async || tokio::fs::try_exists(self.folder.root.join(&name)).await.unwrap_or(false);
+            if ledger.file(source, &name).await?.is_some() || exists().await {
+                return Ok(name);
+            }
+        }
+        Ok(uncompressed(&self.key).to_owned())
+    }
+
+    /// Files that were all there together are not each other's earlier selves, so for an old one only the inode counts.
+    pub async fn candidates(
+        &self,
+        ledger: &Ledger,
+        source: SourceId,
+        log: &str,
+        is_old: bool,
+    ) -> Result<Candidates, CatalogError> {
+        let Some(LocalFile { identity, first_line }) = self.local else { return Ok(Candidates::default()) };
+        let mut clues = Vec::new();
+        let mut follow = async |hash: u64, guards: bool, is_followed: bool| {
+            let leads = if guards || is_followed { ledger.leads(source, hash).await? } else { Vec::new() };
+            clues.push(Clue { hash, newest: guards.then(|| leads.first().map_or(0, |lead| lead.stream)) });
+            let mut entries = Vec::new();
+            for lead in leads.iter().filter(|_| is_followed) {
+                let is_other = |entry: &FileEntry| entry.file.key != self.key && entry.facts.stream.is_some();
+                entries.extend(ledger.follow(source, lead).await?.filter(is_other));
+            }
+            Ok::<_, CatalogError>(entries)
+        };
+        let same_inode = follow(identity, true, true).await?;
+
+        let is_rotated = !is_old && log != self.key;
+        let mut same_log = follow(clue_of_log(log, first_line), !is_old, is_rotated).await?;
+        let same_start = follow(first_line, false, !is_old).await?;
+        if is_rotated {
+            let live =
+                ledger.displaced(source, log).await?.into_iter().chain(ledger.file(source, log).await?);
+            let is_unfound = |entry: &FileEntry| may_end_in_first_line(entry) && !same_log.contains(entry);
+            same_log.extend(Vec::from_iter(live.filter(is_unfound)));
+        }
+        Ok(Candidates { same_inode, same_log, same_start, clues })
+    }
+
+    /// Fills in where its text has come from, and where that of its key's entry has gone.
+    pub fn trace(&self, kin: &mut Kin, own: Option<&FileEntry>, found: Candidates) -> Result<(), ReadError> {
+        let Candidates { mut same_inode, mut same_log, mut same_start, .. } = found;
+        let is_this_inode = |entry: &FileEntry| identity(entry) == Some(self.stat.identity);
+        same_inode.retain(is_this_inode);
+        same_log.sort_by_key(|entry| std::cmp::Reverse(stream(entry).mark.bytes));
+        // Moving and compressing keep a file's date, to the nanosecond.
+        let is_unique =
+            |entry: &FileEntry| is_dated(entry) || entry.file.version.modified == self.stat.version.modified;
+        same_start.retain(|entry| is_unique(entry) && !self.is_unchanged(entry));
+        same_start.sort_by_key(|entry| std::cmp::Reverse(stream(entry).mark.bytes));
+        let has_failed = own.is_some_and(|own| matches!(own.outcome, FileOutcome::Failed { .. }));
+        let own = own.filter(|own| own.facts.stream.is_some());
+        let all = own.into_iter().chain(&same_inode).chain(&same_log).chain(&same_start);
+        let text = self.read(Marker::stopping_at(all.map(|entry| stream(entry).mark.bytes)))?;
+        let holds = |entry: &&FileEntry| text.has_passed(stream(entry).mark);
+
+        let grown = own.filter(holds).filter(|own| is_this_inode(own));
+        kin.has_moved = grown.is_none() && own.is_some_and(|own| self.has_moved(own));
+        kin.duplicate_of = same_inode.iter().find_map(|entry| self.link_to(entry));
+        // A log that was emptied in place, and has no times, may well say the same again.
+        let is_renamed = |entry: &&FileEntry| entry.name() != self.key || has_failed;
+        let is_packed =
+            |entry: &FileEntry| self.is_compressed() && entry.name() != kin.log && self.has_left(entry);
+        let is_awaited =
+            |entry: &&FileEntry| (entry.is_displaced() && stream(entry).has_moved) || is_packed(entry);
+        let mut continued = grown
+            .or_else(|| same_inode.iter().filter(holds).find(is_renamed))
+            .or_else(|| same_log.iter().filter(holds).find(is_awaited));
+        if continued.is_none() && kin.duplicate_of.is_none() && !kin.is_old {
+            kin.duplicate_of = self.original(&same_log)?;
+        }
+        if kin.duplicate_of.is_some() {
+            kin.continues = own.filter(holds).cloned();
+            return Ok(());
+        }
+        continued = continued
+            .or_else(|| own.filter(holds).filter(|own| is_dated(own) || !kin.has_moved))
+            .or_else(|| same_log.iter().chain(&same_start).filter(holds).find(|entry| self.has_left(entry)));
+        kin.continues = continued.cloned();
+        self.note_other_logs(kin);
+        let is_longer =
+            |entry: &FileEntry| continued.is_none() && stream(entry).mark.bytes > text.mark().bytes;
+        let is_cut_off = |entry: &&FileEntry| {
+            entry.name() == kin.log
+                && is_dated(entry)
+                && !may_end_in_first_line(entry)
+                && is_longer(entry)
+                && self.has_left(entry)
+        };
+        kin.longer = same_log.iter().rfind(is_cut_off).cloned();
+        // A copy that was still being made when this version was seen.
+        let is_whole = || self.folder.stat(&self.key).is_ok_and(|now| now.version.size == self.size);
+        if same_log.iter().any(is_longer) && !is_whole() { Err(ReadError::Changed) } else { Ok(()) }
+    }
+
+    /// Whichever of its names holds the stream, a file that is rotated from any other must find it.
+    fn note_other_logs(&self, kin: &mut Kin) {
+        let mut logs = Vec::from_iter(kin.continues.iter().flat_map(|entry| stream(entry).logs.clone()));
+        if self.stat.has_links && !kin.is_old {
+            let is_link =
+                |key: &String| self.folder.find(key).is_some_and(|it| it.identity == self.stat.identity);
+            let links = self.folder.neighbours(&self.key).into_iter().filter(is_link).take(LOGS_MAX);
+            logs.extend(links.flat_map(|link| earlier_keys(&link).into_iter().chain([link])));
+        }
+        kin.logs = vec![kin.log.clone()];
+        for (log, local) in logs.into_iter().zip(self.local.into_iter().cycle()) {
+            if !kin.logs.contains(&log) && kin.logs.len() < LOGS_MAX {
+                kin.clues.push(Clue { hash: clue_of_log(&log, local.first_line), newest: None });
+                kin.logs.push(log);
+            }
+        }
+    }
+
+    fn link_to(&self, entry: &FileEntry) -> Option<Original> {
+        let is_shown = entry.outcome != FileOutcome::Forgotten && !entry.facts.gone;
+        let stat =
+            self.folder.find(entry.name()).filter(|it| is_shown && it.identity == self.stat.identity)?;
+        Some(Original { key: entry.name().to_owned(), etag: stat.version.etag })
+    }
+
+    /// The file that this one was copied or compressed from, if that still has all its text.
+    fn original(&self, same_log: &[FileEntry]) -> Result<Option<Original>, ReadError> {
+        let Some(local) = self.local else { return Ok(None) };
+        let packed_from =
+            same_log.iter().filter(|entry| self.is_compressed() && entry.is_listed() && !entry.facts.gone);
+        let mut whole = None;
+        let unpacked = self.is_compressed().then(|| uncompressed(&self.key).to_owned());
+        let likeliest = unpacked.into_iter().chain(packed_from.map(|entry| entry.file.key.clone()));
+        for key in likeliest.chain(earlier_keys(&self.key)) {
+            let Some(stat) = self.folder.find(&key).filter(|stat| self.stat.may_be_copy_of(stat)) else {
+                continue;
+            };
+            if stat.identity != self.stat.identity && self.folder.starts_with(&key, local.first_line) {
+                if whole.is_none() {
+                    whole = Some(self.read(Marker::stopping_at([u64::MAX]))?.mark());
+                }
+                if whole.is_some_and(|whole| self.folder.holds(&key, whole)) {
+                    return Ok(Some(Original { key, etag: stat.version.etag }));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    fn is_compressed(&self) -> bool {
+        uncompressed(&self.key) != self.key
+    }
+
+    fn is_unchanged(&self, entry: &FileEntry) -> bool {
+        let now = self.folder.stat(&entry.file.key);
+        now.is_ok_and(|now| now.version.same_content(&entry.file.version))
+    }
+
+    /// Whether the entry's text is no longer under its name.
+    fn has_left(&self, entry: &FileEntry) -> bool {
+        let Some(now) = self.folder.stat(entry.name()).ok().filter(|_| !entry.is_displaced()) else {
+            return true;
+        };
+        let is_another = Some(now.identity) != identity(entry) && !is_dated(entry);
+        is_another || !(self.is_unchanged(entry) || self.folder.holds(entry.name(), stream(entry).mark))
+    }
+
+    /// Whether the text that was under this key has been rotated.
+    fn has_moved(&self, own: &FileEntry) -> bool {
+        let Stream { mark, local: Some(local), .. } = *stream(own) else { return false };
+        let log = [earlier_keys(&self.key), vec![self.key.clone()], stream(own).logs.clone()].concat();
+        let is_renamed = |key: &String| self.folder.find(key).is_some_and(|it| it.identity == local.identity);
+        let is_copied = |key: &String| {
+            let is_alike = earlier_keys(key).iter().any(|name| log.contains(name))
+                && self
+                    .folder
+                    .find(key)
+                    .is_some_and(|it| it.changed >= own.file.version.modified.minus(COPY_TIME))
+                && (may_end_in_first_line(own) || self.folder.starts_with(key, local.first_line));
+            is_alike && {
+                let text = self.folder.read_to(key, mark);
+                text.has_passed(mark)
+                    || (is_dated(own) && !may_end_in_first_line(own) && text.mark().bytes < mark.bytes)
+            }
+        };
+        let neighbours = self.folder.neighbours(&self.key);
+        (local.identity != self.stat.identity && neighbours.iter().any(is_renamed))
+            || neighbours.iter().any(is_copied)
+    }
+}
+
+/// Its first line may then have gone on since, and is no clue.
+fn may_end_in_first_line(entry: &FileEntry) -> bool {
+    entry.facts.stream.is_some() && matches!(entry.outcome, FileOutcome::Indexed { records: 1, .. })
+}
+
+fn clue_of_log(log: &str, first_line: u64) -> u64 {
+    xxh3_64_with_seed(log.as_bytes(), first_line)
+}
+
+fn stream(entry: &FileEntry) -> &Stream {
+    entry.facts.stream.as_ref().expect("only entries with streams are candidates")
+}
+
+fn identity(entry: &FileEntry) -> Option<u64> {
+    stream(entry).local.map(|local| local.identity)
+}

@@ -1,0 +1,175 @@
+//! Works out what each admitted file is to the entries before it, and so how it is to be judged.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use futures::{StreamExt, stream};
+use spoor_catalog::{CatalogError, FileEntry, Ledger};
+use spoor_store::ReadError;
+
+use super::admit::{Admitted, trouble};
+use super::folder::Folder;
+use super::job::Tools;
+use super::lineage::{Kin, is_unmarked};
+use super::marks::Marker;
+use super::origin::Origin;
+use super::rotation::former_names;
+use super::sample::Sample;
+use crate::node::Node;
+use crate::task::Outcome;
+
+/// Each local one keeps a file open.
+const FILES_AT_ONCE: usize = 16;
+/// A key that is overwritten again and again has many, and each costs its alerts.
+const DISPLACED_COMPARED: usize = 4;
+
+impl From<CatalogError> for Untraced {
+    fn from(error: CatalogError) -> Self {
+        Self(ReadError::Unavailable(error.to_string()))
+    }
+}
+
+pub(super) struct Untraced(pub ReadError);
+
+/// Fills in each file's kin.
+pub(super) async fn trace(
+    ledger: &Ledger,
+    tools: &Tools,
+    files: Vec<Admitted>,
+) -> Vec<(Admitted, Result<(), Untraced>)> {
+    let trace_one = |mut file: Admitted| async move {
+        let traced = match (file.origin.clone(), file.folder.clone()) {
+            (Origin::Directory(_), Some(folder)) => trace_local(ledger, folder, &mut file).await,
+            _ => trace_object(ledger, tools, &mut file).await,
+        };
+        (file, traced)
+    };
+    stream::iter(files).map(trace_one).buffered(FILES_AT_ONCE).collect().await
+}
+
+async fn latest_displaced(ledger: &Ledger, file: &Admitted) -> Result<Vec<FileEntry>, CatalogError> {
+    let Some(own) = file.replaces.as_ref().filter(|_| !file.item.is_redone) else { return Ok(Vec::new()) };
+    let mut displaced = ledger.displaced(own.file.source, &own.file.key).await?;
+    displaced.sort_by_key(|entry| std::cmp::Reverse(entry.seq));
+    displaced.truncate(DISPLACED_COMPARED);
+    Ok(displaced)
+}
+
+/// An object can only have the text of one that had its key.
+async fn trace_object(ledger: &Ledger, tools: &Tools, file: &mut Admitted) -> Result<(), Untraced> {
+    if file.item.is_redone {
+        file.kin.continues = file.replaces.clone().filter(|own| own.facts.stream.is_some());
+        return Ok(());
+    }
+    file.kin.displaced = latest_displaced(ledger, file).await?;
+    let entries = file.replaces.iter().chain(&file.kin.displaced);
+    let marked = Vec::from_iter(entries.filter_map(|entry| Some((entry, entry.facts.stream.as_ref()?.mark))));
+    if marked.is_empty() {
+        return Ok(());
+    }
+    let marker = Marker::stopping_at(marked.iter().map(|(_, mark)| mark.bytes));
+    let mut input = tools.fetcher.start([file.input()]).remove(0);
+    let read = tools.pool.run(move || (marker.read(&mut input), input.take_error())).await;
+    // If decoding panics, it will again when the file is indexed, which blames the file.
+    let Some((text, error)) = read else { return Ok(()) };
+    error.map_or(Ok(()), |error| Err(Untraced(error)))?;
+    let extended = marked.into_iter().filter(|(_, mark)| text.has_passed(*mark));
+    file.kin.continues = extended.min_by_key(|(_, mark)| u64::MAX - mark.bytes).map(|(it, _)| it.clone());
+    Ok(())
+}
+
+async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T, ReadError> + Send + 'static,
+) -> Result<T, Untraced> {
+    let done = tokio::task::spawn_blocking(work).await;
+    done.unwrap_or_else(|error| Err(ReadError::Unavailable(error.to_string()))).map_err(Untraced)
+}
+
+async fn trace_local(ledger: &Ledger, folder: Folder, file: &mut Admitted) -> Result<(), Untraced> {
+    let (version, own) = (file.item.file.clone(), file.replaces.clone());
+    let source = version.source;
+    let (sample, has_grown, own) = blocking(move || {
+        let sample = Sample::open(folder, &version)?;
+        let has_grown = own.as_ref().map_or(Ok(false), |own| sample.extends(own))?;
+        Ok((sample, has_grown, own))
+    })
+    .await?;
+    let (log, unmarked) = (sample.log_name(ledger, source).await?, std::mem::take(&mut file.kin.unmarked));
+    let mut kin = Kin { is_old: file.item.historical, log, local: sample.local, unmarked, ..Kin::default() };
+    if has_grown {
+        let logs = own.iter().flat_map(|own| &own.facts.stream).flat_map(|it| it.logs.clone()).collect();
+        file.kin = Kin { continues: own, logs, ..kin };
+        return Ok(());
+    }
+    let mut candidates = sample.candidates(ledger, source, &kin.log, kin.is_old).await?;
+    kin.clues = std::mem::take(&mut candidates.clues);
+    file.kin = blocking(move || sample.trace(&mut kin, own.as_ref(), candidates).map(|()| kin)).await?;
+    if file.kin.continues.is_none() && file.kin.duplicate_of.is_none() {
+        file.kin.displaced = latest_displaced(ledger, file).await?;
+        note_unmarked(ledger, file).await?;
+    }
+    Ok(())
+}
+
+/// Text that was last indexed by a release without marks may have alerted under any name of its log.
+async fn note_unmarked(ledger: &Ledger, file: &mut Admitted) -> Result<(), CatalogError> {
+    let (source, log) = (file.item.file.source, &file.kin.log);
+    let is_rotated = *log != file.item.file.key && (file.item.is_redone || !file.item.historical);
+    if !is_rotated && !file.replaces.as_ref().is_some_and(is_unmarked) {
+        return Ok(());
+    }
+    let Some(live) = ledger.file(source, log).await? else { return Ok(()) };
+    let has_been_rotated_since = live.facts.generation > 1;
+    let mut entries = ledger.displaced(source, log).await?;
+    entries.extend([live].into_iter().chain(file.replaces.clone()));
+    entries.retain(is_unmarked);
+    if entries.is_empty() && has_been_rotated_since {
+        return Ok(());
+    }
+    let listed = ledger.log_alerts(source, log).await?;
+    let batches = listed.iter().chain(entries.iter().flat_map(|entry| &entry.alerts));
+    // Lines cannot have come from a file that alerted only after they were indexed.
+    let indexed = file.replaces.as_ref().filter(|_| file.item.is_redone).map(|entry| entry.seq);
+    let batches = batches.filter(|batch| indexed.is_none_or(|seq| batch.born < seq)).copied().collect();
+    let reading = file.descent().reading;
+    file.kin.unmarked.is_reframed = entries.iter().any(|entry| entry.facts.reading != reading);
+    file.kin.unmarked.batches = batches;
+    Ok(())
+}
+
+/// Takes out the files that the catalog would refuse beside an earlier one of the batch, since they are of its stream.
+pub(super) fn leave_out_rivals(files: &mut Vec<Admitted>) {
+    let mut claimed = HashSet::new();
+    files.retain(|Admitted { kin, item, .. }| {
+        let guards = kin.clues.iter().filter(|clue| clue.newest.is_some()).map(|clue| clue.hash);
+        let claims = match &kin.continues {
+            Some(entry) => vec![entry.stream_id()],
+            None => guards.collect(),
+        };
+        let is_free = claims.iter().all(|claim| !claimed.contains(&(item.source.id, *claim)));
+        claimed.extend(claims.into_iter().filter(|_| is_free).map(|claim| (item.source.id, claim)));
+        is_free
+    });
+}
+
+/// Gives each file the past that it is to be judged by.
+pub(super) async fn recall(node: &Node, ledger: &Ledger, files: &mut [Admitted]) -> Result<(), Outcome> {
+    let recall_one = |file: &Admitted| {
+        let source = &file.item.source;
+        let is_due =
+            |entry: &FileEntry| ledger.snapshot().source(source.id).is_some_and(|it| it.must_reindex(entry));
+        let (past, mut lineage) = file.descent().past(&source.name, file.item.is_redone, is_due);
+        lineage.batches.retain(|_| file.item.runs_rules);
+        (past, lineage)
+    };
+    let (pasts, lineages): (Vec<_>, Vec<_>) = files.iter().map(recall_one).unzip();
+    let recorded = node.rules.recorded(&lineages, former_names).await.map_err(trouble)?;
+    for ((file, mut past), recorded) in files.iter_mut().zip(pasts).zip(recorded) {
+        past.recorded = recorded;
+        let item = Arc::get_mut(&mut file.item).ok_or(Outcome::Again)?;
+        // A line that has been found once must stay so.
+        item.is_open &= past.old_bytes != item.file.version.size;
+        item.past = past;
+    }
+    Ok(())
+}
