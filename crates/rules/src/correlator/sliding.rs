@@ -93,7 +93,9 @@ impl Slider<'_> {
             fresh_of_kind = (event.is_fresh() && event.kind == kind).then_some(end).or(fresh_of_kind);
             // A sequence is live by its own steps, and any other window by any of its matches.
             let is_live = live >= Some(left) && self.rule.measure != Measure::InputsInOrder;
-            if fresh < Some(left) || (is_live && kind == Kind::Historical) {
+            let has_more_refunds =
+                events.get(end + 1).is_some_and(|it| it.time == event.time && it.is_refund(self.rule));
+            if fresh < Some(left) || has_more_refunds || (is_live && kind == Kind::Historical) {
                 continue;
             }
             let Some((value, first)) = running.value(events[left].time, kind) else { continue };

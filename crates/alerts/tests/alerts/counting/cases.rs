@@ -171,6 +171,14 @@ async fn sums_are_exact() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_sum_is_tried_only_with_all_the_refunds_of_an_instant() {
+    let mut rig = Rig::new(&native("stats sum(v) as s by user | where s > 6")).await;
+    rig.land(&pays("ann", 30, "-1").repeat(2)).await;
+    rig.land_as(&pays("ann", 0, "8"), true).await;
+    assert_eq!(rig.so_far().await, ["ann 8h"]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_new_query_starts_afresh() {
     let sigma = correlation("type: event_count, rules: [a], condition: {gte: 3}");
     for (old, new) in [
