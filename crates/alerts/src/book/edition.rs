@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use spoor_model::Timestamp;
 use spoor_rules::{MAX_TOTAL_BYTES, Refusal, Rule, RuleSet};
 
+use super::Saving;
 use crate::error::{AlertsError, Result};
 use crate::stored::{pack, unpack};
 
@@ -81,14 +82,8 @@ impl Edition {
     }
 
     /// The edition with every rule that can be saved, and what became of each. Their IDs must differ.
-    pub fn with_rules(
-        &self,
-        rules: &[Rule],
-        replace: Option<&[String]>,
-        now: Timestamp,
-    ) -> (Self, Vec<SaveOutcome>) {
-        let mut outcomes: Vec<SaveOutcome> =
-            rules.iter().map(|rule| self.outcome_of(rule, replace)).collect();
+    pub fn with_rules(&self, rules: &[Rule], saving: &Saving, now: Timestamp) -> (Self, Vec<SaveOutcome>) {
+        let mut outcomes: Vec<SaveOutcome> = rules.iter().map(|rule| self.outcome_of(rule, saving)).collect();
         self.refuse_past_the_total(rules, &mut outcomes);
         // Each round refuses at least one more rule, and a refusal can leave another without its input.
         loop {
@@ -137,16 +132,25 @@ impl Edition {
         }
     }
 
-    fn outcome_of(&self, rule: &Rule, replace: Option<&[String]>) -> SaveOutcome {
+    fn outcome_of(&self, rule: &Rule, saving: &Saving) -> SaveOutcome {
         let id = &rule.info().id;
         let title = || self.loaded[id].as_ref().map_or(id, |old| &old.info().title).clone();
+        let edited = saving.versions.get(id);
+        let outdated = |what: &str| SaveOutcome::Refused {
+            reason: format!("the saved rule has been {what} since it was read"),
+            exists: false,
+        };
         match self.pages.get(id) {
+            None | Some(Page { text: None, .. }) if edited.is_some() => outdated("removed"),
             None => SaveOutcome::Added { version: 1 },
             Some(Page { version, text: None, .. }) => SaveOutcome::Added { version: version + 1 },
             Some(Page { version, text: Some(text), .. }) if text == rule.text() => {
                 SaveOutcome::Unchanged { version: *version }
             }
-            Some(_) if replace.is_some_and(|ids| !ids.contains(id)) => SaveOutcome::Refused {
+            Some(Page { version, .. }) if edited.is_some_and(|edited| edited != version) => {
+                outdated("changed")
+            }
+            Some(_) if saving.replace.as_ref().is_some_and(|ids| !ids.contains(id)) => SaveOutcome::Refused {
                 reason: format!("a saved rule, \"{}\", already has this ID", title()),
                 exists: true,
             },

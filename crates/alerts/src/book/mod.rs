@@ -3,7 +3,7 @@
 mod copies;
 mod edition;
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -63,6 +63,8 @@ pub struct ListedRule {
 pub struct Saving {
     /// The IDs of the saved rules that may be overwritten. None for any.
     pub replace: Option<Vec<String>>,
+    /// The versions that were edited, by ID. A rule that has been changed or removed since is refused.
+    pub versions: BTreeMap<String, u32>,
     /// If the saved rules are lost, these take their place.
     pub replace_lost: bool,
 }
@@ -176,17 +178,13 @@ impl RuleBook {
         self.save(files, Saving::default()).await
     }
 
-    pub async fn save(
-        &self,
-        files: Vec<RuleFile>,
-        Saving { replace, replace_lost }: Saving,
-    ) -> Result<Vec<SavedRule>> {
-        let if_lost = if replace_lost { IfLost::Replace } else { IfLost::Fail };
+    pub async fn save(&self, files: Vec<RuleFile>, saving: Saving) -> Result<Vec<SavedRule>> {
+        let if_lost = if saving.replace_lost { IfLost::Replace } else { IfLost::Fail };
         let documents = compute(move || load_files(&files)).await?;
         let rules: Vec<Rule> = documents.iter().filter_map(|(_, rule)| rule.as_ref().ok().cloned()).collect();
         let now = self.0.backend.environment.now();
         let outcomes = self.change(if_lost, move |edition| {
-            let (next, outcomes) = edition.with_rules(&rules, replace.as_deref(), now);
+            let (next, outcomes) = edition.with_rules(&rules, &saving, now);
             let is_change =
                 |it: &SaveOutcome| matches!(it, SaveOutcome::Added { .. } | SaveOutcome::Updated { .. });
             Ok((outcomes.iter().any(is_change).then_some(next), outcomes))
@@ -207,10 +205,10 @@ impl RuleBook {
         self.change(IfLost::Fail, move |edition| Ok((Some(edition.without(&ids)?), ()))).await
     }
 
-    /// The saved YAML of one rule.
-    pub async fn text(&self, id: &str) -> Result<String> {
+    /// The saved YAML of one rule, and its version.
+    pub async fn text(&self, id: &str) -> Result<(String, u32)> {
         let (_, edition) = self.edition(&*self.0.backend.catalog.confirmed().await?).await?;
-        let text = edition.pages.get(id).and_then(|page| page.text.clone());
+        let text = edition.pages.get(id).and_then(|page| Some((page.text.clone()?, page.version)));
         text.ok_or_else(|| AlertsError::no_rule(id))
     }
 

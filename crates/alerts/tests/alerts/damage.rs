@@ -127,7 +127,7 @@ async fn rules_that_are_lost_are_reported_and_replaced_only_on_request() {
         assert!(book.for_snapshot(&node.catalog.latest()).await.is_err(), "indexing must wait");
         assert!(book.add(files.clone()).await.is_err());
 
-        book.save(files, spoor_alerts::Saving { replace_lost: true, replace: None }).await.unwrap();
+        book.save(files, spoor_alerts::Saving { replace_lost: true, ..Default::default() }).await.unwrap();
         node.land("a.log", "new\n").await;
         assert_eq!((node.all_ids().await.len(), node.alerts.lost_rules()), (1, None));
     }

@@ -1,9 +1,10 @@
 // The alerts view: each recorded match, with its evidence and how far its delivery has come.
 
 import { AlertFeed } from "./alert-feed.js";
-import { arrange, button, fill, h, row, select, showFailure, update } from "./dom.js";
-import { count, counted, text, time } from "./format.js";
+import { arrange, button, fill, h, row, select, update } from "./dom.js";
+import { counted, text, time } from "./format.js";
 import { evidence } from "./line.js";
+import { readings } from "./readings.js";
 import { go, link } from "./route.js";
 import { watchStatus } from "./status.js";
 
@@ -19,6 +20,20 @@ const ORDERS = {
   rule: ["By rule", (a, b) => a.title.localeCompare(b.title)],
   source: ["By source", (a, b) => a.source.localeCompare(b.source)],
 };
+
+/** @param {string} text */
+const folded = (text) => text.normalize().toLowerCase();
+
+/** @param {string} words @param {string} order @returns {import("./alert-feed.js").Choice} */
+function choiceOf(words, order) {
+  const [, compare] = ORDERS[order] ?? ORDERS[""];
+  const holds = (/** @type {string} */ text) => folded(text).includes(folded(words));
+  return {
+    wants: ({ title, rule, tags, raw }) =>
+      !words || holds(`${title} ${rule} ${tags}`) || [...readings(raw)].some(({ text }) => holds(text)),
+    compare: (a, b) => compare(a, b) || Date.parse(b.time) - Date.parse(a.time),
+  };
+}
 
 /** @type {import("./route.js").View} */
 export function alertsView(main, params, signal) {
@@ -52,7 +67,8 @@ export function alertsView(main, params, signal) {
   for (const control of Object.values(forPage)) {
     control.oninput = () => {
       history.replaceState(null, "", link("alerts", state()));
-      show();
+      chosen = choiceOf(forPage.words.value.trim(), forPage.sort.value);
+      choose();
     };
   }
 
@@ -66,54 +82,88 @@ export function alertsView(main, params, signal) {
   fill(main, h("div", "bar outcome filters", ...controls, total), notice, h("div", "scroll", list, end));
 
   // A notification links to its alerts by their `range`.
-  const feed = new AlertFeed({ ...values(forNode), ...values({ range: box("range", "") }) }, signal);
+  const filter = { ...values(forNode), ...values({ range: box("range", "") }) };
+  let chosen = choiceOf(forPage.words.value.trim(), forPage.sort.value);
+  let shownMax = PAGE_ALERTS;
   /** Kept, so that a row stays open while others arrive. @type {Map<string, HTMLElement>} */
   let rows = new Map();
-  let shownMax = PAGE_ALERTS;
+  let feeding = new AbortController();
+  const newFeed = () => new AlertFeed(filter, chosen, shownMax, AbortSignal.any([signal, feeding.signal]));
+  let feed = newFeed();
+  /** The feed that is being read. @type {AlertFeed | undefined} */
+  let reading;
+  /** The status's counts when all that is shown was last up to date. @type {string | undefined} */
+  let seen;
+
+  function choose() {
+    seen = undefined;
+    if (!feed.choose(chosen, shownMax)) {
+      feeding.abort();
+      feeding = new AbortController();
+      feed = newFeed();
+      read();
+    }
+    show();
+  }
 
   function show() {
-    const words = forPage.words.value.trim().toLowerCase();
-    const [, compare] = ORDERS[forPage.sort.value] ?? ORDERS[""];
-    const chosen = feed.alerts
-      .filter((alert) =>
-        `${alert.title} ${alert.rule} ${alert.tags} ${alert.raw}`.toLowerCase().includes(words),
-      )
-      .sort((a, b) => compare(a, b) || Date.parse(b.time) - Date.parse(a.time));
-    const shown = chosen.slice(0, shownMax);
+    const shown = feed.first(shownMax);
     rows = new Map(
       shown.map((alert) => [alert.id, withDelivery(rows.get(alert.id) ?? alertRow(alert), alert)]),
     );
     arrange(list, [...rows.values()]);
-    const among = feed.hasOlder ? ` among the ${count(feed.alerts.length)} recorded last` : "";
-    fill(total, counted(chosen.length, "alert") + among);
-    async function showMore() {
-      if (chosen.length <= shownMax) await feed.readOlder();
+    const provisional = feed.isWhole ? "" : " so far; those still being read may come first";
+    fill(total, counted(feed.total, "alert") + provisional);
+    const more = button("More alerts", () => {
       shownMax += PAGE_ALERTS;
-      show();
-    }
-    const more = button(chosen.length > shownMax ? "More alerts" : "Read older alerts", () =>
-      showMore().catch(showFailure(notice)),
-    );
-    if (chosen.length > shownMax || feed.hasOlder) fill(end, h("div", "bar", more));
-    else fill(end, !chosen.length && h("div", "empty", "No such alert has been recorded."));
+      choose();
+    });
+    if (feed.total > shownMax) update(end, h("div", "bar", more));
+    else fill(end, feed.isWhole && !feed.total && h("div", "empty", "No such alert has been recorded."));
   }
 
-  /** @type {string | undefined} */
-  let seen;
-  let isReading = false;
-  watchStatus(async ({ status, silence }) => {
-    // A token that is limited to some sources is not given these counts, and has to look.
-    const counts = status?.destinations && JSON.stringify([status.alerts_recorded, status.destinations]);
-    if (isReading || silence || (counts && counts === seen)) return;
-    isReading = true;
-    await feed.readNews().then(() => {
-      seen = counts;
+  /** @param {string} [counts] */
+  async function read(counts) {
+    const mine = (reading = feed);
+    seen = counts;
+    try {
+      do {
+        await mine.read();
+        show();
+      } while (!mine.isWhole);
+      await mine.readDeliveries(shownMax);
       fill(notice);
       show();
-    }, showFailure(notice));
-    isReading = false;
+    } catch (error) {
+      const { name, message } = /** @type {Error} */ (error);
+      if (name === "AbortError") return;
+      seen = undefined;
+      fill(
+        notice,
+        h("pre", { className: "bad", role: "alert" }, `What is shown may be out of date: ${message}`),
+      );
+    } finally {
+      if (reading === mine) reading = undefined;
+    }
+  }
+
+  watchStatus(({ status, silence }) => {
+    // A token that is limited to some sources is not given these counts, and has to look.
+    const delivery = status?.destinations?.map((/** @type {any} */ it) => [
+      it.name,
+      it.delivered,
+      it.backlog,
+      it.withheld,
+    ]);
+    const counts = delivery && JSON.stringify([status.alerts_recorded, delivery]);
+    if (reading || silence) return;
+    // The counts may be ahead of the listed states.
+    if (!counts || counts !== seen || feed.first(shownMax).some(isPending)) read(counts);
   }, signal);
 }
+
+/** @param {any} alert */
+const isPending = (alert) => Object.values(alert.delivery ?? {}).includes("pending");
 
 /** @param {HTMLElement} element @param {any} alert */
 function withDelivery(element, alert) {
@@ -121,10 +171,9 @@ function withDelivery(element, alert) {
   const delivery =
     states.map(([name, state]) => `${name}: ${state}`).join(", ") ||
     (alert.historical ? "withheld" : "no destination");
-  const waiting = states.some(([, state]) => state === "pending");
   update(
     /** @type {Element} */ (element.querySelector(".delivery")),
-    h("span", waiting ? "warn" : "quiet", delivery),
+    h("span", isPending(alert) ? "warn" : "quiet", delivery),
   );
   return element;
 }
@@ -140,7 +189,7 @@ function alertRow(alert) {
     h("span", "delivery"),
   ];
   return row(summary, () => {
-    /** @type {[string, import("./dom.js").Child][]} */
+    /** @type {[string, import("./dom.js").One][]} */
     const facts = [
       [
         "rule",

@@ -2,19 +2,21 @@
 
 /**
  * @typedef {{source: string, file: string, record: number, time: string, raw: string, time_guessed?: boolean,
- *   fields?: Record<string, unknown>}} Line
+ *   fields?: Record<string, unknown>, fields_cut?: boolean}} Line
  * @typedef {{source: string, from: string, to: string, reason: string}} Uncovered
  * @typedef {{status: string, lines: number, uncovered: Uncovered[], cursor?: string, lag_seconds: number | null,
  *   hints?: string[], warnings?: string[], stats: Record<string, number>}} Summary
- * @typedef {{method?: string, body?: unknown, signal?: AbortSignal}} Options
+ * @typedef {{method?: string, body?: unknown, signal?: AbortSignal, patience?: number}} Options
+ *   `patience` is the longest that a list may fall silent, in milliseconds
  */
 
 export class Refusal extends Error {
   /** @param {{error: string, message?: string, suggestion?: string, span?: {start: number, end: number},
-   *   cost?: import("./format.js").Cost}} details */
-  constructor(details) {
+   *   cost?: import("./format.js").Cost}} details @param {number} status */
+  constructor(details, status = 0) {
     super(details.error);
     this.details = details;
+    this.status = status;
   }
 }
 
@@ -41,7 +43,7 @@ async function send(path, { method, body, signal }) {
   // A node's refusals are JSON, so anything else comes from a proxy in front of it.
   if (!details && response.status >= 502)
     throw new Unreachable(`A proxy answered ${response.status} for the node.`);
-  throw new Refusal(details ?? { error: `The server answered ${response.status}.` });
+  throw new Refusal(details ?? { error: `The server answered ${response.status}.` }, response.status);
 }
 
 /** @param {string} path @param {Options} [options] @returns {Promise<any>} */
@@ -60,17 +62,31 @@ function exactly(_key, value, context) {
 
 /** @param {string} path @param {Options} [options] @returns {AsyncGenerator<any>} */
 export async function* lines(path, options = {}) {
-  const body = /** @type {ReadableStream<BufferSource>} */ ((await send(path, options)).body);
+  const stalled = new AbortController();
+  const signal = AbortSignal.any([stalled.signal, ...(options.signal ? [options.signal] : [])]);
+  /** @template T @param {Promise<T>} awaited */
+  function patiently(awaited) {
+    const giveUp = () => stalled.abort(new DOMException("The node stopped answering.", "TimeoutError"));
+    const timer = options.patience && setTimeout(giveUp, options.patience);
+    return awaited
+      .catch((error) => Promise.reject(signal.reason ?? error))
+      .finally(() => clearTimeout(timer));
+  }
+  const response = await patiently(send(path, { ...options, signal }));
+  const body = /** @type {ReadableStream<BufferSource>} */ (response.body);
   const reader = body.pipeThrough(new TextDecoderStream()).getReader();
-  const read = () => reader.read().catch(rethrow);
+  const read = () => patiently(reader.read().catch(rethrow));
   let rest = "";
   try {
     for (let chunk = await read(); !chunk.done; chunk = await read()) {
       const texts = (rest + chunk.value).split("\n");
       rest = texts.pop() ?? "";
       for (const text of texts) {
-        options.signal?.throwIfAborted();
-        yield JSON.parse(text, /^\{"type":"(line|row)".*"(fields|values)":/.test(text) ? exactly : undefined);
+        signal.throwIfAborted();
+        yield JSON.parse(
+          text,
+          /^\{"type":"(line|row)".*"(fields|values)":/s.test(text) ? exactly : undefined,
+        );
       }
     }
   } finally {

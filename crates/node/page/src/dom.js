@@ -1,6 +1,13 @@
 // Builds elements. Strings always become text nodes, so log text can never become markup.
 
-/** @typedef {Node | string | null | undefined | false} Child */
+import { count } from "./format.js";
+
+/** @typedef {Node | string | null | undefined | false} One */
+/** @typedef {One | One[]} Child a long list stays a list, since a call takes only so many arguments */
+
+const PORTION = 1000;
+/** Characters that cannot be seen, or that change the order in which others are shown. */
+const HIDDEN = /([\p{Bidi_Control}\u200b\u2060\ufeff])/u;
 
 /**
  * @template {keyof HTMLElementTagNameMap} Tag
@@ -21,7 +28,20 @@ export function h(tag, properties = {}, ...children) {
 
 /** @param {Element} element @param {Child[]} children */
 export function fill(element, ...children) {
-  element.replaceChildren(.../** @type {(Node | string)[]} */ (children.filter(Boolean)));
+  const all = new DocumentFragment();
+  for (const child of children.flat()) {
+    if (typeof child !== "string") all.append(...(child ? [child] : []));
+    else child.split(HIDDEN).forEach((part, index) => part && all.append(index % 2 ? disarmed(part) : part));
+  }
+  element.replaceChildren(all);
+}
+
+/** It is shown by its number and moves nothing, but is still there when the text is copied. @param {string} character */
+function disarmed(character) {
+  const element = h("span", "hidden-character");
+  element.textContent = character;
+  element.dataset.number = character.charCodeAt(0).toString(16).toUpperCase().padStart(4, "0");
+  return element;
 }
 
 /** Like `fill`, but what is the same stays, and with it the user's focus and selection. @param {Element} element @param {Child[]} children */
@@ -70,6 +90,21 @@ export function moreButton(label, load) {
   return bar;
 }
 
+/**
+ * The first items, and a button for as many more.
+ * @template T @param {T[]} items @param {(item: T) => Node[]} show @returns {Node[]}
+ */
+export function inPortions(items, show, from = 0) {
+  const shown = items.slice(from, from + PORTION).flatMap(show);
+  const rest = items.length - from - PORTION;
+  const more = button(
+    `${count(rest)} more`,
+    () => more.replaceWith(...inPortions(items, show, from + PORTION)),
+    "more",
+  );
+  return rest > 0 ? [...shown, more] : shown;
+}
+
 /** @param {string} label @param {string[][]} options values and their texts @param {string} value */
 export function select(label, options, value) {
   const element = h(
@@ -98,7 +133,7 @@ export function table(columns, rows) {
     h(
       "tbody",
       {},
-      ...rows.map((cells) => h("tr", {}, ...cells.map((cell, index) => labelled(cell, columns[index])))),
+      rows.map((cells) => h("tr", {}, ...cells.map((cell, index) => labelled(cell, columns[index])))),
     ),
   );
 }

@@ -27,8 +27,8 @@ function ofSource(source) {
       `Check that ${url} exists and that the nodes may list it. Listing resumes by itself.`,
     ],
     indexing_error && [
-      `Files of ${name} cannot be read: ${indexing_error}`,
-      "Check that the nodes may read them, and may use their key if they are encrypted. They are tried again by themselves.",
+      `Indexing of ${name} is held up: ${indexing_error}`,
+      "Check that the nodes may write to the index, and may read the logs and use their key if they are encrypted. The files are tried again by themselves.",
     ],
     queue_error && [
       `The queue of ${name} cannot be read: ${queue_error}`,

@@ -54,6 +54,13 @@ export function time(value) {
     : new Date(value).toISOString().replace("T", " ").slice(0, -1);
 }
 
+/** @param {import("./api.js").Uncovered} gap */
+export function gapText({ source, from, to, reason }) {
+  const bound = (/** @type {string} */ at) =>
+    at.startsWith("1677") ? "the start" : at.startsWith("2262") ? "the end" : time(at);
+  return `${source} from ${bound(from)} to ${bound(to)}: ${reason}`;
+}
+
 /** A field's value as text. @param {unknown} value @returns {string} */
 export function text(value) {
   if (Array.isArray(value)) return value.map(text).join(", ");

@@ -9,6 +9,8 @@ import { watchStatus } from "./status.js";
 
 const FILES_SHOWN_MAX = 200;
 const LIST_PATIENCE_MS = 7000;
+/** One file may take another's place and leave the count as it was. */
+const FILES_REREAD_MS = 10_000;
 /** A state of files, what counts them in a source's status, and a title. */
 const TROUBLED_FILES = [
   ["failed", "files_failed", "Failed files"],
@@ -27,7 +29,7 @@ export function healthView(main, _params, signal) {
 
   /** Lists that are being read. One that is slow must not hold up the rest, nor pile up. */
   const reading = new Set();
-  /** How many files there were when each list of them was read. */
+  /** When each list of files was read, and how many there were. */
   const listed = new Map();
   /** @param {Element} place @param {string} path @param {(items: any[]) => Child[]} show */
   async function showList(place, path, show) {
@@ -49,7 +51,7 @@ export function healthView(main, _params, signal) {
     main.querySelector(".health")?.classList.toggle("stale", Boolean(silence || refusal));
     if (!status) return update(overview, h("div", "empty bad", refusal ?? "The node has not answered yet."));
     update(age, `As of ${time(heard).slice(11, 19)} UTC.`, refusal && h("span", "bad", ` ${refusal}`));
-    update(overview, faultList(status), figures(status), ...sections(status));
+    update(overview, faultList(status, Boolean(silence || refusal)), figures(status), ...sections(status));
     if (silence || refusal) return;
     showList(queries, "queries", (running) => queriesSection(running, cancel));
     for (const [index, [state, counter, title]] of TROUBLED_FILES.entries()) {
@@ -60,8 +62,12 @@ export function healthView(main, _params, signal) {
       const path = `files?state=${state}&limit=${FILES_SHOWN_MAX}`;
       // Listing files reads the ledger, which is too dear to do at every report.
       if (!total) fill(files[index]);
-      else if (listed.get(path) !== total)
-        showList(files[index], path, (items) => (listed.set(path, total), filesSection(title, total, items)));
+      else if (listed.get(path)?.total !== total || heard - listed.get(path).heard >= FILES_REREAD_MS)
+        showList(
+          files[index],
+          path,
+          (items) => (listed.set(path, { total, heard }), filesSection(title, total, items)),
+        );
       if (!total) listed.delete(path);
     }
   }, signal);
@@ -75,12 +81,15 @@ const section = (title, columns, rows) => [
   h("section", { hidden: !rows.length }, h("h2", {}, title), table(columns, rows)),
 ];
 
-/** @param {any} status */
-function faultList(status) {
+/** @param {any} status @param {boolean} isStale */
+function faultList(status, isStale) {
   const shown = faults(status).map(([what, remedy]) =>
     h("div", "fault", sentence("bad", what), sentence("remedy", remedy)),
   );
-  return h("div", "faults", ...shown, !shown.length && h("div", "good", "Nothing needs attention."));
+  const verdict = isStale
+    ? h("div", "bad", "The node gives no status, so the cluster's health is not known.")
+    : !shown.length && h("div", "good", "Nothing needs attention.");
+  return h("div", "faults", verdict, shown);
 }
 
 /** @param {any} status */

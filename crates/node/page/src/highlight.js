@@ -1,6 +1,6 @@
 // Finds what to highlight in a line: a guess, which never decides what is shown.
 
-import { split } from "./query-text.js";
+import { readings } from "./readings.js";
 
 /** @typedef {(text: string) => [number, number][]} Finder gives places in order, which do not overlap */
 
@@ -47,33 +47,26 @@ function addressesIn(text, networks) {
   });
 }
 
-/** The texts that a query looks for, without fields, operators and what it excludes. @param {string} query */
-function wantedWords(query) {
-  const filter = split(query)[0].replace(/\bnot\s+(\([^)]*\)|\S+)|\bdomain\(|[\w.@-]+!=\S+/gi, " ");
-  const values = filter.replace(
-    /(?<=^|[\s(])(?:"[^"]*"|[a-z_@][\w.@-]*)(?: ?==? ?|:|\s+in\b)(?=([^\s()]*))/gi,
-    (head, value) => (head.length > 2 && network(head + value) ? head : ""),
-  );
-  return [...values.matchAll(/"((?:[^"]|"")+)"|[^\s()*",]+/g)]
-    .map(([all, quoted]) => quoted?.replaceAll('""', '"') ?? all)
-    .filter((word) => word.length > 1 && !/^(and|or)$/i.test(word));
+/** @param {string} word */
+function spellings(word) {
+  if (/^[\da-f]{2}(:[\da-f]{2}){5}$/.test(word)) return word.replaceAll(":", "[:.-]?");
+  return word.replace(/[\\^$.*+?()[\]{}|/]/g, "\\$&");
 }
 
-/** @param {string} query @returns {Finder} */
-export function highlights(query) {
-  const words = wantedWords(query);
+/** @param {string[]} sought what the query looks for @returns {Finder} */
+export function highlights(sought) {
+  const words = sought.filter((word) => word.length > 1);
   const networks = words.map(network).filter((holds) => holds !== null);
-  const spellings = words
-    .filter((word) => !network(word))
-    .flatMap((word) => [JSON.stringify(word).slice(1, -1), word]);
-  const pattern = new RegExp(
-    spellings.map((word) => word.replace(/[\\^$.*+?()[\]{}|/]/g, "\\$&")).join("|") || "(?!)",
-    "gi",
-  );
-  return (text) => {
-    /** @type {[number, number][]} */
+  const texts = words.filter((word) => !network(word));
+  const pattern = new RegExp(texts.map(spellings).join("|") || "(?!)", "gi");
+  /** @param {import("./readings.js").Reading} reading @returns {[number, number][]} */
+  function placesIn({ text, written }) {
     const ofWords = [...text.matchAll(pattern)].map(({ 0: word, index }) => [index, index + word.length]);
     const places = [...ofWords, ...(networks.length ? addressesIn(text, networks) : [])];
+    return places.map(([start, end]) => [written(start), written(end)]);
+  }
+  return (text) => {
+    const places = [...readings(text)].flatMap(placesIn);
     let reached = 0;
     return places.sort(([a], [b]) => a - b).filter(([start, end]) => start >= reached && (reached = end));
   };

@@ -1,7 +1,7 @@
 // Matches over time. Dragging zooms, and what an answer did not cover is hatched.
 
 import { fill, h } from "./dom.js";
-import { count, time } from "./format.js";
+import { count, gapText, time } from "./format.js";
 
 const BARS_MAX = 160;
 const STEP_SECONDS = [1, 5, 15, 60, 300, 900, 3600, 10800, 21600, 86400, 259200, 604800, 2592000, 31536000];
@@ -28,11 +28,10 @@ export function histogram(zoom) {
   }
 
   /**
-   * @param {[number, number][]} points times and their counts
-   * @param {[number, number]} range
-   * @param {import("./api.js").Uncovered[]} uncovered
+   * @param {import("./timeline.js").Timeline} timeline
+   * @param {import("./api.js").Uncovered[]} unreadable where lines could not be read, though the index may count them
    */
-  function draw(points, [from, to], uncovered) {
+  function draw({ points, range: [from, to], uncovered }, unreadable = []) {
     const step = stepFor(to - from);
     const floor = (/** @type {number} */ at) => Math.floor(at / step) * step;
     [start, end] = [floor(from), floor(to - 1) + step];
@@ -45,7 +44,8 @@ export function histogram(zoom) {
       bar.style.height = `${(lines / peak) * 80}%`;
       return bar;
     });
-    const gaps = uncovered.map((gap) =>
+    const hatched = new Map([...uncovered, ...unreadable].map((gap) => [gapText(gap), gap]));
+    const gaps = [...hatched.values()].map((gap) =>
       band("uncovered", Date.parse(gap.from), Date.parse(gap.to), `${gap.source}: ${gap.reason}`),
     );
     const ticks = [0, 25, 50, 75, 100].map((percent) => {
@@ -63,10 +63,12 @@ export function histogram(zoom) {
       ? "shown, of more"
       : reasons.length
         ? "in what was covered"
-        : "in all";
+        : unreadable.length
+          ? "indexed, of which some cannot be read"
+          : "in all";
     fill(
       element,
-      ...gaps,
+      gaps,
       ...bars,
       ...ticks,
       h("span", "peak", `${count(total)} ${extent}, ${count(peak)} in the tallest bar`),

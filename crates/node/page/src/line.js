@@ -1,13 +1,14 @@
 // One log line: a dense row that opens to its fields, its text and its neighbours.
 
 import { answer, missing } from "./api.js";
-import { button, fill, h, row, showFailure } from "./dom.js";
-import { time } from "./format.js";
-import { valueButton } from "./values.js";
+import { button, fill, h, inPortions, row, showFailure } from "./dom.js";
+import { count, time } from "./format.js";
+import { valueButtons } from "./values.js";
 
 const ROW_CHARACTERS = 400;
 /** Titles, headers and comments are numbered from here on. */
 const RECORD_MAX = 1e12;
+const NEIGHBOUR_CHARACTERS = 4000;
 const LEAD_CHARACTERS = 50;
 const HIGHLIGHTED_CHARACTERS_MAX = 100_000;
 
@@ -41,20 +42,37 @@ function excerpt(raw, finder) {
   ];
 }
 
+/** @param {import("./api.js").Line} line @param {boolean} isHit */
+function neighbour({ record, raw }, isHit) {
+  const rest = raw.length - NEIGHBOUR_CHARACTERS;
+  function showAll() {
+    fill(element, `${record}  ${raw}`);
+  }
+  const element = h(
+    "pre",
+    isHit ? "hit" : "",
+    `${record}  ${raw.slice(0, NEIGHBOUR_CHARACTERS)}`,
+    rest > 0 && button(`… ${count(rest)} more characters`, showAll, "plain link"),
+  );
+  return element;
+}
+
 /** Where a line is, its text, and a button for the lines around it. @param {import("./api.js").Line} line @param {Finder} finder */
 export function evidence(line, finder) {
   const { source, file, record } = line;
   const around = h("div", "around");
+  let reading = new AbortController();
   async function showAround() {
+    reading.abort();
+    reading = new AbortController();
     fill(around);
     // With its time and text, the line is found even if its file has been rotated since.
     const body = { source, file, record, time: line.time, raw: line.raw };
     let fileNow = file;
-    const summary = await answer("context", { body }, (event) => {
+    const summary = await answer("context", { body, signal: reading.signal }, (event) => {
       if (event.type !== "line") return;
       fileNow = event.file;
-      const text = `${event.record}  ${event.raw.slice(0, 10 * ROW_CHARACTERS)}`;
-      around.append(h("pre", event.record === record ? "hit" : "", text));
+      around.append(neighbour(event, event.record === record));
     });
     if (fileNow !== file) around.prepend(h("div", "warn", `The line is now in ${fileNow}.`));
     around.append(...missing(summary).map((gap) => h("div", "bad", gap.reason)));
@@ -66,20 +84,22 @@ export function evidence(line, finder) {
     h("span", "quiet", place),
     button("Surrounding lines", () => showAround().catch(showFailure(around))),
   );
-  return [bar, around, h("pre", {}, ...highlighted(line.raw, placesIn(line.raw, finder)))];
+  return [bar, around, h("pre", {}, highlighted(line.raw, placesIn(line.raw, finder)))];
 }
 
-/** @param {import("./api.js").Line} line @param {Finder} finder @param {import("./values.js").State} state */
-export function lineRow(line, finder, state) {
+/** @param {import("./api.js").Line} line @param {Finder} finder @param {import("./values.js").Origin} origin */
+export function lineRow(line, finder, origin) {
   const text = h("span", "grow", ...excerpt(line.raw, finder));
   const when = line.time_guessed
     ? h("span", { className: "time guessed", title: "This time is a guess" }, time(line.time))
     : h("span", "time", time(line.time));
   return row([when, h("span", "source", line.source), text], () => {
-    const fields = Object.entries(line.fields ?? {}).flatMap(([name, values]) => [
+    const fields = inPortions(Object.entries(line.fields ?? {}), ([name, values]) => [
       h("dt", {}, name),
-      h("dd", {}, ...[values].flat().map((value) => valueButton(name, value, state))),
+      h("dd", {}, valueButtons(name, values, origin)),
     ]);
-    return [...evidence(line, finder), h("dl", {}, ...fields)];
+    const cut =
+      line.fields_cut && h("div", "warn", "It has more fields than are listed. All can be searched.");
+    return [...evidence(line, finder), h("dl", {}, fields), cut];
   });
 }

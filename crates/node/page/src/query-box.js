@@ -3,20 +3,25 @@
 import { call, Refusal } from "./api.js";
 import { button, fill, h, sentence } from "./dom.js";
 import { counted, scanCost } from "./format.js";
-import { isList } from "./query-text.js";
+import { isList } from "./list-guess.js";
 
 const PAUSE_BEFORE_CHECK_MS = 250;
 const MIRRORED_CHARACTERS_MAX = 4000;
+/** A box turns a carriage return into a line feed, so one that a query looks for is shown as this. */
+const RETURN = "␍";
 
 /**
  * @param {string} initial @param {boolean} initialIsList
  * @param {() => object} scope @param {() => void} submit @param {AbortSignal} signal
  */
 export function queryBox(initial, initialIsList, scope, submit, signal) {
+  const hasReturns = !initialIsList && initial.includes("\r");
+  const shown = hasReturns ? initial.replaceAll("\r", RETURN) : initial;
+  const typed = () => (hasReturns ? input.value.replaceAll(RETURN, "\r") : input.value);
   const placeholder =
     "10.1.2.3     domain(evil.com)     user=root | count by host     or paste a list of indicators";
   const input = h("textarea", {
-    value: initial,
+    value: shown,
     rows: 1,
     spellcheck: false,
     autocapitalize: "off",
@@ -24,7 +29,7 @@ export function queryBox(initial, initialIsList, scope, submit, signal) {
     placeholder,
   });
   // It lies behind the input with the same text, which gives the box its height and the mistake its underline.
-  const mirror = h("pre", { ariaHidden: "true" }, `${initial.slice(0, MIRRORED_CHARACTERS_MAX)} `);
+  const mirror = h("pre", { ariaHidden: "true" }, `${shown.slice(0, MIRRORED_CHARACTERS_MAX)} `);
   const reading = h("div", { className: "reading quiet", role: "status" });
   let [timer, holdsList] = [0, initialIsList];
 
@@ -39,13 +44,13 @@ export function queryBox(initial, initialIsList, scope, submit, signal) {
   }
 
   async function check() {
-    const text = input.value;
+    const text = typed();
     if (!text.trim()) return fill(reading);
     const asked = holdsList
       ? call("sweep-lists", { body: { list: text }, signal })
       : call("explain", { body: { ...scope(), query: text }, signal });
     const read = await asked.catch((error) => error);
-    if (text !== input.value) return;
+    if (text !== typed()) return;
     if (read instanceof Refusal) return showMistake(read.details);
     if (read instanceof Error) return fill(reading);
     if (holdsList)
@@ -67,14 +72,18 @@ export function queryBox(initial, initialIsList, scope, submit, signal) {
   function showMistake({ error, message, suggestion, span }) {
     fill(reading, h("span", "bad", message ?? error), suggestion && ` · ${suggestion}`, switchButton());
     if (!span) return;
-    const encoded = new TextEncoder().encode(input.value);
+    const encoded = new TextEncoder().encode(typed());
     const part = (/** @type {number} */ from, to = encoded.length) =>
-      new TextDecoder("utf-8", { ignoreBOM: true }).decode(encoded.slice(from, to));
+      new TextDecoder("utf-8", { ignoreBOM: true }).decode(encoded.slice(from, to)).replaceAll("\r", RETURN);
     fill(mirror, part(0, span.start), h("u", {}, part(span.start, span.end) || " "), `${part(span.end)} `);
   }
 
   input.oninput = () => {
-    holdsList = isList(input.value, holdsList);
+    // The lines of one quoted value are no list.
+    const outside = holdsList
+      ? input.value
+      : input.value.replace(/"[^"]*"/g, (it) => it.replaceAll("\n", " "));
+    holdsList = isList(outside, holdsList);
     fill(mirror, `${input.value.slice(0, MIRRORED_CHARACTERS_MAX)} `);
     clearTimeout(timer);
     timer = setTimeout(check, PAUSE_BEFORE_CHECK_MS);
@@ -93,5 +102,5 @@ export function queryBox(initial, initialIsList, scope, submit, signal) {
     submit();
   };
   check();
-  return { element: h("div", "query", mirror, input), input, reading, holdsList: () => holdsList };
+  return { element: h("div", "query", mirror, input), input, reading, typed, holdsList: () => holdsList };
 }

@@ -2,21 +2,19 @@
 
 import { answer, call, missing, Refusal, Unreachable } from "./api.js";
 import { button, fill, h, sentence, showFailure, table } from "./dom.js";
-import { bytes, count, counted, duration, lag, lateLag, scanCost, text, time } from "./format.js";
+import { bytes, count, counted, duration, gapText, lag, lateLag, scanCost, text, time } from "./format.js";
+import { highlights } from "./highlight.js";
 import { lineRow } from "./line.js";
-import { isAlias } from "./query-text.js";
+import { mayBeList } from "./list-guess.js";
+import { asQuery } from "./query-text.js";
 import { link } from "./route.js";
 import { requestScope } from "./scope.js";
 import { whenNodeAnswers } from "./status.js";
-import { valueButton } from "./values.js";
+import { valueButtons } from "./values.js";
 
 export const TABLE_ROWS_MAX = 2000;
 const NOTICES_MAX = 100;
 const NEEDS_SCAN = /^over the scan limit|^skipped$/;
-
-/** @param {string} bound */
-const boundText = (bound) =>
-  bound.startsWith("1677") ? "the start" : bound.startsWith("2262") ? "the end" : time(bound);
 
 /** @template T @param {T[]} items @param {(item: T) => Node} show */
 function notices(items, show) {
@@ -33,6 +31,10 @@ export class Results {
   /** Of every page so far, since a page names only its own gaps. @type {import("./api.js").Uncovered[]} */
   uncovered = [];
   scans = false;
+  /** Whether any page has ended with its summary. */
+  isAnswered = false;
+  /** Of a search's query. @type {import("./query-text.js").Outline | undefined} */
+  outline;
   /** Goes with each request, once the user has raised the limit on scans. @type {{max_scan_bytes?: number}} */
   allowance = {};
   /** @type {any[]} */
@@ -42,21 +44,22 @@ export class Results {
   /** Entries of a sweep's list. @type {any[]} */
   #notSearched = [];
 
-  /**
-   * @param {import("./values.js").State} state @param {import("./highlight.js").Finder | null} finder
-   * @param {AbortSignal} signal
-   */
-  constructor(state, finder, signal) {
+  /** @type {import("./highlight.js").Finder | null} */
+  #finder = null;
+  #pages = 0;
+
+  /** @param {import("./values.js").State} state @param {AbortSignal} signal */
+  constructor(state, signal) {
     this.state = state;
-    this.finder = finder;
     this.signal = signal;
   }
 
   /**
    * Adds to what is shown. Gives nothing if it failed or was cancelled.
    * @param {string} path @param {object} request @param {() => unknown} again runs this same part once more
+   * @param {(outline?: import("./query-text.js").Outline) => object} begin gives what the request needs for such a query
    */
-  async run(path, request, again) {
+  async run(path, request, again, begin = () => ({})) {
     const cancel = new AbortController();
     const progress = h("span", {}, "Searching… ");
     fill(
@@ -72,7 +75,11 @@ export class Results {
     };
     const signal = AbortSignal.any([this.signal, cancel.signal]);
     try {
-      const body = { ...request, ...this.allowance };
+      if (path === "search" && !this.outline) {
+        this.outline = await call("outline", { body: request, signal });
+        this.#finder = highlights(this.outline?.sought ?? []);
+      }
+      const body = { ...request, ...begin(this.outline), ...this.allowance };
       const summary = await answer(path, { body, signal }, (event) => this.#take(event, progress));
       this.#conclude(summary);
       if (summary.uncovered.some((gap) => NEEDS_SCAN.test(gap.reason))) this.#offerScan(retry);
@@ -97,7 +104,10 @@ export class Results {
     return () => {
       lists.forEach((list, index) => (list.length = lengths[index]));
       this.uncovered = uncovered;
-      fill(this.body, ...shown.filter((element) => !element.matches(".bar")));
+      fill(
+        this.body,
+        shown.filter((element) => !element.matches(".bar")),
+      );
       fill(this.notice);
     };
   }
@@ -119,7 +129,7 @@ export class Results {
   #take(event, progress) {
     if (event.type === "line") {
       this.lines.push(event);
-      this.body.append(lineRow(event, this.finder, this.state));
+      this.body.append(lineRow(event, this.#finder, this));
     } else if (event.type === "row") {
       this.#rows.push(event.values);
     } else if (event.type === "indicator") {
@@ -140,6 +150,8 @@ export class Results {
 
   /** @param {import("./api.js").Summary} summary */
   #conclude(summary) {
+    this.isAnswered = true;
+    this.#pages += 1;
     const all = [...missing(this), ...summary.uncovered];
     this.uncovered = [
       ...new Map(all.map((gap) => [JSON.stringify([gap.source, gap.from, gap.reason]), gap])).values(),
@@ -170,8 +182,7 @@ export class Results {
       ...notices(this.#notSearched, (entry) => this.#notSearchedNotice(entry)),
       ...notices(
         gaps.filter((gap) => gap.reason !== "skipped"),
-        ({ source, from, to, reason }) =>
-          sentence("bad", `Not covered: ${source} from ${boundText(from)} to ${boundText(to)}: ${reason}`),
+        (gap) => sentence("bad", `Not covered: ${gapText(gap)}`),
       ),
       ...(summary.warnings ?? []).map((warning) => sentence("warn", warning)),
       ...(summary.hints ?? []).map((hint) => sentence("warn hint", hint)),
@@ -187,9 +198,10 @@ export class Results {
       const rest = this.#notSearched.length ? `, ${count(this.#notSearched.length)} not searched` : "";
       return `${count(summary.lines)} of ${counted(this.#indicators.length, "indicator")} seen${rest}`;
     }
-    const [which, found] = this.#rows.length
-      ? ["first", counted(this.#rows.length, "row")]
-      : ["newest", counted(this.lines.length, "line")];
+    const [which, found] =
+      this.#rows.length || this.outline?.columns.length
+        ? ["first", counted(this.#rows.length, "row")]
+        : ["newest", counted(this.lines.length, "line")];
     return limited ? `the ${which} ${found}; there are more` : found;
   }
 
@@ -198,18 +210,17 @@ export class Results {
     if (isPartial) return "Nothing was found in the part that was covered. This is no all-clear.";
     if (hints?.length || warnings?.length)
       return "Nothing was found, but read the above before you take that for an all-clear.";
-    const { from, to, sources } = this.state;
+    const { q = "", from, to, sources } = this.state;
+    if (mayBeList(q))
+      return "No line holds all of these at once. For a list of indicators that is no all-clear: choose Sweep as a list.";
     const range = from || to ? `from ${from || "the start"} to ${to || "the end"}` : "over all time";
-    return `No line matches in ${sources || "any source"} ${range}.`;
+    const what = this.outline?.columns.length ? "The query leaves no row" : "No line matches";
+    return `${what} in ${sources || "any source"} ${range}.`;
   }
 
   /** @param {string} label @param {string} query */
   #searchLink(label, query) {
-    return h(
-      "a",
-      { className: "mono", href: link("search", { ...this.state, as: undefined, q: query }) },
-      label,
-    );
+    return h("a", { className: "mono", href: link("search", { ...this.state, ...asQuery(query) }) }, label);
   }
 
   /** @param {any} entry */
@@ -236,19 +247,11 @@ export class Results {
 
   #showRows() {
     const columns = Object.keys(this.#rows[0]);
-    const { q } = this.state;
-    const fields = columns.filter(
-      (column) =>
-        q && !/^(count|time|@(time|source|file|record|raw))$|\(/.test(column) && !isAlias(q, column),
-    );
+    const fields = this.outline?.field_columns ?? [];
     this.#showTable(columns, this.#rows, (values) =>
       columns.map((column) =>
         fields.includes(column)
-          ? h(
-              "span",
-              "values",
-              ...[values[column]].flat().map((value) => valueButton(column, value, this.state)),
-            )
+          ? h("span", "values", valueButtons(column, values[column], this))
           : text(values[column]),
       ),
     );
@@ -256,8 +259,9 @@ export class Results {
 
   /** @param {string[]} columns @param {any[]} items @param {(item: any) => import("./dom.js").Child[]} cells */
   #showTable(columns, items, cells) {
-    const rest = items.length - TABLE_ROWS_MAX;
+    const most = this.#pages * TABLE_ROWS_MAX;
+    const rest = items.length - most;
     const more = rest > 0 && h("div", "empty", `${count(rest)} more are in the export.`);
-    fill(this.body, table(columns, items.slice(0, TABLE_ROWS_MAX).map(cells)), more);
+    fill(this.body, table(columns, items.slice(0, most).map(cells)), more);
   }
 }

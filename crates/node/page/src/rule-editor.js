@@ -1,18 +1,22 @@
 // Edits a rule: tests it on a sample, backtests it and saves it.
 
-import { call, list } from "./api.js";
+import { call, list, Refusal } from "./api.js";
 import { button, fill, h, moreButton, select, sentence, showFailure, table } from "./dom.js";
 import { count, text as valueText, time } from "./format.js";
 import { Results } from "./results.js";
-import { go } from "./route.js";
+import { go, link } from "./route.js";
+import { readRule, RuleSaving, silencing } from "./rule-saving.js";
 import { requestScope, scopeControls } from "./scope.js";
 
 const BACKTEST_LINES = 200;
 
 /** JSON strings are YAML strings too, so any query survives. @param {URLSearchParams} params */
 function draft(params) {
+  // With its ID in the address, the draft is still the same rule after a reload.
+  const id = params.get("draft") ?? `rule-${Date.now().toString(36)}`;
+  history.replaceState(null, "", link("rules", { ...Object.fromEntries(params), draft: id }));
   const sources = params.get("sources")?.split(",");
-  const lines = [`id: rule-${Date.now().toString(36)}`, "title: Name what this finds", "level: medium"];
+  const lines = [`id: ${id.replace(/[^\w-]/g, "")}`, "title: Name what this finds", "level: medium"];
   return [
     ...lines,
     ...(sources ? [`sources: ${JSON.stringify(sources)}`] : []),
@@ -43,12 +47,13 @@ function testOutcome({ count: matched, matches, unfed, source, notes = [] }) {
 
 /** @param {URLSearchParams} params @param {AbortSignal} signal @param {() => void} onChange */
 export function editor(params, signal, onChange) {
-  const id = params.get("id");
+  let id = params.get("id");
   const text = h("textarea", {
     rows: 16,
     spellcheck: false,
     ariaLabel: "Rule",
     value: id ? "" : draft(params),
+    disabled: Boolean(id),
   });
   const sample = h("textarea", {
     rows: 3,
@@ -58,8 +63,16 @@ export function editor(params, signal, onChange) {
   });
   const output = h("div", { className: "scroll", role: "status" });
   const scope = scopeControls(new URLSearchParams({ last: "720" }), signal);
-  const path = `rules/${encodeURIComponent(id ?? "")}`;
-  if (id) call(path, { signal }).then((rule) => (text.value = rule.text), showFailure(output));
+  const saving = new RuleSaving();
+  if (id)
+    readRule(id, signal)
+      .then((rule) => {
+        saving.edited.set(rule.id, rule);
+        text.value = rule.text;
+      }, showFailure(output))
+      .finally(() => (text.disabled = false));
+  // It was said of another text.
+  text.oninput = () => output.querySelectorAll(".said.good").forEach((said) => said.remove());
 
   // Field maps and kinds of log belong to a source, so a sample is read as one's.
   const source = select("Sample's source", [["", "As whichever source fits"]], "");
@@ -77,7 +90,7 @@ export function editor(params, signal, onChange) {
     backtesting.abort();
     backtesting = new AbortController();
     const state = scope.state();
-    const results = new Results(state, null, AbortSignal.any([signal, backtesting.signal]));
+    const results = new Results(state, AbortSignal.any([signal, backtesting.signal]));
     const request = { text: text.value, ...requestScope(state), limit: BACKTEST_LINES, fields: true };
     fill(output, h("div", "bar outcome", results.outcome), results.notice, results.body);
     /** @param {string} [cursor] */
@@ -88,45 +101,68 @@ export function editor(params, signal, onChange) {
     await showPage();
   }
 
-  /** The rules that this editor may overwrite without asking. */
-  const own = new Set(id ? [id] : []);
+  let isSaving = false;
   async function save() {
-    const send = () => list("rules", { body: { files: [{ text: text.value }], replace: [...own] }, signal });
-    let saved = await send();
-    const taken = saved.filter((rule) => rule.exists);
-    if (
-      taken.length &&
-      confirm(`${taken.map((rule) => `${rule.id}: ${rule.reason}`).join("\n")}\n\nOverwrite it?`)
-    ) {
-      taken.forEach((rule) => own.add(rule.id));
-      saved = await send();
-    }
-    saved.filter((rule) => !rule.reason).forEach((rule) => own.add(rule.id));
+    if (isSaving) return;
+    isSaving = true;
+    const hold = (/** @type {Event} */ leaving) => leaving.preventDefault();
+    addEventListener("beforeunload", hold);
+    fill(output, h("div", "said", "Saving…"));
+    const typed = text.value;
+    const result = await saving.save(typed).catch((/** @type {Error} */ error) => error);
+    removeEventListener("beforeunload", hold);
+    isSaving = false;
+    const failures =
+      result instanceof Error
+        ? [
+            `${result instanceof Refusal && result.status < 500 ? "Not saved" : "It may not have been saved"}: ${result.message}`,
+          ]
+        : result.outcomes.filter((rule) => rule.reason).map((rule) => `Not saved: ${rule.reason}`);
+    if (signal.aborted) return void (failures.length && alert(`${id ?? "New rule"}. ${failures.join("\n")}`));
     fill(
       output,
-      ...saved.map((rule) =>
-        sentence(
-          rule.reason ? "said bad" : "said good",
-          rule.reason ? `Not saved: ${rule.reason}` : `${rule.id}: ${rule.status}, version ${rule.version}`,
-        ),
-      ),
+      failures.map((failure) => sentence("said bad", failure)),
     );
+    if (result instanceof Error) return;
+    if (text.value === typed) text.value = result.text;
+    showSaved(result);
     onChange();
   }
+
+  /** @param {Awaited<ReturnType<RuleSaving["save"]>>} result */
+  function showSaved({ outcomes, silenced, overtaken }) {
+    const saved = outcomes.filter((rule) => !rule.reason);
+    output.append(
+      ...saved.map((rule) => sentence("said good", `${rule.id}: ${rule.status}, version ${rule.version}`)),
+    );
+    if (silenced.length) output.append(sentence("said warn", silencing(silenced)));
+    for (const { now } of overtaken)
+      if (now)
+        output.append(h("div", "said", `Version ${now.version} of ${now.id} is:`, h("pre", {}, now.text)));
+    const overwrite = () => (overtaken.forEach((rule) => saving.accept(rule)), save());
+    if (overtaken.length) output.append(h("div", "said", action("Save anyway", overwrite)));
+    if (!saved.length || saved.some((rule) => rule.id === id)) return;
+    id = String(saved[0].id);
+    history.replaceState(null, "", link("rules", { id }));
+    showTop();
+  }
+
   async function remove() {
-    if (!confirm(`Stop running ${id}? Its alerts stay.`)) return;
-    await call(path, { method: "DELETE", signal });
-    go("rules");
+    if (!id || !confirm(`Stop running ${id}? Its alerts stay.`)) return;
+    await call(`rules/${encodeURIComponent(id)}`, { method: "DELETE" });
+    if (!signal.aborted) go("rules");
   }
   const action = (/** @type {string} */ label, /** @type {() => Promise<void>} */ act, className = "") =>
     button(label, () => act().catch(showFailure(output)), className);
-  const top = h(
-    "div",
-    "bar",
-    h("b", "grow", id ?? "New rule"),
-    id && action("Remove", remove),
-    action("Save", save, "primary"),
-  );
+  const top = h("div", "bar");
+  const showTop = () =>
+    fill(
+      top,
+      h("b", "grow", id ?? "New rule"),
+      id && action("Remove", remove),
+      action("Save", save, "primary"),
+    );
+  showTop();
   const trials = h(
     "div",
     "bar",

@@ -49,18 +49,13 @@ export function scopeControls(params, signal) {
     () => {},
   );
 
-  /** For an address. A relative range is frozen, so the link shows the same lines tomorrow. */
+  /** For an address. A relative range gets a fixed start, and no end, since a log's clock may be ahead of this one. */
   function state() {
     const sources = [...chosen].join(",");
     if (range.value === "custom") return { from: from.value.trim(), to: to.value.trim(), sources };
     if (!range.value) return { sources };
-    const now = Date.now();
-    return {
-      last: range.value,
-      from: new Date(now - Number(range.value) * HOUR_MS).toISOString(),
-      to: new Date(now).toISOString(),
-      sources,
-    };
+    const start = new Date(Date.now() - Number(range.value) * HOUR_MS);
+    return { last: range.value, from: start.toISOString(), sources };
   }
   return { elements: [range, from, to, h("details", "picker", label, choices)], state };
 }

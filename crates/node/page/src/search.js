@@ -3,10 +3,10 @@
 import { answer, missing } from "./api.js";
 import { button, fill, h, moreButton, showFailure } from "./dom.js";
 import { exportAnswer } from "./export.js";
-import { highlights } from "./highlight.js";
 import { histogram } from "./histogram.js";
+import { isList } from "./list-guess.js";
 import { queryBox } from "./query-box.js";
-import { isList, split } from "./query-text.js";
+import { asQuery } from "./query-text.js";
 import { Results, TABLE_ROWS_MAX } from "./results.js";
 import { go, link } from "./route.js";
 import { requestScope, scopeControls } from "./scope.js";
@@ -26,9 +26,8 @@ export function searchView(main, params, signal) {
   const scope = scopeControls(params, signal);
   const box = queryBox(query, isSweep, () => requestScope(scope.state()), submit, signal);
   function submit() {
-    const text = box.input.value.trim() || "*";
-    const as = box.holdsList() ? "list" : text.includes("\n") ? "query" : undefined;
-    go("search", { q: text, as, ...scope.state() });
+    const q = box.typed().trim() || "*";
+    go("search", { ...(box.holdsList() ? { q, as: "list" } : asQuery(q)), ...scope.state() });
   }
   const bar = h("div", "bar", box.element, ...scope.elements, button("Search", submit, "primary"));
   bar.onkeydown = (event) =>
@@ -42,23 +41,24 @@ export function searchView(main, params, signal) {
   const here = { ...state, long: undefined, q: query };
   const request = { query, ...requestScope(state) };
   const [path, body] = isSweep ? ["sweep", { list: query, ...requestScope(state) }] : ["search", request];
-  const results = new Results(here, isSweep ? null : highlights(query), signal);
+  const results = new Results(here, signal);
   const chart = histogram((from, to) => go("search", { ...here, last: undefined, from, to }));
-  chart.element.hidden = Boolean(isSweep || split(query)[1]);
+  chart.element.hidden = true;
   const fields = h("aside", { className: "fields", ariaLabel: "Fields" });
   const download = (/** @type {"csv" | "jsonl"} */ format) => () =>
     exportAnswer(format, path, { ...body, ...results.allowance }, signal).then(
       (caveat) => caveat && results.notice.append(h("div", "warn", caveat)),
       showFailure(results.notice),
     );
-  const newestLog = chart.element.hidden && !state.to ? newestTime(request, signal) : undefined;
+  /** For an answer that shows no lines. @type {Promise<number | undefined> | undefined} */
+  let newestLog;
   const actions = h(
     "div",
     "bar outcome",
     results.outcome,
     button("Export CSV", download("csv")),
     button("JSON", download("jsonl")),
-    linkButton(state, results, newestLog),
+    linkButton(state, results, () => newestLog),
   );
   if (!isSweep) actions.append(button("Save as rule", () => go("rules", { query, sources: state.sources })));
   fill(
@@ -71,55 +71,89 @@ export function searchView(main, params, signal) {
     h("div", "split", fields, results.body),
   );
 
-  let isCounted = false;
-  const countAll = () =>
-    countTimeline({ ...request, ...results.allowance }, signal).then((timeline) => {
-      chart.draw(...timeline);
-      isCounted = true;
+  /** @type {import("./timeline.js").Timeline | undefined} */
+  let counted;
+  /** @param {import("./query-text.js").Outline} outline @param {import("./timeline.js").Timeline} ofLines */
+  const countAll = (outline, ofLines) =>
+    countTimeline({ ...request, ...results.allowance }, outline, ofLines, signal).then((timeline) => {
+      counted = timeline;
+      chart.draw(counted, missing(results));
     }, showFailure(results.notice));
+
+  /** @param {import("./query-text.js").Outline} [outline] */
+  function begin(outline) {
+    const isPlain = Boolean(outline && !outline.stages);
+    chart.element.hidden = !isPlain;
+    if (!isPlain && !state.to) newestLog ??= newestTime(request, signal);
+    return isSweep ? {} : { limit: isPlain ? PAGE_LINES : TABLE_ROWS_MAX };
+  }
   /** @param {string} [cursor] */
   async function showPage(cursor) {
-    const limit = chart.element.hidden ? TABLE_ROWS_MAX : PAGE_LINES;
-    const asked = isSweep ? body : { ...request, cursor, limit, fields: true };
-    const summary = await results.run(path, asked, () => showPage(cursor));
+    const asked = isSweep ? body : { ...request, cursor, fields: true };
+    const summary = await results.run(path, asked, () => showPage(cursor), begin);
     if (!summary) return;
-    showFields(fields, results.lines, here);
+    showFields(fields, results.lines, results);
     if (summary.cursor) {
       results.body.append(moreButton("Older lines", () => showPage(summary.cursor)));
     }
-    if (isCounted || chart.element.hidden) return;
+    const { outline } = results;
+    if (!outline || outline.stages) return;
+    if (counted) return chart.draw(counted, missing(results));
     if (!results.lines.length && !results.uncovered.length) return chart.element.remove();
-    chart.draw(...timelineOfLines(request, results.lines, results.uncovered));
+    const ofLines = timelineOfLines(outline, results.lines, results.uncovered);
+    chart.draw(ofLines);
     // Counting a scan reads everything, so that is the user's decision.
-    if (summary.cursor && results.scans) results.outcome.append(" ", button("Count all", countAll));
-    else if (summary.cursor && !cursor) countAll();
+    if (summary.cursor && results.scans)
+      results.outcome.append(
+        " ",
+        button("Count all", () => countAll(outline, ofLines)),
+      );
+    else if (summary.cursor && !cursor) countAll(outline, ofLines);
   }
   showPage();
 }
 
-/** Of any line in the request's scope. @param {object} request @param {AbortSignal} signal */
-async function newestTime(request, signal) {
-  /** @type {string | undefined} */
-  let newest;
+/** The latest time that a gap may hide. Of one with no end, that is now. @param {import("./api.js").Uncovered} gap */
+const endOf = ({ from, to }) =>
+  to.startsWith("2262") ? Math.max(Date.now(), Date.parse(from)) : Date.parse(to);
+
+/** @param {number[]} times */
+const latest = (times) => times.reduce((a, b) => Math.max(a, b), -Infinity);
+
+/** Of any line in the request's scope, even one that cannot be read. Nothing if that is not known. @param {object} request @param {AbortSignal} signal */
+function newestTime(request, signal) {
+  /** @type {number[]} */
+  const times = [];
   const body = { ...request, query: "*", limit: 1 };
-  await answer("search", { body, signal }, (event) => (newest ??= event.time)).catch(() => {});
-  return newest;
+  return answer("search", { body, signal }, (event) => event.time && times.push(Date.parse(event.time))).then(
+    (summary) => latest([...times, ...missing(summary).map(endOf)]),
+    () => undefined,
+  );
 }
 
 /**
  * @param {import("./values.js").State} state @param {Results} results
- * @param {Promise<string | undefined> | undefined} newestLog for an answer that shows no lines
+ * @param {() => Promise<number | undefined> | undefined} newestLog for an answer that shows no lines
  */
 function linkButton(state, results, newestLog) {
   const searched = Date.now();
-  const copy = button("Copy link", async () => {
-    // An open range is closed, so that newer lines do not change what the link shows. This browser's clock may be
-    // behind the logs', so it has a say only if there is no line.
-    const newest = Date.parse(results.lines[0]?.time ?? (await newestLog) ?? "") || searched;
+  /** An open range is closed, so that newer lines do not change what the link shows, once it is known where. */
+  async function end() {
+    const [line] = results.lines;
+    const newest = line ? Date.parse(line.time) : await (newestLog() ?? -Infinity);
+    if (!results.isAnswered || newest === undefined) return undefined;
+    // This browser's clock may be behind the logs', so it has a say only if there is no line.
     // Without its gaps the link would look complete.
-    const gaps = missing(results).map((gap) => (gap.to.startsWith("2262") ? searched : Date.parse(gap.to)));
-    const to = state.to || new Date(Math.max(newest, ...gaps) + 1).toISOString();
-    history.replaceState(null, "", link("search", { ...state, last: undefined, to }));
+    return new Date(
+      latest([newest > -Infinity ? newest : searched, ...missing(results).map(endOf)]) + 1,
+    ).toISOString();
+  }
+  const copy = button("Copy link", async () => {
+    history.replaceState(
+      null,
+      "",
+      link("search", { ...state, last: undefined, to: state.to || (await end()) }),
+    );
     const copied = await navigator.clipboard?.writeText(location.href).then(
       () => true,
       () => false,

@@ -1,8 +1,8 @@
 // Field values that can be clicked, and the list of fields with their top values.
 
-import { button, fill, h, menu } from "./dom.js";
+import { button, fill, h, inPortions, menu } from "./dom.js";
 import { count, text } from "./format.js";
-import { hunt, narrow, quote, quoteField, split } from "./query-text.js";
+import { asQuery, hunt, narrow, quote, quoteField } from "./query-text.js";
 import { go } from "./route.js";
 
 const TOP_VALUES = 5;
@@ -10,28 +10,34 @@ const FIELDS_OPEN = 4;
 const FIELDS_MAX = 300;
 const VALUE_CHARACTERS_MAX = 2000;
 
-/** @typedef {Record<string, string | undefined>} State the search that a click refines */
+/** @typedef {Record<string, string | undefined>} State */
+/** @typedef {{state: State, outline?: import("./query-text.js").Outline}} Origin the search that a click refines */
 
-/** @param {string} field @param {unknown} value @param {State} state */
-export function valueButton(field, value, state) {
+/** @param {string} field @param {unknown} values one, or a list @param {Origin} origin */
+export function valueButtons(field, values, origin) {
+  return inPortions([values].flat(Infinity), (value) => [valueButton(field, value, origin)]);
+}
+
+/** @param {string} field @param {unknown} value @param {Origin} origin */
+function valueButton(field, value, { state, outline }) {
   const shown = text(value);
   if (value === null) return h("span", "quiet", "null");
   const condition = `${quoteField(field)}=${quote(shown)}`;
   const refine = (/** @type {string} */ added) => () =>
-    go("search", { ...state, q: narrow(state.q ?? "", added) });
+    go("search", { ...state, ...asQuery(narrow(outline, added)) });
   /** @type {[string, () => void][]} */
   const choices = [
     ["Include", refine(condition)],
     ["Exclude", refine(`NOT ${condition}`)],
-    ["Hunt everywhere", () => go("search", { q: hunt(shown) })],
+    ["Hunt everywhere", () => go("search", asQuery(hunt(shown)))],
   ];
   const label =
     shown.length > VALUE_CHARACTERS_MAX ? `${shown.slice(0, VALUE_CHARACTERS_MAX)}…` : shown || '""';
   return button(label, (event) => menu(/** @type {Element} */ (event.currentTarget), choices), "plain");
 }
 
-/** @param {HTMLElement} place @param {import("./api.js").Line[]} lines @param {State} state */
-export function showFields(place, lines, state) {
+/** @param {HTMLElement} place @param {import("./api.js").Line[]} lines @param {Origin} origin */
+export function showFields(place, lines, origin) {
   /** @type {Map<string, {lines: number, values: Map<string, number>}>} */
   const fields = new Map();
   for (const [name, value] of lines.flatMap((line) => Object.entries(line.fields ?? {}))) {
@@ -39,7 +45,7 @@ export function showFields(place, lines, state) {
     fields.set(name, field);
     field.lines += 1;
     for (const each of [value]
-      .flat()
+      .flat(Infinity)
       .filter((each) => each !== null)
       .map(text)) {
       field.values.set(each, (field.values.get(each) ?? 0) + 1);
@@ -50,10 +56,19 @@ export function showFields(place, lines, state) {
   const listed = commonest.map(([name, field]) => {
     const top = [...field.values].sort(([, a], [, b]) => b - a).slice(0, TOP_VALUES);
     const tallies = top.map(([value, lines]) =>
-      h("div", "tally", valueButton(name, value, state), h("span", "grow"), h("span", "quiet", count(lines))),
+      h(
+        "div",
+        "tally",
+        valueButton(name, value, origin),
+        h("span", "grow"),
+        h("span", "quiet", count(lines)),
+      ),
     );
     const exact = () =>
-      go("search", { ...state, q: `${split(state.q ?? "")[0]} | top 100 ${quoteField(name)}` });
+      go("search", {
+        ...origin.state,
+        ...asQuery(`${origin.outline?.matching || "*"} | top 100 ${quoteField(name)}`),
+      });
     // A field whose values repeat, yet differ, tells most at a glance.
     const open = top.length > 1 && field.values.size <= field.lines / 2 && opened++ < FIELDS_OPEN;
     const summary = h("summary", { title: name }, name, h("span", "quiet", ` ${count(field.lines)}`));

@@ -149,3 +149,9 @@ export async function screenshot(name) {
   if (process.env.SPOOR_SCREENSHOTS)
     await page.screenshot({ path: join(process.env.SPOOR_SCREENSHOTS, file) });
 }
+
+/** A promise, and what fulfils it. @returns {[Promise<void>, () => void]} */
+export function gate() {
+  let open;
+  return [new Promise((resolve) => (open = resolve)), open];
+}

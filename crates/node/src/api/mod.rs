@@ -4,6 +4,7 @@ mod alerts;
 mod backtest;
 mod body;
 mod destinations;
+mod drafts;
 mod files;
 mod metrics;
 mod queries;
@@ -33,6 +34,7 @@ pub(crate) fn router(node: Arc<Node>) -> Router {
     let api = Router::new()
         .route("/search", post(search::search))
         .route("/explain", post(search::explain))
+        .route("/outline", post(drafts::outline))
         .route("/sweep", post(sweep::sweep))
         .route("/sweep-lists", post(sweep::read_list))
         .route("/context", post(search::context))
@@ -51,6 +53,7 @@ pub(crate) fn router(node: Arc<Node>) -> Router {
         )
         .route("/rules", get(rules::list).post(rules::add))
         .route("/rules/{id}", get(rules::show).delete(rules::remove))
+        .route("/rule-plans", post(drafts::plan_rules))
         .route("/rule-tests", post(rules::test))
         .route("/backtests", post(backtest::backtest))
         .route("/alerts", get(alerts::list))

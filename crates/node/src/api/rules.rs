@@ -1,6 +1,7 @@
 //! Saving, listing and testing rules.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::Json;
@@ -27,6 +28,8 @@ pub(super) struct NewRules {
     files: Vec<RuleFile>,
     replace: Option<Vec<String>>,
     #[serde(default)]
+    versions: BTreeMap<String, u32>,
+    #[serde(default)]
     replace_lost: bool,
 }
 
@@ -48,16 +51,16 @@ pub(super) async fn list(State(node): Shared, caller: Caller) -> Reply {
 
 pub(super) async fn show(State(node): Shared, caller: Caller, Path(id): Path<String>) -> Reply<Json<Value>> {
     let book = node.alerts.rules();
-    let text = book.text(&id).await?;
+    let (text, version) = book.text(&id).await?;
     if rule_scope::is_hidden(&book.for_snapshot(&node.catalog.latest()).await?, &caller, &id) {
         return Err(AlertsError::no_rule(&id).into());
     }
-    Ok(Json(json!({ "id": id, "text": text })))
+    Ok(Json(json!({ "id": id, "text": text, "version": version })))
 }
 
 pub(super) async fn add(State(node): Shared, caller: Caller, Input(new): Input<NewRules>) -> Reply {
     caller.require_rule_changes()?;
-    let saving = Saving { replace: new.replace, replace_lost: new.replace_lost };
+    let saving = Saving { replace: new.replace, versions: new.versions, replace_lost: new.replace_lost };
     let saved = node.alerts.rules().save(new.files, saving).await?;
     let changed: Vec<_> = saved
         .iter()

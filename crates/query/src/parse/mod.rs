@@ -3,6 +3,7 @@
 mod cursor;
 mod filter;
 mod habits;
+mod outline;
 mod stages;
 mod term;
 
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use self::cursor::Cursor;
 use crate::Query;
 
+pub use self::outline::{Outline, outline};
 pub(crate) use self::term::is_bare_field;
 
 pub const MAX_QUERY_BYTES: usize = 256 << 10;

@@ -1,0 +1,46 @@
+// Guesses whether a text is a list of indicators or a query. The node reads either, and the user can overrule the guess.
+// A list that runs as a query finds nothing, while a query that is swept finds too much, so doubt favours the list.
+
+const STAGE = /^\|\s*(count|top|histogram|stats|where|sort|limit|fields)\b[^|]*[^|\s]?(\|.*[^|])?$/i;
+const OPERATOR_AT_AN_END = /^(AND|OR|NOT)\b|^(and|or) \S+$|^[()]$|\s(AND|OR|and|or|\()$/;
+/** A test of a field, whose name it captures. */
+const COMPARISON = /^\(*("[^"]+"|[a-z_@][\w.@-]*)(?: ?(?:!?=(?!>)|[<>])| (?:not )?in \()/i;
+const LABEL = /^\(*[a-z_@][\w@-]+(\.[\w.@-]+:(?=\D)|:(?![\da-f]*:|\/\/|\s|$))/i;
+const WILDCARD_OR_PHRASE = /^\(*("[^"]* [^"]*"$|\*[^\s.*]|\w+\*$)/;
+const DOMAIN_OR_REGEX = /^\(*(domain\(|\/.+\/i?$)/i;
+/** A defanged dot, an address, a name with a dot, or a hash. */
+const INDICATOR = /[[({](\.|dot)[\])}]|\w\.\w|[\da-f]{32}|[\da-f]*:[\da-f]*:/i;
+/** What a query seldom needs three of at once. */
+const ADDRESS_OR_HASH = /\d+(\.\d+){3}|[\da-f]{32}/i;
+
+/** @param {string} text */
+const linesOf = (text) =>
+  text
+    .split(/[\r\n]+/)
+    .map((line) => line.trim())
+    .filter(Boolean);
+
+/** Whether it may have been meant as a list, however it was run. @param {string} text */
+export function mayBeList(text) {
+  return linesOf(text).filter((line) => INDICATOR.test(line)).length > 1;
+}
+
+/** @param {string} text @param {boolean} ifPlainWords the answer if it holds neither query syntax nor an indicator */
+export function isList(text, ifPlainWords) {
+  const lines = linesOf(text);
+  if (lines.length < 2 || lines.some((line) => STAGE.test(line))) return false;
+  const withAddresses = lines.filter((line) => ADDRESS_OR_HASH.test(line));
+  if (withAddresses.length > 2 && !lines.some((line) => OPERATOR_AT_AN_END.test(line))) return true;
+  // No line has two values in one field, so a name that repeats is a label.
+  const named = lines.filter((line) => !/!=|[<>]/.test(line)).map((line) => line.match(COMPARISON)?.[1]);
+  const isOneLabel = named.length === lines.length && named.every((name) => name && name === named[0]);
+  /** @param {string} line */
+  function isOfQuery(line) {
+    if (OPERATOR_AT_AN_END.test(line) || DOMAIN_OR_REGEX.test(line)) return true;
+    if (COMPARISON.test(line)) return !(isOneLabel && INDICATOR.test(line.replace(COMPARISON, "")));
+    return (LABEL.test(line) || WILDCARD_OR_PHRASE.test(line)) && !INDICATOR.test(line.replace(LABEL, ""));
+  }
+  const ofQuery = lines.filter(isOfQuery).length;
+  const ofList = lines.filter((line) => INDICATOR.test(line) && !isOfQuery(line)).length;
+  return ofQuery || ofList ? ofList > ofQuery : ifPlainWords;
+}

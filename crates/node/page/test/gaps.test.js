@@ -1,0 +1,58 @@
+// What an answer could not cover is named wherever the answer goes.
+
+import assert from "node:assert/strict";
+import { readFileSync, rmSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import { addSource, folder, jsonLines, notice, open, outcome, page, press, setUp, spoor } from "./rig.js";
+
+const hour = (/** @type {number} */ hours) => new Date(Date.UTC(2026, 2, 1, hours)).toISOString();
+
+setUp(() => {
+  const old = jsonLines(Array.from({ length: 300 }, (_, at) => ({ time: hour(at), ip: "203.0.113.9" })));
+  addSource("whole", { "old.json": old });
+  addSource("app", {
+    "old.json": old,
+    "new.json": jsonLines([{ time: hour(400), ip: "203.0.113.9", peer: "192.0.2.1" }]),
+  });
+  spoor("status", "--wait");
+  rmSync(join(folder, "app", "new.json"));
+});
+
+async function exported() {
+  const [download] = await Promise.all([page.waitForEvent("download"), press("Export CSV")]);
+  return [download.suggestedFilename(), readFileSync(await download.path(), "utf8")];
+}
+
+test("a histogram that the index counted is hatched where lines cannot be read", async () => {
+  await open("search", { q: "203.0.113.9", sources: "app" });
+  const peak = await page.locator(".peak", { hasText: /^30\d / }).innerText();
+  assert.doesNotMatch(peak, /in all/);
+  assert.equal(await page.locator(".histogram .uncovered").count(), 1);
+});
+
+test("a partial CSV export names the source and the time that it lacks", async () => {
+  await open("search", { q: "203.0.113.9", sources: "app" });
+  await outcome("Partial");
+  const [name, text] = await exported();
+  assert.equal(name, "spoor-partial.csv");
+  assert.match(text, /app from 2026-03-17 16:00.* to 2026-03-17/);
+  await notice(/export.*app from 2026-03-17/);
+});
+
+test("a link does not end before the newest file, if that cannot be read", async () => {
+  await open("search", { q: "192.0.2.1\n192.0.2.2", sources: "app" });
+  await outcome("1 of 2");
+  await press("Copy link");
+  await page.getByRole("button", { name: /Copied|address bar/ }).waitFor();
+  await page.reload();
+  await outcome("1 of 2");
+});
+
+test("an export that the query itself limits claims no million", async () => {
+  await open("search", { q: "203.0.113.9 | limit 10", sources: "whole" });
+  await outcome("10 lines");
+  const [, text] = await exported();
+  assert.equal(text.trim().split("\r\n").length, 11);
+  assert.doesNotMatch(await page.locator(".notice").innerText(), /million/);
+});

@@ -1,0 +1,62 @@
+// Health names what is wrong now, and calls nothing well that it cannot see.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { addSource, BROKEN_GZIP, land, open, page, setUp } from "./rig.js";
+
+const cell = (/** @type {string} */ name) => page.getByRole("cell", { name, exact: true });
+const allWell = () => page.getByText("Nothing needs attention");
+const STATUS = "**/api/v1/status";
+
+setUp(() => addSource("app", { "a.log": "2026-03-01T00:00:00Z word=needle\n" }));
+
+test("health is not called well while the node does not answer", async (context) => {
+  await open("health");
+  await allWell().waitFor();
+  await page.route(STATUS, (route) => route.abort());
+  context.after(() => page.unrouteAll());
+  await page.locator("#silence").waitFor();
+  assert.equal(await allWell().count(), 0);
+});
+
+test("an index that cannot be written is not blamed on the logs", async (context) => {
+  await page.route(STATUS, async (route) => {
+    const json = await (await route.fetch()).json();
+    json.sources[0].indexing_error = "cannot write to the index: permission denied";
+    await route.fulfill({ json });
+  });
+  context.after(() => page.unrouteAll({ behavior: "wait" }));
+  await open("health");
+  const fault = await page.locator(".fault", { hasText: "cannot write" }).innerText();
+  assert.doesNotMatch(fault, /cannot be read/);
+  assert.match(fault, /may write to the index/);
+});
+
+test("health names the file that fails now, not the one that was mended", async () => {
+  land("app", { "first.gz": BROKEN_GZIP });
+  await open("health");
+  await cell("first.gz").waitFor();
+  // A hidden page asks for no status, so it never sees the count of failed files change.
+  const setHidden = (/** @type {boolean} */ value) =>
+    page.evaluate(
+      (value) => void Object.defineProperty(document, "hidden", { value, configurable: true }),
+      value,
+    );
+  await setHidden(true);
+  land("app", { "first.gz": "2026-03-01T00:00:00Z word=mended\n", "second.gz": BROKEN_GZIP });
+  await setHidden(false);
+  await cell("second.gz").waitFor();
+  assert.equal(await cell("first.gz").count(), 0);
+});
+
+test(
+  "known_issue_page_cut_json_list: health names a plain JSON file that ends inside its list",
+  { todo: true },
+  async () => {
+    land("app", {
+      "trail.json": '{"Records":[{"eventTime":"2026-03-01T00:00:00Z","a":"one"},{"eventTime":"20',
+    });
+    await open("health");
+    await cell("trail.json").waitFor();
+  },
+);
