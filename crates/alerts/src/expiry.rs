@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::ObjectStoreExt;
 use spoor_catalog::{AlertPosition, Command, ExpiredBatch, RecordedBatch, Snapshot};
-use spoor_store::{Location, store_time};
+use spoor_model::{ObjectId, ObjectKind, Timestamp};
+use spoor_store::{Location, object_path, store_time};
 
-use crate::batch::{SectionRef, sections_of};
+use crate::batch::{READ_AHEAD, SectionRef, sections_of};
 use crate::destination::Stored;
 use crate::error::{AlertsError, Result};
 use crate::retention::{REGISTER, guard, retention_days};
@@ -14,15 +16,19 @@ use crate::stored::Backend;
 use crate::{DeliveryState, counting};
 
 const INTERVAL: Duration = Duration::from_secs(600);
+/// The clock is also read so long before each round, so that no short jump of it expires anything.
+const SECOND_READING: Duration = Duration::from_secs(120);
 const DAY: Duration = Duration::from_secs(86_400);
 const BATCHES_PER_COMMIT: usize = 1_000;
 
 pub(crate) async fn run(backend: &Backend) {
     let mut expired_through = 0;
     loop {
-        tokio::time::sleep(INTERVAL).await;
+        tokio::time::sleep(INTERVAL - SECOND_READING).await;
+        let latest = backend.environment.now().plus(SECOND_READING);
+        tokio::time::sleep(SECOND_READING).await;
         if backend.catalog.owns(REGISTER)
-            && let Err(error) = expire(backend, &mut expired_through).await
+            && let Err(error) = expire(backend, latest, &mut expired_through).await
         {
             tracing::warn!(%error, "cannot expire alerts yet");
         }
@@ -30,7 +36,7 @@ pub(crate) async fn run(backend: &Backend) {
 }
 
 /// Keeps `expired_through` at a position up to which every batch is known to be expired.
-async fn expire(backend: &Backend, expired_through: &mut AlertPosition) -> Result<()> {
+async fn expire(backend: &Backend, latest: Timestamp, expired_through: &mut AlertPosition) -> Result<()> {
     let mut after = *expired_through;
     loop {
         let ledger = backend.catalog.ledger();
@@ -39,7 +45,7 @@ async fn expire(backend: &Backend, expired_through: &mut AlertPosition) -> Resul
         // One machine that is set to next year must not expire everything.
         let of_store = store_time(backend.store()).await;
         let of_store = of_store.map_err(|error| AlertsError::Unavailable(error.to_string()))?;
-        let kept_from = backend.environment.now().min(of_store).minus(DAY * days);
+        let kept_from = backend.environment.now().min(latest).min(of_store).minus(DAY * days);
         let (readers, mut due) = (Readers::of(snapshot)?, Vec::new());
         let mut batches = ledger.alert_batches(after);
         while due.len() < BATCHES_PER_COMMIT
@@ -47,16 +53,50 @@ async fn expire(backend: &Backend, expired_through: &mut AlertPosition) -> Resul
         {
             after = batch.position;
             if !batch.is_expired() {
-                due.extend(readers.release(&batch)?);
+                due.extend(readers.release(&batch)?.map(|it| (it, batch.meta.object)));
             } else if batch.position == *expired_through + 1 {
                 *expired_through = batch.position;
             }
         }
+        let (found, due) = (due.len(), stored_before(backend, kept_from, due).await?);
         if due.is_empty() {
             return Ok(());
         }
+        let is_last = due.len() < found;
         backend.catalog.commit(Command::ExpireAlerts { register: guard(snapshot)?, batches: due }).await?;
+        if is_last {
+            return Ok(());
+        }
     }
+}
+
+/// The batches up to the first that is younger by the store's clock. A slow one may have recorded it.
+async fn stored_before(
+    backend: &Backend,
+    time: Timestamp,
+    batches: Vec<(ExpiredBatch, ObjectId)>,
+) -> Result<Vec<ExpiredBatch>> {
+    let if_old = async |(batch, object): (ExpiredBatch, ObjectId)| match backend
+        .store()
+        .head(&object_path(&object.key(ObjectKind::Alerts)))
+        .await
+    {
+        Ok(meta) => {
+            Ok((Timestamp::from_millis(meta.last_modified.timestamp_millis()) < time).then_some(batch))
+        }
+        Err(object_store::Error::NotFound { .. }) => {
+            match backend.read(ObjectKind::Alerts, object, Some(0..1)).await {
+                Err(AlertsError::Damaged(_)) => Ok(Some(batch)),
+                found => found.map(|_| None),
+            }
+        }
+        Err(error) => Err(AlertsError::Unavailable(error.to_string())),
+    };
+    let (mut checks, mut old) = (stream::iter(batches).map(if_old).buffered(READ_AHEAD).boxed(), Vec::new());
+    while let Some(Some(batch)) = checks.try_next().await? {
+        old.push(batch);
+    }
+    Ok(old)
 }
 
 /// All that may still need a batch.

@@ -11,6 +11,7 @@ mod destination;
 mod duties;
 mod error;
 mod expiry;
+mod held;
 mod listing;
 mod losses;
 mod retention;
@@ -134,7 +135,17 @@ impl Alerts {
 
     /// Holds every alert recorded before the call. With `follow` the stream never ends.
     pub async fn list(&self, filter: AlertFilter) -> Result<BoxStream<'static, Result<ListedAlert>>> {
-        listing::list(self.backend.clone(), self.rules.clone(), filter).await
+        self.list_within(filter, |_| true).await
+    }
+
+    /// `hold` is told how many bytes the listing holds whenever that changes. If it refuses more, the listing fails.
+    pub async fn list_within(
+        &self,
+        filter: AlertFilter,
+        hold: impl FnMut(usize) -> bool + Send + 'static,
+    ) -> Result<BoxStream<'static, Result<ListedAlert>>> {
+        let account = held::Account::open(Box::new(hold))?;
+        listing::list(self.backend.clone(), self.rules.clone(), filter, account).await
     }
 
     /// As this node last heard it, so it works while the catalog has no leader.

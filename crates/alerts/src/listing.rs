@@ -13,6 +13,7 @@ use spoor_rules::Window;
 use crate::batch::{Counted, Entry, Place, RuleKey, Section, SectionRef, sections_of};
 use crate::destination::Stored;
 use crate::error::{AlertsError, Result};
+use crate::held::Account;
 use crate::stored::Backend;
 use crate::{DeliveryState, RuleBook};
 
@@ -209,6 +210,7 @@ pub(crate) async fn list(
     backend: Backend,
     book: RuleBook,
     filter: AlertFilter,
+    account: Account,
 ) -> Result<BoxStream<'static, Result<ListedAlert>>> {
     let ledger = backend.catalog.confirmed_ledger().await?;
     let selection = Arc::new(Selection::new(filter, ledger.snapshot())?);
@@ -231,14 +233,24 @@ pub(crate) async fn list(
         .map_ok(|sections: Vec<SectionRef>| stream::iter(into_groups(&sections)).map(Result::Ok))
         .try_flatten()
         .map_ok(move |group: Vec<SectionRef>| {
-            future::try_join_all(
-                group.into_iter().map(|it| it.read_or_stand_in(backend.clone(), book.clone())),
-            )
+            future::try_join_all(group.into_iter().map(|it| {
+                let (reading, account) =
+                    (it.read_or_stand_in(backend.clone(), book.clone()), account.clone());
+                async move {
+                    let (at, section) = reading.await?;
+                    Result::Ok((account.hold(&section)?, at, section))
+                }
+            }))
         })
         .try_buffered(GROUPS_AHEAD)
         .map_ok(|group| stream::iter(group).map(Result::Ok))
         .try_flatten()
-        .map_ok(move |(at, section)| stream::iter(selection.alerts(at, section, &destinations)).map(Ok))
+        .map_ok(move |(held, at, section)| {
+            stream::iter(selection.alerts(at, section, &destinations)).map(move |alert| {
+                let _until_the_last = &held;
+                Ok(alert)
+            })
+        })
         .try_flatten()
         .take(limit)
         .boxed())

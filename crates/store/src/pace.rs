@@ -23,6 +23,8 @@ const EARNED_BY_AN_ANSWER: f64 = 1.5;
 /// So many refusals in a row are no chance: the rate is far too high, and is cut at once.
 const STREAK: u32 = 8;
 const CUT: f64 = 0.25;
+/// Refusals that do not blame the rate lower it only to this share of the top.
+const LEAST_WHILE_BUSY: f64 = 0.1;
 /// After so long without a request, what was learnt says nothing.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(5);
 /// A bucket that has answered nothing for so long is not throttling but down.
@@ -65,6 +67,8 @@ pub(crate) enum Reply {
     /// With what was asked for, or with a lasting reason why not.
     Answered,
     Throttled,
+    /// Refused, for a reason that slowing down may not mend.
+    Busy,
     Failed,
 }
 
@@ -174,6 +178,11 @@ impl State {
 
     /// A reply speaks for its share of the requests under way, so the rate moves as far in a round trip of any length.
     fn hear(&mut self, number: u64, reply: Reply, now: Instant) {
+        let reply = match reply {
+            Reply::Busy if self.rate > self.temper.top_rate * LEAST_WHILE_BUSY => Reply::Throttled,
+            Reply::Busy => return,
+            other => other,
+        };
         if reply == Reply::Throttled {
             // The rate takes a round trip to fall, so a run of refusals also stops all sending for a moment.
             self.credit = (self.credit.min(0.0) - 2.0).max(-self.rate * BURST_SECONDS);

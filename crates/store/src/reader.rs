@@ -43,7 +43,9 @@ impl From<Error> for ReadError {
             (Error::Precondition { .. }, _) => Self::Changed,
             (_, RefusalKind::Archived) => Self::Archived,
             (_, RefusalKind::Lasting) => Self::Denied(Refusal::explain(&error)),
-            (_, RefusalKind::Throttled | RefusalKind::Passing) => Self::Unavailable(Refusal::explain(&error)),
+            (_, RefusalKind::Throttled | RefusalKind::Busy | RefusalKind::Passing) => {
+                Self::Unavailable(Refusal::explain(&error))
+            }
         }
     }
 }

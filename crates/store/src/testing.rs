@@ -1,9 +1,10 @@
 //! A store that misbehaves from a seed, on `tokio::time`, for tests and simulations.
 
+use std::collections::HashMap;
 use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use async_trait::async_trait;
 use futures::stream::{self, BoxStream};
@@ -16,6 +17,7 @@ use object_store::{
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use spoor_model::{Clock, Timestamp};
 
 use crate::Store;
 
@@ -72,6 +74,18 @@ pub struct FaultyStore {
     inner: Store,
     state: Arc<Mutex<(Faults, StdRng)>>,
     reads: Arc<AtomicU64>,
+    dates: Option<Arc<Dates>>,
+}
+
+struct Dates {
+    clock: Arc<dyn Clock>,
+    written_at: Mutex<HashMap<Path, Timestamp>>,
+}
+
+impl fmt::Debug for Dates {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("dates")
+    }
 }
 
 struct Fate {
@@ -88,7 +102,13 @@ impl FaultyStore {
             inner,
             state: Arc::new(Mutex::new((faults, StdRng::seed_from_u64(seed)))),
             reads: Arc::default(),
+            dates: None,
         }
+    }
+
+    /// Reads then give the time by this clock at which their object was written. Listings do not.
+    pub fn dated_by(self, clock: Arc<dyn Clock>) -> Self {
+        Self { dates: Some(Arc::new(Dates { clock, written_at: Mutex::default() })), ..self }
     }
 
     pub fn set_faults(&self, faults: Faults) {
@@ -161,6 +181,9 @@ impl ObjectStore for FaultyStore {
         if self.state.lock().0.ignores_conditions {
             options.mode = PutMode::Overwrite;
         }
+        if let Some(dates) = &self.dates {
+            dates.written_at.lock().insert(location.clone(), dates.clock.now());
+        }
         let (inner, location) = (self.inner.clone(), location.clone());
         self.write(async move { inner.put_opts(&location, payload, options).await }).await
     }
@@ -181,7 +204,11 @@ impl ObjectStore for FaultyStore {
             return Err(Error::NotFound { path: location.to_string(), source: "injected".into() });
         }
         self.admit(Verb::Get, Some(location)).await?;
-        self.read(self.inner.get_opts(location, options)).await
+        let mut reply = self.read(self.inner.get_opts(location, options)).await?;
+        if let Some(date) = self.dates.as_ref().and_then(|it| it.written_at.lock().get(location).copied()) {
+            reply.meta.last_modified = (UNIX_EPOCH + date.since(Timestamp(0))).into();
+        }
+        Ok(reply)
     }
 
     fn delete_stream(&self, locations: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {

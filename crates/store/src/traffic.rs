@@ -92,6 +92,7 @@ pub(crate) async fn persist<T, F: Future<Output = Result<T, Error>>>(
         let result = attempt().await;
         turn.end(match result.as_ref().err().map(RefusalKind::of) {
             Some(RefusalKind::Throttled) => Reply::Throttled,
+            Some(RefusalKind::Busy) => Reply::Busy,
             Some(RefusalKind::Passing) => Reply::Failed,
             _ => Reply::Answered,
         });
@@ -99,7 +100,7 @@ pub(crate) async fn persist<T, F: Future<Output = Result<T, Error>>>(
     };
     let mut throttled = None;
     let judge = |error: &Error| match RefusalKind::of(error) {
-        RefusalKind::Throttled if pacer.is_some_and(|pacer| !pacer.is_down()) => {
+        RefusalKind::Throttled | RefusalKind::Busy if pacer.is_some_and(|pacer| !pacer.is_down()) => {
             throttled.get_or_insert_with(|| held.clone());
             Again::Regardless
         }
@@ -125,13 +126,14 @@ mod tests {
     struct Bucket {
         limit: f64,
         stray_refusals: f64,
+        refusal: RefusalKind,
         state: Mutex<(Instant, u32, StdRng)>,
     }
 
     impl Bucket {
         fn new(limit: f64) -> Self {
             let state = Mutex::new((Instant::now(), 0, StdRng::seed_from_u64(1)));
-            Self { limit, stray_refusals: 0.0, state }
+            Self { limit, stray_refusals: 0.0, refusal: RefusalKind::Throttled, state }
         }
 
         async fn serve(&self) -> Result<(), Error> {
@@ -148,7 +150,7 @@ mod tests {
                 (admitted, random.random_range(15..50))
             };
             sleep(Duration::from_millis(millis)).await;
-            admitted.then_some(()).ok_or_else(|| Refusal::new(RefusalKind::Throttled, "SlowDown").into())
+            admitted.then_some(()).ok_or_else(|| Refusal::new(self.refusal, "503").into())
         }
 
         /// One process's reads, 64 at a time. Gives how many failed.
@@ -220,6 +222,17 @@ mod tests {
             let bucket = Bucket { stray_refusals: 1.0, ..Bucket::new(1e9) };
             assert_eq!(timeout(Duration::from_secs(30), bucket.read(priority, 64)).await, Ok(64));
             assert!(bucket.state.lock().1 < 250, "{}", bucket.state.lock().1);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn refusals_that_do_not_blame_the_rate_slow_a_process_only_so_far() {
+        for (stray_refusals, limit, seconds) in [(0.35, 1e9, 15), (0.6, 1e9, 30), (0.0, 20.0, 40)] {
+            let bucket = Bucket { stray_refusals, refusal: RefusalKind::Busy, ..Bucket::new(limit) };
+            assert_eq!(
+                timeout(Duration::from_secs(seconds), bucket.read(Priority::Normal, 400)).await,
+                Ok(0)
+            );
         }
     }
 

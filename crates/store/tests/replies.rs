@@ -110,6 +110,19 @@ async fn requests_are_signed_by_the_stores_clock_once_it_has_refused_ours() {
 }
 
 #[tokio::test]
+async fn only_a_refusal_that_blames_the_rate_counts_as_throttling() {
+    for (body, kind) in [
+        ("<Error><Code>SlowDown</Code></Error>", RefusalKind::Throttled),
+        ("<Error><Code>ServiceUnavailable</Code></Error>", RefusalKind::Busy),
+        ("no available server", RefusalKind::Busy),
+    ] {
+        let store = store_at("s3://b", move |_| (503, String::new(), body)).await;
+        let options = object_store::GetOptions { extensions: spoor_store::sent_once(), ..Default::default() };
+        assert_eq!(RefusalKind::of(&store.get_opts(&object_path("a"), options).await.unwrap_err()), kind);
+    }
+}
+
+#[tokio::test]
 async fn keys_with_empty_segments_are_read_and_deleted_as_they_are_spelt() {
     for (url, key) in [("s3://b/c//d", "c//d/a"), ("s3://b//c/", "/c/a")] {
         let (seen, path) = (Arc::new(Mutex::new(Vec::new())), object_path("a"));

@@ -132,6 +132,21 @@ impl RuleBook {
     }
 
     async fn edition(&self, snapshot: &Snapshot) -> Result<(Option<Seq>, Arc<Edition>)> {
+        let (mut outcome, mut read) =
+            (self.edition_of(snapshot).await, snapshot.register(REGISTER).map(|it| it.version));
+        // Nothing pins the copies, so a slow node may look for those of rules that have since been saved anew.
+        while let Err(AlertsError::RulesLost(_)) = outcome {
+            let snapshot = self.0.backend.catalog.confirmed().await?;
+            let newest = snapshot.register(REGISTER).map(|it| it.version);
+            if newest <= read {
+                break;
+            }
+            (outcome, read) = (self.edition_of(&snapshot).await, newest);
+        }
+        outcome
+    }
+
+    async fn edition_of(&self, snapshot: &Snapshot) -> Result<(Option<Seq>, Arc<Edition>)> {
         let mut newest = self.0.newest.lock().await;
         if let Some(register) = snapshot.register(REGISTER).filter(|it| Some(it.version) > newest.version) {
             if !newest.is_of(register) {

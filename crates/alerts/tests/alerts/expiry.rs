@@ -28,7 +28,7 @@ async fn is_collectable(node: &Node, source: &str, key: &str) -> bool {
 
 #[tokio::test(start_paused = true)]
 async fn only_old_alerts_that_every_destination_has_had_expire() {
-    let cluster = Cluster::new(1);
+    let cluster = Cluster::with_one_clock(1);
     let node = cluster.start("a").await;
     node.add_rules(["fine", "refused"].map(word_rule)).await;
     node.add_destination("hook", Webhook).await;
@@ -58,7 +58,7 @@ async fn only_old_alerts_that_every_destination_has_had_expire() {
 
 #[tokio::test(start_paused = true)]
 async fn a_local_log_does_not_alert_again_once_its_alerts_have_expired() {
-    let cluster = Cluster::new(2);
+    let cluster = Cluster::with_one_clock(2);
     let node = cluster.start("a").await;
     let (name, url, settings) = ("local".into(), "/var/log".into(), Default::default());
     node.catalog.commit(Command::AddSource { name, url, added_at: Timestamp(0), settings }).await.unwrap();
@@ -81,5 +81,35 @@ async fn a_node_whose_clock_is_centuries_ahead_expires_nothing() {
     node.land("a.log", "evil").await;
     cluster.skip_ahead(200.0 * 365.0 * DAY);
     seconds(HOUR).await;
+    assert_eq!(files_listed(&node).await.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn alerts_recorded_by_a_slow_clock_are_as_old_as_the_store_says() {
+    // The nodes' clock starts months behind the machine's, by which this store goes.
+    let cluster = Cluster::new(4);
+    let node = cluster.start("a").await;
+    node.add_rules([word_rule("evil")]).await;
+    node.alerts.set_retention_days(Some(1)).await.unwrap();
+    node.land("a.log", "evil").await;
+    cluster.skip_ahead(2.0 * DAY);
+    seconds(HOUR).await;
+    assert_eq!(files_listed(&node).await.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_clock_that_node_and_store_share_expires_nothing_by_jumping_for_half_a_minute() {
+    let cluster = Cluster::with_one_clock(5);
+    let node = cluster.start("a").await;
+    node.add_rules([word_rule("evil")]).await;
+    node.alerts.set_retention_days(Some(1)).await.unwrap();
+    node.land("a.log", "evil").await;
+    // The jumps come at every point of the time between two rounds.
+    for _ in 0..50 {
+        seconds(585.0).await;
+        cluster.skip_ahead(365.0 * DAY);
+        seconds(30.0).await;
+        cluster.put_clock_right();
+    }
     assert_eq!(files_listed(&node).await.len(), 1);
 }

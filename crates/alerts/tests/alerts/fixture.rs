@@ -70,6 +70,13 @@ impl Cluster {
         }
     }
 
+    /// Its store has the nodes' clock, and not the machine's.
+    pub fn with_one_clock(seed: u64) -> Self {
+        let cluster = Self::new(seed);
+        let bucket = FaultyStore::new(cluster.bucket.clone(), seed, Faults::default());
+        Self { bucket: Arc::new(bucket.dated_by(cluster.clock.clone())), ..cluster }
+    }
+
     /// The first node also adds the sources `logs` and `other`.
     pub async fn start(&self, address: &str) -> Node {
         let (seed, services) = (self.seeds.fetch_add(1, Relaxed), Services::default());
@@ -133,6 +140,10 @@ impl Cluster {
     /// Sets the nodes' wall clock forward.
     pub fn skip_ahead(&self, seconds: f64) {
         *self.clock.skipped.lock() += Duration::from_secs_f64(seconds);
+    }
+
+    pub fn put_clock_right(&self) {
+        *self.clock.skipped.lock() = Duration::ZERO;
     }
 
     pub fn kill(&self, node: &Node) {

@@ -45,3 +45,17 @@ async fn many_lost_batches_are_not_waited_for_one_by_one() {
     assert_eq!(node.all_ids().await.len(), 400);
     assert!(started.elapsed().as_secs() < 90, "{:?}", started.elapsed());
 }
+
+#[tokio::test(start_paused = true)]
+async fn rules_that_were_replaced_while_a_node_read_them_are_not_called_lost() {
+    let cluster = Cluster::new(3);
+    let node = cluster.start("a").await;
+    node.add_rules([word_rule("one")]).await;
+    let stale = node.catalog.confirmed().await.unwrap();
+    node.add_rules([word_rule("two")]).await;
+    for blob in &stale.register("rules").unwrap().blobs {
+        cluster.damage(&blob.key(ObjectKind::Blob), |_| None).await;
+    }
+    let slow = cluster.double(&node);
+    assert_eq!(slow.rules().for_snapshot(&stale).await.unwrap().rules().len(), 2);
+}

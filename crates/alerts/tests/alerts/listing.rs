@@ -81,3 +81,17 @@ async fn a_source_that_is_gone_keeps_its_alerts_and_spoils_no_filter() {
         assert_eq!(node.list(filter).await.len(), expected, "{names:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_listing_accounts_for_what_it_holds_and_is_refused_without_room() {
+    let node = Cluster::new(9).start("a").await;
+    node.add_rules([word_rule("evil")]).await;
+    node.land("a.log", &lines(&format!("evil {}", "x".repeat(1_000)), 1_000)).await;
+    assert!(node.alerts.list_within(AlertFilter::default(), |bytes| bytes < 1 << 20).await.is_err());
+    let (sender, held) = tokio::sync::watch::channel(0);
+    let listing = node.alerts.list_within(AlertFilter::default(), move |bytes| sender.send(bytes).is_ok());
+    let mut listing = listing.await.unwrap();
+    listing.next().await.unwrap().unwrap();
+    assert!(*held.borrow() > 1_000_000);
+    assert_eq!((listing.by_ref().count().await, *held.borrow()), (999, 0));
+}

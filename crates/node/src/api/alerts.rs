@@ -96,7 +96,12 @@ pub(super) async fn list(State(node): Shared, caller: Caller, Params(params): Pa
         limit: None,
         follow,
     };
-    let alerts = node.alerts.list(filter).await?.err_into::<ApiError>();
+    let mut memory = node.searcher.reserve(&caller.name);
+    let alerts = node
+        .alerts
+        .list_within(filter, move |bytes| memory.hold(bytes).is_ok())
+        .await?
+        .err_into::<ApiError>();
     let readable = alerts.try_filter(move |alert| std::future::ready(may_see(&caller, alert)));
     let readable = readable.map_ok(move |alert| match is_limited {
         true => ListedAlert { cursor: searcher.seal(&alert.cursor, CURSOR_PURPOSE), ..alert },

@@ -23,6 +23,8 @@ pub enum RefusalKind {
     Passing,
     Archived,
     Lasting,
+    /// A 503 that does not say that the rate is to blame, though it may be.
+    Busy,
 }
 
 pub(crate) fn causes<'a>(
@@ -86,7 +88,7 @@ impl RefusalKind {
     }
 
     pub fn may_pass(self) -> bool {
-        matches!(self, Self::Throttled | Self::Passing)
+        matches!(self, Self::Throttled | Self::Busy | Self::Passing)
     }
 }
 
@@ -124,8 +126,9 @@ impl Complaint {
     /// KMS's quota shows as a 400. So do a disabled key and a wrong region, which last.
     fn kind(&self) -> RefusalKind {
         match (self.status.as_u16(), &*self.code) {
-            (429 | 503, _) | (_, "SlowDown" | "RequestLimitExceeded") => RefusalKind::Throttled,
-            (_, code) if code.contains("Throttl") => RefusalKind::Throttled,
+            (429, _) | (_, "RequestLimitExceeded") => RefusalKind::Throttled,
+            (_, code) if code.starts_with("SlowDown") || code.contains("Throttl") => RefusalKind::Throttled,
+            (503, _) => RefusalKind::Busy,
             (_, "InvalidObjectState") => RefusalKind::Archived,
             (501, _) => RefusalKind::Lasting,
             (408 | 409 | 500.., _) => RefusalKind::Passing,
