@@ -81,6 +81,19 @@ mod tests {
     use super::*;
 
     #[test]
+    fn sts_has_the_hosts_that_the_sdk_gives_it() {
+        for (fips, dual_stack, region, host) in [
+            (true, false, "us-east-1", "sts-fips.us-east-1.amazonaws.com"),
+            (true, false, "us-gov-west-1", "sts.us-gov-west-1.amazonaws.com"),
+            (true, true, "us-gov-west-1", "sts-fips.us-gov-west-1.api.aws"),
+            (false, true, "eu-west-1", "sts.eu-west-1.api.aws"),
+            (false, true, "cn-north-1", "sts.cn-north-1.api.amazonwebservices.com.cn"),
+        ] {
+            assert_eq!(Variant { fips, dual_stack }.host("sts", region), host);
+        }
+    }
+
+    #[test]
     fn only_names_that_no_customer_can_have_count_as_aws() {
         let verdict = |url: &str| origin_of(url).ok().map(|origin| is_aws(&origin));
         let variant = Variant { fips: true, dual_stack: true };

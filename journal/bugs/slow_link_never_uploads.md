@@ -1,0 +1,11 @@
+# A slow link never finished an upload
+
+**Showed.** At 8 Mbit/s a segment of 40 MB was sent again and again.
+
+**Cause.** Every request had 30 s in all.
+
+**Fix.** A request is given up once less than 32 KiB has moved for 30 s (`store/src/s3/silence.rs`). Through a proxy the
+client does not show an upload's progress, so it gets 30 s for each MiB.
+
+**Test.** `an_upload_takes_as_long_as_it_moves_and_a_silent_server_is_given_up` in `store/src/s3/pool.rs`, and the test in
+`silence.rs`. Both came with the code that they test.
