@@ -13,6 +13,7 @@ use crate::block::Context;
 use crate::codec::{self, Entry, checksum};
 use crate::framing::{Framer, split_lines};
 use crate::resume::{Head, Resume};
+use crate::time::InForce;
 
 const BLOCK_BYTES: usize = 1 << 20;
 
@@ -60,7 +61,7 @@ impl Asides {
         let context = Context {
             layout: framer.layout.clone(),
             time: context.time.clone(),
-            inherited: vec![(first_record, time)],
+            inherited: vec![(first_record, InForce::at(time))],
             ..Context::default()
         };
         let head = Head {

@@ -9,7 +9,7 @@ use crate::edition::Edition;
 use crate::formats::{Envelopes, Layout};
 use crate::nodes::Span;
 use crate::resume::Resume;
-use crate::time::{Inherited, LastHeir, TimeRules};
+use crate::time::{Heirs, Inherited, TimeRules};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RawRecord<'a> {
@@ -54,7 +54,7 @@ pub struct Block<'a> {
     pub(crate) raw: Range<u64>,
     pub(crate) resume: &'a [u8],
     pub(crate) sidecar: &'a [u8],
-    pub(crate) last_heir: LastHeir,
+    pub(crate) heirs: Heirs,
 }
 
 impl<'a> Block<'a> {
@@ -138,7 +138,9 @@ impl<'a> Block<'a> {
 
     /// Whether every record is read as JSON, and so has only the fields that it spells, or none if it is broken.
     pub fn is_all_json(&self) -> bool {
-        self.context.layout == Layout::Json && self.records().all(|record| record.bytes.starts_with(b"{"))
+        self.context.layout == Layout::Json
+            && self.context.envelopes.0.is_empty()
+            && self.records().all(|record| record.bytes.starts_with(b"{"))
     }
 
     /// A copy that can be handed to another thread.
@@ -184,7 +186,7 @@ impl OwnedBlock {
             raw: self.info.raw.clone(),
             resume: &self.info.resume,
             sidecar: &self.sidecar,
-            last_heir: Default::default(),
+            heirs: Default::default(),
         }
     }
 }

@@ -1,17 +1,24 @@
 //! Which release's reading a block was indexed by.
 
 /// A block must give the records, times and fields that its index was made from, so each change to them asks this.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Edition {
     /// That of 0.1.0 and 0.2.0.
     First,
-    #[default]
+    /// That of the builds of 0.3.0-dev whose `Reading::VERSION` is 1.
     Second,
+    #[default]
+    Third,
 }
 
 impl Edition {
     #[inline]
     pub fn is_first(self) -> bool {
         self == Self::First
+    }
+
+    #[inline]
+    pub fn since_third(self) -> bool {
+        self >= Self::Third
     }
 }

@@ -35,6 +35,10 @@ pub(crate) struct Table {
     pub wrapper: Option<usize>,
     pub wants_readings: bool,
     pub readings: Vec<Reading>,
+    /// The nodes whose values the format unescaped, rising, and those values as they are written.
+    pub written_values: Vec<(usize, Span)>,
+    /// Decoding met a limit with more left to do.
+    pub is_past_limits: bool,
     /// The message of a CloudWatch event gave fields of its own.
     pub has_inner_record: bool,
     /// The line without its colour codes, if it has any.
@@ -63,6 +67,8 @@ impl Default for Table {
             wants_readings: true,
             readings: Vec::new(),
             decoding: Default::default(),
+            written_values: Vec::new(),
+            is_past_limits: false,
             has_inner_record: false,
             plain_line: None,
             time: None,
@@ -83,6 +89,8 @@ impl Table {
         self.inner_json_at = None;
         self.wrapper = None;
         self.readings.clear();
+        self.written_values.clear();
+        self.is_past_limits = false;
         self.has_inner_record = false;
         self.plain_line = None;
     }
@@ -157,6 +165,12 @@ impl<'a> Fields<'a> {
         self.add_span(name.as_ref(), Span::new(start, self.table.text.len()));
     }
 
+    /// For the value that is added next.
+    pub fn keep_written(&mut self, value: &[u8]) {
+        let written = (self.table.nodes.count(), self.span(value));
+        self.table.written_values.push(written);
+    }
+
     /// Makes room for decoded bytes at the end of the text, and says where they will start.
     pub fn begin_decoded(&mut self) -> usize {
         if self.table.text.is_empty() {
@@ -196,6 +210,7 @@ impl<'a> Fields<'a> {
         if outcome.is_none() {
             self.table.nodes.set_count(nodes);
             self.table.text.truncate(text);
+            while self.table.written_values.pop_if(|(node, _)| *node >= nodes).is_some() {}
             if !had_time {
                 self.table.time = None;
             }

@@ -19,6 +19,7 @@ mod field_set;
 mod fields;
 mod formats;
 mod framing;
+mod garbled;
 pub mod limits;
 mod nodes;
 mod part;

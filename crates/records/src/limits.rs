@@ -1,6 +1,6 @@
 //! What no real log comes near. They keep time and memory bounded on hostile input.
 
-/// A file with a longer record is refused.
+/// A longer record is skipped, and leaves a gap.
 pub const RECORD_BYTES: usize = 32 << 20;
 /// What JSON nests deeper than this is one value: its text.
 pub const NESTING: usize = 256;
@@ -17,11 +17,13 @@ pub const LAYERS: usize = 4;
 pub const ZSTD_WINDOW_LOG: u32 = 27;
 /// A header names at most this many columns; later ones are numbered.
 pub const COLUMNS: usize = 4096;
-/// A quote in a CSV row that stays open for longer is taken as a stray character.
-pub const QUOTED_ROW_BYTES: usize = 1 << 20;
+/// The earlier editions took a quote in a CSV row that stays open for longer as a stray character.
+pub(crate) const SECOND_EDITION_ROW_BYTES: usize = 1 << 20;
 /// Text is decoded through this many layers of each encoding.
 pub const DECODED_LAYERS: usize = 8;
 /// Decoding stops once it has made so many times a record's bytes beyond the free ones, or the most.
 pub const DECODED_RATIO: usize = 32;
+/// However much the others have used, each value may make so many times its own bytes.
+pub const DECODED_OWN_RATIO: usize = 4;
 pub const DECODED_FREE_BYTES: usize = 64 << 10;
 pub const DECODED_BYTES: usize = 4 * RECORD_BYTES;

@@ -62,7 +62,10 @@ pub fn preview(
     })?;
     Ok(Preview {
         encodings: summary.encodings,
-        warning: summary.unreadable.map(|cause| format!("the rest is {cause}")).or(summary.warning),
+        warning: summary
+            .unreadable
+            .map(|cause| format!("not all of it can be read: {cause}"))
+            .or(summary.warning),
         records,
     })
 }

@@ -14,12 +14,14 @@ use crate::framing::{Detected, Framer, Progress};
 use crate::nodes::Span;
 use crate::resume::{Cut, Head, Resume};
 use crate::time::{self, Carry, TimeRules, TimeSettings};
-use crate::{Block, Parser, ReadError, formats, limits};
+use crate::{Block, Parser, ReadError, formats, garbled, limits};
 
 /// How much of a file decides its layout.
 const HEAD_BYTES: usize = 64 << 10;
 /// It is more where the rows of a table are so long that this holds too few.
 const WIDE_HEAD_BYTES: usize = 1 << 20;
+/// How much of the head shows the habits of its times.
+const SAMPLE_BYTES: usize = 16 << 10;
 /// What is first decoded past a cut to finish the record there. Searches fetch whatever this overshoots.
 const FIRST_EXTRA_BYTES: usize = 2 << 10;
 
@@ -46,8 +48,10 @@ pub struct FileSummary {
     pub encodings: Vec<String>,
     /// Something the user must be told although every line was read, such as ambiguous dates.
     pub warning: Option<String>,
-    /// Why the rest of the file cannot be read. The records before the damage were given.
+    /// Why some of the file cannot be read: damage, before which the records were given, or a record's length.
     pub unreadable: Option<String>,
+    /// Records with bytes that are no text in the file's encoding, so that words in them may not be found.
+    pub garbled_records: u64,
     /// The last record of an [open](Following::is_open) file was left out.
     pub is_unfinished: bool,
 }
@@ -104,17 +108,25 @@ pub fn follow_file(
 
     skip_zeros(&mut content, on_text)?;
     let mut asides = Asides::default();
+    let head = read_head(&mut content)?;
     let Detected { mut framer, preamble, is_unnamed_table } =
-        Framer::detect(read_head(&mut content)?, &file.key, settings.format.as_deref(), &mut asides);
+        Framer::detect(head, &file.key, settings.format.as_deref(), &mut asides);
     context.is_unnamed_table = is_unnamed_table;
+    let (mut spans, mut carry) = (Vec::new(), Carry::default());
+    let (mut ahead, body) = (framer.clone(), &head[preamble..]);
+    ahead.frame(body, SAMPLE_BYTES, true, &mut Progress::default(), &mut spans);
+    context.layout = ahead.layout;
+    time::learn_habits(&mut context, &file.key, body, &spans);
     on_text(&content.bytes()[..preamble]);
     content.advance(preamble);
 
-    let (mut spans, mut carry) = (Vec::new(), Carry::default());
+    let is_utf16 = summary.encodings.iter().any(|name| name == "utf-16");
+    let mut first_oversized = None;
     // Asides have the time of the first record, so that a search of the records' time finds them.
     let (mut first_time, mut flow) = (None, ControlFlow::Continue(()));
     while !content.is_finished() && flow.is_continue() {
-        let (progress, starts) = frame_next(&mut content, &mut framer, &mut spans, summary.records, is_open)?;
+        let Framed { progress, starts, oversized } =
+            frame_next(&mut content, &mut framer, &mut spans, is_open)?;
         progress.asides.iter().for_each(|aside| aside.add_to(&mut asides, content.bytes()));
         let framed = progress.position;
         if !spans.is_empty() {
@@ -142,7 +154,7 @@ pub fn follow_file(
                 raw,
                 resume: &resume.encode(),
                 sidecar: content.sidecar(),
-                last_heir: Default::default(),
+                heirs: Default::default(),
             };
             if summary.records == 0 {
                 first_time = Some(Parser::default().parse(&block, block.record(0)).time());
@@ -150,16 +162,31 @@ pub fn follow_file(
             flow = sink(&block);
             summary.records += spans.len() as u64;
             summary.blocks += 1;
+            summary.garbled_records += garbled::count(bytes, &spans, is_utf16);
         }
-        summary.is_unfinished |= is_open && progress.kept < framed;
-        on_text(&content.bytes()[..progress.kept]);
+        let passed = if oversized.is_some() { framed } else { progress.kept };
+        summary.is_unfinished |= is_open && passed < framed;
+        on_text(&content.bytes()[..passed]);
         content.advance(framed);
+        if let Some(oversized) = oversized.filter(|_| flow.is_continue()) {
+            first_oversized.get_or_insert(summary.records + 1);
+            if oversized == Rest::Unread {
+                skip_record(&mut content, &framer, on_text)?;
+            }
+        }
         if flow.is_continue() && asides.is_full() {
             flow = asides.take(&file, &context, first_time).map_or(flow, |block| sink(&block.as_block()));
         }
     }
-    if let Some(cause) = content.damage().filter(|_| flow.is_continue()) {
-        let error = ReadError::Damaged(cause.into());
+    let too_long = first_oversized.map(|number| {
+        let mebibytes = limits::RECORD_BYTES >> 20;
+        ReadError::Refused(format!(
+            "record {number} is longer than the limit of {mebibytes} MiB, and is left out"
+        ))
+    });
+    let damage =
+        content.damage().filter(|_| flow.is_continue()).map(|cause| ReadError::Damaged(cause.into()));
+    if let Some(error) = damage.or(too_long) {
         summary.unreadable = Some(if summary.records == 0 { return Err(error) } else { error.to_string() });
     }
     if let Some(block) = flow.is_continue().then(|| asides.take(&file, &context, first_time)).flatten() {
@@ -249,21 +276,50 @@ fn describe(
     Resume::new(head, cuts, context)
 }
 
+fn skip_record(
+    content: &mut Content<'_>,
+    framer: &Framer,
+    on_text: &mut dyn FnMut(&[u8]),
+) -> Result<(), ReadError> {
+    let mut record = framer.oversized(content.bytes());
+    while !content.is_finished() {
+        let end = record.end_in(content.bytes());
+        let passed = end.unwrap_or(content.bytes().len());
+        on_text(&content.bytes()[..passed]);
+        content.advance(passed);
+        if end.is_some() {
+            break;
+        }
+        content.fill(WIDE_HEAD_BYTES)?;
+    }
+    Ok(())
+}
+
+struct Framed {
+    progress: Progress,
+    starts: Vec<SectionStart>,
+    /// The block ends before a record that is too long.
+    oversized: Option<Rest>,
+}
+
+/// Whether the framer has got past a record that is too long.
+#[derive(PartialEq)]
+enum Rest {
+    Passed,
+    Unread,
+}
+
 /// Finds the records and the sections of the next block, decoding as little beyond them as it can.
 fn frame_next(
     content: &mut Content<'_>,
     framer: &mut Framer,
     spans: &mut Vec<Span>,
-    records_before: u64,
     is_open: bool,
-) -> Result<(Progress, Vec<SectionStart>), ReadError> {
-    let too_long = |index: usize| {
-        let (number, mebibytes) = (records_before + index as u64 + 1, limits::RECORD_BYTES >> 20);
-        ReadError::Refused(format!("record {number} is longer than the limit of {mebibytes} MiB"))
-    };
+) -> Result<Framed, ReadError> {
+    let mut oversized = None;
     spans.clear();
     let (mut progress, mut starts) = (Progress::default(), Vec::<SectionStart>::new());
-    for cut in content.next_cuts()? {
+    'cuts: for cut in content.next_cuts()? {
         // No section is left without a record.
         if starts.last().is_none_or(|last| last.records_before < spans.len()) {
             let (offset, records_before) = (progress.position, spans.len());
@@ -272,28 +328,31 @@ fn frame_next(
         while !framer.frame(content.bytes(), cut, content.has_all(), &mut progress, spans) {
             let unfinished = content.bytes().len() - progress.position;
             if unfinished > limits::RECORD_BYTES + HEAD_BYTES {
-                return Err(too_long(spans.len()));
+                oversized = Some(Rest::Unread);
+                break 'cuts;
             }
             let extra = unfinished.clamp(FIRST_EXTRA_BYTES, limits::RECORD_BYTES / 4);
             content.fill(content.bytes().len() + extra)?;
         }
         if spans.last().is_some_and(|last| (last.end - last.start) as usize > limits::RECORD_BYTES) {
-            return Err(too_long(spans.len() - 1));
+            oversized = Some(Rest::Passed);
+            break;
         }
     }
     progress.kept = progress.position;
     // Half a line could match what the whole one does not.
-    if (content.damage().is_some() || (is_open && content.has_all()))
-        && let Some(cut_off) = spans.pop_if(|last| {
-            let rest = &content.bytes()[last.start as usize..];
-            progress.position == content.bytes().len() && !framer.is_complete(last.of(content.bytes()), rest)
-        })
-    {
-        progress.kept = cut_off.start as usize;
+    let is_cut_off = |last: &Span| {
+        let rest = &content.bytes()[last.start as usize..];
+        (content.damage().is_some() || (is_open && content.has_all()))
+            && progress.position == content.bytes().len()
+            && !framer.is_complete(last.of(content.bytes()), rest)
+    };
+    if let Some(left_out) = spans.pop_if(|last| oversized == Some(Rest::Passed) || is_cut_off(last)) {
+        progress.kept = left_out.start as usize;
         progress.envelopes.truncate(spans.len());
     }
     while starts.pop_if(|last| last.records_before >= spans.len()).is_some() {}
     let stored =
         |start: SectionStart| SectionStart { framer: start.framer.stored_for_block(framer), ..start };
-    Ok((progress, starts.into_iter().map(stored).collect()))
+    Ok(Framed { progress, starts: starts.into_iter().map(stored).collect(), oversized })
 }

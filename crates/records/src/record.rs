@@ -142,6 +142,12 @@ impl<'a> Record<'a> {
         !self.readings().is_empty()
     }
 
+    /// Whether decoding met one of its limits, so that some of what the record says may not be found.
+    #[inline]
+    pub fn is_past_limits(&self) -> bool {
+        self.view().table.is_past_limits
+    }
+
     /// Whether [`Self::as_written`] may answer otherwise.
     #[inline]
     pub fn is_decoded(&self) -> bool {
@@ -209,7 +215,7 @@ impl<'a> Record<'a> {
         if self.parser.parsed.get().is_none()
             && self.envelope.is_none()
             && !formats::may_decode(&self.context.layout, self.raw)
-            && !decode::has_signs(self.raw)
+            && !decode::has_signs(self.raw, self.context.edition)
         {
             return self.raw;
         }

@@ -48,10 +48,12 @@ impl BlockReader {
         }
 
         self.resume.clone_from(&info.resume);
+        let mut time = TimeRules::new(time, info.file.version.modified)?;
+        (time.edition, time.habits) = (resume.edition, resume.habits);
         self.context = Context {
             edition: resume.edition,
             layout: framer.layout,
-            time: TimeRules::new(time, info.file.version.modified)?,
+            time,
             envelopes,
             inherited: resume.inherited,
             is_undated: info.time == TimeRange::at(info.file.version.modified),
@@ -67,7 +69,7 @@ impl BlockReader {
             raw: info.raw.clone(),
             resume: &self.resume,
             sidecar: &[],
-            last_heir: Default::default(),
+            heirs: Default::default(),
         })
     }
 }

@@ -3,19 +3,21 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use spoor_model::{BlockInfo, FIRST_ASIDE};
+use spoor_model::{BlockInfo, FIRST_ASIDE, Timestamp};
 
 use crate::block::Context;
 use crate::codec::{Checksum, Entry};
 use crate::edition::Edition;
 use crate::framing::Framer;
-use crate::time::{Inherited, TimeSettings};
+use crate::time::{Habits, InForce, Inherited, TimeSettings};
 use crate::{ReadError, Sections};
 
 /// Formats 1 and 2 are the first edition's. Format 1 has only the head, and so one section.
-const FORMAT: u8 = 3;
+const SECOND_FORMAT: u8 = 3;
+const SECOND_PART_FORMAT: u8 = 4;
+const FORMAT: u8 = 5;
 /// The same with `owned`, so that counting need not decode the others.
-const PART_FORMAT: u8 = 4;
+const PART_FORMAT: u8 = 6;
 
 /// The contents of `BlockInfo::resume`.
 pub(crate) struct Resume {
@@ -24,6 +26,7 @@ pub(crate) struct Resume {
     /// One for each section but the first.
     pub cuts: Vec<Cut>,
     pub inherited: Inherited,
+    pub habits: Habits,
     /// The records that are this block's, as runs of their numbers. Empty if all are.
     pub owned: Vec<Range<u64>>,
 }
@@ -59,38 +62,62 @@ pub(crate) struct Cut {
 
 impl Resume {
     pub fn new(head: Head, cuts: Vec<Cut>, context: &Context) -> Self {
-        Self { edition: context.edition, head, cuts, inherited: context.inherited.clone(), owned: Vec::new() }
+        let (inherited, habits) = (context.inherited.clone(), context.time.habits);
+        Self { edition: context.edition, head, cuts, inherited, habits, owned: Vec::new() }
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let Self { edition, head, cuts, inherited, owned } = self;
-        match edition {
-            Edition::First => postcard::to_extend(&(head, cuts), vec![2]),
-            _ if owned.is_empty() => postcard::to_extend(&(head, cuts, inherited), vec![FORMAT]),
-            _ => postcard::to_extend(&(head, cuts, inherited, owned), vec![PART_FORMAT]),
+        let Self { edition, head, cuts, inherited, habits, owned } = self;
+        let times = || Vec::from_iter(inherited.iter().map(|(start, it)| (start, it.time.value())));
+        match (edition, owned.is_empty()) {
+            (Edition::First, _) => postcard::to_extend(&(head, cuts), vec![2]),
+            (Edition::Second, true) => postcard::to_extend(&(head, cuts, times()), vec![SECOND_FORMAT]),
+            (Edition::Second, false) => {
+                postcard::to_extend(&(head, cuts, times(), owned), vec![SECOND_PART_FORMAT])
+            }
+            (Edition::Third, true) => postcard::to_extend(&(head, cuts, inherited, habits), vec![FORMAT]),
+            (Edition::Third, false) => {
+                postcard::to_extend(&(head, cuts, inherited, habits, owned), vec![PART_FORMAT])
+            }
         }
         .expect("writing to a vector cannot fail")
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, ReadError> {
         let damaged = || ReadError::Damaged("the block's resume point is unreadable".into());
-        let first = |(head, cuts)| (Edition::First, (head, cuts, Vec::new(), Vec::new()));
+        let older = |edition, (head, cuts, times, owned): (_, _, Vec<(u64, Option<Timestamp>)>, _)| {
+            let inherited = times.into_iter().map(|(start, time)| (start, InForce::at(time))).collect();
+            Self { edition, head, cuts, inherited, habits: Habits::default(), owned }
+        };
+        let first = |(head, cuts)| older(Edition::First, (head, cuts, Vec::new(), Vec::new()));
+        let third = |(head, cuts, inherited, habits, owned)| Self {
+            edition: Edition::Third,
+            head,
+            cuts,
+            inherited,
+            habits,
+            owned,
+        };
         let decoded = match bytes.split_first().ok_or_else(damaged)? {
             (1, rest) => postcard::from_bytes(rest).map(|head| first((head, Vec::new()))),
             (2, rest) => postcard::from_bytes(rest).map(first),
+            (&SECOND_FORMAT, rest) => postcard::from_bytes(rest)
+                .map(|(head, cuts, times)| older(Edition::Second, (head, cuts, times, Vec::new()))),
+            (&SECOND_PART_FORMAT, rest) => {
+                postcard::from_bytes(rest).map(|parts| older(Edition::Second, parts))
+            }
             (&FORMAT, rest) => postcard::from_bytes(rest)
-                .map(|(head, cuts, inherited)| (Edition::Second, (head, cuts, inherited, Vec::new()))),
-            (&PART_FORMAT, rest) => postcard::from_bytes(rest).map(|parts| (Edition::Second, parts)),
+                .map(|(head, cuts, inherited, habits)| third((head, cuts, inherited, habits, Vec::new()))),
+            (&PART_FORMAT, rest) => postcard::from_bytes(rest).map(third),
             (format, _) => {
                 return Err(ReadError::Refused(format!(
                     "block format {format} is not known to this version"
                 )));
             }
         };
-        let (edition, (mut head, cuts, inherited, owned)): (_, (Head, _, _, _)) =
-            decoded.map_err(|_| damaged())?;
-        head.framer.edition = edition;
-        Ok(Self { edition, head, cuts, inherited, owned })
+        let mut resume = decoded.map_err(|_| damaged())?;
+        resume.head.framer.edition = resume.edition;
+        Ok(resume)
     }
 
     /// None if the block owns all its records.
@@ -124,7 +151,9 @@ pub fn is_asides(info: &BlockInfo) -> bool {
 /// their stray times. None if its description is unreadable.
 pub fn own_records(info: &BlockInfo) -> Option<u64> {
     match info.resume.first() {
-        Some(&PART_FORMAT) => Some(Resume::decode(&info.resume).ok()?.owned_indexes(info)?.len() as u64),
+        Some(&(PART_FORMAT | SECOND_PART_FORMAT)) => {
+            Some(Resume::decode(&info.resume).ok()?.owned_indexes(info)?.len() as u64)
+        }
         _ => Some(info.records.into()),
     }
 }
@@ -141,7 +170,8 @@ pub fn narrow(info: &BlockInfo, sections: Sections) -> Option<BlockInfo> {
     if sections == Sections::ALL {
         return None;
     }
-    let Resume { edition, mut head, mut cuts, inherited, owned } = Resume::decode(&info.resume).ok()?;
+    let Resume { edition, mut head, mut cuts, inherited, habits, owned } =
+        Resume::decode(&info.resume).ok()?;
     let (first, last) = sections.hull().into_inner();
     let (first, last) = (usize::from(first), usize::from(last).min(cuts.len()));
     if first > last || last - first == cuts.len() {
@@ -173,6 +203,6 @@ pub fn narrow(info: &BlockInfo, sections: Sections) -> Option<BlockInfo> {
     }
     // These count from the old start. Should the result be narrowed again, its head still leads everywhere.
     cuts.iter_mut().for_each(|cut| cut.entry = None);
-    info.resume = Resume { edition, head, cuts, inherited, owned }.encode();
+    info.resume = Resume { edition, head, cuts, inherited, habits, owned }.encode();
     Some(info)
 }

@@ -74,7 +74,12 @@ async fn a_file_that_is_refused_midway_fails_alone_until_it_changes_or_vanishes(
     cluster.add_node(|config| config.block_bytes = 1_000).await;
     cluster.add_rule("evil").await;
     let whole = gzip(&format!("evil\n{}", lines(200_000)));
-    let endless = gzip(&format!("evil\n{}{}", lines(200_000), "x".repeat(33 << 20)));
+    // It expands past the limit, which shows only after many of its blocks have been given.
+    let mut outer = flate2::write::GzEncoder::new(Vec::new(), Default::default());
+    let inner =
+        [gzip(&format!("evil\n{}", lines(20_000))), gzip(&"x".repeat(1 << 20)).repeat(1_000)].concat();
+    std::io::Write::write_all(&mut outer, &inner).unwrap();
+    let endless = outer.finish().unwrap();
     for key in ["b-long.gz", "d-long.gz"] {
         cluster.put(key, endless.clone()).await;
     }

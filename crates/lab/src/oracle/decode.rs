@@ -59,11 +59,10 @@ pub(super) fn readings_of_pairs(line: &str) -> Vec<String> {
     pairs.flat_map(of_pair).collect()
 }
 
-/// The objects, or lists of them, at the first three places where one seems to start.
+/// The objects, or lists of them, at each place where one seems to start.
 pub(super) fn inner_json(text: &str) -> Vec<Box<RawValue>> {
     let (text, mut from, mut found) = (text.as_bytes(), 0, Vec::new());
-    for _ in 0..3 {
-        let Some(start) = regex!(r#"(\[\s*)?(\{)\s*""#).captures_at(text, from) else { break };
+    while let Some(start) = regex!(r#"(\[\s*)?(\{)\s*""#).captures_at(text, from) {
         let mut openers = start.iter().skip(1).flatten().map(|opener| opener.start());
         let json = openers.find_map(|at| json_at(&text[at..]).map(|(json, length)| (json, at + length)));
         from = json.as_ref().map_or(start.get_match().end() - 1, |(_, end)| *end);
@@ -169,8 +168,17 @@ fn backslashes(text: &[u8]) -> Vec<u8> {
     // A word, and the mark that ends it.
     replace(text, regex!(r#"[^\x00- "',;|=<>]+["'=|]?"#), |word| {
         let word = &word[0];
-        let has_drive = regex!(r"(^|[(\[{:/*?])[A-Za-z]:\\[^\\]").is_match(word);
-        if !has_drive && !escape.replace_all(word, b"").contains(&b'\\') {
+        let plain_separators = regex!(r"\\(x5[cC]|u005[cC]|134)").replace_all(word, br"\\");
+        let has_drive = regex!(r"(^|[(\[{:/*?])[A-Za-z]:\\[^\\]").is_match(&plain_separators);
+        let is_share = regex!(r"^\\\\[\w.-]{2,}\\[A-Za-z]").is_match(word);
+        let is_account = regex!(r#"^[A-Z][A-Z0-9_.-]+\\[nrtbf][a-z._][^\\/:]*$"#).is_match(word)
+            && !regex!(
+                r"^(TRACE|DEBUG|INFO|NOTICE|WARN(ING)?|ERROR|FATAL|SEVERE|CRIT(ICAL)?|OK|GET|POST|PUT|HEAD|DELETE"
+                r"|FAIL(ED|URE)?|SUCCESS|DONE|ALLOW|DENY|ACCEPT|DROP|REJECT|TRUE|FALSE|NULL|NONE|UTC|GMT|[AP]M|TCP|UDP"
+                r"|SELECT|FROM|WHERE|AND|OR|EOF|END)\\"
+            )
+            .is_match(word);
+        if !has_drive && !is_share && !is_account && !escape.replace_all(word, b"").contains(&b'\\') {
             return Some(replace(word, escape, meaning));
         }
         Some(replace(word, regex!(r"\\r\\n|\\[nrt][0-9A-Z]"), |found| {

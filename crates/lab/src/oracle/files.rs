@@ -125,6 +125,12 @@ fn read_document(document: &RawValue, reader: &mut Reader<impl FnMut(Found)>) {
             let value = serde_json::from_str::<String>(value.get()).ok().filter(|value| !value.is_empty());
             origin.extend(value.map(|value| (key.clone(), value)));
         } else {
+            // An envelope's own members are its records' too.
+            if list.is_some_and(|at| members[at].0 == "Records") {
+                origin.extend(
+                    serde_json::from_str::<String>(value.get()).ok().map(|value| (key.clone(), value)),
+                );
+            }
             let end = value.get().as_ptr().addr() - document.get().as_ptr().addr() + value.get().len();
             let start = document.get()[..end - value.get().len()].rfind(&format!("\"{key}\"")).unwrap_or(end);
             reader.aside(&format!("{{{}}}", &document.get()[start..end]));

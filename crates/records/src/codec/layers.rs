@@ -8,7 +8,7 @@ use encoding_rs_io::DecodeReaderBytesBuilder;
 
 use super::input::{Decode, uninterrupted};
 use super::seek::SeekMap;
-use super::sniff::{HEAD_BYTES, Sniffed, sniff};
+use super::sniff::{HEAD_BYTES, Sniffed, WIDE_HEAD_BYTES, has_lines_of_text, sniff};
 use super::{members, zstandard};
 use crate::{ReadError, limits};
 
@@ -89,13 +89,17 @@ impl<'a> Layer<'a> {
         };
         let mut layer = new(Box::new(File(input, file_bytes.clone())))?;
         let mut encodings = Vec::new();
+        let refusal = |name| ReadError::Refused(format!("{name} is not a format that Spoor reads"));
         loop {
             let buffered = |layer| BufReader::with_capacity(64 << 10, Box::new(layer) as Box<dyn Read>);
             let (encoding, decoder): (_, Box<dyn Decode>) = match sniff(layer.head.get_ref()) {
                 Sniffed::Text => return Ok((layer, encodings)),
-                Sniffed::Binary(name) => {
-                    return Err(ReadError::Refused(format!("{name} is not a format that Spoor reads")));
+                Sniffed::Noisy => {
+                    layer.widen_head(WIDE_HEAD_BYTES)?;
+                    let is_text = has_lines_of_text(layer.head.get_ref());
+                    return if is_text { Ok((layer, encodings)) } else { Err(refusal("unknown binary")) };
                 }
+                Sniffed::Binary(name) => return Err(refusal(name)),
                 Sniffed::Gzip => (Encoding::Gzip, Box::new(members::Decoder::new(buffered(layer)))),
                 Sniffed::Zstd => (Encoding::Zstd, Box::new(zstandard::Decoder::new(buffered(layer)))),
                 Sniffed::Utf16(encoding) => {
@@ -114,15 +118,24 @@ impl<'a> Layer<'a> {
         }
     }
 
-    fn new(mut decoder: UntilDamage<'a>, file_bytes: Rc<Cell<u64>>) -> Result<Self, ReadError> {
-        let (mut head, mut length, mut map) = (vec![0; HEAD_BYTES], 0, SeekMap::default());
+    fn new(decoder: UntilDamage<'a>, file_bytes: Rc<Cell<u64>>) -> Result<Self, ReadError> {
+        let mut layer =
+            Self { head: Cursor::default(), decoder, written: 0, file_bytes, map: SeekMap::default() };
+        layer.widen_head(HEAD_BYTES)?;
+        Ok(layer)
+    }
+
+    fn widen_head(&mut self, bytes: usize) -> Result<(), ReadError> {
+        let head = self.head.get_mut();
+        let mut length = head.len();
+        head.resize(bytes, 0);
         while length < head.len() {
-            match decoder.decode(&mut head[length..], &mut map)? {
+            match self.decoder.decode(&mut head[length..], &mut self.map)? {
                 0 => head.truncate(length),
                 more => length += more,
             }
         }
-        Ok(Self { head: Cursor::new(head), decoder, written: 0, file_bytes, map })
+        Ok(())
     }
 
     /// Why the text ends before the file does. It may be known a little before the text has ended.

@@ -4,12 +4,17 @@ use encoding_rs::{Encoding, UTF_16BE, UTF_16LE};
 
 pub(super) const HEAD_BYTES: usize = 1024;
 
+/// How much is looked at before a file is refused as [`Sniffed::Noisy`].
+pub(super) const WIDE_HEAD_BYTES: usize = 64 << 10;
+
 pub(super) enum Sniffed {
     Text,
     Gzip,
     Zstd,
     Utf16(&'static Encoding),
     Binary(&'static str),
+    /// Binary in no known format, or a log with a binary message near its top.
+    Noisy,
 }
 
 /// Name, offset and leading bytes.
@@ -60,7 +65,7 @@ pub(super) fn sniff(head: &[u8]) -> Sniffed {
     } else if is_at(0, b"\xfe\xff") || is_mostly_ascii_utf16(head, 1) {
         Sniffed::Utf16(UTF_16BE)
     } else if is_binary(head) {
-        Sniffed::Binary("unknown binary")
+        Sniffed::Noisy
     } else {
         Sniffed::Text
     }
@@ -77,4 +82,15 @@ fn is_binary(head: &[u8]) -> bool {
     let controls = head.iter().filter(|byte| matches!(byte, 1..=8 | 14..=26 | 28..=31)).count();
     let is_text_apart_from_them = !head.contains(&0) && head.utf8_chunks().count() <= 2;
     controls >= 16 && controls * 20 >= head.len() && !is_text_apart_from_them
+}
+
+/// Whether a fair part of it is whole lines of text, which binary data has next to none of.
+pub(super) fn has_lines_of_text(head: &[u8]) -> bool {
+    const SHORTEST_LINE: usize = 16;
+    let is_text = |line: &&[u8]| {
+        line.len() >= SHORTEST_LINE
+            && str::from_utf8(line).is_ok()
+            && line.iter().all(|&byte| byte >= b' ' || matches!(byte, b'\t' | b'\r' | 0x1b))
+    };
+    head.split(|&byte| byte == b'\n').filter(is_text).map(<[u8]>::len).sum::<usize>() * 5 >= head.len()
 }

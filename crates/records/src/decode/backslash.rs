@@ -5,6 +5,7 @@ use fearless_simd::u8x32;
 use memchr::memchr;
 
 use super::COLOUR_ESCAPE;
+use crate::edition::Edition;
 use crate::formats::{decode_escape, hex};
 
 /// Every escape has one of these for its second byte.
@@ -14,6 +15,7 @@ pub(super) const AFTER_BACKSLASH: &[u8] = b"\\\"'/=|nrtbfuUxe0123";
 pub(super) struct Run {
     start: usize,
     pub end: usize,
+    edition: Edition,
 }
 
 enum Meaning {
@@ -94,11 +96,40 @@ pub(super) fn may_be_escape<S: Simd>(simd: S, text: &[u8], at: usize) -> bool {
     !follows_plain_backslash || is_break_in_path(text, at)
 }
 
+/// `CORP\nadmin`. Capitals before an escape are otherwise a level, a method or an outcome.
+fn is_account(word: &[u8]) -> bool {
+    const WORDS: &str = "OK GET POST PUT HEAD DELETE FAIL FAILED FAILURE SUCCESS DONE ALLOW DENY ACCEPT DROP REJECT TRUE \
+        FALSE NULL NONE UTC GMT AM PM TCP UDP SELECT FROM WHERE AND OR EOF END";
+    let Some((domain, name)) = memchr(b'\\', word).map(|at| (&word[..at], &word[at + 1..])) else {
+        return false;
+    };
+    matches!(domain, [b'A'..=b'Z', _, ..])
+        && domain.iter().all(|byte| matches!(byte, b'A'..=b'Z' | b'0'..=b'9' | b'-' | b'_' | b'.'))
+        && matches!(name, [b'n' | b'r' | b't' | b'b' | b'f', b'a'..=b'z' | b'.' | b'_', ..])
+        && !name.iter().any(|byte| b"\\/:".contains(byte))
+        && !crate::time::is_level(domain)
+        && !WORDS.split(' ').any(|it| it.as_bytes() == domain)
+}
+
+/// `\\nas\tools`. Had it been escaped, the second separator would be doubled too.
+fn is_share(word: &[u8]) -> bool {
+    let Some(rest) = word.strip_prefix(br"\\") else { return false };
+    let server = rest.iter().take_while(|byte| byte.is_ascii_alphanumeric() || b".-_".contains(byte)).count();
+    server > 1 && matches!(rest[server..], [b'\\', next, ..] if next.is_ascii_alphabetic())
+}
+
+/// Whether a whole value is one, although each of its backslashes could be an escape.
+pub(crate) fn is_path_or_account(value: &[u8]) -> bool {
+    is_account(value)
+        || is_share(value)
+        || matches!(value, [drive, b':', b'\\', b'n' | b'r', ..] if drive.is_ascii_alphabetic())
+}
+
 impl Run {
-    pub fn around(text: &[u8], at: usize) -> Self {
+    pub fn around(text: &[u8], at: usize, edition: Edition) -> Self {
         let start = text[..at].iter().rposition(|&byte| parts_runs(byte)).map_or(0, |before| before + 1);
         let length = text[at..].iter().position(|&byte| parts_runs(byte));
-        Self { start, end: length.map_or(text.len(), |length| at + length) }
+        Self { start, end: length.map_or(text.len(), |length| at + length), edition }
     }
 
     #[inline]
@@ -108,6 +139,10 @@ impl Run {
 
     /// It has a drive's letter, or a backslash that is no escape.
     fn is_path(&self, text: &[u8]) -> bool {
+        let (since_third, run) = (self.edition.since_third(), &text[self.start..self.end]);
+        if since_third && (is_account(run) || is_share(run)) {
+            return true;
+        }
         let mut from = self.start;
         while let Some(at) = self.backslash_from(text, from) {
             let follows_drive = match text[self.start..at] {
@@ -117,6 +152,9 @@ impl Run {
             };
             match meaning_of(&text[at..]) {
                 Some((_, length)) if !follows_drive || text[at + 1] == b'\\' => from = at + length,
+                Some((Meaning::Byte(b'\\') | Meaning::Char('\\'), length)) if since_third => {
+                    from = at + length
+                }
                 _ => return true,
             }
         }
@@ -144,9 +182,9 @@ impl Run {
 }
 
 /// Decodes from a run's first escape to its last, and says how long that was.
-pub(super) fn decode(text: &[u8], first: usize, out: &mut Vec<u8>) -> Option<usize> {
+pub(super) fn decode(text: &[u8], first: usize, edition: Edition, out: &mut Vec<u8>) -> Option<usize> {
     let mut done = first;
-    for (at, meaning, length) in Run::around(text, first).escapes(text) {
+    for (at, meaning, length) in Run::around(text, first, edition).escapes(text) {
         out.extend_from_slice(&text[done..at]);
         match meaning {
             Meaning::Byte(byte) => out.push(byte),

@@ -4,18 +4,22 @@ use memchr::memchr_iter;
 
 use super::allowance;
 use crate::fields::{Fields, Table};
-use crate::formats::parse_inner;
+use crate::formats::{add_broken_json, parse_inner, starts_json};
 use crate::framing::brackets::{Extent, extent};
+use crate::limits;
 use crate::nodes::{KeyHome, Kind, NO_CHARACTER, Span, signature};
 
-/// So many objects are looked for in one text.
-const MOST_TRIES: usize = 3;
+/// The second edition looked for so many objects in one text.
+const SECOND_EDITION_TRIES: usize = 3;
 const SHORTEST_OBJECT: usize = r#"{"":0}"#.len();
 
 /// `copy` is only there to be reused.
 pub(super) fn add_fields(raw: &[u8], is_row: bool, table: &mut Table, copy: &mut Vec<u8>) {
     let (mut left, parsed_at) = (allowance(raw), table.inner_json_at);
-    if table.json_nodes.is_none() && !is_row && parsed_at.is_none() {
+    let since_third = table.edition.since_third();
+    // A broken document's fields have been told already, each at its path.
+    let is_broken = || since_third && starts_json(raw) && table.own_nodes > 0 && !is_closed_early(raw, table);
+    if table.json_nodes.is_none() && !is_row && parsed_at.is_none() && !is_broken() {
         add(raw, table.plain_line.unwrap_or(Span::new(0, raw.len())), None, table, copy, &mut left);
     }
     // What is added is looked into in its turn.
@@ -24,10 +28,20 @@ pub(super) fn add_fields(raw: &[u8], is_row: bool, table: &mut Table, copy: &mut
         let is_parsed = index < table.own_nodes
             && parsed_at.is_some_and(|at| (node.value.start..node.value.end).contains(&at));
         if node.kind == Kind::String && !is_parsed {
+            if since_third && index < table.own_nodes {
+                // Whoever writes one value must not be able to hide another's fields.
+                left = left.max(limits::DECODED_OWN_RATIO * (node.value.end - node.value.start) as usize);
+            }
             add(raw, node.value, Some(index), table, copy, &mut left);
         }
         index += 1;
     }
+}
+
+/// Whether the record is a whole document and then more text.
+fn is_closed_early(raw: &[u8], table: &Table) -> bool {
+    let raw = raw.trim_ascii();
+    matches!(extent(raw, table.edition), Extent::Closed { length, .. } if length < raw.len())
 }
 
 #[inline(always)]
@@ -40,7 +54,11 @@ fn add(
     left: &mut usize,
 ) {
     let text = span.of(table.view(raw, &[]).text);
-    if text.len() >= SHORTEST_OBJECT && text.len() <= *left && next_object(text, 0).is_some() {
+    if text.len() >= SHORTEST_OBJECT && next_object(text, 0).is_some() {
+        if text.len() > *left {
+            table.is_past_limits = true;
+            return;
+        }
         copy.clear();
         copy.extend_from_slice(text);
         parse(raw, span.start as usize, owner, table, copy, left);
@@ -54,20 +72,38 @@ fn next_object(text: &[u8], from: usize) -> Option<usize> {
 }
 
 fn parse(raw: &[u8], start: usize, owner: Option<usize>, table: &mut Table, text: &[u8], left: &mut usize) {
-    let mut from = 0;
-    for _ in 0..MOST_TRIES {
+    let (since_third, mut from, mut broken) = (table.edition.since_third(), 0, None);
+    for _ in 0..if since_third { usize::MAX } else { SECOND_EDITION_TRIES } {
         let Some(brace) = next_object(text, from) else { return };
+        if since_third && *left == 0 {
+            table.is_past_limits = true;
+            return;
+        }
         let list = text[..brace].trim_ascii_end().strip_suffix(b"[").map(<[u8]>::len);
-        *left = left.saturating_sub(text.len());
+        // The members of an object within a broken one are not the owner's own.
+        let is_member = text[..list.unwrap_or(brace)].trim_ascii_end().ends_with(b"\":");
+        if let Some(outer) = broken.filter(|_| since_third && is_member) {
+            let first = table.nodes.count();
+            add_broken_json(&text[outer..], &mut Fields::new(table, raw, text, start));
+            return adopt(raw, table, first, owner, false);
+        }
+        let mut examined = if since_third { 0 } else { text.len() };
         let mut add_from = |opener: usize| {
-            let Extent::Closed { length, .. } = extent(&text[opener..], table.edition) else { return None };
+            let length = match extent(&text[opener..], table.edition) {
+                Extent::Closed { length, .. } => Some(length),
+                _ => None,
+            };
+            examined += if since_third { length.unwrap_or(text.len() - opener) } else { 0 };
+            let length = length?;
             let first = table.nodes.count();
             parse_inner(&text[opener..][..length], &mut Fields::new(table, raw, text, start))?;
             table.wrapper = table.wrapper.or(owner.filter(|&index| is_wrapper(raw, table, index)));
             adopt(raw, table, first, owner, opener != brace);
             Some(opener + length)
         };
-        from = list.and_then(&mut add_from).or_else(|| add_from(brace)).unwrap_or(brace + 1);
+        let end = list.and_then(&mut add_from).or_else(|| add_from(brace));
+        *left = left.saturating_sub(examined);
+        (from, broken) = (end.unwrap_or(brace + 1), end.is_none().then_some(brace));
     }
 }
 

@@ -9,6 +9,7 @@ use unicode_normalization::{UnicodeNormalization, is_nfc};
 use super::signs::Encoding::{self, *};
 use super::signs::{Sign, find_signs};
 use super::{audit, backslash, links, marks, mime, percent};
+use crate::edition::Edition;
 use crate::limits;
 use crate::nodes::Span;
 
@@ -25,6 +26,9 @@ const DOUBTFUL: EncodingSet = Backslash.bit() | Plus.bit();
 /// The readings of one record.
 pub(super) struct Layers {
     level: Level,
+    edition: Edition,
+    /// Some text had more to decode when a limit was met.
+    pub is_past_limits: bool,
     /// Each reading, after a line end.
     text: Vec<u8>,
     /// Where `text` will start in the record's.
@@ -42,18 +46,39 @@ pub(super) struct Layers {
 impl Default for Layers {
     fn default() -> Self {
         let (text, found, signs, current, next, unhexed) = Default::default();
-        Self { level: Level::new(), text, origin: 0, allowance: 0, found, signs, current, next, unhexed }
+        Self {
+            level: Level::new(),
+            edition: Edition::default(),
+            is_past_limits: false,
+            text,
+            origin: 0,
+            allowance: 0,
+            found,
+            signs,
+            current,
+            next,
+            unhexed,
+        }
     }
 }
 
 impl Layers {
-    pub fn begin(&mut self, level: Level, allowance: usize, origin: usize) {
+    pub fn begin(&mut self, level: Level, edition: Edition, allowance: usize, origin: usize) {
         self.text.clear();
         (self.level, self.allowance, self.origin) = (level, allowance, origin);
+        (self.edition, self.is_past_limits) = (edition, false);
     }
 
     pub fn text(&self) -> &[u8] {
         &self.text
+    }
+
+    /// Whoever writes one value must not be able to hide another's text, so each has an allowance of its own.
+    pub fn allow_for(&mut self, text: &[u8]) -> &mut Self {
+        if self.edition.since_third() {
+            self.allowance = self.allowance.max(limits::DECODED_OWN_RATIO * text.len());
+        }
+        self
     }
 
     /// Gives the text's readings, as spans of the record's text. It is one itself if it `is_decoded`.
@@ -85,9 +110,16 @@ impl Layers {
         &self.found
     }
 
+    /// Adds a further reading of the last text, which is not decoded in its turn.
+    pub fn add_as_it_is(&mut self, text: &[u8]) -> &[Span] {
+        self.found.clear();
+        self.keep(text);
+        &self.found
+    }
+
     /// Also gives their encodings.
     fn find_signs(&mut self, text: &[u8]) -> EncodingSet {
-        find_signs(self.level, text, &mut self.signs);
+        find_signs(self.level, self.edition, text, &mut self.signs);
         self.signs.iter().fold(0, |present, sign| present | sign.encoding.bit())
     }
 
@@ -105,7 +137,7 @@ impl Layers {
             }
             let layer = if decoded == 0 { text } else { &current[..] };
             next.clear();
-            decode(layer, step, &self.signs, &mut next);
+            decode(layer, step, &self.signs, self.edition, &mut next);
             untried &= !step;
             if next != layer {
                 self.keep(&next);
@@ -113,6 +145,7 @@ impl Layers {
                 mem::swap(&mut current, &mut next);
             }
         }
+        self.is_past_limits |= STEPS.iter().any(|step| step & untried & allowed != 0);
         (self.current, self.next) = (current, next);
         decoded
     }
@@ -131,7 +164,7 @@ impl Layers {
     }
 }
 
-fn decode(text: &[u8], step: EncodingSet, signs: &[Sign], out: &mut Vec<u8>) {
+fn decode(text: &[u8], step: EncodingSet, signs: &[Sign], edition: Edition, out: &mut Vec<u8>) {
     if step == Accent.bit() {
         for chunk in text.utf8_chunks() {
             out.extend_from_slice(composed(chunk.valid()).as_bytes());
@@ -146,7 +179,7 @@ fn decode(text: &[u8], step: EncodingSet, signs: &[Sign], out: &mut Vec<u8>) {
             out.extend_from_slice(&text[done..at]);
             let kept = out.len();
             done = at
-                + decode_at(text, at, sign.encoding, out).unwrap_or_else(|| {
+                + decode_at(text, at, sign.encoding, edition, out).unwrap_or_else(|| {
                     out.truncate(kept);
                     0
                 });
@@ -156,10 +189,16 @@ fn decode(text: &[u8], step: EncodingSet, signs: &[Sign], out: &mut Vec<u8>) {
 }
 
 /// Says how much of the text it took.
-fn decode_at(text: &[u8], at: usize, encoding: Encoding, out: &mut Vec<u8>) -> Option<usize> {
+fn decode_at(
+    text: &[u8],
+    at: usize,
+    encoding: Encoding,
+    edition: Edition,
+    out: &mut Vec<u8>,
+) -> Option<usize> {
     let rest = &text[at..];
     let (character, length) = match encoding {
-        Backslash => return backslash::decode(text, at, out),
+        Backslash => return backslash::decode(text, at, edition, out),
         Percent => return percent::decode(text, at, out),
         Colour => return Some(marks::colour_length(rest)),
         DnsName => return marks::dns_name(rest, out),

@@ -24,6 +24,7 @@ use crate::fields::Table;
 use crate::limits;
 use crate::nodes::{KeyHome, Kind, Node, Span};
 
+pub(crate) use self::backslash::is_path_or_account;
 pub use self::hidden::{Hidden, find_hidden};
 pub use self::layers::composed;
 pub(crate) use self::marks::{COLOUR_ESCAPE, strip_colours};
@@ -74,10 +75,21 @@ pub(crate) fn add_readings(raw: &[u8], is_row: bool, table: &mut Table, add_shar
         return;
     }
     let text = if table.text.is_empty() { raw } else { &table.text };
-    find_signs(table.level, text, &mut table.decoding.signs);
-    if !table.decoding.signs.is_empty() {
+    find_signs(table.level, table.edition, text, &mut table.decoding.signs);
+    if !table.decoding.signs.is_empty() || !table.written_values.is_empty() {
         add_at_signs(raw, table);
     }
+}
+
+/// How far a text has come.
+#[derive(Clone, Copy)]
+enum Stage {
+    /// As it was before its format took escapes out, perhaps wrongly.
+    BeforeFormat,
+    Encoded,
+    /// An array's key once more, which is written only once and so earns no further allowance.
+    Repeated,
+    Decoded,
 }
 
 /// How many bytes decoding may make of a record.
@@ -89,6 +101,7 @@ fn allowance(raw: &[u8]) -> usize {
 fn add_at_signs(raw: &[u8], table: &mut Table) {
     let Table { decoding: Buffers { signs, layers, copy }, text, nodes, readings, json_nodes, level, .. } =
         table;
+    let mut written_values = table.written_values.iter().peekable();
     let written = if text.is_empty() { raw } else { &text[..] };
     let within = |span: Span| {
         let first = signs.partition_point(|sign| sign.at < span.start);
@@ -96,9 +109,14 @@ fn add_at_signs(raw: &[u8], table: &mut Table) {
     };
     let has = |encoding| signs.iter().any(|sign| sign.encoding == encoding);
     let (is_audit, has_byte_arrays) = (has(Encoding::Audit), has(Encoding::ByteArray));
-    layers.begin(*level, allowance(raw), written.len());
-    let mut add = |node: usize, is_of_key, text: &[u8], is_decoded| {
-        let found = layers.add(text, is_decoded);
+    layers.begin(*level, table.edition, allowance(raw), written.len());
+    let mut add = |node: usize, is_of_key, text: &[u8], stage| {
+        let found = match stage {
+            Stage::Repeated => layers.add(text, false),
+            Stage::Encoded => layers.allow_for(text).add(text, false),
+            Stage::Decoded => layers.allow_for(text).add(text, true),
+            Stage::BeforeFormat => layers.add_as_it_is(text),
+        };
         readings.extend(found.iter().map(|&text| Reading { node: node as u32, is_of_key, text }));
     };
     // In auditd's own lines, quotes say that a value is text.
@@ -110,21 +128,26 @@ fn add_at_signs(raw: &[u8], table: &mut Table) {
     let all = nodes.all();
     for (index, node) in all.iter().enumerate() {
         if node.key_home == KeyHome::Text && within(node.key) && !follows_sibling(all, index) {
-            add(index, true, node.key.of(written), false);
+            let stage = if repeats_key(all, index) { Stage::Repeated } else { Stage::Encoded };
+            add(index, true, node.key.of(written), stage);
         }
         if node.kind == Kind::String && within(node.value) {
-            add(index, false, node.value.of(written), false);
+            add(index, false, node.value.of(written), Stage::Encoded);
         } else if is_audit
             && may_be_hex(node)
             && audit::whole_value(node.key.of(written), node.value.of(written), copy).is_some()
             || has_byte_arrays && byte_array(node, written, copy).is_some()
         {
-            add(index, false, copy, true);
+            add(index, false, copy, Stage::Decoded);
+        }
+        if let Some((_, value)) = written_values.next_if(|(node, _)| *node == index) {
+            add(index, false, value.of(written), Stage::BeforeFormat);
         }
     }
     if json_nodes.is_none() && within(Span::new(0, raw.len())) {
-        add(Reading::LINE as usize, false, raw, false);
+        add(Reading::LINE as usize, false, raw, Stage::Encoded);
     }
+    table.is_past_limits |= layers.is_past_limits;
     if !readings.is_empty() {
         if text.is_empty() {
             text.extend_from_slice(raw);
@@ -136,6 +159,12 @@ fn add_at_signs(raw: &[u8], table: &mut Table) {
 /// Whether the node is a later element of an array.
 fn follows_sibling(nodes: &[Node], index: usize) -> bool {
     nodes[..index].last().is_some_and(|before| before.key == nodes[index].key)
+}
+
+/// Like [`follows_sibling`], also after an element that is an object.
+fn repeats_key(nodes: &[Node], index: usize) -> bool {
+    let parent = |node: &&Node| nodes.get((node.parent as usize).wrapping_sub(1));
+    std::iter::successors(nodes[..index].last(), parent).any(|above| above.key == nodes[index].key)
 }
 
 /// journald writes a value with a control character as an array of its bytes, which stands in an array of values if

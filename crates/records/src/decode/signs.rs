@@ -8,6 +8,7 @@ use unicode_normalization::char::canonical_combining_class;
 use unicode_normalization::{IsNormalized, is_nfc_quick};
 
 use super::{audit, backslash, links, marks, percent};
+use crate::edition::Edition;
 use crate::vector::{CHUNK, below, look_up, ones};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -188,7 +189,7 @@ fn starts_byte_array(before: &[u8], after: &[u8]) -> bool {
 }
 
 #[inline]
-fn each_sign(level: Level, text: &[u8], mut visit: impl FnMut(Sign)) {
+fn each_sign(level: Level, edition: Edition, text: &[u8], mut visit: impl FnMut(Sign)) {
     static PATTERNS: Patterns = Patterns::new(backslash::AFTER_BACKSLASH);
     let mut judged_to = 0;
     let mut examine = |mut at: usize| {
@@ -197,7 +198,7 @@ fn each_sign(level: Level, text: &[u8], mut visit: impl FnMut(Sign)) {
             if at < judged_to {
                 return;
             }
-            let run = backslash::Run::around(text, at);
+            let run = backslash::Run::around(text, at, edition);
             judged_to = run.end;
             let Some(first) = run.first_escape(text) else { return };
             at = first;
@@ -218,18 +219,18 @@ fn each_sign(level: Level, text: &[u8], mut visit: impl FnMut(Sign)) {
 
 /// In order. A run with backslash escapes has one sign.
 #[inline]
-pub(super) fn find_signs(level: Level, text: &[u8], signs: &mut Vec<Sign>) {
+pub(super) fn find_signs(level: Level, edition: Edition, text: &[u8], signs: &mut Vec<Sign>) {
     signs.clear();
-    each_sign(level, text, |sign| signs.push(sign));
+    each_sign(level, edition, text, |sign| signs.push(sign));
     if signs.len() > 1 {
         signs.sort_by_key(|sign| sign.at);
     }
 }
 
 #[inline]
-pub(crate) fn has_signs(text: &[u8]) -> bool {
+pub(crate) fn has_signs(text: &[u8], edition: Edition) -> bool {
     let mut found = false;
-    each_sign(Level::new(), text, |_| found = true);
+    each_sign(Level::new(), edition, text, |_| found = true);
     found
 }
 
@@ -254,7 +255,7 @@ mod tests {
             let sign_at = |at| Some(Sign { at: at as u32, encoding: encoding_at(text, at)? });
             let (expected, mut found) = (Vec::from_iter((0..text.len()).filter_map(sign_at)), Vec::new());
             for level in crate::vector::levels() {
-                find_signs(level, text, &mut found);
+                find_signs(level, Edition::default(), text, &mut found);
                 assert_eq!(found, expected, "{}", text.escape_ascii());
             }
         }

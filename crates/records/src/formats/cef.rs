@@ -24,9 +24,16 @@ const PREFIX_BYTES_MAX: usize = 256;
 fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
     fields.may_have_rare_bytes.then_some(())?;
     let first_bar = memchr(b'|', &line[..line.len().min(PREFIX_BYTES_MAX)])?;
-    let [prefix @ .., b'C', b'E', b'F', b':', b'0'..=b'9'] = &line[..first_bar] else { return None };
+    let prefix = match &line[..first_bar] {
+        [prefix @ .., b'C', b'E', b'F', b':', b'0'..=b'9'] => prefix,
+        // rsyslog takes `CEF:` for a program's name, and puts a space after it.
+        [prefix @ .., b'C', b'E', b'F', b':', b' ', b'0'..=b'9'] if fields.table.edition.since_third() => {
+            prefix
+        }
+        _ => return None,
+    };
     matches!(prefix.last(), None | Some(b' ' | b'>')).then_some(())?;
-    syslog::add_prefix(prefix, fields);
+    syslog::add_prefix(prefix, fields)?;
 
     let mut rest = &line[first_bar - 1..];
     for name in HEADER {

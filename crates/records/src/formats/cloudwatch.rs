@@ -14,9 +14,12 @@ use crate::nodes::Node;
 const NAMES: [[&str; 2]; 3] =
     [["owner", "envelope.owner"], ["logGroup", "envelope.logGroup"], ["logStream", "envelope.logStream"]];
 
-/// A value for each of `NAMES`, empty if the envelope has none.
+/// The paths and values of a page's own members, which each of its records has too.
+pub(crate) type SharedMembers = Vec<(Vec<u8>, Vec<u8>)>;
+
+/// A value for each of `NAMES`, empty if the envelope has none. Or else a page's members, which its layout stores.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Envelope([Vec<u8>; NAMES.len()]);
+pub(crate) struct Envelope([Vec<u8>; NAMES.len()], #[serde(skip)] SharedMembers);
 
 impl Envelope {
     /// Takes a member as it is written, quotes included.
@@ -37,12 +40,22 @@ impl Envelope {
     }
 
     pub fn values(&self) -> impl Iterator<Item = &[u8]> {
-        self.0.iter().map(Vec::as_slice).filter(|value| !value.is_empty())
+        self.0
+            .iter()
+            .chain(self.1.iter().map(|(_, value)| value))
+            .map(Vec::as_slice)
+            .filter(|value| !value.is_empty())
     }
 
     pub(super) fn add_to(&self, raw: &[u8], table: &mut Table) {
         for ([name, other_name], value) in NAMES.iter().zip(&self.0).filter(|(_, value)| !value.is_empty()) {
             let name = if table.view(raw, &[]).find(name.as_bytes()).is_empty() { name } else { other_name };
+            Fields::new(table, raw, raw, 0).add_decoded(name, |out| out.extend_from_slice(value));
+        }
+        let own_nodes = table.nodes.count();
+        for (path, value) in &self.1 {
+            let is_taken = table.view(raw, &[]).find(path).next().is_some_and(|index| index < own_nodes);
+            let name = [if is_taken { &b"envelope."[..] } else { b"" }, path].concat();
             Fields::new(table, raw, raw, 0).add_decoded(name, |out| out.extend_from_slice(value));
         }
     }
@@ -62,6 +75,13 @@ impl Envelopes {
             Some((records, last)) if records.end == index && last == envelope => records.end += 1,
             _ if envelope.is_empty() => {}
             _ => self.0.push((index..index + 1, envelope.clone())),
+        }
+    }
+
+    pub fn add_batch(&mut self, index: usize, members: &SharedMembers) {
+        match self.0.last_mut() {
+            Some((records, last)) if records.end == index && last.1 == *members => records.end += 1,
+            _ => self.0.push((index..index + 1, Envelope(Default::default(), members.clone()))),
         }
     }
 

@@ -1,14 +1,15 @@
 //! Tables with a row of column names, as programs and spreadsheets save them.
 
-use super::csv_header::{detect, is_blank};
+use super::csv_header::{detect, is_blank, renamed, shape};
 use super::header::{CSV, Header, HeaderFormat, HeaderLine};
-use super::split::{cells, first_cell, with_name};
+use super::split::{Quoting, cells, first_cell, with_name};
+use crate::edition::Edition;
 use crate::fields::Fields;
 
 pub(super) const FORMAT: HeaderFormat = HeaderFormat { name: CSV, detect, classify, parse, has_quotes: true };
 
 /// Spreadsheets save an empty row as delimiters, and files that were joined repeat their names.
-fn classify(header: &Header, line: &[u8]) -> HeaderLine {
+fn classify(header: &Header, line: &[u8], edition: Edition) -> HeaderLine {
     // Most rows start with a digit, and few names do.
     let starts_names =
         |first: &u8| header.columns.first().and_then(|name| name.as_bytes().first()) == Some(first);
@@ -16,15 +17,66 @@ fn classify(header: &Header, line: &[u8]) -> HeaderLine {
         return HeaderLine::Record;
     }
     let repeats_names = || {
-        cells(line, header.delimiter).map(|cell| cell.bytes).eq(header.columns.iter().map(String::as_bytes))
+        cells(line, header.delimiter, Quoting::usual(edition))
+            .map(|cell| cell.bytes)
+            .eq(header.columns.iter().map(String::as_bytes))
     };
-    if is_blank(line, header.delimiter) || repeats_names() { HeaderLine::Ignored } else { HeaderLine::Record }
+    if is_blank(line, header.delimiter, edition) || repeats_names() {
+        return HeaderLine::Ignored;
+    }
+    edition
+        .since_third()
+        .then(|| renamed(header, line))
+        .flatten()
+        .map_or(HeaderLine::Record, HeaderLine::Changes)
+}
+
+impl Header {
+    pub fn is_blank_row(&self, line: &[u8]) -> bool {
+        self.has_quotes() && is_blank(line, self.delimiter, Edition::Third)
+    }
+
+    /// Whether the row fits the header only if `\"` is taken for a quote. It is also how a quoted path may end.
+    #[inline]
+    fn escapes_with_backslashes(&self, row: &[u8]) -> bool {
+        let fits = |quoting| {
+            let cells = cells(row, self.delimiter, quoting);
+            cells.clone().count() == self.columns.len()
+                && cells.into_iter().all(|cell| cell.escape.is_some() || !cell.bytes.starts_with(b"\""))
+        };
+        memchr::memchr_iter(b'\\', row).any(|at| row.get(at + 1) == Some(&b'"'))
+            && fits(Quoting::Backslash)
+            && !fits(Quoting::Spaced)
+    }
+
+    /// Whether `joined`, which starts with `line` and goes on to a closing quote, is several rows.
+    #[cold]
+    pub fn is_joined_wrongly(&self, line: &[u8], joined: &[u8], line_end: u8) -> bool {
+        self.are_whole_rows(joined, line_end)
+            || self.escapes_with_backslashes(line)
+                && cells(joined, self.delimiter, Quoting::Spaced).count() != self.columns.len()
+    }
+
+    /// Whether each line is as wide as the table and they start alike, so that the quotes in them are stray.
+    fn are_whole_rows(&self, text: &[u8], line_end: u8) -> bool {
+        let rows =
+            text.split(|&byte| byte == line_end).map(|line| line.split(|&byte| byte == self.delimiter));
+        let start = text.split(|&byte| byte == self.delimiter).next().unwrap_or(text);
+        let starts_alike = |cell: &[u8]| !cell.is_empty() && shape(cell).eq(shape(start));
+        self.columns.len() > 1
+            && rows
+                .into_iter()
+                .all(|mut row| row.next().is_some_and(starts_alike) && row.count() + 1 == self.columns.len())
+    }
 }
 
 pub(super) fn parse(header: &Header, row: &[u8], fields: &mut Fields<'_>) {
+    let edition = fields.table.edition;
+    let has_backslashes = edition.since_third() && header.escapes_with_backslashes(row);
+    let quoting = if has_backslashes { Quoting::Backslash } else { Quoting::usual(edition) };
     header.add_delimited(fields, row, header.delimiter, |fields, position, rest| {
-        let (cell, length) = first_cell(rest, header.delimiter);
-        if cell.has_doubled_quotes {
+        let (cell, length) = first_cell(rest, header.delimiter, quoting);
+        if cell.escape.is_some() {
             with_name(&header.columns, position, |name| cell.add_to(fields, name));
         } else {
             header.add(fields, position, cell.bytes);
@@ -77,7 +129,7 @@ mod tests {
             };
             for level in levels() {
                 let expected = read(level, &|fields| {
-                    for (at, cell) in cells(row, b',').enumerate() {
+                    for (at, cell) in cells(row, b',', Quoting::Spaced).enumerate() {
                         with_name(&names, at, |name| cell.add_to(fields, name));
                     }
                 });

@@ -4,14 +4,20 @@ use std::net::IpAddr;
 
 use super::header::{Head, Header};
 use super::is_log_line;
-use super::split::cells;
-use crate::time;
+use super::split::{self, Cell, Quoting};
+use crate::edition::Edition;
+use crate::{limits, time};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 const TITLE_ROWS_MAX: usize = 40;
 const SAMPLE_ROWS: usize = 30;
 
 type Row<'a> = Vec<&'a [u8]>;
+
+/// For what is decided once, when a file is indexed.
+fn cells(line: &[u8], delimiter: u8) -> impl Iterator<Item = Cell<'_>> {
+    split::cells(line, delimiter, Quoting::Spaced)
+}
 
 fn row(line: &[u8], delimiter: u8) -> Row<'_> {
     cells(line, delimiter).map(|cell| cell.bytes).collect()
@@ -32,6 +38,8 @@ fn has_table_name(head: &Head<'_>) -> bool {
 /// Lines that are taken for a title or for column names are not counted as records, so this asks for evidence.
 pub(super) fn detect(head: &Head<'_>, is_chosen: bool) -> Option<(Header, usize)> {
     let is_expected = is_chosen || has_table_name(head);
+    // A row of two names, which may yet be the first of some notes above the table.
+    let mut narrow: Option<usize> = None;
     for index in 0..=TITLE_ROWS_MAX {
         let line = match head.line(index) {
             // Excel's hint of the delimiter.
@@ -42,16 +50,45 @@ pub(super) fn detect(head: &Head<'_>, is_chosen: bool) -> Option<(Header, usize)
         let (delimiter, is_logged) = (delimiter_of(line), is_log_line(line));
         let rows = (index + 1..)
             .map_while(|row| head.line(row))
-            .filter(|row| !is_blank(row, delimiter) && *row != line);
+            .filter(|row| !is_blank(row, delimiter, Edition::default()) && *row != line);
+        let header = Header::new(delimiter, row(line, delimiter).into_iter());
+        let rows = rows.take_while(|row| renamed(&header, row).is_none());
         let rows: Vec<_> = rows.take(SAMPLE_ROWS).map(|line| row(line, delimiter)).collect();
         if !is_logged && names_columns(line, &rows, delimiter, is_expected) {
-            return Some(header_at(head, index));
+            let names = row(line, delimiter);
+            match narrow {
+                None if filled(&names) == 2 && !heads_times(&names, &rows) => narrow = Some(index),
+                Some(_)
+                    if !(heads_times(&names, &rows)
+                        || filled(&names) > 2 && rows.first().is_some_and(|it| filled(it) > 2)) => {}
+                _ => return Some(header_at(head, index)),
+            }
+        }
+        // Blank lines part tables, each of which keeps its rows.
+        let gap = head
+            .lines
+            .get(index + 1)
+            .map(|next| &head.bytes[head.lines[index].end as usize..next.start as usize]);
+        let ends_table = gap.is_some_and(|gap| gap.iter().filter(|&&byte| byte == b'\n').count() > 1)
+            || is_blank(line, delimiter, Edition::default());
+        if narrow.is_some() && (ends_table || is_logged) {
+            break;
         }
         if is_logged && !(is_expected && index < 3) || !could_be_title(line, is_expected) {
             break;
         }
     }
-    (is_chosen && head.line(0).is_some()).then(|| header_at(head, 0))
+    narrow.or((is_chosen && head.line(0).is_some()).then_some(0)).map(|index| header_at(head, index))
+}
+
+/// Whether a column is called a time or a date, and is full of them.
+fn heads_times(names: &Row<'_>, rows: &[Row<'_>]) -> bool {
+    names.iter().enumerate().any(|(at, name)| {
+        let name = String::from_utf8_lossy(name).to_lowercase();
+        let is_time =
+            |row: &Row<'_>| row.get(at).is_some_and(|cell| time::whole(cell, Edition::default()).is_some());
+        (name.contains("time") || name.contains("date")) && !rows.is_empty() && rows.iter().all(is_time)
+    })
 }
 
 /// For a file in which no header was found, and whose lines have no other format.
@@ -101,7 +138,9 @@ fn names_columns(line: &[u8], rows: &[Row<'_>], delimiter: u8, is_expected: bool
     let is_data = |(at, name): (usize, &&[u8])| {
         is_time_or_address(name) && (column(at).next().is_none() || !column(at).all(|cell| is_count(cell)))
     };
-    if names.iter().enumerate().any(is_data) {
+    // A line that holds a time is an event, even if a comma parts it.
+    let holds_time = |name: &&[u8]| time::find_with_clock(name).is_some() && !is_time_or_address(name);
+    if names.iter().enumerate().any(is_data) || !is_expected && names.iter().any(holds_time) {
         return false;
     }
     let is_mostly_words = names.iter().filter(|name| is_plain_name(name)).count() * 2 > named;
@@ -148,15 +187,33 @@ fn names_columns(line: &[u8], rows: &[Row<'_>], delimiter: u8, is_expected: bool
 }
 
 /// The header of a further table, if `line`, which follows a blank one, is that of the row `below` it.
-pub(crate) fn next_table(header: &Header, line: &[u8], below: &[u8]) -> Option<Header> {
-    let (names, cells) = (row(line, header.delimiter), row(below, header.delimiter));
+pub(crate) fn next_table(header: &Header, line: &[u8], below: &[u8], edition: Edition) -> Option<Header> {
+    let row = |line| {
+        Vec::from_iter(split::cells(line, header.delimiter, Quoting::usual(edition)).map(|cell| cell.bytes))
+    };
+    let (names, cells) = (row(line), row(below));
     let is_known = |name: &&[u8]| header.columns.iter().any(|column| column.as_bytes() == *name);
     let is_header = names.len() >= 2
         && names.len() == cells.len()
-        && names.iter().all(|name| may_be_name(name))
-        && cells.iter().any(|cell| is_time_or_address(cell) || is_count(cell))
-        && (names.len() != header.columns.len() || names.iter().any(is_known));
+        && names.iter().all(|name| may_be_name_in(name, edition))
+        && cells.iter().any(|cell| is_time_or_address_in(cell, edition) || is_count(cell))
+        && (names.len() != header.columns.len()
+            || names.iter().any(is_known)
+            || edition.since_third() && heads_times(&names, &[cells]));
     is_header.then(|| Header { format: header.format, ..Header::new(header.delimiter, names.into_iter()) })
+}
+
+/// The header of a further table, if `line` is only names, and half of them are those in force.
+#[inline]
+pub(super) fn renamed(header: &Header, line: &[u8]) -> Option<Header> {
+    let names = || cells(line, header.delimiter).map(|cell| cell.bytes);
+    let is_known = |name: &&[u8]| header.columns.iter().any(|column| column.as_bytes() == *name);
+    names().all(|name| !name.first().is_some_and(u8::is_ascii_digit) && may_be_name(name)).then_some(())?;
+    let mut known = Vec::from_iter(names().take(limits::COLUMNS).filter(is_known));
+    known.sort_unstable();
+    known.dedup();
+    (known.len() >= 2 && known.len() * 2 >= header.columns.len().min(names().count()))
+        .then(|| Header { format: header.format, ..Header::new(header.delimiter, names()) })
 }
 
 fn is_count(cell: &[u8]) -> bool {
@@ -164,18 +221,26 @@ fn is_count(cell: &[u8]) -> bool {
 }
 
 fn is_time_or_address(cell: &[u8]) -> bool {
-    time::whole(cell, Default::default()).is_some()
+    is_time_or_address_in(cell, Edition::default())
+}
+
+fn is_time_or_address_in(cell: &[u8], edition: Edition) -> bool {
+    time::whole(cell, edition).is_some()
         || str::from_utf8(cell).is_ok_and(|text| text.parse::<IpAddr>().is_ok())
 }
 
 /// Such as `iso3166`, `2fa` and `properties{}.name`, which could be data too.
 fn may_be_name(cell: &[u8]) -> bool {
+    may_be_name_in(cell, Edition::default())
+}
+
+fn may_be_name_in(cell: &[u8], edition: Edition) -> bool {
     let has_letter = cell.iter().any(|&byte| byte.is_ascii_alphabetic() || byte >= 0x80);
     let is_identifier = cell.len() >= 12 && cell.iter().all(|&byte| byte.is_ascii_hexdigit() || byte == b'-');
     let is_sentence = cell.split(|&byte| byte == b' ').count() > 6
         || cell.windows(2).any(|pair| pair == b": ")
         || cell.iter().any(|byte| b"=\\\"".contains(byte));
-    has_letter && cell.len() <= 100 && !is_identifier && !is_sentence && !is_time_or_address(cell)
+    has_letter && cell.len() <= 100 && !is_identifier && !is_sentence && !is_time_or_address_in(cell, edition)
 }
 
 fn is_plain_name(cell: &[u8]) -> bool {
@@ -187,7 +252,7 @@ fn is_plain_name(cell: &[u8]) -> bool {
 }
 
 /// Runs of letters and of digits, and the marks between them: `u1042` has the shape of `user7`.
-fn shape(cell: &[u8]) -> impl Iterator<Item = u8> {
+pub(super) fn shape(cell: &[u8]) -> impl Iterator<Item = u8> {
     let class = |byte: &u8| match byte {
         b'0'..=b'9' => b'0',
         b'a'..=b'z' | b'A'..=b'Z' | 0x80.. => b'a',
@@ -197,7 +262,7 @@ fn shape(cell: &[u8]) -> impl Iterator<Item = u8> {
 }
 
 #[inline]
-pub(super) fn is_blank(line: &[u8], delimiter: u8) -> bool {
+pub(super) fn is_blank(line: &[u8], delimiter: u8, edition: Edition) -> bool {
     line.iter().all(|&byte| byte == delimiter || byte == b' ' || byte == b'"')
-        && cells(line, delimiter).all(|cell| cell.bytes.is_empty())
+        && split::cells(line, delimiter, Quoting::usual(edition)).all(|cell| cell.bytes.is_empty())
 }

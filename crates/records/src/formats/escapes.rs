@@ -2,6 +2,7 @@
 
 use memchr::memchr;
 
+use crate::decode;
 use crate::fields::Fields;
 
 pub(crate) fn hex(digits: &[u8]) -> Option<u32> {
@@ -21,10 +22,17 @@ pub(super) fn byte_escape(after: &[u8]) -> Option<(u8, usize)> {
 }
 
 /// Adds a value with its escapes decoded. A value with any other backslash was not escaped by its writer,
-/// as with a Windows path, and stays as it is.
+/// as with a Windows path, and stays as it is. Where that cannot be told, the written value is one of its readings.
 #[inline]
 pub(super) fn add_unescaped(fields: &mut Fields<'_>, name: impl AsRef<[u8]>, value: &[u8], escape: Escape) {
-    if memchr(b'\\', value).is_some() && unescape(value, escape, |_| {}).is_some() {
+    let since_third = fields.table.edition.since_third();
+    if memchr(b'\\', value).is_some()
+        && unescape(value, escape, |_| {}).is_some()
+        && !(since_third && decode::is_path_or_account(value))
+    {
+        if since_third {
+            fields.keep_written(value);
+        }
         fields.add_decoded(name, |out| {
             unescape(value, escape, |part| out.extend_from_slice(part));
         });

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::HEADER_FORMATS;
 use super::split::with_name;
+use crate::edition::Edition;
 use crate::fields::Fields;
 use crate::limits;
 use crate::nodes::{KeyHome, Kind, Node, Span, signature_of};
@@ -35,7 +36,7 @@ pub(super) struct HeaderFormat {
     pub name: &'static str,
     /// Gives the header and how many bytes to pass over. The flag says that the user chose this format.
     pub detect: fn(&Head<'_>, bool) -> Option<(Header, usize)>,
-    pub classify: fn(&Header, &[u8]) -> HeaderLine,
+    pub classify: fn(&Header, &[u8], Edition) -> HeaderLine,
     pub parse: fn(&Header, &[u8], &mut Fields<'_>),
     /// A quoted value may hold line ends.
     pub has_quotes: bool,
@@ -89,8 +90,8 @@ impl Header {
     }
 
     #[inline]
-    pub fn classify(&self, line: &[u8]) -> HeaderLine {
-        self.format().map_or(HeaderLine::Record, |format| (format.classify)(self, line))
+    pub fn classify(&self, line: &[u8], edition: Edition) -> HeaderLine {
+        self.format().map_or(HeaderLine::Record, |format| (format.classify)(self, line, edition))
     }
 
     #[inline(always)]

@@ -1,10 +1,12 @@
 //! `key=value` pairs: a format of its own (logfmt, many firewalls), and a part of many other lines.
 
 use fearless_simd::prelude::*;
+use serde::de::IgnoredAny;
 
 use super::LineFormat;
 use super::escapes::add_unescaped;
 use super::split::{find_near, find_where, is_escaped, within};
+use crate::edition::Edition;
 use crate::fields::Fields;
 use crate::time;
 use crate::vector::{Near, near};
@@ -38,7 +40,7 @@ impl PairValue<'_> {
 }
 
 pub(super) fn add_pairs(text: &[u8], fields: &mut Fields<'_>) {
-    each_pair(text, |key, value| value.add_to(fields, key));
+    each_pair(text, fields.table.edition, |key, value| value.add_to(fields, key));
 }
 
 /// Auditd parts its translated fields from the rest with this.
@@ -65,8 +67,13 @@ const CLASSES: [u8; 256] = {
 };
 
 #[inline]
-pub(super) fn each_pair<'a>(whole: &'a [u8], mut found: impl FnMut(&'a [u8], PairValue<'a>)) {
+pub(super) fn each_pair<'a>(
+    whole: &'a [u8],
+    edition: Edition,
+    mut found: impl FnMut(&'a [u8], PairValue<'a>),
+) {
     let (mut text, mut starts_word) = (whole, true);
+    let mut brackets = OpenBrackets::default();
     while let Some(equals) = find_near(b'=', text) {
         let rest = &text[equals + 1..];
         let key_length = key_length(&whole[..whole.len() - rest.len() - 1], equals);
@@ -78,7 +85,13 @@ pub(super) fn each_pair<'a>(whole: &'a [u8], mut found: impl FnMut(&'a [u8], Pai
         starts_word = false;
         text = rest;
         if is_apart && starts_well(key) && !rest.starts_with(b"=") {
-            let (value, length) = value(rest, before.last().copied());
+            let (opener, start) = (before.last().copied(), whole.len() - rest.len());
+            let (value, length) = match edition.since_third() {
+                true => whole_value(rest, opener, |at| brackets.are_open(whole, start + at)),
+                false => {
+                    value(rest, |at| matches!((opener, rest[at]), (Some(b'('), b')') | (Some(b'['), b']')))
+                }
+            };
             found(key, value);
             text = &rest[length..];
         }
@@ -111,26 +124,94 @@ fn starts_with_key(text: &[u8]) -> bool {
     starts_well(text) && text.iter().find(|&&byte| !is_in_key(byte)) == Some(&b'=')
 }
 
-/// Gives the value that `text` starts with, and its length as written. `opener` stands before its key.
+/// Counts a line's brackets, only as far as it is asked.
+#[derive(Default)]
+struct OpenBrackets {
+    counted_to: usize,
+    depth: usize,
+}
+
+impl OpenBrackets {
+    fn are_open(&mut self, line: &[u8], at: usize) -> bool {
+        for byte in &line[self.counted_to.min(at)..at] {
+            match byte {
+                b'(' | b'[' | b'{' => self.depth += 1,
+                b')' | b']' | b'}' => self.depth = self.depth.saturating_sub(1),
+                _ => {}
+            }
+        }
+        self.counted_to = self.counted_to.max(at);
+        self.depth > 0
+    }
+}
+
+/// [`value`], which also knows JSON, a path that ends in a backslash, and the bracket that closes a list of pairs.
+///
+/// `opener` stands before the key. `is_in_brackets` says whether any is open at a position in `text`.
 #[inline]
-fn value(text: &[u8], opener: Option<u8>) -> (PairValue<'_>, usize) {
+fn whole_value(
+    text: &[u8],
+    opener: Option<u8>,
+    mut is_in_brackets: impl FnMut(usize) -> bool,
+) -> (PairValue<'_>, usize) {
+    let mut own = OpenBrackets::default();
+    let (found, length) = value(text, |at| {
+        let is_last = text.get(at + 1).is_none_or(|next| !next.is_ascii_alphanumeric());
+        !own.are_open(text, at) && (is_last || matches!(opener, Some(b'(' | b'['))) && is_in_brackets(at)
+    });
+    let is_closed =
+        found.may_have_escapes && text.get(length).is_none_or(|next| b" \t\n,;|)]}'\x1d".contains(next));
+    match found.bytes {
+        [b'{' | b'[', ..] if let Some(json) = json_value(text).filter(|&(_, whole)| whole > length) => json,
+        _ if text.starts_with(b"\"") && !is_closed => {
+            let reach = if found.may_have_escapes { length } else { text.len() };
+            unescaped_path(&text[..reach]).unwrap_or((found, length))
+        }
+        _ => (found, length),
+    }
+}
+
+/// The JSON that `text` starts with, whatever spaces it holds, and perhaps in quotes that do not escape its own.
+///
+/// Counting brackets would be quicker, but a stray one could then swallow the pairs after it.
+#[inline(never)]
+fn json_value(text: &[u8]) -> Option<(PairValue<'_>, usize)> {
+    let (quote, rest) = text.split_at(usize::from(matches!(text, [b'"' | b'\'', ..])));
+    let mut documents = serde_json::Deserializer::from_slice(rest).into_iter::<IgnoredAny>();
+    documents.next()?.ok()?;
+    let (bytes, after) = rest.split_at(documents.byte_offset());
+    let value = PairValue { bytes, may_have_escapes: false };
+    let is_apart = after.first().is_none_or(|next| next.is_ascii() && !next.is_ascii_alphanumeric());
+    (is_apart && after.starts_with(quote)).then_some((value, bytes.len() + 2 * quote.len()))
+}
+
+/// `"C:\Temp\" user=`, from a writer that escapes nothing.
+#[cold]
+fn unescaped_path(text: &[u8]) -> Option<(PairValue<'_>, usize)> {
+    let end = 1 + find_near(b'"', &text[1..])?;
+    let is_before_key = matches!(&text[end + 1..], [b' ' | b',' | b';', rest @ ..] if starts_with_key(rest.trim_ascii_start()));
+    is_before_key.then(|| (PairValue { bytes: &text[1..end], may_have_escapes: false }, end + 1))
+}
+
+/// Gives the value that `text` starts with, and its length as written. `closes` is asked at each closing bracket.
+#[inline]
+fn value(text: &[u8], mut closes: impl FnMut(usize) -> bool) -> (PairValue<'_>, usize) {
     if let Some(&quote @ (b'"' | b'\'')) = text.first() {
         let ends = std::iter::successors(Some(0), |&end| Some(end + 1 + find_near(quote, &text[end + 1..])?));
         if let Some(end) = ends.skip(1).find(|&end| end + 1 == text.len() || !is_escaped(text, end)) {
             return (PairValue { bytes: &text[1..end], may_have_escapes: quote == b'"' }, end + 1);
         }
     }
-    let ends_value = |index: usize| match text[index] {
+    let mut ends_value = |index: usize| match text[index] {
         b' ' | b'\t' | b'\n' | GROUP_SEPARATOR => true,
         b',' | b';' | b'|' => {
             text.get(index + 1).is_none_or(|&next| next == b' ') || starts_with_key(&text[index + 1..])
         }
-        b')' => opener == Some(b'('),
-        b']' => opener == Some(b'['),
+        b')' | b']' | b'}' => closes(index),
         _ => false,
     };
     let may_end_value = |part: Near| {
-        let marks = b",;|)]".map(|mark| part.simd_eq(mark));
+        let marks = b",;|)]}".map(|mark| part.simd_eq(mark));
         marks.into_iter().fold(within(part, 0, b' '), |any, mark| any | mark)
     };
     let mut length = 0;

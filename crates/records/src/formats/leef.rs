@@ -18,11 +18,15 @@ const PREFIX_BYTES_MAX: usize = 256;
 fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
     (fields.may_have_rare_bytes && !fields.table.edition.is_first()).then_some(())?;
     let first_bar = memchr(b'|', &line[..line.len().min(PREFIX_BYTES_MAX)])?;
-    let start = memmem::rfind(&line[..first_bar], b"LEEF:").filter(|start| first_bar - start <= 8)?;
+    let longest = if fields.table.edition.since_third() { "LEEF: 2.0" } else { "LEEF:2.0" }.len();
+    let start = memmem::rfind(&line[..first_bar], b"LEEF:").filter(|start| first_bar - start <= longest)?;
     matches!(line[..start].last(), None | Some(b' ' | b'>')).then_some(())?;
-    syslog::add_prefix(&line[..start], fields);
+    syslog::add_prefix(&line[..start], fields)?;
 
     let mut rest = &line[start + b"LEEF:".len()..];
+    if fields.table.edition.since_third() {
+        rest = rest.trim_ascii_start();
+    }
     for name in HEADER {
         let value;
         (value, rest) = split_once(rest, b'|')?;

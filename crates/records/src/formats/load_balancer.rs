@@ -103,7 +103,7 @@ fn has_bare_ipv6(endpoint: &[u8]) -> bool {
 /// `2001:db8::1:443` reads as another address, so the one that is meant must be added to the text.
 #[inline]
 pub(super) fn may_split_ipv6(line: &[u8]) -> bool {
-    (is_application(line) || is_network(line)) && Words(line).take(7).any(has_bare_ipv6)
+    (is_application(line) || is_network(line)) && Words::of(line).take(7).any(has_bare_ipv6)
 }
 
 fn parse_application(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
@@ -116,7 +116,7 @@ fn parse_network(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
 
 fn parse_classic(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
     line.get(26..28).filter(|end_of_time| end_of_time == b"Z ")?;
-    let mut words = Words(line);
+    let mut words = Words::of(line);
     let has_port = words.nth(2)?.rsplit(|&byte| byte == b':').next().is_some_and(is_number);
     let has_duration = str::from_utf8(words.nth(1)?).is_ok_and(|word| word.parse::<f32>().is_ok());
     (has_port && has_duration && words.count() >= 7).then(|| add(CLASSIC_COLUMNS, line, fields))?
@@ -124,7 +124,7 @@ fn parse_classic(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
 
 fn add(names: &[&str], line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
     let mut time = None;
-    for (index, value) in Words(line).enumerate() {
+    for (index, value) in Words::of(line).enumerate() {
         with_name(names, index, |name| fields.add(name, value));
         match names.get(index).copied() {
             Some("time") => time = Some(time::whole(value, fields.table.edition)?),

@@ -17,6 +17,7 @@ mod leef;
 mod load_balancer;
 mod panos;
 mod s3_access;
+mod santa;
 mod split;
 mod syslog;
 mod vpc_flow;
@@ -41,10 +42,11 @@ use crate::nodes::Span;
 use crate::vector::{CHUNK, Chunk};
 use header::HeaderFormat;
 
-pub(crate) use cloudwatch::{Envelope, Envelopes};
+pub(crate) use cloudwatch::{Envelope, Envelopes, SharedMembers};
 pub(crate) use csv_header::{looks_like_table, next_table};
 pub(crate) use escapes::hex;
 pub(crate) use header::{Head, Header, HeaderLine};
+pub(crate) use json::broken::add_fields as add_broken_json;
 pub(crate) use json::{Strings, decode_escape, parse_inner, starts_record as starts_json};
 pub(crate) use syslog::octet_count;
 pub(crate) use windows_xml::starts_event as starts_xml_event;
@@ -66,6 +68,7 @@ const LINE_FORMATS: &[LineFormat] = &[
     cef::FORMAT,
     leef::FORMAT,
     panos::FORMAT,
+    santa::FORMAT,
     syslog::FORMAT,
     load_balancer::CLASSIC,
     iis::FORMAT,
@@ -76,7 +79,7 @@ const LINE_FORMATS: &[LineFormat] = &[
 
 /// Blocks store positions in this list, so add only at the end.
 const HEADER_FORMATS: &[HeaderFormat] =
-    &[zeek::FORMAT, w3c::CLOUDFRONT, w3c::FORMAT, vpc_flow::FORMAT, csv::FORMAT];
+    &[zeek::FORMAT, w3c::CLOUDFRONT, w3c::FORMAT, vpc_flow::FORMAT, csv::FORMAT, w3c::LOCAL];
 
 const JSON: &str = "json";
 pub(crate) const TEXT: &str = "text";
@@ -100,6 +103,8 @@ pub(crate) enum Layout {
     Counted,
     /// Not a file's layout, but that of a block of the text between its records.
     Asides,
+    /// JSON, and the members of the page that was entered last.
+    Batch(SharedMembers),
 }
 
 impl Default for Layout {
@@ -123,7 +128,8 @@ impl Layout {
 
     /// Whether records of both can share a block.
     pub fn parses_like(&self, other: &Self) -> bool {
-        self == other || self.is_cloudwatch() && other.is_cloudwatch()
+        let is_json = |layout: &Self| matches!(layout, Self::Json | Self::Batch(_));
+        self == other || self.is_cloudwatch() && other.is_cloudwatch() || is_json(self) && is_json(other)
     }
 }
 
@@ -182,6 +188,10 @@ pub(crate) fn parse(
     let mut fields = Fields::new(table, raw, raw, 0);
     table.format = match &context.layout {
         Layout::Columns(header) => header.parse(raw, &mut fields).unwrap_or(TEXT),
+        Layout::Lines { only: Some(name) } if name == TEXT && context.edition.since_third() => {
+            key_value::add_pairs(raw, &mut fields);
+            TEXT
+        }
         Layout::Lines { only: Some(name) } if !json::starts_record(raw) => {
             let format = LINE_FORMATS.iter().find(|format| format.name == name);
             format.and_then(|format| attempt(format, raw, &mut fields)).unwrap_or(TEXT)
@@ -196,7 +206,7 @@ pub(crate) fn parse(
         }
         _ if json::starts_record(raw) => {
             if !context.edition.is_first() {
-                json::broken::add_fields(raw, &mut fields);
+                add_broken_json(raw, &mut fields);
             }
             // Rules choose their records by format too.
             if fields.table.nodes.count() > 0 { JSON } else { TEXT }
@@ -255,6 +265,12 @@ fn is_log_line(line: &[u8]) -> bool {
     crate::Parser::default().parse_line(line).format() != TEXT
         || crate::time::scan(line.strip_prefix(b"[").unwrap_or(line), Default::default())
             .is_some_and(|(civil, _)| civil.has_clock)
+        // A title may hold a time too, but not after a level, and not to the millisecond.
+        || crate::time::find_with_clock(line).is_some_and(|time| {
+            let mut words = line[..time.start].split(|byte| !byte.is_ascii_alphabetic());
+            matches!(line[time], [.., b',', _, _, _])
+                || words.find(|word| !word.is_empty()).is_some_and(|word| word.iter().all(u8::is_ascii_uppercase) && crate::time::is_level(word))
+        })
 }
 
 /// Whether any format could add to this record's text.
@@ -262,12 +278,16 @@ fn is_log_line(line: &[u8]) -> bool {
 pub(crate) fn may_decode(layout: &Layout, record: &[u8]) -> bool {
     let (has_escapes, has_doubled_quotes) = dispatch!(Level::new(), simd => signs_of_escapes(simd, record));
     match layout.header() {
-        Some(header) if header.has_quotes() => has_doubled_quotes,
+        Some(header) if header.has_quotes() => {
+            has_doubled_quotes || has_escapes && memchr::memmem::find(record, br#"\""#).is_some()
+        }
         Some(_) => has_escapes || has_doubled_quotes,
         None => {
             has_escapes
                 || !json::starts_record(record)
-                    && (has_doubled_quotes || load_balancer::may_split_ipv6(record))
+                    && (has_doubled_quotes
+                        || load_balancer::may_split_ipv6(record)
+                        || web_error::may_split_ipv6(record))
         }
     }
 }

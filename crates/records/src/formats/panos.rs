@@ -1,6 +1,6 @@
 //! Palo Alto Networks firewalls: comma-separated, with no header, usually carried by syslog.
 
-use super::split::{cells, find_near, with_name};
+use super::split::{Quoting, cells, find_near, with_name};
 use super::{LineFormat, syslog};
 use crate::fields::Fields;
 use crate::time;
@@ -139,7 +139,7 @@ fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
     matches!(line[comma + 1..], [_, _, _, _, b'/', _, _, b'/', _, _, b' ', ..]).then_some(())?;
     let start =
         line[..comma].iter().rposition(|byte| matches!(byte, b' ' | b'>')).map_or(0, |before| before + 1);
-    let cells = cells(&line[start..], b',');
+    let cells = cells(&line[start..], b',', Quoting::Strict);
     let particular: [&[&str]; 2] = match cells.clone().nth(3)?.bytes {
         b"TRAFFIC" => [SESSION, TRAFFIC],
         b"THREAT" => [SESSION, THREAT],
@@ -151,7 +151,7 @@ fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
         b"USERID" | b"AUTHENTICATION" | b"DECRYPTION" | b"IPTAG" | b"GTP" | b"SCTP" => [&[], &[]],
         _ => return None,
     };
-    syslog::add_prefix(&line[..start], fields);
+    syslog::add_prefix(&line[..start], fields)?;
     let mut names = COMMON.iter().chain(particular.into_iter().flatten());
     for (index, cell) in cells.enumerate() {
         match names.next().copied() {

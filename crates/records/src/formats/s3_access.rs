@@ -42,8 +42,8 @@ const OWNER_DIGITS: usize = 64;
 fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
     (line.get(OWNER_DIGITS) == Some(&b' ') && line[..OWNER_DIGITS].iter().all(u8::is_ascii_hexdigit))
         .then_some(())?;
-    fields.set_time(Some(time::whole(Words(line).nth(2)?, fields.table.edition)?));
-    for (index, value) in Words(line).enumerate() {
+    fields.set_time(Some(time::whole(Words::of(line).nth(2)?, fields.table.edition)?));
+    for (index, value) in Words::of(line).enumerate() {
         with_name(COLUMNS, index, |name| fields.add(name, value));
     }
     Some(())

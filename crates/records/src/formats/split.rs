@@ -5,6 +5,7 @@ use std::io::Write;
 use fearless_simd::prelude::*;
 use memchr::{memchr, memchr2};
 
+use crate::edition::Edition;
 use crate::fields::Fields;
 use crate::vector::{Near, NearMask, near};
 
@@ -107,24 +108,42 @@ fn positions_of(byte: u8, line: &[u8], start: usize) -> u64 {
     }
 }
 
+/// How a table's cells are quoted.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Quoting {
+    Strict,
+    /// Spaces may follow the closing quote.
+    Spaced,
+    /// Likewise, and a quote inside has a backslash before it, as Spark and MySQL write.
+    Backslash,
+}
+
+impl Quoting {
+    #[inline]
+    pub fn usual(edition: Edition) -> Self {
+        if edition.since_third() { Self::Spaced } else { Self::Strict }
+    }
+}
+
 #[derive(Clone, Copy)]
 pub(super) struct Cell<'a> {
     /// Without the quotes around it.
     pub bytes: &'a [u8],
-    pub has_doubled_quotes: bool,
+    /// What stands before each quote inside it, if it has any.
+    pub escape: Option<u8>,
 }
 
 impl Cell<'_> {
     #[inline]
     pub fn add_to(self, fields: &mut Fields<'_>, name: &[u8]) {
-        if !self.has_doubled_quotes {
-            return fields.add(name, self.bytes);
-        }
+        let Some(escape) = self.escape else { return fields.add(name, self.bytes) };
         fields.add_decoded(name, |out| {
             let mut rest = self.bytes;
-            while let Some(quote) = memchr(b'"', rest) {
-                out.extend_from_slice(&rest[..=quote]);
-                rest = rest.get(quote + 2..).unwrap_or_default();
+            while let Some(at) = memchr(escape, rest) {
+                let is_escape = rest.get(at + 1).is_some_and(|&next| next == b'"' || next == escape);
+                out.extend_from_slice(&rest[..at]);
+                out.push(rest[at + usize::from(is_escape)]);
+                rest = &rest[at + 1 + usize::from(is_escape)..];
             }
             out.extend_from_slice(rest);
         });
@@ -133,11 +152,11 @@ impl Cell<'_> {
 
 /// The cells of a CSV row. Quotes that do not enclose a whole cell are ordinary characters.
 #[inline]
-pub(super) fn cells(row: &[u8], delimiter: u8) -> impl Iterator<Item = Cell<'_>> + Clone {
+pub(super) fn cells(row: &[u8], delimiter: u8, quoting: Quoting) -> impl Iterator<Item = Cell<'_>> + Clone {
     let mut rest = Some(row);
     std::iter::from_fn(move || {
         let text = rest?;
-        let (cell, length) = first_cell(text, delimiter);
+        let (cell, length) = first_cell(text, delimiter, quoting);
         rest = text.get(length + 1..);
         Some(cell)
     })
@@ -145,43 +164,66 @@ pub(super) fn cells(row: &[u8], delimiter: u8) -> impl Iterator<Item = Cell<'_>>
 
 /// Also gives its length as written.
 #[inline]
-pub(super) fn first_cell(text: &[u8], delimiter: u8) -> (Cell<'_>, usize) {
-    quoted_cell(text, delimiter).unwrap_or_else(|| {
+pub(super) fn first_cell(text: &[u8], delimiter: u8, quoting: Quoting) -> (Cell<'_>, usize) {
+    quoted_cell(text, delimiter, quoting).unwrap_or_else(|| {
         let length = find_near(delimiter, text).unwrap_or(text.len());
-        (Cell { bytes: text[..length].trim_ascii(), has_doubled_quotes: false }, length)
+        (Cell { bytes: text[..length].trim_ascii(), escape: None }, length)
     })
 }
 
 #[inline]
-fn quoted_cell(text: &[u8], delimiter: u8) -> Option<(Cell<'_>, usize)> {
+fn quoted_cell(text: &[u8], delimiter: u8, quoting: Quoting) -> Option<(Cell<'_>, usize)> {
     let start = match text {
         [b'"', ..] => 1,
         [b' ', b'"', ..] => 2,
         _ => return None,
     };
-    let (mut position, mut has_doubled_quotes) = (start, false);
+    let (mut position, mut escape) = (start, None);
     loop {
         position += find_near(b'"', &text[position..])? + 1;
-        match text.get(position) {
-            Some(b'"') => (position, has_doubled_quotes) = (position + 1, true),
+        if quoting == Quoting::Backslash && is_escaped(text, position - 1) {
+            escape = Some(b'\\');
+            continue;
+        }
+        let is_padding = |byte: &&u8| **byte == b' ' && quoting != Quoting::Strict;
+        let end = position + text[position..].iter().take_while(is_padding).count();
+        match text.get(end) {
+            Some(b'"') if end == position && quoting != Quoting::Backslash => {
+                (position, escape) = (position + 1, Some(b'"'));
+            }
             Some(&byte) if byte != delimiter => return None,
-            _ => return Some((Cell { bytes: &text[start..position - 1], has_doubled_quotes }, position)),
+            _ => return Some((Cell { bytes: &text[start..position - 1], escape }, end)),
         }
     }
 }
 
 /// Words parted by spaces, where `"..."` and `[...]` make one word and are taken off it.
 #[derive(Clone)]
-pub(super) struct Words<'a>(pub &'a [u8]);
+pub(super) struct Words<'a> {
+    pub rest: &'a [u8],
+    /// Once a quote has found none to close it, no later one need look.
+    may_close: bool,
+}
+
+impl<'a> Words<'a> {
+    #[inline(always)]
+    pub fn of(rest: &'a [u8]) -> Self {
+        Self { rest, may_close: true }
+    }
+}
 
 impl<'a> Iterator for Words<'a> {
     type Item = &'a [u8];
 
     #[inline(always)]
     fn next(&mut self) -> Option<&'a [u8]> {
-        let text = self.0.trim_ascii_start();
+        let text = self.rest.trim_ascii_start();
         let closing = match text.first()? {
-            b'"' => closing_quote(text),
+            b'"' if self.may_close => {
+                let closing = closing_quote(text);
+                self.may_close = closing.is_some();
+                closing
+            }
             b'[' => memchr2(b']', b'[', &text[1..])
                 .map(|at| at + 1)
                 .filter(|&at| text[at] == b']' && ends_word(text, at)),
@@ -191,7 +233,7 @@ impl<'a> Iterator for Words<'a> {
             Some(closing) => (&text[1..closing], &text[closing + 1..]),
             None => text.split_at(find_near(b' ', text).unwrap_or(text.len())),
         };
-        self.0 = rest;
+        self.rest = rest;
         Some(word)
     }
 }

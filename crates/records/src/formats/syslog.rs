@@ -4,7 +4,8 @@ use fearless_simd::prelude::*;
 
 use super::escapes::add_unescaped;
 use super::split::{find_near, find_where, is_escaped, is_number, split_once};
-use super::{LineFormat, json, key_value, windows_xml};
+use super::{LineFormat, auditd, json, key_value, windows_xml};
+use crate::edition::Edition;
 use crate::fields::Fields;
 use crate::time::{self, Written};
 
@@ -14,15 +15,61 @@ fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
     let message = header(line, fields, false)?;
     fields.add("message", message);
     let as_xml = |fields: &mut Fields<'_>| windows_xml::parse(message, fields);
-    if json::parse_embedded(message, fields).or_else(|| fields.attempt(as_xml)).is_none() {
+    if json::parse_embedded(message, fields).or_else(|| fields.attempt(as_xml)).is_none()
+        && !(fields.table.edition.since_third() && auditd::add_carried(message, fields))
+    {
         key_value::add_pairs(message, fields);
     }
     Some(())
 }
 
-/// For a format that is carried by syslog: reads whatever stands before it.
-pub(super) fn add_prefix(prefix: &[u8], fields: &mut Fields<'_>) {
+/// For a format that is carried by syslog: reads what stands before it. None if that is already some message's start,
+/// so that the rest is only text in it, which a client may have sent.
+pub(super) fn add_prefix(prefix: &[u8], fields: &mut Fields<'_>) -> Option<()> {
+    (!fields.table.edition.since_third() || is_only_header(prefix)).then_some(())?;
     fields.attempt(|fields| header(prefix, fields, true).map(drop));
+    Some(())
+}
+
+/// Devices and relays bend the RFCs, so this asks only for their parts: times, each with a host and a program at most.
+fn is_only_header(mut rest: &[u8]) -> bool {
+    const WORDS_AFTER_TIME: usize = 2;
+    /// RFC 5424 adds a process, a message's ID and structured data.
+    const STRUCTURED_WORDS: usize = 5;
+    let (mut most, mut words_left, mut has_tag) = (WORDS_AFTER_TIME, 1, false);
+    loop {
+        rest = rest.trim_ascii_start();
+        rest = &rest[octet_count(rest).map_or(0, |(_, length)| length)..];
+        let priority =
+            rest.strip_prefix(b"<").and_then(|it| split_once(it, b'>')).filter(|it| is_number(it.0));
+        let length = if rest.is_empty() {
+            return true;
+        } else if let Some((_, after)) = priority {
+            let structured = after.strip_prefix(b"1 ");
+            most = if structured.is_some() { STRUCTURED_WORDS } else { WORDS_AFTER_TIME };
+            // RFC 5424 may have a dash for the time.
+            (words_left, has_tag) = (most + usize::from(structured.is_some()), false);
+            rest.len() - structured.unwrap_or(after).len()
+        } else if let Some((_, length)) = time::scan(rest, Edition::Third) {
+            (words_left, has_tag) = (most, false);
+            length + usize::from(rest.get(length) == Some(&b':'))
+        } else if most == STRUCTURED_WORDS && rest.starts_with(b"[") {
+            words_left = 0;
+            memchr::memchr_iter(b']', rest)
+                .find(|&end| !is_escaped(rest, end))
+                .map_or(rest.len(), |end| end + 1)
+        } else {
+            let word = &rest[..find_near(b' ', rest).unwrap_or(rest.len())];
+            let is_name =
+                !word.iter().any(|byte| b"\"='{".contains(byte)) && word[0] != b'[' && !time::is_level(word);
+            if words_left == 0 || has_tag || !is_name {
+                return false;
+            }
+            (words_left, has_tag) = (words_left - 1, word.ends_with(b":"));
+            word.len()
+        };
+        rest = &rest[length..];
+    }
 }
 
 /// The length that stands before a message sent over TCP, and how many bytes that takes with its space.
@@ -55,7 +102,8 @@ fn header<'a>(line: &'a [u8], fields: &mut Fields<'_>, is_expected: bool) -> Opt
         return priority.map(|_| rest);
     };
     let (timestamp, after) = rest.split_at(length);
-    let is_traditional = civil.year.is_none();
+    let is_traditional =
+        civil.year.is_none() && (!fields.table.edition.since_third() || !timestamp[0].is_ascii_digit());
     // Any program's log may start with a date and a time. Only syslog's own spellings count.
     (is_certain || is_traditional || timestamp.get(10) == Some(&b'T')).then_some(())?;
     fields.add("timestamp", timestamp);

@@ -3,6 +3,7 @@
 use super::LineFormat;
 use super::header::{Head, Header, HeaderFormat, HeaderLine};
 use super::split::{plain, with_name};
+use crate::edition::Edition;
 use crate::fields::Fields;
 use crate::time;
 
@@ -44,7 +45,7 @@ fn detect(head: &Head<'_>, _: bool) -> Option<(Header, usize)> {
     is_header(head.line(0)?).then(|| (Header { delimiter: b' ', ..Header::default() }, 0))
 }
 
-fn classify(header: &Header, line: &[u8]) -> HeaderLine {
+fn classify(header: &Header, line: &[u8], _: Edition) -> HeaderLine {
     if is_header(line) { header.with_columns(plain(line.trim_ascii_end(), b' ')) } else { HeaderLine::Record }
 }
 

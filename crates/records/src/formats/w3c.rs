@@ -2,7 +2,8 @@
 
 use super::header::{Head, Header, HeaderFormat, HeaderLine};
 use super::split::{Words, plain};
-use super::{csv, iis};
+use super::{HEADER_FORMATS, csv, iis};
+use crate::edition::Edition;
 use crate::fields::Fields;
 use crate::time::{self, Written};
 
@@ -10,6 +11,10 @@ pub(super) const FORMAT: HeaderFormat =
     HeaderFormat { name: "w3c", detect, classify, parse, has_quotes: false };
 pub(super) const CLOUDFRONT: HeaderFormat =
     HeaderFormat { name: "cloudfront", detect: detect_cloudfront, ..FORMAT };
+/// What a log turns into when it says that its times are local, as Windows Firewall's does.
+pub(super) const LOCAL: HeaderFormat = HeaderFormat { detect: |_, _| None, parse: parse_local, ..FORMAT };
+const LOCAL_POSITION: u8 = 5;
+const _: () = assert!(HEADER_FORMATS.len() > LOCAL_POSITION as usize);
 
 const FIELDS: &[u8] = b"#Fields:";
 
@@ -17,20 +22,25 @@ fn detect(head: &Head<'_>, _: bool) -> Option<(Header, usize)> {
     let names = head.directives().find(|line| line.starts_with(FIELDS))?;
     // Exchange parts its names and values with commas.
     let delimiter =
-        if Words(&names[FIELDS.len()..]).count() == 1 && names.contains(&b',') { b',' } else { b' ' };
+        if Words::of(&names[FIELDS.len()..]).count() == 1 && names.contains(&b',') { b',' } else { b' ' };
     Some((Header { delimiter, ..Header::default() }, 0))
 }
 
 fn detect_cloudfront(head: &Head<'_>, is_chosen: bool) -> Option<(Header, usize)> {
-    let is_cloudfront = head.directives().any(|line| Words(line).any(|name| name == b"x-edge-location"));
+    let is_cloudfront = head.directives().any(|line| Words::of(line).any(|name| name == b"x-edge-location"));
     detect(head, is_chosen).filter(|_| is_cloudfront || is_chosen)
 }
 
-fn classify(header: &Header, line: &[u8]) -> HeaderLine {
+fn classify(header: &Header, line: &[u8], edition: Edition) -> HeaderLine {
     match line.strip_prefix(FIELDS) {
         Some(names) => {
             let names = names.split(|&byte| byte == header.delimiter || byte == b'\t');
             header.with_columns(names.filter(|name| !name.is_empty()))
+        }
+        None if edition.since_third()
+            && line.trim_ascii_end().eq_ignore_ascii_case(b"#Time Format: Local") =>
+        {
+            HeaderLine::Changes(Header { format: LOCAL_POSITION, ..header.clone() })
         }
         None if line.starts_with(b"#") => HeaderLine::Ignored,
         None => HeaderLine::Record,
@@ -38,8 +48,19 @@ fn classify(header: &Header, line: &[u8]) -> HeaderLine {
 }
 
 fn parse(header: &Header, line: &[u8], fields: &mut Fields<'_>) {
+    parse_local(header, line, fields);
+    fields.table.time = fields.table.time.map(Written::in_utc);
+}
+
+fn parse_local(header: &Header, line: &[u8], fields: &mut Fields<'_>) {
     if header.delimiter == b',' {
         csv::parse(header, line, fields);
+    } else if fields.table.edition.since_third()
+        && plain(line, b' ').count() == header.columns.len()
+        && !starts_with_tabs(line)
+    {
+        // IIS quotes nothing, so a quote that a client sent must not join columns.
+        header.add_all(fields, plain(line, b' ').map(|word| Words::of(word).next().unwrap_or(word)));
     } else if memchr::memchr(b'\t', line).is_some() {
         header.add_all(fields, plain(line, b'\t'));
     } else {
@@ -48,10 +69,14 @@ fn parse(header: &Header, line: &[u8], fields: &mut Fields<'_>) {
         if is_foreign && fields.attempt(|fields| iis::parse(line, fields)).is_some() {
             return;
         }
-        header.add_all(fields, Words(line));
+        header.add_all(fields, Words::of(line));
     }
     if header.columns.first().is_some_and(|name| name == "date") {
         let time = time::scan(line, fields.table.edition).filter(|(civil, _)| civil.has_clock);
-        fields.set_time(time.map(|(civil, _)| Written::Civil(civil).in_utc()));
+        fields.set_time(time.map(|(civil, _)| Written::Civil(civil)));
     }
+}
+
+fn starts_with_tabs(line: &[u8]) -> bool {
+    memchr::memchr2(b'\t', b' ', line).is_some_and(|first| line[first] == b'\t')
 }

@@ -13,22 +13,25 @@ const AFTER_STATUS: [&str; 4] = ["bytes", "referer", "user_agent", "forwarded_fo
 const SSL_COLUMNS: [&str; 3] = ["client_ip", "ssl_protocol", "ssl_cipher"];
 
 fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
-    let (before, rest) = split_once(line, b'[')?;
+    let since_third = fields.table.edition.since_third();
+    let (before, rest) = if since_third { split_at_time(line)? } else { split_once(line, b'[')? };
     let (civil, length) = time::scan(rest, fields.table.edition).filter(|(civil, _)| civil.has_clock)?;
     let after = rest[length..].strip_prefix(b"] ")?;
-    let mut words = Words(after);
+    let mut words = Words::of(after);
     let is_ssl_log = before.is_empty();
     if is_ssl_log {
         for name in SSL_COLUMNS {
             fields.add(name, words.next()?);
         }
+    } else if since_third {
+        add_client_from_left(before.strip_suffix(b" ")?, line, fields)?;
     } else {
         add_client(before.strip_suffix(b" ")?, line, fields)?;
     }
     fields.add("time", &rest[..length]);
     fields.set_time(Some(Written::Civil(civil)));
 
-    words.0.trim_ascii_start().starts_with(b"\"").then_some(())?;
+    words.rest.trim_ascii_start().starts_with(b"\"").then_some(())?;
     let request = words.next()?;
     add(fields, "request", request);
     if let Some(Request { method, target, protocol }) = request_parts(request) {
@@ -76,13 +79,66 @@ fn add_client(text: &[u8], line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
     fields.add("client_ip", client);
     fields.add("ident", ident);
     fields.add("user", user);
+    add_before_client(before, fields);
+    Some(())
+}
+
+/// The user, which a client chooses, may hold brackets. A quote in it is escaped, so the request's marks the time.
+#[inline]
+fn split_at_time(line: &[u8]) -> Option<(&[u8], &[u8])> {
+    let first = find_near(b'[', line)?;
+    let is_before_request = |&at: &usize| line[at + 1..].trim_ascii_start().starts_with(b"\"");
+    let bracket = match first {
+        0 => 0,
+        _ => memchr::memrchr(b'[', &line[..memchr::memchr_iter(b']', line).find(is_before_request)?])?,
+    };
+    Some((&line[..bracket], &line[bracket + 1..]))
+}
+
+/// The user may also hold spaces, and look like a client. So that is the first address, or else word, before a lone dash.
+#[inline]
+fn add_client_from_left(text: &[u8], line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
+    let clients = || {
+        let dashes = memchr::memchr_iter(b'-', text)
+            .filter(|&at| at > 1 && text[at - 1] == b' ' && text.get(at + 1) == Some(&b' '));
+        dashes.map(|at| (split_last_word(&text[..at - 1]).unwrap_or((&[], &text[..at - 1])), at))
+    };
+    let is_address = |word: &[u8]| {
+        word.iter().any(|byte| b".:".contains(byte))
+            && word.iter().all(|byte| byte.is_ascii_hexdigit() || b".:".contains(byte))
+    };
+    let found =
+        clients().find(|((_, it), _)| is_address(it)).or_else(|| clients().find(|((_, it), _)| *it != b"-"));
+    let Some(((before, client), dash)) = found else {
+        return is_no_message(text).then(|| add_client(text, line, fields))?;
+    };
+    is_no_message(before).then_some(())?;
+    fields.add("client_ip", client);
+    fields.add("ident", &text[dash..=dash]);
+    fields.add("user", &text[dash + 2..]);
+    add_before_client(before, fields);
+    Some(())
+}
+
+/// False if the line is another log's, whose message only quotes a request. A container's runtime adds a time and two words.
+#[inline]
+fn is_no_message(before: &[u8]) -> bool {
+    if before.is_empty() {
+        return true;
+    }
+    let words = |text: &'_ [u8]| text.split(|&byte| byte == b' ').filter(|word| !word.is_empty()).count();
+    !before.iter().any(|byte| b"=[".contains(byte))
+        && !before.split(|&byte| byte == b' ').any(time::is_level)
+        && time::find_with_clock(before).is_none_or(|time| words(&before[time.end..]) <= 2)
+}
+
+fn add_before_client(before: &[u8], fields: &mut Fields<'_>) {
     for word in before.rsplit(|&byte| byte == b' ').filter(|word| !word.is_empty()) {
         let is_listed = word.ends_with(b",") || word.ends_with(b"\"");
-        let is_first = word.as_ptr() == text.as_ptr();
+        let is_first = word.as_ptr() == before.as_ptr();
         let bare = word.split(|byte| b"\",".contains(byte)).find(|part| !part.is_empty()).unwrap_or(word);
         fields.add(if is_first && !is_listed { "vhost" } else { "forwarded_for" }, bare);
     }
-    Some(())
 }
 
 #[inline]

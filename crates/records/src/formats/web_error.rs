@@ -1,5 +1,7 @@
 //! The error logs of nginx and Apache.
 
+use std::net::Ipv6Addr;
+
 use memchr::memmem;
 
 use super::LineFormat;
@@ -21,11 +23,22 @@ fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
     let (level, rest) =
         split_once(text[length..].strip_prefix(if is_apache { &b"] ["[..] } else { b" [" })?, b']')?;
     let rest = rest.trim_ascii_start();
-    if is_apache { apache(level, rest, fields) } else { nginx(level, rest, fields) }
+    let splits_ipv6 = fields.table.edition.since_third() && fields.is_whole_record() && may_split_ipv6(line);
+    if is_apache { apache(level, rest, splits_ipv6, fields) } else { nginx(level, rest, fields) }
+}
+
+const CLIENT: &[u8] = b"[client ";
+
+/// `2001:db8::9:51000` reads as another address, so the one that is meant must be added to the text.
+#[inline]
+pub(super) fn may_split_ipv6(line: &[u8]) -> bool {
+    let client = || split_once(&line[memmem::find(line, CLIENT)?..], b']');
+    matches!(line, [b'[', b'A'..=b'Z', ..])
+        && client().is_some_and(|(client, _)| client.iter().filter(|&&byte| byte == b':').count() > 2)
 }
 
 /// `[core:error] [pid 35708:tid 4328] [client 192.0.2.1:4711] message`
-fn apache(level: &[u8], mut rest: &[u8], fields: &mut Fields<'_>) -> Option<()> {
+fn apache(level: &[u8], mut rest: &[u8], splits_ipv6: bool, fields: &mut Fields<'_>) -> Option<()> {
     match split_once(level, b':').filter(|(_, level)| !level.contains(&b':')) {
         Some((module, level)) => [("module", module), ("level", level)]
             .into_iter()
@@ -36,7 +49,6 @@ fn apache(level: &[u8], mut rest: &[u8], fields: &mut Fields<'_>) -> Option<()> 
         fields.add("pid", process.split(|&byte| byte == b':').next()?);
         rest = after.trim_ascii_start();
     }
-    const CLIENT: &[u8] = b"[client ";
     if let Some(start) = memmem::find(rest, CLIENT)
         && let Some((client, after)) = split_once(&rest[start + CLIENT.len()..], b']')
     {
@@ -44,6 +56,14 @@ fn apache(level: &[u8], mut rest: &[u8], fields: &mut Fields<'_>) -> Option<()> 
             Some((address, port)) => [("client_ip", address), ("client_port", port)]
                 .into_iter()
                 .for_each(|(name, value)| fields.add(name, value)),
+            // Apache has written the port ever since it names the module.
+            None if splits_ipv6
+                && level.contains(&b':')
+                && let Some((address, port)) = ipv6_and_port(client) =>
+            {
+                fields.add_decoded("client_ip", |out| out.extend_from_slice(address));
+                fields.add("client_port", port);
+            }
             None => fields.add("client_ip", client),
         }
         if start == 0 {
@@ -52,6 +72,25 @@ fn apache(level: &[u8], mut rest: &[u8], fields: &mut Fields<'_>) -> Option<()> 
     }
     fields.add("message", rest);
     Some(())
+}
+
+fn ipv6_and_port(client: &[u8]) -> Option<(&[u8], &[u8])> {
+    let (address, port) = str::from_utf8(client).ok()?.rsplit_once(':')?;
+    (address.parse::<Ipv6Addr>().is_ok() && port.parse::<u16>().is_ok())
+        .then_some((address.as_bytes(), port.as_bytes()))
+}
+
+/// Where nginx's own account of the request starts. What a client sent stands in quotes, before it and after.
+fn context_start(message: &[u8]) -> Option<usize> {
+    let (mut counted_to, mut quotes, mut last) = (0, 0, None);
+    for start in memmem::find_iter(message, b", client: ") {
+        quotes += memchr::memchr_iter(b'"', &message[counted_to..start]).count();
+        (counted_to, last) = (start, Some(start));
+        if quotes % 2 == 0 {
+            break;
+        }
+    }
+    last
 }
 
 /// `[error] 54053#0: *1 message, client: 192.0.2.1, server: example.org, request: "GET / HTTP/1.1"`
@@ -67,12 +106,14 @@ fn nginx(level: &[u8], rest: &[u8], fields: &mut Fields<'_>) -> Option<()> {
         (", request: ", "request"),
         (", host: ", "host"),
     ];
+    let start = context_start(message).filter(|_| fields.table.edition.since_third());
+    let message = &message[start.unwrap_or(0)..];
     for (label, name) in labels {
         let Some(start) = memmem::find(message, label.as_bytes()) else { continue };
         let text = &message[start + label.len()..];
         let value = match text.strip_prefix(b"\"") {
             Some(quoted) => split_once(quoted, b'"').map(|(value, _)| value),
-            None => Words(text).next().map(|word| word.strip_suffix(b",").unwrap_or(word)),
+            None => Words::of(text).next().map(|word| word.strip_suffix(b",").unwrap_or(word)),
         };
         value.into_iter().for_each(|value| fields.add(name, value));
     }

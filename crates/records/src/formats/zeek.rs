@@ -5,6 +5,7 @@ use memchr::memchr;
 use super::escapes::{add_unescaped, byte_escape};
 use super::header::{Head, Header, HeaderFormat, HeaderLine};
 use super::split::{plain, split_once, with_name};
+use crate::edition::Edition;
 use crate::fields::Fields;
 use crate::limits;
 
@@ -22,7 +23,7 @@ fn detect(head: &Head<'_>, _: bool) -> Option<(Header, usize)> {
     Some((Header { delimiter, ..Header::default() }, 0))
 }
 
-fn classify(header: &Header, line: &[u8]) -> HeaderLine {
+fn classify(header: &Header, line: &[u8], _: Edition) -> HeaderLine {
     let Some(directive) = line.strip_prefix(b"#") else { return HeaderLine::Record };
     match split_once(directive, header.delimiter) {
         Some((b"fields", names)) => header.with_columns(plain(names, header.delimiter)),

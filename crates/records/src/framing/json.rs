@@ -33,22 +33,32 @@ pub(super) enum State {
     /// Among the members of a page, inside this many objects.
     InPage(u8),
     InPageList(u8),
+    /// After a page or an array. Another is likely, whatever replies come between.
+    AmongPages,
 }
 
 impl State {
-    pub(super) fn at_start_of(head: &[u8]) -> Self {
-        let head = head.trim_ascii();
-        match head.starts_with(b"{").then(|| extent(head, Edition::Second)) {
-            Some(Extent::Open) => Self::Alone,
-            Some(Extent::Closed { length, .. }) if length == head.len() => Self::Alone,
-            _ => Self::Start,
+    /// Also gives the layout of a file that is one page, whose records share its other members.
+    pub(super) fn at_start_of(head: &[u8]) -> (Self, Option<Layout>) {
+        let is_alone = match head.starts_with(b"{").then(|| extent(head, Edition::default())) {
+            Some(Extent::Open) => true,
+            Some(Extent::Closed { length, .. }) => length == head.len(),
+            _ => false,
+        };
+        match is_alone.then(|| page::shared_by_file(whole(head))).flatten() {
+            Some(layout) => (Self::Alone, Some(layout)),
+            None => (Self::Start, None),
         }
+    }
+
+    fn after_page(window: Window<'_>) -> Self {
+        if window.edition.since_third() { Self::AmongPages } else { Self::Start }
     }
 
     #[inline]
     pub(super) fn step(&mut self, window: Window<'_>, start: usize) -> Result<Advance, NeedMore> {
         match self {
-            Self::Start | Self::Alone | Self::Values => self.top_level(window, start),
+            Self::Start | Self::Alone | Self::Values | Self::AmongPages => self.top_level(window, start),
             &mut Self::InPage(depth) => self.page_member(window, start, depth),
             Self::InArray | Self::InEnvelope | Self::InPageList(_) => self.element(window, start),
             Self::EnvelopeEnd => self.envelope_end(window, start),
@@ -59,34 +69,49 @@ impl State {
     fn top_level(&mut self, window: Window<'_>, line_start: usize) -> Result<Advance, NeedMore> {
         let bytes = window.bytes;
         let mark = if bytes[line_start..].starts_with(BYTE_ORDER_MARK) { BYTE_ORDER_MARK.len() } else { 0 };
-        let start = skip(bytes, line_start + mark, |byte| matches!(byte, b' ' | b'\t'));
+        let start = skip_joints(window, line_start + mark, b" \t")?;
         match bytes.get(start) {
             Some(b'{') => {}
             Some(b'[')
-                if *self == Self::Start && matches!(token(window, start + 1)?, Some((_, b'{' | b']'))) =>
+                if matches!(self, Self::Start | Self::AmongPages)
+                    && matches!(token(window, start + 1)?, Some((_, b'{' | b']'))) =>
             {
                 *self = Self::InArray;
                 return Ok(Advance::skip_to(start + 1));
+            }
+            None | Some(b'\n' | 0) if start > line_start + mark && window.edition.since_third() => {
+                return Ok(Advance::skip_to(start));
             }
             _ => return window.line(line_start),
         }
         if let Some(step) = self.enter_envelope(window, start)? {
             return Ok(step);
         }
-        if (*self != Self::Values || bytes[start..].starts_with(b"{\"@odata"))
+        let first_key = || bytes[start + 1..].trim_ascii_start();
+        let may_be_page = *self != Self::Values
+            || bytes[start..].starts_with(b"{\"@odata")
+            || window.edition.since_third() && first_key().starts_with(b"\"Records\"");
+        if may_be_page
             && !window.edition.is_first()
-            && page::is_page(window.up_to(start + PAGE_HEAD_BYTES), start, *self == Self::Alone)?
+            && let Some(layout) =
+                page::layout_of(window.up_to(start + PAGE_HEAD_BYTES), start, *self == Self::Alone)?
         {
+            let is_known = *self == Self::Alone && window.edition.since_third();
             *self = Self::InPage(1);
-            return Ok(Advance { layout: Some(Layout::Json), ..Advance::skip_to(start + 1) });
+            return Ok(Advance { layout: (!is_known).then_some(layout), ..Advance::skip_to(start + 1) });
         }
-        *self = Self::Values;
+        *self = match *self {
+            Self::AmongPages => Self::AmongPages,
+            Self::Start if window.edition.since_third() && page::is_error_reply(first_key()) => Self::Start,
+            _ => Self::Values,
+        };
 
         let Some((end, has_line_end)) = container(window, start)? else { return window.line(line_start) };
-        let after = skip(bytes, end, |byte| matches!(byte, b' ' | b'\t' | b'\r' | b','));
+        let after = skip_joints(window, end, b" \t\r,")?;
         let next = match bytes.get(after) {
             Some(b'\n') => after + 1,
             Some(b'{') => after,
+            Some(0) if window.edition.since_third() => after,
             Some(_) if has_line_end => after,
             Some(_) => return window.line(line_start),
             None => window.require_whole().map(|()| after)?,
@@ -113,6 +138,7 @@ impl State {
             let Some((colon, b':')) = token(head, key_end)? else { break };
             let Some((value, first_byte)) = token(head, colon + 1)? else { break };
             let layout = match key {
+                b"\"Records\"" | b"\"records\"" if window.edition.since_third() => break,
                 b"\"Records\"" if is_first || *self != Self::Values => Some(Layout::Json),
                 b"\"records\"" if is_first => Some(Layout::Json),
                 b"\"logEvents\"" if is_first || is_cloudwatch => Some(Layout::CloudWatch(envelope.clone())),
@@ -157,7 +183,7 @@ impl State {
                 *self = match *self {
                     Self::InEnvelope => Self::EnvelopeEnd,
                     Self::InPageList(depth) => Self::InPage(depth),
-                    _ => Self::Start,
+                    _ => Self::after_page(window),
                 };
                 Ok(Advance::skip_to(start + 1))
             }
@@ -193,7 +219,7 @@ impl State {
             None => return Ok(Advance::skip_to(window.bytes.len())),
             Some((comma, b',')) => return Ok(Advance::skip_to(comma + 1)),
             Some((brace, b'}')) => {
-                *self = if depth <= 1 { Self::Start } else { Self::InPage(depth - 1) };
+                *self = if depth <= 1 { Self::after_page(window) } else { Self::InPage(depth - 1) };
                 return Ok(Advance::skip_to(brace + 1));
             }
             Some((start, _)) => start,
@@ -214,6 +240,27 @@ impl State {
     fn give_up(&mut self, window: Window<'_>, start: usize) -> Result<Advance, NeedMore> {
         *self = Self::Values;
         Ok(Advance { is_plain_line: false, ..window.line(start)? })
+    }
+}
+
+fn whole(bytes: &[u8]) -> Window<'_> {
+    Window { bytes, is_whole: true, line_end: b'\n', edition: Edition::default() }
+}
+
+/// Passes over `spaces`, and over what else joins documents: a zero, RFC 7464's separator, a backslash and an `n`.
+#[inline]
+fn skip_joints(window: Window<'_>, mut position: usize, spaces: &[u8]) -> Result<usize, NeedMore> {
+    loop {
+        position = skip(window.bytes, position, |byte| spaces.contains(&byte));
+        position += match window.bytes[position..] {
+            _ if !window.edition.since_third() => return Ok(position),
+            // The framer passes over a longer run, which may be of any length.
+            [0, 0, ..] => return Ok(position),
+            [0 | 0x1e, ..] => 1,
+            [b'\\', b'n' | b'r', ..] => 2,
+            [b'\\'] => return window.require_whole().map(|()| position),
+            _ => return Ok(position),
+        };
     }
 }
 
@@ -242,7 +289,7 @@ fn members_aside(start: usize, end: usize) -> Advance {
 
 /// The key and the whole text of each.
 pub(super) fn members(bytes: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
-    let window = Window { bytes, is_whole: true, line_end: b'\n', edition: Edition::Second };
+    let window = whole(bytes);
     let mut position = 0;
     std::iter::from_fn(move || {
         let Member { key, value } = member(window, position).ok()??;
@@ -253,5 +300,5 @@ pub(super) fn members(bytes: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
 }
 
 pub(super) fn is_closed(record: &[u8]) -> bool {
-    record.starts_with(b"{") && matches!(extent(record, Edition::Second), Extent::Closed { .. })
+    record.starts_with(b"{") && matches!(extent(record, Edition::default()), Extent::Closed { .. })
 }

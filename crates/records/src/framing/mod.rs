@@ -8,12 +8,14 @@ pub(crate) mod brackets;
 mod counted;
 mod json;
 mod json_tokens;
+mod oversized;
 mod page;
 mod quoted;
 mod xml;
+mod zeros;
 
 use fearless_simd::{Level, dispatch};
-use memchr::{memchr, memchr_iter, memchr2};
+use memchr::{memchr, memchr_iter, memchr2, memchr3};
 use serde::{Deserialize, Serialize};
 
 use crate::asides::Asides;
@@ -21,6 +23,8 @@ use crate::edition::Edition;
 use crate::formats::{self, Envelopes, Header, HeaderLine, Layout};
 use crate::nodes::Span;
 use crate::vector::each_sparse;
+
+pub(crate) use oversized::Oversized;
 
 const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 
@@ -115,10 +119,21 @@ impl Window<'_> {
         self.bytes.get(..limit).map_or(self, |bytes| Self { bytes, is_whole: true, ..self })
     }
 
+    /// A byte besides `line_end` that may end a line.
+    #[inline]
+    fn other_end(self) -> u8 {
+        match self.line_end {
+            line_end if !self.edition.since_third() => line_end,
+            0 => b'\n',
+            _ => 0,
+        }
+    }
+
     /// The rest of the line as a record, unless it is blank.
     #[inline]
     fn line(self, start: usize) -> Result<Advance, NeedMore> {
-        let (end, next) = match memchr(self.line_end, &self.bytes[start..]) {
+        let (end, next) = match memchr2(self.line_end, self.other_end(), &self.bytes[start..]) {
+            Some(length) if self.bytes[start + length] != self.line_end => return zeros::line(self, start),
             Some(length) => (start + length, start + length + 1),
             None => self.require_whole().map(|()| (self.bytes.len(), self.bytes.len()))?,
         };
@@ -176,7 +191,7 @@ impl Framer {
             layout: Layout::Asides,
             line_end: Self::ASIDE_END,
             json: Default::default(),
-            edition: Edition::Second,
+            edition: Edition::default(),
         }
     }
 
@@ -201,14 +216,12 @@ impl Framer {
             .take_while(|line| line.end as usize <= preamble)
             .for_each(|line| asides.add(&[line.of(bytes)]));
         let is_unnamed_table = layout == Layout::default() && formats::looks_like_table(&head);
-        let json = json::State::at_start_of(
-            lines
-                .iter()
-                .find(|line| line.start as usize >= preamble)
-                .map_or(&[], |line| &bytes[line.start as usize..]),
-        );
+        let first = lines.iter().find(|line| line.start as usize >= preamble);
+        let body = first.map_or(&[][..], |line| &bytes[line.start as usize..]).trim_ascii();
+        let (json, batch) = json::State::at_start_of(body);
+        let layout = batch.filter(|_| layout == Layout::Json).unwrap_or(layout);
         Detected {
-            framer: Self { layout, line_end, json, edition: Edition::Second },
+            framer: Self { layout, line_end, json, edition: Edition::default() },
             preamble,
             is_unnamed_table,
         }
@@ -218,7 +231,7 @@ impl Framer {
     pub fn is_complete(&self, record: &[u8], rest: &[u8]) -> bool {
         match self.layout {
             Layout::WindowsXml => record.ends_with(b"</Event>"),
-            _ => rest[record.len()..].contains(&self.line_end) || json::is_closed(record),
+            _ => memchr3(self.line_end, b'\n', 0, &rest[record.len()..]).is_some() || json::is_closed(record),
         }
     }
 
@@ -250,10 +263,14 @@ impl Framer {
                 }
                 self.layout = layout;
             }
-            if let (Layout::CloudWatch(envelope), json::State::InEnvelope, Some(_)) =
-                (&self.layout, json, step.record)
-            {
-                progress.envelopes.add(spans.len(), envelope);
+            match (&self.layout, json, step.record) {
+                (Layout::CloudWatch(envelope), json::State::InEnvelope, Some(_)) => {
+                    progress.envelopes.add(spans.len(), envelope);
+                }
+                (Layout::Batch(members), json::State::InPageList(_), Some(_)) => {
+                    progress.envelopes.add_batch(spans.len(), members);
+                }
+                _ => {}
             }
             self.json = json;
             spans.extend(step.record);
@@ -266,10 +283,17 @@ impl Framer {
         true
     }
 
+    /// For the record at the start of the bytes to come, which is too long to be read.
+    pub fn oversized(&self, bytes: &[u8]) -> Oversized {
+        let is_json = matches!(self.layout, Layout::Json | Layout::Batch(_)) || self.layout.is_cloudwatch();
+        let first = bytes.iter().find(|&&byte| !byte.is_ascii_whitespace() && byte != b',');
+        Oversized::new(is_json && first == Some(&b'{'), self.line_end)
+    }
+
     /// What to store with the block that took the framer from here to `end`.
     pub fn stored_for_block(self, end: &Self) -> Self {
         match (&self.layout, &end.layout) {
-            (Layout::Json, Layout::CloudWatch(_)) => {
+            (Layout::Json | Layout::Batch(_), Layout::CloudWatch(_)) => {
                 Self { layout: Layout::CloudWatch(Default::default()), ..self }
             }
             _ => self,
@@ -299,20 +323,24 @@ impl Framer {
             _ => return None,
         };
         let quote = if header.is_some_and(|header| header.has_quotes()) { b'"' } else { self.line_end };
-        let end = start + memchr2(self.line_end, quote, &window.bytes[start..])?;
+        let end = start + memchr3(self.line_end, window.other_end(), quote, &window.bytes[start..])?;
         let record = (window.bytes[end] == self.line_end).then(|| trim_line(window.bytes, start, end))??;
-        let is_record =
-            |header: &Header| matches!(header.classify(record.of(window.bytes)), HeaderLine::Record);
+        let is_record = |header: &Header| {
+            matches!(header.classify(record.of(window.bytes), self.edition), HeaderLine::Record)
+        };
         header.is_none_or(is_record).then_some((record, end + 1))
     }
 
     #[inline]
     fn step(&self, window: Window<'_>, start: usize, json: &mut json::State) -> Result<Advance, NeedMore> {
+        if window.bytes[start] == 0 && self.edition.since_third() {
+            return Ok(zeros::skip(window, start));
+        }
         let header = match &self.layout {
             Layout::Lines { .. } | Layout::Asides => return window.line(start),
             Layout::WindowsXml => return xml::step(window, start),
             Layout::Counted => return counted::step(window, start),
-            Layout::Json | Layout::CloudWatch(_) | Layout::CloudWatchWithoutEnvelope => {
+            Layout::Json | Layout::Batch(_) | Layout::CloudWatch(_) | Layout::CloudWatchWithoutEnvelope => {
                 return json.step(window, start);
             }
             Layout::Columns(header) => header,
@@ -325,13 +353,18 @@ impl Framer {
         };
         let next = line.next;
         let passed_over = || Advance { aside: Some(Aside::Text(span)), ..Advance::skip_to(next) };
-        match header.classify(span.of(window.bytes)) {
-            HeaderLine::Record if header.has_quotes() => quoted::extend(window, line, span, header.delimiter),
+        match header.classify(span.of(window.bytes), self.edition) {
+            HeaderLine::Record if header.has_quotes() => quoted::extend(window, line, span, header),
             HeaderLine::Record => Ok(line),
             HeaderLine::Ignored
                 if self.edition.is_first() && window.bytes[span.start as usize].is_ascii_digit() =>
             {
                 Ok(line)
+            }
+            HeaderLine::Ignored
+                if self.edition.since_third() && header.is_blank_row(span.of(window.bytes)) =>
+            {
+                Ok(quoted::next_table(window, header, next)?.unwrap_or_else(passed_over))
             }
             HeaderLine::Ignored => Ok(passed_over()),
             HeaderLine::Changes(header) => {

@@ -5,6 +5,9 @@
 use super::json_tokens::{Member, container, member, token, value_end};
 use super::{NeedMore, Window};
 use crate::Parser;
+use crate::block::Context;
+use crate::edition::Edition;
+use crate::formats::{Layout, SharedMembers};
 
 /// Lists are sought in an object, and in those of its members that wrap them, to this depth.
 pub(super) const DEPTH_MAX: u8 = 3;
@@ -93,8 +96,21 @@ fn is_about_paging(key: &str) -> bool {
     PAGING.contains(&key) || PAGING_STARTS.iter().any(|start| key.starts_with(start))
 }
 
+/// CloudTrail's and Azure's, which earlier editions frame apart from pages.
+fn is_envelope_key(window: Window<'_>, member: &Member) -> bool {
+    window.edition.since_third()
+        && matches!(&window.bytes[member.key.clone()], b"\"Records\"" | b"\"records\"")
+}
+
+/// Whether an object that starts with this key may stand where a page was asked for.
+pub(super) fn is_error_reply(first_key: &[u8]) -> bool {
+    ["\"error", "\"message\"", "\"code\"", "\"status", "\"detail\"", "\"fault\""]
+        .iter()
+        .any(|key| first_key.starts_with(key.as_bytes()))
+}
+
 pub(super) enum Role {
-    /// With where its first record starts.
+    /// With where its first record starts, or where it ends if it has none.
     List(usize),
     Wrapper,
     Other,
@@ -106,6 +122,7 @@ pub(super) fn role(window: Window<'_>, member: &Member, depth: u8) -> Result<Rol
         b'{' if depth < DEPTH_MAX && WRAPPERS.contains(&key().as_str()) => Role::Wrapper,
         b'[' if !is_about_paging(&key()) => match token(window, member.value + 1)? {
             Some((first, b'{')) => Role::List(first),
+            Some((end, b']')) if is_envelope_key(window, member) => Role::List(end),
             _ => Role::Other,
         },
         _ => Role::Other,
@@ -113,47 +130,110 @@ pub(super) fn role(window: Window<'_>, member: &Member, depth: u8) -> Result<Rol
 }
 
 #[derive(Default)]
-struct Evidence {
+struct Evidence<'a> {
     reads_all: bool,
-    /// Of the first list: whether it has a usual name, and whether its first record has a time.
-    list: Option<(bool, bool)>,
+    first_list: Option<List<'a>>,
     has_empty_list: bool,
     has_paging_key: bool,
-    /// The members that are neither lists nor about paging, as an object that is not yet closed.
+    /// The members that are neither lists nor about paging, each after a comma.
     others: Vec<u8>,
 }
 
-/// A batch of events with a `host` beside them is one record, since each event would lose that field. But where the
-/// file `is_alone` with this object, and only the events have times, they are the records.
-pub(super) fn is_page(window: Window<'_>, start: usize, is_alone: bool) -> Result<bool, NeedMore> {
-    // What follows the first record counts only in an object that would be one whole record otherwise.
-    let mut evidence = Evidence { reads_all: container(window, start)?.is_some(), ..Evidence::default() };
-    let is_closed = evidence.gather(window, start, 1)?.is_some();
-    let Evidence { list, has_empty_list, has_paging_key, mut others, .. } = evidence;
-    Ok(match list {
-        None => is_closed && has_empty_list && has_paging_key && others.is_empty(),
-        Some((is_named, has_times)) if others.is_empty() => is_named || has_times,
-        Some((_, has_times)) => {
-            others[0] = b'{';
-            others.push(b'}');
-            is_alone && has_times && !has_time(&others)
-        }
-    })
+#[derive(Clone, Copy)]
+struct List<'a> {
+    is_named: bool,
+    is_envelope: bool,
+    first_record: &'a [u8],
+    /// How much of `others` stands before it.
+    others_before: usize,
 }
 
-fn has_time(document: &[u8]) -> bool {
-    Parser::default().parse_line(document).written_time().is_some()
+/// None unless the object is a page.
+///
+/// A batch of events with a `host` beside them is one record. But where the file `is_alone` with this object or it is
+/// an envelope, and only the events have times, they are the records.
+pub(super) fn layout_of(
+    window: Window<'_>,
+    start: usize,
+    is_alone: bool,
+) -> Result<Option<Layout>, NeedMore> {
+    let (evidence, is_closed) = Evidence::of(window, start)?;
+    let Evidence { reads_all, first_list, has_empty_list, has_paging_key, others } = evidence;
+    let (since_third, has_time) = (window.edition.since_third(), |it: &[u8]| has_time(it, window.edition));
+    let Some(list) = first_list else {
+        let is_empty_page =
+            is_closed && has_empty_list && (has_paging_key || since_third) && others.is_empty();
+        return Ok(is_empty_page.then_some(Layout::Json));
+    };
+    if others.is_empty() {
+        return Ok((list.is_named || has_time(list.first_record)).then_some(Layout::Json));
+    }
+    // An envelope too long to be seen whole is no single event, whatever it says of itself.
+    let is_event = (reads_all || !list.is_envelope) && has_time(&object_of(&others));
+    let before = &others[..list.others_before];
+    // Only a file's one page is known whole before its records are.
+    let loses_members = since_third && !is_alone && before.len() < others.len();
+    let is_page =
+        (is_alone || list.is_envelope) && has_time(list.first_record) && !is_event && !loses_members;
+    Ok(is_page.then(|| if since_third { sharing(before) } else { Layout::Json }))
 }
 
-impl Evidence {
+/// For a file that may be one page. None if its records could not keep all its other members, and need not be parted.
+pub(super) fn shared_by_file(head: Window<'_>) -> Option<Layout> {
+    let (evidence, is_closed) = Evidence::of(head, 0).ok()?;
+    (!is_closed || evidence.others.len() <= SHARED_BYTES_MAX).then(|| sharing(&evidence.others))
+}
+
+/// Every block stores them, and every record has them as fields.
+const SHARED_BYTES_MAX: usize = 4 << 10;
+
+fn sharing(others: &[u8]) -> Layout {
+    let (object, mut parser, mut left) = (object_of(others), Parser::default(), SHARED_BYTES_MAX);
+    let record = parser.parse_line(&object);
+    let members = record.fields().filter(|field| field.value.kind != crate::Kind::Null).filter_map(|field| {
+        let mut path = Vec::new();
+        field.write_path(&mut path);
+        left = left.checked_sub(path.len() + field.value.bytes.len())?;
+        Some((path, field.value.bytes.to_vec()))
+    });
+    let members = SharedMembers::from_iter(members);
+    // A time among them would pass for each record's.
+    if members.is_empty() || record.written_time().is_some() { Layout::Json } else { Layout::Batch(members) }
+}
+
+fn object_of(others: &[u8]) -> Vec<u8> {
+    [b"{", others.get(1..).unwrap_or_default(), b"}"].concat()
+}
+
+fn has_time(document: &[u8], edition: Edition) -> bool {
+    let mut context = Context { edition, ..Context::default() };
+    context.time.edition = edition;
+    Parser::default().begin(&context, 1, document, None).written_time().is_some()
+}
+
+impl<'a> Evidence<'a> {
+    /// Also says whether all of the object was seen.
+    fn of(window: Window<'a>, start: usize) -> Result<(Self, bool), NeedMore> {
+        // What follows the first record counts only in an object that would be one whole record otherwise.
+        let mut evidence = Self { reads_all: container(window, start)?.is_some(), ..Self::default() };
+        let is_closed = evidence.gather(window, start, 1)?.is_some();
+        Ok((evidence, is_closed))
+    }
+
     /// Gives where the object ends, if that is in the window.
-    fn gather(&mut self, window: Window<'_>, start: usize, depth: u8) -> Result<Option<usize>, NeedMore> {
+    fn gather(&mut self, window: Window<'a>, start: usize, depth: u8) -> Result<Option<usize>, NeedMore> {
         let mut position = start + 1;
         while let Some(member) = member(window, position)? {
             let (role, key) = (role(window, &member, depth)?, plain(&window.bytes[member.key.clone()]));
-            if let (Role::List(first), None) = (&role, self.list) {
+            if let (Role::List(first), None) = (&role, self.first_list) {
+                let is_envelope = depth == 1 && is_envelope_key(window, &member);
                 let record = value_end(window, *first)?.map(|end| &window.bytes[*first..end]);
-                self.list = record.map(|record| (LISTS.contains(&key.as_str()), has_time(record)));
+                self.first_list = record.or(is_envelope.then_some(&[])).map(|first_record| List {
+                    is_named: LISTS.contains(&key.as_str()),
+                    is_envelope,
+                    first_record,
+                    others_before: self.others.len(),
+                });
                 if !self.reads_all {
                     return Ok(None);
                 }

@@ -2,6 +2,7 @@
 
 use memchr::memchr;
 
+use super::json_tokens::skip;
 use super::{Advance, Aside, NeedMore, Window};
 use crate::formats::{self, Header, Layout};
 use crate::limits;
@@ -16,7 +17,7 @@ pub(super) fn next_table(
 ) -> Result<Option<Advance>, NeedMore> {
     let names = window.line(start)?;
     let Some((line, below)) = names.record.zip(window.line(names.next)?.record) else { return Ok(None) };
-    let header = formats::next_table(header, line.of(window.bytes), below.of(window.bytes));
+    let header = formats::next_table(header, line.of(window.bytes), below.of(window.bytes), window.edition);
     let aside = Some(Aside::Text(line));
     Ok(header.map(|header| Advance {
         layout: Some(Layout::Columns(header)),
@@ -32,10 +33,12 @@ pub(super) fn extend(
     window: Window<'_>,
     line: Advance,
     span: Span,
-    delimiter: u8,
+    header: &Header,
 ) -> Result<Advance, NeedMore> {
     let (bytes, start) = (window.bytes, span.start as usize);
-    let limit = bytes.len().min(start + limits::QUOTED_ROW_BYTES);
+    let (delimiter, since_third) = (header.delimiter, window.edition.since_third());
+    let longest = if since_third { limits::RECORD_BYTES } else { limits::SECOND_EDITION_ROW_BYTES };
+    let limit = bytes.len().min(start + longest);
     let (mut position, mut end, mut next) = (start, span.end as usize, line.next);
     while let Some(offset) = memchr(b'"', &bytes[position..end]) {
         let opening = position + offset;
@@ -45,14 +48,15 @@ pub(super) fn extend(
         }
         loop {
             let Some(offset) = bytes.get(position..limit).and_then(|rest| memchr(b'"', rest)) else {
-                if limit < start + limits::QUOTED_ROW_BYTES {
+                if limit < start + longest {
                     window.require_whole()?;
                 }
                 return Ok(line);
             };
             position += offset + 1;
-            match bytes.get(position) {
-                Some(b'"') => position += 1,
+            let after = if since_third { skip(bytes, position, |byte| byte == b' ') } else { position };
+            match bytes.get(after) {
+                Some(b'"') if after == position => position += 1,
                 Some(&byte) if byte == delimiter || byte == b'\r' || byte == b'\n' => break,
                 Some(_) => return Ok(line),
                 None => break window.require_whole()?,
@@ -63,9 +67,15 @@ pub(super) fn extend(
             (end, next) = (last_line.record.map_or(position, |span| span.end as usize), last_line.next);
         }
     }
+    if since_third
+        && next != line.next
+        && header.is_joined_wrongly(span.of(bytes), &bytes[start..end], window.line_end)
+    {
+        return Ok(line);
+    }
     Ok(Advance {
         record: Some(Span::new(start, end)),
-        is_plain_line: next == line.next,
+        is_plain_line: next == line.next && line.is_plain_line,
         ..Advance::skip_to(next)
     })
 }

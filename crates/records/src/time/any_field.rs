@@ -4,12 +4,12 @@ use std::cell::RefCell;
 
 use super::epoch::{is_recent, spreadsheet_serial, windows_ticks};
 use super::in_text::in_text;
+use super::locate::{Located, Standing};
 use super::names::Name;
 use super::other_fields::complete;
 use super::written::with_zone;
 use super::{TimeRules, Written, whole};
 use crate::Kind;
-use crate::edition::Edition;
 use crate::nodes::Node;
 use crate::view::View;
 
@@ -17,8 +17,13 @@ use crate::view::View;
 const MESSAGES: [&str; 7] = ["message", "log", "msg", "_raw", "line", "textPayload", "event.original"];
 /// No spelling of a time is longer.
 const VALUE_BYTES_MAX: usize = 80;
+/// Each search for a date's clock passes over the record, so that their number must not grow with it.
+const CLOCKS_SOUGHT_MAX: usize = 16;
 /// Names further up say little about a field.
 const PARENTS_MAX: usize = 3;
+
+/// Whether a time has a clock, whether it may be the event's, its name's rank, and how near the top it is.
+type Merit = (bool, bool, i32, isize);
 
 /// What a name says, which costs more to work out than all the rest.
 #[derive(Clone, Copy)]
@@ -27,6 +32,8 @@ struct Verdict {
     says_time: bool,
     says_only_date: bool,
     says_utc: bool,
+    names_the_event: bool,
+    is_earlier_moment: bool,
     rank: i32,
 }
 
@@ -56,6 +63,8 @@ fn judge(view: View<'_>, node: &Node) -> Verdict {
             says_time: name.says_time(),
             says_only_date: name.says_only_date(),
             says_utc: name.says_utc(),
+            names_the_event: name.names_the_event(),
+            is_earlier_moment: name.is_earlier_moment(),
             rank: name.rank(),
         };
         *slot = Some((keys().flat_map(|key| key.iter().chain(b"\0")).copied().collect(), verdict));
@@ -64,13 +73,25 @@ fn judge(view: View<'_>, node: &Node) -> Verdict {
 }
 
 /// Among equals the outermost wins, and then the first.
-pub(super) fn find(view: View<'_>, rules: &TimeRules) -> Option<Written> {
+pub(super) fn find(view: View<'_>, rules: &TimeRules) -> Option<Located> {
+    best(view, rules, false)
+}
+
+/// A time at the top of the record whose name says that it is the event's.
+pub(super) fn named_for_the_event(view: View<'_>, rules: &TimeRules) -> Option<Written> {
+    best(view, rules, true).map(|found| found.written).filter(|found| found.has_clock())
+}
+
+fn best(view: View<'_>, rules: &TimeRules, must_name_event: bool) -> Option<Located> {
+    let (edition, mut clocks_sought) = (view.table.edition, 0);
     let is_table = view.table.format == "csv";
     let is_laid_out = rules.settings.format.is_some();
-    let mut best: Option<((bool, i32, isize), Written)> = None;
+    let mut best: Option<(Merit, usize, Written)> = None;
     for (index, node) in view.table.nodes.all().iter().enumerate() {
         let value = if node.kind == Kind::Object { continue } else { node.value.of(view.text) };
-        if !is_laid_out && !may_be_time(value) {
+        if !is_laid_out && !may_be_time(value)
+            || must_name_event && (node.parent != 0 || index >= view.table.own_nodes)
+        {
             continue;
         }
         // Among digits, one dot or none makes a number, two a date, and three an address.
@@ -83,11 +104,14 @@ pub(super) fn find(view: View<'_>, rules: &TimeRules) -> Option<Written> {
             continue;
         }
         let name = judge(view, node);
-        if name.is_not_the_event || matches!(dots, Some(0 | 1)) && !name.says_time {
+        if name.is_not_the_event
+            || matches!(dots, Some(0 | 1)) && !name.says_time
+            || must_name_event && !name.names_the_event
+        {
             continue;
         }
         let found = rules.by_layout(value).or_else(|| windows_ticks(value));
-        let found = found.or_else(|| whole(value, Edition::Second));
+        let found = found.or_else(|| whole(value, edition));
         // A number with few decimals is more likely a duration.
         let serial = || spreadsheet_serial(value).filter(|_| is_table && value.len() > 9 && name.says_time);
         let Some(found) = found.or_else(serial) else { continue };
@@ -96,27 +120,41 @@ pub(super) fn find(view: View<'_>, rules: &TimeRules) -> Option<Written> {
             // People name their columns freely, and in any language.
             Written::Civil(civil) => civil.has_clock || name.says_only_date || is_table,
         };
-        if is_credible || is_laid_out {
-            let found = in_zone_of_name(view.key(node), found);
-            let found = complete(view, index, if name.says_utc { found.in_utc() } else { found });
-            let merit = (found.has_clock(), name.rank, -(keys(view, node).count() as isize));
-            if best.is_none_or(|(most, _)| merit > most) {
-                best = Some((merit, found));
-            }
+        let may_have_twin = edition.since_third() && name.says_time && !found.has_clock();
+        if !(is_credible || is_laid_out || may_have_twin) {
+            continue;
+        }
+        let is_own = !(name.is_earlier_moment && edition.since_third());
+        let merit = |has_clock| (has_clock, is_own, name.rank, -(keys(view, node).count() as isize));
+        if best.is_some_and(|(most, ..)| merit(true) <= most) {
+            continue;
+        }
+        let found = in_zone_of_name(view, index, found);
+        clocks_sought += usize::from(!found.has_clock() && edition.since_third());
+        let has_clock = found.has_clock()
+            || clocks_sought <= CLOCKS_SOUGHT_MAX && complete(view, index, found).has_clock();
+        if (has_clock || is_credible || is_laid_out) && best.is_none_or(|(most, ..)| merit(has_clock) > most)
+        {
+            best = Some((merit(has_clock), index, found));
         }
     }
-    best.map(|(_, found)| found)
+    best.map(|((_, is_own, ..), index, found)| Located {
+        written: complete(view, index, found),
+        standing: if is_own { Standing::Own } else { Standing::EarlierMoment },
+    })
 }
 
-/// An export may have the zone in a column's name: `Login Time (UTC+3)`.
-fn in_zone_of_name(name: &[u8], found: Written) -> Written {
-    let note = name.strip_suffix(b")").and_then(|name| name.rsplit(|&byte| byte == b'(').next());
-    match (found, note) {
+/// An export may have the zone in a column's name: `Login Time (UTC+3)`, `time_utc`.
+pub(super) fn in_zone_of_name(view: View<'_>, index: usize, found: Written) -> Written {
+    let node = &view.table.nodes.all()[index];
+    let note = view.key(node).strip_suffix(b")").and_then(|name| name.rsplit(|&byte| byte == b'(').next());
+    let found = match (found, note) {
         (Written::Civil(civil), Some(note @ [b'A'..=b'Z' | b'+' | b'-', ..])) if !civil.states_zone() => {
-            with_zone(civil, note).map_or(found, Written::Civil)
+            with_zone(civil, note, view.table.edition).map_or(found, Written::Civil)
         }
         _ => found,
-    }
+    };
+    if judge(view, node).says_utc { found.in_utc() } else { found }
 }
 
 /// Turns most values away at a glance.
@@ -139,6 +177,6 @@ pub(super) fn in_message(view: View<'_>, rules: &TimeRules) -> Option<Written> {
     MESSAGES.iter().find_map(|name| {
         let message = view.find(name.as_bytes()).first_value().filter(|it| it.kind == Kind::String)?.bytes;
         // JSON in it has become fields, which have been judged.
-        (!message.starts_with(b"{")).then(|| in_text(message, rules))?
+        (!message.starts_with(b"{")).then(|| Some(in_text(message, rules)?.1))?
     })
 }

@@ -32,6 +32,10 @@ pub(crate) struct Civil {
     pub day: u8,
     /// `month` and `day` are only the first and second number of a date like 01/02/2026.
     pub may_be_day_first: bool,
+    /// Those who write dots put the day first, unless the date or a setting says otherwise.
+    pub has_dots: bool,
+    /// `year` is only the third number of a date like 26/03/01.
+    pub may_be_year_first: bool,
     pub has_clock: bool,
     /// Since midnight.
     pub second: u32,
@@ -43,7 +47,7 @@ pub(crate) struct Civil {
 
 impl Civil {
     pub fn states_zone(self) -> bool {
-        self.offset.is_some() || !matches!(self.zone, Zone::Unnamed | Zone::Unknown)
+        self.offset.is_some() || !matches!(self.zone, Zone::Unnamed | Zone::Unknown | Zone::Possible(_))
     }
 
     pub fn evident_order(self) -> Option<DateOrder> {

@@ -2,22 +2,69 @@
 //!
 //! A section is read alone, so one that starts with such a line has the time stored with it.
 
-use std::cell::Cell;
+use std::cell::RefCell;
+use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use spoor_model::Timestamp;
 
-use super::FoundTime;
+use super::found::Guess;
+use super::{Civil, FoundTime, TimeRules};
 use crate::block::Context;
 use crate::formats::{Layout, starts_json};
 use crate::nodes::Span;
 use crate::{Parser, Record};
 
-/// The numbers of the records that start a section and continue an earlier one, rising, and their times.
-pub(crate) type Inherited = Vec<(u64, Option<Timestamp>)>;
+/// The numbers of the records that start a section and depend on an earlier one, rising, and the time before each.
+pub(crate) type Inherited = Vec<(u64, InForce)>;
 
-/// The last line that inherited a time, so that a long trace is not walked once for each of its lines.
+/// A line's time, as the next line finds it.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct InForce {
+    pub time: FoundTime,
+    /// It goes back to a line whose time is plainly its own. Where none is, labelled times are the log's way.
+    is_from_entry: bool,
+}
+
+impl InForce {
+    pub fn at(time: Option<Timestamp>) -> Self {
+        Self { time: time.into(), is_from_entry: false }
+    }
+}
+
+/// What a record says of its time.
+#[derive(Clone, Copy)]
+pub(super) enum Stated {
+    Own(FoundTime),
+    /// As in `Last-Modified: ...`, which may be a later line of an entry.
+    Labelled(FoundTime),
+    Clock(Civil),
+    Nothing,
+}
+
+impl Stated {
+    fn after(self, above: InForce, rules: &TimeRules) -> InForce {
+        /// Logs run forward, but for the jostling of their writers.
+        const DISORDER: Duration = Duration::from_mins(5);
+        let time = match (self, above.time.value()) {
+            (Self::Own(time), _) => return InForce { time, is_from_entry: time.value().is_some() },
+            (Self::Labelled(time), Some(last)) if above.is_from_entry => {
+                let follows = |time| (last.minus(DISORDER)..=rules.latest().max(last)).contains(&time);
+                if time.value().is_some_and(follows) { time } else { above.time }
+            }
+            (Self::Labelled(time), _) => time,
+            (Self::Clock(clock), Some(last)) => {
+                FoundTime::from(rules.at_clock_after(last, clock)).guessed(Guess::DateFromAbove)
+            }
+            (Self::Clock(_) | Self::Nothing, _) => above.time,
+        };
+        InForce { time, ..above }
+    }
+}
+
+/// The lines whose times have been worked out, so that a long trace is not walked once for each of its lines.
 #[derive(Default)]
-pub(crate) struct LastHeir(Cell<Option<(usize, FoundTime)>>);
+pub(crate) struct Heirs(RefCell<Vec<Option<InForce>>>);
 
 /// A row of a table or a JSON document is an event of its own.
 #[inline]
@@ -25,23 +72,24 @@ pub(super) fn may_continue(context: &Context, record: &[u8]) -> bool {
     !context.edition.is_first()
         && match context.layout {
             Layout::Lines { .. } => true,
-            Layout::Json => !starts_json(record),
+            Layout::Json | Layout::Batch(_) => !starts_json(record),
             _ => false,
         }
 }
 
 pub(super) fn stored_for_asides(context: &Context) -> Option<Timestamp> {
-    context.inherited.first()?.1
+    context.inherited.first()?.1.time.value()
 }
 
-pub(super) fn inherit(record: &Record<'_>) -> FoundTime {
-    let Some(block) = record.block.filter(|block| !block.context.is_undated) else { return FoundTime::None };
+pub(super) fn inherit(record: &Record<'_>, stated: Stated) -> FoundTime {
+    let is_known = record.context.is_undated && matches!(stated, Stated::Nothing);
+    let Some(block) = record.block.filter(|_| !is_known) else {
+        return stated.after(InForce::default(), &record.context.time).time;
+    };
     let index = record.number().wrapping_sub(block.first_record) as usize;
     let lines =
         Lines { context: block.context, bytes: block.bytes, spans: block.spans, first: block.first_record };
-    let found = lines.inherited_by(index, usize::MAX, block.last_heir.0.get());
-    block.last_heir.0.set(Some((index, found)));
-    found
+    lines.in_force(index, stated, &mut block.heirs.0.borrow_mut()).time
 }
 
 struct Lines<'a> {
@@ -52,21 +100,33 @@ struct Lines<'a> {
 }
 
 impl Lines<'_> {
-    fn stated_time(&self, parser: &mut Parser, index: usize) -> Option<FoundTime> {
-        parser.begin(self.context, 0, self.spans[index].of(self.bytes), None).stated_time()
+    fn stated(&self, parser: &mut Parser, index: usize) -> Stated {
+        let mut record = parser.begin(self.context, 0, self.spans[index].of(self.bytes), None);
+        record.leave_undecoded();
+        record.stated_time()
     }
 
-    /// Looks back over at most `reach` lines. `index` may be one past the last.
-    fn inherited_by(&self, index: usize, reach: usize, known: Option<(usize, FoundTime)>) -> FoundTime {
-        let number = self.first.wrapping_add(index as u64);
-        let stored = self.context.inherited.iter().rfind(|(start, _)| (self.first..=number).contains(start));
-        let stored = stored.map(|&(start, time)| ((start - self.first) as usize, time.into()));
-        let nearest = known.filter(|(heir, _)| *heir <= index).into_iter().chain(stored);
-        let (start, fallback) =
-            nearest.max_by_key(|(at, _)| *at).map_or((0, FoundTime::None), |it| (it.0 + 1, it.1));
-        let mut parser = None;
-        let mut earlier = (start..index).rev().take(reach);
-        earlier.find_map(|at| self.stated_time(parser.get_or_insert_default(), at)).unwrap_or(fallback)
+    /// Walks back from the line at `index`, which has `stated` this, to one that settles the time.
+    fn in_force(&self, index: usize, stated: Stated, known: &mut Vec<Option<InForce>>) -> InForce {
+        known.resize(self.spans.len(), None);
+        let (mut walked, mut parser, mut at) = (vec![stated], None, index);
+        let mut in_force = loop {
+            let number = self.first.wrapping_add(at as u64);
+            if let Some((_, stored)) = self.context.inherited.iter().find(|(start, _)| *start == number) {
+                break *stored;
+            } else if at == 0 || matches!(walked.last(), Some(Stated::Own(_))) {
+                break InForce::default();
+            } else if let Some(above) = known[at - 1] {
+                break above;
+            }
+            at -= 1;
+            walked.push(self.stated(parser.get_or_insert_default(), at));
+        };
+        for (known, stated) in known[at..].iter_mut().zip(walked.into_iter().rev()) {
+            in_force = stated.after(in_force, &self.context.time);
+            *known = Some(in_force);
+        }
+        in_force
     }
 }
 
@@ -74,8 +134,7 @@ impl Lines<'_> {
 #[derive(Default)]
 pub(crate) struct Carry {
     /// Of the last record of the block before.
-    time: Option<Timestamp>,
-    has_seen_time: bool,
+    last: InForce,
 }
 
 impl Carry {
@@ -87,33 +146,23 @@ impl Carry {
         section_starts: impl Iterator<Item = usize>,
         is_last_block: bool,
     ) {
-        /// In a file that has shown no time, looking further back would parse every line twice.
-        const REACH_WHILE_UNDATED: usize = 32;
         context.inherited.clear();
-        let mut parser = Parser::default();
-        let mut section_start = 0;
+        let (mut parser, mut known) = (Parser::default(), Vec::new());
         for index in section_starts.chain((!is_last_block).then_some(spans.len())) {
             let lines = Lines { context, bytes, spans, first };
-            let continues = |parser: &mut Parser, span: &Span| {
-                may_continue(context, span.of(bytes)) && lines.stated_time(parser, index).is_none()
-            };
-            let is_file_start = first == 1 && index == 0;
-            if is_file_start || !spans.get(index).is_none_or(|span| continues(&mut parser, span)) {
+            let is_independent = spans.get(index).is_some_and(|span| {
+                !may_continue(context, span.of(bytes))
+                    || matches!(lines.stated(&mut parser, index), Stated::Own(_))
+            });
+            if is_independent || first == 1 && index == 0 {
                 continue;
             }
-            if index > 0 {
-                self.has_seen_time = self.has_seen_time
-                    || (section_start..index)
-                        .take(REACH_WHILE_UNDATED)
-                        .any(|at| lines.stated_time(&mut parser, at).is_some());
-                let reach = if self.has_seen_time { usize::MAX } else { REACH_WHILE_UNDATED };
-                self.time = lines.inherited_by(index, reach, None).value();
-                self.has_seen_time |= self.time.is_some();
+            if let Some(above) = index.checked_sub(1) {
+                self.last = lines.in_force(above, lines.stated(&mut parser, above), &mut known);
             }
             if index < spans.len() {
-                context.inherited.push((first + index as u64, self.time));
+                context.inherited.push((first + index as u64, self.last));
             }
-            section_start = index;
         }
     }
 }

@@ -60,6 +60,15 @@ pub(super) fn windows_ticks(text: &[u8]) -> Option<Written> {
         .then(|| Written::Instant(Timestamp((ticks - TICKS_BEFORE_1970) * 100)))
 }
 
+/// .NET's count of tenths of a microsecond since the year 1, for the years 2000 to 2100.
+pub(super) fn dotnet_ticks(text: &[u8]) -> Option<Written> {
+    const TICKS_BEFORE_1970: i64 = 621_355_968_000_000_000;
+    let (ticks, _) = (text.len() == 18).then(|| decimal(text))??;
+    (630_822_816_000_000_000..662_380_416_000_000_000)
+        .contains(&ticks)
+        .then(|| Written::Instant(Timestamp((ticks - TICKS_BEFORE_1970) * 100)))
+}
+
 pub(crate) fn epoch_millis(text: &[u8]) -> Option<Written> {
     scaled(decimal(text)?, 1_000_000)
 }

@@ -2,22 +2,25 @@
 
 use spoor_model::Timestamp;
 
-use super::found::{FoundTime, TimeDoubt};
-use super::{Written, continuation, in_usual_place, locate, zones};
+use super::continuation::{self, Stated};
+use super::found::{FoundTime, Guess, TimeDoubt};
+use super::locate::{Located, Standing};
+use super::placing::DAY;
+use super::{Written, in_text, in_usual_place, locate};
 use crate::Record;
 
 impl Record<'_> {
     #[inline]
     pub fn time(&self) -> Timestamp {
-        self.found_time().value().unwrap_or(self.context.time.file_time)
+        // No range holds the last instant, since a range's end is left out.
+        self.found_time().value().unwrap_or(self.context.time.file_time).min(Timestamp(i64::MAX - 1))
     }
 
     #[inline]
     pub fn time_doubt(&self) -> Option<TimeDoubt> {
         match self.found_time() {
             FoundTime::Sure(_) => None,
-            FoundTime::Likely(_, None) => Some(TimeDoubt::UnknownZone),
-            FoundTime::Likely(_, Some(zone)) => Some(TimeDoubt::AmbiguousZone(zones::ambiguous_name(zone))),
+            FoundTime::Likely(_, guess) => Some(guess.into()),
             FoundTime::None => Some(TimeDoubt::FromFile),
         }
     }
@@ -28,7 +31,7 @@ impl Record<'_> {
     }
 
     pub(crate) fn written_time(&self) -> Option<Written> {
-        locate(self.view(), self.plain_line(), self.context)
+        locate(self.view(), self.plain_line(), self.context).map(|located| located.written)
     }
 
     #[inline]
@@ -48,17 +51,36 @@ impl Record<'_> {
         if self.is_aside() {
             return continuation::stored_for_asides(self.context).into();
         }
-        self.stated_time().unwrap_or_else(|| continuation::inherit(self))
+        match self.stated_time() {
+            Stated::Own(time) => time,
+            stated => continuation::inherit(self, stated),
+        }
     }
 
-    /// None if the record continues the one before it.
     #[inline]
-    pub(super) fn stated_time(&self) -> Option<FoundTime> {
-        match self.written_time() {
-            Some(written) => Some(self.context.time.place(written)),
-            // A line in a log's own format, such as CEF, is an event even if it has no time.
-            None if !matches!(self.format(), "text" | "key-value" | "json") => Some(FoundTime::None),
-            None => (!continuation::may_continue(self.context, self.raw())).then_some(FoundTime::None),
+    pub(super) fn stated_time(&self) -> Stated {
+        let (rules, line) = (&self.context.time, self.plain_line());
+        // A line in a log's own format, such as CEF, is an event even if it has no time.
+        let may_continue = || {
+            matches!(self.format(), "text" | "key-value" | "json")
+                && continuation::may_continue(self.context, self.raw())
+        };
+        let Some(Located { written, standing }) = locate(self.view(), line, self.context) else {
+            if !may_continue() {
+                return Stated::Own(FoundTime::None);
+            }
+            let clock = rules.edition.since_third().then(|| in_text::leading_clock(line)).flatten();
+            return clock.map_or(Stated::Nothing, Stated::Clock);
+        };
+        let found = rules.place(written);
+        match standing {
+            Standing::Labelled if may_continue() => Stated::Labelled(found),
+            // It may lie any time before the event, and retention must not remove a fresh record by it.
+            Standing::EarlierMoment if found.value() < Some(rules.file_time.minus(DAY)) => {
+                Stated::Own(FoundTime::Likely(rules.file_time, Guess::OtherMoment))
+            }
+            Standing::EarlierMoment => Stated::Own(found.guessed(Guess::OtherMoment)),
+            Standing::Labelled | Standing::Own => Stated::Own(found),
         }
     }
 }

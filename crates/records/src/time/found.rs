@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use serde::{Deserialize, Serialize};
 use spoor_model::Timestamp;
 
 use super::zones;
@@ -14,12 +15,15 @@ pub enum TimeDoubt {
     AmbiguousZone(&'static str),
     /// Its zone has a name that is not known, so UTC was taken.
     UnknownZone,
+    /// Some other part of it had to be inferred, as this says.
+    Inferred(&'static str),
 }
 
 impl fmt::Display for TimeDoubt {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::FromFile => write!(f, "no time was found; set the source's time_field or time_format"),
+            Self::Inferred(cause) => f.write_str(cause),
             Self::UnknownZone => {
                 write!(f, "a zone's name is unknown and was taken as UTC; set the source's timezone")
             }
@@ -36,15 +40,54 @@ impl fmt::Display for TimeDoubt {
     }
 }
 
-#[derive(Clone, Copy)]
+/// Blocks store these, so add only at the end.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Guess {
+    UnknownZone,
+    /// With the zone's place among the ambiguous ones.
+    AmbiguousZone(u8),
+    ZoneOrWord,
+    RepeatedHour,
+    YearFirstOrLast,
+    Year,
+    DateFromAbove,
+    OtherMoment,
+}
+
+impl From<Guess> for TimeDoubt {
+    fn from(guess: Guess) -> Self {
+        Self::Inferred(match guess {
+            Guess::UnknownZone => return Self::UnknownZone,
+            Guess::AmbiguousZone(zone) => return Self::AmbiguousZone(zones::ambiguous_name(zone)),
+            Guess::ZoneOrWord => {
+                "a word after a time may or may not be its zone; set the source's time_format"
+            }
+            Guess::RepeatedHour => "a local time lies in the hour that repeats when summer time ends",
+            Guess::YearFirstOrLast => {
+                "a date's year of two digits may stand first or last; set the source's time_format"
+            }
+            Guess::Year => "times have no year, and the file's name and its date disagree about it",
+            Guess::DateFromAbove => {
+                "times of day have no date that can be read, and took that of a line above; set the source's time_format"
+            }
+            Guess::OtherMoment => "the only time is that of another moment; set the source's time_field",
+        })
+    }
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) enum FoundTime {
     Sure(Timestamp),
-    /// With the zone's place among the ambiguous ones, unless it is unknown.
-    Likely(Timestamp, Option<u8>),
+    Likely(Timestamp, Guess),
+    #[default]
     None,
 }
 
 impl FoundTime {
+    pub fn guessed(self, guess: Guess) -> Self {
+        self.value().map_or(Self::None, |time| Self::Likely(time, guess))
+    }
+
     #[inline]
     pub fn value(self) -> Option<Timestamp> {
         match self {

@@ -1,32 +1,101 @@
 //! Finds a time in free text.
 
+use std::ops::Range;
+
+use super::civil::value;
 use super::epoch::epoch;
 use super::names::Name;
-use super::written::scan_month_and_day;
-use super::{TimeRules, Written, continuation, scan};
+use super::placing::DAY;
+use super::written::{scan_clock, scan_month_and_day};
+use super::{Civil, TimeRules, Written, continuation, scan, small_letters};
 use crate::edition::Edition;
 
 /// How far into a line of text its time may start.
 const TEXT_REACH: usize = 100;
 
-pub(super) fn in_text(line: &[u8], rules: &TimeRules) -> Option<Written> {
+/// Also gives where it starts.
+pub(super) fn in_text(line: &[u8], rules: &TimeRules) -> Option<(usize, Written)> {
+    let (edition, marked) = (rules.edition, || marked_number(line).map(|found| (0, found)));
     if rules.settings.format.is_none() && !may_hold_time(line) {
-        return marked_number(line);
+        return marked();
     }
-    if let Some(found) = leading_number(line)
-        .or_else(|| marked_number(line))
-        .or_else(|| scan_month_and_day(line).map(Written::Civil))
-    {
-        return Some(found);
+    // A mark may stand anywhere, and so in what a client sent.
+    let marked_first = || marked_number(line).filter(|_| !edition.since_third() || line.starts_with(b"[1"));
+    let at_start = leading_number(line)
+        .or_else(marked_first)
+        .or_else(|| scan_month_and_day(line, edition).map(Written::Civil))
+        .or_else(|| edition.since_third().then(|| short_date(line, rules))?);
+    if let Some(found) = at_start {
+        return Some((0, found));
     }
-    let (index, found) = word_starts(line)
-        .filter_map(|index| Some((index, time_at(&line[index..], rules, Edition::Second)?)))
+    let Some((index, found)) = word_starts(line)
+        .filter_map(|index| Some((index, time_at(&line[index..], rules, edition)?)))
         .find(|&(index, _)| {
             let label = line[..index].rsplit(u8::is_ascii_whitespace).filter(|word| !word.is_empty());
             let mut label = label.skip_while(|word| matches!(*word, b"at" | b"on" | b"is"));
             !Name::new(label.next().into_iter()).is_not_the_event()
-        })?;
-    (!continuation::is_in_trace(&line[..index])).then_some(found)
+        })
+    else {
+        return marked();
+    };
+    if edition.since_third()
+        && line.starts_with(b"[")
+        && is_value(&line[..index])
+        && let Some(marked) = marked()
+    {
+        return Some(marked);
+    }
+    (!continuation::is_in_trace(&line[..index])).then_some((index, found))
+}
+
+/// The first date with a clock near the start of a text, whatever it is the time of, and where it stands.
+pub(crate) fn find_with_clock(text: &[u8]) -> Option<Range<usize>> {
+    may_hold_time(text).then_some(())?;
+    word_starts(text).find_map(|start| {
+        let (_, length) = scan(&text[start..], Edition::Third).filter(|(civil, _)| civil.has_clock)?;
+        Some(start..start + length)
+    })
+}
+
+/// MySQL's `260301 10:07:00`. A number that gives no recent date is more likely a process's.
+fn short_date(line: &[u8], rules: &TimeRules) -> Option<Written> {
+    let (digits, rest) = line.split_at_checked(6).filter(|(it, _)| it.iter().all(u8::is_ascii_digit))?;
+    let (clock, _) = scan_clock(rest.strip_prefix(b" ")?.trim_ascii_start())?;
+    let [year, month, day] = [0, 2, 4].map(|at| value(&digits[at..at + 2]) as u8);
+    let civil = Civil { year: Some(2000 + i16::from(year)), month, day, ..clock };
+    let recent = rules.file_time.minus(1000 * DAY)..=rules.latest();
+    rules.resolve(civil).filter(|time| recent.contains(time)).map(|_| Written::Civil(civil))
+}
+
+/// The time of day of a line that starts with one, perhaps after its level or a date that is not understood.
+pub(super) fn leading_clock(line: &[u8]) -> Option<Civil> {
+    const REACH: usize = 32;
+    let colon = memchr::memchr(b':', &line[..line.len().min(REACH)])?;
+    let start = colon - line[..colon].iter().rev().take_while(|byte| byte.is_ascii_digit()).count();
+    let (clock, _) = scan_clock(&line[start..]).filter(|_| line.get(colon + 3) == Some(&b':'))?;
+    let mut words = line[..start].split(|byte| b" []".contains(byte)).filter(|word| !word.is_empty());
+    let is_date = words.clone().count() <= 4 && words.clone().any(|word| word[0].is_ascii_digit());
+    let is_apart = !line[0].is_ascii_whitespace() && matches!(line[..start], [] | [.., b' ' | b'[']);
+    (is_apart && (is_date || words.all(is_level))).then_some(clock)
+}
+
+pub(crate) fn is_level(word: &[u8]) -> bool {
+    const LEVELS: [&str; 11] = [
+        "trace", "debug", "info", "notice", "warn", "warning", "error", "fatal", "severe", "crit", "critical",
+    ];
+    LEVELS.iter().any(|level| level.as_bytes().eq_ignore_ascii_case(word))
+}
+
+/// Whether a time that follows this start of its line is a header's or a key's value, or lies within a longer one.
+pub(super) fn is_labelled(before: &[u8]) -> bool {
+    let label = before.split(|&byte| byte == b' ').next().and_then(|word| word.strip_suffix(b":"));
+    before.first().is_some_and(u8::is_ascii_whitespace)
+        || label.is_some_and(|label| !is_level(label) && !label.contains(&b':'))
+        || is_value(before)
+}
+
+pub(super) fn is_value(before: &[u8]) -> bool {
+    matches!(before, [_, .., b'=' | b'"' | b'\'' | b'/' | b'>'])
 }
 
 /// Every spelling has a colon between digits, or a long run of them.
@@ -69,5 +138,6 @@ pub(super) fn leading(line: &[u8], edition: Edition) -> Option<Written> {
 }
 
 fn with_clock(text: &[u8], edition: Edition) -> Option<Written> {
-    scan(text, edition).filter(|(civil, _)| civil.has_clock).map(|(civil, _)| Written::Civil(civil))
+    let (civil, length) = scan(text, edition).filter(|(civil, _)| civil.has_clock)?;
+    Some(Written::Civil(small_letters::with_zone_after(civil, &text[length..], false, edition)))
 }

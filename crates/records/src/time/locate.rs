@@ -3,10 +3,9 @@
 use spoor_model::Timestamp;
 
 use super::epoch::{epoch, spreadsheet_serial, windows_ticks};
-use super::in_text::{in_text, leading, leading_number, time_at, word_starts};
+use super::in_text::{in_text, is_labelled, is_value, leading, leading_number, time_at, word_starts};
 use super::other_fields::{complete, first_value, may_have_zone_field, signatures, with_separate_clock};
-use super::zones::Zone;
-use super::{TimeRules, Written, any_field, continuation, epoch_millis, usual, whole};
+use super::{FoundTime, TimeRules, Written, any_field, continuation, epoch_millis, usual, whole};
 use crate::block::Context;
 use crate::edition::Edition;
 use crate::view::View;
@@ -68,21 +67,57 @@ const USUAL_FIELDS: &[&str] = &[
 /// Those of the usual fields that the first edition did not know.
 const NEWER_FIELDS: [&str; 5] = ["device_timestamp", "occurred_at", "occurredAt", "logged_at", "eventDate"];
 
+/// Those of the usual fields that often date what the event is about. They yield to one that names the event.
+#[inline]
+fn is_weak(name: &str) -> bool {
+    matches!(
+        name,
+        "published"
+            | "date"
+            | "createdDateTime"
+            | "created_at"
+            | "updatedAt"
+            | "createdAt"
+            | "detail.updatedAt"
+            | "start_time"
+            | "startTime"
+            | "start"
+    )
+}
+
+pub(super) struct Located {
+    pub written: Written,
+    pub standing: Standing,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Standing {
+    Own,
+    /// It is a value in a line of text, which may be only mentioning it.
+    Labelled,
+    /// Its name speaks of something before the event, as `firstSeen` does.
+    EarlierMoment,
+}
+
+fn own(written: Written) -> Located {
+    Located { written, standing: Standing::Own }
+}
+
 const USUAL_SIGNATURES: [u16; USUAL_FIELDS.len()] = signatures(USUAL_FIELDS);
 
-/// What `locate` and `resolve` give for most records, without their generality. None says nothing.
+/// What `locate` and `place` give for most records, without their generality. None says nothing.
 #[inline(always)]
-pub(crate) fn in_usual_place(view: View<'_>, context: &Context) -> Option<Timestamp> {
+pub(super) fn in_usual_place(view: View<'_>, context: &Context) -> Option<Timestamp> {
     let (rules, table) = (&context.time, view.table);
     (rules.settings.field.is_none() && rules.settings.format.is_none() && !context.layout.is_cloudwatch())
         .then_some(())?;
     if let Some(written) = table.time {
-        let is_plain = !matches!(written, Written::Civil(civil) if matches!(civil.zone, Zone::Ambiguous(_) | Zone::Unknown));
-        return is_plain.then(|| rules.resolve(written))?;
+        return if let FoundTime::Sure(time) = rules.place(written) { Some(time) } else { None };
     }
     (table.json_nodes.is_some() || matches!(table.format, "csv" | "zeek")).then_some(())?;
     let (name, index) =
         usual_fields(view).find_map(|name| Some((name, view.find(name.as_bytes()).next()?)))?;
+    (!is_weak(name) || !table.edition.since_third()).then_some(())?;
     let value = view.value(index).bytes;
     match value.get(4)? {
         b'-' => usual::instant(value, || {
@@ -93,9 +128,9 @@ pub(crate) fn in_usual_place(view: View<'_>, context: &Context) -> Option<Timest
             };
             (name == "UtcTime" || is_utc()).then_some(0)
         }),
-        _ if value.len() == 18 && windows_ticks(value).is_some() => None,
+        _ if matches!(value.len(), 12 | 18) => None,
         // Fourteen digits are a date and a clock, which `epoch` refuses.
-        _ => rules.resolve(epoch(value)?),
+        _ => rules.place(epoch(value)?).value(),
     }
 }
 
@@ -111,38 +146,67 @@ fn is_newer(name: &str) -> bool {
     NEWER_FIELDS.contains(&name)
 }
 
-pub(crate) fn locate(view: View<'_>, raw: &[u8], context: &Context) -> Option<Written> {
-    let rules = &context.time;
+pub(super) fn locate(view: View<'_>, raw: &[u8], context: &Context) -> Option<Located> {
+    let (rules, edition) = (&context.time, context.edition);
     if let Some(found) = rules.settings.field.as_ref().and_then(|name| in_field(view, name, rules)) {
-        return Some(found);
+        return Some(own(found));
     }
     if context.layout.is_cloudwatch()
         && let Some(found) = first_value(view, "timestamp").and_then(epoch_millis)
     {
-        return Some(found);
+        return Some(own(found));
     }
     if let Some(found) = rules.by_layout(raw).or(view.table.time) {
-        return Some(found);
+        return Some(own(found));
     }
-    if context.edition.is_first() {
-        return as_in_first_edition(view, raw, rules);
+    if edition.is_first() {
+        return as_in_first_edition(view, raw, rules).map(own);
     }
     // A date alone yields to a time of day, whatever that is called.
     let in_fields = || match in_usual_field(view, rules) {
-        Some(found) if found.has_clock() => Some(found),
-        date => any_field::find(view, rules).filter(|it| date.is_none() || it.has_clock()).or(date),
+        Some(found) if found.has_clock() => Some(own(found)),
+        Some(date) => {
+            let is_better = |it: &Located| it.written.has_clock() && matches!(it.standing, Standing::Own);
+            any_field::find(view, rules).filter(is_better).or(Some(own(date)))
+        }
+        None => any_field::find(view, rules),
     };
+    let in_message = || any_field::in_message(view, rules).map(own);
     match view.table.format {
-        _ if view.table.json_nodes.is_some() => in_fields().or_else(|| any_field::in_message(view, rules)),
+        _ if view.table.json_nodes.is_some() => match in_fields() {
+            Some(found @ Located { standing: Standing::EarlierMoment, .. }) => in_message().or(Some(found)),
+            found => found.or_else(in_message),
+        },
         "csv" | "zeek" => in_fields(),
         // In a line like `<time> job done start=<time>`, the first is the line's own.
-        "text" => leading(raw, Edition::Second).or_else(|| {
-            let may_have_own = !continuation::is_in_trace(raw);
-            let by_name = |find: fn(View<'_>, &TimeRules) -> _| may_have_own.then(|| find(view, rules))?;
-            by_name(in_usual_field).or_else(|| in_text(raw, rules)).or_else(|| by_name(any_field::find))
-        }),
-        _ => leading(raw, Edition::Second).or_else(in_fields).or_else(|| in_text(raw, rules)),
+        "text" => leading(raw, edition).map(own).or_else(|| within_text(view, raw, rules)),
+        _ => leading(raw, edition).map(own).or_else(in_fields).or_else(|| Some(own(in_text(raw, rules)?.1))),
     }
+}
+
+/// For a line of text that does not start with its time.
+fn within_text(view: View<'_>, line: &[u8], rules: &TimeRules) -> Option<Located> {
+    let since_third = rules.edition.since_third();
+    let standing = |is_labelled| if is_labelled && since_third { Standing::Labelled } else { Standing::Own };
+    let bare = in_text(line, rules).map(|(index, written)| (&line[..index], written));
+    let in_line = |(before, written)| Located { written, standing: standing(is_labelled(before)) };
+    let may_have_own = !continuation::is_in_trace(line);
+    if let Some((before, _)) = bare.filter(|_| since_third) {
+        let is_before_fields = memchr::memchr2(b'=', b'{', before).is_none();
+        let has_strong_field =
+            || usual_fields(view).any(|it| !is_weak(it) && in_field(view, it, rules).is_some());
+        if is_before_fields || !is_value(before) && !has_strong_field() {
+            return bare.map(in_line);
+        }
+    }
+    let by_usual_name = may_have_own.then(|| in_usual_field(view, rules)).flatten();
+    by_usual_name.map(|written| Located { written, standing: standing(true) }).or(bare.map(in_line)).or_else(
+        || {
+            let found = may_have_own.then(|| any_field::find(view, rules))??;
+            // A line of text has a better source of its time than another moment: the line above.
+            matches!(found.standing, Standing::Own).then_some(Located { standing: standing(true), ..found })
+        },
+    )
 }
 
 fn as_in_first_edition(view: View<'_>, raw: &[u8], rules: &TimeRules) -> Option<Written> {
@@ -159,7 +223,23 @@ fn as_in_first_edition(view: View<'_>, raw: &[u8], rules: &TimeRules) -> Option<
 
 #[inline]
 fn in_usual_field(view: View<'_>, rules: &TimeRules) -> Option<Written> {
-    usual_fields(view).find_map(|name| in_field(view, name, rules))
+    let mut found = usual_fields(view).filter_map(|name| Some((name, in_field(view, name, rules)?)));
+    let (name, first) = found.next()?;
+    if !view.table.edition.since_third() {
+        return Some(first);
+    }
+    // JSON within a line is what the line carries, and perhaps what a client sent.
+    let is_own = |name: &str| view.find(name.as_bytes()).next() < Some(view.table.own_nodes);
+    let is_strong = |&(name, time): &(&str, Written)| !is_weak(name) && time.has_clock();
+    let better = match name {
+        _ if !is_own(name) => found.find(|it| is_own(it.0) && it.1.has_clock()).map(|it| it.1),
+        _ if is_weak(name) => {
+            let named = found.find(|it| is_own(it.0) && is_strong(it)).map(|it| it.1);
+            named.or_else(|| any_field::named_for_the_event(view, rules))
+        }
+        _ => None,
+    };
+    better.or(Some(first))
 }
 
 #[inline]
@@ -172,6 +252,12 @@ fn in_field(view: View<'_>, name: &str, rules: &TimeRules) -> Option<Written> {
         (view.table.format == "csv" && (name == "date" || value.contains(&b'.')))
             .then(|| spreadsheet_serial(value))?
     })?;
+    let found = match found {
+        Written::Civil(civil) if !civil.states_zone() && view.table.edition.since_third() => {
+            any_field::in_zone_of_name(view, index, found)
+        }
+        _ => found,
+    };
     Some(if name == "UtcTime" { found.in_utc() } else { complete(view, index, found) })
 }
 

@@ -78,6 +78,14 @@ const LESS_LIKELY: Stems = &[
     "end$",
     "ended",
 ];
+/// What is done to or by a subject, and so is the event where a record also has the subject's own dates.
+const DEEDS: Stems = &[
+    "login", "logon", "signin", "access", "audit", "observ", "record", "request", "alert", "action", "receiv",
+];
+/// Those of the less likely that may lie any time before the event.
+const EARLIER: Stems = &["first$", "modif", "threat", "enrol", "regist", "install", "issu", "join"];
+/// After `last`, these date the latest of the events that a record sums up.
+const SIGHTINGS: Stems = &["seen", "observ", "updat", "event", "occur", "detect", "activ", "time"];
 const A_TIME: Stems =
     &["t$", "ts$", "at$", "epoch", "unix", "when$", "created$", "seen$", "occurred$", "received$", "logged$"];
 const A_DURATION: Stems = &[
@@ -161,6 +169,27 @@ impl Name {
 
     pub fn says_utc(&self) -> bool {
         has(self.own(), &["utc", "gmt$"])
+    }
+
+    pub fn names_the_event(&self) -> bool {
+        (has(self.own(), THE_EVENT) || has(self.own(), DEEDS))
+            && self.rank() >= 0
+            && !has(self.own(), LESS_LIKELY)
+    }
+
+    pub fn is_earlier_moment(&self) -> bool {
+        has(self.own(), EARLIER) || has(self.own(), &["last"]) && !has(self.own(), SIGHTINGS)
+    }
+
+    pub fn says_duration(&self) -> bool {
+        has(self.own(), A_DURATION) || has(self.own(), &["length", "spent"])
+    }
+
+    /// Whether the two differ only in saying date or time, as `Login Date` and `Login Time` do.
+    pub fn is_twin_of(&self, other: &Self) -> bool {
+        let (ours, theirs) = (words(self.own()), words(other.own()));
+        let is_own_word = |word: &&[u8]| !matches!(*word, b"date$" | b"day$" | b"time$" | b"clock$");
+        ours.filter(is_own_word).eq(theirs.filter(is_own_word))
     }
 
     /// Higher is likelier to be the event's time.

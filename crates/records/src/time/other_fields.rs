@@ -1,9 +1,10 @@
 //! Completes a time with the clock or zone that other fields of its record give.
 
 use super::civil::Civil;
-use super::written::with_zone;
+use super::names::Name;
+use super::written::{scan_clock, with_zone};
 use super::zones::{Zone, name_length};
-use super::{Written, scan_date_and_clock};
+use super::{Written, any_field, scan_date_and_clock, small_letters};
 use crate::Kind;
 use crate::edition::Edition;
 use crate::nodes::signature_of;
@@ -69,6 +70,8 @@ fn may_be_zone(name: &[u8], value: &[u8]) -> bool {
 /// Adds the time of day and the zone to the time in this node, where they have fields of their own.
 #[inline]
 pub(super) fn complete(view: View<'_>, index: usize, found: Written) -> Written {
+    let edition = view.table.edition;
+    let found = if edition.since_third() { with_clock_beside(view, index, found) } else { found };
     let found = with_separate_clock(view, found);
     let Written::Civil(mut civil) = found else { return found };
     if view.table.edition.is_first() {
@@ -86,22 +89,45 @@ pub(super) fn complete(view: View<'_>, index: usize, found: Written) -> Written 
     };
     if !civil.has_clock
         && let Some(Written::Civil(joined)) =
-            beside(&["time"]).find_map(|clock| scan_date_and_clock(civil, clock, Edition::Second))
+            beside(&["time"]).find_map(|clock| scan_date_and_clock(civil, clock, edition))
     {
         civil = joined;
     }
     if !civil.states_zone() {
-        civil = in_first_known(civil, beside(&ZONE_FIELDS).chain(zone_fields(view)));
+        civil = in_first_known(civil, beside(&ZONE_FIELDS).chain(zone_fields(view)), edition);
     }
     Written::Civil(civil)
 }
 
-fn in_first_known<'a>(mut civil: Civil, stated: impl Iterator<Item = &'a [u8]>) -> Civil {
+/// Joins a date with the sibling that is only a time of day: the one that is named like it, or else the next.
+fn with_clock_beside(view: View<'_>, index: usize, found: Written) -> Written {
+    let Written::Civil(date @ Civil { has_clock: false, .. }) = found else { return found };
+    let nodes = view.table.nodes.all();
+    let name_at = |at: usize| Name::new([view.key(&nodes[at])].into_iter());
+    let is_clock = |at: &usize| {
+        let value = view.value(*at).bytes.trim_ascii();
+        nodes[*at].parent == nodes[index].parent
+            && scan_clock(value).is_some_and(|(_, length)| length == value.len())
+    };
+    let (of_date, mut clocks) = (name_at(index), (0..nodes.len()).filter(is_clock));
+    let is_next = |at: &usize| *at == index + 1 && !name_at(*at).says_duration();
+    let Some(at) =
+        clocks.clone().find(|&at| name_at(at).is_twin_of(&of_date)).or_else(|| clocks.find(is_next))
+    else {
+        return found;
+    };
+    let joined = scan_date_and_clock(date, view.value(at).bytes, view.table.edition);
+    joined.map_or(found, |joined| any_field::in_zone_of_name(view, at, joined))
+}
+
+fn in_first_known<'a>(mut civil: Civil, stated: impl Iterator<Item = &'a [u8]>, edition: Edition) -> Civil {
     for zone in stated {
-        if let Some(placed) = with_zone(civil, zone) {
+        if let Some(placed) = with_zone(civil, zone, edition) {
             return placed;
         }
-        if name_length(zone) == Some(zone.len()) {
+        let in_small_letters =
+            || edition.since_third() && small_letters::in_zone(civil, zone, true).is_some();
+        if name_length(zone) == Some(zone.len()) || in_small_letters() {
             civil.zone = Zone::Unknown;
         }
     }
@@ -112,7 +138,7 @@ fn in_first_known<'a>(mut civil: Civil, stated: impl Iterator<Item = &'a [u8]>) 
 pub(crate) fn in_stated_zone(view: View<'_>, found: Written) -> Written {
     match found {
         Written::Civil(civil) if !civil.states_zone() && !view.table.edition.is_first() => {
-            Written::Civil(in_first_known(civil, zone_fields(view)))
+            Written::Civil(in_first_known(civil, zone_fields(view), view.table.edition))
         }
         _ => found,
     }

@@ -3,7 +3,7 @@
 use spoor_model::Timestamp;
 
 use super::civil::{Civil, MONTHS, billionths};
-use super::{NANOS_PER_SECOND, SECONDS_PER_DAY};
+use super::{NANOS_PER_SECOND, SECONDS_PER_DAY, zones};
 
 const FIRST_DAY_OF_1970: i64 = 719_469;
 
@@ -69,8 +69,13 @@ fn iso_8601(text: &[u8]) -> Option<(Civil, usize)> {
 /// What programs usually write after the time, and cannot be a zone or `pm`.
 #[inline(always)]
 pub(super) fn starts_message(text: &[u8]) -> bool {
-    matches!(text.first_chunk(), Some(b"INFO" | b"WARN" | b"ERRO" | b"DEBU" | b"TRAC"))
+    starts_level(text)
         || matches!(text, [b'0'..=b'9' | b'b'..=b'o' | b'q'..=b'z', ..] | [b'[', b'0'..=b'9' | b'a'..=b'z', ..])
+}
+
+#[inline(always)]
+pub(super) fn starts_level(text: &[u8]) -> bool {
+    matches!(text.first_chunk(), Some(b"INFO" | b"WARN" | b"ERRO" | b"DEBU" | b"TRAC"))
 }
 
 /// `01/Mar/2026:10:00:00 +0100`
@@ -79,7 +84,7 @@ fn common_log(text: &[u8]) -> Option<(Civil, usize)> {
     let head = text.first_chunk::<26>().filter(|head| head[11] == b':' && head[20] == b' ')?;
     let [day, _, _, century, _, year, ..] =
         digit_pairs(&[head[0], head[1], head[6], head[7], head[8], head[9], head[10], b':'], b"00/0000:")?;
-    let offset = Some(offset(head[21], *head.last_chunk()?)?);
+    let offset = Some(offset(head[21], *head.last_chunk()?).filter(|&offset| zones::is_in_use(offset))?);
     let year = Some(i16::from(century) * 100 + i16::from(year));
     Some((Civil { year, month: month(&head[3..])?, day, offset, ..clock(&head[12..20])? }, 26))
 }
@@ -88,8 +93,13 @@ fn common_log(text: &[u8]) -> Option<(Civil, usize)> {
 #[inline(always)]
 fn traditional_syslog(text: &[u8]) -> Option<(Civil, usize)> {
     let head = text.first_chunk::<18>()?;
-    let is_meridiem = matches!(head[16], b'a' | b'p') && head[17] | 0x20 == b'm';
-    (head[15] == b' ' && head[16].is_ascii_lowercase() && !is_meridiem).then_some(())?;
+    let is_meridiem = matches!(head[16], b'a' | b'p') && matches!(head[17], b'm' | b'M' | b'.');
+    // A zone in small letters is told from a host by the year after it.
+    let may_have_year = matches!(
+        text[18..],
+        [_, b' ', b'1' | b'2', ..] | [_, _, b' ', b'1' | b'2', ..] | [_, _, _, b' ', b'1' | b'2', ..]
+    );
+    (head[15] == b' ' && head[16].is_ascii_lowercase() && !is_meridiem && !may_have_year).then_some(())?;
     let (tens, units) =
         (if head[4] == b' ' { 0 } else { head[4].wrapping_sub(b'0') }, head[5].wrapping_sub(b'0'));
     (tens < 4 && units < 10).then_some(())?;
@@ -185,7 +195,7 @@ mod tests {
                 );
             }
             if let Some(found) = scan(&text) {
-                for edition in [Edition::First, Edition::Second] {
+                for edition in [Edition::First, Edition::Second, Edition::Third] {
                     assert_eq!(Some(found), scan_any(&text, edition), "{}", text.escape_ascii());
                 }
                 taken += 1;
@@ -196,7 +206,7 @@ mod tests {
                 };
                 let zone = jiff::tz::Offset::from_seconds(civil.offset.unwrap_or(0)).unwrap().to_time_zone();
                 let in_zone = TimeRules { zone: Some(zone), ..TimeRules::default() };
-                assert_eq!(Some(time), in_zone.resolve(Written::Civil(Civil { offset: None, ..civil })));
+                assert_eq!(Some(time), in_zone.resolve(Civil { offset: None, ..civil }));
             }
         }
         assert!(taken > 100_000);

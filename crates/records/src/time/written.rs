@@ -2,7 +2,7 @@
 
 use super::civil::{Civil, MONTHS, Written, billionths, value};
 use super::zones::{self, Zone};
-use super::{epoch, usual};
+use super::{epoch, small_letters, usual};
 use crate::edition::Edition;
 
 /// Reads a value that is nothing but a time.
@@ -12,13 +12,55 @@ pub(crate) fn whole(text: &[u8], edition: Edition) -> Option<Written> {
     if let Some((civil, length)) = scan(text, edition) {
         // A zone that is not understood, or one repeated in brackets, may follow.
         return (length == text.len() || civil.has_clock && matches!(text[length], b' ' | b'['))
-            .then_some(Written::Civil(civil));
+            .then(|| Written::Civil(with_end(civil, &text[length..], edition)));
+    }
+    if edition.since_third()
+        && let Some(found) = epoch::dotnet_ticks(text).or_else(|| run_of_digits(text))
+    {
+        return Some(found);
     }
     // PowerShell's ConvertTo-Json writes /Date(1767225600000)/.
     match text.strip_prefix(b"/Date(") {
         Some(rest) => epoch::epoch_millis(rest.split(|byte| !byte.is_ascii_digit()).next()?),
         None => epoch::epoch(text),
     }
+}
+
+/// `rest` is what the scanner left of a value. A last word that is not understood may change the time, as `nachm.` does.
+#[inline]
+fn with_end(civil: Civil, rest: &[u8], edition: Edition) -> Civil {
+    let civil = small_letters::with_zone_after(civil, rest, true, edition);
+    match rest {
+        [b' ', word @ ..]
+            if edition.since_third()
+                && civil.offset.is_none()
+                && civil.zone == Zone::Unnamed
+                && !word.contains(&b' ')
+                && !word.iter().all(u8::is_ascii_alphabetic) =>
+        {
+            Civil { zone: Zone::Unknown, ..civil }
+        }
+        _ => civil,
+    }
+}
+
+/// `202603011007` and `20260301100700123`. As a count of milliseconds, the first would lie in 1976.
+fn run_of_digits(text: &[u8]) -> Option<Written> {
+    (matches!(text.len(), 12 | 17) && text.starts_with(b"20") && text.iter().all(u8::is_ascii_digit))
+        .then_some(())?;
+    let (digits, fraction) = text.split_at(text.len().min(14));
+    let mut padded = [b'0'; 14];
+    padded[..digits.len()].copy_from_slice(digits);
+    let (civil, _) = scan_any(&padded, Edition::Third)?;
+    Some(Written::Civil(Civil { nanosecond: billionths(fraction), ..civil }))
+}
+
+/// A time of day with no date at the start of `text`, and its length.
+pub(super) fn scan_clock(text: &[u8]) -> Option<(Civil, usize)> {
+    let mut scanner = Scanner { rest: text, civil: Civil::default(), edition: Edition::Third };
+    scanner.clock()?;
+    let goes_on = matches!(scanner.rest, [b':', next, ..] | [next, ..] if next.is_ascii_alphanumeric());
+    (!goes_on).then_some((scanner.civil, text.len() - scanner.rest.len()))
 }
 
 #[inline]
@@ -52,7 +94,7 @@ pub(crate) fn scan_date_and_clock(date: Civil, clock: &[u8], edition: Edition) -
 
 /// Gives a local time the zone that stands in another field: a name, an offset, or a number of hours, minutes or
 /// seconds.
-pub(super) fn with_zone(civil: Civil, zone: &[u8]) -> Option<Civil> {
+pub(super) fn with_zone(civil: Civil, zone: &[u8], edition: Edition) -> Option<Civil> {
     let zone = trim(zone);
     if let Some(place) = zones::place(zone)
         .filter(|_| zone.len() > 4 && !zone.starts_with(b"GMT+") && !zone.starts_with(b"GMT-"))
@@ -70,9 +112,12 @@ pub(super) fn with_zone(civil: Civil, zone: &[u8]) -> Option<Civil> {
         _ => {
             // As Windows shows it: `(UTC+01:00) Amsterdam`.
             let rest = zone.strip_prefix(b"(").unwrap_or(zone);
-            let mut scanner = Scanner { rest, civil, edition: Edition::Second };
+            let mut scanner = Scanner { rest, civil, edition };
             scanner.civil.year.get_or_insert(0);
-            scanner.zone()?;
+            if scanner.zone().is_none() {
+                edition.since_third().then_some(())?;
+                return small_letters::in_zone(civil, zone, true).filter(|civil| civil.states_zone());
+            }
             return Some(Civil { year: civil.year, ..scanner.civil });
         }
     };
@@ -81,9 +126,9 @@ pub(super) fn with_zone(civil: Civil, zone: &[u8]) -> Option<Civil> {
 
 /// The times with no year and a month of digits: `I0304 09:15:01.120` of Kubernetes, `03-04 09:15:01.120` of Android,
 /// and `03/04-09:15:01.120` of Snort.
-pub(super) fn scan_month_and_day(text: &[u8]) -> Option<Civil> {
+pub(super) fn scan_month_and_day(text: &[u8], edition: Edition) -> Option<Civil> {
     if let [b'I' | b'W' | b'E' | b'F', b'2', b'0', _, _, _, _, _, _, b' ', ..] = text {
-        return scan(&text[1..], Edition::Second).map(|(civil, _)| civil);
+        return scan(&text[1..], edition).map(|(civil, _)| civil);
     }
     let (digits, rest) = match *text {
         [b'I' | b'W' | b'E' | b'F', a, b, c, d, b' ', ref rest @ ..]
@@ -94,7 +139,7 @@ pub(super) fn scan_month_and_day(text: &[u8]) -> Option<Civil> {
     (digits.iter().all(u8::is_ascii_digit) && rest.get(8) == Some(&b'.')).then_some(())?;
     let civil =
         Civil { month: value(&digits[..2]) as u8, day: value(&digits[2..]) as u8, ..Civil::default() };
-    let mut scanner = Scanner { rest, civil, edition: Edition::Second };
+    let mut scanner = Scanner { rest, civil, edition };
     scanner.check_date().and_then(|()| scanner.clock()).map(|()| scanner.civil)
 }
 
@@ -127,6 +172,9 @@ impl<'a> Scanner<'a> {
             _ => return None,
         }
         self.check_date()?;
+        if self.civil.year.is_none() {
+            return self.clock().and_then(|()| self.year_after_clock());
+        }
         self.optional(|scanner| {
             scanner.one_of(b",");
             scanner.one_of(b"T:_-t\t").map(drop).or_else(|| scanner.spaces())?;
@@ -169,7 +217,7 @@ impl<'a> Scanner<'a> {
         Some(())
     }
 
-    /// `01/Mar/2026`, `1 March 2026`, `01.03.2026`, `3/1/26`
+    /// `01/Mar/2026`, `1 March 2026`, `01.03.2026`, `3/1/26`, and `01 Mar` before a clock
     fn year_last(&mut self, first: &[u8]) -> Option<()> {
         let first = value(first) as u8;
         let separator = self.date_separator()?;
@@ -177,7 +225,10 @@ impl<'a> Scanner<'a> {
         (self.civil.day, self.civil.month) = match separator {
             _ if is_named => (first, self.name(&MONTHS)?),
             b' ' => return None,
-            // Those who write dots put the day first.
+            b'.' if self.edition.since_third() => {
+                (self.civil.may_be_day_first, self.civil.has_dots) = (true, true);
+                (self.number(1, 2)? as u8, first)
+            }
             b'.' => (first, self.number(1, 2)? as u8),
             _ => {
                 self.civil.may_be_day_first = true;
@@ -185,11 +236,21 @@ impl<'a> Scanner<'a> {
             }
         };
         self.date_separator().filter(|&next| next == separator)?;
+        let starts_clock = matches!(self.rest, [_, b':', _, _, after @ ..] | [_, _, b':', _, _, after @ ..]
+            if !matches!(after, [b':', _, _, b':', b'0'..=b'9', b'0'..=b'9'] | [b':', _, _, b':', _, _, b' ', ..]));
+        if is_named && separator == b' ' && starts_clock && self.edition.since_third() {
+            return Some(());
+        }
         let year = self.run(u8::is_ascii_digit);
+        let is_before_clock = matches!(self.rest, [b' ' | b'T', _, _, b':', ..]);
+        self.civil.may_be_year_first = self.edition.since_third()
+            && !is_named
+            && year.len() == 2
+            && (separator == b'/' || separator == b'-' && is_before_clock);
         self.civil.year = Some(match year.len() {
             4 => value(year) as i16,
-            // 10.1.22 is more likely a version, and 26-03-01 may have its year first.
-            2 if is_named || separator == b'/' => {
+            // 10.1.22 is more likely a version.
+            2 if is_named || separator == b'/' || self.civil.may_be_year_first => {
                 value(year) as i16 + if value(year) < 70 { 2000 } else { 1900 }
             }
             _ => return None,
@@ -203,10 +264,8 @@ impl<'a> Scanner<'a> {
         self.spaces()?;
         self.civil.day = self.number(1, 2)? as u8;
         self.check_date()?;
-        if let (
-            [b's', b't', rest @ ..] | [b'n' | b'r', b'd', rest @ ..] | [b't', b'h', rest @ ..],
-            Edition::Second,
-        ) = (self.rest, self.edition)
+        if let ([b's', b't', rest @ ..] | [b'n' | b'r', b'd', rest @ ..] | [b't', b'h', rest @ ..], false) =
+            (self.rest, self.edition.is_first())
         {
             self.rest = rest;
         }
@@ -218,13 +277,27 @@ impl<'a> Scanner<'a> {
             scanner.clock()
         });
         if self.civil.year.is_none() {
-            self.civil.has_clock.then_some(())?;
-            let has_year = self.optional(Self::spaced_year).is_some();
-            if has_year && !self.edition.is_first() && !self.civil.states_zone() {
-                self.any_zone();
-            }
+            return self.year_after_clock();
         }
         Some(())
+    }
+
+    /// There need be none, but a date with no year must have a clock.
+    fn year_after_clock(&mut self) -> Option<()> {
+        self.civil.has_clock.then_some(())?;
+        let year = self.optional(Self::spaced_year).or_else(|| self.optional(Self::small_zone_and_year));
+        if year.is_some() && !self.edition.is_first() && !self.civil.states_zone() {
+            self.any_zone();
+        }
+        Some(())
+    }
+
+    fn small_zone_and_year(&mut self) -> Option<()> {
+        (self.edition.since_third() && !self.civil.states_zone()).then_some(())?;
+        self.space()?;
+        let name = Some(self.run(u8::is_ascii_lowercase)).filter(|name| name.len() <= 5)?;
+        self.civil = small_letters::in_zone(self.civil, name, true)?;
+        self.spaced_year()
     }
 
     fn spaced_year(&mut self) -> Option<()> {
@@ -281,6 +354,8 @@ impl<'a> Scanner<'a> {
                 let is_column = digits.len() % 3 != 0 || matches!(scanner.rest.first(), Some(b',' | b'.'));
                 (separator == b'.' || !is_column).then_some(())
             });
+        } else if self.edition.since_third() {
+            self.optional(Self::fraction_after_colon);
         }
         if self.one_of(b"Zz").is_some() {
             self.civil.offset = Some(0);
@@ -297,16 +372,57 @@ impl<'a> Scanner<'a> {
         (hour < 24 && minute < 60 && second <= 60).then_some(())
     }
 
+    /// `10:07:00:123`, but not the start of an address.
+    fn fraction_after_colon(&mut self) -> Option<()> {
+        self.one_of(b":")?;
+        let digits = self.run(u8::is_ascii_digit);
+        self.civil.nanosecond = billionths(digits);
+        let goes_on = matches!(self.rest, [b'.' | b':', next, ..] if next.is_ascii_hexdigit())
+            || self.rest.first().is_some_and(|&next| next.is_ascii_alphabetic() && next != b'Z');
+        (matches!(digits.len(), 3 | 6) && !goes_on).then_some(())
+    }
+
     fn meridiem(&mut self) -> Option<bool> {
         self.space();
         let letter = self.one_of(b"APap")?;
+        if self.edition.since_third() && self.one_of(b".").is_some() {
+            self.space();
+            self.one_of(b"Mm")?;
+            self.one_of(b".");
+            return self.at_word_end().then_some(letter | 0x20 == b'p');
+        }
         self.one_of(b"Mm")?;
         self.at_word_end().then_some(letter | 0x20 == b'p')
     }
 
     fn any_zone(&mut self) {
-        if self.optional(Self::zone).is_none() && !self.edition.is_first() {
-            self.optional(Self::unknown_zone);
+        let before = *self;
+        match self.optional(Self::zone) {
+            Some(()) if self.edition.since_third() => self.doubt_zone(before),
+            None if !self.edition.is_first() => _ = self.optional(Self::unknown_zone),
+            _ => {}
+        }
+    }
+
+    /// Takes back the zone that was read since `before`, if it may as well be how the message starts.
+    fn doubt_zone(&mut self, before: Self) {
+        let written = &before.rest[..before.rest.len() - self.rest.len()];
+        let ([b' ', name @ ..], [b' ', next @ ..], Some(offset)) = (written, self.rest, self.civil.offset)
+        else {
+            return;
+        };
+        let is_word = zones::is_word(name);
+        let is_before_path = matches!(next, [b'/' | b'.' | b'~' | b'\\', ..]);
+        let is_before_word = next.first().is_some_and(u8::is_ascii_alphabetic) && !usual::starts_level(next);
+        let is_number = matches!(name, [b'+' | b'-', ..]) && is_before_word;
+        let is_name = name.iter().all(u8::is_ascii_uppercase) && offset != 0;
+        if is_word && is_before_path || is_number && !zones::is_in_use(offset) {
+            *self = before;
+        } else if is_word && is_before_word || is_number && matches!(name, [_, b'1', _]) {
+            *self = before;
+            self.civil.zone = Zone::Possible((offset / 60) as i16);
+        } else if is_before_word && is_name && self.civil.zone == Zone::Unnamed {
+            self.civil.zone = Zone::BeforeWord;
         }
     }
 
@@ -362,7 +478,13 @@ impl<'a> Scanner<'a> {
     fn abbreviation(&mut self) -> Option<()> {
         let name = self.run(u8::is_ascii_uppercase);
         let (offset, zone) = zones::abbreviation(name, self.edition)?;
-        let written = self.optional(|scanner| scanner.offset(true));
+        let spaced = |scanner: &mut Self| {
+            (scanner.edition.since_third() && matches!(name, b"UTC" | b"GMT")).then_some(())?;
+            scanner.space()?;
+            let offset = scanner.offset(false).filter(|&offset| zones::is_in_use(offset));
+            offset.filter(|_| scanner.at_word_end())
+        };
+        let written = self.optional(|scanner| scanner.offset(true)).or_else(|| self.optional(spaced));
         self.civil.offset = written.or(Some(offset));
         self.civil.zone = if written.is_some() { Zone::Unnamed } else { zone };
         // After syslog's time with no year comes the host, which may well be called `CAT`.

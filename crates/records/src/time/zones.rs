@@ -20,6 +20,11 @@ pub(crate) enum Zone {
     Ambiguous(u8),
     /// It has a name that is not known here. An offset from elsewhere overrules it.
     Unknown,
+    /// It is this many minutes east of UTC, unless it is the message's first word: `CAT`, `-11`. An offset from
+    /// elsewhere overrules it.
+    Possible(i16),
+    /// The offset is that of a name which a word follows, so that it could be the message's first: `PST export`.
+    BeforeWord,
 }
 
 /// In minutes east of UTC, the commonest in logs first.
@@ -97,16 +102,45 @@ pub(super) fn abbreviation(name: &[u8], edition: Edition) -> Option<(i32, Zone)>
     Some((minutes * 60, Zone::Unnamed))
 }
 
+/// Whether a known abbreviation is also a word that a message may start with.
+pub(super) fn is_word(name: &[u8]) -> bool {
+    matches!(name, b"ART" | b"CAT" | b"COT" | b"EAT" | b"MET" | b"PET" | b"VET" | b"WEST" | b"WET" | b"WIT")
+}
+
+/// Whether some zone has had this abbreviation, whose offset is not known here. Words and programs (`VOLT`, `NFT`) are
+/// left out.
+#[rustfmt::skip]
+pub(super) fn is_rare_abbreviation(name: &[u8]) -> bool {
+    name.ends_with(b"T") && matches!(
+        name,
+        b"ACWST" | b"ALMT" | b"AMST" | b"ANAT" | b"AQTT" | b"AZOST" | b"AZOT" | b"AZST" | b"BNT" | b"BTT"
+        | b"CHADT" | b"CHAST" | b"CHOT" | b"CKT" | b"CVT" | b"CXT" | b"EASST" | b"EGST" | b"FKST" | b"FKT"
+        | b"FNT" | b"GALT" | b"GAMT" | b"GFT" | b"GYT" | b"HADT" | b"HOVT" | b"IRDT" | b"KGT" | b"KOST"
+        | b"KUYT" | b"LHDT" | b"LHST" | b"MAGT" | b"MAWT" | b"MHT" | b"MVT" | b"NCT" | b"NRT" | b"ORAT"
+        | b"PETT" | b"PGT" | b"PMDT" | b"PMST" | b"PWT" | b"PYST" | b"PYT" | b"QYZT" | b"SAKT" | b"SLST"
+        | b"SRET" | b"TAHT" | b"TJT" | b"TLT" | b"TMT" | b"TVT" | b"ULAT" | b"UYST" | b"VUT" | b"WAKT"
+        | b"WFT" | b"WGST" | b"WGT"
+    )
+}
+
+/// Whether any place has had this offset, in seconds, in the age of logs.
+#[inline]
+pub(super) fn is_in_use(offset: i32) -> bool {
+    offset % (15 * 60) == 0 && (-11 * 3600..=14 * 3600).contains(&offset)
+}
+
 /// Levels, verbs and other words that follow times in logs, and are written like a zone's abbreviation.
 const NOT_ZONES: &str = "ABORT ACCT ACT AGENT ALERT ALRT APT AUDIT BOOT CERT CHAT COUNT CRIT CRT DNAT DST EDIT EVENT \
     EVT EXIT EXT FAULT GET GRANT GUEST HALT HINT HIT HOST INET INIT INPUT INT IOT JWT LAST LEFT LIMIT LIST LOST MGMT \
     MOUNT MQTT NAT NET NEXT NOT OUT PORT POST PRINT PUT QUIT RCPT RESET REST RET ROOT RST SENT SET SNAT SPLIT START \
     STAT TEST TEXT TRUST TXT UAT UNIT WAIT";
 
+pub(super) const REGIONS: &str =
+    "Africa America Antarctica Asia Atlantic Australia Etc Europe Indian Pacific";
+
 /// The length of the name that the text starts with, if that is written like a zone's: `ALMT`, `Asia/Nowhere` or
 /// `Nepal Standard Time`.
 pub(super) fn name_length(text: &[u8]) -> Option<usize> {
-    const REGIONS: &str = "Africa America Antarctica Asia Atlantic Australia Etc Europe Indian Pacific";
     const LONGEST_NAME: usize = 48;
     text.first().filter(|first| first.is_ascii_uppercase())?;
     let is_among = |list: &str, word: &[u8]| list.split(' ').any(|it| it.as_bytes() == word);
@@ -195,6 +229,12 @@ pub(super) fn place(name: &[u8]) -> Option<Zone> {
         _ => name,
     };
     let index = PLACES.binary_search_by(|(known, _)| known.as_bytes().cmp(name)).ok()?;
+    Some(Zone::Place(index as u16))
+}
+
+/// A name with a region, in any case.
+pub(super) fn place_in_any_case(name: &[u8]) -> Option<Zone> {
+    let index = PLACES.iter().position(|(known, _)| known.as_bytes().eq_ignore_ascii_case(name))?;
     Some(Zone::Place(index as u16))
 }
 

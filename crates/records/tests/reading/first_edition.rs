@@ -7,17 +7,23 @@ use spoor_records::{BlockReader, Parser, loose_file};
 
 use crate::harness::{FILE_TIME, read, time};
 
-fn assert_reopens(file: &str, raw: Range<u64>, resume: &[u8], expected: &[(&str, &str)]) {
+/// A block of a plain file as some release stored it, and its bytes.
+pub fn stored<'a>(file: &'a str, raw: Range<u64>, resume: &[u8], records: usize) -> (BlockInfo, &'a [u8]) {
     let bytes = &file.as_bytes()[raw.start as usize..raw.end as usize];
     let info = BlockInfo {
         file: loose_file("log", time(FILE_TIME)),
         first_record: 1,
-        records: expected.len() as u32,
+        records: records as u32,
         bytes: bytes.len() as u32,
         time: TimeRange::ALL,
         raw,
         resume: resume.into(),
     };
+    (info, bytes)
+}
+
+fn assert_reopens(file: &str, raw: Range<u64>, resume: &[u8], expected: &[(&str, &str)]) {
+    let (info, bytes) = stored(file, raw, resume, expected.len());
     let (mut reader, mut parser) = (BlockReader::default(), Parser::default());
     let block = reader.open(&info, bytes, &[]).unwrap();
     for (raw, (format, at)) in block.records().zip(expected) {

@@ -41,6 +41,12 @@ pub const CASES: &[Case] = &[
         &[("src", "192.0.2.1"), ("msg", "a b=c"), ("host", "gw"), ("deviceEventClassId", "deny")],
     ),
     (
+        "[2026-03-01T10:00:00.250Z] I santad: action=EXEC|decision=ALLOW|teamid=|user=ann|path=/Applications/My App|args=env user=root a",
+        "santa",
+        "2026-03-01T10:00:00.25Z",
+        &[("path", "/Applications/My App"), ("args", "env user=root a"), ("user", "ann"), ("teamid", "")],
+    ),
+    (
         "LEEF:2.0|Acme|Gate|2|deny|x5E|src=192.0.2.1^usrName=ann lee^devTime=1772359200000",
         "leef",
         "2026-03-01T10:00:00Z",

@@ -1,4 +1,4 @@
-//! Input past a limit is refused without being read to its end, and damage is never silent.
+//! Input past a limit is refused or left out without being held, and damage is never silent.
 
 use std::io::{self, Read};
 use std::ops::ControlFlow;
@@ -23,12 +23,26 @@ fn assert_refused(input: impl Read, cause: &str) {
 }
 
 #[test]
-fn an_endless_record_is_refused() {
-    for start in ["ok\n", "{}\n{\"a\":\"", "{\"Records\":[{},{\"a\":\"", "a,b\n1,2\n3,"] {
-        assert_refused(
-            start.as_bytes().chain(io::repeat(b'x')),
-            "record 2 is longer than the limit of 32 MiB",
-        );
+fn a_record_past_the_limit_costs_only_itself() {
+    let starts_and_ends = [
+        ("ok\n", "\nok\n"),
+        ("{}\n{\"a\":\"", "\"}\n{}"),
+        ("{}\n{\"a\":\"", "\n{}"),
+        ("{\"Records\":[{},{\"a\":\"", "}\\\"\"},{}]}"),
+        ("a,b\n1,2\n3,", "\n4,5"),
+    ];
+    for (start, end) in starts_and_ends {
+        for length in [limits::RECORD_BYTES + 1, 2 * limits::RECORD_BYTES] {
+            let (file, mut held) = (loose_file("a.csv", Timestamp::default()), 0);
+            let input = start.as_bytes().chain(io::repeat(b'x').take(length as u64)).chain(end.as_bytes());
+            let summary = read_file(input, file, &ReadSettings::default(), ReadOptions::default(), |block| {
+                held += block.bytes().len();
+                ControlFlow::Continue(())
+            });
+            let FileSummary { records, unreadable, .. } = summary.unwrap();
+            assert!(records == 2 && held < 100, "{start}: {records} records in {held} bytes");
+            assert!(unreadable.unwrap().contains("record 2 is longer than the limit of 32 MiB"));
+        }
     }
 }
 

@@ -1,9 +1,14 @@
 mod asides;
+mod client_text;
 mod first_edition;
 mod formats;
 mod harness;
 mod limits;
+mod own_fields;
+mod own_records;
+mod own_times;
 mod properties;
 mod samples;
 mod saved_files;
+mod second_edition;
 mod times;

@@ -17,7 +17,7 @@ use spoor_records::{BlockReader, Parser, ReadError, Sections, narrow, needs_side
 use crate::formats::CASES;
 use crate::harness::{Reading, gzip, zstd};
 
-fn for_seeds(count: u64, test: impl Fn(&mut StdRng) + std::panic::RefUnwindSafe) {
+pub fn for_seeds(count: u64, test: impl Fn(&mut StdRng) + std::panic::RefUnwindSafe) {
     let rounds = std::env::var("SPOOR_FUZZ_ROUNDS").map_or(1, |rounds| rounds.parse().unwrap());
     for seed in 0..count * rounds {
         let outcome = std::panic::catch_unwind(|| test(&mut StdRng::seed_from_u64(seed)));
@@ -25,11 +25,11 @@ fn for_seeds(count: u64, test: impl Fn(&mut StdRng) + std::panic::RefUnwindSafe)
     }
 }
 
-fn pick<T: Copy>(random: &mut StdRng, choices: &[T]) -> T {
+pub fn pick<T: Copy>(random: &mut StdRng, choices: &[T]) -> T {
     *choices.choose(random).unwrap()
 }
 
-fn reading(random: &mut StdRng) -> Reading {
+pub fn reading(random: &mut StdRng) -> Reading {
     Reading {
         block_bytes: pick(random, &[1, 7, 64, 300, 5000, 40_000]),
         read_bytes: pick(random, &[1, 13, 4096, usize::MAX]),
@@ -38,7 +38,7 @@ fn reading(random: &mut StdRng) -> Reading {
 }
 
 /// Members, frames and deflate blocks end at random bytes, so records straddle all of them.
-fn compress(random: &mut StdRng, text: &[u8]) -> Vec<u8> {
+pub fn compress(random: &mut StdRng, text: &[u8]) -> Vec<u8> {
     let part_bytes = random.random_range(text.len() / 4 + 1..text.len() * 2 + 2);
     match random.random_range(0..6) {
         0 => text.to_vec(),
@@ -147,7 +147,7 @@ fn csv_gives_back_the_cells_that_were_written() {
     });
 }
 
-fn mangle(random: &mut StdRng, bytes: &mut Vec<u8>) {
+pub fn mangle(random: &mut StdRng, bytes: &mut Vec<u8>) {
     let insertions = [
         "\"",
         "\"\"",

@@ -191,6 +191,24 @@ fn a_zone_counts_however_it_is_stated() {
         r#"{"ts":"2026-03-21 17:00:00","offset":"-05:00"}"#,
         r#"{"ts":"2026-03-21 22:00:00","offset":3600,"timezoneOffset":300}"#,
         "2026-03-22 09:00:00 AEDT up",
+        "2026-03-22 00:00:00 CAT [4] up",
+        "2026-03-22 00:00:00 CAT ERROR down",
+        "2026-03-22 01:00:00 +03 up",
+        "2026-03-22 08:00:00 +1000 up",
+        "2026-03-21 22:00:00 CAT /etc",
+        "2026-03-21 22:00:00 cat notes",
+        "2026-03-21 22:00:00 cat",
+        "2026-03-21 22:00:00 -12 errors",
+        "2026-03-21 22:00:00 +1234 points",
+        "2026-03-21 22:00:00 start/stop done",
+        "2026-03-21 23:00:00 europe/paris up",
+        "[2026-03-21 23:00:00 cet] up",
+        "sat mar 21 23:00:00 cet 2026 up",
+        "Mar 21 22:00:00 msk sshd[1]: a host's name",
+        r#"{"time":"2026-03-21 15:00:00 pdt"}"#,
+        r#"{"time":"2026-03-22 00:00:00 cat"}"#,
+        r#"{"time":"2026-03-21 23:00:00","tz":"cet"}"#,
+        r#"{"time":"2026-03-21 18:00:00","tz":"america/new_york"}"#,
         "2026-03-21 23:00:00 Europe/Paris up",
         "2026-03-21 15:00:00 Pacific Daylight Time up",
         "2026-03-21 22:00:00 Central Timer up",
@@ -250,6 +268,19 @@ fn an_unknown_zone_is_a_guess_and_a_word_is_no_zone() {
         "2021-01-21 12:00:00 Nepal Standard Time up",
         "Thu Jan 21 12:00:00 ALMT 2021 up",
         "Jan 21 12:00:00 2021 ALMT up",
+        "[2021-01-21 12:00:00 almt] up",
+        "2021-01-21 12:00:00 asia/nowhere up",
+        "thu jan 21 12:00:00 almt 2021 up",
+        r#"{"time": "2021-01-21 12:00:00 xyzt"}"#,
+        r#"{"time": "2021-01-21 12:00:00", "tz": "almt"}"#,
+        "2021-01-21 12:00:00 cst up",
+        "2021-01-21 12:00:00 msk up",
+        "2021-01-21 12:00:00 almt up",
+        "2021-01-21 12:00:00.000 pgt: up",
+        "2021-01-21 12:00:00 chadt up",
+        "thu jan 21 12:00:00 chadt 2021 up",
+        "2021-01-21 12:00:00 MET quota",
+        "2021-01-21 12:00:00 -11 errors",
         r#"{"time": "2021-01-21 12:00:00 XYZT"}"#,
         r#"{"time": "2021-01-21 12:00:00", "tz": "Nepal Standard Time"}"#,
     ] {
@@ -262,9 +293,35 @@ fn an_unknown_zone_is_a_guess_and_a_word_is_no_zone() {
         let line = format!("2021-01-21 12:00:00 {word} up");
         assert_eq!(read(&line, None), (time("2021-01-21T12:00"), false), "{line}");
     }
+    for word in ["boot", "get", "nft", "first", "guest"] {
+        let line = format!("2021-01-21 12:00:00 {word} up");
+        assert_eq!(read(&line, None), (time("2021-01-21T12:00"), false), "{line}");
+    }
     assert_eq!(read("Jan 21 12:00:00 VAULT sshd[1]: up", None), (time("2026-01-21T12:00"), false));
     let with_offset = r#"{"time": "2021-01-21 12:00:00 ALMT", "tz": "ALMT", "utc_offset": "+05:00"}"#;
     assert_eq!(read(with_offset, None), (time("2021-01-21T07:00"), false));
+}
+
+#[test]
+fn what_may_be_a_zone_or_a_word_is_a_zone_among_lines_that_state_theirs() {
+    let ten = || Some(TEN.to_string());
+    for line in
+        ["2026-03-22 01:00:00 EAT up\n", "2026-03-22 08:00:00 +10 up\n", "2026-03-21 23:00:00 cet up\n"]
+    {
+        assert_eq!(times(&format!("2026-03-21 22:00:00 UTC up\n{line}")), [ten(), ten()], "{line}");
+        assert_eq!(times(&format!("{line}{line}2026-03-21 22:00:00 up")), [None, None, ten()], "{line}");
+        for block_bytes in [60, 5000] {
+            let records = Reading { block_bytes, ..Reading::default() }
+                .run(line.repeat(301).as_bytes())
+                .unwrap()
+                .records;
+            assert!(
+                records.iter().all(|record| record.time == time(TEN) && !record.time_is_guessed),
+                "{line}"
+            );
+        }
+    }
+    assert_eq!(times("2026-03-21 22:00:00 MET quota\n2026-03-21 22:00:00 +10 points"), [None, None]);
 }
 
 #[test]

@@ -17,6 +17,7 @@ pub(crate) fn add_fields(mut rest: &[u8], fields: &mut Fields<'_>) {
     let mut is_value = false;
     while let Some(&first) = rest.first().filter(|_| fields.table.nodes.count() < VALUES_MAX) {
         let is_named = is_value && (1..=PATH_BYTES_MAX).contains(&path.len());
+        fields.table.is_past_limits |= is_value && path.len() > PATH_BYTES_MAX;
         let mut length = 1;
         match first {
             b'{' | b'[' => open.push((first == b'[', path.len())),
@@ -51,6 +52,7 @@ pub(crate) fn add_fields(mut rest: &[u8], fields: &mut Fields<'_>) {
         };
         rest = &rest[length..];
     }
+    fields.table.is_past_limits |= !rest.is_empty();
 }
 
 /// A quote ends a string if punctuation follows it. After a backslash it takes the next key, or the record's end.

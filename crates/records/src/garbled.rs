@@ -1,0 +1,25 @@
+//! Counts the records that are not all text in their file's encoding, which its start decides.
+
+use crate::nodes::Span;
+
+pub(crate) fn count(bytes: &[u8], spans: &[Span], is_utf16: bool) -> u64 {
+    let is_garbled = |text: &[u8]| match str::from_utf8(text) {
+        // UTF-16 has a zero beside each letter of ASCII.
+        Ok(text) if !is_utf16 => memchr::memchr_iter(0, text.as_bytes())
+            .any(|at| matches!(text.as_bytes()[at..], [0, 1..=255, 0, 1..=255, 0, ..])),
+        Ok(text) => has_ascii_in_pairs(text),
+        Err(_) => true,
+    };
+    if is_garbled(bytes) { spans.iter().filter(|span| is_garbled(span.of(bytes))).count() as u64 } else { 0 }
+}
+
+/// ASCII that is read as UTF-16 gives a character for every two. Chinese has such characters, but no long runs of them.
+fn has_ascii_in_pairs(text: &str) -> bool {
+    const RUN: usize = 14;
+    let is_pair = |c: char| {
+        u16::try_from(c).is_ok_and(|it| it.to_le_bytes().iter().all(|byte| (b' '..=b'~').contains(byte)))
+    };
+    // Kana and the lines of boxes do come in runs.
+    let is_suspect = |c: char| is_pair(c) && !matches!(c, '\u{3041}'..='\u{307e}' | '\u{2500}'..='\u{257f}');
+    text.split(|c| !is_suspect(c)).any(|run| run.len() >= 3 * RUN)
+}

@@ -1,0 +1,172 @@
+//! Each event of a file is one record, and reads the same wherever blocks and sections end.
+
+use rand::RngExt;
+use rand::rngs::StdRng;
+
+use crate::formats::CASES;
+use crate::harness::{Reading, read, values};
+use crate::properties::{compress, for_seeds, mangle, pick, reading};
+
+const EVENT: &str = r#"{"at":"2026-03-01T10:07:00Z"}"#;
+
+fn count(file: &str) -> u64 {
+    read(file.replace('§', EVENT)).summary.records
+}
+
+#[test]
+fn a_page_with_two_lists_is_framed_alike_wherever_it_is_cut() {
+    for key in ["records", "Records", "items"] {
+        let page = format!("{{\n \"{key}\": [{EVENT}],\n \"events\": [{EVENT},\n{EVENT},\n{EVENT}]\n}}\n");
+        for block_bytes in [40, 70, 333] {
+            let outcome = Reading { block_bytes, ..Reading::default() }.run(page.repeat(40).as_bytes());
+            assert_eq!(outcome.unwrap().raws(), [EVENT; 160], "{key}");
+        }
+    }
+}
+
+#[test]
+fn a_log_whose_lines_start_with_a_level_is_no_table() {
+    for millis in [",007", " a,b"] {
+        let line =
+            |thread: &str| format!("INFO  [{thread}] 2026-03-01 10:06:00{millis} A.java:88 - user=ann\n");
+        let records = read(line("main").replace("user=ann", "Up") + &line("pool-1").repeat(3)).records;
+        assert_eq!((records.len(), values(&records[3], "user")), (4, vec!["ann"]));
+    }
+}
+
+#[test]
+fn a_binary_message_costs_no_other_line() {
+    let (line, noise) = (b"2026-03-01T10:07:00Z web1 sshd[7]: Failed\n", [0x16, 3, 0, 0xc0, 0x13].repeat(60));
+    assert_eq!(read([&line[..], &noise, b"\n", &line.repeat(9)].concat()).records.len(), 11);
+}
+
+#[test]
+fn a_hole_of_zeros_is_no_record() {
+    let hole = "\0".repeat(40 << 20);
+    for (file, expected) in [
+        (format!("{hole}a,b\n1,2\n"), &["1,2"][..]),
+        (format!("one\ntw{hole}three\n"), &["one", "tw", "three"]),
+        (format!("{{}}{hole}{{}}"), &["{}", "{}"]),
+    ] {
+        assert_eq!(Reading::default().run(file.as_bytes()).unwrap().raws(), expected);
+    }
+}
+
+#[test]
+fn pages_stay_pages_after_other_replies() {
+    assert_eq!(count("{\"items\":[§,§]}\n{\"items\":[]}\n{\"items\":[§,§]}"), 4);
+    assert_eq!(count("{\"items\":[§,§]}\n{\"retry\":429}\n{\"items\":[§,§]}"), 5);
+    assert_eq!(count("{\"error\":429}\n{\"items\":[§,§]}"), 3);
+    assert_eq!(count("[§,§]\n{\"error\":429}\n[§,§]"), 5);
+}
+
+#[test]
+fn an_event_with_its_own_time_is_no_envelope() {
+    for list in ["[]", r#"[{"Type":"A"}]"#, "[§,§]"] {
+        for event in [r#"{"ts":1772359620,"q":"a","Records":L}"#, r#"{"Records":L,"q":"a","ts":1772359620}"#]
+        {
+            let records =
+                read(format!("{}\n", event.replace('L', list).replace('§', EVENT)).repeat(2)).records;
+            assert_eq!(Vec::from_iter(records.iter().map(|it| values(it, "q"))), [["a"], ["a"]], "{event}");
+        }
+    }
+}
+
+#[test]
+fn the_elements_of_a_batch_keep_its_other_fields() {
+    for batch in [
+        r#"{"host":{"name":"a"},"alerts":[§,§]}"#,
+        r#"{"alerts":[§,§],"host":{"name":"a"}}"#,
+        r#"{"host":{"name":"b"},"Records":[§]}{"host":{"name":"a"},"Records":[§]}"#,
+    ] {
+        let records = read(batch.replace('§', EVENT)).records;
+        assert_eq!((records.len(), values(&records[1], "host.name")), (2, vec!["a"]), "{batch}");
+    }
+}
+
+#[test]
+fn records_are_parted_whatever_joins_them() {
+    for joint in ["\0", "\0\0", "\0\n", "\\n", "\\r\\n", "\n\x1e"] {
+        assert_eq!(read(format!("{EVENT}{joint}").repeat(3)).raws(), [EVENT; 3], "{joint:?}");
+    }
+    let message = "<38>2026-03-01T09:08:00Z web1 sshd[7]: up";
+    for [first, second] in [["\0", "\n"], ["\n", "\0"]] {
+        assert_eq!(read([message, first, message, second, message, "\n"].concat()).raws(), [message; 3]);
+    }
+}
+
+#[test]
+fn a_long_quoted_cell_stays_in_its_row() {
+    let file =
+        format!("id,script,user\n1,ls,ann\n2,\"{}\",bob\n", format!("{}\n", "x".repeat(99)).repeat(11_000));
+    let records = Reading { key: "a.csv", ..Reading::default() }.run(file.as_bytes()).unwrap().records;
+    assert_eq!((records.len(), values(&records[1], "user")), (2, vec!["bob"]));
+}
+
+fn json_part(random: &mut StdRng) -> String {
+    let member = |random: &mut StdRng| {
+        let key = pick(
+            random,
+            &["records", "Records", "items", "data", "host", "next", "ts", "logEvents", "error"],
+        );
+        let value = pick(
+            random,
+            &["[]", "[§]", "[§,\n§,§]", "[{},{}]", "[§,1]", "1772359620", "\"a\"", "{\"hits\":[§]}"],
+        );
+        format!("\"{key}\":{value}")
+    };
+    let members = Vec::from_iter((0..random.random_range(1..4)).map(|_| member(random)));
+    let object = format!("{{{}}}", members.join(pick(random, &[",", ",\n"])));
+    [
+        pick(random, &[&object[..], &object, &object, "[§,§]", "§"]),
+        pick(random, &["\n", "\n", "", "\0", "\\n"]),
+    ]
+    .concat()
+    .replace('§', EVENT)
+}
+
+fn text_part(random: &mut StdRng) -> String {
+    let lines = [
+        "2026-03-01 10:07:00 up",
+        "2026-03-02 01:00:00 CST up",
+        "2026-03-01 10:07:00 MET quota",
+        "09:00:00 up",
+        "23:00:00 up",
+        "Date: 2019-01-01 08:00:00",
+        "Date: 2026-04-01 08:00:00",
+        "\tat a.B.c",
+        "<13>Mar  1 10:07:00 h a: up",
+    ];
+    [pick(random, &lines), pick(random, &["\n", "\n", "\n", "\0", "\0\n"])].concat()
+}
+
+fn table_part(random: &mut StdRng) -> String {
+    let rows = [
+        "time,user,n",
+        "user,time,ip,n",
+        ",,",
+        "",
+        "2026-03-01 10:07,ann,1",
+        "1,\"a",
+        "2,b\",3",
+        r#"1,"a\"",2"#,
+    ];
+    format!("{}\n", pick(random, &rows))
+}
+
+/// The harness also reopens each block and each section alone, with nothing after it.
+#[test]
+fn a_record_reads_the_same_for_any_block_size_and_starting_point() {
+    for_seeds(4000, |random| {
+        let case = |random: &mut StdRng| format!("{}\n", pick(random, CASES).0);
+        let part = pick(random, &[json_part, json_part, text_part, table_part, case]);
+        let mut text: Vec<u8> =
+            (0..pick(random, &[1, 3, 12, 40])).flat_map(|_| part(random).into_bytes()).collect();
+        if random.random_bool(0.3) {
+            mangle(random, &mut text);
+        }
+        let whole = Reading::default().run(&text).unwrap();
+        let file = if random.random_bool(0.2) { compress(random, &text) } else { text.clone() };
+        assert_eq!(reading(random).run(&file).unwrap().records, whole.records, "{}", text.escape_ascii());
+    });
+}
