@@ -12,6 +12,7 @@ mod config;
 mod error;
 mod ledger;
 mod log;
+mod proviso;
 mod replica;
 mod runs;
 mod state;
@@ -22,6 +23,7 @@ pub use cluster::{Declined, Member, Pin};
 pub use config::Config;
 pub use error::CatalogError;
 pub use ledger::Ledger;
+pub use proviso::Proviso;
 pub use state::succession::{Clue, Former, Lead, LocalFile, Mark, Original, Stream, Succession, Taken};
 pub use state::{
     AlertPosition, Amend, Amendment, Command, CommitError, Committed, ExpiredBatch, FileEntry, FileFacts,

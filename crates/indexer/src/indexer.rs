@@ -1,5 +1,6 @@
 //! One node's handle on indexing.
 
+use std::collections::BTreeSet;
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -152,6 +153,15 @@ impl Indexer {
 
     /// Takes an S3 event message in any known shape, and returns once its files are queued.
     pub async fn notify(&self, message: &[u8]) -> Result<Notified, Error> {
+        self.notify_within(message, None).await
+    }
+
+    /// As if there were no sources but those that are `named`.
+    pub async fn notify_within(
+        &self,
+        message: &[u8],
+        named: Option<&BTreeSet<String>>,
+    ) -> Result<Notified, Error> {
         let message = notification::parse(message);
         self.node.totals.lock().unknown_notifications += u64::from(message.unknown);
         if message.unknown && message.objects.is_empty() {
@@ -161,13 +171,13 @@ impl Indexer {
             discovery::confirm_subscription(&self.node, subscription).await?;
         }
         let announce = async {
-            let notified = discovery::announce(&self.node, &message.objects, false).await?;
+            let notified = discovery::announce(&self.node, &message.objects, named, false).await?;
             if notified.ignored == 0 {
                 return Ok(notified);
             }
             // Their source may have been added a moment ago, through another node.
             self.node.catalog.confirmed().await?;
-            discovery::announce(&self.node, &message.objects, false).await
+            discovery::announce(&self.node, &message.objects, named, false).await
         };
         timeout(PATIENCE, announce)
             .await

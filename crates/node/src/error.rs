@@ -13,7 +13,7 @@ use spoor_search::SearchError;
 
 const REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(10);
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct ApiError {
     status: StatusCode,
     pub body: Value,

@@ -8,6 +8,7 @@ mod error;
 mod guesses;
 mod hints;
 mod identity;
+mod idle;
 mod names;
 mod node;
 mod page;

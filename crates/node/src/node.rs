@@ -83,13 +83,13 @@ impl RunningNode {
         )
         .await?;
         spoor_alerts::seal_destinations(&catalog, &cluster_key, key_is_new, &environment).await?;
-        let tokens = Tokens::new(catalog.clone(), config.bootstrap_token.as_deref(), loopback);
-        if !loopback && !tokens.exist() {
-            catalog.shut_down().await;
-            anyhow::bail!(
-                "{listening} is not a loopback address, so clients need a token: set SPOOR_TOKEN to a long secret"
-            );
-        }
+        let tokens = match Tokens::new(catalog.clone(), config.bootstrap_token.as_deref(), loopback) {
+            Ok(tokens) => Arc::new(tokens),
+            Err(refusal) => {
+                catalog.shut_down().await;
+                return Err(refusal);
+            }
+        };
 
         let started_indexer = Arc::new(OnceLock::new());
         let alerting = spoor_alerts::Config {
@@ -179,8 +179,7 @@ impl RunningNode {
         };
         let _ = tokio::time::timeout(DRAIN_MAX, finish).await;
         let hand_over = async {
-            node.audit.flush().await;
-            node.catalog.shut_down().await;
+            tokio::join!(node.audit.flush(), node.catalog.shut_down());
         };
         let _ = tokio::time::timeout(DRAIN_MAX / 4, hand_over).await;
     }

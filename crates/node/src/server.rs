@@ -10,13 +10,16 @@ use axum::routing::get_service;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
+use rustix::process::{Resource, getrlimit};
 use spoor_net::Port;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
+use tower::ServiceExt;
 
 use crate::error::ApiError;
+use crate::idle::Activity;
 
 /// Room for every node of a large cluster to dial a new leader at once.
 const BACKLOG: u32 = 4096;
@@ -36,6 +39,8 @@ struct Shared {
     router: watch::Sender<Option<Router>>,
     closing: CancellationToken,
     clients: TaskTracker,
+    /// With more clients than this, the node may lack file descriptors for its own work.
+    crowd: usize,
 }
 
 impl Server {
@@ -59,6 +64,7 @@ impl Server {
             router: Default::default(),
             closing: Default::default(),
             clients: Default::default(),
+            crowd: getrlimit(Resource::Nofile).current.map_or(usize::MAX, |most| most as usize / 2),
         };
         let accepting = AbortOnDropHandle::new(tokio::spawn(shared.clone().accept(listener)));
         Ok(Self { address, shared, _accepting: accepting })
@@ -101,9 +107,16 @@ impl Shared {
         if !(client.encrypted || is_local || self.allow_plain_http) {
             router = only_probes(router);
         }
-        let router = tower::ServiceExt::map_request(router, move |mut request: axum::http::Request<_>| {
+        let activity = Activity::new();
+        let watching = activity.clone();
+        let router = tower::service_fn(move |mut request: axum::http::Request<_>| {
             request.extensions_mut().insert(peer);
-            request
+            let (activity, work, response) =
+                (watching.clone(), watching.work(), router.clone().oneshot(request));
+            async move {
+                let _work = work;
+                response.await.map(|response| response.map(|body| activity.watch(body)))
+            }
         });
         let mut http = auto::Builder::new(TokioExecutor::new());
         http.http1().timer(TokioTimer::new());
@@ -114,12 +127,16 @@ impl Shared {
         let closing = async {
             tokio::join!(self.closing.cancelled(), tokio::time::sleep(Duration::from_millis(200)));
         };
+        let is_crowded = || self.clients.len() > self.crowd;
         tokio::select! {
-            _ = connection.as_mut() => {}
-            () = closing => {
-                connection.as_mut().graceful_shutdown();
-                let _ = connection.await;
-            }
+            _ = connection.as_mut() => return Ok(()),
+            () = closing => {}
+            () = activity.is_idle(&is_crowded) => {}
+        }
+        connection.as_mut().graceful_shutdown();
+        tokio::select! {
+            _ = connection => {}
+            () = activity.is_abandoned(&is_crowded) => {}
         }
         Ok(())
     }
@@ -142,13 +159,16 @@ mod tests {
 
     use super::*;
 
-    /// The status of a plain request that the server takes to come from `peer`.
-    async fn status(peer: &str, path: &str, allow_plain_http: bool) -> String {
+    async fn start(allow_plain_http: bool) -> Server {
         let authority = Authority::from_key(&Authority::generate_key().unwrap()).unwrap();
         let tls = authority.client_facing_tls(vec!["localhost".into()]).unwrap();
         let port = Port::new(&authority, tls, Default::default()).unwrap();
-        let server =
-            Server::start(Server::bind("127.0.0.1:0").await.unwrap(), port, allow_plain_http).unwrap();
+        Server::start(Server::bind("127.0.0.1:0").await.unwrap(), port, allow_plain_http).unwrap()
+    }
+
+    /// The status of a plain request that the server takes to come from `peer`.
+    async fn status(peer: &str, path: &str, allow_plain_http: bool) -> String {
+        let server = start(allow_plain_http).await;
         server.open(Router::new().fallback(async || "ok"));
         let side_door = Server::bind("127.0.0.1:0").await.unwrap();
         let mut client = TcpStream::connect(side_door.local_addr().unwrap()).await.unwrap();
@@ -157,6 +177,26 @@ mod tests {
         let mut reply = String::new();
         client.read_to_string(&mut reply).await.unwrap();
         reply.split(' ').nth(1).unwrap().to_owned()
+    }
+
+    #[tokio::test]
+    async fn a_connection_that_does_nothing_is_closed_but_a_quiet_feed_is_not() {
+        let server = start(false).await;
+        let quiet =
+            async || axum::body::Body::from_stream(futures::stream::pending::<std::io::Result<String>>());
+        server.open(Router::new().fallback(quiet));
+        let connect = async |first: &[u8]| {
+            let mut client = TcpStream::connect(server.address()).await.unwrap();
+            client.write_all(first).await.unwrap();
+            client.read_u8().await.unwrap();
+            client
+        };
+        let mut idle = connect(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0").await;
+        let _feed = connect(b"GET / HTTP/1.1\r\n\r\n").await;
+        tokio::time::pause();
+        tokio::time::sleep(Duration::from_secs(2 * 3600)).await;
+        assert_eq!(server.shared.clients.len(), 1);
+        idle.read_to_end(&mut Vec::new()).await.unwrap();
     }
 
     #[tokio::test]

@@ -1,5 +1,7 @@
 //! The services of a running node.
 
+use std::sync::Arc;
+
 use spoor_alerts::Alerts;
 use spoor_catalog::Catalog;
 use spoor_indexer::Indexer;
@@ -16,15 +18,9 @@ pub(crate) struct Node {
     pub searcher: Searcher,
     pub indexer: Indexer,
     pub alerts: Alerts,
-    pub tokens: Tokens,
+    pub tokens: Arc<Tokens>,
     pub audit: Audit,
     pub upkeep: spoor_upkeep::Config,
     pub environment: Environment,
     pub draining: CancellationToken,
-}
-
-impl AsRef<Tokens> for Node {
-    fn as_ref(&self) -> &Tokens {
-        &self.tokens
-    }
 }

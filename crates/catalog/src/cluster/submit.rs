@@ -10,7 +10,7 @@ use super::leader::Answer;
 use super::node::{Node, Question};
 use crate::log::Mark;
 use crate::state::{Request, RequestId, Verdict};
-use crate::{Command, CommitError, Committed, Refusal};
+use crate::{Command, CommitError, Committed, Proviso, Refusal};
 
 const ATTEMPT_LIMIT: Duration = Duration::from_secs(10);
 const RETRY_PAUSE_FIRST: Duration = Duration::from_millis(20);
@@ -57,7 +57,8 @@ impl Node {
 
     async fn submit(self: &Arc<Self>, command: Command, trouble: &mut String) -> Verdict {
         let id = RequestId { since: self.replica.view().head.seq, random: self.environment.random() };
-        let mut request = Request { id, resent: false, command: Arc::new(command) };
+        let mut request =
+            Request { id, resent: false, command: Arc::new(command), proviso: Proviso::current() };
         let mut pause = RETRY_PAUSE_FIRST;
         loop {
             let epoch = self.leadership().epoch;

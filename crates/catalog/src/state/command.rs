@@ -29,6 +29,13 @@ pub enum Command {
         #[serde(with = "as_json")]
         settings: SourceSettings,
     },
+    /// For a source whose files were copied to `url` under the same keys. It keeps its ledger and its alerts.
+    MoveSource {
+        id: SourceId,
+        url: String,
+        #[serde(with = "as_json")]
+        settings: SourceSettings,
+    },
     /// Its blocks stay in segments until merges drop them; readers skip sources that a snapshot lacks.
     RemoveSource {
         id: SourceId,
@@ -226,6 +233,9 @@ pub enum Refusal {
     Invalid(String),
     #[error("the settings of source {} were changed by someone else meanwhile", .0.0)]
     SourceChanged(SourceId),
+    /// The register of a [`Proviso`](crate::Proviso) has changed.
+    #[error("`{0}` no longer allows this")]
+    Lapsed(String),
 }
 
 #[derive(Clone, Debug, thiserror::Error)]

@@ -8,4 +8,5 @@ mod format;
 mod half_broken;
 mod histories;
 mod large;
+mod proviso;
 mod storage;

@@ -3,9 +3,10 @@ use std::time::Duration;
 use serde_json::{Value, json};
 use spoor_lab::harness::{Cluster, wait_for};
 
+use crate::stored::Site;
 use crate::{add_log, add_rules, http, request, setup};
 
-async fn create_token(cluster: &Cluster, args: &[&str]) -> String {
+pub async fn create_token(cluster: &Cluster, args: &[&str]) -> String {
     cluster.run(&[&["token", "create"], args].concat()).await.unwrap().trim().to_owned()
 }
 
@@ -225,4 +226,30 @@ async fn https_works_for_a_client_that_trusts_the_cluster_and_no_other() {
     .unwrap();
     cluster.run(&["status", "--server", &server, "--ca-file", authority.to_str().unwrap()]).await.unwrap();
     assert!(cluster.run(&["status", "--server", &server]).await.is_err());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn notifications_and_alerts_tell_a_limited_token_of_nothing_else() {
+    let site = Site::new().await;
+    let cluster = site.start().await;
+    add_rules(&cluster, "id: any\nquery: evil").await;
+    let unused = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}/", unused.local_addr().unwrap());
+    cluster.run(&["destination", "add", "hr-oncall", &url]).await.unwrap();
+    for name in ["web", "hr"] {
+        cluster.add_source(name, &format!("s3://site/{name}/")).await.unwrap();
+    }
+    site.put("web/a.log", "2026-03-01T00:00:00Z evil\n").await;
+    cluster.wait_until_indexed().await.unwrap();
+    let admin = create_token(&cluster, &["ada", "--role=admin"]).await;
+    let limited = create_token(&cluster, &["desk", "--source=web", "--token", &admin]).await;
+    let ask = async |token, call, body| request(cluster.client(0).url(), Some(token), call, body).await.1;
+    let notify = async |token, key| {
+        ask(token, "POST /api/v1/notifications", json!({ "s3Bucket": "site", "s3ObjectKey": [key] })).await
+    };
+    assert_eq!(notify(&limited, "hr/x").await, notify(&limited, "none/x").await);
+    assert_eq!(notify(&limited, "web/x").await, notify(&admin, "hr/x").await);
+    assert!(ask(&admin, "GET /api/v1/alerts", Value::Null).await.contains("hr-oncall"));
+    let alerts = ask(&limited, "GET /api/v1/alerts", Value::Null).await;
+    assert!(alerts.contains("evil") && !alerts.contains("hr-oncall"), "{alerts}");
 }

@@ -2,12 +2,14 @@
 
 mod access;
 mod accounts;
+mod audit;
 mod credentials;
 mod in_use;
 mod lag;
 mod lifecycle;
 mod nodes;
 mod overlap;
+mod revocation;
 mod sealing;
 mod stored;
 mod subscription;

@@ -1,6 +1,6 @@
 //! Orders to a source's discoverer, from any node.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
@@ -57,10 +57,16 @@ pub(crate) async fn order(node: &Node, source: SourceId, order: Order) -> Result
     Ok(())
 }
 
-/// Tells every source that holds one of these objects.
-pub(crate) async fn announce(node: &Node, objects: &[Object], wait: bool) -> Result<Notified, Error> {
+/// Tells every source that holds one of these objects, or only those that are `named`.
+pub(crate) async fn announce(
+    node: &Node,
+    objects: &[Object],
+    named: Option<&BTreeSet<String>>,
+    wait: bool,
+) -> Result<Notified, Error> {
     let snapshot = node.catalog.latest();
     let buckets = snapshot.sources().filter(|state| state.source.url.starts_with("s3:"));
+    let buckets = buckets.filter(|state| named.is_none_or(|named| named.contains(&state.source.name)));
     let places: Vec<_> = buckets
         .filter_map(|state| Some((state.source.id, Location::parse(&state.source.url).ok()?)))
         .collect();

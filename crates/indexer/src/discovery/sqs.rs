@@ -181,7 +181,7 @@ async fn handle(
     // A FIFO queue holds a group's next messages back until these are deleted. If their files are then lost
     // with this node, the next one's first listing finds them.
     let until_committed = !queue.url.ends_with(".fifo");
-    match timeout(VISIBILITY, announce(node, &objects, until_committed)).await {
+    match timeout(VISIBILITY, announce(node, &objects, None, until_committed)).await {
         Ok(Ok(_)) => queue.delete(&done).await.and(unconfirmed),
         Ok(Err(error)) => Err(error.to_string()),
         Err(_) => unconfirmed,

@@ -1,23 +1,25 @@
 //! The authenticated sender of a request.
 
+use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::ops::Deref;
-use std::sync::Arc;
 
-use axum::extract::FromRequestParts;
+use axum::extract::{FromRequestParts, Request};
 use axum::http::StatusCode;
 use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use spoor_catalog::{Snapshot, SourceState};
+use spoor_catalog::{Proviso, Snapshot, SourceState};
 
+use super::tokens::{Pass, token_needed};
 use super::{AUDIT_SOURCE, Grant, Role, Tokens, origin};
 use crate::error::ApiError;
 
 #[derive(Clone)]
 pub(crate) struct Caller {
     grant: Grant,
+    pub(super) pass: Pass,
     pub address: SocketAddr,
 }
 
@@ -29,27 +31,11 @@ impl Deref for Caller {
     }
 }
 
-impl<N: AsRef<Tokens> + Send + Sync> FromRequestParts<Arc<N>> for Caller {
-    type Rejection = ApiError;
+impl<S: Send + Sync> FromRequestParts<S> for Caller {
+    type Rejection = Infallible;
 
-    async fn from_request_parts(request: &mut Parts, node: &Arc<N>) -> Result<Self, ApiError> {
-        let tokens: &Tokens = N::as_ref(node);
-        let address = *request.extensions.get().expect("the server notes each request's peer");
-        if !tokens.required() {
-            if origin::is_foreign(request) {
-                return Err(ApiError::new(
-                    StatusCode::FORBIDDEN,
-                    "without a token, only this machine's programs and this node's own page may call it",
-                ));
-            }
-            return Ok(Self { grant: Grant::admin("local"), address });
-        }
-        let unauthorized = |message| ApiError::new(StatusCode::UNAUTHORIZED, message);
-        let secret = secret_in(request).ok_or_else(|| {
-            unauthorized("a token is needed: set SPOOR_TOKEN, or send `Authorization: Bearer TOKEN`")
-        })?;
-        let grant = tokens.grant_of(secret.trim()).await?;
-        Ok(Self { grant: grant.ok_or_else(|| unauthorized("the token is unknown or revoked"))?, address })
+    async fn from_request_parts(request: &mut Parts, _: &S) -> Result<Self, Infallible> {
+        Ok(request.extensions.get::<Self>().expect("every route that has a caller has a guard").clone())
     }
 }
 
@@ -65,6 +51,33 @@ fn secret_in(request: &Parts) -> Option<String> {
 }
 
 impl Caller {
+    /// Gives the request back with its caller attached.
+    pub(super) async fn identify(tokens: &Tokens, request: Request) -> Result<(Self, Request), ApiError> {
+        let (mut head, body) = request.into_parts();
+        let (grant, pass) = match tokens.without_token() {
+            Some(_) if origin::is_foreign(&head) => {
+                return Err(ApiError::new(
+                    StatusCode::FORBIDDEN,
+                    "without a token, only this machine's programs and this node's own page may call it",
+                ));
+            }
+            Some(open) => open,
+            None => tokens.grant_of(secret_in(&head).ok_or_else(token_needed)?.trim()).await?,
+        };
+        let address = *head.extensions.get().expect("the server notes each request's peer");
+        let caller = Self { grant, pass, address };
+        head.extensions.insert(caller.clone());
+        Ok((caller, Request::from_parts(head, body)))
+    }
+
+    /// What must still hold when a change of this caller's is committed.
+    pub fn proviso(&self) -> Option<Proviso> {
+        match &self.pass {
+            Pass::Stored(proviso) => Some(proviso.clone()),
+            Pass::Open | Pass::Bootstrap => None,
+        }
+    }
+
     pub fn require(&self, role: Role) -> Result<(), ApiError> {
         if self.role >= role {
             return Ok(());

@@ -1,6 +1,7 @@
 //! Who is asking, and what they may do.
 
 mod caller;
+pub(crate) mod guard;
 mod origin;
 mod tokens;
 

@@ -5,12 +5,17 @@ use std::collections::BTreeSet;
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
-use spoor_catalog::{Catalog, Command, RegisterUpdate, Snapshot};
+use spoor_catalog::{Catalog, Command, Proviso, RegisterUpdate, Snapshot};
 use spoor_model::{Environment, Seq, Timestamp};
 
+use super::Caller;
 use crate::error::ApiError;
 
 const PREFIX: &str = "tokens/";
+const RANDOM_DIGITS: usize = 64;
+/// The users that have no stored token, as the audit log names them.
+const BOOTSTRAP: &str = "bootstrap";
+const LOCAL: &str = "local";
 
 /// Each may do all that those before it may.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -48,6 +53,16 @@ pub(crate) struct Listed {
     revoked_at: Option<Timestamp>,
 }
 
+/// What let a caller in.
+#[derive(Clone)]
+pub(super) enum Pass {
+    /// No token was needed.
+    Open,
+    Bootstrap,
+    /// A token's register changes only when it is revoked, or made anew after that.
+    Stored(Proviso),
+}
+
 pub(crate) struct Tokens {
     catalog: Catalog,
     bootstrap_sha256: Option<String>,
@@ -55,46 +70,92 @@ pub(crate) struct Tokens {
 }
 
 impl Grant {
-    pub(super) fn admin(name: &str) -> Self {
+    fn admin(name: &str) -> Self {
         Self { name: name.to_owned(), role: Role::Admin, sources: None }
     }
 }
 
 impl Tokens {
-    pub fn new(catalog: Catalog, bootstrap: Option<&str>, loopback: bool) -> Self {
-        Self { catalog, bootstrap_sha256: bootstrap.filter(|token| !token.is_empty()).map(sha256), loopback }
+    /// Clients and nodes share the variable that `bootstrap` comes from, so it may hold a token that was issued.
+    /// That one keeps its own rights, and can be revoked.
+    pub fn new(catalog: Catalog, bootstrap: Option<&str>, loopback: bool) -> anyhow::Result<Self> {
+        let given = bootstrap.map(str::trim).filter(|secret| !secret.is_empty());
+        let bootstrap_sha256 = given.filter(|secret| name_in(secret).is_none()).map(sha256);
+        let tokens = Self { catalog, bootstrap_sha256, loopback };
+        if !tokens.exist() {
+            anyhow::ensure!(
+                given.is_none(),
+                "SPOOR_TOKEN holds a token that another index issued: unset it, or set it to a long secret of your own"
+            );
+            anyhow::ensure!(
+                loopback,
+                "the node is not on a loopback address, so clients need a token: set SPOOR_TOKEN to a long secret"
+            );
+        }
+        Ok(tokens)
     }
 
-    pub fn exist(&self) -> bool {
+    fn exist(&self) -> bool {
         self.bootstrap_sha256.is_some() || self.catalog.latest().registers(PREFIX).next().is_some()
     }
 
-    pub fn required(&self) -> bool {
+    fn required(&self) -> bool {
         !self.loopback || self.exist()
     }
 
-    pub(super) async fn grant_of(&self, secret: &str) -> Result<Option<Grant>, ApiError> {
+    pub(super) fn without_token(&self) -> Option<(Grant, Pass)> {
+        (!self.required()).then(|| (Grant::admin(LOCAL), Pass::Open))
+    }
+
+    pub(super) async fn grant_of(&self, secret: &str) -> Result<(Grant, Pass), ApiError> {
         let hash = sha256(secret);
         if self.bootstrap_sha256.as_ref() == Some(&hash) {
-            return Ok(Some(Grant::admin("bootstrap")));
+            return Ok((Grant::admin(BOOTSTRAP), Pass::Bootstrap));
         }
-        // A secret begins with its token's name, which spares a search through all of them.
-        let Some((name, _)) = secret.strip_prefix("spoor_").and_then(|rest| rest.rsplit_once('_')) else {
-            return Ok(None);
-        };
+        let name = name_in(secret).ok_or_else(unknown_or_revoked)?;
         let valid = |snapshot: &Snapshot| {
-            let (_, token) = stored(snapshot, name)?;
-            (token.sha256 == hash && token.revoked_at.is_none()).then_some(token.grant)
+            let (version, token) = stored(snapshot, name)?;
+            let pass = Pass::Stored(Proviso { register: format!("{PREFIX}{name}"), version });
+            (token.sha256 == hash && token.revoked_at.is_none()).then_some((token.grant, pass))
         };
         match valid(&self.catalog.latest()) {
-            Some(grant) => Ok(Some(grant)),
+            Some(found) => Ok(found),
             // It may have been created a moment ago on another node.
-            None => Ok(valid(&*self.catalog.confirmed().await?)),
+            None => valid(&*self.catalog.confirmed().await?).ok_or_else(unknown_or_revoked),
+        }
+    }
+
+    /// For a call that would otherwise not learn of a revocation that this node has missed.
+    pub async fn confirm(&self, caller: &Caller) -> Result<(), ApiError> {
+        self.catalog.confirmed().await?;
+        self.check(caller)
+    }
+
+    /// Against the latest snapshot, with no I/O.
+    pub fn check(&self, caller: &Caller) -> Result<(), ApiError> {
+        match &caller.pass {
+            Pass::Open if self.required() => Err(token_needed()),
+            Pass::Stored(proviso) if !proviso.holds_in(&self.catalog.latest()) => Err(unknown_or_revoked()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns once [`Self::check`] fails.
+    pub(super) async fn lapse_of(&self, caller: &Caller) {
+        let mut changes = self.catalog.changes();
+        while self.check(caller).is_ok() {
+            changes.changed().await.expect("the catalog lives as long as this handle on it");
         }
     }
 
     /// Gives the secret, which is not kept.
     pub async fn create(&self, grant: Grant, environment: &Environment) -> Result<String, ApiError> {
+        if [BOOTSTRAP, LOCAL].contains(&&*grant.name) {
+            let name = &grant.name;
+            return Err(ApiError::invalid(format!(
+                "`{name}` is the audit log's name for users without a stored token"
+            )));
+        }
         if grant.role == Role::Admin && grant.sources.is_some() {
             return Err(ApiError::invalid(
                 "an admin can create any token, so it cannot be limited to some sources",
@@ -147,6 +208,21 @@ impl Tokens {
 fn stored(snapshot: &Snapshot, name: &str) -> Option<(Seq, Stored)> {
     let register = snapshot.register(&format!("{PREFIX}{name}"))?;
     Some((register.version, serde_json::from_slice(&register.value).ok()?))
+}
+
+/// A secret that `create` made begins with its token's name, which spares a search through all of them.
+fn name_in(secret: &str) -> Option<&str> {
+    let (name, random) = secret.strip_prefix("spoor_")?.rsplit_once('_')?;
+    (random.len() == RANDOM_DIGITS && random.bytes().all(|digit| digit.is_ascii_hexdigit())).then_some(name)
+}
+
+pub(super) fn token_needed() -> ApiError {
+    let message = "a token is needed: set SPOOR_TOKEN, or send `Authorization: Bearer TOKEN`";
+    ApiError::new(StatusCode::UNAUTHORIZED, message)
+}
+
+fn unknown_or_revoked() -> ApiError {
+    ApiError::new(StatusCode::UNAUTHORIZED, "the token is unknown or revoked")
 }
 
 fn sha256(secret: &str) -> String {

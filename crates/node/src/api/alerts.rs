@@ -10,6 +10,7 @@ use spoor_alerts::{AlertFilter, ListedAlert};
 use spoor_model::{Level, Timestamp};
 
 use super::body::{self, Input, Params};
+use super::change::Change;
 use super::{Reply, Shared};
 use crate::access::{Caller, Role};
 use crate::error::ApiError;
@@ -48,8 +49,8 @@ pub(super) async fn set_retention(
     Input(retention): Input<Retention>,
 ) -> Reply<Json<Retention>> {
     caller.require(Role::Admin)?;
-    node.alerts.set_retention_days(retention.days).await?;
-    node.audit.record(&caller, "alerts.retention", json!(retention)).await;
+    let change = Change::record(&node, &caller, "alerts.retention", json!(retention)).await?;
+    change.make(node.alerts.set_retention_days(retention.days), |_| json!({})).await?;
     Ok(Json(retention))
 }
 
@@ -66,7 +67,8 @@ pub(super) async fn list(State(node): Shared, caller: Caller, Params(params): Pa
         limit,
         follow,
     } = params;
-    node.audit.note(&caller, "alerts", json!({ "rule": rule, "source": source }));
+    // Alerts are needed most when something is broken, so their list does not wait for its record.
+    node.audit.begin(&caller, "alerts", json!({ "rule": rule, "source": source }));
     caller.check_sources(&source)?;
     if let Some(name) = &source {
         check_known(&node, name).await?;
@@ -104,7 +106,11 @@ pub(super) async fn list(State(node): Shared, caller: Caller, Params(params): Pa
         .err_into::<ApiError>();
     let readable = alerts.try_filter(move |alert| std::future::ready(may_see(&caller, alert)));
     let readable = readable.map_ok(move |alert| match is_limited {
-        true => ListedAlert { cursor: searcher.seal(&alert.cursor, CURSOR_PURPOSE), ..alert },
+        true => {
+            let cursor = searcher.seal(&alert.cursor, CURSOR_PURPOSE);
+            // Destinations' names tell of the rest of the organisation.
+            ListedAlert { cursor, delivery: Default::default(), ..alert }
+        }
         false => alert,
     });
     let alerts = readable.take(limit.map_or(usize::MAX, |limit| limit as usize));

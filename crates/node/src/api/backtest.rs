@@ -77,9 +77,10 @@ pub(super) async fn backtest(State(node): Shared, caller: Caller, Input(test): I
         "from": test.from,
         "to": test.to,
         "sources": test.sources,
+        "limit": test.limit,
         "pipeline": test.pipeline,
     });
-    node.audit.note(&caller, "backtest", details);
+    node.audit.begin(&caller, "backtest", details).stored().await?;
     let (memory, asked) = (
         node.searcher.reserve(&on_behalf_of(&caller, SearchRequest::default())?.principal),
         test.sources.clone(),

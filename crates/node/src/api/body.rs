@@ -1,6 +1,7 @@
 //! JSON in, JSON lines out.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{FromRequest, FromRequestParts, Request};
@@ -13,12 +14,14 @@ use futures::{Stream, StreamExt, stream};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use spoor_search::SearchError;
+use tokio::time::timeout;
 
 use crate::access::Caller;
 use crate::error::ApiError;
 use crate::state::Node;
 
 const BODY_BYTES_MAX: usize = 64 << 20;
+const SILENCE_MAX: Duration = Duration::from_secs(30);
 const LINES_PER_CHUNK: usize = 256;
 /// A smaller body takes no more than its connection does.
 const UNRESERVED_BYTES: usize = 256 << 10;
@@ -33,8 +36,10 @@ impl FromRequest<Arc<Node>> for Upload {
 
     async fn from_request(request: Request, node: &Arc<Node>) -> Result<Self, ApiError> {
         let (mut head, body) = request.into_parts();
+        let Ok(caller) = Caller::from_request_parts(&mut head, node).await;
         let (mut chunks, mut body, mut reserved) = (body.into_data_stream(), Vec::new(), None);
-        while let Some(chunk) = chunks.next().await {
+        let stalled = |_| ApiError::new(StatusCode::REQUEST_TIMEOUT, "the rest of the request did not come");
+        while let Some(chunk) = timeout(SILENCE_MAX, chunks.next()).await.map_err(stalled)? {
             body.extend_from_slice(&chunk.map_err(ApiError::invalid)?);
             if body.len() > BODY_BYTES_MAX {
                 let message = format!("a request holds at most {} MiB", BODY_BYTES_MAX >> 20);
@@ -42,13 +47,12 @@ impl FromRequest<Arc<Node>> for Upload {
             } else if body.len() > UNRESERVED_BYTES {
                 let memory = match &mut reserved {
                     Some(memory) => memory,
-                    None => reserved.insert(
-                        node.searcher.reserve(&Caller::from_request_parts(&mut head, node).await?.name),
-                    ),
+                    None => reserved.insert(node.searcher.reserve(&caller.name)),
                 };
                 memory.hold(COPIES * body.len()).map_err(|_| SearchError::Overloaded)?;
             }
         }
+        node.tokens.check(&caller)?;
         Ok(Self(body.into()))
     }
 }

@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 use spoor_alerts::{AddedDestination, DestinationStatus, NewDestination};
 
 use super::body::{self, Input, Params};
+use super::change::Change;
 use super::{Reply, Shared, check_name};
 use crate::access::{Caller, Role};
 
@@ -31,9 +32,8 @@ pub(super) async fn add(
     // A URL may itself be the secret.
     let details =
         json!({ "name": new.name, "kind": new.kind, "min_level": new.min_level, "replace": new.replace });
-    let added = node.alerts.add_destination(new).await?;
-    node.audit.record(&caller, "destination.add", details).await;
-    Ok(Json(added))
+    let change = Change::record(&node, &caller, "destination.add", details).await?;
+    change.make(node.alerts.add_destination(new), |_| json!({})).await.map(Json)
 }
 
 pub(super) async fn remove(
@@ -42,9 +42,11 @@ pub(super) async fn remove(
     Path(name): Path<String>,
 ) -> Reply<Json<DestinationStatus>> {
     caller.require(Role::Admin)?;
-    let last = node.alerts.remove_destination(&name).await?;
-    node.audit.record(&caller, "destination.remove", json!({ "name": name, "backlog": last.backlog })).await;
-    Ok(Json(last))
+    let change = Change::record(&node, &caller, "destination.remove", json!({ "name": name })).await?;
+    change
+        .make(node.alerts.remove_destination(&name), |last| json!({ "backlog": last.backlog }))
+        .await
+        .map(Json)
 }
 
 pub(super) async fn replay(
@@ -54,9 +56,9 @@ pub(super) async fn replay(
     Params(params): Params<ReplayParams>,
 ) -> Reply<Json<Value>> {
     caller.require(Role::Admin)?;
-    let alerts = node.alerts.replay(&name, params.rule.as_deref()).await?;
-    node.audit
-        .record(&caller, "destination.replay", json!({ "name": name, "rule": params.rule, "alerts": alerts }))
-        .await;
+    let details = json!({ "name": name, "rule": params.rule });
+    let change = Change::record(&node, &caller, "destination.replay", details).await?;
+    let replay = node.alerts.replay(&name, params.rule.as_deref());
+    let alerts = change.make(replay, |alerts| json!({ "alerts": alerts })).await?;
     Ok(Json(json!({ "alerts": alerts })))
 }

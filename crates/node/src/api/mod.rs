@@ -3,6 +3,7 @@
 mod alerts;
 mod backtest;
 mod body;
+mod change;
 mod destinations;
 mod drafts;
 mod files;
@@ -20,9 +21,11 @@ use std::sync::Arc;
 use axum::Router;
 use axum::extract::State;
 use axum::http::{HeaderValue, StatusCode, header};
+use axum::middleware::{from_fn_with_state, map_response};
 use axum::response::Response;
 use axum::routing::{delete, get, post};
 
+use crate::access::guard;
 use crate::error::ApiError;
 use crate::state::Node;
 use crate::{names, page};
@@ -31,7 +34,8 @@ type Shared = State<Arc<Node>>;
 type Reply<T = Response> = Result<T, ApiError>;
 
 pub(crate) fn router(node: Arc<Node>) -> Router {
-    let api = Router::new()
+    let reads = from_fn_with_state(node.tokens.clone(), guard::reads);
+    let reading = Router::new()
         .route("/search", post(search::search))
         .route("/explain", post(search::explain))
         .route("/outline", post(drafts::outline))
@@ -39,38 +43,47 @@ pub(crate) fn router(node: Arc<Node>) -> Router {
         .route("/sweep-lists", post(sweep::read_list))
         .route("/context", post(search::context))
         .route("/queries", get(queries::list))
-        .route("/queries/{id}", delete(queries::cancel))
         .route("/status", get(status::status))
         .route("/files", get(files::list))
-        .route("/sources", get(sources::list).post(sources::add))
-        .route("/sources/{name}", delete(sources::remove).patch(sources::update))
-        .route("/sources/{name}/reindex", post(sources::reindex))
-        .route("/sources/{name}/dismissals", post(sources::dismiss))
+        .route("/sources", get(sources::list))
         .route("/preview", post(sources::preview))
-        .route(
-            "/notifications",
-            post(sources::notify).layer(axum::middleware::map_response(sources::ask_for_password)),
-        )
-        .route("/rules", get(rules::list).post(rules::add))
-        .route("/rules/{id}", get(rules::show).delete(rules::remove))
+        .route("/rules", get(rules::list))
+        .route("/rules/{id}", get(rules::show))
         .route("/rule-plans", post(drafts::plan_rules))
         .route("/rule-tests", post(rules::test))
         .route("/backtests", post(backtest::backtest))
         .route("/alerts", get(alerts::list))
-        .route("/alert-retention", get(alerts::retention).post(alerts::set_retention))
-        .route("/destinations", get(destinations::list).post(destinations::add))
+        .route("/alert-retention", get(alerts::retention))
+        .route("/destinations", get(destinations::list))
+        .route("/tokens", get(tokens::list))
+        .route("/whoami", get(tokens::whoami));
+    let changing = Router::new()
+        .route("/queries/{id}", delete(queries::cancel))
+        .route("/sources", post(sources::add))
+        .route("/sources/{name}", delete(sources::remove).patch(sources::update))
+        .route("/sources/{name}/reindex", post(sources::reindex))
+        .route("/sources/{name}/dismissals", post(sources::dismiss))
+        .route("/rules", post(rules::add))
+        .route("/rules/{id}", delete(rules::remove))
+        .route("/alert-retention", post(alerts::set_retention))
+        .route("/destinations", post(destinations::add))
         .route("/destinations/{name}", delete(destinations::remove))
         .route("/destinations/{name}/replay", post(destinations::replay))
-        .route("/tokens", get(tokens::list).post(tokens::create))
-        .route("/tokens/{name}", delete(tokens::revoke))
-        .route("/whoami", get(tokens::whoami))
+        .route("/tokens", post(tokens::create))
+        .route("/tokens/{name}", delete(tokens::revoke));
+    let api = (reading.route_layer(reads.clone()))
+        .merge(changing.route_layer(from_fn_with_state(node.tokens.clone(), guard::changes)))
+        .route(
+            "/notifications",
+            post(sources::notify).route_layer(reads.clone()).layer(map_response(sources::ask_for_password)),
+        )
         .route(
             "/openapi.json",
             get(async || ([(header::CONTENT_TYPE, "application/json")], include_str!("openapi.json"))),
         );
     Router::new()
         .nest("/api/v1", api)
-        .route("/metrics", get(metrics::metrics))
+        .route("/metrics", get(metrics::metrics).route_layer(reads))
         .route("/healthz", get(async || "ok\n"))
         .route("/readyz", get(status::ready))
         .merge(page::router())
@@ -78,7 +91,7 @@ pub(crate) fn router(node: Arc<Node>) -> Router {
         .method_not_allowed_fallback(async || {
             ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "this path takes another method")
         })
-        .layer(axum::middleware::map_response(keep_inert))
+        .layer(map_response(keep_inert))
         .with_state(node)
 }
 

@@ -6,17 +6,20 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Path, State};
+use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use spoor_alerts::{AlertsError, RuleFile, SaveOutcome, Saving};
+use spoor_alerts::{AlertsError, RuleFile, SaveOutcome, SavedRule, Saving};
 use spoor_model::{Source, Timestamp};
 use spoor_rules::{Rule, RuleSet};
 
 use super::body::{self, Input};
+use super::change::Change;
 use super::{Reply, Shared};
-use crate::access::{Caller, Role};
+use crate::access::{AUDIT_SOURCE, Caller, Role};
 use crate::error::ApiError;
-use crate::rule_trial::with_drafts;
+use crate::rule_trial::{in_turn, with_drafts};
+use crate::state::Node;
 use crate::{RuleTrial, load_rules, rule_scope};
 
 /// A test returns this many matches and counts the rest.
@@ -60,14 +63,22 @@ pub(super) async fn show(State(node): Shared, caller: Caller, Path(id): Path<Str
 
 pub(super) async fn add(State(node): Shared, caller: Caller, Input(new): Input<NewRules>) -> Reply {
     caller.require_rule_changes()?;
-    let saving = Saving { replace: new.replace, versions: new.versions, replace_lost: new.replace_lost };
-    let saved = node.alerts.rules().save(new.files, saving).await?;
-    let changed: Vec<_> = saved
-        .iter()
-        .filter(|rule| !matches!(rule.outcome, SaveOutcome::Unchanged { .. } | SaveOutcome::Refused { .. }))
-        .collect();
-    node.audit.record(&caller, "rule.add", json!({ "offered": saved.len(), "rules": changed })).await;
-    Ok(body::list(saved))
+    let NewRules { files, replace, versions, replace_lost } = new;
+    let files = keep_off_audit_log(&node, &caller, files, None).await?;
+    let (names, texts): (Vec<_>, Vec<_>) = files.iter().map(|file| (&file.name, &file.text)).unzip();
+    let details = json!({ "replace": replace, "replace_lost": replace_lost, "files": names, "texts": texts });
+    let change = Change::record(&node, &caller, "rule.add", details).await?;
+    let outcome = |saved: &Vec<SavedRule>| {
+        let is_changed = |it: &&SavedRule| {
+            !matches!(it.outcome, SaveOutcome::Unchanged { .. } | SaveOutcome::Refused { .. })
+        };
+        json!({ "offered": saved.len(), "rules": Vec::from_iter(saved.iter().filter(is_changed)) })
+    };
+    Ok(body::list(
+        change
+            .make(node.alerts.rules().save(files, Saving { replace, versions, replace_lost }), outcome)
+            .await?,
+    ))
 }
 
 pub(super) async fn remove(
@@ -76,9 +87,39 @@ pub(super) async fn remove(
     Path(id): Path<String>,
 ) -> Reply<Json<Value>> {
     caller.require_rule_changes()?;
-    node.alerts.rules().remove([id.clone()]).await?;
-    node.audit.record(&caller, "rule.remove", json!({ "id": id })).await;
+    keep_off_audit_log(&node, &caller, Vec::new(), Some(id.clone())).await?;
+    let change = Change::record(&node, &caller, "rule.remove", json!({ "id": id })).await?;
+    change.make(node.alerts.rules().remove([id.clone()]), |()| json!({})).await?;
     Ok(Json(json!({ "removed": id })))
+}
+
+/// A rule on the audit log sends its lines on and counts them, and one that is changed stops watching it. So these
+/// are an administrator's business. Gives the files back.
+async fn keep_off_audit_log(
+    node: &Node,
+    caller: &Caller,
+    files: Vec<RuleFile>,
+    removed: Option<String>,
+) -> Reply<Vec<RuleFile>> {
+    if caller.may_read(AUDIT_SOURCE) {
+        return Ok(files);
+    }
+    let saved = match node.alerts.rules().for_snapshot(&*node.catalog.confirmed().await?).await {
+        Err(AlertsError::RulesLost(_)) => RuleSet::default(),
+        saved => saved?,
+    };
+    let check = move || {
+        let drafts =
+            Vec::from_iter(files.iter().flat_map(|file| spoor_rules::load(file.text.as_bytes())).flatten());
+        match rule_scope::audit_rule_affected(&saved, &drafts, removed.as_deref()) {
+            Some(id) => Err(ApiError::new(
+                StatusCode::FORBIDDEN,
+                format!("this bears on `{id}`, which reads the audit log, so it needs the admin role"),
+            )),
+            None => Ok(files),
+        }
+    };
+    in_turn(check).await.map_err(ApiError::unavailable)?
 }
 
 pub(super) async fn test(
@@ -87,7 +128,7 @@ pub(super) async fn test(
     Input(test): Input<Test>,
 ) -> Reply<Json<Value>> {
     caller.require(Role::Author)?;
-    let snapshot = node.catalog.latest();
+    let snapshot = node.catalog.confirmed().await?;
     let sources: Vec<_> = match &test.source {
         Some(name) => vec![caller.source_named(&snapshot, name)?.source.clone()],
         None => caller.default_sources(&snapshot).map(|state| state.source.clone()).collect(),

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use axum::Json;
 use axum::extract::State;
 use axum::response::Response;
-use futures::StreamExt;
+use futures::{StreamExt, TryFutureExt};
 use serde_json::json;
 use spoor_indexer::Lag;
 use spoor_search::{ContextRequest, Event, Events, Explanation, SearchRequest};
@@ -24,16 +24,19 @@ pub(super) async fn search(
     Input(request): Input<SearchRequest>,
 ) -> Reply {
     let details = json!({
-        "query": request.query,
+        // A longer one is refused.
+        "query": request.query[..request.query.floor_char_boundary(spoor_query::MAX_QUERY_BYTES)],
         "from": request.from,
         "to": request.to,
         "sources": request.sources,
         "limit": request.limit,
+        "is_later_page": request.cursor.is_some(),
     });
-    node.audit.note(&caller, "search", details);
+    let entry = node.audit.begin(&caller, "search", details);
     let (query, lag) = (request.query.clone(), lag_of(&node, &caller, request.sources.as_deref()));
     let request = on_behalf_of(&caller, request)?;
-    let events = node.searcher.search(request.clone()).await.map_err(ApiError::in_query(&query))?;
+    let events =
+        entry.before(node.searcher.search(request.clone()).map_err(ApiError::in_query(&query))).await?;
     let has_time_range = request.from.is_some() || request.to.is_some();
     let noted = guesses::noted(&node, &caller, request.sources.as_deref(), has_time_range);
     Ok(answer(lag, noted(hinted(node.searcher.clone(), request, events))))
@@ -54,7 +57,7 @@ pub(super) async fn context(
     caller: Caller,
     Input(request): Input<ContextRequest>,
 ) -> Reply {
-    node.audit.note(
+    let entry = node.audit.begin(
         &caller,
         "context",
         json!({ "source": request.source, "file": request.file, "record": request.record }),
@@ -63,7 +66,7 @@ pub(super) async fn context(
     let lag = lag_of(&node, &caller, Some(std::slice::from_ref(&request.source)));
     let request =
         ContextRequest { principal: caller.name.clone(), default_sources: caller.sources.clone(), ..request };
-    let events = node.searcher.context(request).await?;
+    let events = entry.before(node.searcher.context(request)).await?;
     Ok(answer(lag, events))
 }
 

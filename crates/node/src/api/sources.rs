@@ -11,8 +11,10 @@ use spoor_indexer::Notified;
 use spoor_model::{Source, SourceSettings, TimeRange, Timestamp};
 
 use super::body::{self, Input, Upload};
+use super::change::Change;
 use super::{Reply, Shared, check_name};
 use crate::access::{AUDIT_SOURCE, Caller, Role};
+use crate::audit;
 use crate::error::ApiError;
 use crate::state::Node;
 
@@ -53,9 +55,10 @@ pub(super) async fn add(
     caller.require(Role::Admin)?;
     check_name("source", &new.name)?;
     check_settings(&new.settings)?;
-    let source = node.indexer.add_source(&new.name, &new.url, new.settings).await?;
-    node.audit.record(&caller, "source.add", json!(source)).await;
-    Ok(Json(source))
+    let details = json!({ "name": new.name, "url": new.url, "settings": new.settings });
+    let change = Change::record(&node, &caller, "source.add", details).await?;
+    let add = node.indexer.add_source(&new.name, &new.url, new.settings);
+    change.make(add, |source| json!({ "id": source.id, "url": source.url })).await.map(Json)
 }
 
 /// Takes a JSON merge patch of the settings.
@@ -71,11 +74,14 @@ pub(super) async fn update(
         let mut settings = json!(settings);
         json_patch::merge(&mut settings, &patch);
         let settings = serde_json::from_value(settings).map_err(ApiError::invalid)?;
+        if name == AUDIT_SOURCE && settings != audit::allowed_settings(&settings) {
+            return Err(ApiError::invalid("the audit log's only setting is its retention"));
+        }
         check_settings(&settings).map(|()| settings)
     };
-    let source = node.indexer.change_source(&name, patched).await?;
-    node.audit.record(&caller, "source.update", json!({ "name": name, "change": patch })).await;
-    Ok(Json(source))
+    let change =
+        Change::record(&node, &caller, "source.update", json!({ "name": name, "change": patch })).await?;
+    change.make(node.indexer.change_source(&name, patched), |_| json!({})).await.map(Json)
 }
 
 pub(super) async fn remove(
@@ -87,8 +93,9 @@ pub(super) async fn remove(
     if name == AUDIT_SOURCE {
         return Err(ApiError::invalid("the audit log cannot be removed"));
     }
-    node.indexer.remove_source(&named(&node, &name).await?.name).await?;
-    node.audit.record(&caller, "source.remove", json!({ "name": name })).await;
+    named(&node, &name).await?;
+    let change = Change::record(&node, &caller, "source.remove", json!({ "name": name })).await?;
+    change.make(node.indexer.remove_source(&name), |()| json!({})).await?;
     Ok(Json(json!({ "removed": name })))
 }
 
@@ -103,12 +110,15 @@ pub(super) async fn dismiss(
         return Err(ApiError::invalid("a gap in the audit log cannot be dismissed"));
     }
     let source = named(&node, &name).await?;
-    let dismissed = match &files {
-        Some(files) => node.indexer.dismiss_files(&source, files).await?,
-        None => node.indexer.dismiss_lost_files(&source).await?,
+    let change =
+        Change::record(&node, &caller, "source.dismiss", json!({ "name": name, "files": files })).await?;
+    let dismiss = async {
+        match &files {
+            Some(files) => node.indexer.dismiss_files(&source, files).await,
+            None => node.indexer.dismiss_lost_files(&source).await,
+        }
     };
-    let details = json!({ "name": name, "files": files, "dismissed": dismissed });
-    node.audit.record(&caller, "source.dismiss", details).await;
+    let dismissed = change.make(dismiss, |dismissed| json!({ "dismissed": dismissed })).await?;
     Ok(Json(json!({ "dismissed": dismissed })))
 }
 
@@ -120,21 +130,28 @@ pub(super) async fn reindex(
 ) -> Reply<Json<Value>> {
     caller.require(Role::Admin)?;
     let time = TimeRange { from: from.unwrap_or(Timestamp::MIN), to: to.unwrap_or(Timestamp::MAX) };
-    let files = node.indexer.reindex(named(&node, &name).await?.id, time).await?;
-    node.audit.record(&caller, "source.reindex", json!({ "name": name, "from": from, "to": to })).await;
+    let (source, details) = (named(&node, &name).await?, json!({ "name": name, "from": from, "to": to }));
+    let change = Change::record(&node, &caller, "source.reindex", details).await?;
+    let files = change.make(node.indexer.reindex(source.id, time), |files| json!({ "files": files })).await?;
     Ok(Json(json!({ "files_to_reindex": files })))
 }
 
 pub(super) async fn preview(State(node): Shared, caller: Caller, Input(new): Input<NewSource>) -> Reply {
     caller.require(Role::Admin)?;
     check_settings(&new.settings)?;
-    node.audit.note(&caller, "source.preview", json!({ "url": new.url, "access": new.settings.access }));
-    Ok(body::list(node.indexer.preview(&new.url, &new.settings).await?))
+    node.tokens.confirm(&caller).await?;
+    let entry =
+        node.audit.begin(&caller, "source.preview", json!({ "url": new.url, "access": new.settings.access }));
+    Ok(body::list(entry.before(node.indexer.preview(&new.url, &new.settings)).await?))
 }
 
 /// Any token will do: a notification only says where to look, and the store is believed, not the message.
-pub(super) async fn notify(State(node): Shared, _: Caller, Upload(message): Upload) -> Reply<Json<Notified>> {
-    Ok(Json(node.indexer.notify(&message).await?))
+pub(super) async fn notify(
+    State(node): Shared,
+    caller: Caller,
+    Upload(message): Upload,
+) -> Reply<Json<Notified>> {
+    Ok(Json(node.indexer.notify_within(&message, caller.sources.as_ref()).await?))
 }
 
 /// SNS first posts without its password, and sends it only when asked like this.

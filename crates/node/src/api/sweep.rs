@@ -13,10 +13,6 @@ use super::{Reply, Shared};
 use crate::access::Caller;
 use crate::error::ApiError;
 
-/// The audit record of a sweep names this many of its indicators, or lines of its list, and counts the rest.
-const AUDITED_INDICATORS_MAX: usize = 1000;
-const AUDITED_LINE_BYTES_MAX: usize = 64 << 10;
-
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct List {
@@ -26,23 +22,22 @@ pub(super) struct List {
 pub(super) async fn sweep(State(node): Shared, caller: Caller, Input(request): Input<SweepRequest>) -> Reply {
     let lines = request.list.iter().flat_map(|list| list.lines());
     let entries = request.indicators.iter().map(String::as_str).chain(lines);
-    let named = entries.clone().take(AUDITED_INDICATORS_MAX);
-    let named: Vec<_> = named.map(|it| &it[..it.floor_char_boundary(AUDITED_LINE_BYTES_MAX)]).collect();
     let details = json!({
         "count": entries.count(),
-        "indicators": named,
+        "indicators": request.indicators,
+        "list": request.list,
         "from": request.from,
         "to": request.to,
         "sources": request.sources,
     });
-    node.audit.note(&caller, "sweep", details);
+    let entry = node.audit.begin(&caller, "sweep", details);
     caller.check_sources(request.sources.iter().flatten())?;
     let lag = lag_of(&node, &caller, request.sources.as_deref());
     let has_time_range = request.from.is_some() || request.to.is_some();
     let noted = crate::guesses::noted(&node, &caller, request.sources.as_deref(), has_time_range);
     let request =
         SweepRequest { principal: caller.name.clone(), default_sources: caller.sources.clone(), ..request };
-    let events = node.searcher.sweep(request).await?;
+    let events = entry.before(node.searcher.sweep(request)).await?;
     Ok(answer(lag, noted(events)))
 }
 

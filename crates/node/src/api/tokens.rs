@@ -5,6 +5,7 @@ use axum::extract::{Path, State};
 use serde_json::{Value, json};
 
 use super::body::{self, Input};
+use super::change::Change;
 use super::{Reply, Shared, check_name};
 use crate::access::{AUDIT_SOURCE, Caller, Grant, Role};
 use crate::error::ApiError;
@@ -40,8 +41,8 @@ pub(super) async fn create(
             )));
         }
     }
-    let secret = node.tokens.create(grant.clone(), &node.environment).await?;
-    node.audit.record(&caller, "token.create", json!(grant)).await;
+    let change = Change::record(&node, &caller, "token.create", json!(grant)).await?;
+    let secret = change.make(node.tokens.create(grant.clone(), &node.environment), |_| json!({})).await?;
     Ok(Json(json!({ "name": grant.name, "token": secret })))
 }
 
@@ -51,7 +52,7 @@ pub(super) async fn revoke(
     Path(name): Path<String>,
 ) -> Reply<Json<Value>> {
     caller.require(Role::Admin)?;
-    node.tokens.revoke(&name, node.environment.now()).await?;
-    node.audit.record(&caller, "token.revoke", json!({ "name": name })).await;
+    let change = Change::record_urgent(&node, &caller, "token.revoke", json!({ "name": name })).await?;
+    change.make(node.tokens.revoke(&name, node.environment.now()), |()| json!({})).await?;
     Ok(Json(json!({ "revoked": name })))
 }

@@ -20,7 +20,7 @@ use super::{
     Command, Commit, Committed, ExpiredBatch, RecordedBatch, Refusal, RegisterChange, RegisterUpdate,
     Reindexing, Segment, Snapshot, SourceState, SourceTotals, State, Unread,
 };
-use crate::{CatalogError, codec};
+use crate::{CatalogError, Proviso, codec};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Request {
@@ -28,6 +28,7 @@ pub struct Request {
     /// An earlier copy may still be on its way.
     pub resent: bool,
     pub command: Arc<Command>,
+    pub proviso: Option<Proviso>,
 }
 
 pub type Verdict = Result<Committed, Refusal>;
@@ -55,7 +56,7 @@ pub fn decide(state: &State, facts: &Facts, request: &Request, now: Timestamp) -
     let mut draft = Draft { state, snapshot: &state.snapshot, facts, seq, now, changes, sources };
     let outcome = match draft.earlier_verdict(request.id) {
         Ok(Some(verdict)) => return Decision::Decided(verdict, None),
-        Ok(None) => draft.command(&request.command),
+        Ok(None) => draft.request(request),
         Err(stop) => Err(stop),
     };
     let (verdict, mut changes) = match outcome {
@@ -144,6 +145,11 @@ impl<'a> Draft<'a> {
         Ok(self.read(&[key])?[0].map(|verdict| codec::decode(verdict)).transpose()?)
     }
 
+    fn request(&mut self, request: &Request) -> Result<(), Stop> {
+        request.proviso.iter().try_for_each(|proviso| proviso.check(self.snapshot))?;
+        self.command(&request.command)
+    }
+
     fn command(&mut self, command: &Command) -> Result<(), Stop> {
         let change = match command {
             Command::Together(commands) => return commands.iter().try_for_each(|it| self.command(it)),
@@ -188,6 +194,12 @@ impl<'a> Draft<'a> {
                 });
             }
             Command::RequireSettings { id, settings } => return Ok(self.require_settings(*id, settings)?),
+            Command::MoveSource { id, url, settings } => {
+                return self.change_source(*id, |state, seq| {
+                    let source = Arc::make_mut(&mut state.source);
+                    (source.url, source.settings, state.revised) = (url.clone(), settings.clone(), seq);
+                });
+            }
             Command::RemoveSource { id } => Some(Change::RemoveSource(self.source(*id)?.source.id)),
             Command::MarkDamaged { segment, cause } => {
                 let unmarked = self.segment(*segment)?.damaged.is_none();

@@ -1,0 +1,190 @@
+//! Every answered search and every change is in the audit log, with all that it asked.
+
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use object_store::ObjectStoreExt;
+use serde_json::{Value, json};
+use spoor_lab::harness::{Cluster, Setup, wait_for};
+use spoor_lab::store::Faults;
+use tokio::io::AsyncWriteExt;
+
+use crate::access::create_token;
+use crate::stored::Site;
+use crate::{add_log, add_rules, request, setup};
+
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// The audit log's lines that match, from a complete answer.
+async fn audited(cluster: &Cluster, token: &str, query: &str) -> Vec<String> {
+    cluster.run(&["status", "--wait", "--token", token]).await.unwrap();
+    let client = cluster.client(0).clone().with_token(Some(token.to_owned()));
+    let query = format!("({query}) NOT details.sources=_audit");
+    let answer = client.search_with(&json!({ "query": query, "sources": ["_audit"] })).await.unwrap();
+    assert_eq!(answer.summary.status, "complete", "{:?}", answer.summary.uncovered);
+    answer.lines.into_iter().map(|line| line.raw).collect()
+}
+
+async fn start(scratch: &tempfile::TempDir) -> (Cluster, String) {
+    let cluster = Cluster::start(setup(scratch.path()), 1).await.unwrap();
+    add_log(&cluster, "web", "2026-03-01T00:00:00Z user=ceo\n").await;
+    let admin = create_token(&cluster, &["ada", "--role=admin"]).await;
+    (cluster, admin)
+}
+
+#[tokio::test]
+async fn reads_that_were_answered_are_recorded_whole_though_the_node_is_killed() {
+    let scratch = tempfile::tempdir().unwrap();
+    let (mut cluster, admin) = start(&scratch).await;
+    let indicators = Vec::from_iter((0..2000).map(|n| format!("host{n}.example")));
+    let reads = [
+        ("POST /api/v1/backtests", json!({ "text": "id: x\nquery: '*'", "pipeline": "| where user=piped" })),
+        ("POST /api/v1/sweep", json!({ "indicators": indicators })),
+        ("POST /api/v1/search", json!({ "query": "lastword" })),
+    ];
+    for (call, body) in reads {
+        assert_eq!(request(cluster.client(0).url(), Some(&admin), call, body).await.0, 200, "{call}");
+    }
+    cluster.nodes.clear();
+    cluster.nodes.push(spoor_lab::harness::Node::start(&cluster.setup).await.unwrap());
+    for query in ["action=backtest piped", "action=sweep host1999.example", "action=search lastword"] {
+        assert_eq!(audited(&cluster, &admin, query).await.len(), 1, "{query}");
+    }
+}
+
+#[tokio::test]
+async fn a_huge_request_spoils_no_record() {
+    let scratch = tempfile::tempdir().unwrap();
+    let (cluster, admin) = start(&scratch).await;
+    let huge = "x".repeat(33 << 20);
+    for body in [json!({ "query": huge }), json!({ "query": "a", "sources": [huge] })] {
+        assert_ne!(request(cluster.client(0).url(), Some(&admin), "POST /api/v1/search", body).await.0, 200);
+    }
+    create_token(&cluster, &["next", "--token", &admin]).await;
+    assert_eq!(audited(&cluster, &admin, "details.name=next").await.len(), 1);
+    let both = || async { Ok((audited(&cluster, &admin, "action=search").await.len() == 2).then_some(())) };
+    wait_for("the refused searches' records", PATIENCE, both).await.unwrap();
+}
+
+#[tokio::test]
+async fn the_audit_log_takes_no_setting_but_a_retention() {
+    let scratch = tempfile::tempdir().unwrap();
+    let (cluster, admin) = start(&scratch).await;
+    for (patch, status) in [(json!({ "exclude": ["*"] }), 400), (json!({ "retention_days": 400 }), 200)] {
+        let reply =
+            request(cluster.client(0).url(), Some(&admin), "PATCH /api/v1/sources/_audit", patch).await;
+        assert_eq!(reply.0, status, "{}", reply.1);
+    }
+}
+
+#[tokio::test]
+async fn only_an_administrator_changes_what_rules_make_of_the_audit_log() {
+    let scratch = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(setup(scratch.path()), 1).await.unwrap();
+    add_rules(&cluster, "id: watch\nsources: [_audit]\nquery: action=token.create").await;
+    let admin = create_token(&cluster, &["ada", "--role=admin"]).await;
+    let author = create_token(&cluster, &["mal", "--role=author", "--token", &admin]).await;
+    let status = async |call, body| request(cluster.client(0).url(), Some(&author), call, body).await.0;
+    for (text, expected) in [
+        ("id: spy\nsources: [web, _audit]\nquery: mal", 403),
+        ("id: watch\nquery: nothing", 403),
+        (
+            "id: tally\ncorrelation: {type: event_count, rules: [watch], timespan: 1h, condition: {gte: 2}}",
+            403,
+        ),
+        (
+            "id: mute\nlogsource: {product: x}\nfilter: {rules: [watch], s: {user: mal}, condition: not s}",
+            403,
+        ),
+        ("id: plain\nquery: evil", 200),
+    ] {
+        assert_eq!(
+            status("POST /api/v1/rules", json!({ "files": [{ "text": text }] })).await,
+            expected,
+            "{text}"
+        );
+    }
+    assert_eq!(status("DELETE /api/v1/rules/watch", Value::Null).await, 403);
+    assert_eq!(status("DELETE /api/v1/rules/plain", Value::Null).await, 200);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn without_the_audit_log_only_a_revocation_goes_ahead() {
+    let site = Site::new().await;
+    let cluster = site.start().await;
+    let admin = create_token(&cluster, &["ada", "--role=admin"]).await;
+    let leaver = create_token(&cluster, &["leaver", "--token", &admin]).await;
+    site.set_faults(Faults { error_rate: 1.0, only: Some("site/index/audit/".into()), ..Faults::default() })
+        .await;
+    let status = async |token, call, body| request(cluster.client(0).url(), Some(token), call, body).await.0;
+    let statuses = tokio::join!(
+        status(&admin, "POST /api/v1/tokens", json!({ "name": "unrecorded", "role": "admin" })),
+        status(&admin, "POST /api/v1/search", json!({ "query": "unrecorded" })),
+        status(&admin, "DELETE /api/v1/tokens/leaver", Value::Null),
+    );
+    assert_eq!(statuses, (503, 503, 200));
+    assert_eq!(status(&leaver, "GET /api/v1/whoami", Value::Null).await, 401);
+    site.set_faults(Faults::default()).await;
+    assert!(!cluster.run(&["token", "list", "--token", &admin]).await.unwrap().contains("unrecorded"));
+    let late = || async {
+        let found = audited(&cluster, &admin, "action=token.revoke OR action=failed").await;
+        Ok((found.len() == 2).then_some(()))
+    };
+    wait_for("the records that had to wait", PATIENCE, late).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_change_whose_client_leaves_is_made_and_recorded_or_neither() {
+    let site = Site::new().await;
+    let cluster = site.start().await;
+    let admin = create_token(&cluster, &["ada", "--role=admin"]).await;
+    site.set_faults(Faults { latency: spoor_lab::store::Latency::FixedMs(100), ..Faults::default() }).await;
+    let address = cluster.client(0).url().strip_prefix("http://").unwrap();
+    // Each leaves at another moment of its change. Whichever those are, what follows must hold.
+    let leave = async |nth: u64| {
+        let body = json!({ "name": format!("t{nth}"), "role": "reader" }).to_string();
+        let mut stream = tokio::net::TcpStream::connect(address).await.unwrap();
+        let head =
+            format!("POST /api/v1/tokens HTTP/1.1\r\nHost: {address}\r\nAuthorization: Bearer {admin}");
+        stream
+            .write_all(format!("{head}\r\nContent-Length: {}\r\n\r\n{body}", body.len()).as_bytes())
+            .await
+            .unwrap();
+        tokio::time::sleep(Duration::from_millis(30 * nth)).await;
+    };
+    futures::future::join_all((1..30).map(leave)).await;
+    site.set_faults(Faults::default()).await;
+    create_token(&cluster, &["last", "--token", &admin]).await;
+    let made = cluster.client(0).clone().with_token(Some(admin.clone())).get("tokens").await.unwrap();
+    let recorded = audited(&cluster, &admin, "action=token.create").await.concat();
+    for token in made {
+        assert!(recorded.contains(&token["name"].to_string()), "{token}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_audit_log_follows_an_index_that_is_moved() {
+    let site = Site::new().await;
+    let old = site.start().await;
+    add_rules(&old, "id: new-token\nsources: [_audit]\nquery: action=token.create").await;
+    let admin = create_token(&old, &["before", "--role=admin"]).await;
+    assert_eq!(audited(&old, &admin, "action=token.create").await.len(), 1);
+    old.nodes[0].process.terminate().await.unwrap();
+    let bucket = site.bucket();
+    for object in bucket.list(Some(&"index".into())).try_collect::<Vec<_>>().await.unwrap() {
+        let bytes = bucket.get(&object.location).await.unwrap().bytes().await.unwrap();
+        site.put(&object.location.as_ref().replacen("index", "moved", 1), bytes).await;
+        bucket.delete(&object.location).await.unwrap();
+    }
+    let setup = Setup { index: "s3://site/moved".into(), ..old.setup.clone() };
+    let moved = Cluster { nodes: vec![spoor_lab::harness::Node::start(&setup).await.unwrap()], setup };
+    create_token(&moved, &["after", "--token", &admin]).await;
+    let both = || async {
+        moved.run(&["status", "--wait", "--token", &admin]).await?;
+        let alerts = moved.client(0).clone().with_token(Some(admin.clone())).get("alerts").await?;
+        Ok(alerts.iter().any(|it| it["raw"].to_string().contains("after")).then_some(alerts))
+    };
+    let alerts = wait_for("the new record's alert", PATIENCE, both).await.unwrap();
+    assert_eq!(Vec::from_iter(alerts.iter().map(|it| &it["historical"])), [false, false]);
+    assert_eq!(audited(&moved, &admin, "action=token.create").await.len(), 2);
+}

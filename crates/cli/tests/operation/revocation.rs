@@ -1,0 +1,92 @@
+//! A revoked token reads and changes nothing more, however its request was begun.
+
+use std::time::Duration;
+
+use serde_json::{Value, json};
+use spoor_lab::harness::{Cluster, Node};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use crate::access::create_token;
+use crate::{add_log, add_rules, http, request, setup};
+
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// Returns once the node has taken the headers, and so the token, and asks for the body.
+async fn begin(server: &str, token: &str, path: &str, body: Value) -> impl Future<Output = String> + use<> {
+    let (address, body) = (server.strip_prefix("http://").unwrap(), body.to_string());
+    let mut stream = TcpStream::connect(address).await.unwrap();
+    let head = format!(
+        "POST /api/v1/{path} HTTP/1.1\r\nHost: {address}\r\nAuthorization: Bearer {token}\r\n\
+         Expect: 100-continue\r\nConnection: close\r\nContent-Length: {}\r\n\r\n",
+        body.len()
+    );
+    stream.write_all(head.as_bytes()).await.unwrap();
+    let mut go_on = *b"HTTP/1.1 100 Continue\r\n\r\n";
+    stream.read_exact(&mut go_on).await.unwrap();
+    assert!(go_on.starts_with(b"HTTP/1.1 100"));
+    async move {
+        stream.write_all(body.as_bytes()).await.unwrap();
+        let mut reply = String::new();
+        stream.read_to_string(&mut reply).await.unwrap();
+        reply
+    }
+}
+
+#[tokio::test]
+async fn a_request_that_is_finished_after_the_revocation_is_refused() {
+    let scratch = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(setup(scratch.path()), 1).await.unwrap();
+    add_log(&cluster, "web", "2026-03-01T00:00:00Z secret\n").await;
+    cluster.wait_until_indexed().await.unwrap();
+    let admin = create_token(&cluster, &["ada", "--role=admin"]).await;
+    let leaver = create_token(&cluster, &["leaver", "--role=admin", "--token", &admin]).await;
+    let server = cluster.client(0).url();
+    let create = begin(server, &leaver, "tokens", json!({ "name": "spare", "role": "admin" })).await;
+    let search = begin(server, &leaver, "search", json!({ "query": "secret" })).await;
+    cluster.run(&["token", "revoke", "leaver", "--token", &admin]).await.unwrap();
+    // A new token of the same name is another token.
+    create_token(&cluster, &["leaver", "--role=admin", "--token", &admin]).await;
+    for reply in [create.await, search.await] {
+        assert!(reply.starts_with("HTTP/1.1 401"), "{reply}");
+    }
+    assert!(!cluster.run(&["token", "list", "--token", &admin]).await.unwrap().contains("spare"));
+}
+
+#[tokio::test]
+async fn a_feed_of_alerts_is_broken_off_by_the_revocation() {
+    let scratch = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(setup(scratch.path()), 2).await.unwrap();
+    add_rules(&cluster, "id: wire\nquery: wire").await;
+    add_log(&cluster, "web", "2026-03-01T00:00:00Z wire before\n").await;
+    let admin = create_token(&cluster, &["ada", "--role=admin"]).await;
+    let leaver = create_token(&cluster, &["leaver", "--token", &admin]).await;
+    let url = format!("{}/api/v1/alerts?follow=true", cluster.client(1).url());
+    let mut feed = http().build().unwrap().get(url).bearer_auth(&leaver).send().await.unwrap();
+    assert!(String::from_utf8_lossy(&feed.chunk().await.unwrap().unwrap()).contains("before"));
+    cluster.run(&["token", "revoke", "leaver", "--token", &admin]).await.unwrap();
+    std::fs::write(scratch.path().join("web/b.log"), "2026-03-01T00:00:01Z wire after\n").unwrap();
+    let next = tokio::time::timeout(PATIENCE, feed.chunk()).await.unwrap();
+    assert!(next.is_err(), "{next:?}");
+}
+
+#[tokio::test]
+async fn an_issued_token_in_a_node_s_environment_is_not_the_bootstrap_token() {
+    let scratch = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(setup(scratch.path()), 1).await.unwrap();
+    let admin = create_token(&cluster, &["ada", "--role=admin"]).await;
+    let reader = create_token(&cluster, &["desk", "--token", &admin]).await;
+    let mut command = cluster.setup.command();
+    command.env("SPOOR_TOKEN", &reader);
+    let node = Node::start_as(command, &cluster.setup).await.unwrap();
+    let status = async |token, call, body| request(node.client.url(), Some(token), call, body).await.0;
+    assert_eq!(status(&reader, "GET /api/v1/tokens", Value::Null).await, 403);
+    assert_eq!(status(&admin, "DELETE /api/v1/tokens/desk", Value::Null).await, 200);
+    for (name, expected) in [("desk", 200), ("bootstrap", 400), ("local", 400)] {
+        assert_eq!(
+            status(&admin, "POST /api/v1/tokens", json!({ "name": name, "role": "reader" })).await,
+            expected
+        );
+    }
+    assert_eq!(status(&reader, "GET /api/v1/whoami", Value::Null).await, 401);
+}

@@ -1,0 +1,49 @@
+//! Holds a request to its token from its first byte to its last, not only when its headers arrive.
+
+use std::sync::Arc;
+
+use axum::body::{Body, HttpBody};
+use axum::extract::{Request, State};
+use axum::middleware::Next;
+use axum::response::Response;
+use futures::StreamExt;
+
+use super::{Caller, Tokens};
+use crate::error::ApiError;
+
+/// Whatever a handler has read is no newer than the node's latest snapshot. So if the token stands in that
+/// whenever bytes leave, they hold nothing from after its revocation.
+pub(crate) async fn reads(
+    State(tokens): State<Arc<Tokens>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, ApiError> {
+    let (caller, request) = Caller::identify(&tokens, request).await?;
+    let response = next.run(request).await;
+    tokens.check(&caller)?;
+    if response.body().size_hint().exact().is_some() {
+        return Ok(response);
+    }
+    Ok(response.map(|body| {
+        let state = (body.into_data_stream(), tokens, caller);
+        Body::from_stream(futures::stream::try_unfold(state, async |(mut chunks, tokens, caller)| {
+            let chunk = tokio::select! {
+                chunk = chunks.next() => chunk,
+                () = tokens.lapse_of(&caller) => None,
+            };
+            // An error breaks off the response, so that it cannot look whole.
+            tokens.check(&caller).map_err(|error| axum::Error::new(error.body.to_string()))?;
+            Ok::<_, axum::Error>(chunk.transpose()?.map(|chunk| (chunk, (chunks, tokens, caller))))
+        }))
+    }))
+}
+
+/// A change runs to its end and its audit record even if its client leaves. Its commits check the token.
+pub(crate) async fn changes(
+    State(tokens): State<Arc<Tokens>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, ApiError> {
+    let (_, request) = Caller::identify(&tokens, request).await?;
+    tokio::spawn(next.run(request)).await.map_err(ApiError::unavailable)
+}

@@ -1,0 +1,107 @@
+//! The record of who searched and who changed what, kept as log files that Spoor itself indexes.
+//!
+//! A record is stored before its change is made or its search is answered, so no kill can leave an act without one.
+
+mod record;
+mod source;
+mod uploads;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde_json::{Value, json};
+use spoor_catalog::Catalog;
+use spoor_model::Environment;
+use spoor_store::Store;
+use tokio::time::timeout;
+
+use self::source::OwnSource;
+pub(crate) use self::source::allowed_settings;
+use self::uploads::{Upload, Uploads};
+use crate::access::Caller;
+use crate::error::ApiError;
+
+const FOLDER: &str = "audit";
+/// As long as a search waits for a bucket that throttles.
+const PATIENCE: Duration = Duration::from_secs(20);
+/// For what must go ahead without its record, or has one already.
+const SHORT_PATIENCE: Duration = Duration::from_secs(2);
+
+pub(crate) struct Audit {
+    uploads: Uploads,
+    source: Arc<OwnSource>,
+    node: String,
+    environment: Environment,
+}
+
+/// An act whose record is on its way to the store.
+pub(crate) struct Entry {
+    /// What each line about the act begins with.
+    head: Value,
+    upload: Result<Upload, ApiError>,
+}
+
+impl Audit {
+    pub fn start(catalog: Catalog, store: Store, index_url: &str, environment: Environment) -> Self {
+        let node = catalog.me().address.clone();
+        let source = OwnSource::start(catalog, format!("{index_url}/{FOLDER}"));
+        Self { uploads: Uploads::new(store, environment.clone(), source.clone()), source, node, environment }
+    }
+
+    pub fn begin(&self, caller: &Caller, action: &str, details: Value) -> Entry {
+        let head = self.head(caller);
+        Entry { upload: self.uploads.add_unless_full(record::lines(&head, action, details)), head }
+    }
+
+    /// For an act that no fault of the log may hold up. Its record is stored as soon as it can be.
+    pub async fn begin_urgent(&self, caller: &Caller, action: &str, details: Value) -> Entry {
+        let head = self.head(caller);
+        let upload = self.uploads.add(record::lines(&head, action, details));
+        let _ = timeout(SHORT_PATIENCE, upload.clone()).await;
+        Entry { head, upload: Ok(upload) }
+    }
+
+    /// Adds what came of a change, and sees to it that `status --wait` from now on covers both records.
+    pub async fn end(&self, mut entry: Entry, outcome: Result<Value, &ApiError>) {
+        entry.head["time"] = json!(self.environment.now());
+        let upload = self.uploads.add(match outcome {
+            Ok(result) => record::lines(&entry.head, "done", result),
+            Err(error) => record::lines(&entry.head, "failed", error.body.clone()),
+        });
+        let _ = timeout(SHORT_PATIENCE, upload).await;
+        let _ = timeout(SHORT_PATIENCE, self.source.put_in_place()).await;
+    }
+
+    /// Returns once every record so far is stored.
+    pub async fn flush(&self) {
+        self.uploads.finish().await;
+    }
+
+    fn head(&self, caller: &Caller) -> Value {
+        json!({
+            "time": self.environment.now(),
+            "user": caller.name,
+            "client": caller.address.ip(),
+            "node": self.node,
+            "request": format!("{:016x}", self.environment.random()),
+        })
+    }
+}
+
+impl Entry {
+    /// Lets a read begin at once, and gives its answer only when the record is stored.
+    pub async fn before<T, E: Into<ApiError>>(
+        self,
+        read: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, ApiError> {
+        Ok(tokio::try_join!(async { read.await.map_err(E::into) }, self.stored())?.0)
+    }
+
+    pub async fn stored(&self) -> Result<(), ApiError> {
+        timeout(PATIENCE, self.upload.clone()?).await.map_err(|_| {
+            ApiError::unavailable(
+                "the audit log cannot be written: the store does not take it from this node",
+            )
+        })
+    }
+}

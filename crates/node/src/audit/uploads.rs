@@ -1,0 +1,111 @@
+//! Gathers records into files, and uploads each until the store has it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
+use parking_lot::Mutex;
+use spoor_model::Environment;
+use spoor_search::SearchError;
+use spoor_store::{Store, object_path, put_immutable};
+use tokio::sync::Semaphore;
+use tokio_util::task::TaskTracker;
+
+use super::FOLDER;
+use super::source::OwnSource;
+use crate::error::ApiError;
+
+/// Further records share the next file, so a busy node writes few. With one, each would wait for two uploads.
+const UPLOADS_AT_ONCE: usize = 4;
+/// A longer record has a lane of its own, so that it delays and crowds out no ordinary one.
+const LONG_BYTES: usize = 256 << 10;
+/// For each lane.
+const WAITING_BYTES_MAX: usize = 64 << 20;
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+/// Ends once the records are stored.
+pub(super) type Upload = Shared<BoxFuture<'static, ()>>;
+
+pub(super) struct Uploads {
+    short: Arc<Lane>,
+    long: Arc<Lane>,
+    tasks: TaskTracker,
+}
+
+struct Lane {
+    store: Store,
+    environment: Environment,
+    source: Arc<OwnSource>,
+    /// The file whose upload has not begun.
+    open: Mutex<Option<(Vec<u8>, Upload)>>,
+    turns: Semaphore,
+    waiting_bytes: AtomicUsize,
+}
+
+impl Uploads {
+    pub fn new(store: Store, environment: Environment, source: Arc<OwnSource>) -> Self {
+        let lane = || Lane {
+            store: store.clone(),
+            environment: environment.clone(),
+            source: source.clone(),
+            open: Mutex::default(),
+            turns: Semaphore::new(UPLOADS_AT_ONCE),
+            waiting_bytes: AtomicUsize::default(),
+        };
+        Self { short: Arc::new(lane()), long: Arc::new(lane()), tasks: TaskTracker::new() }
+    }
+
+    pub fn add_unless_full(&self, lines: Vec<u8>) -> Result<Upload, ApiError> {
+        if self.lane_for(&lines).waiting_bytes.load(Relaxed) > WAITING_BYTES_MAX {
+            return Err(SearchError::Overloaded.into());
+        }
+        Ok(self.add(lines))
+    }
+
+    pub fn add(&self, mut lines: Vec<u8>) -> Upload {
+        let lane = self.lane_for(&lines);
+        lane.waiting_bytes.fetch_add(lines.len(), Relaxed);
+        let mut open = lane.open.lock();
+        let (file, upload) = open.get_or_insert_with(|| {
+            let task = self.tasks.spawn(lane.clone().upload_next());
+            // A task that did not end well stored nothing that anyone may rely on.
+            let stored = async {
+                if task.await.is_err() {
+                    std::future::pending().await
+                }
+            };
+            (Vec::new(), stored.boxed().shared())
+        });
+        file.append(&mut lines);
+        upload.clone()
+    }
+
+    pub async fn finish(&self) {
+        self.tasks.close();
+        self.tasks.wait().await;
+    }
+
+    fn lane_for(&self, lines: &[u8]) -> &Arc<Lane> {
+        if lines.len() > LONG_BYTES { &self.long } else { &self.short }
+    }
+}
+
+impl Lane {
+    async fn upload_next(self: Arc<Self>) {
+        let _turn = self.turns.acquire().await;
+        let (lines, _) = self.open.lock().take().expect("each file has one task");
+        let (lines, time) = (Bytes::from(lines), self.environment.now().to_jiff());
+        // A file keeps its name across failed uploads, so one whose reply was lost is not written twice.
+        let name = format!("{}-{:016x}.jsonl", time.strftime("%Y/%m/%d/%H/%M%S"), self.environment.random());
+        let path = object_path(&format!("{FOLDER}/{name}"));
+        while let Err(error) = put_immutable(&self.store, &path, lines.clone()).await {
+            tracing::warn!(%error, "audit records wait for the next try");
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+        self.waiting_bytes.fetch_sub(lines.len(), Relaxed);
+        self.source.has_files();
+    }
+}
