@@ -55,9 +55,8 @@ impl Reading<'_> {
     }
 
     /// With no horizon, they were judged once before.
-    async fn read(&mut self, mut sections: Vec<SectionRef>, horizon: Option<&Horizon>) -> Result<()> {
-        let (backend, snapshot, mut unjudged) = (self.backend, self.ledger.snapshot(), 0);
-        sections.retain(|it| !it.label.has_tallies || snapshot.source(it.label.source).is_some());
+    async fn read(&mut self, sections: Vec<SectionRef>, horizon: Option<&Horizon>) -> Result<()> {
+        let (backend, mut unjudged) = (self.backend, 0);
         let read = |place: SectionRef| async move { (place.read(backend).await, place) };
         let mut reads = stream::iter(sections).map(read).buffered(READ_AHEAD);
         while let Some((section, place)) = reads.next().await {
@@ -102,7 +101,7 @@ impl Reading<'_> {
         let horizon = horizon.cloned();
         let verdicts;
         (self.windows, verdicts) = compute(move || {
-            windows.keep_only(&sources);
+            windows.set_sources(sources);
             let verdicts = match &horizon {
                 Some(horizon) => windows.advance(&rules, horizon),
                 None => {

@@ -1,6 +1,6 @@
 //! The matches of one group of one counting rule, and the alerts that it has had.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -69,6 +69,36 @@ impl Group {
                 .sort_by_key(|it| (it.time, !it.is_refund(rule), it.file, it.record, it.value, it.input));
             self.events.dedup_by(|event, kept| event.is_echo_of(kept));
         }
+    }
+
+    /// A source that is added again has a higher ID, and each of its lines takes the place of its old self.
+    pub fn drop_read_again(&mut self, is_removed: impl Fn(SourceId) -> bool) {
+        let line = |event: &Event| (event.time, event.record, event.input, event.value);
+        let mut orphans = HashMap::<_, Vec<usize>>::new();
+        for (at, event) in self.events.iter().enumerate().filter(|(_, it)| it.source.is_some_and(&is_removed))
+        {
+            orphans.entry(line(event)).or_default().push(at);
+        }
+        if orphans.is_empty() {
+            return;
+        }
+        let mut stays = vec![true; self.events.len()];
+        for at in 0..self.events.len() {
+            let event = &self.events[at];
+            let Some(twins) = orphans.get_mut(&line(event)).filter(|_| event.is_fresh()) else { continue };
+            let Some(twin) = twins.iter().position(|&it| self.events[it].source < event.source) else {
+                continue;
+            };
+            let twin = twins.swap_remove(twin);
+            stays[twin] = false;
+            let Event { kind, progress, reported, .. } = self.events[twin];
+            let event = &mut self.events[at];
+            if kind >= event.kind {
+                (event.kind, event.progress, event.reported) = (kind, progress, reported);
+            }
+        }
+        let mut stays = stays.into_iter();
+        self.retain(|_| stays.next().unwrap_or(true));
     }
 
     pub fn mark_judged(&mut self) {

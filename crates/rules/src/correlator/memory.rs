@@ -1,9 +1,8 @@
-//! What is forgotten: matches that are old or of a removed source, and what does not fit.
+//! What is forgotten: matches that are old, and what does not fit.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use spoor_model::{SourceId, TimeRange, Timestamp};
+use spoor_model::{TimeRange, Timestamp};
 
 use super::event::{Event, Kind};
 use super::group::{Group, Stretch};
@@ -60,18 +59,6 @@ impl RuleState {
                 + group.alerted.0.capacity() * size_of::<Stretch>()
         };
         self.groups.iter().map(of).sum()
-    }
-
-    /// Whether any went. A source that is added again has another ID, and its lines are counted anew.
-    pub fn keep_only(&mut self, sources: &BTreeSet<SourceId>) -> bool {
-        let mut is_changed = false;
-        self.groups.retain(|_, group| {
-            let before = group.events.len();
-            group.retain(|event| event.source.is_none_or(|source| sources.contains(&source)));
-            is_changed |= group.events.len() < before;
-            !group.is_empty()
-        });
-        is_changed
     }
 
     /// Forgets what had arrived by `limit` and has had its verdict. Whether there was any.

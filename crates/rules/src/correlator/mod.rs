@@ -47,7 +47,7 @@ pub struct Correlator {
     /// Nothing has been removed since [`Self::mark_stored`].
     #[serde(skip)]
     has_only_grown: bool,
-    /// Those last given to [`Self::keep_only`].
+    /// Those that exist, if any may have been removed.
     #[serde(skip)]
     sources: Option<BTreeSet<SourceId>>,
 }
@@ -155,8 +155,15 @@ impl Correlator {
             let widened = |it: &TimeRange| TimeRange { from: it.from.minus(reach), to: it.to.plus(reach) };
             let unsearched = &Vec::from_iter(horizon.unsearched.iter().map(widened));
             let complete_at = horizon.complete_at(rules, rule);
-            let found =
-                state.judge(&Session { rule: counting, output, delay, complete_at, unsearched, is_replay });
+            let found = state.judge(&Session {
+                rule: counting,
+                output,
+                delay,
+                complete_at,
+                unsearched,
+                is_replay,
+                sources: self.sources.as_ref(),
+            });
             for feed in &output.feeds {
                 let is_of_moments = feed.measure.is_temporal() && counting.is_threshold();
                 for (key, finding) in if is_of_moments { &found.moments } else { &found.alerts } {
@@ -217,14 +224,9 @@ impl Correlator {
         self.add(rules, tally, event);
     }
 
-    /// Drops the matches of every other source.
-    pub fn keep_only(&mut self, sources: &BTreeSet<SourceId>) {
-        if self.sources.as_ref().is_none_or(|known| !known.is_subset(sources)) {
-            for state in self.rules.values_mut() {
-                self.has_only_grown &= !state.keep_only(sources);
-            }
-        }
-        self.sources = Some(sources.clone());
+    /// Any other source has been removed. Its matches still count, but not twice if it is added again.
+    pub fn set_sources(&mut self, sources: BTreeSet<SourceId>) {
+        self.sources = Some(sources);
     }
 
     /// Matches of some rules were lost unread, and may have belonged in any window of theirs that waits to close.

@@ -1,10 +1,10 @@
 //! The groups of one counting rule.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use spoor_model::{TimeRange, Timestamp};
+use spoor_model::{SourceId, TimeRange, Timestamp};
 
 use super::group::{Finding, Group};
 use super::sliding::Slider;
@@ -36,6 +36,7 @@ pub struct Session<'a> {
     pub unsearched: &'a [TimeRange],
     /// The matches were judged once before, and the alerts that they gave are known.
     pub is_replay: bool,
+    pub sources: Option<&'a BTreeSet<SourceId>>,
 }
 
 #[derive(Default)]
@@ -48,7 +49,7 @@ pub struct Findings {
 
 impl RuleState {
     pub fn judge(&mut self, session: &Session<'_>) -> Findings {
-        let &Session { rule, output, delay, complete_at: now, unsearched, is_replay } = session;
+        let &Session { rule, output, delay, complete_at: now, unsearched, is_replay, sources } = session;
         let feeds_temporal = output.feeds.iter().any(|feed| feed.measure.is_temporal());
         let mut findings = Findings::default();
         self.due = None;
@@ -61,6 +62,7 @@ impl RuleState {
                 };
                 group.is_stored = false;
                 group.put_in_order(rule);
+                group.drop_read_again(|source| sources.is_some_and(|all| !all.contains(&source)));
                 if rule.is_threshold() {
                     // While counting is behind, `now` is earlier than what it has read.
                     let now = group.events.iter().map(|event| event.arrived).fold(now, Timestamp::max);
