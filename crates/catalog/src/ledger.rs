@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, FuturesUnordered};
 use futures::{StreamExt, TryStreamExt};
-use spoor_model::{ObjectId, ObjectKind, SegmentId, SourceId};
+use spoor_model::{FileRef, ObjectId, ObjectKind, SegmentId, SourceId};
 
 use crate::replica::{Replica, View};
 use crate::runs::filter;
@@ -40,6 +40,16 @@ impl Ledger {
     pub async fn file(&self, source: SourceId, key: &str) -> Result<Option<FileEntry>, CatalogError> {
         let key = Table::Files.file_key(source, key);
         self.get(&key).await?.map(|value| FileEntry::decode(source, &key, &value)).transpose()
+    }
+
+    /// The entry of this very version, under its key or displaced from it.
+    pub async fn entry_of(&self, file: &FileRef) -> Result<Option<FileEntry>, CatalogError> {
+        match self.file(file.source, &file.key).await? {
+            Some(entry) if entry.file.id == file.id => Ok(Some(entry)),
+            _ => {
+                Ok(self.displaced(file.source, &file.key).await?.into_iter().find(|it| it.file.id == file.id))
+            }
+        }
     }
 
     /// The entries of the files that had this key before its present one.

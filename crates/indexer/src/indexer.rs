@@ -146,6 +146,7 @@ impl Indexer {
     }
 
     pub(crate) async fn catch_up(&self, source: &Source) -> Result<(), Error> {
+        crate::lengthening::finish(&self.node, source.id).await?;
         // If the store is away, the listing says so.
         let _ = recheck::retry_unreadable(&self.node, source).await;
         discovery::order(&self.node, source.id, Order::Settle).await

@@ -88,6 +88,7 @@ fn source_status(state: &SourceState, health: Health) -> SourceStatus {
         lag: Lag { seconds: lag_since(listing), late_seconds: lag_since(full_listing) },
         files_pending: health.files_pending,
         files_skipped: health.files_skipped,
+        skipped_names: health.skipped_names.clone(),
         bytes_pending: health.bytes_pending,
         oldest_pending_seconds: oldest_pending.and_then(seconds_if_known),
         listing_age_seconds: listing.and_then(seconds_if_known),

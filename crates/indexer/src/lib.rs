@@ -19,6 +19,7 @@ mod failure;
 mod indexer;
 mod lag;
 mod lag_relay;
+mod lengthening;
 mod node;
 mod notification;
 mod pipeline;

@@ -77,6 +77,7 @@ pub(crate) struct Health {
     pub ages: Ages,
     pub files_pending: u64,
     pub files_skipped: u64,
+    pub skipped_names: Vec<String>,
     pub bytes_pending: u64,
     pub last_file_at: Option<Timestamp>,
     pub listing_error: Option<String>,

@@ -108,16 +108,9 @@ async fn current_files(node: &Node, id: SegmentId) -> Result<Vec<FileRef>, Error
     let current = |file: FileRef| {
         let ledger = &ledger;
         async move {
-            let entry = match ledger.file(file.source, &file.key).await? {
-                Some(entry) if entry.file.id != file.id => ledger
-                    .displaced(file.source, &file.key)
-                    .await?
-                    .into_iter()
-                    .find(|it| it.file.id == file.id),
-                entry => entry,
-            };
+            let entry = ledger.entry_of(&file).await?;
             let is_kept = |entry: &FileEntry| entry.is_listed() && kept_from(file.source) < entry.time().to;
-            Ok(entry.filter(|entry| entry.file.id == file.id && is_kept(entry)).map(|entry| entry.file))
+            Ok(entry.filter(is_kept).map(|entry| entry.file))
         }
     };
     let current = stream::iter(files).map(current).buffered(LOOKUPS_AT_ONCE);

@@ -1,14 +1,18 @@
 //! Adding, changing and removing sources.
 
+use std::time::Duration;
+
 use spoor_catalog::{Command, CommitError, Refusal, RegisterUpdate, Snapshot};
 use spoor_model::{Source, SourceSettings};
 use spoor_store::Location;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::discovery::{Lister, baseline_register, note_baseline};
 use crate::node::Place;
 use crate::placement::{check_is_apart, check_is_folder, check_settings};
-use crate::{Error, Indexer};
+use crate::{Error, Indexer, lengthening};
+
+const LENGTHENING_PATIENCE: Duration = Duration::from_secs(10);
 
 impl Indexer {
     /// Checks that the URL can be listed and shares no file with another source, notes which files are already there, and adds the source.
@@ -70,7 +74,11 @@ impl Indexer {
                 .commit(Command::UpdateSource { id: source.id, replaces: source.settings.into(), settings })
                 .await
             {
-                Ok(_) => return Ok(named(&catalog.latest(), name)?),
+                Ok(_) => {
+                    // What takes longer is finished in the background.
+                    let _ = timeout(LENGTHENING_PATIENCE, lengthening::finish(&self.node, source.id)).await;
+                    return Ok(named(&catalog.latest(), name)?);
+                }
                 Err(CommitError::Refused(Refusal::SourceChanged(_))) => {}
                 Err(error) => return Err(Error::from(error).into()),
             }

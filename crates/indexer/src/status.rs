@@ -43,6 +43,8 @@ pub struct SourceStatus {
     pub files_pending: u64,
     /// Left out for their names, or as links to files that are indexed under their own. A folder counts as one.
     pub files_skipped: u64,
+    /// The first ten of them that look like drafts, and that no exclusion names.
+    pub skipped_names: Vec<String>,
     /// As stored, so mostly compressed.
     pub bytes_pending: u64,
     /// The age of the oldest file that is known but not indexed.
@@ -87,6 +89,7 @@ pub struct PendingFile {
     pub source: SourceId,
     pub key: String,
     pub size: u64,
+    pub etag: String,
 }
 
 /// This node's own work since it started.

@@ -81,7 +81,7 @@ pub enum Reason {
 
 /// The first line of a source that is still kept. A source that was removed keeps none.
 pub fn retained_from(snapshot: &Snapshot, source: SourceId) -> Timestamp {
-    snapshot.source(source).map_or(Timestamp::MAX, |state| state.retained_from)
+    snapshot.source(source).map_or(Timestamp::MAX, |state| state.expired_by())
 }
 
 /// Indexing one source of many again hides a few files in every segment, too few in each to count as waste. Gives

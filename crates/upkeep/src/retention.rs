@@ -107,5 +107,5 @@ fn stored(snapshot: &Snapshot) -> RetentionClock {
 
 fn due(state: &SourceState, now: Timestamp) -> Option<Timestamp> {
     let from = now.minus(DAY * state.source.settings.retention_days?);
-    (from.since(state.retained_from) >= STEP).then_some(from)
+    (state.lengthening.is_none() && from.since(state.retained_from) >= STEP).then_some(from)
 }

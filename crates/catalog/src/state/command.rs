@@ -84,10 +84,17 @@ pub enum Command {
     MarkSound {
         segment: SegmentId,
     },
-    /// Gives up the source's lines before `from`. The bound never moves back.
+    /// Gives up the source's lines before `from`. Only `Lengthen` moves the bound back.
     Retain {
         source: SourceId,
         from: Timestamp,
+    },
+    /// Ends the lengthening of a retention that began `since`. It hides the files that had expired, whose
+    /// blocks only the bound has kept out of sight.
+    Lengthen {
+        source: SourceId,
+        since: Seq,
+        expired: Vec<(SegmentId, Vec<FileId>)>,
     },
     /// From now on, refuses commits that bring objects born before this. The fence never moves back.
     FenceUploads {

@@ -1,9 +1,10 @@
 //! What the snapshot holds of each source.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use spoor_model::{Seq, Source, TimeRange, Timestamp};
+use spoor_model::{Seq, Source, SourceSettings, TimeRange, Timestamp};
 
 use super::{FileEntry, FileOutcome, Reindexing, as_json};
 
@@ -18,6 +19,18 @@ pub struct SourceState {
     pub unread: Unread,
     /// The commit that last changed its settings or ordered its files to be indexed again.
     pub revised: Seq,
+    pub lengthening: Option<Lengthening>,
+    /// The latest bound that a longer retention has moved back from. Files that are older still stay unread.
+    pub once_retained_from: Option<Timestamp>,
+}
+
+/// A longer retention was set, and the bound has yet to move back. Nothing more expires meanwhile.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lengthening {
+    /// The retention that the bound is of.
+    pub from_days: u32,
+    /// Files of later commits have not expired, however old their lines are.
+    pub since: Seq,
 }
 
 /// How late a line can be that lies in a failed file, or in the lost part of one.
@@ -80,6 +93,29 @@ impl SourceState {
             (failed, cut) => format!("{}, and the end of {cut} more, could not be indexed", files(failed)),
         };
         Some((TimeRange { from: self.retained_from, to: self.unread.until }, reason))
+    }
+
+    /// Files and blocks that end by this time may be dropped.
+    pub fn expired_by(&self) -> Timestamp {
+        if self.lengthening.is_some() { Timestamp::MIN } else { self.retained_from }
+    }
+
+    pub(super) fn set(&mut self, settings: SourceSettings, seq: Seq) {
+        let is_longer = |days: &u32| settings.retention_days.is_none_or(|new| new > *days);
+        let from_days = self.source.settings.retention_days.filter(|_| self.retained_from > Timestamp::MIN);
+        let lengthening =
+            self.lengthening.or(from_days.map(|from_days| Lengthening { from_days, since: seq }));
+        self.lengthening = lengthening.filter(|it| is_longer(&it.from_days));
+        Arc::make_mut(&mut self.source).settings = settings;
+        self.revised = seq;
+    }
+
+    /// Moves the bound back by as much as the retention has grown, which needs no clock.
+    pub(super) fn lengthen(&mut self) {
+        let Some(Lengthening { from_days, .. }) = self.lengthening.take() else { return };
+        self.once_retained_from = self.once_retained_from.max(Some(self.retained_from));
+        let back = |days: u32| self.retained_from.minus(Duration::from_hours(24) * (days - from_days));
+        self.retained_from = self.source.settings.retention_days.map_or(Timestamp::MIN, back);
     }
 
     /// Keeps every sum and bound true when commit `seq` replaces an entry.
@@ -165,11 +201,14 @@ struct Described {
     unread: Unread,
     #[serde(default)]
     revised: Seq,
+    lengthening: Option<Lengthening>,
+    once_retained_from: Option<Timestamp>,
 }
 
 impl From<StoredSource> for SourceState {
     fn from(StoredSource(described, first_totals, retained_from): StoredSource) -> Self {
-        let Described { source, totals, reindexing, unread, revised } = described;
+        let Described { source, totals, reindexing, unread, revised, lengthening, once_retained_from } =
+            described;
         Self {
             source,
             totals: totals.unwrap_or(first_totals.into()),
@@ -177,14 +216,34 @@ impl From<StoredSource> for SourceState {
             reindexing,
             unread,
             revised,
+            lengthening,
+            once_retained_from,
         }
     }
 }
 
 impl From<SourceState> for StoredSource {
-    fn from(SourceState { source, totals, retained_from, reindexing, unread, revised }: SourceState) -> Self {
+    fn from(state: SourceState) -> Self {
+        let SourceState {
+            source,
+            totals,
+            retained_from,
+            reindexing,
+            unread,
+            revised,
+            lengthening,
+            once_retained_from,
+        } = state;
         Self(
-            Described { source, totals: Some(totals), reindexing, unread, revised },
+            Described {
+                source,
+                totals: Some(totals),
+                reindexing,
+                unread,
+                revised,
+                lengthening,
+                once_retained_from,
+            },
             FirstTotals::default(),
             retained_from,
         )

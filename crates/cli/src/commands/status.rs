@@ -165,6 +165,16 @@ fn show(status: &Value) -> std::io::Result<()> {
     for warning in each("sources").flat_map(|source| source["warnings"].as_array()).flatten() {
         say(&cell(warning))?;
     }
+    for source in each("sources") {
+        let names: Vec<_> = source["skipped_names"].as_array().into_iter().flatten().map(cell).collect();
+        if !names.is_empty() {
+            say(&format!(
+                "{} skips names that look like drafts: {}",
+                cell(&source["name"]),
+                names.join(", ")
+            ))?;
+        }
+    }
     let sources = each("sources").map(|source| {
         let problems =
             ["listing_error", "indexing_error", "queue_error", "overlap"].map(|problem| &source[problem]);

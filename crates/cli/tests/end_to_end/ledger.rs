@@ -271,7 +271,7 @@ async fn status_and_summaries_say_what_is_still_to_be_indexed_again() {
     let site = Site::new().await;
     site.put("a.log", "fine\n").await;
     site.user.settled().await;
-    let away = Faults { error_rate: 1.0, only: Some("logs/a.log".into()), ..Faults::default() };
+    let away = Faults { error_rate: 1.0, only: Some("index/spoor/segments".into()), ..Faults::default() };
     site.server.admin().set_faults(&away).await.unwrap();
     site.user.ok(&["source", "reindex", "logs"]).await;
     assert!(site.user.ok(&["status"]).await.contains("1 to index again"));
@@ -281,4 +281,18 @@ async fn status_and_summaries_say_what_is_still_to_be_indexed_again() {
     site.refuse(None, "").await;
     site.user.settled().await;
     assert_eq!(due().await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_that_waits_in_a_new_version_is_listed_once() {
+    let site = Site::new().await;
+    site.put("a.log", "one\n").await;
+    site.user.settled().await;
+    let faults = Faults { error_rate: 1.0, only: Some("index/spoor/segments".into()), ..Faults::default() };
+    site.server.admin().set_faults(&faults).await.unwrap();
+    site.put("a.log", "one\ntwo\n").await;
+    let waits = async || site.user.json(&["files", "--state=pending"]).await.len() == 1;
+    eventually("the new version to be found", waits).await;
+    let rows = site.user.json(&["files"]).await;
+    assert!(rows.len() == 1 && rows[0]["state"] == "pending", "{rows:?}");
 }

@@ -309,6 +309,7 @@ impl Discoverer {
         let listed = Listed {
             fingerprints: scanned.fingerprints,
             skipped: scanned.skipped,
+            drafts: scanned.drafts,
             merged_with_ledger: scanned.merged_with_ledger,
             rest_after: scanned.rest_after,
             idle: if landed { Some(Duration::ZERO) } else { idle },
@@ -411,6 +412,7 @@ impl Discoverer {
             },
             files_pending: totals.files + unqueued.files,
             files_skipped: summary.map_or(0, |it| it.skipped),
+            skipped_names: self.listing.as_ref().map_or_else(Vec::new, |(_, ranges)| ranges.drafts()),
             bytes_pending: totals.bytes + unqueued.bytes,
             last_file_at: self.last_file_at,
             listing_error: self.failing.as_ref().map(|(cause, _)| cause.clone()),

@@ -14,7 +14,7 @@ use spoor_store::{
 use tokio::time::Instant;
 
 use super::directory::{Folders, IsListed, Walker};
-use super::page::{ListedFile, Page};
+use super::page::{DRAFTS_NAMED, ListedFile, Page};
 use crate::exclusions::{Exclusions, compile_globs};
 use crate::node::{Node, Place};
 
@@ -120,7 +120,6 @@ impl Lister {
                 listed.map_err(|error| Refusal::explain(&error))?
             }
         };
-        page.rest_after.take_if(|last| through.is_some_and(|through| **last >= *through));
         // Room to grow, so that listing this range again takes one request.
         let kept = self.page_files() * 9 / 10;
         if page.rest_after.is_some() && page.files.len() > kept {
@@ -128,6 +127,8 @@ impl Lister {
             page.rest_after = page.files.last().map(|file| file.key.clone());
             page.skipped.retain(|key| Some(key) < page.rest_after.as_ref());
         }
+        let drafts = page.skipped.iter().filter(|key| key.split('/').any(is_draft) && !self.excludes(key));
+        page.drafts = drafts.take(DRAFTS_NAMED).cloned().collect();
         let excluded = page.files.extract_if(.., |file| self.excluded.contain(&file.key));
         page.skipped.extend(excluded.map(|file| file.key));
         Ok(page)

@@ -51,11 +51,15 @@ impl From<ObjectMeta> for ListedFile {
     }
 }
 
+pub(super) const DRAFTS_NAMED: usize = 10;
+
 #[derive(Debug, Default)]
 pub(crate) struct Page {
     pub files: Vec<ListedFile>,
     /// The keys that are left out.
     pub skipped: Vec<String>,
+    /// The first of those that are left out for looking like a draft, which nobody asked for.
+    pub drafts: Vec<String>,
     /// The page was full, and ends with this key.
     pub rest_after: Option<String>,
 }

@@ -12,6 +12,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use super::pace::{POLL, POLLS_PER_ROUND, Pace, SMALL_SOURCE_RANGES};
+use super::page::DRAFTS_NAMED;
 use super::series::Series;
 use crate::age::Age;
 
@@ -53,6 +54,7 @@ impl Unqueued {
 struct Range {
     files: usize,
     skipped: u64,
+    drafts: Vec<String>,
     /// The listing showed everything that was there at this instant.
     listed: Option<Instant>,
     /// The fingerprints in the last listing, and when the range was last merged with the ledger.
@@ -95,6 +97,7 @@ pub(crate) struct Listed {
     /// Sorted.
     pub fingerprints: Vec<u64>,
     pub skipped: u64,
+    pub drafts: Vec<String>,
     pub merged_with_ledger: bool,
     /// The page was full, and what lies above this key is not listed yet.
     pub rest_after: Option<String>,
@@ -316,6 +319,7 @@ impl Ranges {
                     left.unqueued.add(range.unqueued, now);
                     left.watched_since = left.watched_since.or(range.watched_since);
                     left.skipped += range.skipped;
+                    left.drafts.append(&mut range.drafts);
                     if range.files > 0 {
                         let joined = left.series.and_then(|series| series.followed_by(range.series));
                         left.series = if left.files == 0 { range.series } else { joined };
@@ -378,6 +382,7 @@ impl Ranges {
         *range = Range {
             files,
             skipped: listed.skipped,
+            drafts: listed.drafts,
             listed: Some(scan.due),
             // A first listing is mostly of ranges that will not be polled.
             seen: merged
@@ -394,7 +399,10 @@ impl Ranges {
         if scan.due < self.relist_since {
             self.push(scan.after.clone(), now, false);
         }
-        if let Some(rest_after) = listed.rest_after {
+        // A full page may end where its range does, and the next range starts there already.
+        if let Some(rest_after) =
+            listed.rest_after.filter(|last| scan.through.as_ref().is_none_or(|end| last < end))
+        {
             self.split(scan, rest_after, before, files);
         }
     }
@@ -422,6 +430,10 @@ impl Ranges {
         let polled = rest.listed.is_some();
         self.ranges.insert(rest_after.clone(), rest);
         self.push(rest_after, scan.due, polled);
+    }
+
+    pub fn drafts(&self) -> Vec<String> {
+        self.ranges.values().flat_map(|range| &range.drafts).take(DRAFTS_NAMED).cloned().collect()
     }
 
     pub fn summary(&self, now: Instant) -> Summary {

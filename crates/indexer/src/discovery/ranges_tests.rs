@@ -76,6 +76,7 @@ impl World {
         );
         let newest = page.iter().map(|(_, landed)| **landed).max();
         let listed = Listed {
+            drafts: Vec::new(),
             skipped: 0,
             fingerprints: vec![0; page.len()],
             merged_with_ledger: true,
@@ -248,4 +249,17 @@ fn a_listing_that_began_before_a_wait_does_not_count_for_it() {
     assert!(world.ranges.summary(world.now()).everything < Some(world.now()));
     world.list();
     assert_eq!(world.ranges.summary(world.now()).everything, Some(world.now()));
+}
+
+#[test]
+fn a_full_page_that_ends_with_its_range_leaves_the_next_range_alone() {
+    let now = Instant::now();
+    let (mut ranges, full_page) =
+        (Ranges::new(1_000, now), || Listed { rest_after: Some("m".into()), ..Listed::default() });
+    let whole = ranges.next_scan().unwrap();
+    ranges.listed(&whole, full_page(), now);
+    ranges.relist(now);
+    let (first, second) = (ranges.next_scan().unwrap(), ranges.next_scan().unwrap());
+    ranges.listed(&first, full_page(), now);
+    assert!(ranges.next_scan().is_none(), "{second:?} is listed twice at once");
 }

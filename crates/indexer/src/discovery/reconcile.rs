@@ -48,6 +48,7 @@ pub(super) struct Scanned {
     pub missing: Missing,
     pub fingerprints: Vec<u64>,
     pub skipped: u64,
+    pub drafts: Vec<String>,
     pub merged_with_ledger: bool,
     pub rest_after: Option<String>,
     pub newest: Option<Timestamp>,
@@ -111,6 +112,7 @@ impl Reconciler {
             merged_with_ledger: seen.is_none(),
             fingerprints,
             skipped: page.skipped.len() as u64,
+            drafts: page.drafts,
             rest_after: page.rest_after,
             newest,
             grows_at_end,
@@ -192,9 +194,7 @@ impl Reconciler {
     fn review(&self) -> Review {
         let snapshot = self.node.catalog.latest();
         Review {
-            retained_from: snapshot
-                .source(self.source.id)
-                .map_or(Timestamp::MIN, |state| state.retained_from),
+            retained_from: snapshot.source(self.source.id).map_or(Timestamp::MIN, |state| state.expired_by()),
             dates_hold: !self.is_local(),
             listed_after: snapshot.seq(),
         }
@@ -299,7 +299,11 @@ impl Reconciler {
     }
 
     async fn tasks(&self, pairs: Vec<Pair>, only_new_files: bool) -> Vec<Task> {
-        let (mut tasks, mut unreadable, review) = (Vec::new(), Vec::new(), self.review());
+        let (mut tasks, mut unreadable, mut review) = (Vec::new(), Vec::new(), self.review());
+        if let Some(state) = self.node.catalog.latest().source(self.source.id) {
+            review.retained_from =
+                state.retained_from.max(state.once_retained_from.unwrap_or(Timestamp::MIN));
+        }
         for (file, entry) in pairs {
             let held = entry.as_ref().filter(|entry| entry.is_listed()).map(|entry| &entry.file.version);
             let grown = held.filter(|held| self.is_local() && has_grown(&held.etag, &file.version.etag));

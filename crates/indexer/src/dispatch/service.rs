@@ -307,6 +307,7 @@ impl Dispatcher {
             source: task.source,
             key: task.key.to_string(),
             size: task.version.size,
+            etag: task.version.etag.clone(),
         });
         Some(files.take(PENDING_PAGE).collect())
     }

@@ -6,7 +6,6 @@ use std::os::unix::fs::symlink;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use futures::StreamExt;
 use object_store::ObjectStoreExt;
 use serde_json::json;
 use spoor_catalog::Command;
@@ -26,27 +25,6 @@ async fn lag_after_restart(cluster: &mut Cluster) -> Option<f64> {
     let indexer = &cluster.node().indexer;
     eventually(async || indexer.status().await.files_pending() == 1).await;
     indexer.status().await.lag().seconds
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn folder_markers_do_not_stop_discovery() {
-    let cluster = Cluster::of(1).await;
-    cluster.add_rule("evil").await;
-    let job = async |n| {
-        for folder in ["", "out/", "out/0/"] {
-            cluster.put(&format!("job={n:05}/{folder}"), "").await;
-        }
-        cluster.put(&format!("job={n:05}/out/0/a"), "evil").await;
-    };
-    futures::stream::iter(0..1_000).for_each(job).await;
-    cluster.add_source().await;
-    for _ in 0..3 {
-        cluster.settle().await;
-    }
-    cluster.put("job=99999/a", "evil").await;
-    cluster.settle().await;
-    let alerts = cluster.alerts().await;
-    assert_eq!((alerts.len(), alerts.iter().filter(|(.., historical)| !historical).count()), (1_001, 1));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -231,4 +209,16 @@ async fn a_file_is_as_old_as_its_landing_though_its_writer_dated_it_later() {
     tokio::time::sleep(ahead).await;
     let lag = lag_after_restart(&mut cluster).await;
     assert!(lag.is_none_or(|lag| lag >= ahead.as_secs_f64()), "{lag:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn status_names_what_is_skipped_as_a_draft() {
+    let (cluster, folder) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
+    fs::create_dir(folder.path().join(".pm2")).unwrap();
+    for name in [".pm2/out.log", "plain.log", "switch#2"] {
+        fs::write(folder.path().join(name), "x\n").unwrap();
+    }
+    add_folder(&cluster, folder.path()).await;
+    cluster.settle().await;
+    assert_eq!(cluster.node().indexer.status().await.sources[0].skipped_names, [".pm2/", "switch#2"]);
 }

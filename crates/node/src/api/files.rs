@@ -1,19 +1,23 @@
 //! The log files that the caller may see.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::future::ready;
 use std::ops::Bound::Unbounded;
+use std::sync::Arc;
 
 use axum::extract::State;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use spoor_catalog::{FileEntry, FileOutcome};
+use spoor_indexer::PendingFile;
 use spoor_model::SourceId;
 
 use super::body::{self, Params};
 use super::{Reply, Shared};
 use crate::access::Caller;
+
+const LOOKUPS_AT_ONCE: usize = 64;
 
 #[derive(Clone, Copy, PartialEq, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -60,6 +64,21 @@ pub(super) async fn list(State(node): Shared, caller: Caller, Params(params): Pa
     let names: BTreeMap<SourceId, String> =
         sources.iter().map(|state| (state.source.id, state.source.name.clone())).collect();
 
+    // A file has one row: the ledger's if that holds the version which waits, as just after its commit.
+    let is_news = |file: PendingFile| async {
+        let entry = ledger.file(file.source, &file.key).await?;
+        let is_saved = |entry: FileEntry| {
+            FileState::Indexed.holds(&entry)
+                && !entry.facts.unfinished
+                && entry.file.version.etag == file.etag
+        };
+        Reply::Ok((params.state.is_some() || !entry.is_some_and(is_saved)).then_some(file))
+    };
+    let pending = stream::iter(pending).filter(|file| ready(names.contains_key(&file.source)));
+    let pending = pending.map(is_news).buffered(LOOKUPS_AT_ONCE).try_filter_map(|file| ready(Ok(file)));
+    let pending: Vec<_> = pending.take(params.limit.unwrap_or(usize::MAX)).try_collect().await?;
+    let waiting =
+        Arc::new(HashSet::<_>::from_iter(pending.iter().map(|file| (file.source, file.key.clone()))));
     let pending: Vec<_> = pending
         .iter()
         .filter_map(|file| {
@@ -79,8 +98,13 @@ pub(super) async fn list(State(node): Shared, caller: Caller, Params(params): Pa
             Some(FileState::Failed | FileState::Cut | FileState::Kept) => ledger.troubled_files(id),
             Some(FileState::Gone) => ledger.gone_files(id),
         };
-        let wanted =
-            entries.try_filter(move |entry| ready(params.state.is_none_or(|state| state.holds(entry))));
+        let waiting = waiting.clone();
+        let wanted = entries.try_filter(move |entry| {
+            ready(
+                params.state.is_none_or(|state| state.holds(entry))
+                    && !waiting.contains(&(id, entry.file.key.clone())),
+            )
+        });
         wanted.map_ok(move |entry| describe(&name, entry))
     });
     let files = stream::iter(pending).map(Ok).chain(recorded.err_into());

@@ -188,10 +188,7 @@ impl<'a> Draft<'a> {
             }
             Command::UpdateSource { id, replaces, settings } => {
                 self.require_settings(*id, replaces)?;
-                return self.change_source(*id, |state, seq| {
-                    Arc::make_mut(&mut state.source).settings = settings.clone();
-                    state.revised = seq;
-                });
+                return self.change_source(*id, |state, seq| state.set(settings.clone(), seq));
             }
             Command::RequireSettings { id, settings } => return Ok(self.require_settings(*id, settings)?),
             Command::MoveSource { id, url, settings } => {
@@ -211,6 +208,15 @@ impl<'a> Draft<'a> {
             &Command::Retain { source, from } => {
                 return self
                     .change_source(source, |state, _| state.retained_from = from.max(state.retained_from));
+            }
+            Command::Lengthen { source, since, expired } => {
+                if self.source(*source)?.lengthening.is_none_or(|it| it.since != *since) {
+                    return Err(Refusal::SourceChanged(*source).into());
+                }
+                for (segment, files) in expired {
+                    self.changes.push(Change::Hide(self.segment(*segment)?.meta.id, files.clone()));
+                }
+                return self.change_source(*source, |state, _| state.lengthen());
             }
             &Command::FenceUploads { born_before } => {
                 // Uploads that begin after this commit must stay possible.
@@ -263,6 +269,8 @@ impl<'a> Draft<'a> {
             reindexing: Reindexing::nothing(),
             unread: Unread::NOTHING,
             revised: self.seq,
+            lengthening: None,
+            once_retained_from: None,
         }))
     }
 
