@@ -16,9 +16,8 @@ against brute force; no alternative was built or timed.
   that straddles its end.
 - **Ceilings wait.** `count < 3` is true at every first match, and in some sliding window at the edge of every burst.
   Such rules get windows that open at a match, judged a span and two minutes after it arrived. A file later than that cannot undo
-  the verdict.
-- **Lines are not kept.** A threshold is always completed by a match of the current batch, so stored matches need no
-  text. A waiting rule keeps only the first and last line of each span of time, one of which is in any window.
+  an alert.
+- **Lines are not kept.** A match names the place where it was recorded. [counting-keeps-its-inputs](counting-keeps-its-inputs.md) says why.
 
 **What is promised.** Which line completes a window depends on the order of arrival, and so does the alert's ID, which
 follows from the rule, the group and that line. The commit order is fixed, so only one outcome is ever recorded. For any
