@@ -19,6 +19,8 @@ pub(super) enum Cell {
         text: Box<str>,
         bare: bool,
     },
+    /// What a measure gives. Unlike a value that may be searched for, it is shown as a number however it is spelt.
+    Number(Box<str>),
     Time(Timestamp),
     List(Box<[Cell]>),
     Null,
@@ -100,7 +102,15 @@ impl<'a> Scalar<'a> {
 
 impl Cell {
     pub fn number(number: impl ToString) -> Self {
-        Self::Text { text: number.to_string().into(), bare: true }
+        Self::Number(number.to_string().into())
+    }
+
+    /// As the least or greatest of some values.
+    pub fn measured(&self) -> Self {
+        match self {
+            Self::Text { text, bare: true } => Self::Number(text.clone()),
+            other => other.clone(),
+        }
     }
 
     /// All the input's values: null if it has none, and a list if several.
@@ -113,6 +123,7 @@ impl Cell {
     pub fn as_scalar(&self) -> Option<Scalar<'_>> {
         match self {
             Self::Text { text, bare } => Some(Scalar::Text { bytes: text.as_bytes(), bare: *bare }),
+            Self::Number(text) => Some(Scalar::Text { bytes: text.as_bytes(), bare: true }),
             Self::Time(time) => Some(Scalar::Time(*time)),
             Self::List(_) | Self::Null => None,
         }
@@ -136,7 +147,7 @@ impl Cell {
     pub fn memory_bytes(&self) -> usize {
         size_of::<Self>()
             + match self {
-                Self::Text { text, .. } => super::memory::allocation(text.len()),
+                Self::Text { text, .. } | Self::Number(text) => super::memory::allocation(text.len()),
                 Self::List(cells) => cells.iter().map(Self::memory_bytes).sum(),
                 Self::Time(_) | Self::Null => 0,
             }
@@ -145,8 +156,13 @@ impl Cell {
     pub fn to_json(&self) -> Json {
         match self {
             Self::Text { text, bare } => {
-                bare.then(|| unquoted(text)).flatten().unwrap_or_else(|| (**text).into())
+                let is_spelt_alike = |json: &Json| json.as_number().is_none_or(|it| it.to_string() == **text);
+                bare.then(|| unquoted(text))
+                    .flatten()
+                    .filter(is_spelt_alike)
+                    .unwrap_or_else(|| (**text).into())
             }
+            Self::Number(text) => unquoted(text).unwrap_or_else(|| (**text).into()),
             Self::Time(time) => time.to_string().into(),
             Self::List(cells) => cells.iter().map(Self::to_json).collect(),
             Self::Null => Json::Null,

@@ -72,7 +72,7 @@ impl Groups {
     }
 
     /// The line counts once under each combination of its keys' values.
-    pub fn add(&mut self, record: &Record<'_>, origin: Origin<'_>) -> Result<(), TooLarge> {
+    pub fn add(&mut self, record: &Record<'_>, origin: Origin<'_>, limit: usize) -> Result<(), TooLarge> {
         // Not only a short cut: comparing an empty key's dangling pointer is very slow with AVX-512.
         if self.aggregate.by.is_empty() {
             self.measure(0, record, origin);
@@ -91,8 +91,8 @@ impl Groups {
             return Err(TooLarge::Combinations { limit: MAX_GROUPS_PER_LINE });
         }
         for combination in 0..combinations {
-            if self.bytes > super::MEMORY_LIMIT {
-                return Err(TooLarge::Memory { limit: super::MEMORY_LIMIT });
+            if self.bytes > limit {
+                return Err(TooLarge::Memory { limit });
             }
             let quoted = scratch.build_key(combination);
             let group = self.group(&scratch.key, quoted);

@@ -130,7 +130,7 @@ impl Column {
             Self::Counts(counts) => Cell::number(counts[group]),
             Self::Sums(sums) if matches!(function, Function::Avg(_)) => sums[group].mean(),
             Self::Sums(sums) => sums[group].total(),
-            Self::Extremes { values, .. } => values[group].clone(),
+            Self::Extremes { values, .. } => values[group].measured(),
             Self::Sets(sets) => Cell::number(sets[group].len()),
         }
     }

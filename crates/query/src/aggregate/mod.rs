@@ -80,7 +80,7 @@ impl Partial {
 
     pub fn add(&mut self, record: &Record<'_>, origin: Origin<'_>) -> Result<(), TooLarge> {
         match &mut self.state {
-            State::Groups(groups, _) => groups.add(record, origin)?,
+            State::Groups(groups, _) => groups.add(record, origin, self.limit)?,
             State::Sorted(lines) => lines.add(record, origin),
         }
         self.check_size()

@@ -1,11 +1,14 @@
 //! The stages that work on a finished table.
 
+use std::io::Write;
+
+use serde_json::{Number, Value};
 use spoor_records::{Parser, Record};
 
 use super::cell::Cell;
 use super::groups::Groups;
-use super::{Origin, Table, TooLarge, to_row};
-use crate::{Matcher, RowOperator};
+use super::{MEMORY_LIMIT, Origin, Table, TooLarge};
+use crate::{Aggregate, Function, Input, Key, Matcher, RowOperator};
 
 pub(super) fn apply(mut table: Table, step: RowOperator) -> Result<Table, TooLarge> {
     match step {
@@ -29,11 +32,16 @@ pub(super) fn apply(mut table: Table, step: RowOperator) -> Result<Table, TooLar
             table.columns = columns;
         }
         RowOperator::Aggregate(aggregate) => {
-            let (mut groups, mut reader) = (Groups::new(aggregate), RowReader::default());
+            let times = table.time_columns_after(&aggregate);
+            let mut reader = RowReader { times_sort_as_text: true, ..RowReader::default() };
+            let mut groups = Groups::new(aggregate);
             for cells in table.rows {
-                groups.add(&reader.read(&table.columns, &cells), Origin::default())?;
+                groups.add(&reader.read(&table.columns, &cells), Origin::default(), MEMORY_LIMIT)?;
             }
             table = groups.into_table();
+            for row in &mut table.rows {
+                times.iter().for_each(|&column| restore_time(&mut row[column]));
+            }
         }
     }
     Ok(table)
@@ -44,20 +52,60 @@ pub(super) fn apply(mut table: Table, step: RowOperator) -> Result<Table, TooLar
 struct RowReader {
     parser: Parser,
     line: Vec<u8>,
+    times_sort_as_text: bool,
 }
 
 impl RowReader {
     fn read(&mut self, columns: &[String], cells: &[Cell]) -> Record<'_> {
         self.line.clear();
-        serde_json::to_writer(&mut self.line, &to_row(columns, cells))
-            .expect("writing JSON to memory cannot fail");
+        for (column, cell) in columns.iter().zip(cells) {
+            let value = match cell {
+                // Numbers keep their spelling.
+                Cell::Text { text, bare: true } | Cell::Number(text) if text.parse::<Number>().is_ok() => {
+                    text.to_string()
+                }
+                Cell::Time(time) if self.times_sort_as_text => {
+                    format!(
+                        "\"{:.9}\"",
+                        jiff::Timestamp::UNIX_EPOCH + jiff::SignedDuration::from_nanos(time.0)
+                    )
+                }
+                other => other.to_json().to_string(),
+            };
+            let before = if self.line.is_empty() { '{' } else { ',' };
+            write!(self.line, "{before}{}:{value}", Value::from(&**column))
+                .expect("writing to memory cannot fail");
+        }
+        self.line.push(b'}');
         self.parser.parse_line(&self.line)
+    }
+}
+
+fn restore_time(cell: &mut Cell) {
+    if let Cell::Text { text, .. } = cell
+        && let Ok(time) = text.parse()
+    {
+        *cell = Cell::Time(time);
     }
 }
 
 impl Table {
     fn position(&self, name: &str) -> Option<usize> {
         self.columns.iter().position(|column| column == name)
+    }
+
+    /// The columns of the aggregate's table that will hold times of this one.
+    fn time_columns_after(&self, aggregate: &Aggregate) -> Vec<usize> {
+        let holds_times = |input: &Input| {
+            let alike = || self.columns.iter().position(|column| column.eq_ignore_ascii_case(input.name()));
+            let column = self.position(input.name()).or_else(alike);
+            column.is_some_and(|column| self.rows.iter().any(|row| matches!(row[column], Cell::Time(_))))
+        };
+        let keys = aggregate.by.iter().map(|key| matches!(key, Key::Value(input) if holds_times(input)));
+        let measures = (aggregate.measures.iter()).map(
+            |it| matches!(&it.function, Function::Min(input) | Function::Max(input) if holds_times(input)),
+        );
+        keys.chain(measures).enumerate().filter_map(|(column, is_time)| is_time.then_some(column)).collect()
     }
 
     /// Sorts by each (column, descending) in turn. Rows that tie keep their order.

@@ -169,3 +169,31 @@ fn a_table_that_cannot_fit_says_so() {
         assert!(matches!(empty("| count by a, b").add(record, ORIGIN), Err(TooLarge::Combinations { .. })));
     });
 }
+
+#[test]
+fn rows_keep_the_spelling_of_numbers() {
+    let lines = "{\"v\":1.1}\n{\"v\":1.10}\n{\"v\":1.10}";
+    check("| count by v", lines, json!([{ "v": "1.10", "count": 2 }, { "v": 1.1, "count": 1 }]));
+    check("| count by v | where v=1.10 | fields count", lines, json!([{ "count": 2 }]));
+    check("| count by v | where v=1.1 | fields count", lines, json!([{ "count": 1 }]));
+    check("| count by v | stats distinct(v) as n", lines, json!([{ "n": 2 }]));
+    // What is reckoned from numbers stays a number.
+    check("| stats max(v) as m, sum(v) as s", "{\"v\":0.0000010}", json!([{ "m": 1e-6, "s": 1e-6 }]));
+    check("| stats max(v) as m | where m=1.10 | count", lines, json!([{ "count": 1 }]));
+}
+
+#[test]
+fn times_stay_times_in_later_stages() {
+    let times = ["2026-03-01T10:00:00Z", "2026-03-01T10:00:00.5Z", "2026-03-01T10:00:00.55Z"];
+    let lines = times.map(|time| json!({ "ts": time, "user": time }).to_string()).join("\n");
+    let first = "| stats min(@time) as f by user";
+    let ends = json!([{ "a": times[0], "z": times[2] }]);
+    check(&format!("{first} | stats min(f) as a, max(f) as z"), &lines, ends.clone());
+    check(&format!("{first} | stats max(f) as g by f | stats min(g) as a, max(f) as z"), &lines, ends);
+    check(
+        &format!("{first} | count by f | sort -f | fields f | limit 1"),
+        &lines,
+        json!([{ "f": times[2] }]),
+    );
+    check(&format!("{first} | where f=\"{}\" | count", times[1]), &lines, json!([{ "count": 1 }]));
+}
