@@ -53,6 +53,18 @@ impl Filter {
 }
 
 impl Node {
+    /// Whether it gives `verdict` through some term that would not on a line with no text.
+    pub(super) fn rests_on_text(&self, verdict: bool, record: &Record, empty: &Record) -> bool {
+        self.matches(record) == verdict
+            && match self {
+                Self::All(nodes) | Self::Any(nodes) => {
+                    nodes.iter().any(|it| it.rests_on_text(verdict, record, empty))
+                }
+                Self::Not(node) => node.rests_on_text(!verdict, record, empty),
+                _ => self.matches(empty) != verdict,
+            }
+    }
+
     fn matches(&self, record: &Record) -> bool {
         let scalars = |field: &str| {
             record.values(field).into_iter().filter_map(|value| match value {

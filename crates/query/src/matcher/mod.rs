@@ -75,7 +75,8 @@ impl Matcher {
     pub fn matches(&self, record: &Record<'_>) -> bool {
         FOLDED.with_borrow_mut(|buffer| {
             self.0.holds(record, buffer)
-                && !(record.is_aside() && self.0.holds(&Parser::default().parse_line(b""), buffer))
+                && (!record.is_aside()
+                    || self.0.is_said(true, record, &Parser::default().parse_line(b""), buffer))
         })
     }
 }
@@ -178,6 +179,27 @@ impl Node {
             Self::Exists(_) | Self::Null(_) | Self::Format(_) => 1,
             Self::FieldRef { .. } => 4,
         }
+    }
+
+    /// Whether it comes out as `wanted`, with some test that does so on this record and not on an empty one.
+    fn is_said(&self, wanted: bool, record: &Record<'_>, empty: &Record<'_>, buffer: &mut Vec<u8>) -> bool {
+        self.holds(record, buffer) == wanted
+            && match self {
+                Self::All(nodes) | Self::Any(nodes) => {
+                    nodes.iter().any(|it| it.is_said(wanted, record, empty, buffer))
+                }
+                Self::Not(node) => node.is_said(!wanted, record, empty, buffer),
+                // Its checks are alternatives.
+                Self::Text { scope, checks, accepts_null } if wanted => checks.iter().any(|check| {
+                    let mut passes = |record: &Record<'_>| {
+                        scope.any_text(record, *accepts_null, |text| {
+                            check.passes(&mut Subject::new(text, buffer))
+                        })
+                    };
+                    passes(record) && !passes(empty)
+                }),
+                _ => self.holds(empty, buffer) != wanted,
+            }
     }
 
     fn holds(&self, record: &Record<'_>, buffer: &mut Vec<u8>) -> bool {

@@ -108,6 +108,16 @@ fn plainly_matches(expr: &Expr, record: &Record<'_>) -> bool {
     }
 }
 
+/// Whether the expression comes out as `wanted` because of something that the record says.
+fn is_said(expr: &Expr, wanted: bool, record: &Record<'_>) -> bool {
+    plainly_matches(expr, record) == wanted
+        && match expr {
+            Expr::And(terms) | Expr::Or(terms) => terms.iter().any(|term| is_said(term, wanted, record)),
+            Expr::Not(inner) => is_said(inner, !wanted, record),
+            Expr::Leaf(_) => plainly_matches(expr, &Parser::default().parse_line(b"")) != wanted,
+        }
+}
+
 fn compiled(regex: &str) -> Rc<Regex> {
     thread_local!(static KNOWN: RefCell<HashMap<String, Rc<Regex>>> = RefCell::default());
     KNOWN.with_borrow_mut(|known| {
@@ -181,8 +191,7 @@ fn a_scan_equals_the_plain_reading() {
         let (file, filter) = (random_file(&mut random), random_expr(&mut random, 3));
         let mut expected = Vec::new();
         for_each_record(file.as_bytes(), |record| {
-            let passes_over =
-                record.is_aside() && plainly_matches(&filter, &Parser::default().parse_line(b""));
+            let passes_over = record.is_aside() && !is_said(&filter, true, record);
             expected.extend((plainly_matches(&filter, record) && !passes_over).then(|| record.number()))
         });
         selective += u64::from((1..30).contains(&expected.len()));
@@ -195,4 +204,16 @@ fn a_scan_equals_the_plain_reading() {
         }
     }
     assert!(selective > rounds / 4, "only {selective} cases tell anything");
+}
+
+#[test]
+fn a_branch_that_finds_an_aside_does_so_beside_any_other() {
+    let file = b"Blocked for 203.0.113.45\nts,act\n2026-03-01T10:00:00Z,drop\n2026-03-01T10:00:01Z,drop\n";
+    let found = |query| scan(&spoor_query::parse(query).unwrap().filter, file, 1 << 20);
+    assert_eq!((found("203.0.113.45").len(), found("NOT act=drop").len()), (1, 0));
+    for query in
+        ["203.0.113.45 OR NOT act=drop", "NOT (act=drop NOT 203.0.113.45)", "(blocked OR NOT x) NOT drop"]
+    {
+        assert_eq!(found(query), found("203.0.113.45"), "{query}");
+    }
 }
