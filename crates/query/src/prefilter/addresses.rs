@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use super::shape::{Shape, range_of, ranges_of_text};
 use crate::matcher::NetworkSet;
-use crate::text::{Found, Network, find_addresses, parse_address};
+use crate::text::{Found, Network, find_addresses, find_addresses_before_ports};
 
 /// No spelling of an address is longer, with a port, a joined IPv4 address and the character after them.
 const LONGEST_ADDRESS: usize = 72;
@@ -95,15 +95,12 @@ fn starts_with_octets(text: &[u8], octets: &[String]) -> Option<()> {
 }
 
 fn find_members(networks: &NetworkSet, text: &[u8], mut visit: impl FnMut(usize)) {
-    find_addresses(text, |Found { address, span }| {
-        // A load balancer writes `2001:db8::1:443`, and only decoding tells the port from a group.
-        let without_port = || {
-            let spelled = &text[span.clone()];
-            let digits = spelled.iter().rev().take_while(|byte| byte.is_ascii_digit()).count();
-            parse_address(spelled[..spelled.len() - digits].strip_suffix(b":")?)
-        };
-        if networks.contains(address) || without_port().is_some_and(|it| networks.contains(it)) {
-            visit(span.start);
+    let mut check = |address, at| {
+        if networks.contains(address) {
+            visit(at);
         }
-    });
+    };
+    find_addresses(text, |Found { address, span }| check(address, span.start));
+    // A load balancer writes `2001:db8::1:443`, and only decoding tells the port from a group.
+    find_addresses_before_ports(text, check);
 }

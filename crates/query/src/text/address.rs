@@ -35,6 +35,20 @@ pub fn find_addresses_and_strays(bytes: &[u8], mut report: impl FnMut(Found), st
     any_address_or_else(bytes, passes, stray);
 }
 
+/// The addresses that each run of hex digits and colons holds once its last part is cut off, as a port would be.
+pub(crate) fn find_addresses_before_ports(bytes: &[u8], mut report: impl FnMut(Address, usize)) {
+    let (in_run, mut end) = (|byte: &&u8| byte.is_ascii_hexdigit() || **byte == b':', 0);
+    any_landmark(bytes, |landmark, at| {
+        if landmark == Landmark::Colon && at >= end {
+            let start = at - bytes[..at].iter().rev().take_while(in_run).count();
+            end = at + bytes[at..].iter().take_while(in_run).count();
+            let port = bytes[start..end].iter().rposition(|&byte| byte == b':').unwrap_or(0);
+            find_addresses(&bytes[start..start + port], |found| report(found.address, start));
+        }
+        false
+    });
+}
+
 /// Whether any that [`find_addresses`] would report passes the test.
 #[inline]
 pub fn any_address(bytes: &[u8], passes: impl FnMut(Found) -> bool) -> bool {

@@ -9,6 +9,7 @@ mod network;
 mod number;
 
 pub use address::Address;
+pub(crate) use address::find_addresses_before_ports;
 pub use address::{Found, any_address, find_addresses, find_addresses_and_strays, parse_address};
 pub use chars::{
     char_at, char_before, fold, fold_char, fold_into, is_joining, is_unspaced, is_word_char, may_end_word,

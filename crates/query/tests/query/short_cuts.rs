@@ -215,3 +215,36 @@ fn a_table_is_the_same_when_records_without_its_fields_are_not_parsed() {
         assert_eq!(quickly, plainly, "seed {seed}:\n{file}");
     }
 }
+
+#[test]
+fn an_address_is_found_whatever_follows_it_in_a_load_balancers_endpoint() {
+    let ends = [
+        "",
+        ":",
+        ":443",
+        ":44321",
+        ":44321:443",
+        ":44321:44321",
+        "::443",
+        ":44321:",
+        ":44321:abcde",
+        ":1:443",
+    ];
+    let mut found = 0;
+    for address in ["fe80::1", "2001:db8:1:2:3:4:5:6", "::ffff:a01:203", "fe80::"] {
+        let line = |end| {
+            format!(
+                "http 2026-03-01T10:00:00.000000Z app/a/1 {address}{end} 10.9.0.1:80 0.1 0.1 0.1 200 200 1 1 \"GET / HTTP/1.1\" \"-\" - -\n"
+            )
+        };
+        let file = ends.map(line).concat();
+        for query in [address.to_owned(), format!("{address} OR 10.7.0.0/16")] {
+            let filter = parse(&query).unwrap().filter;
+            let (matcher, mut expected) = (Matcher::new(&filter).unwrap(), Vec::new());
+            for_each_record(file.as_bytes(), |it| expected.extend(matcher.matches(it).then(|| it.number())));
+            assert_eq!(scan(&filter, file.as_bytes(), 1 << 20), expected, "{query}");
+            found += expected.len();
+        }
+    }
+    assert!(found > 40, "{found}");
+}
