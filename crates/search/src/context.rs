@@ -8,7 +8,7 @@ use spoor_model::{FIRST_ASIDE, TimeRange};
 use tokio::time::Instant;
 
 use crate::coordinator::{Question, source_named};
-use crate::{ContextRequest, Event, Events, Line, SearchError, Searcher};
+use crate::{ContextRequest, Event, Events, Line, SearchError, Searcher, Status};
 
 const MOST_LINES: u64 = 1_000;
 /// A line's neighbours are looked for this near its time first.
@@ -56,24 +56,28 @@ impl Searcher {
         let source = source_named(ledger.snapshot(), &request.source)?.source.id;
         // What surrounds a title or a header is taken to be the start of its file.
         let record = if request.record >= FIRST_ASIDE { 1 } else { request.record };
-        let (records, whole_file) = match ledger.file(source, file).await?.map(|entry| entry.outcome) {
-            Some(FileOutcome::Indexed { records, time, .. }) if (1..=records).contains(&record) => {
-                (records, time)
-            }
-            _ => return Ok(None),
-        };
+        let (id, records, whole_file) =
+            match ledger.file(source, file).await?.map(|it| (it.file.id, it.outcome)) {
+                Some((id, FileOutcome::Indexed { records, time, .. })) if (1..=records).contains(&record) => {
+                    (id, records, time)
+                }
+                _ => return Ok(None),
+            };
         let wanted = record.saturating_sub(request.before).max(1)..records.min(record + request.after) + 1;
         let near = request.time.map(|time| TimeRange { from: time.minus(NEAR), to: time.plus(NEAR) });
         let mut events = Vec::new();
         for time in near.filter(|near| !near.covers(whole_file)).into_iter().chain([whole_file]) {
             let (records, time) = (wanted.clone(), time.intersect(whole_file));
-            let question = Question::context(&self.local, request, Some(file), records, time);
+            let mut question = Question::context(&self.local, request, Some(id), records, time);
+            question.snapshot = Some(ledger.snapshot().clone());
             events = self.ask(question, started).await?.collect().await;
             if lines(&events).count() as u64 == wanted.end - wanted.start {
                 break;
             }
         }
-        Ok(Some(events))
+        // It has passed its retention, or was collected under the search.
+        let is_gone = matches!(events.last(), Some(Event::Summary(it)) if it.status == Status::Complete && it.lines == 0);
+        Ok(Some(events).filter(|_| !is_gone))
     }
 
     /// A rotated log keeps its folder, and each line keeps its number and its time.
@@ -87,11 +91,34 @@ impl Searcher {
         let question = Question::context(&self.local, request, None, record, TimeRange::at(time));
         let events: Vec<_> = self.ask(question, started).await?.collect().await;
         let folder = |file: &str| file.rsplit_once('/').map(|(folder, _)| folder.to_owned());
-        let fits = |line: &&Line| request.describes(line) && folder(&line.file) == folder(&request.file);
+        // Without its text, only the name tells it from a line that another log wrote in the same second.
+        let is_kin = |file: &str| request.raw.is_some() || is_rotation_of(&request.file, file);
+        let fits = |line: &&Line| {
+            request.describes(line) && folder(&line.file) == folder(&request.file) && is_kin(&line.file)
+        };
+        let (mut fitting, first) = (lines(&events).filter(fits), lines(&events).find(fits));
+        if fitting.any(|line| first.is_some_and(|first| first.raw != line.raw)) {
+            return Ok(None);
+        }
         let kinship =
             |line: &&Line| line.file.bytes().zip(request.file.bytes()).take_while(|(a, b)| a == b).count();
         Ok(lines(&events).filter(fits).max_by_key(kinship).map(|line| line.file.to_string()))
     }
+}
+
+/// `app.log` becomes `app.log.1`, `app.log.2.gz`, `app.log-20260301` or `app-20260301.log`.
+fn is_rotation_of(name: &str, other: &str) -> bool {
+    let is_counter = |c: char| c.is_ascii_digit() || "._-".contains(c);
+    let [name, other] = [name, other].map(|name| {
+        let plain =
+            [".gz", ".zst", ".bz2", ".xz", ".lz4", ".old"].iter().find_map(|it| name.strip_suffix(it));
+        let plain = plain.unwrap_or(name);
+        let counter = &plain[plain.trim_end_matches(is_counter).len()..];
+        &plain[..plain.len() - counter.trim_start_matches(|c: char| c.is_ascii_digit()).len()]
+    });
+    let (stem, ending) = name.split_at(name.rfind('.').unwrap_or(name.len()));
+    let inserted = other.strip_prefix(stem).and_then(|rest| rest.strip_suffix(ending));
+    inserted.is_some_and(|it| !it.starts_with(|c: char| c.is_ascii_digit()) && it.chars().all(is_counter))
 }
 
 fn lines(events: &[Event]) -> impl Iterator<Item = &Line> {
@@ -102,8 +129,8 @@ impl ContextRequest {
     fn describes(&self, line: &Line) -> bool {
         match &self.raw {
             Some(raw) => *raw == line.raw,
-            // A guessed time is the file's, which changes as the file grows.
-            None => line.time_guessed || self.time.is_none_or(|time| time == line.time),
+            // A guessed time is its file's. Once that differs, nothing tells a log that has grown from a new one.
+            None => self.time.is_none_or(|time| time == line.time),
         }
     }
 }

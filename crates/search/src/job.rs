@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use spoor_model::{BlockInfo, SourceId, TimeRange};
+use spoor_model::{BlockInfo, FileId, SourceId, TimeRange};
 use spoor_query::text::Address;
 use spoor_query::{Expr, Indicator, Input, Leaf, Origin, Partial, Pipeline, Test};
 
@@ -49,8 +49,8 @@ pub struct LineGoal {
     pub limit: Option<u64>,
     /// Only lines less than this, for a cursor.
     pub below: Option<Position>,
-    /// Only these records, of the file with this key or of any.
-    pub within: Option<(Option<String>, Range<u64>)>,
+    /// Only these records, of this version of a file or of any file.
+    pub within: Option<(Option<FileId>, Range<u64>)>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -80,8 +80,8 @@ impl Job {
             self.sources.get(&block.file.source).is_some_and(|source| source.time.overlaps(block.time));
         let Goal::Lines(LineGoal { below, within, .. }) = &self.goal else { return in_range };
         let records = block.first_record..block.first_record + u64::from(block.records);
-        let holds_part = |(key, wanted): &(Option<String>, Range<u64>)| {
-            key.as_ref().is_none_or(|key| *key == block.file.key)
+        let holds_part = |(file, wanted): &(Option<FileId>, Range<u64>)| {
+            file.is_none_or(|file| file == block.file.id)
                 && wanted.start < records.end
                 && records.start < wanted.end
         };

@@ -8,14 +8,14 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use spoor_catalog::{Catalog, Member};
-use spoor_net::{NetError, NodeAddress, Services, Transport, call_stream};
-use tokio::time::sleep;
+use spoor_net::{NetError, NodeAddress, Services, Transport, call, call_stream, serve};
+use tokio::time::{Instant, sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Config;
 use crate::coordinator::{KnownRouters, Recall};
 use crate::large_jobs::LargeJobs;
-use crate::outcome::Outcome;
+use crate::outcome::{Outcome, USUAL_TABLE_BYTES};
 use crate::piece::cut;
 use crate::protocol::{Reply, Task, Vitals};
 use crate::scatter::Scatter;
@@ -26,7 +26,10 @@ use crate::worker::Pool;
 
 /// The number rises with every release that changes a task or a reply, so that nodes of different releases
 /// refuse each other's slices and never misread them.
-pub const SERVICE: &str = "search.slice.3";
+pub const SERVICE: &str = "search.slice.4";
+const PING: &str = "search.ping";
+/// Behind a slower link a node does better alone.
+const LONGEST_ROUND_TRIP: Duration = Duration::from_secs(2);
 
 /// Slow enough that a large cluster that starts at once does not shake all its hands at once.
 const PAUSE_BETWEEN_PEERS: Duration = Duration::from_millis(200);
@@ -56,6 +59,7 @@ impl LocalNode {
         config: Config,
     ) -> Self {
         let neighbours = Mutex::new(survey(&catalog));
+        services.register(PING, serve(|(): ()| std::future::ready(())));
         let recall = pool.resident().map(Recall::new);
         Self {
             waves: xxh3_64(catalog.me().address.as_bytes()).into(),
@@ -96,6 +100,19 @@ impl LocalNode {
             }
             sleep(PAUSE_BETWEEN_ROUNDS).await;
         }
+    }
+
+    /// Also asks it how long a reply takes, since from behind a slow link every node seems silent.
+    pub fn avoid_silent(self: &Arc<Self>, node: &NodeAddress) {
+        if !self.placement.avoid(node) || *node == self.catalog.me().address {
+            return;
+        }
+        let (local, node, asked) = (self.clone(), node.clone(), Instant::now());
+        tokio::spawn(async move {
+            if let Ok(Ok(())) = timeout(LONGEST_ROUND_TRIP, call(&*local.transport, &node, PING, &())).await {
+                local.placement.answered(&local.neighbours(), &node, asked.elapsed());
+            }
+        });
     }
 
     pub fn call(
@@ -156,7 +173,7 @@ impl LocalNode {
         }
         let mut merged = Outcome::default();
         while let Some(settled) = scatter.next().await {
-            if merged.bytes() < output_bytes {
+            if merged.bytes() < output_bytes && merged.table_bytes() < USUAL_TABLE_BYTES {
                 merged.absorb(settled.outcome);
             } else {
                 merged.next.extend_from_slice(&settled.task.pieces);

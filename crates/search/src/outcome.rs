@@ -14,6 +14,9 @@ use crate::piece::Piece;
 /// Roughly what a piece takes in a message.
 pub const PIECE_BYTES: usize = 256;
 
+/// A slice's table grows beyond this only in a process that its node has made room for.
+pub const USUAL_TABLE_BYTES: usize = 48 << 20;
+
 /// Accounts for every piece of its slice: each was done, is in `next`, or is in `unread`.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Outcome {
@@ -125,8 +128,11 @@ impl Outcome {
     }
 
     pub fn found_bytes(&self) -> usize {
-        let table = self.partial.as_ref().map_or(0, Partial::memory_bytes);
-        table + self.lines.iter().map(BlockLines::bytes).sum::<usize>()
+        self.table_bytes() + self.lines.iter().map(BlockLines::bytes).sum::<usize>()
+    }
+
+    pub fn table_bytes(&self) -> usize {
+        self.partial.as_ref().map_or(0, Partial::memory_bytes)
     }
 
     /// The part of its size that handing pieces back can bound.

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use spoor_model::{SegmentId, SourceId, TimeRange};
+use spoor_query::MEMORY_LIMIT;
 use spoor_segment::{BlockSet, Candidate, End, Excerpt};
 
 use crate::position::Position;
@@ -10,6 +11,8 @@ use crate::position::Position;
 pub const LEAST_BLOCK_WEIGHT: u64 = 384 << 10;
 /// A block of more holds a giant record.
 const GIANT_BLOCK_BYTES: u32 = 4 << 20;
+/// A record of nothing but short values takes so many times its size once parsed.
+const PARSED_GROWTH: usize = 24;
 /// A lookup is two or three requests.
 pub const LOOKUP_WEIGHT: u64 = 384 << 10;
 
@@ -24,6 +27,8 @@ pub struct Piece {
     pub failures: u8,
     /// It was in a slice that crashed workers, so it gets one to itself.
     pub suspect: bool,
+    /// It was in a slice whose table grew too large for any but a process that the node has made room for.
+    pub makes_large_table: bool,
     pub work: Work,
 }
 
@@ -99,7 +104,7 @@ pub struct Load {
 
 impl Piece {
     pub fn new(segment: SegmentId, time: TimeRange, weight: u64, work: Work) -> Self {
-        Self { segment, time, weight, failures: 0, suspect: false, work }
+        Self { segment, time, weight, failures: 0, suspect: false, makes_large_table: false, work }
     }
 
     pub fn read(segment: SegmentId, read: BlockRead) -> Self {
@@ -154,7 +159,13 @@ impl Piece {
 
     /// One that can die alone.
     pub fn needs_process(&self) -> bool {
-        self.suspect || self.block().is_some_and(|block| block.info.bytes > GIANT_BLOCK_BYTES)
+        self.suspect || self.appetite() > 0
+    }
+
+    /// The memory that it may take, if that is far more than usual.
+    pub fn appetite(&self) -> usize {
+        let giant = self.block().map(|block| block.info.bytes).filter(|&bytes| bytes > GIANT_BLOCK_BYTES);
+        PARSED_GROWTH * giant.unwrap_or(0) as usize + if self.makes_large_table { MEMORY_LIMIT } else { 0 }
     }
 
     /// Whether it takes the segment's record.

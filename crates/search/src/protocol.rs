@@ -43,6 +43,10 @@ const MOST_QUICK_WEIGHT: u64 = 320 * LOOKUP_WEIGHT;
 /// Twice the largest hunt that is promised a quick answer. What goes on after this is a scan in all but name.
 const MOST_LARGE_WEIGHT: u64 = 20 << 30;
 
+const MOST_BYTES_OF_A_USUAL_JOB: usize = 2 << 20;
+/// From a sweep's job to its indicators, plans and matcher.
+const COMPILED_GROWTH: usize = 12;
+
 /// What all slices of a query share.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Terms {
@@ -91,6 +95,12 @@ impl Task {
         let ids: BTreeSet<_> = pieces.iter().filter(|it| it.needs_segment()).map(|it| it.segment).collect();
         let segments = ids.into_iter().filter_map(|id| Some((id, view_of(id)?))).collect();
         Self { terms, pieces, segments, workers, output_bytes }
+    }
+
+    /// The memory that its worker may take, if that is far more than usual.
+    pub fn appetite(&self) -> usize {
+        let job = Some(self.terms.job.len()).filter(|&bytes| bytes > MOST_BYTES_OF_A_USUAL_JOB);
+        COMPILED_GROWTH * job.unwrap_or(0) + self.pieces.iter().map(Piece::appetite).max().unwrap_or(0)
     }
 
     pub fn weight(&self) -> u64 {

@@ -82,9 +82,11 @@ impl Scatter {
         let (sender, receiver) = mpsc::unbounded_channel();
         let mut ticks = interval_at(tokio::time::Instant::now() + TICK, TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let (neighbours, mut watch) = (local.neighbours(), Watch::new(role, hedging, local.config.patience));
+        watch.own_delay = local.placement.own_delay(&neighbours);
         Self {
-            neighbours: local.neighbours(),
-            watch: Watch::new(role, hedging, local.config.patience),
+            neighbours,
+            watch,
             local,
             slices: BTreeMap::new(),
             settled: VecDeque::new(),
@@ -197,7 +199,7 @@ impl Scatter {
                 Action::Replace(slice, attempt) => {
                     let attempts = self.slices.get(&slice).into_iter().flat_map(|slice| &slice.attempts);
                     for quiet in attempts.filter(|known| known.id == attempt) {
-                        self.local.placement.avoid(&quiet.assignment.node);
+                        self.local.avoid_silent(&quiet.assignment.node);
                     }
                     self.spent.retries += 1;
                     self.attempt(slice);

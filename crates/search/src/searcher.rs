@@ -188,6 +188,20 @@ impl Searcher {
         ticket.take_turn(question.lane).await.map(|()| ticket)
     }
 
+    async fn gather(&self, question: &Arc<Question>, memory: usize) -> Result<Gather, SearchError> {
+        let local = &self.local;
+        match (&question.cursor, &question.snapshot) {
+            (Some(cursor), _) => {
+                // The segments are the first page's, but sources and retention are as of now.
+                local.catalog.confirmed().await?;
+                let snapshot = local.catalog.at(cursor.snapshot).await?.ok_or(SearchError::CursorExpired)?;
+                Gather::new(local, question, snapshot)
+            }
+            (_, Some(snapshot)) => Gather::new(local, question, snapshot.clone()),
+            _ => Gather::confirmed(local, question, memory).await,
+        }
+    }
+
     pub(crate) async fn ask(&self, question: Question, started: Instant) -> Result<Events, SearchError> {
         let listing = self.running.add(&question.principal, &question.text, started);
         let admitted = listing.cancelled.run_until_cancelled(self.admit(&question)).await;
@@ -196,15 +210,9 @@ impl Searcher {
             .inspect_err(|_| self.counters.queries.lock().refused += 1)?;
         listing.set_state(QueryState::Running);
         let (local, question) = (self.local.clone(), Arc::new(question));
-        let gather = match &question.cursor {
-            None => Gather::confirmed(&local, &question, ticket.claim.share()).await?,
-            Some(cursor) => {
-                // The segments are the first page's, but sources and retention are as of now.
-                local.catalog.confirmed().await?;
-                let snapshot = local.catalog.at(cursor.snapshot).await?.ok_or(SearchError::CursorExpired)?;
-                Gather::new(&local, &question, snapshot)?
-            }
-        };
+        let started_on =
+            listing.cancelled.run_until_cancelled(self.gather(&question, ticket.claim.share())).await;
+        let gather = started_on.ok_or(SearchError::Cancelled)??;
         question.check_limit(&gather.selection, local.neighbours().cores)?;
         Outlet::open(self.counters.clone(), ticket, listing, question.is_confined(), move |outlet| {
             answer(local, question, gather, started, outlet).boxed()

@@ -17,7 +17,7 @@ pub struct SearchRequest {
     pub to: Option<Timestamp>,
     /// Names. None means the default sources, and an empty list means no source.
     pub sources: Option<Vec<String>>,
-    /// Names, of which unknown ones are ignored. None means every source whose name does not start with `_`.
+    /// Names, of which unknown ones are ignored. None means every source. One that starts with `_` must be named.
     /// They are all that the caller may see, so the answer tells nothing of any other.
     #[serde(skip)]
     pub default_sources: Option<BTreeSet<String>>,
@@ -128,7 +128,7 @@ impl Scope {
     }
 
     pub fn is_default(&self, source: &str) -> bool {
-        self.default_sources.as_ref().map_or(!source.starts_with('_'), |names| names.contains(source))
+        !source.starts_with('_') && self.default_sources.as_ref().is_none_or(|names| names.contains(source))
     }
 }
 
@@ -150,7 +150,9 @@ pub enum SearchError {
     #[error("{0}")]
     TooLarge(String),
     /// 410.
-    #[error("`{0}` has been replaced, and the line is in no indexed file of its folder")]
+    #[error(
+        "`{0}` has been replaced or has changed, and the line is not known to be in any indexed file of its folder"
+    )]
     LineGone(String),
     /// 422.
     #[error(

@@ -13,12 +13,15 @@ use crate::job::{Fields, Goal, LineGoal};
 use crate::local_node::LocalNode;
 use crate::outcome::Outcome;
 use crate::position::{Cursor, Position};
+use crate::reading::Readers;
 use crate::schedule::memory::OverBudget;
 use crate::schedule::pace::Demand;
 use crate::{Event, IndicatorReport, SearchError};
 
 /// From their text to a map.
 const PARSED_FIELDS_GROWTH: usize = 6;
+/// A larger one is put in order away from the threads that serve.
+const MOST_BYTES_OF_A_QUICK_TABLE: usize = 1 << 20;
 const NOT_READ: &str = "nobody read the answer, and others needed its memory";
 const SKIPPED: &str = "the index cannot narrow it, so it needs a scan of all the logs in range";
 
@@ -127,8 +130,16 @@ async fn merge_all(session: &mut Session<'_>, mut total: Outcome) -> Result<Outc
 
 async fn rows(session: &mut Session<'_>, pipeline: &Pipeline) -> Result<(), Halt> {
     let total = merge_all(session, Outcome { partial: Partial::new(pipeline), ..Outcome::default() }).await?;
-    let rows =
-        total.partial.map(Partial::finish).transpose().map_err(|error| Halt::Failed(error.to_string()))?;
+    let is_quick =
+        total.table_bytes() < MOST_BYTES_OF_A_QUICK_TABLE && Readers::is_quick(&session.question.text);
+    let finish = move || total.partial.map(Partial::finish).transpose();
+    let rows = match is_quick {
+        true => finish(),
+        false => {
+            tokio::task::spawn_blocking(finish).await.map_err(|error| Halt::Failed(error.to_string()))?
+        }
+    };
+    let rows = rows.map_err(|error| Halt::Failed(error.to_string()))?;
     for values in rows.into_iter().flatten() {
         if Some(session.sent) == session.question.most_rows {
             session.coverage.note_limit(&session.gather.selection, Timestamp::MAX);

@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
+use futures::FutureExt;
 use spoor_catalog::{Pin, Segment, Snapshot};
 use spoor_model::SegmentId;
 
@@ -94,8 +95,8 @@ impl Gather {
     /// Takes over what is known of the older segments, and probes only the rest.
     async fn resume(mut self, recall: &Recall, known: &Known) -> Result<Self, SearchError> {
         let files = recall.files_intact(known, &self.question.index_url, &self.selection, &self.terms);
-        let (snapshot, (intact, spent)) = tokio::join!(self.local.catalog.confirmed(), files);
-        let (snapshot, job) = (snapshot?, self.selection.job.clone());
+        let (snapshot, (intact, spent)) = tokio::try_join!(self.local.catalog.confirmed(), files.map(Ok))?;
+        let job = self.selection.job.clone();
         if snapshot.seq() != self.selection.snapshot.seq() {
             self = Self::without_probes(&self.local, &self.question, snapshot.clone())?;
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use spoor_catalog::{Overlap, Snapshot, SourceState};
-use spoor_model::{SegmentMeta, SourceId, TimeRange, Timestamp};
+use spoor_model::{FileId, SegmentMeta, SourceId, TimeRange, Timestamp};
 use spoor_query::{
     Aggregate, Expr, Function, Indicator, Input, Key, MAX_REGEX_BYTES, Matcher, Pipeline, Query,
 };
@@ -37,6 +37,8 @@ pub struct Question {
     pub text: String,
     pub goal: Goal,
     pub cursor: Option<Cursor>,
+    /// Confirmed already, by a caller that has looked something up in it.
+    pub snapshot: Option<Arc<Snapshot>>,
     /// Of an aggregate.
     pub most_rows: Option<u64>,
     pub must_scan: bool,
@@ -75,6 +77,7 @@ impl Question {
             text: String::new(),
             goal,
             cursor: None,
+            snapshot: None,
             most_rows: None,
             must_scan: false,
             skipped: Vec::new(),
@@ -192,13 +195,13 @@ impl Question {
     pub fn context(
         local: &LocalNode,
         request: &ContextRequest,
-        file: Option<&str>,
+        file: Option<FileId>,
         records: Range<u64>,
         time: TimeRange,
     ) -> Self {
         let goal = Goal::Lines(LineGoal {
             fields: if request.fields { Fields::All } else { Fields::None },
-            within: Some((file.map(Into::into), records)),
+            within: Some((file, records)),
             ..LineGoal::default()
         });
         let (sources, default_sources) =

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -13,6 +14,7 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use spoor_catalog::{Segment, Snapshot};
 use spoor_model::{FileRef, Seq};
+use tokio::time::timeout;
 
 use super::question::Selection;
 use crate::Stats;
@@ -26,6 +28,8 @@ const MOST_BLOCKS: usize = 128;
 const MOST_LINE_BYTES: usize = 512 << 10;
 /// Asking a file for one byte, in the measure of a slice's weight.
 const CHECK_WEIGHT: u64 = 64 << 10;
+/// After this the hunt is run afresh, with the hedges and the deadline that slices have.
+const CHECK_PATIENCE: Duration = Duration::from_secs(2);
 const OVERHEAD_BYTES: usize = 256;
 
 /// Every line that a job matches in the segments that were live at `seq`.
@@ -94,7 +98,7 @@ impl Recall {
                 Some((join_all(asked).await.iter().all(Option::is_some), reads.spent()))
             },
         );
-        checked.await.flatten().unwrap_or_default()
+        timeout(CHECK_PATIENCE, checked).await.ok().flatten().flatten().unwrap_or_default()
     }
 }
 

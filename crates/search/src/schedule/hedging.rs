@@ -60,6 +60,8 @@ pub struct Watch {
     role: Role,
     hedging: bool,
     patience: Duration,
+    /// How late this node's own link makes every attempt seem.
+    pub own_delay: Duration,
     now: Duration,
     slices: BTreeMap<SliceId, Slice>,
     total: Account,
@@ -91,6 +93,7 @@ impl Watch {
             role,
             hedging,
             patience,
+            own_delay: Duration::ZERO,
             now: Duration::ZERO,
             slices: BTreeMap::new(),
             total: Account::default(),
@@ -148,8 +151,10 @@ impl Watch {
     pub fn tick(&mut self, elapsed: Duration) -> Vec<Action> {
         self.now += elapsed;
         // What is usual right now sets the bar, so a slow store or a busy cluster causes no storm.
-        let silence = LEAST_SILENCE.max(self.pulse_gaps.quantile(0.9).unwrap_or_default() * 3);
-        let stall = LEAST_STALL.max(self.progress_gaps.quantile(0.9).unwrap_or_default() * 2);
+        let silence =
+            (LEAST_SILENCE + 2 * self.own_delay).max(self.pulse_gaps.quantile(0.9).unwrap_or_default() * 3);
+        let stall =
+            (LEAST_STALL + 2 * self.own_delay).max(self.progress_gaps.quantile(0.9).unwrap_or_default() * 2);
         let usual = self.usual_latencies();
 
         let mut actions = Vec::new();

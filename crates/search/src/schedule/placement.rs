@@ -18,6 +18,9 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 pub const FAN_OUT: usize = 100;
 const LARGEST_GROUP: usize = 64;
 const AVOIDED_FOR: Duration = Duration::from_secs(10);
+/// A reply that takes this long can make a sound node seem silent.
+const SLOW_ROUND_TRIP: Duration = Duration::from_millis(150);
+const ROUND_TRIP_KEPT_FOR: Duration = Duration::from_secs(30);
 /// Of each other group: its relay, and the one that takes over if that fails.
 const RELAYS_KEPT_READY: usize = 2;
 
@@ -74,6 +77,14 @@ pub struct Placement(Arc<Mutex<HashMap<NodeAddress, Record>>>);
 struct Record {
     workers: usize,
     avoided_until: Option<Instant>,
+    /// A slow round trip, and until when it counts.
+    slow: Option<(Duration, Instant)>,
+}
+
+impl Record {
+    fn round_trip(&self, now: Instant) -> Option<Duration> {
+        self.slow.filter(|&(_, until)| now < until).map(|(round_trip, _)| round_trip)
+    }
 }
 
 fn lasts(until: Option<Instant>, now: Instant) -> bool {
@@ -114,15 +125,40 @@ impl Placement {
         Assignment { node, workers, placement: self.clone() }
     }
 
-    pub fn avoid(&self, node: &NodeAddress) {
-        self.0.lock().entry(node.clone()).or_default().avoided_until = Some(Instant::now() + AVOIDED_FOR);
+    /// False if it was avoided already.
+    pub fn avoid(&self, node: &NodeAddress) -> bool {
+        let (now, mut records) = (Instant::now(), self.0.lock());
+        !lasts(records.entry(node.clone()).or_default().avoided_until.replace(now + AVOIDED_FOR), now)
+    }
+
+    /// A node that seemed silent has answered. If most are as slow, this node's own link is, and they are not to blame.
+    pub fn answered(&self, neighbours: &Neighbours, node: &NodeAddress, round_trip: Duration) {
+        let now = Instant::now();
+        self.0.lock().entry(node.clone()).or_default().slow =
+            (round_trip >= SLOW_ROUND_TRIP).then_some((round_trip, now + ROUND_TRIP_KEPT_FOR));
+        let usual = self.own_delay(neighbours);
+        for record in
+            self.0.lock().values_mut().filter(|it| it.round_trip(now).is_some_and(|it| it <= 2 * usual))
+        {
+            record.avoided_until = None;
+        }
+    }
+
+    /// The round trip that most peers take at least, if that is slow. One peer alone shows nothing.
+    pub fn own_delay(&self, neighbours: &Neighbours) -> Duration {
+        let (now, records, peers) = (Instant::now(), self.0.lock(), &neighbours.group[1..]);
+        let mut slow =
+            Vec::from_iter(peers.iter().filter_map(|peer| records.get(&peer.address)?.round_trip(now)));
+        slow.sort_unstable_by(|a, b| b.cmp(a));
+        slow.get((peers.len() / 2).max(1)).copied().unwrap_or_default()
     }
 
     pub fn avoided(&self) -> usize {
         let now = Instant::now();
         let mut records = self.0.lock();
         let is_avoided = |record: &Record| lasts(record.avoided_until, now);
-        records.retain(|_, record| record.workers > 0 || is_avoided(record));
+        records
+            .retain(|_, record| record.workers > 0 || is_avoided(record) || record.round_trip(now).is_some());
         records.values().filter(|record| is_avoided(record)).count()
     }
 }

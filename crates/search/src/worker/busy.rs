@@ -38,6 +38,7 @@ pub struct Busy {
     pub lane: Lane,
     /// As the worker was last told.
     pub window: Option<u64>,
+    pub is_reusable: bool,
     pub worker: Option<Worker>,
 }
 
@@ -95,7 +96,9 @@ impl Busy {
                 && let Some(worker) = self.worker.take()
             {
                 let id = worker.id;
-                self.pool.keep(self.lane, worker);
+                if self.is_reusable {
+                    self.pool.keep(self.lane, worker);
+                }
                 return Ending::Done { outcome, worker: id };
             }
         }
@@ -110,6 +113,9 @@ impl Drop for Busy {
         else {
             return;
         };
+        if !self.is_reusable {
+            return;
+        }
         let (pool, lane) = (self.pool.clone(), self.lane);
         runtime.spawn(async move {
             let cancel = async {

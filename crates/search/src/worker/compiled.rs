@@ -1,5 +1,6 @@
 //! A job made ready to run. Each half is made when first needed, as many workers only probe or only read.
 
+use std::borrow::Cow;
 use std::sync::OnceLock;
 
 use bytes::Bytes;
@@ -18,9 +19,9 @@ pub struct Compiled {
 }
 
 #[derive(Default)]
-pub struct SweepPlans {
+pub struct SweepPlans<'a> {
     /// One for each indicator that is not an address.
-    pub plans: Vec<Plan>,
+    pub plans: Vec<Cow<'a, Plan>>,
     /// The addresses, and the place of each among the sweep's indicators.
     pub addresses: Vec<Address>,
     pub address_indicators: Vec<u32>,
@@ -48,7 +49,7 @@ impl Compiled {
     }
 
     /// For these indicators, or for all.
-    pub fn sweep_plans(&self, indicators: Option<&[u32]>) -> SweepPlans {
+    pub fn sweep_plans(&self, indicators: Option<&[u32]>) -> SweepPlans<'_> {
         let mut plans = SweepPlans::default();
         let all = 0..if indicators.is_none() { self.indicators().len() as u32 } else { 0 };
         for number in all.chain(indicators.into_iter().flatten().copied()) {
@@ -59,8 +60,8 @@ impl Compiled {
                     plans.address_indicators.push(number);
                 }
                 // A routed probe has few, which are not worth planning all the others for.
-                None if indicators.is_some() => plans.plans.push(Plan::new(&filter)),
-                None => plans.plans.push(self.plans()[number as usize].clone()),
+                None if indicators.is_some() => plans.plans.push(Cow::Owned(Plan::new(&filter))),
+                None => plans.plans.push(Cow::Borrowed(&self.plans()[number as usize])),
             }
         }
         plans

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use spoor_query::MEMORY_LIMIT;
 use spoor_records::{BlockReader, ReadError};
 use spoor_segment::SegmentError;
 
@@ -15,10 +16,11 @@ use super::fetch::{Batch, Fetched, batches};
 use super::lookup::{FEW_BLOCKS, Lookup};
 use super::sift::{Buffers, Sifter};
 use super::stores::Reads;
-use crate::outcome::{Cause, Outcome};
+use crate::outcome::{Cause, Outcome, USUAL_TABLE_BYTES};
 use crate::piece::{Piece, Work};
 use crate::protocol::{Lane, Task};
 use crate::schedule::fair::Slot;
+use crate::schedule::pace::SLICE_OUTPUT_BYTES;
 
 /// Lookups, or batches of blocks. The node sees to it that all hunts together do not make too many requests.
 const AT_ONCE: usize = 128;
@@ -111,8 +113,20 @@ impl<'a> Execution<'a> {
     }
 
     pub async fn run(mut self) -> Outcome {
+        let has_room = self.task.pieces.iter().any(|piece| piece.makes_large_table);
+        self.sifter.most_table_bytes = if has_room { MEMORY_LIMIT } else { USUAL_TABLE_BYTES };
+        let needs_room = |piece: Piece| Piece { makes_large_table: true, ..piece };
         match self.run_errands().await {
-            Ok(()) => self.outcome,
+            Ok(()) => {
+                // Others' tables may be merged into it.
+                let partial = self.outcome.partial.map(|table| table.with_limit(MEMORY_LIMIT));
+                let next = self.outcome.next.into_iter().map(|it| if has_room { needs_room(it) } else { it });
+                Outcome { partial, next: next.collect(), ..self.outcome }
+            }
+            Err(_) if !has_room && self.outcome.table_bytes() > USUAL_TABLE_BYTES => Outcome {
+                next: self.task.pieces.iter().cloned().map(needs_room).collect(),
+                ..Outcome::default()
+            },
             Err(refusal) => Outcome { refusal: Some(refusal), ..Outcome::default() },
         }
     }
@@ -153,6 +167,8 @@ impl<'a> Execution<'a> {
 
     fn is_full(&self) -> bool {
         self.sifter.output_bytes() + self.outcome.next_bytes() >= self.task.output_bytes
+            || self.outcome.table_bytes()
+                >= self.task.output_bytes.clamp(SLICE_OUTPUT_BYTES, USUAL_TABLE_BYTES / 3)
     }
 
     /// How many it may read of the blocks that its probes find. A query that asks for a number of workers has
@@ -168,9 +184,7 @@ impl<'a> Execution<'a> {
 
     fn take_in(&mut self, (found, mut blocks): (Outcome, Vec<Piece>)) -> Result<(), String> {
         self.outcome.absorb(found);
-        if self.slot.is_some() {
-            self.outcome.next.extend(blocks.extract_if(.., |block| block.needs_process()));
-        }
+        self.outcome.next.extend(blocks.extract_if(.., |block| block.needs_process()));
         self.read_soon(blocks)
     }
 

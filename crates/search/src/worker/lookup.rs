@@ -167,7 +167,7 @@ impl<'a> Lookup<'a> {
     }
 
     /// Addresses are counted by the index. Every other indicator is counted in whichever blocks are read.
-    async fn sweep(&mut self, plans: SweepPlans) -> Result<(), SegmentError> {
+    async fn sweep(&mut self, plans: SweepPlans<'_>) -> Result<(), SegmentError> {
         let (scope, scopes) = (self.scope(), self.exact_scopes());
         let sightings =
             try_join_all(scopes.values().map(|scope| self.segment.sightings(&plans.addresses, scope)));

@@ -33,6 +33,8 @@ pub struct Pool {
     launcher: Arc<dyn Launcher>,
     resident: Option<Arc<Resident>>,
     lanes: [Workers; Lane::ALL.len()],
+    /// Mebibytes, for the slices that take far more memory than usual. The last to enter may overdraw it.
+    memory: Line,
     /// What the smallest slice in a process counts as.
     least_requests: usize,
     /// Longer than any parent waits for a silent worker, unless its hedge is stuck in the queue.
@@ -45,10 +47,14 @@ pub struct Pool {
 
 struct Workers {
     /// Hunts' slices take one for each request, and others one each.
-    slots: FairQueue,
+    line: Line,
     /// Slots for silent workers. A store that stalls silences them all, so these too must be few.
     aside: Semaphore,
     idle: Idle,
+}
+
+struct Line {
+    slots: FairQueue,
     last_progress: Mutex<Instant>,
 }
 
@@ -68,7 +74,13 @@ impl Place<'_> {
     }
 }
 
-impl Workers {
+impl Line {
+    fn new(slots: usize) -> Self {
+        let limits =
+            Limits { slots, slots_per_principal: slots, waiting_per_principal: WAITING_SLICES_PER_PRINCIPAL };
+        Self { slots: FairQueue::new(limits), last_progress: Mutex::new(Instant::now()) }
+    }
+
     /// Waiting is progress only behind slices that progress. Against a store that hangs, queued hedges
     /// would otherwise keep each other's slices from ever being given up.
     async fn wait_for(&self, principal: &str, slots: usize, vitals: &Vitals) -> Result<Slot, QueueFull> {
@@ -99,19 +111,10 @@ impl Pool {
     ) -> Arc<Self> {
         let requests = MOST_REQUESTS.min(config.hunt_requests_per_core * cores);
         let background_workers = config.background_workers_per_core * cores;
-        let workers = |slots: usize, aside: usize| {
-            let limits = Limits {
-                slots,
-                slots_per_principal: slots,
-                waiting_per_principal: WAITING_SLICES_PER_PRINCIPAL,
-            };
-            let idle = Idle::new(config.worker_idle_for);
-            Workers {
-                slots: FairQueue::new(limits),
-                aside: Semaphore::new(aside),
-                idle,
-                last_progress: Mutex::new(Instant::now()),
-            }
+        let workers = |slots: usize, aside: usize| Workers {
+            line: Line::new(slots),
+            aside: Semaphore::new(aside),
+            idle: Idle::new(config.worker_idle_for),
         };
         let pool = Arc::new(Self {
             launcher,
@@ -120,6 +123,7 @@ impl Pool {
                 Lane::Background => workers(background_workers, background_workers),
                 _ => workers(requests, requests / 4),
             }),
+            memory: Line::new((config.memory_bytes >> 20).max(1)),
             least_requests: config.hunt_requests_per_core.div_ceil(config.hunt_workers_per_core),
             longest_silence: config.patience * 2,
             right_of_way: Mutex::new(RightOfWay::new(cores, background_workers)),
@@ -132,6 +136,14 @@ impl Pool {
 
     pub async fn run(self: Arc<Self>, task: Task, vitals: Vitals) -> Reply {
         let (lane, resident) = (task.terms.lane, self.resident.as_ref().filter(|_| Resident::takes(&task)));
+        let refused = || Reply::Refused("too many slices are waiting".into());
+        let _memory = match task.appetite().div_ceil(1 << 20) {
+            0 => None,
+            mebibytes => match self.memory.wait_for(&task.terms.principal, mebibytes, &vitals).await {
+                Ok(memory) => Some(memory),
+                Err(QueueFull) => return refused(),
+            },
+        };
         let slots = if lane == Lane::Background {
             self.pace_background(RightOfWay::note_slice);
             1
@@ -139,8 +151,8 @@ impl Pool {
             self.right_of_way.lock().note_hunt();
             requests_at_once(&task).max(if resident.is_some() { 1 } else { self.least_requests })
         };
-        let Ok(slot) = self.lane(lane).wait_for(&task.terms.principal, slots, &vitals).await else {
-            return Reply::Refused("too many slices are waiting".into());
+        let Ok(slot) = self.lane(lane).line.wait_for(&task.terms.principal, slots, &vitals).await else {
+            return refused();
         };
         if let Some(resident) = resident {
             vitals.set_queued(false);
@@ -168,6 +180,8 @@ impl Pool {
     ) -> Result<Reply, String> {
         let Terms { lane, wave, hedging, .. } = task.terms;
         let window = (lane == Lane::Background).then(|| self.window_after(&[]));
+        // A process keeps the buffers that it has grown.
+        let is_reusable = task.pieces.iter().all(|piece| piece.appetite() == 0);
         let (order, idle, mut spent) =
             (Order::Run(task.into(), window), &self.lane(lane).idle, Stats::default());
         loop {
@@ -184,7 +198,7 @@ impl Pool {
                 .map_err(|error| format!("cannot pass the slice to a worker: {error}"))?;
 
             let may_replace = hedging && spent.retries < MOST_REPLACEMENTS;
-            let mut busy = Busy { pool: self.clone(), lane, window, worker: Some(worker) };
+            let mut busy = Busy { pool: self.clone(), lane, window, is_reusable, worker: Some(worker) };
             match busy.follow(&mut place, vitals, &mut spent, may_replace).await {
                 Ending::Done { outcome, worker } => {
                     return Ok(Reply::Done { outcome, spent, workers: vec![worker] });
@@ -202,7 +216,8 @@ impl Pool {
     }
 
     pub(super) fn note_progress(&self, lane: Lane) {
-        self.lane(lane).note_progress();
+        self.lane(lane).line.note_progress();
+        self.memory.note_progress();
     }
 
     pub(super) fn keep(&self, lane: Lane, worker: Worker) {
@@ -211,19 +226,19 @@ impl Pool {
 
     /// Whether one more slice would have to wait.
     pub fn is_full(&self, lane: Lane) -> bool {
-        self.lane(lane).slots.is_full()
+        self.lane(lane).line.slots.is_full()
     }
 
     fn pace_background(&self, tell: impl FnOnce(&mut RightOfWay)) {
         let mut right_of_way = self.right_of_way.lock();
         tell(&mut right_of_way);
-        self.lane(Lane::Background).slots.resize(right_of_way.slices());
+        self.lane(Lane::Background).line.slots.resize(right_of_way.slices());
     }
 
     /// The bytes that one background slice may have under way.
     pub(super) fn window_after(&self, readings: &[Reading]) -> u64 {
         self.pace_background(|right_of_way| right_of_way.hear(readings));
-        self.right_of_way.lock().bytes_for_each_of(self.lane(Lane::Background).slots.holders())
+        self.right_of_way.lock().bytes_for_each_of(self.lane(Lane::Background).line.slots.holders())
     }
 
     fn crashed(&self) -> Reply {
@@ -236,7 +251,7 @@ impl Pool {
     }
 
     pub fn busy_workers(&self) -> usize {
-        self.lanes.iter().map(|lane| lane.slots.holders()).sum()
+        self.lanes.iter().map(|lane| lane.line.slots.holders()).sum()
     }
 
     pub fn idle_workers(&self) -> usize {
@@ -244,7 +259,7 @@ impl Pool {
     }
 
     pub fn waiting_slices(&self) -> usize {
-        self.lanes.iter().map(|lane| lane.slots.waiting()).sum()
+        self.lanes.iter().map(|lane| lane.line.slots.waiting()).sum::<usize>() + self.memory.slots.waiting()
     }
 
     fn lane(&self, lane: Lane) -> &Workers {

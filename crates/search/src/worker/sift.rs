@@ -1,7 +1,7 @@
 //! Finds what a job wants in one block.
 
 use spoor_model::{BlockInfo, SegmentId, TimeRange};
-use spoor_query::{Expr, Origin, Partial, Pipeline, ScanBuffers, SweepBuffers, project};
+use spoor_query::{Expr, MEMORY_LIMIT, Origin, Partial, Pipeline, ScanBuffers, SweepBuffers, project};
 use spoor_records::{Block, Parser, Record, is_asides, own_records};
 
 use super::compiled::Compiled;
@@ -22,11 +22,12 @@ pub struct Sifter<'a> {
     compiled: &'a Compiled,
     buffers: &'a mut Buffers,
     output_bytes: usize,
+    pub most_table_bytes: usize,
 }
 
 impl<'a> Sifter<'a> {
     pub fn new(compiled: &'a Compiled, buffers: &'a mut Buffers) -> Self {
-        Self { compiled, buffers, output_bytes: 0 }
+        Self { compiled, buffers, output_bytes: 0, most_table_bytes: MEMORY_LIMIT }
     }
 
     /// The size of the lines found so far.
@@ -46,7 +47,8 @@ impl<'a> Sifter<'a> {
                     return Ok(true);
                 }
                 let Some(records) = own_records(info) else { return Ok(false) };
-                let added = partial(outcome, pipeline)?.add_unread(records, info.time, origin(source, info));
+                let added =
+                    self.partial(outcome, pipeline)?.add_unread(records, info.time, origin(source, info));
                 added.map_err(|error| error.to_string())
             }
             _ => Ok(false),
@@ -65,7 +67,7 @@ impl<'a> Sifter<'a> {
         match &job.goal {
             Goal::Lines(goal) => self.lines(segment, block, info, source, goal, outcome),
             Goal::Aggregate { pipeline, .. } => {
-                let (partial, origin) = (partial(outcome, pipeline)?, origin(source, info));
+                let (partial, origin) = (self.partial(outcome, pipeline)?, origin(source, info));
                 self.each_match(block, info, source, |record| {
                     let added = match read.times_only {
                         true => partial.add_unread(0, TimeRange::at(record.time()), origin).map(drop),
@@ -79,6 +81,12 @@ impl<'a> Sifter<'a> {
                 Ok(())
             }
         }
+    }
+
+    fn partial<'o>(&self, outcome: &'o mut Outcome, pipeline: &Pipeline) -> Result<&'o mut Partial, String> {
+        let table =
+            outcome.partial.take().or_else(|| Partial::new(pipeline)).ok_or("the pipeline makes no table")?;
+        Ok(outcome.partial.insert(table.with_limit(self.most_table_bytes)))
     }
 
     fn each_match(
@@ -157,11 +165,4 @@ impl<'a> Sifter<'a> {
 
 fn origin<'a>(source: &'a JobSource, info: &'a BlockInfo) -> Origin<'a> {
     Origin { source: &source.name, file: &info.file.key }
-}
-
-fn partial<'a>(outcome: &'a mut Outcome, pipeline: &Pipeline) -> Result<&'a mut Partial, String> {
-    if outcome.partial.is_none() {
-        outcome.partial = Partial::new(pipeline);
-    }
-    outcome.partial.as_mut().ok_or_else(|| "the pipeline makes no table".to_owned())
 }

@@ -2,8 +2,8 @@
 
 use spoor_search::*;
 
-use crate::logs::file;
-use crate::rig::{Rig, request};
+use crate::logs::{BUSY, Entry, file};
+use crate::rig::{Answer, Rig, request};
 
 #[tokio::test(start_paused = true)]
 async fn the_fields_of_a_line_are_bounded_by_its_size() {
@@ -46,4 +46,88 @@ fn regular_expressions_are_not_compiled_on_the_thread_that_serves() {
         drop(release);
         assert!(matches!(asked.await, Err(SearchError::Parse(_))));
     });
+}
+
+/// Each line falls in 10,000 groups of `count by user, a, b`, which take over a megabyte.
+fn many_groups(seed: u64, lines: u64) -> Vec<Entry> {
+    let hundred = serde_json::to_string(&Vec::from_iter(0..100)).unwrap();
+    let widen = |entry: Entry| Entry {
+        user: format!(r#"{seed}-{}","a":{hundred},"b":{hundred},"c":"x"#, entry.record),
+        ..entry
+    };
+    file(seed, lines, 0..10).into_iter().map(widen).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slice_sends_its_table_before_it_grows_large() {
+    let mut rig = Rig::with_own_reads(1).await;
+    rig.publish(vec![vec![many_groups(0, 16)]]).await;
+    let small = rig.search(request(&format!("{BUSY} | count by user | count"))).await;
+    let large = rig.search(request(&format!("{BUSY} | count by user, a, b | count"))).await;
+    assert_eq!((&small.rows[0]["count"], &large.rows[0]["count"]), (&8.into(), &80_000.into()));
+    assert!(large.summary.stats.slices > small.summary.stats.slices);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_block_that_makes_a_huge_table_is_left_to_a_process_that_then_ends() {
+    let (mut rig, mut entries) = (Rig::with_own_reads(1).await, many_groups(0, 2));
+    entries[1].user.insert_str(0, &"u".repeat(8000));
+    rig.publish(vec![vec![entries]]).await;
+    let answer = rig.search(request(&format!("{BUSY} | count by user, a, b | limit 1"))).await;
+    let metrics = rig.nodes[0].searcher.metrics();
+    assert_eq!((answer.rows.len(), answer.summary.status), (1, Status::Complete));
+    assert!(metrics.workers_started > 0 && metrics.workers_idle == 0);
+}
+
+/// The most workers that were alive at once during the work.
+async fn most_workers(rig: &Rig, work: impl Future<Output = ()>) -> usize {
+    let mut most = 0;
+    let count = async {
+        loop {
+            most = most.max(rig.mishaps.lock().started.iter().filter(|it| !it.is_finished()).count());
+            tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+        }
+    };
+    tokio::select! { () = work => most, () = count => unreachable!() }
+}
+
+#[tokio::test(start_paused = true)]
+async fn giant_records_are_read_only_as_many_at_once_as_the_budget_allows() {
+    let mut rig = Rig::with(1, Config { memory_bytes: 64 << 20, ..Config::default() }).await;
+    let giant = |seed| vec![Entry { user: "u ".repeat(2_200_000), ..file(seed, 1, 0..1).remove(0) }];
+    rig.publish(vec![(0..4).map(giant).collect()]).await;
+    let tuning = Tuning { workers: Some(4), ..Tuning::default() };
+    let count = async {
+        let answer = rig.search(SearchRequest { tuning, ..request("* | stats count(ip) as count") }).await;
+        assert_eq!(answer.rows[0]["count"], 4);
+    };
+    // One is left over from looking the blocks up.
+    assert!(most_workers(&rig, count).await <= 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sweep_of_long_urls_is_held_by_only_as_many_workers_as_the_budget_allows() {
+    let mut rig = Rig::with(1, Config { memory_bytes: 24 << 20, ..Config::default() }).await;
+    rig.publish((0..8).map(|n| vec![file(n, 2, 0..1)]).collect()).await;
+    let indicators = (0..4000).map(|n| format!("http://host{n}.example/{}", "folder/".repeat(25))).collect();
+    let sweep = async {
+        let events = rig.nodes[0].searcher.sweep(SweepRequest { indicators, ..Default::default() }).await;
+        assert_eq!(Answer::of(events.unwrap()).await.summary.status, Status::Complete);
+    };
+    assert_eq!(most_workers(&rig, sweep).await, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_source_with_an_underscore_is_searched_only_by_name_whatever_the_caller_may_see() {
+    let mut rig = Rig::new(1).await;
+    rig.add_source("_audit").await;
+    let audited = file(2, 2, 0..1).into_iter().map(|entry| Entry { source: "_audit", ..entry });
+    rig.publish(vec![vec![file(1, 4, 0..1), audited.collect()]]).await;
+    let asked =
+        SearchRequest { default_sources: Some(["web".into(), "_audit".into()].into()), ..request("*") };
+    assert_eq!(rig.search(asked.clone()).await.lines.len(), 4);
+    assert_eq!(
+        rig.search(SearchRequest { sources: Some(vec!["_audit".into()]), ..asked }).await.lines.len(),
+        2
+    );
 }

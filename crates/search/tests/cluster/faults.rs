@@ -360,3 +360,20 @@ async fn damage_costs_only_the_queries_that_meet_it() {
     let count = rig.search(request(&format!("{BUSY} | count"))).await;
     assert_eq!((count.summary.status, &count.rows[0]["count"]), (Status::Complete, &2500.into()));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_behind_a_slow_link_still_shares_out_large_hunts_and_others_avoid_it() {
+    let mut rig = Rig::with_own_reads(6).await;
+    rig.publish((0..600).map(|n| vec![file(n, 2, 0..1000)]).collect()).await;
+    rig.network.set_lag(&rig.nodes[5].address, Duration::from_millis(500));
+    for (node, avoided) in [(5, 0), (0, 1)] {
+        let (searcher, mut places) = (&rig.nodes[node].searcher, 0);
+        for hunt in 0..4 {
+            let answer = Answer::of(searcher.search(request(&format!("10.9.9.{hunt}"))).await.unwrap()).await;
+            answer.assert_exact(&[]);
+            places = answer.summary.stats.workers;
+            sleep(Duration::from_millis(1500)).await;
+        }
+        assert!(places >= 4 && searcher.metrics().nodes_avoided <= avoided, "node {node} used {places}");
+    }
+}

@@ -11,4 +11,5 @@ mod resident;
 mod rig;
 mod routers;
 mod snapshots;
+mod surroundings;
 mod year;

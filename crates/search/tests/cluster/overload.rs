@@ -11,9 +11,15 @@ use crate::logs::file;
 use crate::rig::{Answer, Rig, request};
 
 const SEGMENTS: u64 = 1000;
+/// A line is known to grow once a hunt has waited in it for 1.5 s. At twice the capacity, that hunt comes after 1.5 s.
+const RECOGNISED_WITHIN: Duration = Duration::from_secs(3);
 
 async fn cluster() -> Rig {
-    let mut rig = Rig::with(3, Config { hunt_requests_per_core: 512, ..Config::default() }).await;
+    cluster_with(Config::default()).await
+}
+
+async fn cluster_with(config: Config) -> Rig {
+    let mut rig = Rig::with(3, config).await;
     rig.publish((0..SEGMENTS).map(|n| vec![file(n, 2, n as i64..n as i64 + 1)]).collect()).await;
     sleep(Duration::from_secs(5)).await;
     rig
@@ -24,6 +30,8 @@ struct Tally {
     /// In seconds, shortest first.
     answered: Vec<f64>,
     refused: Vec<f64>,
+    /// Of the refused hunts that came once the overload had lasted `RECOGNISED_WITHIN`.
+    slowest_later_refusal: f64,
     requests: u64,
     seconds: f64,
 }
@@ -31,7 +39,8 @@ struct Tally {
 /// Hunts arrive evenly at all nodes, however many are waiting. Hunt `n` is of principal `name(n)`.
 async fn offer(rig: &Rig, hunts: u32, seconds: u64, name: impl Fn(u32) -> String) -> Tally {
     let hunt = async |number: u32| {
-        sleep(Duration::from_secs(seconds) * number / hunts).await;
+        let due = Duration::from_secs(seconds) * number / hunts;
+        sleep(due).await;
         let asked = SearchRequest { principal: name(number), ..request(&format!("10.9.9.{}", number % 250)) };
         let started = Instant::now();
         let requests = match rig.nodes[number as usize % rig.nodes.len()].searcher.search(asked).await {
@@ -43,13 +52,16 @@ async fn offer(rig: &Rig, hunts: u32, seconds: u64, name: impl Fn(u32) -> String
             Err(SearchError::Overloaded) => None,
             Err(error) => panic!("{error}"),
         };
-        (started.elapsed().as_secs_f64(), requests)
+        (started.elapsed().as_secs_f64(), requests, due)
     };
     let started = Instant::now();
     let mut ends = join_all((0..hunts).map(hunt)).await;
     ends.sort_by(|a, b| a.0.total_cmp(&b.0));
     let mut tally = Tally { seconds: started.elapsed().as_secs_f64(), ..Tally::default() };
-    for (wait, requests) in ends {
+    for (wait, requests, due) in ends {
+        if requests.is_none() && due >= RECOGNISED_WITHIN {
+            tally.slowest_later_refusal = wait;
+        }
         if requests.is_some() { &mut tally.answered } else { &mut tally.refused }.push(wait);
         tally.requests += requests.unwrap_or(0);
     }
@@ -80,12 +92,22 @@ impl Tally {
 
 #[tokio::test(start_paused = true)]
 async fn a_burst_queues_and_a_lasting_overload_is_refused_quickly_without_loss_of_throughput() {
-    let rig = cluster().await;
+    check_overload(cluster().await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn overload_is_met_alike_with_four_times_the_requests_under_way() {
+    check_overload(cluster_with(Config { hunt_requests_per_core: 512, ..Config::default() }).await).await;
+}
+
+async fn check_overload(rig: Rig) {
     let burst = offer(&rig, 150, 0, |_| "one".into()).await;
     assert!(burst.refused.is_empty());
     for principals in [1, 400] {
         let overload = offer(&rig, 1200, 10, |number| format!("{}", number % principals)).await;
-        assert!(overload.refused.len() > 300 && overload.refused[overload.refused.len() / 2] <= 1.0);
+        assert!(overload.refused.len() > 300 && overload.refused.iter().all(|wait| *wait < 1.7));
+        // Half a second in line, after the time that it takes to learn which line is the hunt's.
+        assert!(overload.slowest_later_refusal < 0.7, "{}", overload.slowest_later_refusal);
         assert!(overload.rate() > 0.9 * burst.rate() && overload.slowest() < 4.0);
         assert!(overload.requests_each() < 1.1 * burst.requests_each());
         let after = offer(&rig, 10, 1, |_| "0".into()).await;
@@ -118,7 +140,7 @@ async fn a_store_that_stalls_under_load_is_given_less_and_hunts_are_refused() {
     };
     let (stalled, most_workers) = tokio::join!(offer(&rig, 400, 10, |_| "one".into()), most_workers);
     println!("{most_workers} workers");
-    // A slice here is 50 probes, and each node may have 1,024 under way and a quarter as many set aside.
-    assert!(most_workers <= 3 * 1280 / 50 + 12 && stalled.refused.len() > 300);
+    // A slice here is 50 probes, and each node may have 256 under way and a quarter as many set aside.
+    assert!(most_workers <= 3 * 320 / 50 + 12 && stalled.refused.len() > 300);
     assert!(offer(&rig, 10, 1, |_| "one".into()).await.refused.is_empty());
 }

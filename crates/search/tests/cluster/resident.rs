@@ -1,7 +1,10 @@
 //! Slices that a node does itself.
 
+use std::time::Duration;
+
 use spoor_search::*;
 use spoor_store::testing::Faults;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::logs::{BUSY, Entry, file, scan};
 use crate::rig::{POISON, Rig, request};
@@ -50,7 +53,7 @@ async fn a_panic_in_the_node_costs_only_its_block() {
 #[tokio::test(start_paused = true)]
 async fn hunts_stay_exact_while_the_store_errs_and_stalls() {
     let rig = eight_segments().await;
-    let stall = std::time::Duration::from_secs(100_000);
+    let stall = Duration::from_secs(100_000);
     rig.faulty.set_faults(Faults { error_rate: 0.05, stall_rate: 0.05, stall, ..Faults::s3() });
     for host in (0..30).chain(0..30) {
         let address = format!("10.0.1.{host}");
@@ -58,4 +61,53 @@ async fn hunts_stay_exact_while_the_store_errs_and_stalls() {
             .await
             .assert_exact(&scan(&rig.entries, |entry| entry.address == address));
     }
+}
+
+/// A hunt that the node remembers, and then a store that answers no read.
+async fn remembered_and_hung() -> Rig {
+    let rig = eight_segments().await;
+    assert!(!rig.search(request("10.0.1.7")).await.lines.is_empty());
+    rig.faulty.set_faults(hung());
+    rig
+}
+
+fn hung() -> Faults {
+    Faults { stall_rate: 1.0, stall: Duration::from_secs(100_000), ..Faults::s3() }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_hunt_ends_as_partial_when_reads_hang() {
+    let rig = remembered_and_hung().await;
+    let answer = timeout(Duration::from_secs(60), rig.search(request("10.0.1.7"))).await.unwrap();
+    assert_eq!(answer.summary.status, Status::Partial);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_hunt_is_cancelled_at_once() {
+    let rig = remembered_and_hung().await;
+    let searcher = &rig.nodes[2].searcher;
+    let cancel = async {
+        sleep(Duration::from_millis(200)).await;
+        searcher.cancel(searcher.queries(None).await.running[0].id.clone(), None).await;
+    };
+    let (asked, ()) =
+        tokio::join!(timeout(Duration::from_millis(500), searcher.search(request("10.0.1.7"))), cancel);
+    assert!(matches!(asked, Ok(Err(SearchError::Cancelled))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_hunt_is_refused_as_soon_as_a_new_one_by_a_node_without_the_store() {
+    let rig = remembered_and_hung().await;
+    rig.nodes[2].catalog_store.set_faults(hung());
+    sleep(Duration::from_secs(30)).await;
+    let refused_after = async |query| {
+        let started = Instant::now();
+        assert!(matches!(
+            rig.nodes[2].searcher.search(request(query)).await,
+            Err(SearchError::Unavailable(_))
+        ));
+        started.elapsed()
+    };
+    let (new, repeated) = tokio::join!(refused_after("10.0.1.8"), refused_after("10.0.1.7"));
+    assert!(repeated <= new, "{repeated:?} and {new:?}");
 }

@@ -1,6 +1,7 @@
 //! Evaluates plans: the rarest term of each first, the rest only where blocks remain, and long lists
 //! only where they are worth their length.
 
+use std::borrow::Borrow;
 use std::mem;
 
 use futures::future::try_join_all;
@@ -28,11 +29,15 @@ impl SegmentReader {
     }
 
     /// As `probe` for each plan, sharing and coalescing page reads.
-    pub async fn probe_many(&self, plans: &[Plan], scope: &Scope) -> Result<Vec<BlockSet>, SegmentError> {
+    pub async fn probe_many(
+        &self,
+        plans: &[impl Borrow<Plan>],
+        scope: &Scope,
+    ) -> Result<Vec<BlockSet>, SegmentError> {
         if self.is_outside(scope) {
             return Ok(vec![BlockSet::default(); plans.len()]);
         }
-        let needs = || plans.iter().map(|plan| plan.need(self.tables.layout.generation));
+        let needs = || plans.iter().map(|plan| plan.borrow().need(self.tables.layout.generation));
         let mut answers = Answers::default();
         let mut lookups = Vec::new();
         needs().for_each(|need| need.first_lookups(&mut lookups));
