@@ -132,8 +132,30 @@ impl FollowUp {
         }
         let about_fields =
             tested.into_iter().map(|(field, test)| timeout(PATIENCE, self.about_field(field, test)));
-        let about_fields = join_all(about_fields.collect::<Vec<_>>()).await;
-        habits.into_iter().chain(about_fields.into_iter().flatten().flatten()).collect()
+        let mut loosened = Vec::new();
+        with_open_edges(&self.query.filter, &mut loosened);
+        let about_edges =
+            loosened.into_iter().map(|(term, loose)| timeout(PATIENCE, self.about_edge(term, loose)));
+        let (about_fields, about_edges) = tokio::join!(
+            join_all(about_fields.collect::<Vec<_>>()),
+            join_all(about_edges.collect::<Vec<_>>())
+        );
+        habits.into_iter().chain(about_fields.into_iter().chain(about_edges).flatten().flatten()).collect()
+    }
+
+    async fn about_edge(&self, term: &Expr, loose: Expr) -> Option<String> {
+        let is_address = matches!(term, Expr::Leaf(Leaf { test: Test::Network { .. }, .. }));
+        // With many logs nobody can say. An address is mostly absent, and a folder mostly has a name beside it.
+        let is_likely = self.finds(loose.clone()).await.unwrap_or(!is_address);
+        if !is_likely || self.finds(term.clone()).await == Some(true) {
+            return None;
+        }
+        Some(match is_address {
+            true => format!(
+                "`{term}` with a short port and no brackets reads as another address; `{loose}` finds such lines."
+            ),
+            false => format!("`{term}` is not found where a letter or digit adjoins it; try `{loose}`."),
+        })
     }
 
     async fn about_unseen(&self) -> Vec<String> {
@@ -269,6 +291,39 @@ fn wanted_fields<'a>(filter: &'a Expr, into: &mut Wanted<'a>) {
             }
         }
         Expr::Leaf(_) => {}
+    }
+}
+
+/// The first terms that may miss for no other reason than their edges, each with a term that does not.
+fn with_open_edges<'a>(filter: &'a Expr, into: &mut Vec<(&'a Expr, Expr)>) {
+    let (field, test) = match filter {
+        Expr::And(terms) | Expr::Or(terms) => {
+            return terms.iter().for_each(|term| with_open_edges(term, into));
+        }
+        Expr::Leaf(Leaf { field, test }) if into.len() < MOST_FIELDS => (field, test),
+        _ => return,
+    };
+    let loose = match test {
+        Test::Network { network, whole: false } if network.is_single() && !network.is_ipv4() => {
+            Pattern::literal(Edge::Word, &format!("{network}:"), Edge::Open)
+        }
+        Test::Pattern(pattern) if let Some(text) = pattern.as_literal() => {
+            let open =
+                |edge, at_folder: bool| if edge == Edge::Word && at_folder { Edge::Open } else { edge };
+            let ends_folder = text.ends_with(['\\', '/']);
+            let starts_folder =
+                text.starts_with('\\') && !text.starts_with(r"\\") || text.starts_with('/') && ends_folder;
+            Pattern {
+                start: open(pattern.start, starts_folder),
+                end: open(pattern.end, ends_folder),
+                ..pattern.clone()
+            }
+        }
+        _ => return,
+    };
+    let loose = Expr::leaf(field.clone(), Test::Pattern(loose));
+    if loose != *filter {
+        into.push((filter, loose));
     }
 }
 

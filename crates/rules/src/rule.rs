@@ -207,6 +207,9 @@ fn id(document: &Node) -> Result<String, String> {
     if id.is_empty() || id.len() > MAX_ID_BYTES || id.contains(char::is_control) {
         return Err(format!("an `id` is 1 to {MAX_ID_BYTES} bytes with no control characters"));
     }
+    if matches!(&*id, "." | "..") {
+        return Err(format!("`{id}` cannot be an `id`, since no URL can name it"));
+    }
     Ok(id)
 }
 

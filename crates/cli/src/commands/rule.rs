@@ -83,7 +83,7 @@ pub async fn run(command: Command, client: Client) -> Result<ExitCode> {
             }
             return show_answer(
                 client.post(&["backtests"], &request).lines().await?,
-                &pipeline.unwrap_or_default(),
+                &format!("* | {}", pipeline.unwrap_or_default().trim().trim_start_matches('|')),
                 shown.output,
                 shown.stats,
             )

@@ -26,6 +26,7 @@ pub async fn show_answer(mut events: Lines, query: &str, format: Format, stats: 
     let (mut printer, mut progress) = (Printer::new(format), ProgressLine::default());
     let (query, mut nothing_counted) = (spoor_query::parse(query), false);
     let (mut any_rejected, mut skipped_cost) = (false, None::<Cost>);
+    printer.outlive_reader(true);
     loop {
         // Output is flushed only when the node has nothing more for now.
         if events.advance().now_or_never().transpose()?.is_none() {
@@ -37,12 +38,18 @@ pub async fn show_answer(mut events: Lines, query: &str, format: Format, stats: 
         let json = events.current().context("the answer was cut short")?;
         progress.clear();
         if json.starts_with(LINE_START) {
+            printer.outlive_reader(false);
             print_line(&mut printer, json)?;
             continue;
         }
         let event = serde_json::from_slice(json).context("cannot read the node's answer")?;
         if let (Event::Row { values }, Ok(query)) = (&event, &query) {
             nothing_counted |= query.pipeline.counted_nothing(values);
+        }
+        match &event {
+            Event::Row { .. } if !nothing_counted => printer.outlive_reader(false),
+            Event::Summary(_) => printer.outlive_reader(true),
+            _ => {}
         }
         any_rejected |= matches!(event, Event::Rejected(_));
         match event {

@@ -22,17 +22,50 @@ pub enum Format {
 
 pub struct Printer {
     pub format: Format,
-    out: BufWriter<io::StdoutLock<'static>>,
+    out: BufWriter<Output>,
     terminal: bool,
     columns: Vec<String>,
     widths: Vec<usize>,
     held: Vec<Vec<String>>,
 }
 
+struct Output {
+    stdout: io::StdoutLock<'static>,
+    may_be_closed: bool,
+}
+
+impl Output {
+    fn tolerate<T>(&self, result: io::Result<T>, otherwise: T) -> io::Result<T> {
+        match result {
+            Err(error) if self.may_be_closed && error.kind() == io::ErrorKind::BrokenPipe => Ok(otherwise),
+            other => other,
+        }
+    }
+}
+
+impl Write for Output {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let written = self.stdout.write(bytes);
+        self.tolerate(written, bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        let flushed = self.stdout.flush();
+        self.tolerate(flushed, ())
+    }
+}
+
 impl Printer {
+    /// A closed pipe usually ends the command as a success. That must wait until there is a match.
+    pub fn outlive_reader(&mut self, outlives: bool) {
+        self.out.get_mut().may_be_closed = outlives;
+    }
+
     pub fn new(format: Format) -> Self {
-        let (terminal, out) =
-            (io::stdout().is_terminal(), BufWriter::with_capacity(1 << 16, io::stdout().lock()));
+        let (terminal, out) = (
+            io::stdout().is_terminal(),
+            BufWriter::with_capacity(1 << 16, Output { stdout: io::stdout().lock(), may_be_closed: false }),
+        );
         Self { format, out, terminal, columns: Vec::new(), widths: Vec::new(), held: Vec::new() }
     }
 

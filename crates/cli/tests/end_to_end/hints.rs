@@ -95,3 +95,68 @@ async fn hints_tell_a_limited_token_nothing_of_other_sources() {
         assert_eq!(said, format!("No line that was searched has a field `{field}`."));
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_term_that_misses_only_by_its_edge_gets_a_hint() {
+    let user = User::new().await;
+    user.land("logins.json", LOGINS).await;
+    user.land("net.log", "connection from 2001:db8::1:443 closed\n").await;
+    for (query, advice) in [
+        (r#""\Temp\""#, r#"`*"\temp\"*`"#),
+        (r"Image:Temp\ | count", r#"`Image:"temp\"*`"#),
+        ("2001:db8::1", r#"`"2001:db8::1:"*`"#),
+    ] {
+        let said = hints(&user, &[query]).await.to_lowercase();
+        assert!(said.contains(&advice.to_lowercase()), "{query}: {said}");
+    }
+    for query in ["2001:db8::2", r"\Other\", "Tem"] {
+        assert_eq!(hints(&user, &[query]).await, "", "{query}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_answer_with_no_match_exits_with_1_however_it_is_asked_for_or_read() {
+    let user = User::new().await;
+    user.land("logins.json", LOGINS).await;
+    user.add_rules("id: r\ntitle: r\nquery: user=nobody\n").await;
+    for pipeline in ["count", "| count"] {
+        assert_eq!(user.run(&["rule", "backtest", "r", pipeline]).await.code, 1, "{pipeline}");
+    }
+    for (query, code) in [("nobody", 1), ("nobody | count", 1), ("ann", 0), ("ann | count", 0)] {
+        for format in ["jsonl", "raw", "table"] {
+            let mut search = user.cluster.setup.command();
+            search
+                .args(["search", query, "--output", format])
+                .env("SPOOR_SERVER", user.cluster.client(0).url());
+            let (_, closed_pipe) = std::io::pipe().unwrap();
+            let ran = tokio::process::Command::from(search).stdout(closed_pipe).status().await.unwrap();
+            assert_eq!(ran.code(), Some(code), "{query} as {format}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rule_whose_id_no_url_can_name_is_refused() {
+    let user = User::new().await;
+    for id in [".", ".."] {
+        let rule = user.write("dots.yml", format!("id: '{id}'\ntitle: t\nquery: evil\n"));
+        assert_ne!(user.run(&["rule", "add", &rule]).await.code, 0);
+    }
+    assert!(user.json(&["rule", "list"]).await.is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_line_with_a_guessed_time_is_not_taken_for_the_one_that_replaced_it() {
+    let user = User::new().await;
+    let old = user.write("old.log", "wanted one\nwanted two\n");
+    let hour_ago = std::time::SystemTime::now() - std::time::Duration::from_secs(3600);
+    std::fs::File::open(&old).unwrap().set_modified(hour_ago).unwrap();
+    std::fs::rename(old, user.path("logs/app.log")).unwrap();
+    user.cluster.wait_until_indexed().await.unwrap();
+    let line = user.json(&["search", "two"]).await.remove(0);
+    let context = ["context", "logs", "app.log", "2", "-n", "0", "--time", line["time"].as_str().unwrap()];
+    assert_eq!(user.ok(&context).await, "wanted two\n");
+    user.land("app.log", "another one\nanother two\n").await;
+    let ran = user.run(&context).await;
+    assert!(ran.code == 2 && ran.out.is_empty(), "{}", ran.out);
+}
