@@ -25,38 +25,39 @@ function cells(event) {
   );
 }
 
-/** What is missing gets a column and rows of its own, so that it travels with the file. @param {object[]} rows @param {string[]} lacking */
-function csv(rows, lacking) {
-  const columns = Object.keys(rows[0] ?? {});
-  const last = (/** @type {string} */ cell) => (lacking.length ? [cell] : []);
+/** @param {unknown[]} values */
+const csvRow = (values) => values.map(csvCell).join(",");
+
+/**
+ * What is missing gets a column and rows of its own, so that it travels with the file.
+ * @param {string[]} columns @param {string[]} rows @param {string[]} lacking
+ */
+function csv(columns, rows, lacking) {
+  const header = lacking.length ? [...columns, "not covered"] : columns;
+  const ending = lacking.length ? ',""\r\n' : "\r\n";
   return [
-    [...columns, ...last("not covered")],
-    ...rows.map((row) => [...Object.values(row), ...last("")]),
-    ...lacking.map((what) => [...columns.map(() => ""), what]),
-  ]
-    .filter((values) => values.length)
-    .map((values) => `${values.map(csvCell).join(",")}\r\n`);
+    header.length ? `${csvRow(header)}\r\n` : "",
+    ...rows.map((row) => row + ending),
+    ...lacking.map((what) => `${csvRow([...columns.map(() => ""), what])}\r\n`),
+  ];
 }
 
 /** Gives what the user must know about the file, if anything. @param {"csv" | "jsonl"} format @param {string} path @param {object} request @param {AbortSignal} signal */
 export async function exportAnswer(format, path, request, signal) {
-  /** @type {any[]} */
-  const events = [];
-  const isResult = (/** @type {any} */ event) => ["line", "row", "indicator"].includes(event.type);
+  /** @type {string[][]} */
+  const [columns, rows, notSearched] = [[], [], []];
   const body = path === "search" ? { ...request, limit: LINES_MAX } : request;
   const summary = await answer(path, { body, signal }, (event) => {
-    if (isResult(event) || ["rejected", "skipped"].includes(event.type)) events.push(event);
+    const isNotSearched = ["rejected", "skipped"].includes(event.type);
+    if (isNotSearched) notSearched.push(`${event.text ?? event.indicator}: ${event.reason}`);
+    if (!["line", "row", "indicator"].includes(event.type) && !(isNotSearched && format === "jsonl")) return;
+    if (!rows.length) columns.push(...Object.keys(cells(event)));
+    rows.push(format === "csv" ? csvRow(Object.values(cells(event))) : `${JSON.stringify(event)}\n`);
   });
   // Any smaller limit is the query's own.
   const isCut = summary.lines >= LINES_MAX && missing(summary).length < summary.uncovered.length;
-  const lacking = [
-    ...events.filter((event) => !isResult(event)).map((it) => `${it.text ?? it.indicator}: ${it.reason}`),
-    ...(isCut ? summary.uncovered : missing(summary)).map(gapText),
-  ];
-  const parts =
-    format === "csv"
-      ? csv(events.filter(isResult).map(cells), lacking)
-      : [...events, summary].map((event) => `${JSON.stringify(event)}\n`);
+  const lacking = [...notSearched, ...(isCut ? summary.uncovered : missing(summary)).map(gapText)];
+  const parts = format === "csv" ? csv(columns, rows, lacking) : [...rows, `${JSON.stringify(summary)}\n`];
   const href = URL.createObjectURL(new Blob(parts));
   const extent = lacking.length ? "partial" : summary.uncovered.length ? "limited" : summary.status;
   h("a", { href, download: `spoor-${extent}.${format}` }).click();

@@ -18,6 +18,9 @@ export function watchStatus(show, signal) {
   if (report.status || report.silence) show(report);
 }
 
+/** The last report, or else the first. @param {AbortSignal} signal @returns {Promise<Report>} */
+export const someReport = (signal) => new Promise((resolve) => watchStatus(resolve, signal));
+
 /** Calls `act` when the node next answers. @param {() => unknown} act @param {AbortSignal} signal */
 export function whenNodeAnswers(act, signal) {
   reports.addEventListener("answer", act, { signal, once: true });

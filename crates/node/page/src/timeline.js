@@ -2,6 +2,7 @@
 
 import { answer, missing } from "./api.js";
 import { stepFor } from "./histogram.js";
+import { someReport } from "./status.js";
 
 const DAY_MS = 86400e3;
 
@@ -31,12 +32,17 @@ export function timelineOfLines(outline, lines, uncovered) {
 
 /**
  * Counts every match: by day if the range has no start, and again more finely if they lie close.
- * @param {object} request @param {Outline} outline @param {Timeline} ofLines of the newest lines @param {AbortSignal} signal
+ * @param {{sources?: string[]}} request @param {Outline} outline @param {Timeline} ofLines of the newest lines @param {AbortSignal} signal
  */
 export async function countTimeline(request, outline, ofLines, signal) {
+  const hasLostFiles = (await someReport(signal)).status?.sources.some(
+    (/** @type {any} */ { name, files_gone }) => files_gone > 0 && (request.sources?.includes(name) ?? true),
+  );
+  // The index would also count the lines of deleted files. Only reading the lines tells where those are.
+  const measure = hasLostFiles ? "count(@raw) as count" : "count";
   /** @param {number} step @returns {Promise<Timeline>} */
   async function countBy(step) {
-    const query = `${outline.matching} | histogram ${step / 1000}s`;
+    const query = `${outline.matching} | stats ${measure} by @time(${step / 1000}s)`;
     /** @type {[number, number][]} */
     const points = [];
     const summary = await answer("search", { body: { ...request, query }, signal }, (event) => {

@@ -15,6 +15,10 @@ setUp(() => {
     "old.json": old,
     "new.json": jsonLines([{ time: hour(400), ip: "203.0.113.9", peer: "192.0.2.1" }]),
   });
+  const early = jsonLines([{ time: hour(-50), ip: "203.0.113.9" }]);
+  addSource("early", { "old.json": old, "early.json": early });
+  spoor("status", "--wait");
+  rmSync(join(folder, "early", "early.json"));
   spoor("status", "--wait");
   rmSync(join(folder, "app", "new.json"));
 });
@@ -29,6 +33,12 @@ test("a histogram that the index counted is hatched where lines cannot be read",
   const peak = await page.locator(".peak", { hasText: /^30\d / }).innerText();
   assert.doesNotMatch(peak, /in all/);
   assert.equal(await page.locator(".histogram .uncovered").count(), 1);
+});
+
+test("a deleted file is hatched before the lines shown have reached it", async () => {
+  await open("search", { q: "203.0.113.9", sources: "early" });
+  await page.locator(".peak", { hasText: /^30\d / }).waitFor();
+  assert.match(await page.locator(".histogram .uncovered").getAttribute("title"), /^early/);
 });
 
 test("a partial CSV export names the source and the time that it lacks", async () => {

@@ -58,7 +58,7 @@ test("a Save shows no earlier result, and goes on when the view is left", async 
   await said("unchanged");
   const [left, leave] = gate();
   await page.route("**/api/v1/rule*", (route) => left.then(() => route.continue()));
-  context.after(() => page.unrouteAll({ behavior: "wait" }));
+  context.after(() => (leave(), page.unrouteAll({ behavior: "wait" })));
   await box().fill("id: left\nquery: edited\n");
   await press("Save");
   assert.equal(await page.locator(".said.good").count(), 0);
@@ -76,7 +76,7 @@ test("a Save that fails after the view was left says so", async (context) => {
   await edit("failing");
   const [left, leave] = gate();
   await page.route("**/api/v1/rule*", (route) => left.then(() => route.abort()));
-  context.after(() => page.unrouteAll({ behavior: "wait" }));
+  context.after(() => (leave(), page.unrouteAll({ behavior: "wait" })));
   await press("Save");
   await page.getByRole("link", { name: "Health" }).click();
   await page.locator(".health").waitFor();
