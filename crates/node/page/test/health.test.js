@@ -53,10 +53,11 @@ test(
   "known_issue_page_cut_json_list: health names a plain JSON file that ends inside its list",
   { todo: true },
   async () => {
-    land("app", {
-      "trail.json": '{"Records":[{"eventTime":"2026-03-01T00:00:00Z","a":"one"},{"eventTime":"20',
+    addSource("trail", {
+      "a.json": '{"Records":[{"eventTime":"2026-03-01T00:00:00Z","a":"one"},{"eventTime":"20',
     });
+    land("trail", {});
     await open("health");
-    await cell("trail.json").waitFor();
+    await page.locator(".fault", { hasText: /trail.*(in part|cut short)/ }).waitFor();
   },
 );
