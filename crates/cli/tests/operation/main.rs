@@ -13,6 +13,7 @@ mod revocation;
 mod sealing;
 mod stored;
 mod subscription;
+mod timing;
 mod upgrade;
 
 use std::path::Path;

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use futures::TryStreamExt;
 use object_store::ObjectStoreExt;
 use spoor_lab::harness::{Cluster, Node, Setup, bucket, wait_for};
-use spoor_lab::store::{Args, Faults, Server};
+use spoor_lab::store::{Args, Faults, Server, Stats};
 use spoor_store::{Store, object_path};
 
 use crate::{add_rules, setup};
@@ -36,6 +36,10 @@ impl Site {
 
     pub fn bucket(&self) -> Store {
         bucket(&self.server.endpoint(), "site").unwrap()
+    }
+
+    pub async fn stats(&self) -> Stats {
+        self.server.admin().stats().await.unwrap()
     }
 
     pub async fn set_faults(&self, faults: Faults) {
