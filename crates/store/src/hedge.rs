@@ -68,7 +68,20 @@ impl Hedger {
     }
 
     /// The first success among the attempts, or the last failure. `attempt` is told whether it is a hedge.
-    pub async fn run<T, E, F>(&self, bytes: u64, mut attempt: impl FnMut(bool) -> F) -> Result<T, E>
+    pub async fn run<T, E, F>(&self, bytes: u64, attempt: impl FnMut(bool) -> F) -> Result<T, E>
+    where
+        F: Future<Output = Result<T, E>>,
+    {
+        self.run_unless(|| false, bytes, attempt).await
+    }
+
+    /// Sends no hedge while an attempt `is_moving`: on a slow link it would only take half of the link from it.
+    pub(crate) async fn run_unless<T, E, F>(
+        &self,
+        is_moving: impl Fn() -> bool,
+        bytes: u64,
+        mut attempt: impl FnMut(bool) -> F,
+    ) -> Result<T, E>
     where
         F: Future<Output = Result<T, E>>,
     {
@@ -89,7 +102,7 @@ impl Hedger {
                     }
                 }
                 () = tokio::time::sleep_until(started + delay), if self.enabled => {
-                    if self.state.lock().spend(reserve) {
+                    if !is_moving() && self.state.lock().spend(reserve) {
                         attempts.push(attempt(true));
                     }
                     reserve = 0.0;

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use object_store::path::Path;
 use object_store::{Error, PutOptions};
 
+use crate::s3::Sending;
 use crate::traffic::{Held, Traffic, persist};
 use crate::{Store, sent_once};
 
@@ -14,8 +15,11 @@ const WRITE_ALLOWANCE_BYTES: u64 = 8 << 20;
 /// Uploads an object whose name is only ever used for these bytes, which makes it safe to send twice.
 pub async fn put_immutable(store: &Store, path: &Path, bytes: Bytes) -> Result<(), Error> {
     let (traffic, weight) = (Traffic::of(store), bytes.len() as u64 * 2 + WRITE_ALLOWANCE_BYTES);
-    let options = || PutOptions { extensions: sent_once(), ..PutOptions::default() };
-    let hedged = || traffic.uploads.run(weight, |_| store.put_opts(path, bytes.clone().into(), options()));
+    let (sending, mut extensions) = (Sending::default(), sent_once());
+    extensions.insert(sending.clone());
+    let options = PutOptions { extensions, ..PutOptions::default() };
+    let attempt = |_| store.put_opts(path, bytes.clone().into(), options.clone());
+    let hedged = || traffic.uploads.run_unless(|| sending.is_moving(), weight, attempt);
     persist(traffic.writes(), &Held::default(), hedged).await.map(drop)
 }
 

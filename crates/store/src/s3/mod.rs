@@ -22,3 +22,4 @@ pub use cloud::{Cloud, Grant};
 pub(crate) use refusal::causes;
 pub use refusal::{Refusal, RefusalKind};
 pub(crate) use service::Cold;
+pub(crate) use silence::Sending;

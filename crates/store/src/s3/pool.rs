@@ -26,7 +26,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::client::{CONNECT_TIMEOUT, CONNECTION_IDLE_FOR, TLS, addresses_of};
-use super::silence::{Metered, PATIENCE, Progress, timed_out};
+use super::silence::{Metered, PATIENCE, Progress, Sending, timed_out};
 
 /// About as many handshakes as one thread can compute while the first one's replies travel.
 const OPENING_MAX: usize = 32;
@@ -85,6 +85,9 @@ impl Pool {
         let sent_by = Instant::now() + PATIENCE;
         loop {
             let mut connection = timeout_at(sent_by, self.take_ready()).await.map_err(|_| timed_out())??;
+            if let Some(sending) = request.extensions().get::<Sending>() {
+                sending.begin(&connection.sent, request.body().content_length());
+            }
             let reply = tokio::select! {
                 biased;
                 reply = connection.requests.try_send_request(request) => reply,
@@ -233,19 +236,23 @@ mod tests {
             let (ours, mut theirs) = tokio::io::duplex(1_000);
             let pool = Pool::start(Uri::default());
             pool.hand_on(speak_http(ours).await);
+            let sending = Sending::default();
             let server = async {
-                for _ in 0..seconds_of_reading {
+                for second in 0..seconds_of_reading {
                     sleep(Duration::from_secs(1)).await;
+                    assert!(second == 0 || sending.is_moving());
                     theirs.read_exact(&mut [0; 40_000]).await.unwrap();
                 }
                 if is_answered {
                     theirs.write_all(b"HTTP/1.1 204 Done\r\n\r\n").await.unwrap();
                 }
             };
-            let (request, started) =
-                (http::Request::put("/a").body(vec![0; 4_000_000].into()), Instant::now());
+            let (request, started) = (
+                http::Request::put("/a").extension(sending.clone()).body(vec![0; 4_000_000].into()),
+                Instant::now(),
+            );
             let (reply, ()) = tokio::join!(pool.send(request.unwrap()), server);
-            assert_eq!(reply.is_ok(), is_answered);
+            assert_eq!((reply.is_ok(), sending.is_moving()), (is_answered, false));
             assert!(started.elapsed() <= Duration::from_secs(seconds_of_reading) + PATIENCE);
         }
     }

@@ -260,6 +260,7 @@ impl Service {
         let target =
             if target.starts_with("/?") && !route.prefix.is_empty() { &target[1..] } else { &target };
         let mut request = HttpRequest::new(made.body().clone());
+        *request.extensions_mut() = made.extensions().clone();
         *request.method_mut() = made.method().clone();
         *request.uri_mut() = [&route.prefix, target].concat().try_into().map_err(Refusal::lasting)?;
         let headers = request.headers_mut();

@@ -18,9 +18,31 @@ pub(super) const PATIENCE: Duration = Duration::from_secs(30);
 /// A trickle of single bytes is no progress.
 const STEP_BYTES: usize = 32 << 10;
 
-/// When the last whole step had moved, and the bytes since.
+/// The kernel takes a slow upload in bursts, seconds apart.
+const LONGEST_PAUSE: Duration = Duration::from_secs(10);
+
+/// When the last whole step had moved, and the bytes in all.
 #[derive(Clone)]
 pub(super) struct Progress(Arc<Mutex<(Instant, usize)>>);
+
+/// In a request's extensions, shows its sender how far it has come: its connection, and the count at which it is sent.
+#[derive(Clone, Default)]
+pub(crate) struct Sending(Arc<Mutex<Option<(Progress, usize)>>>);
+
+impl Sending {
+    pub(super) fn begin(&self, connection: &Progress, bytes: usize) {
+        let sent_at = connection.0.lock().1 + bytes;
+        *self.0.lock() = Some((connection.clone(), sent_at));
+    }
+
+    /// Whether its body is still on its way out.
+    pub fn is_moving(&self) -> bool {
+        self.0.lock().as_ref().is_some_and(|(connection, sent_at)| {
+            let (moved_at, sent) = *connection.0.lock();
+            sent < *sent_at && moved_at.elapsed() < LONGEST_PAUSE
+        })
+    }
+}
 
 impl Progress {
     pub fn new() -> Self {
@@ -29,10 +51,10 @@ impl Progress {
 
     fn note(&self, bytes: usize) {
         let mut last = self.0.lock();
-        last.1 += bytes;
-        if last.1 >= STEP_BYTES {
-            *last = (Instant::now(), 0);
+        if last.1 % STEP_BYTES + bytes >= STEP_BYTES {
+            last.0 = Instant::now();
         }
+        last.1 += bytes;
     }
 
     fn poll_stalled(&self, mut timer: Pin<&mut Sleep>, context: &mut Context<'_>) -> Poll<HttpError> {
