@@ -34,6 +34,7 @@ mod sections;
 mod time;
 pub mod vector;
 mod view;
+mod wrapping;
 
 pub use block::{Block, OwnedBlock, RawRecord};
 pub use codec::text_of;
@@ -50,5 +51,5 @@ pub use record::{Parser, Record};
 pub use reopen::BlockReader;
 pub use resume::{is_asides, narrow, needs_sidecar, own_records};
 pub use sections::Sections;
-pub use time::TimeDoubt;
+pub use time::{TimeDoubt, WallClock};
 pub use view::Field;

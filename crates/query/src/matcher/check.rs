@@ -2,6 +2,7 @@
 
 use memchr::memmem::Finder;
 use regex::bytes::{Regex, RegexBuilder};
+use spoor_records::WallClock;
 
 use super::InvalidRegex;
 use super::glob::Glob;
@@ -210,14 +211,22 @@ pub(crate) fn is_domain_at(text: &[u8], start: usize, end: usize) -> bool {
 }
 
 fn time_part(text: &[u8], unit: TimeUnit) -> Option<i64> {
-    let written = jiff::fmt::temporal::Pieces::parse(text).ok()?;
-    let (date, time) = (written.date(), written.time().unwrap_or_default());
+    // Events are not dated by every form of ISO 8601, nor by every year.
+    let iso = jiff::fmt::temporal::Pieces::parse(text).ok().map(|written| {
+        let (date, time) = (written.date(), written.time().unwrap_or_default());
+        WallClock { year: Some(date.year()), month_and_day: Some((date.month(), date.day())), time }
+    });
+    let WallClock { year, month_and_day, time } = iso.or_else(|| WallClock::of(text))?;
     Some(match unit {
         TimeUnit::Minute => time.minute().into(),
         TimeUnit::Hour => time.hour().into(),
-        TimeUnit::Day => date.day().into(),
-        TimeUnit::Week => date.iso_week_date().week().into(),
-        TimeUnit::Month => date.month().into(),
-        TimeUnit::Year => date.year().into(),
+        TimeUnit::Day => month_and_day?.1.into(),
+        TimeUnit::Week => jiff::civil::Date::new(year?, month_and_day?.0, month_and_day?.1)
+            .ok()?
+            .iso_week_date()
+            .week()
+            .into(),
+        TimeUnit::Month => month_and_day?.0.into(),
+        TimeUnit::Year => year?.into(),
     })
 }

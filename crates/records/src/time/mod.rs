@@ -14,6 +14,7 @@ mod other_fields;
 mod placing;
 mod small_letters;
 mod usual;
+mod wall_clock;
 mod written;
 mod zones;
 
@@ -37,6 +38,7 @@ pub(crate) use habits::{Habits, learn_date_order, learn_habits};
 pub(crate) use in_text::{find_with_clock, is_level};
 use locate::{in_usual_place, locate};
 pub(crate) use other_fields::in_stated_zone;
+pub use wall_clock::WallClock;
 pub(crate) use written::{scan, scan_date_and_clock, whole};
 
 const SECONDS_PER_DAY: i64 = 86_400;

@@ -1,5 +1,7 @@
 //! Lines that a rule's author would expect it to find, in forms that hide them easily.
 
+use serde_json::json;
+
 use crate::{matched_ids, matches, rule_set, source};
 
 fn fires(logsource: &str, selection: &str, log: &str) -> bool {
@@ -75,4 +77,44 @@ fn user_data_is_read_in_every_channel_whatever_its_element_is_called() {
             assert_eq!(fires("product: windows", "Param1: eve", &log), expected, "{log}");
         }
     }
+}
+
+#[test]
+fn an_exclusion_holds_for_a_wrapped_record_but_not_for_json_that_a_message_quotes() {
+    let set = rule_set("id: r\nquery: truncate NOT user=backup");
+    for (log, fires) in [
+        (r#"{"user":"eve","sql":"truncate"}"#, true),
+        (r#"{"user":"backup","sql":"truncate"}"#, false),
+        (r#"10:00:00 INFO {"user":"backup","sql":"truncate"}"#, false),
+        (r#"{"user":"b%61ckup","sql":"truncate"}"#, true),
+        (r#"ran truncate -- {"user":"backup"}"#, true),
+    ] {
+        for wrapped in [
+            json!({ "log": format!("{log}\n"), "stream": "stdout", "pod": "a" }),
+            json!({ "message": log, "@timestamp": "2026-03-01T10:00:00Z", "agent": { "type": "filebeat" } }),
+            json!({ "MESSAGE": log, "_PID": "7", "PRIORITY": "6" }),
+        ] {
+            assert_eq!(!matched_ids(&set, &source("s"), &wrapped.to_string()).is_empty(), fires, "{wrapped}");
+        }
+    }
+}
+
+#[test]
+fn time_modifiers_read_every_time_that_an_event_can_have() {
+    let selection = "t|hour: 3, t|minute: 7, t|day: 21, t|month: 3";
+    for time in [
+        "2026-03-21T03:07:00+02:00",
+        "2026/03/21 03:07:00",
+        "2026-03-21 03:07:00 UTC",
+        "21/Mar/2026:03:07:00 -0500",
+        "Mar 21 03:07:00",
+        "21/03/2026 03:07:00",
+        "3/21/2026 3:07:00 AM",
+        "1774062420",
+    ] {
+        let log = format!(r#"{{"t":"{time}"}}"#);
+        assert!(fires("", selection, &log) && !fires("", "t|hour|gt: 3", &log), "{time}");
+    }
+    let ambiguous = r#"{"t":"01/02/2026 03:07:00"}"#;
+    assert!(fires("", "t|hour: 3, t|year: 2026", ambiguous) && !fires("", "t|day|gt: 0", ambiguous));
 }
