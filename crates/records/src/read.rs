@@ -52,6 +52,8 @@ pub struct FileSummary {
     pub unreadable: Option<String>,
     /// Records with bytes that are no text in the file's encoding, so that words in them may not be found.
     pub garbled_records: u64,
+    /// It ends inside a list of JSON records, so that it was probably cut short. All that it holds was read.
+    pub ends_in_list: bool,
     /// The last record of an [open](Following::is_open) file was left out.
     pub is_unfinished: bool,
 }
@@ -164,6 +166,7 @@ pub fn follow_file(
             summary.blocks += 1;
             summary.garbled_records += garbled::count(bytes, &spans, is_utf16);
         }
+        summary.ends_in_list = progress.ends_in_broken_list || framer.is_in_list();
         let passed = if oversized.is_some() { framed } else { progress.kept };
         summary.is_unfinished |= is_open && passed < framed;
         on_text(&content.bytes()[..passed]);
@@ -192,6 +195,7 @@ pub fn follow_file(
     if let Some(block) = flow.is_continue().then(|| asides.take(&file, &context, first_time)).flatten() {
         let _ = sink(&block.as_block());
     }
+    summary.ends_in_list &= flow.is_continue() && !is_open && summary.unreadable.is_none();
     summary.bytes = content.position();
     summary.warning = context.time.warning().or_else(|| warning_of_layout(&context));
     Ok(summary)

@@ -33,39 +33,46 @@ pub(super) fn add_prefix(prefix: &[u8], fields: &mut Fields<'_>) -> Option<()> {
 
 /// Devices and relays bend the RFCs, so this asks only for their parts: times, each with a host and a program at most.
 fn is_only_header(mut rest: &[u8]) -> bool {
-    const WORDS_AFTER_TIME: usize = 2;
+    /// A host, and a product's name of two words.
+    const WORDS_AFTER_TIME: usize = 3;
     /// RFC 5424 adds a process, a message's ID and structured data.
     const STRUCTURED_WORDS: usize = 5;
-    let (mut most, mut words_left, mut has_tag) = (WORDS_AFTER_TIME, 1, false);
+    let (mut words, mut is_syslog, mut is_structured) = (Vec::<&[u8]>::new(), false, false);
+    let mut most = 1;
     loop {
         rest = rest.trim_ascii_start();
         rest = &rest[octet_count(rest).map_or(0, |(_, length)| length)..];
         let priority =
             rest.strip_prefix(b"<").and_then(|it| split_once(it, b'>')).filter(|it| is_number(it.0));
         let length = if rest.is_empty() {
-            return true;
+            // After a time that any program may write, two plain words are more likely a message's first.
+            let is_prose =
+                words.len() > 1 && words.iter().all(|word| word.iter().all(u8::is_ascii_alphabetic));
+            return is_syslog || !is_prose || matches!(words[..], [b"stdout" | b"stderr", [_]]);
         } else if let Some((_, after)) = priority {
-            let structured = after.strip_prefix(b"1 ");
-            most = if structured.is_some() { STRUCTURED_WORDS } else { WORDS_AFTER_TIME };
-            // RFC 5424 may have a dash for the time.
-            (words_left, has_tag) = (most + usize::from(structured.is_some()), false);
-            rest.len() - structured.unwrap_or(after).len()
-        } else if let Some((_, length)) = time::scan(rest, Edition::Third) {
-            (words_left, has_tag) = (most, false);
+            (words, is_syslog, most) = (Vec::new(), true, WORDS_AFTER_TIME);
+            rest.len() - after.len()
+        } else if is_syslog && matches!(rest, [b'1', b' ', b'0'..=b'9' | b'-', ..]) {
+            (words, is_structured, most) = (Vec::new(), true, STRUCTURED_WORDS);
+            // A dash stands for a time that is not known.
+            if rest[2] == b'-' { 3 } else { 2 }
+        } else if let Some((civil, length)) = time::scan(rest, Edition::Third) {
+            words.clear();
+            (is_syslog, most) = (is_syslog || civil.year.is_none(), most.max(WORDS_AFTER_TIME));
             length + usize::from(rest.get(length) == Some(&b':'))
-        } else if most == STRUCTURED_WORDS && rest.starts_with(b"[") {
-            words_left = 0;
+        } else if is_structured && rest.starts_with(b"[") {
+            most = 0;
             memchr::memchr_iter(b']', rest)
                 .find(|&end| !is_escaped(rest, end))
                 .map_or(rest.len(), |end| end + 1)
         } else {
-            let word = &rest[..find_near(b' ', rest).unwrap_or(rest.len())];
+            let word = &rest[..memchr::memchr2(b' ', b'\t', rest).unwrap_or(rest.len())];
             let is_name =
                 !word.iter().any(|byte| b"\"='{".contains(byte)) && word[0] != b'[' && !time::is_level(word);
-            if words_left == 0 || has_tag || !is_name {
+            if words.len() >= most || words.last().is_some_and(|tag| tag.ends_with(b":")) || !is_name {
                 return false;
             }
-            (words_left, has_tag) = (words_left - 1, word.ends_with(b":"));
+            words.push(word);
             word.len()
         };
         rest = &rest[length..];

@@ -3,8 +3,9 @@
 use super::LineFormat;
 use super::escapes::{add_unescaped, byte_escape};
 use super::split::{Request, Words, find_near, is_number, request_parts, split_once, with_name};
+use crate::edition::Edition;
 use crate::fields::Fields;
-use crate::time::{self, Written};
+use crate::time::{self, Civil, Written};
 
 pub(super) const FORMAT: LineFormat = LineFormat { name: "web-access", parse };
 
@@ -24,7 +25,7 @@ fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
             fields.add(name, words.next()?);
         }
     } else if since_third {
-        add_client_from_left(before.strip_suffix(b" ")?, line, fields)?;
+        add_client_from_left(before.strip_suffix(b" ")?, line, civil, fields)?;
     } else {
         add_client(before.strip_suffix(b" ")?, line, fields)?;
     }
@@ -97,7 +98,7 @@ fn split_at_time(line: &[u8]) -> Option<(&[u8], &[u8])> {
 
 /// The user may also hold spaces, and look like a client. So that is the first address, or else word, before a lone dash.
 #[inline]
-fn add_client_from_left(text: &[u8], line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
+fn add_client_from_left(text: &[u8], line: &[u8], time: Civil, fields: &mut Fields<'_>) -> Option<()> {
     let clients = || {
         let dashes = memchr::memchr_iter(b'-', text)
             .filter(|&at| at > 1 && text[at - 1] == b' ' && text.get(at + 1) == Some(&b' '));
@@ -110,9 +111,9 @@ fn add_client_from_left(text: &[u8], line: &[u8], fields: &mut Fields<'_>) -> Op
     let found =
         clients().find(|((_, it), _)| is_address(it)).or_else(|| clients().find(|((_, it), _)| *it != b"-"));
     let Some(((before, client), dash)) = found else {
-        return is_no_message(text).then(|| add_client(text, line, fields))?;
+        return is_no_message(text, time).then(|| add_client(text, line, fields))?;
     };
-    is_no_message(before).then_some(())?;
+    is_no_message(before, time).then_some(())?;
     fields.add("client_ip", client);
     fields.add("ident", &text[dash..=dash]);
     fields.add("user", &text[dash + 2..]);
@@ -120,16 +121,25 @@ fn add_client_from_left(text: &[u8], line: &[u8], fields: &mut Fields<'_>) -> Op
     Some(())
 }
 
-/// False if the line is another log's, whose message only quotes a request. A container's runtime adds a time and two words.
+/// False if the line is another log's, whose message only quotes a request.
+///
+/// A container's runtime or a program's logger may add the time once more, and two words.
 #[inline]
-fn is_no_message(before: &[u8]) -> bool {
+fn is_no_message(before: &[u8], time: Civil) -> bool {
     if before.is_empty() {
         return true;
     }
-    let words = |text: &'_ [u8]| text.split(|&byte| byte == b' ').filter(|word| !word.is_empty()).count();
+    let words = |from: usize| before[from..].split(|&byte| byte == b' ').filter(|word| !word.is_empty());
+    let is_logged_with_it = |at: usize| {
+        let is_near =
+            |own: Civil| own.year.is_none() || own.year == time.year || (own.month, time.month) == (1, 12);
+        time::scan(&before[at..], Edition::Third).is_some_and(|(own, _)| is_near(own))
+    };
     !before.iter().any(|byte| b"=[".contains(byte))
-        && !before.split(|&byte| byte == b' ').any(time::is_level)
-        && time::find_with_clock(before).is_none_or(|time| words(&before[time.end..]) <= 2)
+        && match time::find_with_clock(before) {
+            Some(own) => words(own.end).count() <= 2 && is_logged_with_it(own.start),
+            None => words(0).count() <= 2 || !words(0).any(time::is_level),
+        }
 }
 
 fn add_before_client(before: &[u8], fields: &mut Fields<'_>) {

@@ -51,6 +51,10 @@ impl State {
         }
     }
 
+    pub(super) fn is_in_list(self) -> bool {
+        matches!(self, Self::InArray | Self::InEnvelope | Self::InPageList(_))
+    }
+
     fn after_page(window: Window<'_>) -> Self {
         if window.edition.since_third() { Self::AmongPages } else { Self::Start }
     }

@@ -48,6 +48,8 @@ pub(crate) struct Progress {
     pub plain_lines: bool,
     pub envelopes: Envelopes,
     pub asides: Vec<Aside>,
+    /// The last record is what was left of a list of JSON records, which breaks off in it.
+    pub ends_in_broken_list: bool,
 }
 
 /// Text that is no record.
@@ -76,7 +78,14 @@ impl Aside {
 
 impl Default for Progress {
     fn default() -> Self {
-        Self { position: 0, kept: 0, plain_lines: true, envelopes: Envelopes::default(), asides: Vec::new() }
+        Self {
+            position: 0,
+            kept: 0,
+            plain_lines: true,
+            envelopes: Envelopes::default(),
+            asides: Vec::new(),
+            ends_in_broken_list: false,
+        }
     }
 }
 
@@ -272,6 +281,9 @@ impl Framer {
                 }
                 _ => {}
             }
+            if step.record.is_some() {
+                progress.ends_in_broken_list = self.json.is_in_list() && !json.is_in_list();
+            }
             self.json = json;
             spans.extend(step.record);
             if let Some(aside) = step.aside {
@@ -281,6 +293,10 @@ impl Framer {
             progress.plain_lines &= step.is_plain_line;
         }
         true
+    }
+
+    pub fn is_in_list(&self) -> bool {
+        self.json.is_in_list()
     }
 
     /// For the record at the start of the bytes to come, which is too long to be read.

@@ -82,6 +82,14 @@ pub(super) fn named_for_the_event(view: View<'_>, rules: &TimeRules) -> Option<W
     best(view, rules, true).map(|found| found.written).filter(|found| found.has_clock())
 }
 
+/// What lies deeper may be about some other event.
+fn is_near_top(view: View<'_>, node: &Node) -> bool {
+    let is_about_record = |key: &[u8]| {
+        ["event", "meta", "metadata", "header"].iter().any(|it| it.as_bytes().eq_ignore_ascii_case(key))
+    };
+    keys(view, node).skip(1).all(is_about_record)
+}
+
 fn best(view: View<'_>, rules: &TimeRules, must_name_event: bool) -> Option<Located> {
     let (edition, mut clocks_sought) = (view.table.edition, 0);
     let is_table = view.table.format == "csv";
@@ -90,7 +98,7 @@ fn best(view: View<'_>, rules: &TimeRules, must_name_event: bool) -> Option<Loca
     for (index, node) in view.table.nodes.all().iter().enumerate() {
         let value = if node.kind == Kind::Object { continue } else { node.value.of(view.text) };
         if !is_laid_out && !may_be_time(value)
-            || must_name_event && (node.parent != 0 || index >= view.table.own_nodes)
+            || must_name_event && (!is_near_top(view, node) || index >= view.table.own_nodes)
         {
             continue;
         }

@@ -4,6 +4,9 @@ use spoor_model::Timestamp;
 
 use super::{Civil, NANOS_PER_SECOND, SECONDS_PER_DAY, Written};
 
+/// In 1973. A smaller number is a time only where its format says so.
+pub(super) const FIRST_EPOCH_SECOND: i64 = 100_000_000;
+
 /// The whole part, and the fraction in billionths.
 #[inline]
 fn decimal(text: &[u8]) -> Option<(i64, i64)> {
@@ -37,7 +40,7 @@ fn scaled((whole, billionths): (i64, i64), nanos_per_unit: i64) -> Option<Writte
 pub(crate) fn epoch(text: &[u8]) -> Option<Written> {
     let number = decimal(text)?;
     let nanos_per_unit = match number.0 {
-        100_000_000..4_102_444_800 => NANOS_PER_SECOND,
+        FIRST_EPOCH_SECOND..4_102_444_800 => NANOS_PER_SECOND,
         100_000_000_000..4_102_444_800_000 => 1_000_000,
         100_000_000_000_000..4_102_444_800_000_000 => 1_000,
         100_000_000_000_000_000..4_102_444_800_000_000_000 => 1,

@@ -52,6 +52,7 @@ pub(crate) enum Guess {
     Year,
     DateFromAbove,
     OtherMoment,
+    Number,
 }
 
 impl From<Guess> for TimeDoubt {
@@ -70,6 +71,9 @@ impl From<Guess> for TimeDoubt {
             Guess::DateFromAbove => {
                 "times of day have no date that can be read, and took that of a line above; set the source's time_format"
             }
+            Guess::Number => {
+                "a number gives a time before 2001 or years ahead, so it may not count from 1970; set the source's time_field or time_format"
+            }
             Guess::OtherMoment => "the only time is that of another moment; set the source's time_field",
         })
     }
@@ -84,6 +88,11 @@ pub(crate) enum FoundTime {
 }
 
 impl FoundTime {
+    #[inline]
+    pub fn if_sure(self) -> Option<Timestamp> {
+        if let Self::Sure(time) = self { Some(time) } else { None }
+    }
+
     pub fn guessed(self, guess: Guess) -> Self {
         self.value().map_or(Self::None, |time| Self::Likely(time, guess))
     }

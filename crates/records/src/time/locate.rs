@@ -5,7 +5,7 @@ use spoor_model::Timestamp;
 use super::epoch::{epoch, spreadsheet_serial, windows_ticks};
 use super::in_text::{in_text, is_labelled, is_value, leading, leading_number, time_at, word_starts};
 use super::other_fields::{complete, first_value, may_have_zone_field, signatures, with_separate_clock};
-use super::{FoundTime, TimeRules, Written, any_field, continuation, epoch_millis, usual, whole};
+use super::{TimeRules, Written, any_field, continuation, epoch_millis, usual, whole};
 use crate::block::Context;
 use crate::edition::Edition;
 use crate::view::View;
@@ -112,7 +112,7 @@ pub(super) fn in_usual_place(view: View<'_>, context: &Context) -> Option<Timest
     (rules.settings.field.is_none() && rules.settings.format.is_none() && !context.layout.is_cloudwatch())
         .then_some(())?;
     if let Some(written) = table.time {
-        return if let FoundTime::Sure(time) = rules.place(written) { Some(time) } else { None };
+        return rules.place(written).if_sure();
     }
     (table.json_nodes.is_some() || matches!(table.format, "csv" | "zeek")).then_some(())?;
     let (name, index) =
@@ -130,7 +130,7 @@ pub(super) fn in_usual_place(view: View<'_>, context: &Context) -> Option<Timest
         }),
         _ if matches!(value.len(), 12 | 18) => None,
         // Fourteen digits are a date and a clock, which `epoch` refuses.
-        _ => rules.place(epoch(value)?).value(),
+        _ => rules.place(epoch(value)?).if_sure(),
     }
 }
 
@@ -193,9 +193,17 @@ fn within_text(view: View<'_>, line: &[u8], rules: &TimeRules) -> Option<Located
     let may_have_own = !continuation::is_in_trace(line);
     if let Some((before, _)) = bare.filter(|_| since_third) {
         let is_before_fields = memchr::memchr2(b'=', b'{', before).is_none();
-        let has_strong_field =
-            || usual_fields(view).any(|it| !is_weak(it) && in_field(view, it, rules).is_some());
-        if is_before_fields || !is_value(before) && !has_strong_field() {
+        let start = view.table.plain_line.map_or(0, |line| line.start as usize) + before.len();
+        let is_earlier = |name: &&str| {
+            let index = view.find(name.as_bytes()).next();
+            index.is_some_and(|index| (view.table.nodes.all()[index].value.start as usize) < start)
+        };
+        let follows_time_field = || {
+            usual_fields(view)
+                .filter(is_earlier)
+                .any(|it| !is_weak(it) && in_field(view, it, rules).is_some())
+        };
+        if is_before_fields || !is_value(before) && !follows_time_field() {
             return bare.map(in_line);
         }
     }

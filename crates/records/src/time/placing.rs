@@ -6,6 +6,7 @@ use jiff::civil::{Date, DateTime, Time};
 use jiff::tz::TimeZone;
 use spoor_model::{DateOrder, Timestamp};
 
+use super::epoch::{FIRST_EPOCH_SECOND, is_recent};
 use super::found::{FoundTime, Guess};
 use super::habits::ZoneHabit;
 use super::zones::{self, Zone};
@@ -22,6 +23,7 @@ impl TimeRules {
     #[inline]
     pub(super) fn place(&self, written: Written) -> FoundTime {
         match written {
+            Written::Instant(time) if self.is_far_fetched(time) => FoundTime::Likely(time, Guess::Number),
             Written::Instant(time) => FoundTime::Sure(time),
             Written::Civil(civil) if civil.may_be_year_first => match self.with_short_year(civil) {
                 (civil, true) => self.place_civil(civil),
@@ -29,6 +31,16 @@ impl TimeRules {
             },
             Written::Civil(civil) => self.place_civil(civil),
         }
+    }
+
+    /// As Apple's count of seconds since 2001 is, or `2026030110`.
+    #[inline]
+    fn is_far_fetched(&self, counted: Timestamp) -> bool {
+        self.edition.since_third()
+            && self.settings.format.is_none()
+            && is_recent(self.file_time)
+            && (!is_recent(counted) && counted.seconds() >= FIRST_EPOCH_SECOND
+                || counted > self.file_time.plus(1000 * DAY))
     }
 
     #[inline]

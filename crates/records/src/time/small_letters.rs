@@ -11,7 +11,7 @@ use crate::edition::Edition;
 pub(super) fn with_zone_after(civil: Civil, rest: &[u8], is_value: bool, edition: Edition) -> Civil {
     match rest {
         [b' ', name @ ..]
-            if name.first().is_some_and(u8::is_ascii_lowercase)
+            if name.first().is_some_and(|first| first.is_ascii_lowercase() || is_value && first.is_ascii_alphabetic())
                 && civil.offset.is_none()
                 && civil.zone == Zone::Unnamed
                 // After syslog's time with no year comes the host.
@@ -27,6 +27,9 @@ pub(super) fn with_zone_after(civil: Civil, rest: &[u8], is_value: bool, edition
 /// None unless the text starts with what may be a zone.
 pub(super) fn in_zone(civil: Civil, text: &[u8], is_value: bool) -> Option<Civil> {
     const LONGEST_WORD: usize = "antarctica".len();
+    if is_value && let Some(zone) = zones::whole_name_in_any_case(text) {
+        return Some(Civil { zone, ..civil });
+    }
     let run = |is_in: fn(&u8) -> bool, most| {
         text.split_at(text.iter().take(most).take_while(|it| is_in(it)).count())
     };

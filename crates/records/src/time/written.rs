@@ -399,6 +399,15 @@ impl<'a> Scanner<'a> {
         let before = *self;
         match self.optional(Self::zone) {
             Some(()) if self.edition.since_third() => self.doubt_zone(before),
+            None if self.edition.since_third()
+                && matches!(self.rest, [b' ', b' ', b'+' | b'-', b'0' | b'1', _, _, _, ..]) =>
+            {
+                self.optional(|scanner| {
+                    scanner.spaces()?;
+                    scanner.civil.offset = Some(scanner.offset(false).filter(|&it| zones::is_in_use(it))?);
+                    scanner.at_word_end().then_some(())
+                });
+            }
             None if !self.edition.is_first() => _ = self.optional(Self::unknown_zone),
             _ => {}
         }
@@ -481,7 +490,8 @@ impl<'a> Scanner<'a> {
         let spaced = |scanner: &mut Self| {
             (scanner.edition.since_third() && matches!(name, b"UTC" | b"GMT")).then_some(())?;
             scanner.space()?;
-            let offset = scanner.offset(false).filter(|&offset| zones::is_in_use(offset));
+            let offset =
+                scanner.offset(scanner.rest.len() <= "+10".len()).filter(|&offset| zones::is_in_use(offset));
             offset.filter(|_| scanner.at_word_end())
         };
         let written = self.optional(|scanner| scanner.offset(true)).or_else(|| self.optional(spaced));

@@ -209,12 +209,13 @@ const SPELT_OUT: [(&str, &str); 26] = [
     ("AUS Eastern", "Australia/Sydney"),
 ];
 
+const ENDINGS: [&str; 4] = [" Standard Time", " Daylight Time", " Summer Time", " Time"];
+
 /// The place whose time the text starts with, as in `Pacific Daylight Time`, and the rest of the text.
 pub(super) fn spelt_out(text: &[u8]) -> Option<(Zone, &[u8])> {
-    let endings = [" Standard Time", " Daylight Time", " Summer Time", " Time"];
     SPELT_OUT.iter().find_map(|(region, name)| {
         let after = text.strip_prefix(region.as_bytes())?;
-        let rest = endings.iter().find_map(|ending| after.strip_prefix(ending.as_bytes()))?;
+        let rest = ENDINGS.iter().find_map(|ending| after.strip_prefix(ending.as_bytes()))?;
         Some((place(name.as_bytes())?, rest))
     })
 }
@@ -236,6 +237,18 @@ pub(super) fn place(name: &[u8]) -> Option<Zone> {
 pub(super) fn place_in_any_case(name: &[u8]) -> Option<Zone> {
     let index = PLACES.iter().position(|(known, _)| known.as_bytes().eq_ignore_ascii_case(name))?;
     Some(Zone::Place(index as u16))
+}
+
+/// `us/eastern` or `eastern standard time`, with nothing after it.
+pub(super) fn whole_name_in_any_case(name: &[u8]) -> Option<Zone> {
+    if name.contains(&b'/') {
+        return place_in_any_case(name);
+    }
+    let name = str::from_utf8(name).ok().filter(|name| name.contains(' '))?.to_lowercase();
+    let (region, place_name) =
+        SPELT_OUT.iter().filter(|it| name.starts_with(&it.0.to_lowercase())).max_by_key(|it| it.0.len())?;
+    let is_whole = ENDINGS.iter().any(|ending| ending.eq_ignore_ascii_case(&name[region.len()..]));
+    is_whole.then(|| place(place_name.as_bytes()))?
 }
 
 pub(super) fn rules_of(place: u16) -> Option<&'static TimeZone> {

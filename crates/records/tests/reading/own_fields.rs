@@ -26,15 +26,22 @@ fn cef_counts_only_where_a_message_starts() {
         for prefix in [
             "",
             "<14>gw ",
+            "<14>1 - gw app - - - ",
+            "Mar  1 10:07:00 gw Acme Wall ",
+            "Mar  1 10:07:00 relay 1 2026-03-01T10:07:00Z gw app - - - ",
+            "2026-03-01 10:07:00\tLocal4.Info\t192.0.2.1 ",
             "Mar  1 10:07:00 gw nss ",
             "2026-03-01T10:07:00Z relay Mar  1 10:07:00 gw app[1]: ",
             "<14>1 2026-03-01T10:07:00Z gw app 7 - [a b=\"c d\"] ",
         ] {
             assert_fields(&format!("{prefix}{event}"), &[("deviceVendor", &["a"])]);
         }
-        for prefix in
-            ["Mar  1 10:07:00 gw sshd[7]: user ", "2026-03-01 10:07:00 INFO agent ", "user=a agent=b "]
-        {
+        for prefix in [
+            "Mar  1 10:07:00 gw sshd[7]: user ",
+            "2026-03-01 10:07:00 INFO agent ",
+            "2026-03-01T10:07:00Z Invalid user ",
+            "user=a agent=b ",
+        ] {
             assert_fields(&format!("{prefix}{event}"), &[("deviceVendor", &[])]);
         }
     }
@@ -43,7 +50,7 @@ fn cef_counts_only_where_a_message_starts() {
 #[test]
 fn an_access_logs_user_may_hold_anything() {
     for user in ["Dana Doe", "192.0.2.200 - dana", "dana[1]", "a [01/Jan/2019:00:00:00 +0000] b"] {
-        for before in ["", "a.example:443 ", "198.51.100.1, "] {
+        for before in ["", "2026-03-01 10:07:01,120 INFO ", "a.example:443 ", "198.51.100.1, "] {
             let line = format!(
                 r#"{before}203.0.113.9 - {user} [01/Mar/2026:10:07:00 +0000] "GET / HTTP/1.1" 401 1"#
             );
@@ -173,4 +180,13 @@ fn one_value_cannot_use_up_anothers_decoding() {
     );
     assert!(says(&format!(r#"{{"agent":"{costly}","url":"evil%2Eexample"}}"#), "url", "evil.example"));
     assert_eq!(values(&one(r#"req {"a":1} {"b":2} {"c":3} {"user":"ann"}"#), "user"), ["ann"]);
+}
+
+#[test]
+fn a_record_says_when_decoding_met_a_limit() {
+    let is_past = |line: String| Parser::default().parse_line(line.as_bytes()).is_past_limits();
+    assert!(!is_past(format!("go=evil%{}2Eexample", "25".repeat(7))));
+    assert!(is_past(format!("go=evil%{}2Eexample", "25".repeat(8))));
+    assert!(is_past(format!(r#"got {}{{"user":"ann"}}"#, r#"{"a" "#.repeat(2000))));
+    assert!(!is_past("type=EXECVE msg=audit(1772359620.123:45): argc=2 a1=6964202D75".into()));
 }

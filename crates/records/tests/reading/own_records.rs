@@ -170,3 +170,32 @@ fn a_record_reads_the_same_for_any_block_size_and_starting_point() {
         assert_eq!(reading(random).run(&file).unwrap().records, whole.records, "{}", text.escape_ascii());
     });
 }
+
+#[test]
+fn a_list_that_breaks_off_is_reported() {
+    for (file, expected) in [
+        (r#"{"Records":[{},{"a":"tw"#, true),
+        (r#"{"Records":[{},"#, true),
+        ("[{},\n", true),
+        ("[{}]\n{\"a", false),
+    ] {
+        assert_eq!(read(file).summary.ends_in_list, expected, "{file}");
+    }
+}
+
+#[test]
+fn text_in_another_encoding_than_the_files_is_counted() {
+    let (early, late) =
+        ("2026-03-01 09:00:00 step done\r\n".repeat(60), "2026-03-01 10:07:00 group changed by ann\r\n");
+    let utf16 = |text: &str| Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes));
+    let chinese = "用户登录失败，请检查您的用户名和密码是否正确，然后再试一次。ログインにしっぱいしましたのでもういちどおためしください\n";
+    for (file, expected) in [
+        ([early.as_bytes(), &utf16(late)].concat(), 1),
+        ([&utf16(&early), late.as_bytes()].concat(), 1),
+        ([early.as_bytes(), b"M\xfcller\n"].concat(), 1),
+        (utf16(&format!("{early}{chinese}")), 0),
+        (format!("{early}{chinese}").into(), 0),
+    ] {
+        assert_eq!(read(file).summary.garbled_records, expected);
+    }
+}

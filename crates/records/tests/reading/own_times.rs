@@ -38,6 +38,7 @@ fn a_date_in_the_message_yields_to_the_lines_time() {
         "INFO 2026-03-01 10:07:00,123 export user=ann start=2019-01-01",
         "INFO 2026-03-01 10:07:00,123 export ts=2019-01-01T00:00:00Z",
         r#"WARN [web] 2026-03-01 10:07:00 changed {"created_at":"2019-05-01T08:00:00Z"}"#,
+        "ERROR [req=7] 2026-03-01 10:07:00 failed time=2019-01-01T00:00:00Z",
         "INFO [req=7] 2026-03-01 10:07:00 export date=2019-01-01",
         r#"INFO 2026-03-01 10:07:00 agent x; time:"1500000000""#,
         r#"level=info time=2026-03-01T10:07:00Z body={"ts":"2019-05-01T08:00:00Z"}"#,
@@ -107,6 +108,7 @@ fn a_subjects_date_yields_to_the_events_time() {
     assert_at_ten(&[
         r#"{"log_time":"2026-03-01T10:07:00Z","created_at":"2019-05-01T08:00:00Z"}"#,
         r#"{"published":"2021-12-10T10:15:00Z","detected_at":"2026-03-01T10:07:00Z"}"#,
+        r#"{"start":"2019-01-01T00:00:00Z","meta":{"event_time":"2026-03-01T10:07:00Z"}}"#,
         r#"{"@t":"2026-03-01T10:07:00Z","Date":"2019-05-01T00:00:00"}"#,
         r#"{"createdAt":"2019-05-01T08:00:00Z","login_time":"2026-03-01T10:07:00Z"}"#,
         r#"{"created_at":"2026-03-01T10:07:00Z","last_login":"2019-05-01T08:00:00Z"}"#,
@@ -129,6 +131,11 @@ fn all_that_follows_a_clock_is_used() {
     assert_at_ten(&[
         "2026-03-01 22:07:00 GMT +12:00 [4] up",
         "2026-03-01 12:07:00:123 +0200 up",
+        "2026-03-01 12:07:00  +0200 up",
+        r#"{"time":"2026-03-01 12:07:00 GMT +2"}"#,
+        r#"{"time":"2026-03-01 02:07:00 Pst"}"#,
+        r#"{"time":"2026-03-01 05:07:00","tz":"us/eastern"}"#,
+        r#"{"time":"2026-03-01 05:07:00","tz":"eastern standard time"}"#,
         r#"{"time":"2026-03-01 10:07:00 a.m."}"#,
     ]);
     for clock in ["10:07:00 p.m.", "10:07 P. M.", "10:07:00:123 PM"] {
@@ -144,6 +151,7 @@ fn a_number_may_be_no_count_since_1970() {
         r#"{"Timestamp":"202603011007"}"#,
         r#"{"Timestamp":20260301100700123}"#,
     ]);
+    assert!(last(r#"{"Timestamp":794052420.5}"#).1 && last(r#"{"Timestamp":2026030110}"#).1);
 }
 
 #[test]
