@@ -1,6 +1,7 @@
 //! The log files. A version's name says all that it holds.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use object_store::prefix::PrefixStore;
 use spoor_model::{SourceId, Timestamp};
@@ -12,6 +13,7 @@ pub const BUCKET: &str = "bucket";
 pub const INDEX_URL: &str = "s3://index";
 /// Every line has this word.
 pub const COMMON_WORD: &str = "harbor";
+const CREW_FILES: u32 = 6;
 const PROBES_FOR_AN_ALERT: u32 = 3;
 
 pub const RULES: &str = "
@@ -67,13 +69,18 @@ impl FileName {
         PROBES_FOR_AN_ALERT - self.number % 2
     }
 
+    /// Of all its lines. Each crew has its own, so that a gap excuses only those that it names.
+    pub fn time(self) -> Timestamp {
+        START.plus(Duration::from_millis((self.number / CREW_FILES).into()))
+    }
+
     pub fn line(self, generation: u32, record: u32) -> String {
         let event = match record {
             _ if record <= self.probes() => "probe",
             _ if (record + self.number).is_multiple_of(3) => "alarm",
             _ => "login",
         };
-        let (time, crew, user) = (START, self.crew(), self.user(generation));
+        let (time, crew, user) = (self.time(), self.crew(), self.user(generation));
         format!(
             r#"{{"time":"{time}","site":"{COMMON_WORD}","event":"{event}","crew":"{crew}","user":"{user}","n":{record}}}"#
         )
@@ -81,7 +88,7 @@ impl FileName {
 
     /// Shared by a few files that land within seconds.
     pub fn crew(self) -> String {
-        format!("crew{}", self.number / 6)
+        format!("crew{}", self.number / CREW_FILES)
     }
 
     pub fn user(self, generation: u32) -> String {

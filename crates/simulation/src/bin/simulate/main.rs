@@ -3,8 +3,11 @@
 //! Everything between the store and the HTTP API is the real code. Only threads, worker processes, the
 //! network and the store are stand-ins.
 
+mod copies;
 mod crews;
 mod determinism;
+mod excuses;
+mod half_broken;
 mod history;
 mod indexing;
 mod lockstep;

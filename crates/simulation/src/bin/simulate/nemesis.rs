@@ -4,11 +4,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use spoor_model::Environment;
 use spoor_simulation::Status;
 use spoor_store::testing::Faults;
 use tokio::time::{Instant, sleep};
 
+use crate::excuses::Outage;
 use crate::world::{Machine, PIN_LEASE, World};
+use crate::{copies, half_broken};
 
 /// Lets every node be heard between episodes, so that only a long one can make a pin lapse.
 const REST: Duration = Duration::from_secs(3);
@@ -30,7 +33,7 @@ pub async fn episode(world: &Arc<World>, size: usize) {
 }
 
 /// Half of the time, a node that believes it leads.
-fn victim(world: &World) -> Option<Arc<Machine>> {
+pub fn victim(world: &World) -> Option<Arc<Machine>> {
     let alive = world.alive();
     let leads =
         |machine: &&Arc<Machine>| machine.node.borrow().as_ref().is_some_and(|node| node.catalog.is_leader());
@@ -41,7 +44,13 @@ fn strike(world: &Arc<World>) {
     let (Some(victim), alive) = (victim(world), world.alive()) else { return };
     let (usual, address) = (world.usual_faults(), &victim.address);
     let for_all = |faults| alive.iter().for_each(|machine| machine.link.set_faults(faults));
-    let fault = match world.below(16) {
+    let fault = world.below(20);
+    match fault {
+        6..=9 | 13 | 15 | 16 => world.outages.lock().begin(Outage::Store),
+        0..=5 | 10 | 12 | 19 => world.outages.lock().begin(Outage::Peers),
+        _ => {}
+    }
+    let fault = match fault {
         0 | 1 => {
             victim.process.set_after_steps(world.below(STEPS_MAX), Status::Crashed);
             "crashes at some step"
@@ -103,6 +112,21 @@ fn strike(world: &Arc<World>) {
             });
             "and the others have their clocks two days fast for a moment"
         }
+        15 | 16 => {
+            half_broken::disable(world, &victim);
+            "cannot make one kind of request"
+        }
+        17 => {
+            let world = world.clone();
+            tokio::spawn(async move { world.judge(copies::touch_head(&world).await) });
+            "and the others find the head under a new tag"
+        }
+        18 => {
+            let (world, environment) =
+                (world.clone(), Environment::seeded(world.below(u64::MAX), victim.clock.clone()));
+            tokio::spawn(async move { world.judge(copies::drill(&world, environment).await) });
+            "and the others get a neighbour that runs on a copy of the index"
+        }
         _ => {
             alive
                 .iter()
@@ -125,6 +149,7 @@ async fn drain(machine: Arc<Machine>) {
 /// Clocks stay wrong.
 async fn mend(world: &Arc<World>, size: usize) {
     world.note("mends", "everything");
+    world.outages.lock().end_all();
     world.network.heal();
     for machine in world.alive() {
         machine.process.set(Status::Running);

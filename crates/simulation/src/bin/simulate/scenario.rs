@@ -7,17 +7,16 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::TryStreamExt;
-use object_store::ObjectStoreExt;
 use spoor_alerts::{NewDestination, RuleFile, SaveOutcome};
 use spoor_catalog::Command;
 use spoor_model::{ObjectId, ObjectKind, SourceId};
 use spoor_simulation::Status;
 use tokio::time::{sleep, timeout};
 
-use crate::logs::{BUCKET, FileName, RULES, START, Version, source_name, source_url};
+use crate::logs::{FileName, RULES, START, Version, source_name, source_url};
 use crate::workload::{every_file, every_line};
 use crate::world::{Machine, Node, World};
-use crate::{Plant, crews, nemesis, searching};
+use crate::{Plant, crews, half_broken, nemesis, searching};
 
 const EPISODES: usize = 10;
 /// The last is removed midway.
@@ -60,7 +59,13 @@ async fn play(world: &Arc<World>) -> Result<()> {
         () = land_files(world) => {}
     }
 
+    if let Some(victim) = nemesis::victim(world).filter(|_| size > 1 && world.one_in(2)) {
+        let kept = Vec::from_iter((1..SOURCES).map(SourceId));
+        half_broken::check_others_carry_on(world, &victim, &kept).await?;
+    }
+
     world.alive().iter().for_each(|machine| machine.process.set(Status::Crashed));
+    world.outages.lock().end_all();
     let last = world.boot("last".into());
     last.clock.skew_seconds.store(CLOCK_AT_THE_END, Relaxed);
     let node = started(&last).await?;
@@ -128,21 +133,7 @@ async fn land_files(world: &World) {
                 Version::FIRST,
             ),
         };
-        land(world, name, version).await;
-    }
-}
-
-/// Half of the files are announced. Listings must find the others.
-async fn land(world: &World, name: FileName, version: Version) {
-    let key = name.key_in_bucket();
-    let put = world.bucket.put(&key.as_str().into(), name.content(version).into()).await;
-    let etag = put.ok().and_then(|put| put.e_tag).expect("memory takes every write");
-    world.history.lock().by_etag.insert(etag, (name, version));
-    world.history.lock().landed.insert(name, version);
-    let told = world.pick(&world.alive()).filter(|_| world.one_in(2));
-    if let Some(node) = told.and_then(|machine| machine.node.borrow().clone()) {
-        let event = serde_json::json!({"s3": {"bucket": {"name": BUCKET}, "object": {"key": key}}});
-        tokio::spawn(async move { node.indexer.notify(event.to_string().as_bytes()).await });
+        world.land(name, version).await;
     }
 }
 

@@ -13,14 +13,14 @@ use spoor_search::{
     Searcher, Uncovered, serve_worker,
 };
 use spoor_store::Store;
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::history::Versions;
 use crate::logs::{COMMON_WORD, FileName, INDEX_URL, Version, open, source_name};
 use crate::world::{Node, World};
 
-/// How the reasons begin that faults of the store or the network excuse. Most of the network's name a node.
-const OUTAGES: [&str; 4] = ["the store is unavailable", "no worker made progress", "connection lost", "node"];
+const COLLECTED: &str = "part of the index is gone";
 
 pub fn start(
     world: &World,
@@ -66,7 +66,7 @@ struct Answer {
 
 /// For every line, at times in pages, or for the user of one file.
 pub async fn search(world: &World, node: &Node) -> Result<()> {
-    let mut saved = world.history.lock().saved.clone();
+    let (mut saved, began) = (world.history.lock().saved.clone(), Instant::now());
     let hunted = world.pick(&Vec::from_iter(saved.clone())).filter(|_| !world.one_in(4));
     let query = hunted.map_or(COMMON_WORD.into(), |(name, version)| name.user(version.generation));
     let limit = world.one_in(3).then(|| if hunted.is_some() { 3 } else { 100 + world.below(200) });
@@ -84,7 +84,7 @@ pub async fn search(world: &World, node: &Node) -> Result<()> {
     // A source that is removed between two pages is missing from the second.
     answer.lines.retain(|line| latest.source_named(&line.source).is_some());
     answer.gaps.retain(|gap| latest.source_named(&gap.source).is_some());
-    judge(world, &saved, &answer)?;
+    judge(world, &saved, &answer, began)?;
     let kind = if answer.gaps.is_empty() { "complete answers" } else { "partial answers" };
     world.note(kind, format_args!("{} lines, {:?}", answer.lines.len(), answer.gaps.first()));
     Ok(())
@@ -94,7 +94,10 @@ pub async fn search(world: &World, node: &Node) -> Result<()> {
 pub async fn check_finds_exactly(world: &World, node: &Node, landed: &Versions) -> Result<()> {
     let answer = ask(node, COMMON_WORD.into(), None).await?.context("the last search got no answer")?;
     ensure!(answer.gaps.is_empty(), "the last search left out {:?}", answer.gaps);
-    ensure!(judge(world, landed, &answer)? == *landed, "the last search found other files than landed");
+    ensure!(
+        judge(world, landed, &answer, Instant::now())? == *landed,
+        "the last search found other files than landed"
+    );
     Ok(())
 }
 
@@ -114,6 +117,8 @@ async fn ask(node: &Node, query: String, limit: Option<u64>) -> Result<Option<An
                 _ => {}
             }
         };
+        let is_collected = summary.uncovered.iter().any(|gap| gap.reason == COLLECTED);
+        ensure!(request.cursor.is_none() || !is_collected, "a page of a collected snapshot was not refused");
         answer.gaps.extend(summary.uncovered.into_iter().filter(|gap| gap.reason != Uncovered::LIMIT));
         request.cursor = summary.cursor;
         if request.cursor.is_none() {
@@ -123,8 +128,8 @@ async fn ask(node: &Node, query: String, limit: Option<u64>) -> Result<Option<An
 }
 
 /// No line is false or given twice, and each file is one whole published version, no older than `saved`, unless
-/// the answer names it as a gap. Gives the whole files.
-fn judge(world: &World, saved: &Versions, answer: &Answer) -> Result<Versions> {
+/// its time lies in a gap that a fault explains. Gives the whole files.
+fn judge(world: &World, saved: &Versions, answer: &Answer, began: Instant) -> Result<Versions> {
     let history = world.history.lock();
     let mut files = BTreeMap::<FileName, (u32, BTreeSet<u64>)>::new();
     for line in &answer.lines {
@@ -141,12 +146,17 @@ fn judge(world: &World, saved: &Versions, answer: &Answer) -> Result<Versions> {
 
     let mut excused = BTreeSet::<FileName>::new();
     for gap in &answer.gaps {
-        let mut of_source = history.landed.iter().filter(|(name, _)| source_name(name.source) == gap.source);
-        if OUTAGES.iter().any(|outage| gap.reason.starts_with(outage)) {
-            excused.extend(of_source.map(|(name, _)| name));
+        let is_named = |name: &FileName| {
+            source_name(name.source) == gap.source && (gap.from..gap.to).contains(&name.time())
+        };
+        let mut named = history.landed.iter().filter(|(name, _)| is_named(name));
+        if world.outages.lock().excuse(&gap.reason, began)
+            || gap.reason == COLLECTED && world.may_have_lost_pins(began)
+        {
+            excused.extend(named.map(|(name, _)| name));
             continue;
         }
-        match of_source.find(|(name, _)| gap.reason == format!("log file {}: changed", name.key())) {
+        match named.find(|(name, _)| gap.reason == format!("log file {}: changed", name.key())) {
             Some((name, now)) if *now != Version::FIRST && saved.get(name) != Some(now) => {
                 excused.insert(*name)
             }

@@ -79,8 +79,7 @@ async fn audit(world: &World, node: &Node) -> Result<()> {
     let _pin = (world.plant != Some(Plant::NoPin)).then(|| node.catalog.pin(&snapshot));
     let collected = || {
         world.note("partial", &node.catalog.me().address);
-        let excused = world.pins_excused_until.lock().is_some_and(|until| began <= until);
-        if excused { Ok(()) } else { bail!("a pinned snapshot was collected") }
+        if world.may_have_lost_pins(began) { Ok(()) } else { bail!("a pinned snapshot was collected") }
     };
     if world.one_in(3) {
         sleep(world.up_to(PIN_LEASE.as_secs_f64() / 2.0)).await;

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
 use parking_lot::Mutex;
 use spoor_alerts::{Alerts, Outcome, Request, Sender};
@@ -27,8 +28,9 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::Xxh3;
 
+use crate::excuses::Outages;
 use crate::history::History;
-use crate::logs::START;
+use crate::logs::{BUCKET, FileName, START, Version};
 use crate::{Plant, indexing, searching, workload};
 
 pub const PIN_LEASE: Duration = Duration::from_secs(20);
@@ -43,6 +45,7 @@ pub struct World {
     pub machines: Mutex<BTreeMap<String, Arc<Machine>>>,
     /// Until then, a node may have been out of touch for longer than its pins hold.
     pub pins_excused_until: Mutex<Option<Instant>>,
+    pub outages: Mutex<Outages>,
     pub violation: watch::Sender<Option<String>>,
     began: Instant,
     dice: Environment,
@@ -92,6 +95,7 @@ impl World {
             history: Mutex::default(),
             machines: Mutex::default(),
             pins_excused_until: Mutex::default(),
+            outages: Mutex::default(),
             violation: watch::Sender::new(None),
             began,
             dice: Environment::seeded(seed, Arc::new(SkewedClock { began, skew_seconds: 0.into() })),
@@ -207,6 +211,25 @@ impl World {
         let node = Node { catalog, alerts, indexer, searcher, store, environment };
         machine.node.send_replace(Some(node.clone()));
         workload::run(self, &node).await;
+    }
+
+    /// Half of the files are announced. Listings must find the others.
+    pub async fn land(&self, name: FileName, version: Version) {
+        let key = name.key_in_bucket();
+        let put = self.bucket.put(&key.as_str().into(), name.content(version).into()).await;
+        let etag = put.ok().and_then(|put| put.e_tag).expect("memory takes every write");
+        self.history.lock().by_etag.insert(etag, (name, version));
+        self.history.lock().landed.insert(name, version);
+        let told = self.pick(&self.alive()).filter(|_| self.one_in(2));
+        if let Some(node) = told.and_then(|machine| machine.node.borrow().clone()) {
+            let event = serde_json::json!({"s3": {"bucket": {"name": BUCKET}, "object": {"key": key}}});
+            tokio::spawn(async move { node.indexer.notify(event.to_string().as_bytes()).await });
+        }
+    }
+
+    /// Whether a node that was at work since then may have been out of touch for longer than its pins hold.
+    pub fn may_have_lost_pins(&self, since: Instant) -> bool {
+        self.pins_excused_until.lock().is_some_and(|until| since <= until)
     }
 
     pub fn judge(&self, verdict: anyhow::Result<()>) {

@@ -1,0 +1,72 @@
+//! One node stays alive but unable for good, and the others must index and alert as if it were not there.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use futures::TryStreamExt;
+use spoor_model::SourceId;
+use spoor_store::testing::{Broken, Faults, Verb};
+use tokio::time::{sleep, timeout};
+
+use crate::excuses::Outage;
+use crate::logs::{FileName, Version, describe_alert};
+use crate::world::{Machine, Node, World};
+
+const ALERT_LIMIT: Duration = Duration::from_secs(120);
+/// When the store's client gives up on a request.
+const HANGS_FOR: Duration = Duration::from_secs(30);
+const AREAS: [&str; 7] = ["", "source", "segments/", "alerts/", "blobs/", "catalog/", "catalog/objects"];
+
+/// One kind of request fails there from now on, in one area or in all.
+pub fn disable(world: &World, machine: &Machine) -> Broken {
+    let verb = [Verb::Get, Verb::Put, Verb::List][world.below(3) as usize];
+    let keys = AREAS[world.below(AREAS.len() as u64) as usize];
+    let broken = Broken { verb, keys, after: if world.one_in(2) { HANGS_FOR } else { Duration::ZERO } };
+    world.outages.lock().begin(Outage::Store);
+    machine.link.set_faults(Faults { broken: Some(broken), ..world.usual_faults() });
+    broken
+}
+
+pub async fn check_others_carry_on(world: &World, victim: &Machine, sources: &[SourceId]) -> Result<()> {
+    let broken = disable(world, victim);
+    world.note("breakages", format_args!("{} {broken:?}", victim.address));
+    sleep(world.up_to(20.0)).await;
+
+    // Even numbers, so that the counting rule alerts too.
+    let first = world.history.lock().landed.keys().map(|name| name.number).max().unwrap_or(0) / 2 * 2 + 2;
+    let files = Vec::from_iter(
+        sources.iter().zip((first..).step_by(2)).map(|(&source, number)| FileName { source, number }),
+    );
+    for name in &files {
+        world.land(*name, Version::FIRST).await;
+    }
+    // One that was shutting down when the faults ended may be gone by now.
+    let sound_node = || {
+        let mut others = world.alive().into_iter().filter(|machine| machine.address != victim.address);
+        others.find_map(|machine| machine.node.borrow().clone())
+    };
+    let mut unmet = anyhow!("the alerts could not be listed");
+    let alerted = async {
+        while let Some(node) = sound_node()
+            && let Err(error) = check_delivered(world, &node, &files).await
+        {
+            unmet = error;
+            sleep(Duration::from_secs(3)).await;
+        }
+    };
+    let outcome = timeout(ALERT_LIMIT, alerted).await.map_err(|_| unmet);
+    outcome.with_context(|| format!("two minutes passed with {} broken, {broken:?}", victim.address))
+}
+
+async fn check_delivered(world: &World, node: &Node, files: &[FileName]) -> Result<()> {
+    let saved = world.history.lock().saved.clone();
+    ensure!(files.iter().all(|name| saved.contains_key(name)), "not all of {files:?} are indexed");
+    let alerts: Vec<_> = node.alerts.list(Default::default()).await?.try_collect().await?;
+    let history = world.history.lock();
+    let delivered = alerts.iter().filter(|alert| history.delivered.contains(&alert.id));
+    let delivered: BTreeSet<_> = delivered.map(|alert| describe_alert(&alert.rule, &alert.raw)).collect();
+    let lacking =
+        files.iter().flat_map(|name| name.alerts(Version::FIRST)).find(|it| !delivered.contains(it));
+    lacking.map_or(Ok(()), |alert| Err(anyhow!("not delivered: {alert}")))
+}
