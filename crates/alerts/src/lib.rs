@@ -109,7 +109,10 @@ impl Alerts {
         alerts.tasks.spawn(alerts.aborting.clone().run_until_cancelled_owned(duties));
         let this = alerts.clone();
         let chores = async move {
-            let both = async { tokio::join!(this.rules.keep_sound(), expiry::run(&this.backend)) };
+            let catalog = &this.backend.catalog;
+            let rules = catalog.keep_running("keeping the rules sound", || this.rules.keep_sound());
+            let expiry = catalog.keep_running("expiring alerts", || expiry::run(&this.backend));
+            let both = async { tokio::join!(rules, expiry) };
             this.stopping.run_until_cancelled(both).await
         };
         alerts.tasks.spawn(alerts.aborting.clone().run_until_cancelled_owned(chores));

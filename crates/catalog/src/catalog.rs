@@ -182,6 +182,11 @@ impl Catalog {
         self.node.duty_worked(duty);
     }
 
+    /// Awaits a step of a duty that should take seconds. While it takes far longer, the duty counts as failing.
+    pub async fn attend<T>(&self, duty: &str, step: impl Future<Output = T>) -> T {
+        self.node.attend(duty, step).await
+    }
+
     /// Runs a loop until it returns. One that panics is started again, and declined if it is a duty.
     pub async fn keep_running<F: Future<Output = ()>>(&self, name: &str, run: impl FnMut() -> F) {
         self.node.keep_running(name, run).await;

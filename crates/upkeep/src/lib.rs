@@ -115,15 +115,19 @@ impl Upkeep {
         task::register::<task::MergeTask>(&context, services);
         task::register::<task::RouterTask>(&context, services);
         let mut duties = JoinSet::new();
-        duties.spawn(merger::run(context.clone()));
-        duties.spawn(router_builder::run(context.clone()));
-        duties.spawn(retention::run(context.clone()));
-        duties.spawn(collector::run(context));
+        duties.spawn(context.clone().keep_running("merging", merger::run));
+        duties.spawn(context.clone().keep_running("building routers", router_builder::run));
+        duties.spawn(context.clone().keep_running("retention", retention::run));
+        duties.spawn(context.keep_running("collector", collector::run));
         Self { _duties: duties }
     }
 }
 
 impl Context {
+    async fn keep_running<F: Future<Output = ()>>(self: Arc<Self>, name: &str, run: fn(Arc<Self>) -> F) {
+        self.catalog.keep_running(name, || run(self.clone())).await;
+    }
+
     /// Runs `step` every `interval` for as long as this node owns the duty.
     async fn every<F>(&self, interval: Duration, duty: &str, step: impl Fn() -> F)
     where

@@ -65,7 +65,7 @@ async fn report(backend: &Backend, message: String) -> Result<()> {
 
 async fn count(backend: &Backend, book: &RuleBook, config: &Config) -> Result<()> {
     let mut changes = backend.catalog.changes();
-    let mut counter = Counter::load(backend, book, config).await?;
+    let mut counter = backend.catalog.attend(REGISTER, Counter::load(backend, book, config)).await?;
     loop {
         changes.mark_unchanged();
         // The lag comes before the ledger, so that a file which it no longer shows is in that.
@@ -93,9 +93,12 @@ async fn count(backend: &Backend, book: &RuleBook, config: &Config) -> Result<()
             || counter.unsaved_loss.is_some()
             || counter.read_through > counter.saved_through + UNSAVED_BATCHES
         {
-            counter.rules = book.for_snapshot(ledger.snapshot()).await?;
-            let verdicts = counter.count(backend, config, &ledger, sections, horizon).await?;
-            if !counter.commit(backend, &ledger, verdicts).await? {
+            let round = async {
+                counter.rules = book.for_snapshot(ledger.snapshot()).await?;
+                let verdicts = counter.count(backend, config, &ledger, sections, horizon).await?;
+                counter.commit(backend, &ledger, verdicts).await
+            };
+            if !backend.catalog.attend(REGISTER, round).await? {
                 return Ok(());
             }
             if is_all_read {

@@ -71,18 +71,20 @@ impl Job {
         let outcome = self.deliver().await;
         // Unlike a receiver's refusal, this may be the node's own trouble.
         if let Err(AlertsError::Unavailable(cause)) = &outcome {
-            self.backend
-                .catalog
-                .duty_failed(&format!("{}{}", crate::destination::PREFIX, self.destination.name), cause);
+            self.backend.catalog.duty_failed(&self.duty(), cause);
         }
         (self.queue, outcome.unwrap_or_else(unread))
+    }
+
+    fn duty(&self) -> String {
+        format!("{}{}", crate::destination::PREFIX, self.destination.name)
     }
 
     async fn deliver(&self) -> Result<Report> {
         let secrets = self.destination.secrets(&self.backend.cluster_key)?;
         let (turn, pieces) = self.gather().await?;
         let reads = stream::iter(pieces).map(|piece| self.read(piece)).buffered(READ_AHEAD);
-        let alerts: Vec<ListedAlert> = reads.try_concat().await?;
+        let alerts: Vec<ListedAlert> = self.backend.catalog.attend(&self.duty(), reads.try_concat()).await?;
         let per_message = if self.is_digest() { alerts.len() } else { webhook::IDS_PER_MESSAGE };
         let already_sent = self.attempt.map_or(0, |attempt| attempt.messages_sent);
         // Those after a failed one are sent again, so a receiver that has failed gets one at a time.

@@ -10,23 +10,25 @@ use crate::fixture::{Cluster, seconds};
 
 #[tokio::test(start_paused = true)]
 async fn others_count_and_deliver_for_a_node_that_cannot_reach_some_objects() {
-    for (duty, verb, keys) in [
+    let faults = [
         ("counting", Verb::Put, "blobs/"),
         ("counting", Verb::Get, "alerts/"),
         ("destinations/hook", Verb::Get, "alerts/"),
-    ] {
+    ];
+    let hangs = Duration::from_secs(30);
+    for ((duty, verb, keys), after) in faults.into_iter().flat_map(|it| [(it, Duration::ZERO), (it, hangs)]) {
         let cluster = Cluster::new(1);
         let mut nodes = vec![cluster.start("a").await, cluster.start("b").await, cluster.start("c").await];
         nodes[0].add_rules([RULE.to_owned()]).await;
         nodes[0].add_destination("hook", DestinationKind::Webhook).await;
         seconds(5.0).await;
         let unable = nodes.remove(nodes.iter().position(|node| node.catalog.owns(duty)).unwrap());
-        let broken = Some(Broken { verb, keys, after: Duration::ZERO });
+        let broken = Some(Broken { verb, keys, after });
         unable.store.set_faults(Faults { broken, ..Faults::s3() });
 
         nodes[0].land("a.json", &(1..=3).map(|second| failure("ann", second)).collect::<String>()).await;
         seconds(120.0).await;
-        assert_eq!(cluster.receiver.ids("hook").len(), 1, "{duty} {verb:?}");
+        assert_eq!(cluster.receiver.ids("hook").len(), 1, "{duty} {verb:?} {after:?}");
         let declined = nodes[0].catalog.declined();
         assert!(
             declined.iter().any(|it| it.duty == duty && it.node == unable.catalog.me().address),

@@ -3,13 +3,14 @@
 use std::any::Any;
 use std::collections::BTreeMap;
 use std::panic::AssertUnwindSafe;
+use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use spoor_net::NodeAddress;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::members::owner;
 use super::node::Node;
@@ -19,6 +20,7 @@ const EVERY_DUTY: &str = "all";
 const FAILING_FOR_MAX: Duration = Duration::from_secs(20);
 /// Failures further apart than this are not one trouble. A request that hangs takes about a minute to fail.
 const FAILURES_APART_MAX: Duration = Duration::from_secs(90);
+const STALLED_AFTER: Duration = Duration::from_secs(20);
 const DECLINED_FOR: Duration = Duration::from_secs(300);
 const RESTART_PAUSE_FIRST: Duration = Duration::from_millis(250);
 const RESTART_PAUSE_MAX: Duration = Duration::from_secs(10);
@@ -96,6 +98,16 @@ impl Node {
         let mut failures = self.failures.lock();
         failures.series.remove(duty);
         failures.declined.remove(duty);
+    }
+
+    pub async fn attend<T>(&self, duty: &str, step: impl Future<Output = T>) -> T {
+        let mut step = pin!(step);
+        loop {
+            match timeout(STALLED_AFTER, &mut step).await {
+                Ok(outcome) => return outcome,
+                Err(_) => self.duty_failed(duty, "it makes no progress"),
+            }
+        }
     }
 
     pub async fn keep_running<F: Future<Output = ()>>(&self, name: &str, mut run: impl FnMut() -> F) {

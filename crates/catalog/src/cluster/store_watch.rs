@@ -12,6 +12,7 @@ use super::node::Node;
 
 const READ_INTERVAL: Duration = Duration::from_secs(5);
 const READ_LIMIT: Duration = Duration::from_secs(5);
+const ROUNDS_PER_LEDGER_READ: u64 = 4;
 /// A write costs as much as twelve reads.
 const WRITE_INTERVAL: Duration = Duration::from_secs(30);
 const WRITE_LIMIT: Duration = Duration::from_secs(12);
@@ -21,21 +22,21 @@ pub async fn run(node: Arc<Node>) {
 }
 
 async fn watch_reads(node: &Node) {
-    loop {
+    for round in 0u64.. {
         sleep(READ_INTERVAL - node.jitter(READ_INTERVAL / 2)).await;
         let before = newest_write(node);
-        let reached = timeout(READ_LIMIT, can_read(node)).await.unwrap_or(false);
+        // Every commit may wait for the leader's reads of the ledger.
+        let is_urgent = node.leader().is_some() || !node.reached_store.load(Relaxed);
+        let ledger_too = node.has_peers() && (is_urgent || round.is_multiple_of(ROUNDS_PER_LEDGER_READ));
+        let reached = timeout(READ_LIMIT, can_read(node, ledger_too)).await.unwrap_or(false);
         node.reached_store.store(reached, Relaxed);
         judge(node, &node.lacks_store, reached, before);
     }
 }
 
-async fn can_read(node: &Node) -> bool {
+async fn can_read(node: &Node, ledger_too: bool) -> bool {
     let Ok(view) = node.replica.confirm().await else { return false };
-    // Commits wait for the leader's reads of the ledger.
-    if let Some(run) = view.head.layout.runs.last().filter(|_| node.has_peers())
-        && (node.leader().is_some() || node.lacks_store.load(Relaxed))
-    {
+    if let Some(run) = view.head.layout.runs.last().filter(|_| ledger_too) {
         while node.replica.bucket.holds(run.name).await.is_none() {
             sleep(READ_LIMIT / 5).await;
         }

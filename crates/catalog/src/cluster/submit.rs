@@ -41,6 +41,10 @@ impl Question for Submission {
 
 impl Node {
     pub async fn commit(self: &Arc<Self>, command: Command) -> Result<Committed, CommitError> {
+        // What the command names may have been uploaded to that other place.
+        if self.replica.is_displaced() {
+            self.replica.confirm().await.map_err(|error| CommitError::Unknown(error.to_string()))?;
+        }
         let mut trouble = "no leader answered".to_owned();
         let attempts = timeout(self.config.commit_timeout, self.submit(command, &mut trouble));
         match self.stop.run_until_cancelled(attempts).await {

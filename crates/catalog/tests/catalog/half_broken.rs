@@ -107,3 +107,30 @@ async fn a_follower_that_cannot_write_gives_up_its_duties_until_it_can() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_that_cannot_read_the_ledger_gives_up_its_duties_and_is_named() {
+    let cluster = Cluster::tiny();
+    let nodes = with_stored_ledger(&cluster, 2).await;
+    nodes[1].store.set_faults(broken(Verb::Get, "catalog/objects", HANGS));
+    seconds(30.0).await;
+    assert_eq!(nodes[0].members().len(), 1);
+    assert_eq!(Vec::from_iter(nodes[0].declined().iter().map(|it| &it.node)), ["fresh1"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_loop_that_panics_is_started_again_and_named() {
+    let nodes = Cluster::new().start_all(2).await;
+    let (owner, other) = if nodes[0].owns("chore") { (&nodes[0], &nodes[1]) } else { (&nodes[1], &nodes[0]) };
+    let mut runs = 0;
+    let run = || {
+        runs += 1;
+        async move { assert!(runs == 3, "planted") }
+    };
+    owner.keep_running("chore", run).await;
+    seconds(2.0).await;
+    assert_eq!((runs, &*other.declined()[0].cause), (3, "it panicked: planted"));
+    assert!(other.owns("chore") && !owner.owns("chore"));
+    seconds(300.0).await;
+    assert!(owner.owns("chore") && other.declined().is_empty());
+}

@@ -124,3 +124,29 @@ async fn a_head_that_only_got_a_new_tag_is_still_swapped() {
         commits_soon(&nodes[0]).await;
     }
 }
+
+/// What it has uploaded lies in the other index.
+#[tokio::test(start_paused = true)]
+async fn a_follower_whose_store_shows_another_catalog_commits_nothing() {
+    let cluster = Cluster::new();
+    let leader = cluster.start_all(1).await.remove(0);
+    let (view, other) = (Arc::new(InMemory::new()) as Store, cluster.beside(Arc::new(InMemory::new())));
+    other.start("other").await.shut_down().await;
+    let mut follower = std::pin::pin!(async { cluster.beside(view.clone()).start("follower").await });
+    // Until it has joined, the two stores are kept alike.
+    copy(&cluster.bucket, &view).await;
+    let mirror = async {
+        loop {
+            seconds(0.001).await;
+            for object in view.list(Some(&"catalog/objects".into())).try_collect::<Vec<_>>().await.unwrap() {
+                cluster.bucket.put(&object.location, "x".into()).await.unwrap();
+            }
+        }
+    };
+    let follower = tokio::select! { follower = &mut follower => follower, () = mirror => unreachable!() };
+    assert_eq!(follower.leader(), leader.leader());
+    copy(&other.bucket, &view).await;
+    assert!(follower.confirmed().await.is_err());
+    assert!(follower.commit(publish("a", 1, None)).await.is_err());
+    assert!(leader.latest().segment(object(1)).is_none());
+}
