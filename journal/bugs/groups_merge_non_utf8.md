@@ -8,5 +8,5 @@
 
 **Test.** `names_that_are_not_utf8_stay_apart`, in `crates/rules/tests/rules/counting.rs`.
 
-**Also.** A backtest reads search results, in which the bytes are already lost, so it still merges them.
-`known_issue_backtest_merges_non_utf8` shows that.
+**Also.** The first fix left backtests out, since they read search results. Their searches now ask for the same spelling, which
+`a_counting_backtest_keeps_encodings_apart_and_judges_no_cut_window` shows.

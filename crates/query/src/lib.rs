@@ -14,7 +14,9 @@ mod scan;
 mod sweep;
 pub mod text;
 
-pub use aggregate::{MEMORY_LIMIT, Origin, Partial, TooLarge, project, project_field};
+pub use aggregate::{
+    MEMORY_LIMIT, Origin, Partial, TooLarge, exact_field, project, project_exactly, project_field,
+};
 pub use expr::{Comparison, Expr, Leaf, Relation, Test, TimeUnit};
 pub use matcher::{InvalidRegex, Matcher};
 pub use parse::{MAX_NESTING, MAX_QUERY_BYTES, ParseError, hints, parse, parse_duration};

@@ -1,12 +1,11 @@
 //! Runs a rule set over records as they are indexed.
 
 use std::collections::BTreeSet;
-use std::str::Utf8Chunk;
 use std::sync::{Arc, LazyLock};
 
 use serde_json::Value;
 use spoor_model::{LogSource, RuleInfo, Source};
-use spoor_query::project_field;
+use spoor_query::exact_field;
 use spoor_records::{FieldPath, Record};
 
 use crate::engine::Scratch;
@@ -59,7 +58,10 @@ impl Detector {
                         exact_field(place, record)
                     })
                 };
-                if let Some(matched) = rules.match_of(index, read) {
+                if let Some(mut matched) = rules.match_of(index, read) {
+                    if !matched.tallies.is_empty() && record.time_is_guessed() {
+                        matched.tallies.iter_mut().for_each(Tally::mark_time_guessed);
+                    }
                     found(matched);
                 }
             }
@@ -99,21 +101,8 @@ impl RuleSet {
     }
 }
 
-/// As `| fields` shows it, except that each byte that is not UTF-8 is followed by its value, so that names in other
-/// encodings stay apart.
-fn exact_field(place: &FieldPath, record: &Record<'_>) -> Value {
-    if record.get(place).all(|value| str::from_utf8(value.bytes).is_ok()) {
-        return project_field(place, record);
-    }
-    let spell = |chunk: Utf8Chunk<'_>| {
-        let bytes = chunk.invalid().iter().map(|byte| format!("{}{byte:02x}", char::REPLACEMENT_CHARACTER));
-        chunk.valid().to_owned() + &String::from_iter(bytes)
-    };
-    record.get(place).map(|value| String::from_iter(value.bytes.utf8_chunks().map(spell))).collect()
-}
-
 /// What counting rules read of a field: the first of its places that has a value, an array's joined. `value` gives
-/// what `| fields` shows, so that live detection and a backtest, which has only search results, cannot differ.
+/// what [`exact_field`] does, so that live detection and a backtest, which has only search results, cannot differ.
 pub(crate) fn field_text(places: &[FieldPath], value: impl Fn(&FieldPath) -> Value) -> Option<String> {
     fn text(value: Value) -> String {
         match value {

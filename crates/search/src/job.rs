@@ -60,6 +60,8 @@ pub enum Fields {
     All,
     /// The answer is rows of just these.
     Only(Vec<Input>),
+    /// The same, with nothing lost of values that are not UTF-8.
+    Exactly(Vec<Input>),
 }
 
 impl Goal {

@@ -50,3 +50,16 @@ async fn saving_replaces_only_what_it_may_and_says_so() {
     assert_eq!((&refused["status"], &refused["exists"]), (&json!("refused"), &json!(true)));
     assert!(user.run(&["rule", "add", &user.write("second.yml", second)]).await.err.contains("\"First\""));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_counting_backtest_keeps_encodings_apart_and_judges_no_cut_window() {
+    let user = User::new().await;
+    let line = |name: &[u8]| [b"time=2026-03-01T10:00:00Z kind=a user=", name, b"\n"].concat();
+    user.land("a.log", [line(b"\xe0\xe1"), line(b"\xe1\xe2")].concat()).await;
+    let rule =
+        user.write("draft.yml", "id: r\nwindow: 5m\nquery: kind=a | count by user | where count < 2\n");
+    for (to, alerts) in [("2026-03-01T10:06:00Z", 2), ("2026-03-01T10:04:00Z", 0)] {
+        let ran = user.run(&["rule", "backtest", &rule, "--to", to, "--output", "jsonl"]).await;
+        assert_eq!(ran.out.matches("\"value\"").count(), alerts, "{}{}", ran.out, ran.err);
+    }
+}

@@ -308,6 +308,7 @@ async fn feed(
         let request = SearchRequest {
             query: format!("* | fields @time, @file, @record, @raw{fields}"),
             filters: Some([(search.source, search.filter.clone())].into()),
+            exact_fields: true,
             ..request.clone()
         };
         let mut events = node.searcher.search(request).await.map_err(|error| error.to_string())?;

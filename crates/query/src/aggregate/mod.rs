@@ -136,6 +136,28 @@ pub fn project_field(field: &FieldPath, record: &Record<'_>) -> serde_json::Valu
     Cell::read(&Input::Field(field.clone()), record, Origin { source: "", file: "" }).to_json()
 }
 
+/// The same, except that each byte that is not UTF-8 is followed by its value, so that names in other encodings
+/// stay apart.
+pub fn exact_field(field: &FieldPath, record: &Record<'_>) -> serde_json::Value {
+    if record.get(field).all(|value| str::from_utf8(value.bytes).is_ok()) {
+        return project_field(field, record);
+    }
+    let spell = |chunk: std::str::Utf8Chunk<'_>| {
+        let bytes = chunk.invalid().iter().map(|byte| format!("{}{byte:02x}", char::REPLACEMENT_CHARACTER));
+        chunk.valid().to_owned() + &String::from_iter(bytes)
+    };
+    record.get(field).map(|value| String::from_iter(value.bytes.utf8_chunks().map(spell))).collect()
+}
+
+/// As [`project`], with the record's fields as [`exact_field`] gives them.
+pub fn project_exactly(fields: &[Input], record: &Record<'_>, origin: Origin<'_>) -> Row {
+    let value = |input: &Input| match input {
+        Input::Field(field) => exact_field(field, record),
+        _ => Cell::read(input, record, origin).to_json(),
+    };
+    fields.iter().map(|input| (input.name().to_owned(), value(input))).collect()
+}
+
 struct Table {
     columns: Vec<String>,
     rows: Vec<Vec<Cell>>,

@@ -64,6 +64,7 @@ pub struct Event {
     pub kind: Kind,
     /// It is another counting rule's finding.
     pub is_derived: bool,
+    pub is_time_guessed: bool,
     pub progress: Progress,
     /// Temporal rules have been told that the threshold holds at this match.
     pub reported: Option<Kind>,
@@ -84,6 +85,7 @@ impl Event {
             record: 0,
             kind: Kind::Historical,
             is_derived: false,
+            is_time_guessed: false,
             progress: Progress::Fresh,
             reported: None,
         }

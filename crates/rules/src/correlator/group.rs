@@ -29,6 +29,7 @@ pub struct Finding {
     pub first: Timestamp,
     pub last: Timestamp,
     pub sources: Option<BTreeSet<SourceId>>,
+    pub times_guessed: bool,
     /// By the stopwatch.
     pub at: Timestamp,
 }
@@ -159,5 +160,20 @@ impl Stretches {
 
     pub fn covers(&self, time: Timestamp, kind: Kind) -> bool {
         self.mutes(time, Duration::ZERO, kind)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn matches_that_go_give_back_their_room() {
+        let mut group = Group::default();
+        (0..1_000).for_each(|time| group.push(Event::new(Timestamp(time), Timestamp(0))));
+        group.retain(|event| event.time < Timestamp(3));
+        assert_eq!(group.events.capacity(), 3);
+        // The manual gives this figure.
+        assert_eq!(size_of::<Event>(), 72);
     }
 }

@@ -64,7 +64,7 @@ impl RuleState {
     /// Forgets what had arrived by `limit` and has had its verdict. Whether there was any.
     pub fn forget_old(&mut self, rule: &Counting, limit: Timestamp) -> bool {
         let is_old = |unit: &[Event]| unit.iter().all(|event| event.arrived <= limit && !event.is_fresh());
-        self.forget(rule, is_old, |stretch| stretch.at <= limit) > 0
+        self.forget(rule, false, is_old, |stretch| stretch.at <= limit) > 0
     }
 
     /// Forgets what is worth least, until the rest takes no more than `room`.
@@ -98,7 +98,7 @@ impl RuleState {
             _ => worth <= limit,
         };
         self.overflow +=
-            self.forget(rule, |unit| goes(worth(unit)), |it| goes(Some(Worth::Alert { at: it.at })));
+            self.forget(rule, true, |unit| goes(worth(unit)), |it| goes(Some(Worth::Alert { at: it.at })));
         self.groups.values_mut().for_each(|group| group.events.shrink_to_fit());
     }
 
@@ -106,6 +106,7 @@ impl RuleState {
     fn forget(
         &mut self,
         rule: &Counting,
+        is_early: bool,
         unit_goes: impl Fn(&[Event]) -> bool,
         stretch_goes: impl Fn(&Stretch) -> bool,
     ) -> u64 {
@@ -117,9 +118,11 @@ impl RuleState {
             for unit in units(&mut group.events, rule) {
                 let goes = unit_goes(unit);
                 stays.resize(stays.len() + unit.len(), !goes);
+                let time = TimeRange::at(unit[0].time).hull(TimeRange::at(unit[unit.len() - 1].time));
                 if goes && unit.iter().any(matters) {
-                    let time = TimeRange::at(unit[0].time).hull(TimeRange::at(unit[unit.len() - 1].time));
                     self.forgotten.add(key, time, rule.span);
+                } else if goes && is_early {
+                    self.forgotten.add_to_summary(time, rule.span);
                 }
             }
             let mut stays = stays.into_iter();

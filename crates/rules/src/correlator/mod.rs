@@ -81,6 +81,7 @@ impl Correlator {
     fn add(&mut self, rules: &RuleSet, mut tally: Tally, event: Event) {
         let Some((shape, counting)) = rules.counting_of(&tally.rule, tally.shape) else { return };
         let exact = tally.take_exact(counting).map(Box::new);
+        let is_time_guessed = tally.take_time_guessed() || event.is_time_guessed;
         let Tally { rule, input, group, value, .. } = tally;
         if self.rules.get(&rule).is_some_and(|state| rules.counting_of(&rule, state.shape).is_none()) {
             self.rules.remove(&rule);
@@ -89,7 +90,7 @@ impl Correlator {
         self.oldest_batch = self.oldest_batch.into_iter().chain(event.line.in_batch()).min();
         let state = self.rules.entry(rule).or_default();
         state.shape = shape;
-        state.groups.entry(group).or_default().push(Event { input, value, exact, ..event });
+        state.groups.entry(group).or_default().push(Event { input, value, exact, is_time_guessed, ..event });
     }
 
     /// Judges what was observed. Call it before storing the state, and again by `next_due`.
@@ -141,26 +142,33 @@ impl Correlator {
     fn judge(&mut self, rules: &RuleSet, horizon: &Horizon, is_replay: bool) -> Vec<Verdict> {
         self.follow(rules);
         let mut verdicts = Vec::new();
-        // How much later than its lines a rule's inputs may come, and how far from their own time those may lie.
-        let mut inputs = BTreeMap::<&str, (Duration, Duration)>::new();
+        // How much later than its lines a rule's inputs may come, and the times at which they may be missing.
+        let mut inputs = BTreeMap::<&str, (Duration, Vec<TimeRange>)>::new();
         for (rule, counting, output) in rules.counting_in_order() {
             let info = rule.info();
-            let (delay, reach) = inputs.get(&*info.id).copied().unwrap_or_default();
+            let (delay, mut missing) = inputs.remove(&*info.id).unwrap_or_default();
+            missing.extend(&horizon.unsearched);
+            let state = self.rules.get_mut(&info.id);
+            let evicted = state.iter().filter(|it| it.overflow > 0).flat_map(|it| &it.forgotten.summary);
+            let widened = |it: &TimeRange| TimeRange {
+                from: it.from.minus(counting.span),
+                to: it.to.plus(counting.span),
+            };
             for feed in &output.feeds {
-                let (longest, farthest) = inputs.entry(&feed.rule).or_default();
+                let (longest, lacks) = inputs.entry(&feed.rule).or_default();
                 *longest = (*longest).max(delay + waiting::delay_of(counting));
-                *farthest = (*farthest).max(reach + counting.span);
+                lacks.extend(missing.iter().chain(evicted.clone()).map(widened));
+                lacks.sort();
+                lacks.dedup();
             }
-            let Some(state) = self.rules.get_mut(&info.id) else { continue };
-            let widened = |it: &TimeRange| TimeRange { from: it.from.minus(reach), to: it.to.plus(reach) };
-            let unsearched = &Vec::from_iter(horizon.unsearched.iter().map(widened));
+            let Some(state) = state else { continue };
             let complete_at = horizon.complete_at(rules, rule);
             let found = state.judge(&Session {
                 rule: counting,
                 output,
                 delay,
                 complete_at,
-                unsearched,
+                missing: &missing,
                 is_replay,
                 sources: self.sources.as_ref(),
             });
@@ -171,7 +179,7 @@ impl Correlator {
                 }
             }
             for (key, finding) in found.alerts.into_iter().filter(|_| output.alerts) {
-                let Finding { shown, value, first, last, sources, .. } = finding;
+                let Finding { shown, value, first, last, sources, times_guessed, .. } = finding;
                 let group = counting.group_by.iter().cloned().zip(key).collect();
                 verdicts.push(Verdict {
                     line: shown.line,
@@ -179,6 +187,7 @@ impl Correlator {
                     historical: shown.kind == Kind::Historical,
                     window: Window { group, value, time: TimeRange::at(first).hull(TimeRange::at(last)) },
                     sources,
+                    times_guessed,
                     is_derived: shown.is_derived,
                 });
             }
@@ -207,6 +216,7 @@ impl Correlator {
             record: shown.record,
             kind: shown.kind,
             is_derived: true,
+            is_time_guessed: finding.times_guessed,
             ..Event::new(finding.last, finding.at)
         };
         if !feed.measure.is_temporal() {

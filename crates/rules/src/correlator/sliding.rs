@@ -77,7 +77,9 @@ impl Slider<'_> {
         mut visit: impl FnMut(Met) -> ControlFlow<T>,
     ) -> ControlFlow<T> {
         let mut running = Running::new(self.rule);
-        let (mut left, mut fresh, mut live, mut of_kind, mut fresh_of_kind) = (0, None, None, None, None);
+        let mut left = 0;
+        // The latest match that is each of these.
+        let [mut fresh, mut live, mut guessed, mut of_kind, mut fresh_of_kind] = [None; 5];
         // Where each source was last seen, so that a window's sources cost no pass over it.
         let mut sources = HashMap::new();
         for (end, event) in events.iter().enumerate() {
@@ -88,6 +90,7 @@ impl Slider<'_> {
             running.add(event);
             sources.insert(event.source, end);
             fresh = event.is_fresh().then_some(end).or(fresh);
+            guessed = event.is_time_guessed.then_some(end).or(guessed);
             live = (event.kind == Kind::Live).then_some(end).or(live);
             of_kind = (event.kind == kind).then_some(end).or(of_kind);
             fresh_of_kind = (event.is_fresh() && event.kind == kind).then_some(end).or(fresh_of_kind);
@@ -104,7 +107,8 @@ impl Slider<'_> {
             if self.rule.holds(&value) && !self.unknown.meets(first, event.time) {
                 let sources =
                     sources.iter().filter(|(_, at)| within(at)).map(|(source, _)| *source).collect();
-                visit(Met { end, shown, oldest: events[left].time, first, value, sources })?;
+                let times_guessed = guessed.filter(within).is_some();
+                visit(Met { end, shown, oldest: events[left].time, first, times_guessed, value, sources })?;
             }
         }
         ControlFlow::Continue(())
@@ -119,6 +123,7 @@ impl Slider<'_> {
             first: met.first,
             last: last.time,
             sources: met.sources.clone(),
+            times_guessed: met.times_guessed,
             at: self.now,
         }
     }
@@ -131,6 +136,7 @@ struct Met {
     oldest: Timestamp,
     /// Of the matches that it rests on. A sequence may start after the oldest.
     first: Timestamp,
+    times_guessed: bool,
     value: BigDecimal,
     sources: Option<BTreeSet<SourceId>>,
 }

@@ -33,7 +33,8 @@ pub struct Session<'a> {
     pub delay: Duration,
     /// Windows that wait are judged as of then.
     pub complete_at: Timestamp,
-    pub unsearched: &'a [TimeRange],
+    /// Times that were not searched, or at which an input forgot matches.
+    pub missing: &'a [TimeRange],
     /// The matches were judged once before, and the alerts that they gave are known.
     pub is_replay: bool,
     pub sources: Option<&'a BTreeSet<SourceId>>,
@@ -49,7 +50,7 @@ pub struct Findings {
 
 impl RuleState {
     pub fn judge(&mut self, session: &Session<'_>) -> Findings {
-        let &Session { rule, output, delay, complete_at: now, unsearched, is_replay, sources } = session;
+        let &Session { rule, output, delay, complete_at: now, missing, is_replay, sources } = session;
         let feeds_temporal = output.feeds.iter().any(|feed| feed.measure.is_temporal());
         let mut findings = Findings::default();
         self.due = None;
@@ -57,7 +58,7 @@ impl RuleState {
             if group.changed || group.due.is_some_and(|due| due <= now) {
                 let keyed = |finding| (key.clone(), finding);
                 let unknown = match rule.can_be_undone() {
-                    true => Unknown { forgotten: self.forgotten.of(key), unsearched },
+                    true => Unknown { forgotten: self.forgotten.of(key), missing },
                     false => Unknown::default(),
                 };
                 group.is_stored = false;
@@ -66,7 +67,7 @@ impl RuleState {
                 if rule.is_threshold() {
                     // While counting is behind, `now` is earlier than what it has read.
                     let now = group.events.iter().map(|event| event.arrived).fold(now, Timestamp::max);
-                    let slider = Slider { rule, unknown: Unknown { unsearched: &[], ..unknown }, now };
+                    let slider = Slider { rule, unknown: Unknown { missing: &[], ..unknown }, now };
                     if !is_replay || !output.feeds.is_empty() {
                         findings.alerts.extend(slider.alerts(group).into_iter().map(keyed));
                     }

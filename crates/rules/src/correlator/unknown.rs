@@ -30,6 +30,11 @@ impl Forgotten {
 
     pub fn add(&mut self, group: &[String], time: TimeRange, span: Duration) {
         insert(self.buckets.entry(short_hash(&group) % BUCKETS).or_default(), time, span, RANGES_PER_BUCKET);
+        self.add_to_summary(time, span);
+    }
+
+    /// For matches whose lack only the rules that read this one must know of.
+    pub fn add_to_summary(&mut self, time: TimeRange, span: Duration) {
         insert(&mut self.summary, time, span, RANGES_IN_SUMMARY);
     }
 
@@ -56,12 +61,13 @@ fn insert(ranges: &mut Vec<TimeRange>, time: TimeRange, span: Duration, most: us
 #[derive(Clone, Copy, Default)]
 pub struct Unknown<'a> {
     pub forgotten: [&'a [TimeRange]; 2],
-    pub unsearched: &'a [TimeRange],
+    /// Times that were not searched, or at which an input forgot matches.
+    pub missing: &'a [TimeRange],
 }
 
 impl Unknown<'_> {
     pub fn meets(&self, first: Timestamp, last: Timestamp) -> bool {
         let window = TimeRange::at(first).hull(TimeRange::at(last));
-        self.forgotten.into_iter().flatten().chain(self.unsearched).any(|range| range.overlaps(window))
+        self.forgotten.into_iter().flatten().chain(self.missing).any(|range| range.overlaps(window))
     }
 }

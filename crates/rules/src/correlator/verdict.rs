@@ -46,6 +46,8 @@ pub struct Verdict {
     pub(super) historical: bool,
     pub window: Window,
     pub(super) sources: Option<BTreeSet<SourceId>>,
+    /// Some matches may lie in the window only by a guess at their time.
+    pub times_guessed: bool,
     /// The line stands for another rule's finding, and may stand for others in other windows.
     pub(super) is_derived: bool,
 }

@@ -96,6 +96,7 @@ impl Closer<'_> {
             first,
             last: window.last()?.time,
             sources: window.iter().map(|event| event.source).collect(),
+            times_guessed: window.iter().any(|event| event.is_time_guessed),
             at: self.now,
         })
     }

@@ -111,6 +111,7 @@ impl Counting {
 pub struct Tally {
     pub(crate) rule: String,
     pub(crate) shape: u64,
+    /// With [`GUESSED_TIME`].
     pub(crate) input: u16,
     /// The `group-by` values, and then the number's digits if a double would round it.
     pub(crate) group: Vec<String>,
@@ -118,7 +119,21 @@ pub struct Tally {
     pub(crate) value: u64,
 }
 
+/// A bit of a stored tally's `input`, which has no room for another field.
+const GUESSED_TIME: u16 = 1 << 15;
+
 impl Tally {
+    pub(crate) fn mark_time_guessed(&mut self) {
+        self.input |= GUESSED_TIME;
+    }
+
+    /// Leaves only the input's position in `input`.
+    pub(crate) fn take_time_guessed(&mut self) -> bool {
+        let marked = self.input;
+        self.input &= !GUESSED_TIME;
+        self.input != marked
+    }
+
     /// Leaves only the `group-by` values in `group`.
     pub(crate) fn take_exact(&mut self, rule: &Counting) -> Option<Number> {
         let digits = self.group.drain(rule.group_by.len().min(self.group.len())..).next()?;

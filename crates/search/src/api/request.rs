@@ -33,6 +33,9 @@ pub struct SearchRequest {
     /// `query` is then empty, or holds a pipeline such as `* | count`.
     #[serde(skip)]
     pub filters: Option<BTreeMap<SourceId, Expr>>,
+    /// For a counting rule's backtest: `| fields` keeps apart values that differ in bytes that are not UTF-8.
+    #[serde(skip)]
+    pub exact_fields: bool,
     /// Who asks. Overload is shared fairly between principals.
     #[serde(skip)]
     pub principal: String,

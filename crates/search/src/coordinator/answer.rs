@@ -78,7 +78,9 @@ async fn lines(session: &mut Session<'_>, goal: &LineGoal) -> Result<Option<Stri
             && let Some(hit) = merge.pop(frontier.as_ref())?
         {
             let event = match goal.fields {
-                Fields::Only(_) => Event::Row { values: hit.field_values().unwrap_or_default() },
+                Fields::Only(_) | Fields::Exactly(_) => {
+                    Event::Row { values: hit.field_values().unwrap_or_default() }
+                }
                 _ => Event::Line(hit.to_line(session.gather.selection.name(hit.position.source))),
             };
             (session.sent, session.waiting_bytes) = (session.sent + 1, merge.memory_bytes());

@@ -114,6 +114,7 @@ impl Question {
         let goal = match &query.pipeline {
             Pipeline::Lines { limit, fields } => Goal::Lines(LineGoal {
                 fields: match request.fields {
+                    _ if request.exact_fields => Fields::Exactly(fields.clone()),
                     _ if !fields.is_empty() => Fields::Only(fields.clone()),
                     true => Fields::All,
                     false => Fields::None,

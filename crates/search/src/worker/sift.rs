@@ -1,7 +1,9 @@
 //! Finds what a job wants in one block.
 
 use spoor_model::{BlockInfo, SegmentId, TimeRange};
-use spoor_query::{Expr, MEMORY_LIMIT, Origin, Partial, Pipeline, ScanBuffers, SweepBuffers, project};
+use spoor_query::{
+    Expr, MEMORY_LIMIT, Origin, Partial, Pipeline, ScanBuffers, SweepBuffers, project, project_exactly,
+};
 use spoor_records::{Block, Parser, Record, is_asides, own_records};
 
 use super::compiled::Compiled;
@@ -123,6 +125,9 @@ impl<'a> Sifter<'a> {
                 let (fields, are_cut) = match &goal.fields {
                     Fields::None => None,
                     Fields::All => Some(all_fields(record)),
+                    Fields::Exactly(inputs) => {
+                        Some((project_exactly(inputs, record, origin(source, info)), false))
+                    }
                     Fields::Only(inputs) => Some((project(inputs, record, origin(source, info)), false)),
                 }
                 .unzip();

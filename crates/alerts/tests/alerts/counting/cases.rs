@@ -297,6 +297,32 @@ async fn matches_that_did_not_fit_are_reported_and_not_taken_for_none() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_ceiling_gives_no_verdict_where_its_inner_rule_forgot_matches() {
+    let inner = "---\nid: many\ncorrelation: {type: event_count, rules: [a], group-by: [user], timespan: 10s, condition: {gte: 2}}";
+    let rules = correlation("type: event_count, rules: [many], condition: {lt: 2}") + inner;
+    let mut rig = Rig::with(1, &rules, |config| config.counting_bytes = 20_000).await;
+    rig.land(&a("eve", [0, 1, 30])).await;
+    rig.land(&crowd(1_000)).await;
+    rig.land(&a("eve", [31])).await;
+    assert_eq!(rig.outcome().await, NONE);
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known issue: an alert does not say that the times of its matches are guesses"]
+async fn known_issue_an_alert_says_if_its_matches_have_guessed_times() {
+    for rule in [count(">= 2"), count("< 3")] {
+        let mut rig = Rig::new(&rule).await;
+        rig.land(&a("dated", 0..2)).await;
+        rig.land(&"{\"user\":\"undated\",\"a\":true}\n".repeat(2)).await;
+        assert_eq!(rig.outcome().await, ["dated 2", "undated 2"]);
+        for alert in rig.alerts().await {
+            let is_marked = serde_json::to_value(&alert).unwrap()["times_guessed"] == true;
+            assert_eq!(is_marked, alert.raw.contains("undated"));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_rule_that_floods_the_memory_takes_nothing_from_a_small_one() {
     let flood = count(">= 3").replace("id: r", "id: flood");
     let rules = format!("{flood}---\n{}", count(">= 3").replace("a=", "b="));
