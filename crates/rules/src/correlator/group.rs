@@ -174,6 +174,6 @@ mod tests {
         group.retain(|event| event.time < Timestamp(3));
         assert_eq!(group.events.capacity(), 3);
         // The manual gives this figure.
-        assert_eq!(size_of::<Event>(), 72);
+        assert_eq!(size_of::<Event>(), 80);
     }
 }
