@@ -6,6 +6,12 @@ groups:
         for: 5m
         annotations:
           summary: "New logs of {{ $labels.source }} wait {{ $value | humanizeDuration }} for search and rules (+Inf: not known)"
+      # A sweep takes at most 12 hours. For a source that gets late files and has no notifications, lower this to what you can wait.
+      - alert: SpoorLateLag
+        expr: max by (source) (spoor_late_lag_seconds) > 13 * 3600
+        for: 15m
+        annotations:
+          summary: "A late file of {{ $labels.source }} may have waited {{ $value | humanizeDuration }} to be found"
       - alert: SpoorDeliveryBacklog
         expr: max by (destination) (spoor_delivery_backlog) > 0 and max by (destination) (spoor_delivery_failing) == 1
         for: 5m

@@ -38,6 +38,8 @@ pub struct Faults {
     pub denies_reads: bool,
     /// Objects can be listed, but reads say that they are not there.
     pub misses_reads: bool,
+    /// Objects can be read, but listings are empty.
+    pub lists_nothing: bool,
     pub broken: Option<Broken>,
 }
 
@@ -221,7 +223,8 @@ impl ObjectStore for FaultyStore {
         let (store, prefix) = (self.clone(), prefix.cloned());
         let listing = async move {
             store.admit(Verb::List, prefix.as_ref()).await?;
-            store.read(async { Ok(store.inner.list(prefix.as_ref())) }).await
+            let most = if store.state.lock().0.lists_nothing { 0 } else { usize::MAX };
+            store.read(async { Ok(store.inner.list(prefix.as_ref()).take(most)) }).await
         };
         stream::once(listing).try_flatten().boxed()
     }

@@ -207,6 +207,16 @@ mod tests {
     use super::*;
 
     #[test]
+    #[ignore = "known issue: a very slow upload that began before a large source was added is historical"]
+    fn known_issue_slow_upload_is_historical() {
+        // It lands after the source was added, dated by its start an hour before.
+        let last_modified = (SystemTime::UNIX_EPOCH + Duration::from_secs(996_400)).into();
+        let meta = ObjectMeta { location: "a".into(), last_modified, size: 1, e_tag: None, version: None };
+        let baseline = Baseline::WrittenBefore(Timestamp::from_seconds(1_000_000), None);
+        assert_ne!(baseline.reason_for(&meta.into()), Reason::Historical);
+    }
+
+    #[test]
     fn an_upload_that_may_have_been_under_way_pages_but_does_not_crowd_out_new_files() {
         let added = SystemTime::UNIX_EPOCH + Duration::from_secs(1_000_000);
         let baseline = Baseline::WrittenBefore(Timestamp::from_seconds(1_000_000), None);

@@ -195,6 +195,14 @@ mod tests {
     }
 
     #[test]
+    #[ignore = "known issue: without notifications, a late file in a large source can miss its two minutes"]
+    fn known_issue_late_file_misses_two_minutes() {
+        let (now, pages) = (Instant::now(), 600.0);
+        let pace = Arrivals::new(now).pace(Kind::Bucket, pages, BucketSources::of([pages].into_iter()), now);
+        assert!(pages / pace.sweep_pages_per_second < 120.0, "{pace:?}");
+    }
+
+    #[test]
     fn a_source_is_busy_for_as_long_as_its_files_keep_their_rhythm() {
         let start = Instant::now();
         let mut arrivals = Arrivals::new(start);

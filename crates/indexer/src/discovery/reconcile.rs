@@ -235,9 +235,19 @@ impl Reconciler {
                 && is_addressable(key)
                 && !self.lister.excludes(key);
             let change = change.filter(|change| !(is_lost && *change == Amend::Forget));
-            let failed = matches!(entry.outcome, FileOutcome::Failed { .. });
+            // A listing may be older than the file, or a bucket's may lie. Forgetting a failed file ends its gap, an
+            // expired one would come back as new, and one that is gone may be dismissed.
+            let needs_proof = match (&change, &entry.outcome) {
+                (Some(Amend::Forget), FileOutcome::Failed { .. }) => true,
+                (Some(Amend::Forget | Amend::Gone(true)), _) => {
+                    pair.is_none() && !self.is_local() && !entry.is_displaced()
+                }
+                _ => false,
+            };
             amendments.extend(
-                change.filter(|change| !is_only_unseen(change)).map(|change| (entry.amend(change), failed)),
+                change
+                    .filter(|change| !is_only_unseen(change))
+                    .map(|change| (entry.amend(change), needs_proof)),
             );
             if let Some((_, found)) = pair {
                 *found = Some(entry);
@@ -250,12 +260,10 @@ impl Reconciler {
         Ok(pairs)
     }
 
-    /// Takes each with whether its file has failed.
+    /// Takes each with whether the store must confirm that its file is not there.
     async fn amend(&self, amendments: Vec<(Amendment, bool)>) -> Result<(), String> {
-        // Forgetting a failed file ends its gap, so a listing that may be older than the file is not enough.
-        let confirm = |(amendment, failed): (Amendment, bool)| async move {
-            let ends_gap = failed && amendment.change == Amend::Forget;
-            (!ends_gap || matches!(self.lister.file(&amendment.key).await, Ok(None))).then_some(amendment)
+        let confirm = |(amendment, needs_proof): (Amendment, bool)| async move {
+            (!needs_proof || matches!(self.lister.file(&amendment.key).await, Ok(None))).then_some(amendment)
         };
         let confirmed = stream::iter(amendments).map(confirm).buffered(REQUESTS_AT_ONCE);
         let files: Vec<_> = confirmed.filter_map(std::future::ready).collect().await;

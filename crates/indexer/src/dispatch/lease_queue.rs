@@ -87,12 +87,13 @@ struct Held {
     /// The IDs under which the same files were leased before.
     earlier: Vec<LeaseId>,
     began: Instant,
-    is_probe: bool,
+    /// Its lane, if it is of a source that hangs.
+    probes: Option<Lane>,
 }
 
 impl Held {
     fn of(files: Vec<FileKey>, began: Instant) -> Self {
-        Self { files, silent_ticks: 0, earlier: Vec::new(), began, is_probe: false }
+        Self { files, silent_ticks: 0, earlier: Vec::new(), began, probes: None }
     }
 }
 
@@ -167,7 +168,7 @@ impl LeaseQueue {
     /// finish together.
     pub fn lease(&mut self, lane: Lane, id: LeaseId, threads: u64, now: Instant) -> Option<Lease> {
         if let Some(key) = self.next_probe(lane, threads) {
-            return Some(self.grant(id, Held { is_probe: true, ..Held::of(vec![key], now) }));
+            return Some(self.grant(id, Held { probes: Some(lane), ..Held::of(vec![key], now) }));
         }
         let (least, most) = lane.batch_work();
         let gathering = lane == Lane::Fresh && self.gathering_until.is_some_and(|until| now < until);
@@ -212,7 +213,7 @@ impl LeaseQueue {
         let waiting = self.hanging.iter().filter(|(_, files)| !files[lane as usize].is_empty());
         let source =
             waiting.map(|(source, _)| *source).min_by_key(|it| (Some(*it) <= self.last_probed, *it))?;
-        let probes = self.leases.values().filter(|held| held.is_probe);
+        let probes = self.leases.values().filter(|held| held.probes == Some(lane));
         if probes.count() as u64 >= (threads / THREADS_PER_PROBE).max(1) {
             return None;
         }
@@ -228,7 +229,10 @@ impl LeaseQueue {
         for (source, in_vain) in in_vain {
             let mut moving = Vec::new();
             if !in_vain || took < HANGS_AFTER {
-                moving.extend(self.hanging.remove(&source).into_iter().flatten().flatten());
+                // What they waited for may have been the same, such as the index, so all get another chance.
+                if self.hanging.contains_key(&source) {
+                    moving.extend(std::mem::take(&mut self.hanging).into_values().flatten().flatten());
+                }
             } else if !self.hanging.contains_key(&source) {
                 moving = self.unqueue(source);
                 self.hanging.insert(source, Default::default());
@@ -510,6 +514,22 @@ mod tests {
         assert_eq!(keys(&lease_queue.lease(Lane::Fresh, LeaseId(4), 2, now).unwrap()), ["healthy"]);
         lease_queue.finish(probe.id, vec![Outcome::Done], now);
         assert_eq!((5..).map_while(|id| lease_queue.lease(Lane::Fresh, LeaseId(id), 2, now)).count(), 7);
+    }
+
+    #[test]
+    fn after_an_outage_of_all_sources_one_file_that_is_read_frees_them_all() {
+        let (mut lease_queue, start) = (LeaseQueue::default(), Instant::now());
+        (0..9).for_each(|n| lease_queue.offer(example(n, "a", 200 * MIB, Reason::Fresh)));
+        let leases: Vec<_> =
+            (0..9).filter_map(|id| lease_queue.lease(Lane::Fresh, LeaseId(id), 2, start)).collect();
+        for lease in leases {
+            lease_queue.finish(lease.id, vec![Outcome::Trouble("timed out".into())], start + TICK * 120);
+        }
+        let now = start + TICK * 130;
+        lease_queue.tick(now);
+        let probe = lease_queue.lease(Lane::Fresh, LeaseId(9), 2, now).unwrap();
+        lease_queue.finish(probe.id, vec![Outcome::Done], now);
+        assert_eq!((10..).map_while(|id| lease_queue.lease(Lane::Fresh, LeaseId(id), 2, now)).count(), 8);
     }
 
     proptest! {

@@ -22,6 +22,7 @@ const STALLED: Faults = Faults {
     ignores_conditions: false,
     denies_reads: false,
     misses_reads: false,
+    lists_nothing: false,
     broken: None,
 };
 

@@ -222,3 +222,49 @@ async fn status_names_what_is_skipped_as_a_draft() {
     cluster.settle().await;
     assert_eq!(cluster.node().indexer.status().await.sources[0].skipped_names, [".pm2/", "switch#2"]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_empty_listing_alone_dismisses_nothing_and_makes_no_expired_file_new() {
+    let cluster = Cluster::of(1).await;
+    let (source, node) = (cluster.add_source().await, cluster.node());
+    cluster.put("expired", "2019-01-01T00:00:00Z evil\n").await;
+    cluster.put("kept", "2021-01-01T00:00:00Z evil\n").await;
+    node.catalog
+        .commit(Command::Retain { source: source.id, from: "2020-01-01".parse().unwrap() })
+        .await
+        .unwrap();
+    cluster.settle().await;
+    cluster.settle().await;
+    cluster.add_rule("evil").await;
+    node.logs.set_faults(Faults { lists_nothing: true, ..Faults::default() });
+    let dismissed = node.indexer.dismiss_lost_files(&source).await.unwrap();
+    node.logs.set_faults(Faults::default());
+    cluster.settle().await;
+    assert_eq!((dismissed, cluster.alerts().await), (0, Vec::new()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a file that is deleted while it waits to be indexed leaves no trace"]
+async fn known_issue_unread_file_vanishes_while_pending() {
+    let mut cluster = Cluster::of(0).await;
+    cluster.add_node(|config| config.threads = 0).await;
+    let source = cluster.add_source().await.id;
+    cluster.put("a", "x\n").await;
+    eventually(async || cluster.node().indexer.status().await.files_pending() == 1).await;
+    cluster.bucket.delete(&"logs/a".into()).await.unwrap();
+    cluster.add_node(|_| {}).await;
+    cluster.settle().await;
+    assert!(cluster.node().catalog.latest().source(source).unwrap().gap().is_some());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a finished log whose name looks like a draft is named in status, but never read"]
+async fn known_issue_skipped_names_are_not_read() {
+    let (cluster, folder) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
+    let mut log = fs::File::create(folder.path().join("switch#2")).unwrap();
+    writeln!(log, "x").unwrap();
+    log.set_modified(SystemTime::now() - Duration::from_hours(1_000)).unwrap();
+    add_folder(&cluster, folder.path()).await;
+    cluster.settle().await;
+    assert_eq!(cluster.files_indexed().await, 1);
+}

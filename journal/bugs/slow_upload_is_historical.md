@@ -1,0 +1,10 @@
+# A very slow upload can be historical
+
+**Showed.** By reading: one that began before a large source was added, and is found by a full listing, pages nobody.
+
+**Cause.** S3 dates an object by the start of its upload, and such a source has only a date to go by.
+
+**Fix.** None. The margins are 15 minutes, and a day for an upload in parts. No listing shows when an object landed, and
+wider margins page for more old files.
+
+**Test.** `known_issue_slow_upload_is_historical` in `indexer/src/discovery/baseline.rs`.
