@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use spoor_model::Timestamp;
 
 use super::found::Guess;
+use super::placing::DAY;
 use super::{Civil, FoundTime, TimeRules};
 use crate::block::Context;
 use crate::formats::{Layout, starts_json};
@@ -50,7 +51,14 @@ impl Stated {
             (Self::Own(time), _) => return InForce { time, is_from_entry: time.value().is_some() },
             (Self::Labelled(time), Some(last)) if above.is_from_entry => {
                 let follows = |time| (last.minus(DISORDER)..=rules.latest().max(last)).contains(&time);
-                if time.value().is_some_and(follows) { time } else { above.time }
+                match time.value() {
+                    Some(own) if follows(own) => time,
+                    // The two lines may be in different zones.
+                    Some(own) if (last.minus(DAY)..last).contains(&own) => {
+                        above.time.guessed(Guess::MentionOrOwn)
+                    }
+                    _ => above.time,
+                }
             }
             (Self::Labelled(time), _) => time,
             (Self::Clock(clock), Some(last)) => {

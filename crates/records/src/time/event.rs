@@ -72,7 +72,19 @@ impl Record<'_> {
             let clock = rules.edition.since_third().then(|| in_text::leading_clock(line)).flatten();
             return clock.map_or(Stated::Nothing, Stated::Clock);
         };
-        let found = rules.place(written);
+        let found = match rules.place(written) {
+            // A log's own format says what its numbers count.
+            FoundTime::Likely(time, Guess::Number)
+                if !matches!(self.format(), "json" | "csv" | "text" | "key-value") =>
+            {
+                FoundTime::Sure(time)
+            }
+            // Retention must not remove a record by a guess.
+            FoundTime::Likely(time, Guess::Number) => {
+                FoundTime::Likely(time.max(rules.file_time), Guess::Number)
+            }
+            found => found,
+        };
         match standing {
             Standing::Labelled if may_continue() => Stated::Labelled(found),
             // It may lie any time before the event, and retention must not remove a fresh record by it.

@@ -190,3 +190,9 @@ fn a_record_says_when_decoding_met_a_limit() {
     assert!(is_past(format!(r#"got {}{{"user":"ann"}}"#, r#"{"a" "#.repeat(2000))));
     assert!(!is_past("type=EXECVE msg=audit(1772359620.123:45): argc=2 a1=6964202D75".into()));
 }
+
+#[test]
+#[ignore = "known issue: text in another encoding than the file starts in is reported, but its words are not found"]
+fn known_issue_encoding_changes_in_file() {
+    assert_eq!(values(&one(b"time,user\n2026-03-01 10:07:00,M\xfcller\n"), "user"), ["Müller"]);
+}

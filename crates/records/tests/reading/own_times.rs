@@ -80,6 +80,7 @@ fn a_date_that_a_later_line_mentions_is_not_its_time() {
     ] {
         assert_at_ten(&[&format!("[01/Mar/2026:10:07:00 +0000] entry\nfirst\n{mention}\nverdict")]);
     }
+    assert_eq!(last("2026-03-01 10:07:00 up\nDate: 2026-03-01T08:07:00Z"), (time(TEN), true));
     assert_at_ten(&[
         "2026-02-01 00:00:00 opened\nTime: 2026-03-01 10:07:00\nquery",
         "Date: 2026-04-01 10:07:00\nnewest first\nDate: 2026-03-01 10:07:00\nolder",
@@ -151,7 +152,13 @@ fn a_number_may_be_no_count_since_1970() {
         r#"{"Timestamp":"202603011007"}"#,
         r#"{"Timestamp":20260301100700123}"#,
     ]);
-    assert!(last(r#"{"Timestamp":794052420.5}"#).1 && last(r#"{"Timestamp":2026030110}"#).1);
+    assert!(last(r#"{"Timestamp":2026030110}"#).1);
+    let old = r#"{"Timestamp":794052420}"#;
+    assert_eq!(last(old), (time(FILE_TIME), true));
+    let since_1970 =
+        Reading::with(ReadSettings { time_format: Some("%s".into()), ..ReadSettings::default() });
+    assert_eq!(last_with(since_1970, old), (time("1995-03-01T10:07"), false));
+    assert_eq!(last("#fields\tts\tuid\n794052420.0\ta"), (time("1995-03-01T10:07"), false));
 }
 
 #[test]
