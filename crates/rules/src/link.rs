@@ -44,6 +44,8 @@ pub struct Linked {
 }
 
 const MAX_CHAIN: usize = 8;
+/// The filters with `rules: any`, times the rules that each is held against.
+const MAX_FILTER_PAIRS: usize = 10_000_000;
 
 pub fn link(rules: impl IntoIterator<Item = Rule>) -> Linked {
     let mut seen = HashSet::new();
@@ -61,7 +63,8 @@ pub fn link(rules: impl IntoIterator<Item = Rule>) -> Linked {
             return Linked { refusals, ..linked };
         }
         rules = linked.rules;
-        rules.retain(|rule| broken.iter().all(|refusal| refusal.rule.as_ref() != Some(&rule.info().id)));
+        let ids = HashSet::<_>::from_iter(broken.iter().filter_map(|refusal| refusal.rule.as_ref()));
+        rules.retain(|rule| !ids.contains(&rule.info().id));
         refusals.extend(broken);
     }
 }
@@ -84,16 +87,22 @@ impl Linked {
     fn resolve(&mut self) -> Vec<Refusal> {
         let mut broken = Vec::new();
         let mut generated = Vec::new();
+        let matching = Vec::from_iter((0..self.rules.len()).filter(|&at| self.matches_records(at)));
+        let mut pairs = 0;
         for (index, rule) in self.rules.clone().iter().enumerate() {
             let outcome = match &rule.body.counting {
                 Some(counting) => self.link_counting(index, counting, &mut generated),
-                None if rule.kind() == RuleKind::Filter => self.link_filter(index, rule),
+                None if rule.kind() == RuleKind::Filter => {
+                    self.link_filter(index, rule, &matching, &mut pairs)
+                }
                 None => Ok(()),
             };
             broken.extend(outcome.err().map(|reason| rule.refusal(reason)));
         }
         generated.into_iter().for_each(|input| self.output(input).alerts = true);
-        if broken.is_empty() { self.order_counting() } else { broken }
+        // Also if some are broken, or a long chain would take a round for each of its links.
+        broken.extend(self.order_counting());
+        broken
     }
 
     /// A shape takes in what the inputs match, but not their filters: saving one must not reset every rule of its kind.
@@ -151,15 +160,27 @@ impl Linked {
         self.rules[index].body.expr.is_some() && self.rules[index].kind() != RuleKind::Filter
     }
 
-    fn link_filter(&mut self, index: usize, filter: &Rule) -> Result<(), String> {
+    fn link_filter(
+        &mut self,
+        index: usize,
+        filter: &Rule,
+        matching: &[usize],
+        pairs: &mut usize,
+    ) -> Result<(), String> {
         let mut targets = Vec::new();
         for reference in &filter.body.targets {
             let target = Some(self.find(reference)?).filter(|&target| self.matches_records(target));
             targets.push(target.ok_or_else(|| format!("`{reference}` has no detection to filter"))?);
         }
         if targets.is_empty() {
+            *pairs += matching.len();
+            if *pairs > MAX_FILTER_PAIRS {
+                return Err(
+                    "too many filters have `rules: any` for so many rules; name this one's rules".into()
+                );
+            }
             let is_alike = |at: usize| is_part_of(filter.logsource(), self.rules[at].logsource());
-            targets.extend((0..self.rules.len()).filter(|&at| self.matches_records(at) && is_alike(at)));
+            targets.extend(matching.iter().copied().filter(|&at| is_alike(at)));
         }
         targets.iter().for_each(|&target| self.links[target].filters.push(index));
         self.links[index].inputs = targets;

@@ -148,7 +148,7 @@ pub(super) async fn test(
         }
         anyhow::Ok(json!(best))
     };
-    let outcome = tokio::task::spawn_blocking(run).await.map_err(ApiError::unavailable)?;
+    let outcome = in_turn(run).await.map_err(ApiError::unavailable)?;
     outcome.map(Json).map_err(|error| ApiError::invalid(format!("{error:#}")))
 }
 

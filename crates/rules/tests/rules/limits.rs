@@ -1,6 +1,10 @@
 //! No text of a rule takes more than a bounded stack, memory and time.
 
-use spoor_rules::{Rule, load};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use serde_json::json;
+use spoor_rules::{Rule, RuleSet, load};
 
 use crate::{matched_ids, refusal, rule_set, source};
 
@@ -89,4 +93,51 @@ fn filters_apply_to_a_record_as_decoded_or_as_written_but_not_mixed() {
     ] {
         assert_eq!(!matched_ids(&set, &source("s"), line).is_empty(), fires, "{line}");
     }
+}
+
+#[test]
+fn fitting_rules_together_takes_a_few_rounds_and_bounded_links() {
+    let refusals = |yaml: String| {
+        RuleSet::compile(load(yaml.as_bytes()).into_iter().map(Result::unwrap)).refusals().to_vec()
+    };
+    let link = |at: usize| {
+        let counting = format!("type: event_count, rules: [r{at}], timespan: 5m, condition: {{gte: 1}}");
+        format!("---\nid: r{}\ncorrelation: {{{counting}}}\n", at + 1)
+    };
+    let chain = refusals((0..300).map(link).collect());
+    assert!(chain.len() == 300 && chain.iter().filter(|it| it.reason.contains("there is none")).count() < 10);
+
+    let pair = |at| {
+        let filter = "{rules: any, s: {a: b}, condition: not s}";
+        format!(
+            "---\nid: r{at}\nlogsource: {{product: a}}\nquery: a\n---\nid: f{at}\nlogsource: {{product: b}}\nfilter: {filter}\n"
+        )
+    };
+    assert!(refusals((0..3_300).map(pair).collect())[0].reason.contains("too many filters"));
+}
+
+#[test]
+fn a_generated_rule_is_refused_or_runs_as_its_backtest_does() {
+    const MODIFIERS: &str =
+        "re re re|i re|m contains startswith endswith windash base64offset wide all cased neq hour";
+    const PIECES: &str =
+        r"a b é / - ? * . + ( ) [ ] [^ (?i) (?x) | ^ $ \\ \b \B \w \R \z \Q \E {2} {,2} \p{Lu} \x{ff} &a *a";
+    let mut random = StdRng::seed_from_u64(1);
+    let mut some = |words: &str, most: usize, between: &str| {
+        let (words, count) = (Vec::from_iter(words.split(' ')), random.random_range(1..=most));
+        Vec::from_iter((0..count).map(|_| *words.choose(&mut random).unwrap())).join(between)
+    };
+    let (mut loaded, mut matched) = (0, 0);
+    for _ in 0..600 {
+        let key = format!("{}|{}", some("cs-uri-query cs-uri cs-referer", 1, ""), some(MODIFIERS, 2, "|"));
+        let yaml = sigma(&key, [some(PIECES, 5, "")].into_iter()) + "logsource: {category: webserver}";
+        let Ok(rule) = load(yaml.as_bytes()).remove(0) else { continue };
+        let mut text = || some("a b é / - %61 A", 3, "");
+        let line =
+            |_| json!({ "cs-uri-stem": text(), "cs-uri-query": text(), "cs(Referer)": text() }).to_string();
+        let log = Vec::from_iter((0..10).map(line)).join("\n");
+        loaded += 1;
+        matched += matched_ids(&RuleSet::compile([rule]), &source("s"), &log).len();
+    }
+    assert!(loaded > 150 && matched > 100, "{loaded} {matched}");
 }
