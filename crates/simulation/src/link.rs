@@ -34,6 +34,7 @@ pub struct Link {
     store: FaultyStore,
     process: Arc<Process>,
     traffic: Arc<Mutex<Traffic>>,
+    denied_area: Arc<Mutex<Option<&'static str>>>,
 }
 
 impl Link {
@@ -43,11 +44,17 @@ impl Link {
     }
 
     pub fn new(bucket: Store, process: Arc<Process>, seed: u64) -> Self {
-        Self { store: FaultyStore::new(bucket, seed, Self::usual_faults()), process, traffic: Arc::default() }
+        let (traffic, denied_area) = Default::default();
+        Self { store: FaultyStore::new(bucket, seed, Self::usual_faults()), process, traffic, denied_area }
     }
 
     pub fn set_faults(&self, faults: Faults) {
         self.store.set_faults(faults);
+    }
+
+    /// Has the store say of keys that hold this text that there is no such object.
+    pub fn deny_existence(&self, area: Option<&'static str>) {
+        *self.denied_area.lock() = area;
     }
 
     /// Since the last call.
@@ -117,6 +124,12 @@ impl ObjectStore for Link {
             self.traffic.lock().gets += 1;
             let has_body = !options.head;
             let reply = self.store.get_opts(location, options).await?;
+            if self.denied_area.lock().is_some_and(|area| location.as_ref().contains(area)) {
+                return Err(object_store::Error::NotFound {
+                    path: location.to_string(),
+                    source: "a lie".into(),
+                });
+            }
             let bytes = if has_body { reply.range.end - reply.range.start } else { 0 };
             self.traffic.lock().bytes_read += bytes;
             transfer(bytes).await;

@@ -5,14 +5,18 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+pub const COLLECTED: &str = "part of the index is gone";
 /// Requests that were sent, and member lists that were given, during a fault outlast it by up to this.
 const AFTERMATH: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Outage {
     Store,
-    /// A node is dead, paused or cut off, or messages are lost.
+    /// The store says that objects do not exist.
+    Lies,
+    /// A node is dead or cut off, or messages are lost.
     Peers,
+    Pause,
 }
 
 /// When each was last mended. `None` while it lasts.
@@ -30,9 +34,15 @@ impl Outages {
 
     /// Whether a search that began then may have this reason for a gap.
     pub fn excuse(&self, reason: &str, began: Instant) -> bool {
-        let was_at_work =
-            |outage| self.0.get(outage).is_some_and(|mended| mended.is_none_or(|at| began <= at + AFTERMATH));
-        causes_of(reason).iter().any(was_at_work)
+        causes_of(reason).iter().any(|outage| self.was_at_work(*outage, began))
+    }
+
+    pub fn has_been(&self, outage: Outage) -> bool {
+        self.0.contains_key(&outage)
+    }
+
+    pub fn was_at_work(&self, outage: Outage, since: Instant) -> bool {
+        self.0.get(&outage).is_some_and(|mended| mended.is_none_or(|at| since <= at + AFTERMATH))
     }
 }
 
@@ -41,9 +51,13 @@ fn causes_of(reason: &str) -> &'static [Outage] {
         reason.strip_prefix("node").map(|rest| rest.trim_start_matches(|c: char| c.is_ascii_digit()));
     match (reason, after_address) {
         ("the store is unavailable", _) => &[Outage::Store],
-        ("no worker made progress on it before the deadline", _) => &[Outage::Store, Outage::Peers],
+        ("no worker made progress on it before the deadline", _) => {
+            &[Outage::Store, Outage::Peers, Outage::Pause]
+        }
         ("connection lost", _)
         | (_, Some(": connection refused" | ": connection reset" | " sent no reply")) => &[Outage::Peers],
+        (COLLECTED, _) => &[Outage::Lies],
+        _ if reason.starts_with("log file ") && reason.ends_with(": deleted") => &[Outage::Lies],
         _ => &[],
     }
 }

@@ -10,13 +10,12 @@ use spoor_store::testing::{Broken, Faults, Verb};
 use tokio::time::{sleep, timeout};
 
 use crate::excuses::Outage;
-use crate::logs::{FileName, Version, describe_alert};
+use crate::logs::{AREAS, FileName, Version, describe_alert};
 use crate::world::{Machine, Node, World};
 
 const ALERT_LIMIT: Duration = Duration::from_secs(120);
 /// When the store's client gives up on a request.
 const HANGS_FOR: Duration = Duration::from_secs(30);
-const AREAS: [&str; 7] = ["", "source", "segments/", "alerts/", "blobs/", "catalog/", "catalog/objects"];
 
 /// One kind of request fails there from now on, in one area or in all.
 pub fn disable(world: &World, machine: &Machine) -> Broken {

@@ -11,6 +11,8 @@ pub const START: Timestamp = Timestamp::from_seconds(1_780_000_000);
 pub const BUCKET: &str = "bucket";
 /// The index area is the top of the simulated store.
 pub const INDEX_URL: &str = "s3://index";
+/// The keys of the whole store, of the logs, and of each part of the index hold one of these.
+pub const AREAS: [&str; 7] = ["", "source", "segments/", "alerts/", "blobs/", "catalog/", "catalog/objects"];
 /// Every line has this word.
 pub const COMMON_WORD: &str = "harbor";
 const CREW_FILES: u32 = 6;

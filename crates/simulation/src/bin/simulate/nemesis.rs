@@ -10,11 +10,14 @@ use spoor_store::testing::Faults;
 use tokio::time::{Instant, sleep};
 
 use crate::excuses::Outage;
+use crate::logs::AREAS;
 use crate::world::{Machine, PIN_LEASE, World};
 use crate::{copies, half_broken};
 
 /// Lets every node be heard between episodes, so that only a long one can make a pin lapse.
 const REST: Duration = Duration::from_secs(3);
+/// One that lasts a minute is believed.
+const LIE_MAX: Duration = Duration::from_secs(30);
 const STEPS_MAX: u64 = 60;
 
 pub async fn episode(world: &Arc<World>, size: usize) {
@@ -44,10 +47,12 @@ fn strike(world: &Arc<World>) {
     let (Some(victim), alive) = (victim(world), world.alive()) else { return };
     let (usual, address) = (world.usual_faults(), &victim.address);
     let for_all = |faults| alive.iter().for_each(|machine| machine.link.set_faults(faults));
-    let fault = world.below(20);
+    let fault = world.below(21);
     match fault {
         6..=9 | 13 | 15 | 16 => world.outages.lock().begin(Outage::Store),
-        0..=5 | 10 | 12 | 19 => world.outages.lock().begin(Outage::Peers),
+        19 => world.outages.lock().begin(Outage::Lies),
+        2 | 3 => world.outages.lock().begin(Outage::Pause),
+        0 | 1 | 4 | 5 | 10 | 12 | 20 => world.outages.lock().begin(Outage::Peers),
         _ => {}
     }
     let fault = match fault {
@@ -127,6 +132,16 @@ fn strike(world: &Arc<World>) {
             tokio::spawn(async move { world.judge(copies::drill(&world, environment).await) });
             "and the others get a neighbour that runs on a copy of the index"
         }
+        19 => {
+            let (liars, area) =
+                (if world.one_in(2) { alive } else { vec![victim.clone()] }, world.pick(&AREAS));
+            liars.iter().for_each(|machine| machine.link.deny_existence(area));
+            tokio::spawn(async move {
+                sleep(LIE_MAX).await;
+                liars.iter().for_each(|machine| machine.link.deny_existence(None));
+            });
+            "and perhaps the others are told that objects do not exist"
+        }
         _ => {
             alive
                 .iter()
@@ -155,6 +170,7 @@ async fn mend(world: &Arc<World>, size: usize) {
         machine.process.set(Status::Running);
         machine.process.set_message_fault_rate(0.0);
         machine.link.set_faults(world.usual_faults());
+        machine.link.deny_existence(None);
     }
     // A crashed machine gives up its address first.
     sleep(Duration::from_millis(1)).await;

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::BoxFuture;
@@ -16,11 +17,13 @@ use spoor_store::Store;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::excuses::{COLLECTED, Outage};
 use crate::history::Versions;
 use crate::logs::{COMMON_WORD, FileName, INDEX_URL, Version, open, source_name};
 use crate::world::{Node, World};
 
-const COLLECTED: &str = "part of the index is gone";
+/// For a page on a node that reaches the store, whatever has become of its peers.
+const PAGE_TIME_MAX: Duration = Duration::from_secs(15);
 
 pub fn start(
     world: &World,
@@ -70,7 +73,7 @@ pub async fn search(world: &World, node: &Node) -> Result<()> {
     let hunted = world.pick(&Vec::from_iter(saved.clone())).filter(|_| !world.one_in(4));
     let query = hunted.map_or(COMMON_WORD.into(), |(name, version)| name.user(version.generation));
     let limit = world.one_in(3).then(|| if hunted.is_some() { 3 } else { 100 + world.below(200) });
-    let Some(mut answer) = ask(node, query, limit).await? else {
+    let Some(mut answer) = ask(world, node, query, limit).await? else {
         world.note("unanswered", &node.catalog.me().address);
         return Ok(());
     };
@@ -92,7 +95,8 @@ pub async fn search(world: &World, node: &Node) -> Result<()> {
 
 /// Once all is indexed and nothing fails, no gap is excused.
 pub async fn check_finds_exactly(world: &World, node: &Node, landed: &Versions) -> Result<()> {
-    let answer = ask(node, COMMON_WORD.into(), None).await?.context("the last search got no answer")?;
+    let answer =
+        ask(world, node, COMMON_WORD.into(), None).await?.context("the last search got no answer")?;
     ensure!(answer.gaps.is_empty(), "the last search left out {:?}", answer.gaps);
     ensure!(
         judge(world, landed, &answer, Instant::now())? == *landed,
@@ -102,9 +106,10 @@ pub async fn check_finds_exactly(world: &World, node: &Node, landed: &Versions) 
 }
 
 /// All pages. `None` if the node said that it cannot answer.
-async fn ask(node: &Node, query: String, limit: Option<u64>) -> Result<Option<Answer>> {
+async fn ask(world: &World, node: &Node, query: String, limit: Option<u64>) -> Result<Option<Answer>> {
     let (mut answer, mut request) = (Answer::default(), SearchRequest { query, limit, ..Default::default() });
     loop {
+        let began = Instant::now();
         let mut events = match node.searcher.search(request.clone()).await {
             Err(SearchError::Unavailable(_) | SearchError::CursorExpired) => return Ok(None),
             events => events?,
@@ -117,8 +122,17 @@ async fn ask(node: &Node, query: String, limit: Option<u64>) -> Result<Option<An
                 _ => {}
             }
         };
-        let is_collected = summary.uncovered.iter().any(|gap| gap.reason == COLLECTED);
+        let was_at_work = |outage| world.outages.lock().was_at_work(outage, began);
+        let is_collected =
+            summary.uncovered.iter().any(|gap| gap.reason == COLLECTED) && !was_at_work(Outage::Lies);
         ensure!(request.cursor.is_none() || !is_collected, "a page of a collected snapshot was not refused");
+        let took = began.elapsed();
+        ensure!(
+            took <= PAGE_TIME_MAX
+                || [Outage::Store, Outage::Lies, Outage::Pause].into_iter().any(was_at_work),
+            "a search on {} waited {took:?} for its peers",
+            node.catalog.me().address
+        );
         answer.gaps.extend(summary.uncovered.into_iter().filter(|gap| gap.reason != Uncovered::LIMIT));
         request.cursor = summary.cursor;
         if request.cursor.is_none() {

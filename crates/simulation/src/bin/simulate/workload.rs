@@ -6,13 +6,16 @@ use anyhow::{Result, bail, ensure};
 use futures::TryStreamExt;
 use futures::future::try_join_all;
 use spoor_alerts::AlertsError;
-use spoor_catalog::{CatalogError, Command, CommitError, FileEntry, Ledger, RegisterUpdate, Snapshot};
+use spoor_catalog::{
+    CatalogError, Command, CommitError, FileEntry, Ledger, RegisterUpdate, Segment, Snapshot,
+};
 use spoor_model::BlockInfo;
 use spoor_segment::{Plan, Scope, SegmentError, SegmentReader};
 use spoor_store::{ReadError, Reader};
 use tokio::time::{Instant, sleep};
 
 use crate::Plant;
+use crate::excuses::Outage;
 use crate::logs::COMMON_WORD;
 use crate::routed::check_routers;
 use crate::searching::search;
@@ -34,7 +37,12 @@ pub async fn run(world: &World, node: &Node) {
 async fn repeat<F: Future<Output = Result<()>>>(world: &World, pause_max: f64, step: impl Fn() -> F) {
     loop {
         sleep(world.up_to(pause_max)).await;
-        world.judge(step().await.or_else(tolerate));
+        let began = Instant::now();
+        let outcome = step().await.or_else(tolerate);
+        let was_lied_to = world.outages.lock().was_at_work(Outage::Lies, began);
+        world.judge(
+            outcome.or_else(|error| if was_lied_to && is_absence(&error) { Ok(()) } else { Err(error) }),
+        );
     }
 }
 
@@ -46,6 +54,11 @@ pub fn tolerate(error: impl Into<anyhow::Error>) -> Result<()> {
         || matches!(error.downcast_ref(), Some(SegmentError::Read(ReadError::Unavailable(_))))
         || matches!(error.downcast_ref(), Some(object_store::Error::Generic { .. }));
     if passing { Ok(()) } else { Err(error) }
+}
+
+fn is_absence(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(CatalogError::Missing(_)))
+        || matches!(error.downcast_ref(), Some(CatalogError::Corrupt(cause)) if cause.ends_with("has been deleted"))
 }
 
 async fn follow(world: &World, node: &Node) {
@@ -79,13 +92,25 @@ async fn audit(world: &World, node: &Node) -> Result<()> {
     let _pin = (world.plant != Some(Plant::NoPin)).then(|| node.catalog.pin(&snapshot));
     let collected = || {
         world.note("partial", &node.catalog.me().address);
-        if world.may_have_lost_pins(began) { Ok(()) } else { bail!("a pinned snapshot was collected") }
+        if world.may_have_lost_pins(began) || world.outages.lock().was_at_work(Outage::Lies, began) {
+            Ok(())
+        } else {
+            bail!("a pinned snapshot was collected")
+        }
     };
     if world.one_in(3) {
         sleep(world.up_to(PIN_LEASE.as_secs_f64() / 2.0)).await;
         // As the next page of a cursor would.
         let Some(again) = node.catalog.at(snapshot.seq()).await? else { return collected() };
-        ensure!(again.segments().eq(snapshot.segments()), "commit {} looks different later", again.seq());
+        // A mark of damage is as of now, and only a lie of the store makes one.
+        let may_be_marked = world.outages.lock().has_been(Outage::Lies);
+        let unmarked = |segment: &Segment| {
+            let mut segment = segment.clone();
+            segment.damaged.take_if(|_| may_be_marked);
+            segment
+        };
+        let is_same = again.segments().map(unmarked).eq(snapshot.segments().map(unmarked));
+        ensure!(is_same, "commit {} looks different later", again.seq());
     }
     let blocks = match every_line(node, &snapshot).await {
         Err(SegmentError::Read(ReadError::Missing)) => return collected(),
