@@ -12,7 +12,6 @@ mod config;
 mod error;
 mod ledger;
 mod log;
-mod proviso;
 mod replica;
 mod runs;
 mod state;
@@ -23,10 +22,9 @@ pub use cluster::{Declined, Member, Pin};
 pub use config::Config;
 pub use error::CatalogError;
 pub use ledger::Ledger;
-pub use proviso::Proviso;
 pub use state::succession::{Clue, Former, Lead, LocalFile, Mark, Original, Stream, Succession, Taken};
 pub use state::{
     AlertPosition, Amend, Amendment, Command, CommitError, Committed, ExpiredBatch, FileEntry, FileFacts,
-    FileOutcome, Kept, Overlap, PublishedFile, RecordedBatch, Refusal, Register, RegisterChange,
+    FileOutcome, Kept, Overlap, Proviso, PublishedFile, RecordedBatch, Refusal, Register, RegisterChange,
     RegisterUpdate, Reindexing, Retired, Segment, Snapshot, SourceState, SourceTotals, Unread,
 };

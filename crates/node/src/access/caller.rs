@@ -19,7 +19,7 @@ use crate::error::ApiError;
 #[derive(Clone)]
 pub(crate) struct Caller {
     grant: Grant,
-    pub(super) pass: Pass,
+    pub pass: Pass,
     pub address: SocketAddr,
 }
 

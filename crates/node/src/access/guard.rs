@@ -20,7 +20,7 @@ pub(crate) async fn reads(
 ) -> Result<Response, ApiError> {
     let (caller, request) = Caller::identify(&tokens, request).await?;
     let response = next.run(request).await;
-    tokens.check(&caller)?;
+    tokens.check(&caller.pass)?;
     if response.body().size_hint().exact().is_some() {
         return Ok(response);
     }
@@ -29,10 +29,10 @@ pub(crate) async fn reads(
         Body::from_stream(futures::stream::try_unfold(state, async |(mut chunks, tokens, caller)| {
             let chunk = tokio::select! {
                 chunk = chunks.next() => chunk,
-                () = tokens.lapse_of(&caller) => None,
+                () = tokens.lapse_of(&caller.pass) => None,
             };
             // An error breaks off the response, so that it cannot look whole.
-            tokens.check(&caller).map_err(|error| axum::Error::new(error.body.to_string()))?;
+            tokens.check(&caller.pass).map_err(|error| axum::Error::new(error.body.to_string()))?;
             Ok::<_, axum::Error>(chunk.transpose()?.map(|chunk| (chunk, (chunks, tokens, caller))))
         }))
     }))

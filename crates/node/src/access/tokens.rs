@@ -8,7 +8,6 @@ use sha2::{Digest, Sha256};
 use spoor_catalog::{Catalog, Command, Proviso, RegisterUpdate, Snapshot};
 use spoor_model::{Environment, Seq, Timestamp};
 
-use super::Caller;
 use crate::error::ApiError;
 
 const PREFIX: &str = "tokens/";
@@ -55,7 +54,7 @@ pub(crate) struct Listed {
 
 /// What let a caller in.
 #[derive(Clone)]
-pub(super) enum Pass {
+pub(crate) enum Pass {
     /// No token was needed.
     Open,
     Bootstrap,
@@ -126,14 +125,14 @@ impl Tokens {
     }
 
     /// For a call that would otherwise not learn of a revocation that this node has missed.
-    pub async fn confirm(&self, caller: &Caller) -> Result<(), ApiError> {
+    pub async fn confirm(&self, pass: &Pass) -> Result<(), ApiError> {
         self.catalog.confirmed().await?;
-        self.check(caller)
+        self.check(pass)
     }
 
     /// Against the latest snapshot, with no I/O.
-    pub fn check(&self, caller: &Caller) -> Result<(), ApiError> {
-        match &caller.pass {
+    pub fn check(&self, pass: &Pass) -> Result<(), ApiError> {
+        match pass {
             Pass::Open if self.required() => Err(token_needed()),
             Pass::Stored(proviso) if !proviso.holds_in(&self.catalog.latest()) => Err(unknown_or_revoked()),
             _ => Ok(()),
@@ -141,9 +140,9 @@ impl Tokens {
     }
 
     /// Returns once [`Self::check`] fails.
-    pub(super) async fn lapse_of(&self, caller: &Caller) {
+    pub(super) async fn lapse_of(&self, pass: &Pass) {
         let mut changes = self.catalog.changes();
-        while self.check(caller).is_ok() {
+        while self.check(pass).is_ok() {
             changes.changed().await.expect("the catalog lives as long as this handle on it");
         }
     }

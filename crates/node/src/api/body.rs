@@ -52,7 +52,7 @@ impl FromRequest<Arc<Node>> for Upload {
                 memory.hold(COPIES * body.len()).map_err(|_| SearchError::Overloaded)?;
             }
         }
-        node.tokens.check(&caller)?;
+        node.tokens.check(&caller.pass)?;
         Ok(Self(body.into()))
     }
 }

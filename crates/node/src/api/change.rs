@@ -16,7 +16,7 @@ pub(super) struct Change<'a> {
 
 impl<'a> Change<'a> {
     pub async fn record(node: &'a Node, caller: &'a Caller, action: &str, details: Value) -> Reply<Self> {
-        node.tokens.confirm(caller).await?;
+        node.tokens.confirm(&caller.pass).await?;
         let entry = node.audit.begin(caller, action, details);
         if let Err(error) = entry.stored().await {
             node.audit.end(entry, Err(&error)).await;
@@ -32,7 +32,7 @@ impl<'a> Change<'a> {
         action: &str,
         details: Value,
     ) -> Reply<Self> {
-        node.tokens.confirm(caller).await?;
+        node.tokens.confirm(&caller.pass).await?;
         Ok(Self { node, caller, entry: node.audit.begin_urgent(caller, action, details).await })
     }
 
@@ -44,7 +44,7 @@ impl<'a> Change<'a> {
     ) -> Reply<T> {
         let Self { node, caller, entry } = self;
         let result = Proviso::bind(caller.proviso(), change).await;
-        let result = result.map_err(|error| node.tokens.check(caller).err().unwrap_or(error.into()));
+        let result = result.map_err(|error| node.tokens.check(&caller.pass).err().unwrap_or(error.into()));
         node.audit.end(entry, result.as_ref().map(outcome)).await;
         result
     }

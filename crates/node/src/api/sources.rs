@@ -139,7 +139,7 @@ pub(super) async fn reindex(
 pub(super) async fn preview(State(node): Shared, caller: Caller, Input(new): Input<NewSource>) -> Reply {
     caller.require(Role::Admin)?;
     check_settings(&new.settings)?;
-    node.tokens.confirm(&caller).await?;
+    node.tokens.confirm(&caller.pass).await?;
     let entry =
         node.audit.begin(&caller, "source.preview", json!({ "url": new.url, "access": new.settings.access }));
     Ok(body::list(entry.before(node.indexer.preview(&new.url, &new.settings)).await?))

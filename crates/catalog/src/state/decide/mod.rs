@@ -17,10 +17,10 @@ use spoor_model::{
 use super::change::Change;
 use super::rows::{self, Key, RequestId, Table};
 use super::{
-    Command, Commit, Committed, ExpiredBatch, RecordedBatch, Refusal, RegisterChange, RegisterUpdate,
-    Reindexing, Segment, Snapshot, SourceState, SourceTotals, State, Unread,
+    Command, Commit, Committed, ExpiredBatch, Proviso, RecordedBatch, Refusal, RegisterChange,
+    RegisterUpdate, Reindexing, Segment, Snapshot, SourceState, SourceTotals, State, Unread,
 };
-use crate::{CatalogError, Proviso, codec};
+use crate::{CatalogError, codec};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Request {

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use spoor_model::Seq;
 
-use crate::{Refusal, Snapshot};
+use super::{Refusal, Snapshot};
 
 tokio::task_local! {
     static CURRENT: Option<Proviso>;
