@@ -52,6 +52,11 @@ impl Ledger {
         }
     }
 
+    /// False once the batch has expired, and its object is left to the collector.
+    pub async fn keeps_alerts(&self, object: ObjectId) -> Result<bool, CatalogError> {
+        Ok(self.get(&Table::AlertObjects.object_key(object)).await?.is_some())
+    }
+
     /// The entries of the files that had this key before its present one.
     pub async fn displaced(&self, source: SourceId, key: &str) -> Result<Vec<FileEntry>, CatalogError> {
         let (first, last) = (displaced_key(key, 0), displaced_key(key, u64::MAX));

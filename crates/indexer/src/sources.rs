@@ -9,6 +9,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::discovery::{Lister, baseline_register, note_baseline};
 use crate::node::Place;
+use crate::pipeline::OldLogs;
 use crate::placement::{check_is_apart, check_is_folder, check_settings};
 use crate::{Error, Indexer, lengthening};
 
@@ -113,10 +114,12 @@ impl Indexer {
         let snapshot = catalog.confirmed().await?;
         let id = named(&snapshot, name)?.id;
         catalog.commit(Command::RemoveSource { id }).await?;
-        let name = baseline_register(name);
-        if let Some(version) = snapshot.register(&name).map(|register| register.version) {
-            // If it is left behind, it only takes a little room.
-            let registers = vec![RegisterUpdate::delete(name, version)];
+        let delete =
+            |name: String| snapshot.register(&name).map(|it| RegisterUpdate::delete(name, it.version));
+        let names = [baseline_register(name), OldLogs::register_name(name)];
+        let registers = Vec::from_iter(names.into_iter().filter_map(delete));
+        if !registers.is_empty() {
+            // If they are left behind, they only take a little room.
             let _ = catalog.commit(Command::Transact { registers, alerts: Vec::new() }).await;
         }
         Ok(())

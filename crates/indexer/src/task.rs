@@ -21,6 +21,8 @@ pub(crate) struct Task {
     pub waits_from: Timestamp,
     /// It takes the place of other bytes, which may be put back while it is being indexed.
     pub overwrites: bool,
+    /// This entry calls it a duplicate, but its original has changed since.
+    pub rechecks: Option<FileId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,7 +76,15 @@ pub(crate) enum Outcome {
 
 impl Task {
     pub fn of(FileRef { source, key, version, .. }: FileRef, reason: Reason) -> Self {
-        Self { source, key: key.into(), waits_from: version.modified, version, reason, overwrites: false }
+        Self {
+            source,
+            key: key.into(),
+            waits_from: version.modified,
+            version,
+            reason,
+            overwrites: false,
+            rechecks: None,
+        }
     }
 
     /// A guess at the uncompressed size. It only sizes batches, so a misleading name does no harm.
@@ -95,7 +105,9 @@ impl Task {
     }
 
     pub fn same_work(&self, other: &Self) -> bool {
-        self.version.same_content(&other.version) && self.reason.redoes() == other.reason.redoes()
+        self.version.same_content(&other.version)
+            && self.reason.redoes() == other.reason.redoes()
+            && self.rechecks == other.rechecks
     }
 }
 

@@ -41,7 +41,7 @@ pub(crate) struct Label {
     pub level: Level,
     pub source: SourceId,
     pub historical: bool,
-    /// False for matches that only feed counting rules.
+    /// False for matches that only feed counting rules, or are only noted so that they do not alert later.
     pub alerts: bool,
     pub has_tallies: bool,
 }

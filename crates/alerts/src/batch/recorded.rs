@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use futures::{StreamExt, stream};
 use spoor_model::{AlertId, ObjectId, ObjectKind, SourceId};
-use spoor_rules::alert_id;
+use spoor_rules::{Tally, alert_id};
 
 use super::reframed::MatchedTexts;
-use super::{READ_AHEAD, Section};
+use super::{Entry, READ_AHEAD, RuleKey, Section};
 use crate::error::{AlertsError, Result};
 use crate::stored::{Backend, unpack};
 
@@ -26,6 +26,8 @@ pub struct Lineage {
     pub batches: BTreeSet<ObjectId>,
     /// The records were last read another way, which may have cut or joined them otherwise.
     pub is_reframed: bool,
+    /// Counting rules that are newer than a match are to have it too.
+    pub recounts: bool,
 }
 
 /// A rule and a text that it matched, wherever that stood.
@@ -41,6 +43,8 @@ impl MatchedText {
 #[derive(Debug, Default)]
 pub struct Recorded {
     counts: HashMap<MatchedText, u32>,
+    /// With each counting rule that it was counted for.
+    counted: HashSet<(MatchedText, RuleKey)>,
     /// By rule, if records may have been reframed.
     texts: HashMap<String, MatchedTexts>,
     /// Some of the matches have expired, or are damaged.
@@ -54,6 +58,10 @@ impl Recorded {
 
     pub fn count(&self, matched: MatchedText) -> u32 {
         self.counts.get(&matched).copied().unwrap_or_default()
+    }
+
+    pub fn has_counted(&self, matched: MatchedText, tally: &Tally) -> bool {
+        self.counted.contains(&(matched, RuleKey::of(tally.rule())))
     }
 
     /// Whether the rule matched this text, perhaps within other bounds.
@@ -72,8 +80,15 @@ impl Recorded {
         for (at, lineage) in lineages.iter().enumerate() {
             lineage.batches.iter().for_each(|batch| readers.entry(*batch).or_default().push(at));
         }
+        let ledger = &backend.catalog.ledger();
         let read = |(object, readers)| async move {
-            (backend.read(ObjectKind::Alerts, object, None).await, readers)
+            let bytes = match ledger.keeps_alerts(object).await {
+                Ok(true) => backend.read(ObjectKind::Alerts, object, None).await,
+                // There is no need to wait and see whether it stays gone.
+                Ok(false) => backend.read_once(ObjectKind::Alerts, object, None).await,
+                Err(error) => Err(error.into()),
+            };
+            (bytes, readers)
         };
         let mut objects = stream::iter(readers).map(read).buffer_unordered(READ_AHEAD);
         let mut all: Vec<Self> = lineages.iter().map(|_| Self::default()).collect();
@@ -91,7 +106,7 @@ impl Recorded {
                     for at in
                         concerned(&of_file[0].file).into_iter().filter(|&at| lineages[at].source == source)
                     {
-                        of_file.iter().for_each(|entry| all[at].add(&rule.id, &entry.raw, &lineages[at]));
+                        of_file.iter().for_each(|entry| all[at].add(&rule.id, entry, &lineages[at]));
                     }
                 }
             };
@@ -104,8 +119,12 @@ impl Recorded {
         Ok(all)
     }
 
-    fn add(&mut self, rule: &str, text: &str, lineage: &Lineage) {
-        *self.counts.entry(MatchedText::of(rule, text)).or_default() += 1;
+    fn add(&mut self, rule: &str, Entry { raw: text, tallies, .. }: &Entry, lineage: &Lineage) {
+        let matched = MatchedText::of(rule, text);
+        *self.counts.entry(matched).or_default() += 1;
+        if lineage.recounts {
+            self.counted.extend(tallies.iter().map(|tally| (matched, RuleKey::of(tally.rule()))));
+        }
         if lineage.is_reframed {
             self.texts.entry(rule.to_owned()).or_default().add(text);
         }

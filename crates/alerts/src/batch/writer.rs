@@ -53,9 +53,6 @@ impl BatchWriter {
     pub fn push(&mut self, matched: Match<'_>, line: MatchedLine<'_>) {
         let MatchedLine { source, file, generation, record, time, historical, raw } = line;
         let Match { rule, alerts, tallies } = matched;
-        if !alerts && tallies.is_empty() {
-            return;
-        }
         let id = in_generation(alert_id(&rule.id, source.id, &file.key, record, raw), generation);
         let raw = String::from_utf8_lossy(raw).into_owned();
         self.files.insert(file.id);

@@ -193,7 +193,7 @@ impl Node {
             source: source.name.clone(),
             names: [key.to_owned()].into(),
             batches,
-            is_reframed: false,
+            ..Lineage::default()
         };
         let earlier = book.recorded(&[lineage], |_| vec![]).await.unwrap().remove(0);
         let file = Arc::unwrap_or_clone(loose_file(key, self.environment.now()));

@@ -22,7 +22,9 @@ pub struct Stream {
     pub id: u64,
     /// What the rules have judged.
     pub mark: Mark,
-    /// How many asides that held.
+    /// A hash of how that was cut into records and parsed, which more text can change.
+    pub cut: u64,
+    /// How many asides it held.
     pub asides: u64,
     /// Of the records that state their own time.
     pub stated: TimeRange,

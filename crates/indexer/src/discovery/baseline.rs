@@ -5,6 +5,7 @@
 //! too large for that does a time decide, and then it is read from the store's clock. A file whose
 //! time leaves any doubt is not historical.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -22,6 +23,7 @@ use super::lister::Lister;
 use super::page::ListedFile;
 use crate::Error;
 use crate::node::{Node, Place};
+use crate::pipeline::OldLogs;
 use crate::task::Reason;
 
 const FINGERPRINTS_MAX: usize = 1_000_000;
@@ -130,7 +132,8 @@ pub(crate) async fn note_baseline(
     place @ Place { url, .. }: Place<'_>,
 ) -> Result<Command, Error> {
     let lister = Lister::new(node, place, &[]).map_err(Error::Invalid)?;
-    let (stored, blobs) = match list_all(&lister, node.config.baseline_listing_limit)
+    let mut newest = BTreeSet::new();
+    let (stored, blobs) = match list_all(&lister, node.config.baseline_listing_limit, &mut newest)
         .await
         .map_err(|cause| Error::cannot_list(url, &cause))?
     {
@@ -150,15 +153,34 @@ pub(crate) async fn note_baseline(
             }
         }
     };
+    let old_logs = note_old_logs(snapshot, name, url, newest).await?;
     let name = register_name(name);
     let value = serde_json::to_vec(&stored).map_err(Error::unavailable)?.into();
     let expected = snapshot.register(&name).map(|register| register.version);
-    let registers = vec![RegisterUpdate { name, expected, change: RegisterChange::Set { value, blobs } }];
-    Ok(Command::Transact { registers, alerts: Vec::new() })
+    let baseline = RegisterUpdate { name, expected, change: RegisterChange::Set { value, blobs } };
+    Ok(Command::Transact { registers: old_logs.into_iter().chain([baseline]).collect(), alerts: Vec::new() })
+}
+
+/// Keys, by when their files were written.
+type Newest = BTreeSet<(Timestamp, String)>;
+
+async fn note_old_logs(
+    snapshot: &Snapshot,
+    name: &str,
+    url: &str,
+    newest: Newest,
+) -> Result<Option<RegisterUpdate>, Error> {
+    let Ok(Location::Directory(root)) = Location::parse(url) else { return Ok(None) };
+    let note = move || OldLogs::note(&root, newest.into_iter().map(|(_, key)| key));
+    let logs = tokio::task::spawn_blocking(note).await.map_err(Error::unavailable)?;
+    let (name, value) =
+        (OldLogs::register_name(name), postcard::to_stdvec(&logs).map_err(Error::unavailable)?);
+    let expected = snapshot.register(&name).map(|register| register.version);
+    Ok((expected.is_some() || !logs.is_empty()).then(|| RegisterUpdate::set(name, expected, value)))
 }
 
 /// `None` if the source is too large.
-async fn list_all(lister: &Lister, limit: Duration) -> Result<Option<Vec<u64>>, String> {
+async fn list_all(lister: &Lister, limit: Duration, newest: &mut Newest) -> Result<Option<Vec<u64>>, String> {
     let (started, mut fingerprints, mut next) = (Instant::now(), Vec::new(), Some(String::new()));
     while let Some(after) = next {
         if started.elapsed() >= limit || fingerprints.len() > FINGERPRINTS_MAX {
@@ -166,6 +188,12 @@ async fn list_all(lister: &Lister, limit: Duration) -> Result<Option<Vec<u64>>, 
         }
         let page = lister.page(&after, None, started).await?;
         fingerprints.extend(page.files.iter().map(ListedFile::fingerprint));
+        for file in page.files {
+            newest.insert((file.version.modified, file.key));
+            if newest.len() > OldLogs::MOST {
+                newest.pop_first();
+            }
+        }
         next = page.rest_after;
     }
     fingerprints.sort_unstable();

@@ -133,7 +133,8 @@ impl Reconciler {
             let Some((file, original)) = listed.zip(entry.facts.duplicate_of) else { return Ok(None) };
             let now = self.lister.file(&original.key).await.ok().flatten();
             let has_changed = now.is_none_or(|now| now.version.etag != original.etag);
-            Ok(has_changed.then(|| Task::of(entry.file, self.baseline.reason_for(file))))
+            let rechecks = Some(entry.file.id);
+            Ok(has_changed.then(|| Task { rechecks, ..Task::of(entry.file, self.baseline.reason_for(file)) }))
         };
         let keys = (Bound::Included(&*first.key), Bound::Included(&*last.key));
         self.ledger()
@@ -340,6 +341,7 @@ impl Reconciler {
                 reason,
                 waits_from,
                 overwrites,
+                rechecks: None,
             });
         }
         unreadable.sort_by_cached_key(|_| self.node.environment.random());

@@ -26,6 +26,7 @@ use crate::task::{Outcome, Reason};
 const LOOKUPS_AT_ONCE: usize = 64;
 
 /// A file to read, as the pool's threads see it.
+#[derive(Clone)]
 pub(super) struct Item {
     pub file: Arc<FileRef>,
     pub source: Arc<Source>,
@@ -37,7 +38,7 @@ pub(super) struct Item {
     /// Its writer may be in the middle of a record.
     pub is_open: bool,
     pub runs_rules: bool,
-    pub past: Past,
+    pub past: Arc<Past>,
 }
 
 pub(super) struct Admitted {
@@ -78,22 +79,23 @@ pub(super) async fn admit(
         sources.entry(id).or_insert_with(|| {
             let source = ledger.snapshot().source(id).ok_or(Outcome::Stale)?.source.clone();
             let origin = Origin::of(node, Place::of(&source)).map_err(trouble)?;
-            let exclusions = Exclusions::of(ledger.snapshot(), &source).map_err(trouble)?;
-            Ok((source, origin, Arc::new(exclusions)))
+            let exclusions = Arc::new(Exclusions::of(ledger.snapshot(), &source).map_err(trouble)?);
+            let folder = match &origin {
+                Origin::Directory(root) => Some(Folder::new(root.clone(), exclusions.clone())),
+                _ => None,
+            };
+            Ok((source, origin, exclusions, folder))
         });
     }
     let repeats: Vec<_> = ledger.snapshot().overlaps().into_iter().filter(Overlap::is_repeat).collect();
     let (sources, repeats) = (&sources, &repeats);
     let admit_one = |(position, leased): (usize, LeasedFile)| async move {
-        let (task, (source, origin, exclusions)) = (&leased.task, sources[&leased.task.source].clone()?);
+        let (task, (source, origin, exclusions, folder)) =
+            (&leased.task, sources[&leased.task.source].clone()?);
         if task.reason.redoes().is_none() && exclusions.contain(&task.key) {
             return Err(Outcome::Stale);
         }
         let replaces = ledger.file(task.source, &task.key).await.map_err(trouble)?;
-        let folder = match &origin {
-            Origin::Directory(root) => Some(Folder { root: root.clone(), exclusions }),
-            _ => None,
-        };
         let (id, key) = (FileId(node.environment.random()), task.key.to_string());
         let outers = repeats.iter().filter(|repeat| repeat.inner.source.id == source.id);
         let mut item = Item {
@@ -104,7 +106,7 @@ pub(super) async fn admit(
             is_redone: false,
             is_open: false,
             runs_rules: true,
-            past: Past::default(),
+            past: Arc::default(),
         };
         // A duplicate has no lines to index again, and may have new ones by now.
         let is_duplicate = replaces.as_ref().is_some_and(|entry| entry.facts.duplicate_of.is_some());

@@ -1,5 +1,6 @@
 //! What a local source's files are at this moment. Every call blocks.
 
+use std::collections::HashMap;
 use std::fs::{self, File, Metadata};
 use std::io::{self, Read};
 use std::os::unix::fs::MetadataExt;
@@ -7,6 +8,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use parking_lot::Mutex;
 use spoor_catalog::Mark;
 use spoor_model::{FileVersion, Timestamp};
 use spoor_store::directory_e_tag;
@@ -14,12 +16,17 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::local::open;
 use super::marks::{Marker, first_line};
+use super::neighbours::Neighbours;
 use crate::exclusions::Exclusions;
+
+/// A folder with more is read once for a batch, or rewriting all its files would take quadratic time.
+const FILES_READ_ANEW_MAX: usize = 200;
 
 #[derive(Clone)]
 pub(super) struct Folder {
     pub root: Arc<Path>,
-    pub exclusions: Arc<Exclusions>,
+    exclusions: Arc<Exclusions>,
+    large: Arc<Mutex<HashMap<String, Arc<Neighbours>>>>,
 }
 
 #[derive(Clone)]
@@ -35,7 +42,7 @@ pub(super) struct Stat {
 }
 
 impl Stat {
-    fn of(metadata: &Metadata) -> io::Result<Self> {
+    pub fn of(metadata: &Metadata) -> io::Result<Self> {
         let time = |seconds, nanos| Timestamp(Timestamp::from_seconds(seconds).0.saturating_add(nanos));
         let since_1970 = |time: SystemTime| time.duration_since(UNIX_EPOCH).ok();
         let born = metadata.created().ok().and_then(since_1970).map(|it| Timestamp(it.as_nanos() as i64));
@@ -57,6 +64,10 @@ impl Stat {
 }
 
 impl Folder {
+    pub fn new(root: Arc<Path>, exclusions: Arc<Exclusions>) -> Self {
+        Self { root, exclusions, large: Arc::default() }
+    }
+
     pub fn stat(&self, key: &str) -> io::Result<Stat> {
         let metadata = fs::metadata(self.root.join(key))?;
         if metadata.is_file() { Stat::of(&metadata) } else { Err(io::ErrorKind::NotFound.into()) }
@@ -90,19 +101,14 @@ impl Folder {
         self.read_to(key, mark).has_passed(mark)
     }
 
-    /// The other keys in the file's folder and in those right below it, where rotation puts logs.
-    pub fn neighbours(&self, key: &str) -> Vec<String> {
-        let list = |prefix: &str| {
-            let entries = fs::read_dir(self.root.join(prefix)).into_iter().flatten().flatten();
-            Vec::from_iter(entries.filter_map(|entry| {
-                Some((format!("{prefix}{}", entry.file_name().to_str()?), entry.file_type().ok()?.is_dir()))
-            }))
-        };
-        let with_below = |(key, is_folder): (String, bool)| match is_folder {
-            true => list(&format!("{key}/")),
-            false => vec![(key, false)],
-        };
-        let all = list(&key[..key.rfind('/').map_or(0, |slash| slash + 1)]).into_iter().flat_map(with_below);
-        all.filter(|(other, is_folder)| !is_folder && other != key).map(|(key, _)| key).collect()
+    pub fn neighbours(&self, key: &str) -> Arc<Neighbours> {
+        let prefix = &key[..key.rfind('/').map_or(0, |slash| slash + 1)];
+        let mut large = self.large.lock();
+        if let Some(known) = large.get(prefix) {
+            return known.clone();
+        }
+        let read = Arc::new(Neighbours::read(&self.root, prefix, |key| Some(self.find(key)?.identity)));
+        large.extend((read.files > FILES_READ_ANEW_MAX).then(|| (prefix.to_owned(), read.clone())));
+        read
     }
 }

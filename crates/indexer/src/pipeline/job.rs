@@ -24,6 +24,7 @@ use super::input::FileInput;
 use super::lineage::Text;
 use super::origin::Origin;
 use super::pass::Findings;
+use super::past::Past;
 use super::pool::Pool;
 use super::stall_detector::StallDetector;
 use super::trace::{self, Untraced};
@@ -109,12 +110,14 @@ impl Job {
         }
         self.pass_over_repeats(|file| file.folder.is_none()).await?;
         self.try_suspects(ledger.snapshot()).await?;
+        let mut duplicates = Vec::new();
         for (admitted, traced) in trace::trace(&ledger, &self.tools, std::mem::take(&mut self.to_read)).await
         {
             match traced {
                 Err(Untraced(error)) => self.give_up(admitted, Fault::Store(error)),
                 Ok(()) if admitted.kin.duplicate_of.is_some() => {
                     self.failed.push((admitted.position, duplicate(&admitted)));
+                    duplicates.push(admitted);
                 }
                 Ok(()) => self.to_read.push(admitted),
             }
@@ -123,11 +126,11 @@ impl Job {
         let is_same_log = |file: &Admitted| file.descent().is_same_log();
         self.pass_over_repeats(|file| file.folder.is_some() && is_same_log(file)).await?;
         trace::leave_out_rivals(&mut self.to_read);
-        trace::recall(&self.node, &ledger, &mut self.to_read).await?;
+        trace::recall(&self.node, &ledger, self.to_read.iter_mut().collect()).await?;
         drop(ledger);
         let mut tried_all = false;
         // Segments and alert batches mix files, so leaving one out means reading the others again.
-        // Each round decides at least one file.
+        // Each round decides at least one file, or how one is to be judged.
         while !self.to_read.is_empty() || !self.failed.is_empty() {
             match self.read(rules.clone()).await? {
                 Some((results, uploaded)) => self.conclude(results, uploaded).await?,
@@ -140,6 +143,15 @@ impl Job {
                     self.try_suspects(&self.node.catalog.latest()).await?;
                 }
             }
+        }
+        // A listing may have seen the original change before there was a duplicate to look at again.
+        let has_duplicates = !duplicates.is_empty();
+        let check = move || {
+            Vec::from_iter(duplicates.iter().filter(|it| trace::has_lost_original(it)).map(|it| it.position))
+        };
+        if has_duplicates {
+            let orphaned = tokio::task::spawn_blocking(check).await.map_err(trouble)?;
+            orphaned.into_iter().for_each(|position| self.outcomes[position] = None);
         }
         Ok(())
     }
@@ -276,6 +288,17 @@ impl Job {
     /// Publishes what was read, unless a file that failed midway has spoilt it.
     async fn conclude(&mut self, results: ReadResults, mut uploaded: Uploaded) -> Result<(), Outcome> {
         assert_eq!(results.files.len(), self.to_read.len(), "each file that was read has a result");
+        let is_recut = |(admitted, result): &(&mut Admitted, &FileResult)| {
+            let Past { cut, old_bytes, .. } = *admitted.item.past;
+            let is_read = result.read.is_ok() && result.mark.bytes >= old_bytes && admitted.item.runs_rules;
+            is_read && cut.is_some_and(|cut| cut != result.findings.old_cut)
+        };
+        let recut = self.to_read.iter_mut().zip(&results.files).filter(|it| !results.spoiled && is_recut(it));
+        let mut recut = Vec::from_iter(recut.map(|(admitted, _)| admitted));
+        if !recut.is_empty() {
+            recut.iter_mut().for_each(|admitted| admitted.kin.is_recut = true);
+            return trace::recall(&self.node, &self.node.catalog.ledger(), recut).await;
+        }
         let mut files = Vec::new();
         for (admitted, result) in std::mem::take(&mut self.to_read).into_iter().zip(results.files) {
             match result.read.clone() {
@@ -395,9 +418,10 @@ fn indexed(
     result: FileResult,
     alerts: Vec<ObjectId>,
 ) -> PublishedFile {
-    let FileResult { time, findings: Findings { doubts, stated, asides, matched }, mark, .. } = result;
+    let FileResult { time, findings: Findings { doubts, stated, asides, matched, cut, .. }, mark, .. } =
+        result;
     let (records, log_bytes, warning) = (summary.records, summary.bytes, doubts.warning(summary.warning));
-    let text = Text { mark, asides, stated, matched, has_alerts: !alerts.is_empty() };
+    let text = Text { mark, cut, asides, stated, matched, has_alerts: !alerts.is_empty() };
     let (succession, stream) = admitted.descent().conclude(text);
     let file = published(admitted, FileOutcome::Indexed { records, log_bytes, time, warning }, succession);
     // The bytes of a copy are not its file's.

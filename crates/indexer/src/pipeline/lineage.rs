@@ -6,7 +6,7 @@ use spoor_alerts::Lineage;
 use spoor_catalog::{Clue, FileEntry, FileOutcome, Former, LocalFile, Mark, Original, Stream, Succession};
 use spoor_model::{FileRef, ObjectId, Reading, TimeRange};
 
-use super::past::{Past, Repeats};
+use super::past::{Past, Repeats, Review};
 
 /// What was found out about a version before it is read.
 #[derive(Default)]
@@ -29,6 +29,10 @@ pub(super) struct Kin {
     /// A log that was truncated, of which it may be a copy that lacks the end.
     pub longer: Option<FileEntry>,
     pub unmarked: Unmarked,
+    /// This much of it was there when its source was added.
+    pub historical_bytes: u64,
+    /// Reading it has shown that the text which it continues was cut into other records.
+    pub is_recut: bool,
 }
 
 /// What releases without marks left of its log.
@@ -43,6 +47,7 @@ pub(super) struct Unmarked {
 /// What reading a version has shown.
 pub(super) struct Text {
     pub mark: Mark,
+    pub cut: u64,
     pub asides: u64,
     pub stated: TimeRange,
     pub matched: BTreeSet<u32>,
@@ -145,6 +150,11 @@ impl Descent<'_> {
         let is_reframed = *is_reframed || entries.iter().any(|entry| entry.facts.reading != self.reading);
         let old_bytes = stream.map(|it| it.mark.bytes).or(*old_bytes).or(is_redone.then_some(u64::MAX));
         let is_rotated = self.is_local() && self.kin.log != self.file.key;
+        let review = match old_bytes {
+            Some(_) if is_redone || is_reframed || entries.iter().any(|it| is_due(it)) => Review::Historical,
+            Some(_) if self.kin.is_recut => Review::Live,
+            _ => Review::None,
+        };
         let past = Past {
             mark: stream.map(|it| it.mark),
             old_bytes: old_bytes.unwrap_or_default(),
@@ -152,7 +162,9 @@ impl Descent<'_> {
                 Some(stream) if !is_reframed => stream.asides,
                 _ => old_bytes.map_or(0, |_| u64::MAX),
             },
-            reviews: old_bytes.is_some() && (is_redone || is_reframed || entries.iter().any(|it| is_due(it))),
+            cut: stream.map(|it| it.cut).filter(|_| review == Review::None),
+            review,
+            historical_bytes: self.kin.historical_bytes,
             repeats: match stream {
                 Some(stream) if stream.is_rewrite => repeats,
                 _ if old_bytes.is_some() => Repeats::None,
@@ -172,8 +184,9 @@ impl Descent<'_> {
             generation: self.generation(),
             recorded: Default::default(),
         };
-        let mut lineage = Lineage { source: source.to_owned(), is_reframed, ..Lineage::default() };
-        if past.reviews || past.repeats != Repeats::None {
+        let (is_reframed, recounts) = (is_reframed || review == Review::Live, review == Review::Historical);
+        let mut lineage = Lineage { source: source.to_owned(), is_reframed, recounts, ..Lineage::default() };
+        if review != Review::None || past.repeats != Repeats::None {
             lineage.batches =
                 entries.iter().flat_map(|entry| &entry.alerts).chain(batches).copied().collect();
             lineage.names = entries.into_iter().flat_map(Self::names_of).collect();
@@ -251,10 +264,12 @@ impl Descent<'_> {
         alerted_as.extend((!kin.unmarked.batches.is_empty()).then(|| kin.log.clone()));
         let mut matched = text.matched;
         matched.extend(sources.iter().flat_map(|entry| &entry.facts.stream).flat_map(|it| &it.matched));
+        // A line that was judged when half written is left out again while it grows.
+        let further = continued.filter(|it| it.mark.bytes > text.mark.bytes);
         let stream = Stream {
             id: continued.map_or(self.file.id.0, |it| it.id),
-            // A line that was judged when half written is left out again while it grows.
-            mark: continued.map(|it| it.mark).filter(|it| it.bytes > text.mark.bytes).unwrap_or(text.mark),
+            mark: further.map_or(text.mark, |it| it.mark),
+            cut: further.map_or(text.cut, |it| it.cut),
             asides: text.asides,
             stated: text.stated,
             matched: matched.into_iter().collect(),
@@ -267,7 +282,6 @@ impl Descent<'_> {
             local: kin.local,
             logs: kin.logs.clone(),
         };
-        let guard = |clue: &Clue| Clue { newest: clue.newest.filter(|_| continued.is_none()), ..*clue };
-        (Succession { former, taken, alerts, clues: kin.clues.iter().map(guard).collect() }, Some(stream))
+        (Succession { former, taken, alerts, clues: kin.clues.clone() }, Some(stream))
     }
 }

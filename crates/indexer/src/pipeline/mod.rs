@@ -17,6 +17,8 @@ mod job;
 mod lineage;
 mod local;
 mod marks;
+mod neighbours;
+mod old_logs;
 mod origin;
 mod pass;
 mod past;
@@ -32,6 +34,7 @@ mod worker;
 
 pub(crate) use fetch::Fetcher;
 pub(crate) use input::FileInput;
+pub(crate) use old_logs::OldLogs;
 pub(crate) use origin::Origin;
 pub use pass::BEFORE_EACH_BLOCK;
 pub use trial::trial_main;

@@ -5,13 +5,14 @@ use std::sync::OnceLock;
 
 use spoor_alerts::{BatchWriter, MatchedLine, MatchedText};
 use spoor_model::{FileId, SourceId, TimeRange, Timestamp};
-use spoor_records::{Block, Parser, TimeDoubt};
-use spoor_rules::{Detector, RuleSet, Tally};
+use spoor_records::{Block, Parser, RawRecord, TimeDoubt};
+use spoor_rules::{Detector, Match, RuleSet, Tally};
 use spoor_segment::{Builder, IndexedBlocks};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::admit::Item;
 use super::doubts::Doubts;
-use super::past::{Line, rule_hash};
+use super::past::{Line, Review, rule_hash};
 use super::strays;
 
 /// Slow rules can take minutes over a block, which is no hang.
@@ -35,11 +36,21 @@ pub(super) struct Findings {
     pub stated: TimeRange,
     pub asides: u64,
     pub matched: BTreeSet<u32>,
+    /// Sums of a hash of each record's place and format: of all, and of those that had been judged.
+    pub cut: u64,
+    pub old_cut: u64,
 }
 
 impl Default for Findings {
     fn default() -> Self {
-        Self { doubts: Doubts::default(), stated: TimeRange::EMPTY, asides: 0, matched: BTreeSet::new() }
+        Self {
+            doubts: Doubts::default(),
+            stated: TimeRange::EMPTY,
+            asides: 0,
+            matched: BTreeSet::new(),
+            cut: 0,
+            old_cut: 0,
+        }
     }
 }
 
@@ -49,6 +60,7 @@ impl Findings {
         self.stated = self.stated.hull(more.stated);
         self.asides += more.asides;
         self.matched.extend(more.matched);
+        (self.cut, self.old_cut) = (self.cut.wrapping_add(more.cut), self.old_cut.wrapping_add(more.old_cut));
     }
 }
 
@@ -94,18 +106,28 @@ impl Pass {
             if times.len() % RECORDS_PER_SIGN_OF_LIFE == 0 {
                 is_alive();
             }
+            let end = offset + raw.range().end as u64;
             let old_part = past.old_part(raw.number, offset + raw.offset as u64, raw.bytes.len());
             let is_old = old_part == raw.bytes.len();
             let earlier = match &mut detector {
                 Some(detector) if old_part > 0 && !is_old => {
-                    matches_of(&raw.bytes[..old_part], parser, detector)
+                    matches_of(RawRecord { bytes: &raw.bytes[..old_part], ..raw }, block, parser, detector)
                 }
                 _ => Vec::new(),
             };
             let record = parser.parse(block, raw);
             let time = record.time();
             findings.doubts.note(&record);
-            findings.asides += u64::from(record.is_aside());
+            if record.is_aside() {
+                findings.asides += 1;
+            } else {
+                let cut = xxh3_64_with_seed(
+                    record.format().as_bytes(),
+                    end.rotate_left(32) ^ raw.bytes.len() as u64,
+                );
+                findings.cut = findings.cut.wrapping_add(cut);
+                findings.old_cut = findings.old_cut.wrapping_add(if is_old { cut } else { 0 });
+            }
             let is_dated = !record.is_aside() && record.time_doubt() != Some(TimeDoubt::FromFile);
             if is_dated {
                 findings.stated = findings.stated.hull(TimeRange::at(time));
@@ -122,28 +144,24 @@ impl Pass {
                 continue;
             };
             let line = Line { number: raw.number, text: raw.bytes, is_old, is_dated };
-            detector.detect(&record, |mut matched| {
+            detector.detect(&record, |matched| {
                 let rule = &matched.rule.id;
                 if also_in.iter().any(|other| rules.get(rule).is_some_and(|rule| rule.reads(other))) {
                     return;
                 }
-                let is_new = past.is_new(rule, &line, met);
-                if is_new || !is_old || past.reviews {
+                if !is_old || past.review != Review::None {
                     findings.matched.insert(rule_hash(rule));
                 }
+                let Some(mut matched) = past.sift(matched, &line, met) else { return };
                 for (_, counted) in earlier.iter().filter(|(earlier, _)| earlier == rule) {
                     matched.alerts = false;
                     // The writer may have paused inside the value that the line is counted under.
                     matched.tallies.retain(|tally| !counted.contains(tally));
                 }
-                if is_new {
-                    let (generation, historical) = (past.generation, *historical || is_old);
-                    let (record, raw) = (raw.number, raw.bytes);
-                    alerts.push(
-                        matched,
-                        MatchedLine { source, file, generation, record, time, historical, raw },
-                    );
-                }
+                let (generation, historical) =
+                    (past.generation, *historical || past.is_historical(&line, end));
+                let (record, raw) = (raw.number, raw.bytes);
+                alerts.push(matched, MatchedLine { source, file, generation, record, time, historical, raw });
             });
         }
         if added.len() < times.len() {
@@ -175,12 +193,23 @@ impl Pass {
     }
 }
 
-/// What the beginning of a record matched when it was all that had been written, and so was read line by line.
-fn matches_of(beginning: &[u8], parser: &mut Parser, detector: &mut Detector) -> Vec<(String, Vec<Tally>)> {
+/// What the beginning of a record matched when it was all that had been written. One of several lines was then read
+/// line by line.
+fn matches_of(
+    beginning: RawRecord<'_>,
+    block: &Block<'_>,
+    parser: &mut Parser,
+    detector: &mut Detector,
+) -> Vec<(String, Vec<Tally>)> {
     let mut matches = Vec::new();
-    for line in beginning.split(|&byte| byte == b'\n').map(<[u8]>::trim_ascii_end).filter(|it| !it.is_empty())
-    {
-        detector.detect(&parser.parse_line(line), |it| matches.push((it.rule.id.clone(), it.tallies)));
+    let mut note = |matched: Match<'_>| matches.push((matched.rule.id.clone(), matched.tallies));
+    if beginning.bytes.contains(&b'\n') {
+        let lines = beginning.bytes.split(|&byte| byte == b'\n').map(<[u8]>::trim_ascii_end);
+        lines
+            .filter(|line| !line.is_empty())
+            .for_each(|it| detector.detect(&parser.parse_line(it), &mut note));
+    } else {
+        detector.detect(&parser.parse(block, beginning), note);
     }
     matches
 }

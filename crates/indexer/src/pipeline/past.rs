@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use spoor_alerts::{MatchedText, Recorded};
 use spoor_catalog::Mark;
 use spoor_model::FIRST_ASIDE;
+use spoor_rules::Match;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Which lines may be those of a version that was rewritten, and so are compared with its matches by their text.
@@ -17,6 +18,17 @@ pub(super) enum Repeats {
     Any,
 }
 
+/// Whether the part that has been judged is judged again, and what is made of a match that is only then found.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Review {
+    #[default]
+    None,
+    /// It has been ordered, or the reading has changed.
+    Historical,
+    /// Only more text has shown what its records are, as in a document that was half written.
+    Live,
+}
+
 #[derive(Default)]
 pub(super) struct Past {
     /// What the text must start with for the rest of this to hold.
@@ -24,8 +36,11 @@ pub(super) struct Past {
     /// This much of the text has been judged.
     pub old_bytes: u64,
     pub old_asides: u64,
-    /// That part is judged again, and what is only now found in it is historical.
-    pub reviews: bool,
+    /// How that part was cut into records, unless it is judged again anyway.
+    pub cut: Option<u64>,
+    pub review: Review,
+    /// This much was there when the source was added.
+    pub historical_bytes: u64,
     pub repeats: Repeats,
     /// Up to this number, records may be old ones that were numbered, cut or joined otherwise.
     pub reframed_through: u64,
@@ -58,7 +73,7 @@ impl Past {
     }
 
     pub fn judges_old_lines(&self) -> bool {
-        self.reviews || self.counts_repeats()
+        self.review != Review::None || self.counts_repeats()
     }
 
     /// Its blocks must then be judged in order, by one thread.
@@ -66,28 +81,48 @@ impl Past {
         self.repeats != Repeats::None && !self.recorded.is_empty()
     }
 
-    /// `met` counts the recorded matches that the version has had so far.
-    pub fn is_new(&self, rule: &str, line: &Line<'_>, met: &mut HashMap<MatchedText, u32>) -> bool {
-        let may_have_expired = || {
-            let matched = self.matched.as_ref();
-            self.recorded.is_incomplete && matched.is_none_or(|rules| rules.contains(&rule_hash(rule)))
-        };
-        let is_recorded = !self.recorded.is_empty() && self.is_recorded(rule, line, met);
-        !is_recorded && (!line.is_old || (self.reviews && !may_have_expired()))
+    /// `end` is where the record ends in the text.
+    pub fn is_historical(&self, line: &Line<'_>, end: u64) -> bool {
+        let is_before_source =
+            self.historical_bytes > 0 && (end <= self.historical_bytes || line.number >= FIRST_ASIDE);
+        is_before_source || (line.is_old && self.review == Review::Historical)
     }
 
-    fn is_recorded(&self, rule: &str, line: &Line<'_>, met: &mut HashMap<MatchedText, u32>) -> bool {
-        let text = String::from_utf8_lossy(line.text);
-        let matched = MatchedText::of(rule, &text);
-        let count = self.recorded.count(matched);
-        if count > 0 && (self.repeats == Repeats::Any || (self.repeats == Repeats::Dated && line.is_dated)) {
-            let met = met.entry(matched).or_default();
-            *met += 1;
-            return line.is_old || *met <= count;
+    /// Leaves of a match what has not been recorded. `met` counts the recorded ones that the version has had so far.
+    pub fn sift<'a>(
+        &self,
+        matched: Match<'a>,
+        line: &Line<'_>,
+        met: &mut HashMap<MatchedText, u32>,
+    ) -> Option<Match<'a>> {
+        let rule = &matched.rule.id;
+        let may_have_expired = self.recorded.is_incomplete
+            && self.matched.as_ref().is_none_or(|rules| rules.contains(&rule_hash(rule)));
+        let is_settled = line.is_old && (self.review == Review::None || may_have_expired);
+        if self.recorded.is_empty() {
+            return (!is_settled).then_some(matched);
         }
+        let text = String::from_utf8_lossy(line.text);
+        let key = MatchedText::of(rule, &text);
+        let count = self.recorded.count(key);
+        let may_repeat = self.repeats == Repeats::Any || (self.repeats == Repeats::Dated && line.is_dated);
+        let is_repeat =
+            count > 0 && may_repeat && *met.entry(key).and_modify(|met| *met += 1).or_insert(1) <= count;
         let is_reframed = line.is_old
             || line.number <= self.reframed_through
             || (line.number >= FIRST_ASIDE && self.reframed_through > 0);
-        (line.is_old && count > 0) || (is_reframed && self.recorded.has_reframed(rule, &text))
+        if is_settled || (is_repeat && !line.is_old) {
+            None
+        } else if line.is_old && count > 0 {
+            let mut tallies = matched.tallies;
+            tallies
+                .retain(|tally| self.review == Review::Historical && !self.recorded.has_counted(key, tally));
+            (!tallies.is_empty()).then_some(Match { alerts: false, tallies, ..matched })
+        } else if count == 0 && is_reframed && self.recorded.has_reframed(rule, &text) {
+            // It is recorded, since later versions know a match only by its new text.
+            Some(Match { alerts: false, tallies: Vec::new(), ..matched })
+        } else {
+            Some(matched)
+        }
     }
 }

@@ -15,6 +15,7 @@ use super::folder::{Folder, Stat};
 use super::lineage::{Kin, is_dated};
 use super::local::explain;
 use super::marks::{Marker, first_line};
+use super::old_logs::OldLogs;
 use super::rotation::{earlier_keys, uncompressed};
 
 /// A log may be written to for this long between being copied and being truncated.
@@ -41,6 +42,8 @@ pub(super) struct Candidates {
     same_log: Vec<FileEntry>,
     same_start: Vec<FileEntry>,
     pub clues: Vec<Clue>,
+    /// No text of this inode has been judged.
+    pub is_inode_new: bool,
 }
 
 impl Sample {
@@ -67,6 +70,10 @@ impl Sample {
             }
             _ => Ok(false),
         }
+    }
+
+    pub fn old_bytes(&self, old_logs: &OldLogs) -> u64 {
+        old_logs.old_bytes(&self.file, self.stat.identity)
     }
 
     /// The name under which the file was written. A number in a name proves no rotation, so the name without it
@@ -105,6 +112,11 @@ impl Sample {
 
         let is_rotated = !is_old && log != self.key;
         let mut same_log = follow(clue_of_log(log, first_line), !is_old, is_rotated).await?;
+        // It may have been indexed unpacked when nothing showed that its name was a rotated one.
+        if self.is_compressed() && uncompressed(&self.key) != log {
+            same_log
+                .extend(follow(clue_of_log(uncompressed(&self.key), first_line), !is_old, is_rotated).await?);
+        }
         let same_start = follow(first_line, false, !is_old).await?;
         if is_rotated {
             let live =
@@ -112,7 +124,8 @@ impl Sample {
             let is_unfound = |entry: &FileEntry| may_end_in_first_line(entry) && !same_log.contains(entry);
             same_log.extend(Vec::from_iter(live.filter(is_unfound)));
         }
-        Ok(Candidates { same_inode, same_log, same_start, clues })
+        let is_inode_new = clues[0].newest == Some(0);
+        Ok(Candidates { same_inode, same_log, same_start, clues, is_inode_new })
     }
 
     /// Fills in where its text has come from, and where that of its key's entry has gone.
@@ -139,27 +152,39 @@ impl Sample {
         let is_renamed = |entry: &&FileEntry| entry.name() != self.key || has_failed;
         let is_packed =
             |entry: &FileEntry| self.is_compressed() && entry.name() != kin.log && self.has_left(entry);
-        let is_awaited =
-            |entry: &&FileEntry| (entry.is_displaced() && stream(entry).has_moved) || is_packed(entry);
+        let is_awaited = |entry: &&FileEntry| {
+            (entry.is_displaced() && stream(entry).has_moved && !self.is_renamed(entry)) || is_packed(entry)
+        };
         let mut continued = grown
             .or_else(|| same_inode.iter().filter(holds).find(is_renamed))
             .or_else(|| same_log.iter().filter(holds).find(is_awaited));
         if continued.is_none() && kin.duplicate_of.is_none() && !kin.is_old {
-            kin.duplicate_of = self.original(&same_log)?;
+            kin.duplicate_of = self.original()?;
         }
         if kin.duplicate_of.is_some() {
-            kin.continues = own.filter(holds).cloned();
+            kin.continues = own.filter(holds).filter(|_| !kin.has_moved).cloned();
             return Ok(());
         }
         continued = continued
-            .or_else(|| own.filter(holds).filter(|own| is_dated(own) || !kin.has_moved))
+            .or_else(|| {
+                own.filter(holds).filter(|own| !kin.has_moved || (is_dated(own) && !self.is_renamed(own)))
+            })
             .or_else(|| same_log.iter().chain(&same_start).filter(holds).find(|entry| self.has_left(entry)));
         kin.continues = continued.cloned();
+        if continued.is_some() {
+            // The stream's entry guards it, and new files of its log must not hold it up. The inode's clue comes first.
+            kin.clues.iter_mut().skip(1).for_each(|clue| clue.newest = None);
+        }
         self.note_other_logs(kin);
         let is_longer =
             |entry: &FileEntry| continued.is_none() && stream(entry).mark.bytes > text.mark().bytes;
+        let is_in_place = |entry: &FileEntry| {
+            let now = self.folder.stat(entry.name());
+            now.is_ok_and(|now| Some(now.identity) == identity(entry) && self.stat.may_be_copy_of(&now))
+        };
         let is_cut_off = |entry: &&FileEntry| {
             entry.name() == kin.log
+                && is_in_place(entry)
                 && is_dated(entry)
                 && !may_end_in_first_line(entry)
                 && is_longer(entry)
@@ -175,9 +200,8 @@ impl Sample {
     fn note_other_logs(&self, kin: &mut Kin) {
         let mut logs = Vec::from_iter(kin.continues.iter().flat_map(|entry| stream(entry).logs.clone()));
         if self.stat.has_links && !kin.is_old {
-            let is_link =
-                |key: &String| self.folder.find(key).is_some_and(|it| it.identity == self.stat.identity);
-            let links = self.folder.neighbours(&self.key).into_iter().filter(is_link).take(LOGS_MAX);
+            let neighbours = self.folder.neighbours(&self.key);
+            let links = neighbours.names_of(self.stat.identity).iter().take(LOGS_MAX).cloned();
             logs.extend(links.flat_map(|link| earlier_keys(&link).into_iter().chain([link])));
         }
         kin.logs = vec![kin.log.clone()];
@@ -197,14 +221,11 @@ impl Sample {
     }
 
     /// The file that this one was copied or compressed from, if that still has all its text.
-    fn original(&self, same_log: &[FileEntry]) -> Result<Option<Original>, ReadError> {
+    fn original(&self) -> Result<Option<Original>, ReadError> {
         let Some(local) = self.local else { return Ok(None) };
-        let packed_from =
-            same_log.iter().filter(|entry| self.is_compressed() && entry.is_listed() && !entry.facts.gone);
         let mut whole = None;
         let unpacked = self.is_compressed().then(|| uncompressed(&self.key).to_owned());
-        let likeliest = unpacked.into_iter().chain(packed_from.map(|entry| entry.file.key.clone()));
-        for key in likeliest.chain(earlier_keys(&self.key)) {
+        for key in unpacked.into_iter().chain(earlier_keys(&self.key)) {
             let Some(stat) = self.folder.find(&key).filter(|stat| self.stat.may_be_copy_of(stat)) else {
                 continue;
             };
@@ -229,22 +250,29 @@ impl Sample {
         now.is_ok_and(|now| now.version.same_content(&entry.file.version))
     }
 
-    /// Whether the entry's text is no longer under its name.
+    /// Whether the entry's text is no longer under its name, nor in its own file under another.
     fn has_left(&self, entry: &FileEntry) -> bool {
-        let Some(now) = self.folder.stat(entry.name()).ok().filter(|_| !entry.is_displaced()) else {
-            return true;
+        let is_there = |now: Stat| {
+            (Some(now.identity) == identity(entry) || is_dated(entry))
+                && (self.is_unchanged(entry) || self.folder.holds(entry.name(), stream(entry).mark))
         };
-        let is_another = Some(now.identity) != identity(entry) && !is_dated(entry);
-        is_another || !(self.is_unchanged(entry) || self.folder.holds(entry.name(), stream(entry).mark))
+        let now = self.folder.stat(entry.name()).ok().filter(|_| !entry.is_displaced());
+        !now.is_some_and(is_there) && !self.is_renamed(entry)
+    }
+
+    /// Whether the entry's file, with its text, is another one than this and has another name.
+    fn is_renamed(&self, entry: &FileEntry) -> bool {
+        let Some(identity) = identity(entry).filter(|it| *it != self.stat.identity) else { return false };
+        let is_it = |key: &String| key != entry.name() && self.folder.holds(key, stream(entry).mark);
+        self.folder.neighbours(entry.name()).names_of(identity).iter().any(is_it)
     }
 
     /// Whether the text that was under this key has been rotated.
     fn has_moved(&self, own: &FileEntry) -> bool {
         let Stream { mark, local: Some(local), .. } = *stream(own) else { return false };
         let log = [earlier_keys(&self.key), vec![self.key.clone()], stream(own).logs.clone()].concat();
-        let is_renamed = |key: &String| self.folder.find(key).is_some_and(|it| it.identity == local.identity);
         let is_copied = |key: &String| {
-            let is_alike = earlier_keys(key).iter().any(|name| log.contains(name))
+            let is_alike = *key != self.key
                 && self
                     .folder
                     .find(key)
@@ -257,8 +285,7 @@ impl Sample {
             }
         };
         let neighbours = self.folder.neighbours(&self.key);
-        (local.identity != self.stat.identity && neighbours.iter().any(is_renamed))
-            || neighbours.iter().any(is_copied)
+        log.iter().flat_map(|log| neighbours.rotated_from(log)).any(is_copied) || self.is_renamed(own)
     }
 }
 

@@ -1,17 +1,18 @@
 //! Works out what each admitted file is to the entries before it, and so how it is to be judged.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
-use spoor_catalog::{CatalogError, FileEntry, Ledger};
-use spoor_store::ReadError;
+use spoor_catalog::{CatalogError, FileEntry, Ledger, Original};
+use spoor_store::{ReadError, has_grown};
 
 use super::admit::{Admitted, trouble};
 use super::folder::Folder;
 use super::job::Tools;
 use super::lineage::{Kin, is_unmarked};
 use super::marks::Marker;
+use super::old_logs::OldLogs;
 use super::origin::Origin;
 use super::rotation::former_names;
 use super::sample::Sample;
@@ -37,9 +38,17 @@ pub(super) async fn trace(
     tools: &Tools,
     files: Vec<Admitted>,
 ) -> Vec<(Admitted, Result<(), Untraced>)> {
+    let mut old_logs = HashMap::new();
+    for Admitted { item, .. } in files.iter().filter(|file| file.folder.is_some() && !file.item.historical) {
+        old_logs
+            .entry(item.source.id)
+            .or_insert_with(|| Arc::new(OldLogs::of(ledger.snapshot(), &item.source)));
+    }
+    let old_logs = &old_logs;
     let trace_one = |mut file: Admitted| async move {
+        let old_logs = old_logs.get(&file.item.source.id).cloned().unwrap_or_default();
         let traced = match (file.origin.clone(), file.folder.clone()) {
-            (Origin::Directory(_), Some(folder)) => trace_local(ledger, folder, &mut file).await,
+            (Origin::Directory(_), Some(folder)) => trace_local(ledger, folder, old_logs, &mut file).await,
             _ => trace_object(ledger, tools, &mut file).await,
         };
         (file, traced)
@@ -85,7 +94,12 @@ async fn blocking<T: Send + 'static>(
     done.unwrap_or_else(|error| Err(ReadError::Unavailable(error.to_string()))).map_err(Untraced)
 }
 
-async fn trace_local(ledger: &Ledger, folder: Folder, file: &mut Admitted) -> Result<(), Untraced> {
+async fn trace_local(
+    ledger: &Ledger,
+    folder: Folder,
+    old_logs: Arc<OldLogs>,
+    file: &mut Admitted,
+) -> Result<(), Untraced> {
     let (version, own) = (file.item.file.clone(), file.replaces.clone());
     let source = version.source;
     let (sample, has_grown, own) = blocking(move || {
@@ -103,7 +117,15 @@ async fn trace_local(ledger: &Ledger, folder: Folder, file: &mut Admitted) -> Re
     }
     let mut candidates = sample.candidates(ledger, source, &kin.log, kin.is_old).await?;
     kin.clues = std::mem::take(&mut candidates.clues);
-    file.kin = blocking(move || sample.trace(&mut kin, own.as_ref(), candidates).map(|()| kin)).await?;
+    let trace = move || {
+        if candidates.is_inode_new
+            && own.as_ref().is_none_or(|own| own.facts.generation == 0 && own.facts.stream.is_none())
+        {
+            kin.historical_bytes = sample.old_bytes(&old_logs);
+        }
+        sample.trace(&mut kin, own.as_ref(), candidates).map(|()| kin)
+    };
+    file.kin = blocking(trace).await?;
     if file.kin.continues.is_none() && file.kin.duplicate_of.is_none() {
         file.kin.displaced = latest_displaced(ledger, file).await?;
         note_unmarked(ledger, file).await?;
@@ -137,15 +159,19 @@ async fn note_unmarked(ledger: &Ledger, file: &mut Admitted) -> Result<(), Catal
     Ok(())
 }
 
+/// It blocks.
+pub(super) fn has_lost_original(Admitted { kin, folder, .. }: &Admitted) -> bool {
+    kin.duplicate_of.as_ref().zip(folder.as_ref()).is_some_and(|(Original { key, etag }, folder)| {
+        folder.find(key).is_none_or(|now| now.version.etag != *etag && !has_grown(etag, &now.version.etag))
+    })
+}
+
 /// Takes out the files that the catalog would refuse beside an earlier one of the batch, since they are of its stream.
 pub(super) fn leave_out_rivals(files: &mut Vec<Admitted>) {
     let mut claimed = HashSet::new();
     files.retain(|Admitted { kin, item, .. }| {
         let guards = kin.clues.iter().filter(|clue| clue.newest.is_some()).map(|clue| clue.hash);
-        let claims = match &kin.continues {
-            Some(entry) => vec![entry.stream_id()],
-            None => guards.collect(),
-        };
+        let claims = Vec::from_iter(guards.chain(kin.continues.as_ref().map(FileEntry::stream_id)));
         let is_free = claims.iter().all(|claim| !claimed.contains(&(item.source.id, *claim)));
         claimed.extend(claims.into_iter().filter(|_| is_free).map(|claim| (item.source.id, claim)));
         is_free
@@ -153,8 +179,12 @@ pub(super) fn leave_out_rivals(files: &mut Vec<Admitted>) {
 }
 
 /// Gives each file the past that it is to be judged by.
-pub(super) async fn recall(node: &Node, ledger: &Ledger, files: &mut [Admitted]) -> Result<(), Outcome> {
-    let recall_one = |file: &Admitted| {
+pub(super) async fn recall(
+    node: &Node,
+    ledger: &Ledger,
+    mut files: Vec<&mut Admitted>,
+) -> Result<(), Outcome> {
+    let recall_one = |file: &&mut Admitted| {
         let source = &file.item.source;
         let is_due =
             |entry: &FileEntry| ledger.snapshot().source(source.id).is_some_and(|it| it.must_reindex(entry));
@@ -166,10 +196,10 @@ pub(super) async fn recall(node: &Node, ledger: &Ledger, files: &mut [Admitted])
     let recorded = node.rules.recorded(&lineages, former_names).await.map_err(trouble)?;
     for ((file, mut past), recorded) in files.iter_mut().zip(pasts).zip(recorded) {
         past.recorded = recorded;
-        let item = Arc::get_mut(&mut file.item).ok_or(Outcome::Again)?;
+        let item = Arc::make_mut(&mut file.item);
         // A line that has been found once must stay so.
         item.is_open &= past.old_bytes != item.file.version.size;
-        item.past = past;
+        item.past = Arc::new(past);
     }
     Ok(())
 }

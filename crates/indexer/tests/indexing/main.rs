@@ -10,4 +10,7 @@ mod live_logs;
 mod placement;
 mod queue;
 mod reindexing;
+mod rotations;
+mod shown;
 mod sources;
+mod streams;

@@ -134,6 +134,11 @@ impl Tally {
         self.input != marked
     }
 
+    /// The counting rule's ID.
+    pub fn rule(&self) -> &str {
+        &self.rule
+    }
+
     /// Leaves only the `group-by` values in `group`.
     pub(crate) fn take_exact(&mut self, rule: &Counting) -> Option<Number> {
         let digits = self.group.drain(rule.group_by.len().min(self.group.len())..).next()?;

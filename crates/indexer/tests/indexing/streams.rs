@@ -1,0 +1,482 @@
+//! Each byte of a log is judged once, and is visible under one name.
+
+use std::fs;
+use std::io::{Seek, SeekFrom, Write};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::time::{Duration, SystemTime};
+
+use futures::{FutureExt, TryStreamExt};
+use object_store::ObjectStoreExt;
+use spoor_alerts::RuleFile;
+use spoor_catalog::{Command, ExpiredBatch, RegisterChange, RegisterUpdate};
+use spoor_indexer::Config;
+use spoor_model::{CopyPolicy, ObjectKind, Source, SourceSettings, TimeRange};
+use spoor_store::object_path;
+use spoor_store::testing::Faults;
+
+use crate::cluster::{Cluster, LOGS, eventually, gzip, lines};
+use crate::shown::shown;
+
+const NEVER: Duration = Duration::from_hours(1);
+
+struct Site {
+    cluster: Cluster,
+    folder: tempfile::TempDir,
+}
+
+fn dated(minute: u32, text: &str) -> String {
+    format!("2026-03-01T10:{minute:02}:00Z {text}\n")
+}
+
+async fn save_rule(cluster: &Cluster, text: &str) {
+    let file = RuleFile { name: "rule.yml".into(), text: text.into() };
+    cluster.node().alerts.rules().add(vec![file]).await.unwrap();
+}
+
+/// The text of each, sorted, with a mark before those that are historical.
+async fn alerts(cluster: &Cluster) -> Vec<String> {
+    let listed = cluster.node().alerts.list(Default::default()).await.unwrap();
+    let described = listed.map_ok(|it| format!("{}{}", if it.historical { "old: " } else { "" }, it.raw));
+    let mut alerts: Vec<_> = described.try_collect().await.unwrap();
+    alerts.sort();
+    alerts
+}
+
+async fn totals(cluster: &Cluster) -> spoor_catalog::SourceTotals {
+    cluster.settle().await;
+    cluster.node().catalog.confirmed().await.unwrap().source_named("logs").unwrap().totals
+}
+
+impl Site {
+    async fn without_source(configure: impl FnOnce(&mut Config)) -> Self {
+        let mut cluster = Cluster::of(0).await;
+        cluster.add_node(configure).await;
+        cluster.add_rule("evil").await;
+        Self { cluster, folder: tempfile::tempdir().unwrap() }
+    }
+
+    async fn add_source(&self, settings: SourceSettings) -> Source {
+        let url = self.folder.path().to_str().unwrap();
+        self.cluster.node().indexer.add_source("logs", url, settings).await.unwrap()
+    }
+
+    async fn with(configure: impl FnOnce(&mut Config)) -> Self {
+        let site = Self::without_source(configure).await;
+        site.add_source(Default::default()).await;
+        site
+    }
+
+    async fn new() -> Self {
+        Self::with(|_| {}).await
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        let path = self.folder.path().join(name);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        path
+    }
+
+    fn append(&self, name: &str, bytes: impl AsRef<[u8]>) {
+        let mut file = fs::File::options().create(true).append(true).open(self.path(name)).unwrap();
+        file.write_all(bytes.as_ref()).unwrap();
+    }
+
+    fn rename(&self, from: &str, to: &str) {
+        fs::rename(self.path(from), self.path(to)).unwrap();
+    }
+
+    fn compress(&self, name: &str) {
+        self.append(&format!("{name}.gz"), gzip(&fs::read_to_string(self.path(name)).unwrap()));
+        fs::remove_file(self.path(name)).unwrap();
+    }
+
+    async fn alerts(&self) -> Vec<String> {
+        self.cluster.settle().await;
+        alerts(&self.cluster).await
+    }
+
+    /// The key of each line that is found, and how many more are counted.
+    async fn shown(&self) -> (Vec<String>, usize) {
+        let shown = shown(&self.cluster, self.folder.path()).await;
+        let mut keys = Vec::from_iter(shown.lines.into_iter().map(|(key, _)| key));
+        keys.sort();
+        (keys, shown.unreadable)
+    }
+
+    async fn assert_shown(&self, keys: &[&str], unreadable: usize) {
+        self.cluster.settle().await;
+        assert_eq!(self.shown().await, (keys.iter().map(|&key| key.into()).collect(), unreadable));
+    }
+}
+
+/// Holds back the commits that have a file of this name while the flag is set, and counts them.
+fn hold_back(config: &mut Config, name: &'static str, is_held: Arc<AtomicBool>, held: Arc<AtomicUsize>) {
+    config.publish = Arc::new(move |catalog, command| {
+        let is_named =
+            matches!(&command, Command::Publish { files, .. } if files.iter().any(|it| it.file.key == name));
+        let (is_held, held) = (is_held.clone(), held.clone());
+        let publish = async move {
+            held.fetch_add(usize::from(is_named), SeqCst);
+            while is_named && is_held.load(SeqCst) {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+            catalog.commit(command).await
+        };
+        publish.boxed()
+    });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_compressed_log_takes_the_place_of_the_deleted_one_with_or_without_copies() {
+    for copy in [CopyPolicy::Auto, CopyPolicy::Always] {
+        let (site, mut settings) = (Site::without_source(|_| {}).await, SourceSettings::default());
+        settings.read.copy = copy;
+        site.add_source(settings).await;
+        site.append("app.log", dated(1, "evil"));
+        site.assert_shown(&["app.log"], 0).await;
+        site.rename("app.log", "app.log-20260301");
+        site.append("app.log", "");
+        site.assert_shown(&["app.log-20260301"], 0).await;
+        site.compress("app.log-20260301");
+        site.assert_shown(&["app.log-20260301.gz"], 0).await;
+        assert_eq!((site.alerts().await.len(), totals(&site.cluster).await.files_gone), (1, 0));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rotated_log_is_counted_meanwhile_and_is_not_refused_for_the_new_ones_alerts() {
+    let (is_held, held) = (Arc::new(AtomicBool::new(true)), Arc::new(AtomicUsize::new(0)));
+    let site = Site::with(|config| hold_back(config, "app.log.1", is_held.clone(), held.clone())).await;
+    site.append("app.log", "needle\n");
+    site.cluster.settle().await;
+    site.append("app.log", "evil last\n");
+    site.rename("app.log", "app.log.1");
+    eventually(async || held.load(SeqCst) == 1).await;
+    site.append("app.log", "evil new\n");
+    eventually(async || alerts(&site.cluster).await.contains(&"evil new".into())).await;
+    let (lines, unreadable) = site.shown().await;
+    assert!(lines == ["app.log"] && unreadable >= 1, "the old lines are a gap, not nothing");
+    is_held.store(false, SeqCst);
+    assert_eq!(site.alerts().await, ["evil last", "evil new"]);
+    site.assert_shown(&["app.log", "app.log.1", "app.log.1"], 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn half_a_line_is_neither_found_nor_judged_but_a_closed_document_is() {
+    let site = Site::with(|config| config.writer_patience = NEVER).await;
+    site.append("app.log", "fine\nevil");
+    site.append("doc.json", r#"{"m":"evil"}"#);
+    eventually(async || site.cluster.ledger().await.len() == 2 && site.shown().await.0.len() >= 2).await;
+    assert_eq!(site.shown().await.0, ["app.log", "doc.json"]);
+    eventually(async || site.cluster.node().indexer.status().await.files_pending() == 1).await;
+    site.append("app.log", "ish\n");
+    assert_eq!(site.alerts().await, [r#"{"m":"evil"}"#]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn of_a_log_that_changes_before_it_is_first_read_exactly_the_old_lines_are_historical() {
+    let mut site = Site::without_source(|config| config.threads = 0).await;
+    site.append("grown.log", "evil old\n");
+    site.append("refilled.log", "evil lost\n");
+    site.add_source(Default::default()).await;
+    eventually(async || site.cluster.node().indexer.status().await.files_pending() == 2).await;
+    site.append("grown.log", "evil added\n");
+    fs::write(site.path("refilled.log"), "evil new\nand more\n").unwrap();
+    site.cluster.add_node(|_| {}).await;
+    assert_eq!(site.alerts().await, ["evil added", "evil new", "old: evil old"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lines_that_are_added_after_copies_were_switched_on_page() {
+    let site = Site::with(|config| config.block_bytes = 1_000).await;
+    site.append("app.log", lines(100));
+    site.cluster.settle().await;
+    let mut settings = SourceSettings::default();
+    settings.read.copy = CopyPolicy::Always;
+    site.cluster.node().indexer.update_source("logs", settings).await.unwrap();
+    site.append("app.log", "evil\n");
+    assert_eq!(site.alerts().await, ["evil"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_line_that_each_generation_repeats_alerts_each_time_under_its_own_id() {
+    let site = Site::new().await;
+    for day in 1..=3 {
+        site.append("job.log", "started\nevil\n");
+        assert_eq!(site.alerts().await.len(), day);
+        site.rename("job.log", &format!("job.log-2026030{day}"));
+    }
+    let listed = site.cluster.node().alerts.list(Default::default()).await.unwrap();
+    let ids: std::collections::BTreeSet<_> = listed.map_ok(|it| it.id).try_collect().await.unwrap();
+    assert_eq!(ids.len(), 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_never_stands_still_is_indexed_whatever_its_kind() {
+    type Pack = fn(&str) -> Vec<u8>;
+    let kinds: [(&str, Pack); 4] = [
+        ("zeros", |text| format!("{text}\n").into()),
+        ("future", |text| format!("{text}\n").into()),
+        ("gzip", |text| gzip(&format!("{text}\n"))),
+        ("joined", |text| format!(r#"{{"m":"{text}"}}"#).into()),
+    ];
+    let site = Site::with(|config| config.writer_patience = NEVER).await;
+    let mut files = kinds.map(|(name, pack)| (fs::File::create(site.path(name)).unwrap(), pack));
+    files.iter_mut().for_each(|(file, pack)| file.write_all(&pack("fine")).unwrap());
+    files[1].0.set_modified(SystemTime::now() + NEVER * 9).unwrap();
+    site.cluster.settle().await;
+    files[0].0.set_len(0).unwrap();
+    files[0].0.seek(SeekFrom::Start(40 << 20)).unwrap();
+    let is_done = Arc::new(AtomicBool::new(false));
+    let stop = is_done.clone();
+    let writer = std::thread::spawn(move || {
+        for text in
+            ["fine", "evil"].into_iter().chain(std::iter::repeat("fine")).take_while(|_| !stop.load(SeqCst))
+        {
+            files.iter_mut().for_each(|(file, pack)| file.write_all(&pack(text)).unwrap());
+            std::thread::sleep(Duration::from_micros(200));
+        }
+    });
+    eventually(async || alerts(&site.cluster).await.len() == 4).await;
+    is_done.store(true, SeqCst);
+    writer.join().unwrap();
+    assert_eq!(site.alerts().await.len(), 4);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_that_is_emptied_or_gets_other_times_stays_as_a_deleted_one_and_a_corrected_one_does_not() {
+    let cluster = Cluster::of(1).await;
+    cluster.add_rule("evil").await;
+    let source = cluster.add_source().await;
+    let saved = dated(1, "evil") + &dated(3, "fine");
+    let counts = async || {
+        let totals = totals(&cluster).await;
+        (totals.records, totals.files_gone, alerts(&cluster).await.len())
+    };
+    for (text, expected) in [
+        (saved.clone(), (2, 0, 1)),
+        (String::new(), (2, 1, 1)),
+        (saved, (2, 0, 1)),
+        (String::new(), (2, 1, 1)),
+        (dated(0, "first") + &dated(1, "evil") + &dated(2, "mended"), (3, 0, 1)),
+        (dated(9, "later"), (4, 1, 1)),
+        ("nothing to see\n".into(), (5, 2, 1)),
+    ] {
+        cluster.put("a.log", text.clone()).await;
+        assert_eq!(counts().await, expected, "{text}");
+    }
+    cluster.node().indexer.reindex(source.id, TimeRange::ALL).await.unwrap();
+    assert_eq!(counts().await, (5, 2, 1));
+    assert_eq!(cluster.node().indexer.dismiss_files(&source, &["a.log".into()]).await.unwrap(), 2);
+    assert_eq!((counts().await, cluster.ledger().await.len()), ((1, 0, 1), 1));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_version_that_cannot_be_fetched_leaves_the_indexed_one_until_it_can() {
+    let (cluster, mut settings) = (Cluster::of(1).await, SourceSettings::default());
+    settings.read.copy = CopyPolicy::Always;
+    cluster.add_rule("evil").await;
+    cluster.put("a.log", "evil\n").await;
+    cluster.node().indexer.add_source("logs", LOGS, settings).await.unwrap();
+    cluster.settle().await;
+    cluster.node().logs.set_faults(Faults { denies_reads: true, ..Faults::default() });
+    cluster.put("a.log", "evil\n").await;
+    let archived = totals(&cluster).await;
+    assert_eq!((archived.records, archived.files_failed, cluster.ledger().await.len()), (1, 1, 2));
+    cluster.node().logs.set_faults(Faults::default());
+    let restored = totals(&cluster).await;
+    assert_eq!((restored.records, restored.files_failed, cluster.ledger().await.len()), (1, 0, 1));
+    assert_eq!(alerts(&cluster).await, ["old: evil"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn growth_that_cuts_old_text_into_other_records_neither_doubles_nor_loses_a_match() {
+    let site = Site::new().await;
+    save_rule(&site.cluster, "id: ann\nquery: user=ann").await;
+    let logs = [
+        ("indented", "{\n  \"msg\": \"evil\",\n", "  \"n\": 1\n}\n"),
+        (
+            "batches",
+            "{\"events\":[{\"msg\":\"evil\"},{\"msg\":\"b\"}]}\n",
+            "{\"events\":[{\"msg\":\"c\"}]}\n",
+        ),
+        ("document", "{\n  \"user\":\n    \"ann\",\n", "  \"n\": 1\n}\n"),
+        ("page", "{\n\"Records\": [\n{\n\"user\":\n\"ann\"\n},\n", "{\n\"user\": \"bob\"\n}\n]\n}\n"),
+        ("table", "user,n\nann,1\n", "bob,2\ncy,3\ndee,4\n"),
+    ];
+    logs.iter().for_each(|(name, start, _)| site.append(name, start));
+    site.append("copied.log", "2026-03-01T10:00:00Z evil and");
+    site.cluster.settle().await;
+    for (name, start, rest) in logs {
+        site.append(name, rest);
+        site.append(&format!("{name} at once"), [start, rest].concat());
+    }
+    site.append("copied.log", " more\n");
+    fs::copy(site.path("copied.log"), site.path("copied.log.1")).unwrap();
+    fs::write(site.path("copied.log"), "").unwrap();
+    site.cluster.settle().await;
+    let files = Vec::from_iter(site.cluster.alerts().await.into_iter().map(|alert| alert.0));
+    let count = |name: &str| files.iter().filter(|file| *file == name).count();
+    for (name, ..) in logs {
+        assert_eq!(count(name), count(&format!("{name} at once")), "{name}: {files:?}");
+    }
+    assert_eq!(
+        [count("indented"), count("document"), count("copied.log"), count("copied.log.1")],
+        [1, 1, 1, 0]
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rotation_after_a_change_of_format_pages_for_nothing() {
+    let (site, mut settings) = (Site::without_source(|_| {}).await, SourceSettings::default());
+    settings.read.format = Some("text".into());
+    site.add_source(settings.clone()).await;
+    site.append("app.log", "user,msg\nann,evil\nbob,evil\n");
+    let before = site.alerts().await;
+    settings.read.format = Some("csv".into());
+    site.cluster.node().indexer.update_source("logs", settings).await.unwrap();
+    site.rename("app.log", "app.log.1");
+    assert_eq!((before.len(), site.alerts().await), (2, before));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_is_followed_to_any_name() {
+    let site = Site::new().await;
+    let names = [
+        ("worker-20.log", "worker-20-2026-03-01.log"),
+        ("192.168.1.201", "192.168.1.201-20260301"),
+        ("app-2026-03-01.log", "app-2026-03-01.1.log"),
+        ("web.log", "old/web.log.1"),
+        ("incoming/a", "done/b"),
+    ];
+    names.iter().for_each(|(live, _)| site.append(live, format!("evil {live}\n")));
+    assert_eq!(site.alerts().await.len(), 5);
+    names.iter().for_each(|(live, rotated)| site.rename(live, rotated));
+    names[..4].iter().for_each(|(_, rotated)| site.compress(rotated));
+    assert_eq!((site.alerts().await.len(), totals(&site.cluster).await.records), (5, 5));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_names_of_one_file_show_its_lines_once_and_any_of_them_may_go() {
+    let (site, outside) = (Site::new().await, tempfile::NamedTempFile::new().unwrap());
+    site.append("hard-a", "");
+    fs::hard_link(site.path("hard-a"), site.path("hard-b")).unwrap();
+    for name in ["soft-a", "soft-b"] {
+        std::os::unix::fs::symlink(outside.path(), site.path(name)).unwrap();
+    }
+    site.append("hard-a", "evil hard\n");
+    site.append("soft-a", "evil soft\n");
+    assert_eq!(site.alerts().await, ["evil hard", "evil soft"]);
+    let (first, _) = site.shown().await;
+    first.iter().for_each(|name| fs::remove_file(site.path(name)).unwrap());
+    let others =
+        ["hard-a", "hard-b", "soft-a", "soft-b"].into_iter().filter(|name| !first.contains(&(*name).into()));
+    site.assert_shown(&Vec::from_iter(others), 0).await;
+    assert_eq!((first.len(), site.alerts().await.len()), (2, 2));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lines_that_move_in_a_rewritten_file_do_not_alert_again_but_one_more_of_them_does() {
+    let cluster = Cluster::of(1).await;
+    cluster.add_rule("evil").await;
+    cluster.add_source().await;
+    for (text, count) in [
+        ("evil\nevil\n", 2),
+        ("new\nevil\nevil\n", 2),
+        ("evil\n", 2),
+        ("evil\nevil\n", 2),
+        ("evil\nevil\nevil\n", 3),
+    ] {
+        cluster.put("a.log", text).await;
+        cluster.settle().await;
+        assert_eq!(alerts(&cluster).await.len(), count, "{text}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_rule_does_not_page_for_the_old_lines_of_a_log_that_grows_or_is_rotated() {
+    let site = Site::new().await;
+    site.append("app.log", "worse 1\n");
+    site.cluster.settle().await;
+    site.cluster.add_rule("worse").await;
+    site.append("app.log", "worse 2\n");
+    assert_eq!(site.alerts().await, ["worse 2"]);
+    site.rename("app.log", "app.log.1");
+    assert_eq!(site.alerts().await, ["worse 2"]);
+}
+
+async fn expire_alerts(cluster: &Cluster) {
+    let batches: Vec<_> = cluster.node().catalog.ledger().alert_batches(0).try_collect().await.unwrap();
+    for batch in batches {
+        let register = RegisterUpdate { name: "none".into(), expected: None, change: RegisterChange::Keep };
+        let batches = vec![ExpiredBatch { position: batch.position, keep_object: false }];
+        cluster.node().catalog.commit(Command::ExpireAlerts { register, batches }).await.unwrap();
+        cluster.index.delete(&object_path(&batch.meta.object.key(ObjectKind::Alerts))).await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn growing_and_rotating_need_none_of_a_logs_alerts() {
+    let site = Site::new().await;
+    site.append("app.log", dated(1, "evil"));
+    site.cluster.settle().await;
+    expire_alerts(&site.cluster).await;
+    site.append("app.log", dated(2, "fine"));
+    site.cluster.settle().await;
+    site.rename("app.log", "app.log.1");
+    site.cluster.settle().await;
+    assert_eq!(site.cluster.node().catalog.latest().alert_count(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn indexing_again_runs_a_new_rule_on_a_file_whose_alerts_have_expired() {
+    let cluster = Cluster::of(1).await;
+    cluster.add_rule("evil").await;
+    cluster.put("a.log", "evil\nworse\n").await;
+    let source = cluster.add_source().await.id;
+    cluster.settle().await;
+    expire_alerts(&cluster).await;
+    cluster.add_rule("worse").await;
+    for _ in 0..2 {
+        cluster.node().indexer.reindex(source, TimeRange::ALL).await.unwrap();
+        cluster.settle().await;
+        assert_eq!(cluster.node().catalog.latest().alert_count(), 2);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn indexing_again_feeds_a_new_correlation_with_matches_that_have_alerted() {
+    let cluster = Cluster::of(1).await;
+    save_rule(&cluster, "id: failed\ntitle: f\ndetection: {s: {result: failure}, condition: s}\n").await;
+    let source = cluster.add_source().await.id;
+    cluster
+        .put("a.log", dated(1, "result=failure user=eve n=1") + &dated(1, "result=failure user=eve n=2"))
+        .await;
+    cluster.settle().await;
+    let count = "type: event_count, rules: [failed], group-by: [user], timespan: 5m, generate: true";
+    save_rule(&cluster, &format!("id: twice\ntitle: t\ncorrelation: {{{count}, condition: {{gte: 2}}}}\n"))
+        .await;
+    cluster.node().indexer.reindex(source, TimeRange::ALL).await.unwrap();
+    eventually(async || alerts(&cluster).await.len() >= 3).await;
+    assert_eq!(
+        Vec::from_iter(alerts(&cluster).await.iter().map(|it| it.starts_with("old"))),
+        [false, false, true]
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_that_lacks_the_end_of_a_truncated_log_doubles_nothing_and_leaves_a_gap() {
+    let site = Site::new().await;
+    let copied = dated(1, "evil 1") + &dated(2, "evil 2");
+    site.append("app.log", copied.clone() + &dated(3, "evil 3"));
+    site.cluster.settle().await;
+    site.append("app.log.1", copied);
+    fs::write(site.path("app.log"), "").unwrap();
+    site.assert_shown(&["app.log.1", "app.log.1"], 0).await;
+    assert_eq!((site.alerts().await.len(), totals(&site.cluster).await.files_failed), (3, 1));
+    let source = site.cluster.node().catalog.latest().source_named("logs").unwrap().source.clone();
+    site.cluster.node().indexer.dismiss_lost_files(&source).await.unwrap();
+    assert_eq!(totals(&site.cluster).await.files_failed, 0);
+}
