@@ -1,13 +1,10 @@
 //! The time of a record that has none under a usual name: the likeliest of all its values that are times.
 
-use std::cell::RefCell;
-
 use super::epoch::{is_recent, spreadsheet_serial, windows_ticks};
+use super::found::{Located, Standing};
 use super::in_text::in_text;
-use super::locate::{Located, Standing};
-use super::names::Name;
-use super::other_fields::complete;
-use super::written::with_zone;
+use super::other_fields::{complete, in_zone_of_name};
+use super::verdict::{judge, keys};
 use super::{TimeRules, Written, whole};
 use crate::Kind;
 use crate::nodes::Node;
@@ -19,58 +16,9 @@ const MESSAGES: [&str; 7] = ["message", "log", "msg", "_raw", "line", "textPaylo
 const VALUE_BYTES_MAX: usize = 80;
 /// Each search for a date's clock passes over the record, so that their number must not grow with it.
 const CLOCKS_SOUGHT_MAX: usize = 16;
-/// Names further up say little about a field.
-const PARENTS_MAX: usize = 3;
 
 /// Whether a time has a clock, whether it may be the event's, its name's rank, and how near the top it is.
 type Merit = (bool, bool, i32, isize);
-
-/// What a name says, which costs more to work out than all the rest.
-#[derive(Clone, Copy)]
-struct Verdict {
-    is_not_the_event: bool,
-    says_time: bool,
-    says_only_date: bool,
-    says_utc: bool,
-    names_the_event: bool,
-    is_earlier_moment: bool,
-    rank: i32,
-}
-
-fn keys<'a>(view: View<'a>, node: &'a Node) -> impl Iterator<Item = &'a [u8]> {
-    let parent = move |node: &&'a Node| view.table.nodes.all().get((node.parent as usize).wrapping_sub(1));
-    std::iter::successors(Some(node), parent).map(move |node| view.key(node))
-}
-
-fn judge(view: View<'_>, node: &Node) -> Verdict {
-    type Slot = Option<(Vec<u8>, Verdict)>;
-    thread_local! {
-        static KNOWN: RefCell<[Slot; 64]> = const { RefCell::new([const { None }; 64]) };
-    }
-    let keys = || keys(view, node).take(1 + PARENTS_MAX).map(|key| &key[..key.len().min(64)]);
-    let mix = |sum: usize, key: &[u8]| sum * 31 + key.len() * 7 + usize::from(*key.first().unwrap_or(&0));
-    KNOWN.with_borrow_mut(|known| {
-        let slot = &mut known[keys().fold(0, mix) % 64];
-        if let Some((path, verdict)) = slot
-            && keys().try_fold(&path[..], |rest, key| rest.strip_prefix(key)?.strip_prefix(b"\0"))
-                == Some(b"")
-        {
-            return *verdict;
-        }
-        let name = Name::new(keys());
-        let verdict = Verdict {
-            is_not_the_event: name.is_not_the_event(),
-            says_time: name.says_time(),
-            says_only_date: name.says_only_date(),
-            says_utc: name.says_utc(),
-            names_the_event: name.names_the_event(),
-            is_earlier_moment: name.is_earlier_moment(),
-            rank: name.rank(),
-        };
-        *slot = Some((keys().flat_map(|key| key.iter().chain(b"\0")).copied().collect(), verdict));
-        verdict
-    })
-}
 
 /// Among equals the outermost wins, and then the first.
 pub(super) fn find(view: View<'_>, rules: &TimeRules) -> Option<Located> {
@@ -150,19 +98,6 @@ fn best(view: View<'_>, rules: &TimeRules, must_name_event: bool) -> Option<Loca
         written: complete(view, index, found),
         standing: if is_own { Standing::Own } else { Standing::EarlierMoment },
     })
-}
-
-/// An export may have the zone in a column's name: `Login Time (UTC+3)`, `time_utc`.
-pub(super) fn in_zone_of_name(view: View<'_>, index: usize, found: Written) -> Written {
-    let node = &view.table.nodes.all()[index];
-    let note = view.key(node).strip_suffix(b")").and_then(|name| name.rsplit(|&byte| byte == b'(').next());
-    let found = match (found, note) {
-        (Written::Civil(civil), Some(note @ [b'A'..=b'Z' | b'+' | b'-', ..])) if !civil.states_zone() => {
-            with_zone(civil, note, view.table.edition).map_or(found, Written::Civil)
-        }
-        _ => found,
-    };
-    if judge(view, node).says_utc { found.in_utc() } else { found }
 }
 
 /// Turns most values away at a glance.

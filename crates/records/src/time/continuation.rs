@@ -9,8 +9,7 @@ use serde::{Deserialize, Serialize};
 use spoor_model::Timestamp;
 
 use super::found::Guess;
-use super::placing::DAY;
-use super::{Civil, FoundTime, TimeRules};
+use super::{Civil, DAY, FoundTime, TimeRules};
 use crate::block::Context;
 use crate::formats::{Layout, starts_json};
 use crate::nodes::Span;

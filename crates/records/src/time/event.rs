@@ -3,10 +3,8 @@
 use spoor_model::Timestamp;
 
 use super::continuation::{self, Stated};
-use super::found::{FoundTime, Guess, TimeDoubt};
-use super::locate::{Located, Standing};
-use super::placing::DAY;
-use super::{Written, in_text, in_usual_place, locate};
+use super::found::{FoundTime, Guess, Located, Standing, TimeDoubt};
+use super::{DAY, Written, in_text, in_usual_place, locate};
 use crate::Record;
 
 impl Record<'_> {

@@ -5,7 +5,22 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use spoor_model::Timestamp;
 
+use super::civil::Written;
 use super::zones;
+
+pub(super) struct Located {
+    pub written: Written,
+    pub standing: Standing,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Standing {
+    Own,
+    /// It is a value in a line of text, which may be only mentioning it.
+    Labelled,
+    /// Its name speaks of something before the event, as `firstSeen` does.
+    EarlierMoment,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum TimeDoubt {

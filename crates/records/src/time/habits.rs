@@ -4,9 +4,8 @@ use serde::{Deserialize, Serialize};
 use spoor_model::Timestamp;
 
 use super::civil::value;
-use super::placing::DAY;
 use super::zones::Zone;
-use super::{Civil, Written, usual};
+use super::{Civil, DAY, Written, usual};
 use crate::Parser;
 use crate::block::Context;
 use crate::nodes::Span;

@@ -5,9 +5,8 @@ use std::ops::Range;
 use super::civil::value;
 use super::epoch::epoch;
 use super::names::Name;
-use super::placing::DAY;
 use super::written::{scan_clock, scan_month_and_day};
-use super::{Civil, TimeRules, Written, continuation, scan, small_letters};
+use super::{Civil, DAY, TimeRules, Written, continuation, scan, small_letters};
 use crate::edition::Edition;
 
 /// How far into a line of text its time may start.

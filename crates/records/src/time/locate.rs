@@ -3,8 +3,11 @@
 use spoor_model::Timestamp;
 
 use super::epoch::{epoch, spreadsheet_serial, windows_ticks};
+use super::found::{Located, Standing};
 use super::in_text::{in_text, is_labelled, is_value, leading, leading_number, time_at, word_starts};
-use super::other_fields::{complete, first_value, may_have_zone_field, signatures, with_separate_clock};
+use super::other_fields::{
+    complete, first_value, in_zone_of_name, may_have_zone_field, signatures, with_separate_clock,
+};
 use super::{TimeRules, Written, any_field, continuation, epoch_millis, usual, whole};
 use crate::block::Context;
 use crate::edition::Edition;
@@ -83,20 +86,6 @@ fn is_weak(name: &str) -> bool {
             | "startTime"
             | "start"
     )
-}
-
-pub(super) struct Located {
-    pub written: Written,
-    pub standing: Standing,
-}
-
-#[derive(Clone, Copy)]
-pub(super) enum Standing {
-    Own,
-    /// It is a value in a line of text, which may be only mentioning it.
-    Labelled,
-    /// Its name speaks of something before the event, as `firstSeen` does.
-    EarlierMoment,
 }
 
 fn own(written: Written) -> Located {
@@ -262,7 +251,7 @@ fn in_field(view: View<'_>, name: &str, rules: &TimeRules) -> Option<Written> {
     })?;
     let found = match found {
         Written::Civil(civil) if !civil.states_zone() && view.table.edition.since_third() => {
-            any_field::in_zone_of_name(view, index, found)
+            in_zone_of_name(view, index, found)
         }
         _ => found,
     };

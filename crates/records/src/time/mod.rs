@@ -14,11 +14,13 @@ mod other_fields;
 mod placing;
 mod small_letters;
 mod usual;
+mod verdict;
 mod wall_clock;
 mod written;
 mod zones;
 
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use jiff::fmt::strtime::{self, BrokenDownTime};
 use jiff::fmt::temporal::DateTimeParser;
@@ -41,6 +43,7 @@ pub(crate) use other_fields::in_stated_zone;
 pub use wall_clock::WallClock;
 pub(crate) use written::{scan, scan_date_and_clock, whole};
 
+const DAY: Duration = Duration::from_hours(24);
 const SECONDS_PER_DAY: i64 = 86_400;
 const NANOS_PER_SECOND: i64 = 1_000_000_000;
 

@@ -2,9 +2,10 @@
 
 use super::civil::Civil;
 use super::names::Name;
+use super::verdict::judge;
 use super::written::{scan_clock, with_zone};
 use super::zones::{Zone, name_length};
-use super::{Written, any_field, scan_date_and_clock, small_letters};
+use super::{Written, scan_date_and_clock, small_letters};
 use crate::Kind;
 use crate::edition::Edition;
 use crate::nodes::signature_of;
@@ -117,7 +118,20 @@ fn with_clock_beside(view: View<'_>, index: usize, found: Written) -> Written {
         return found;
     };
     let joined = scan_date_and_clock(date, view.value(at).bytes, view.table.edition);
-    joined.map_or(found, |joined| any_field::in_zone_of_name(view, at, joined))
+    joined.map_or(found, |joined| in_zone_of_name(view, at, joined))
+}
+
+/// An export may have the zone in a column's name: `Login Time (UTC+3)`, `time_utc`.
+pub(super) fn in_zone_of_name(view: View<'_>, index: usize, found: Written) -> Written {
+    let node = &view.table.nodes.all()[index];
+    let note = view.key(node).strip_suffix(b")").and_then(|name| name.rsplit(|&byte| byte == b'(').next());
+    let found = match (found, note) {
+        (Written::Civil(civil), Some(note @ [b'A'..=b'Z' | b'+' | b'-', ..])) if !civil.states_zone() => {
+            with_zone(civil, note, view.table.edition).map_or(found, Written::Civil)
+        }
+        _ => found,
+    };
+    if judge(view, node).says_utc { found.in_utc() } else { found }
 }
 
 fn in_first_known<'a>(mut civil: Civil, stated: impl Iterator<Item = &'a [u8]>, edition: Edition) -> Civil {

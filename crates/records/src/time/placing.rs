@@ -10,9 +10,7 @@ use super::epoch::{FIRST_EPOCH_SECOND, is_recent};
 use super::found::{FoundTime, Guess};
 use super::habits::ZoneHabit;
 use super::zones::{self, Zone};
-use super::{Civil, NANOS_PER_SECOND, TimeRules, Written, usual};
-
-pub(super) const DAY: Duration = Duration::from_hours(24);
+use super::{Civil, DAY, NANOS_PER_SECOND, TimeRules, Written, usual};
 
 impl TimeRules {
     /// A line is not newer than its file, give or take a wrong zone or clock.
