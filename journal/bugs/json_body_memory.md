@@ -6,4 +6,4 @@
 
 **Fix.** It is read as a stream, and each entry goes straight to the list, which has its limit. The node now peaks at 196 MB.
 
-**Test.** `a_long_json_feed_is_never_held_whole` in `crates/query/tests/memory.rs`.
+**Test.** `reading_stays_within_bounds` in `crates/query/tests/memory.rs`.

@@ -4,7 +4,7 @@ use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
 
 use super::entry::{has_shape, is_verbatim};
-use super::hosts::{has_usual_ending, is_among};
+use super::hosts::{has_usual_ending, host, is_among, is_archive};
 use super::layout::{Role, tidy, without_folder};
 use super::spot::{holds_any, spot};
 use super::{Indicator, Target, feeds, remarks};
@@ -42,6 +42,10 @@ pub enum ListError {
 
 /// What tables put in a cell that has no value.
 const BLANKS: &str = "n/a none null unknown";
+
+/// What the dotted fields of common schemas start with.
+const FIELD_GROUPS: &str = "agent client destination dns ecs email event file host http indicator log network observer \
+    process registry related rule server source threat tls url user";
 
 pub(super) type Added = Result<(), ListError>;
 
@@ -110,7 +114,7 @@ impl Builder {
 
     /// A title or a key. Those of fields are often dotted.
     pub fn add_title(&mut self, title: &str) -> Added {
-        self.add_spotted(title, is_unlike_a_file_or_field)
+        self.add_spotted(title, |it| !is_field_name(it))
     }
 
     /// One entry, which may be a phrase, unless it holds indicators.
@@ -177,10 +181,18 @@ impl Builder {
         // What was refused as a query or as markup may still hold indicators.
         let is_text = read.as_ref().map_or(entry.contains(['=', '<', '>']), |it| it.target.kind() == "text");
         let is_settled = read.is_err() && !is_text || is_verbatim(entry);
+        let is_name = read.as_ref().is_ok_and(|it| it.target.kind() == "domain");
         self.add(read)?;
-        if is_text && !is_settled && (entry.contains('\\') || entry.starts_with(['/', '~'])) {
-            return self.add_spotted(entry, is_unlike_a_file_or_field).map(|()| true);
+        if is_name {
+            run_together(entry)
+                .into_iter()
+                .flatten()
+                .try_for_each(|part| self.add_spotted(part, |_| true))?;
         }
+        if is_text && !is_settled && (entry.contains('\\') || entry.starts_with(['/', '~'])) {
+            return self.add_spotted(entry, |it| !is_archive(it)).map(|()| true);
+        }
+        let is_text = is_text || entry.matches("://").count() > 1;
         Ok(is_settled
             || !is_text && entry.is_ascii() && !entry.starts_with(['-', '_']) && !entry.ends_with('_'))
     }
@@ -229,7 +241,19 @@ fn is_address_or_hash(text: &str) -> bool {
     Indicator::parse(text).is_ok_and(|it| matches!(it.target.kind(), "address" | "network" | "hash"))
 }
 
-fn is_unlike_a_file_or_field(text: &str) -> bool {
-    has_usual_ending(text)
-        || Indicator::parse(text).is_ok_and(|it| it.target.kind() != "domain" || text.contains(':'))
+fn is_field_name(key: &str) -> bool {
+    let is_in_group = key.split_once('.').is_some_and(|(first, _)| is_among(FIELD_GROUPS, first));
+    !has_usual_ending(key) && !key.contains(['/', '@']) && (is_in_group || Role::of(key) != Role::Other)
+}
+
+/// The parts of `10.1.2.3-evil.com` or `evil.com.Then`, though each is a valid name too.
+fn run_together(name: &str) -> [Option<&str>; 2] {
+    let after_address =
+        name.split_once('-').filter(|(first, _)| host(first).is_some_and(|it| it.kind() == "address"));
+    let starts_sentence =
+        |word: &str| word.starts_with(char::is_uppercase) && word.ends_with(char::is_lowercase);
+    match after_address {
+        Some((address, rest)) if rest.contains('.') => [Some(address), Some(rest)],
+        _ => [name.rsplit_once('.').filter(|(_, last)| starts_sentence(last)).map(|(rest, _)| rest), None],
+    }
 }

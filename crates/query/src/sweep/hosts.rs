@@ -92,6 +92,11 @@ const USUAL_ENDINGS: &str = "app asia best biz bond buzz cam cfd click cloud clu
     gov icu info internal invalid life live local lol mobi monster net onion online org pro quest rest sbs shop site \
     space store support tech test today top vip website win work world xyz";
 
+/// It is a valid name too, but in a path it is a file's.
+pub(super) fn is_archive(name: &str) -> bool {
+    name.rsplit_once('.').is_some_and(|(_, last)| is_among("zip gz tgz tar", &last.to_ascii_lowercase()))
+}
+
 pub(super) fn is_file_name(name: &str) -> bool {
     name.rsplit_once('.').is_some_and(|(_, last)| is_among(FILE_TYPES, &last.to_ascii_lowercase()))
 }

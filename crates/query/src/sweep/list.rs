@@ -1,6 +1,7 @@
 //! Reads a list of indicators as feeds publish it and people save it.
 
 use super::builder::{Added, Builder, IndicatorList, ListError, MAX_LIST_BYTES};
+use super::entry::has_shape;
 use super::feeds;
 use super::layout::{Role, Table, cells, common_separator, is_comment, is_rule, tidy};
 use super::spot::holds_any;
@@ -53,6 +54,9 @@ fn read_lines(text: &str, builder: &mut Builder) -> Added {
         }
         builder.line = number;
         let next = lines.clone().map(|(_, it)| it).find(|it| !it.trim().is_empty()).unwrap_or_default();
+        if let Some(names) = numbered_names(trimmed, next.trim()) {
+            names.into_iter().try_for_each(|name| builder.add_item(name))?;
+        }
         // Among rows, `hostname,web7` is another row.
         let may_be_header = follows_gap || table.is_none() && !builder.has_unmistakable;
         let header = Table::headed(line.trim_start_matches('#'), may_be_header, is_rule(next));
@@ -78,6 +82,18 @@ fn read_lines(text: &str, builder: &mut Builder) -> Added {
         }
     }
     Ok(())
+}
+
+/// `1.a.com` and `2.b.com` are valid names, but more likely two items of a numbered list.
+fn numbered_names<'a>(line: &'a str, next: &'a str) -> Option<[&'a str; 2]> {
+    let item = |line: &'a str| {
+        let (number, rest) = line.split_once('.')?;
+        let number = number.parse::<u16>().ok()?;
+        let name = rest.split_whitespace().next().filter(|_| rest.starts_with(char::is_alphabetic))?;
+        has_shape(name).then_some((u32::from(number), name))
+    };
+    let ((number, name), (next_number, next_name)) = (item(line)?, item(next)?);
+    (number + 1 == next_number && name != next_name).then_some([name, next_name])
 }
 
 /// Such as `Weekly report`, above the header of a sheet.

@@ -63,7 +63,8 @@ pub(super) fn entries(line: &str, separator: Option<char>) -> Result<Vec<&str>, 
     }
 
     let remark = REMARK.find(value).map_or(value.len(), |remark| remark.start());
-    let others = found.iter().filter_map(|it| value.find(it)).chain(separator.and_then(|it| value.find(it)));
+    let others =
+        found.iter().take(1).filter_map(|it| value.find(it)).chain(separator.and_then(|it| value.find(it)));
     let head = unwrapped(value[..others.fold(remark, usize::min)].trim());
     let mut words = head.split_whitespace();
     let (first, count) = (words.next().unwrap_or(head), head.split_whitespace().count());

@@ -294,3 +294,19 @@ fn names_of_every_script_are_found_in_both_spellings() {
         }
     }
 }
+
+#[test]
+fn a_name_is_searched_for_whatever_it_is_run_together_with() {
+    for list in [
+        "1.bad.example\n2.evil.zone",
+        "10.0.1.1-evil.zone",
+        "It called evil.zone.Then it left",
+        r"C:\a\b.exe evil.zone",
+        r#"{"evil.zone": 1, "event.kind": "x"}"#,
+        "http://a.example/x'http://evil.zone/",
+    ] {
+        let read = IndicatorList::read(list.as_bytes()).unwrap();
+        assert!(finds(&read, "asked for evil.zone") && !finds(&read, "event.kind"), "{list}: {read:?}");
+    }
+    assert_eq!(searches("1.cdn.example\n2.cdn.example").len(), 2);
+}

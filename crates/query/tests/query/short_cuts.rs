@@ -248,3 +248,14 @@ fn an_address_is_found_whatever_follows_it_in_a_load_balancers_endpoint() {
     }
     assert!(found > 40, "{found}");
 }
+
+#[test]
+fn an_escape_that_completes_another_is_noticed_under_two_layers_of_quotes() {
+    for (spelt, word) in [(r"(2\\u0029& (0)", " ."), (r"a^\\u005b[1mb", "ab"), (r"\\\\u\\u007b61}b", "ab")] {
+        let file = format!(r#"{{"message":"{{\"f\":\"{spelt}.\"}}"}}"#) + "\n{}\n";
+        let filter = Expr::anywhere(Test::Pattern(Pattern::word(word)));
+        let (matcher, mut expected) = (Matcher::new(&filter).unwrap(), Vec::new());
+        for_each_record(file.as_bytes(), |it| expected.extend(matcher.matches(it).then(|| it.number())));
+        assert_eq!(scan(&filter, file.as_bytes(), 1 << 20), expected, "{spelt}");
+    }
+}

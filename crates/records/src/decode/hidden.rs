@@ -87,10 +87,10 @@ fn may_be_in_escape(before: &[u8], byte: u8, after: &[u8]) -> bool {
         // After an equals sign, as it is or in any escape.
         b'?' => matches!(plain, [.., b'='] | [.., b'3', b'D' | b'd'] | [.., b'0', b'7', b'5']),
         b'(' => is_before(b"0123456789"),
-        b'[' => matches!(before, [.., b'^'] | [.., b'^', b'['] | [.., b'\\', b'e']),
-        b'{' => before.ends_with(br"\u"),
+        b'[' => matches!(plain, [.., b'^'] | [.., b'^', b'['] | [.., b'\\', b'e']),
+        b'{' => plain.ends_with(br"\u"),
         b'}' => before.iter().rev().take(9).any(|&it| it == b'\\'),
-        b')' => before.last().is_some_and(u8::is_ascii_digit),
+        b')' => plain.last().is_some_and(u8::is_ascii_digit),
         _ => byte.is_ascii_alphanumeric(),
     }
 }
