@@ -67,12 +67,15 @@ pub struct ListedAlert {
     pub recorded_at: Timestamp,
     pub historical: bool,
     pub raw: String,
-    /// What a counting rule found. The line is the one that completed it.
+    /// What a counting rule found. The line is one of the window's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub window: Option<Window>,
     /// The sources of the matches in `window`. Empty if they are not known.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub counted_sources: Vec<String>,
+    /// The time of a match in `window` is a guess.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub times_guessed: bool,
     /// By destination, as last saved. One that this alert is not for is left out.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub delivery: BTreeMap<String, DeliveryState>,
@@ -87,10 +90,13 @@ impl Section {
         let Self { rule, source, entries } = self;
         entries.into_iter().enumerate().map(
             move |(index, Entry { id, file, record, time, raw, counted, .. })| {
+                let times_guessed = matches!(counted, Counted::AtGuessedTimes(..));
                 let (counted_sources, window) = match counted {
                     Counted::Nothing => (Vec::new(), None),
                     Counted::InUnknownSources(window) => (Vec::new(), Some(window)),
-                    Counted::In(sources, window) => (sources, Some(window)),
+                    Counted::In(sources, window) | Counted::AtGuessedTimes(sources, window) => {
+                        (sources, Some(window))
+                    }
                 };
                 ListedAlert {
                     id: id.to_string(),
@@ -109,6 +115,7 @@ impl Section {
                     raw,
                     window,
                     counted_sources,
+                    times_guessed,
                     delivery: BTreeMap::new(),
                     cursor: format!("{}.{index}", at.place),
                 }

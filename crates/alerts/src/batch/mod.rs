@@ -78,6 +78,8 @@ pub(crate) enum Counted {
     Nothing,
     InUnknownSources(Window),
     In(Vec<String>, Window),
+    /// With no sources if they are not known.
+    AtGuessedTimes(Vec<String>, Window),
 }
 
 /// A section's place in the one order of all sections.

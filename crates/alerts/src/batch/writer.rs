@@ -74,7 +74,7 @@ impl BatchWriter {
 
     pub(crate) fn push_counted(
         &mut self,
-        CountedAlert { alert, window, sources }: CountedAlert,
+        CountedAlert { alert, window, sources, times_guessed }: CountedAlert,
         name: impl Fn(SourceId) -> String,
     ) {
         let spoor_model::Alert { id, rule, source, file, record, time, historical, raw } = alert;
@@ -87,6 +87,9 @@ impl BatchWriter {
             has_tallies: false,
         };
         let counted = match sources {
+            _ if times_guessed => {
+                Counted::AtGuessedTimes(sources.into_iter().flatten().map(&name).collect(), window)
+            }
             Some(sources) => Counted::In(sources.into_iter().map(&name).collect(), window),
             None => Counted::InUnknownSources(window),
         };

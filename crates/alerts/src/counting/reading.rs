@@ -85,7 +85,10 @@ impl Reading<'_> {
         {
             let line = LinePlace { batch: at.place.batch, section: at.place.section, entry };
             let matched = Observed { line, source, file: &file, record, time, historical };
-            if let Counted::In(_, window) | Counted::InUnknownSources(window) = counted {
+            if let Counted::In(_, window)
+            | Counted::AtGuessedTimes(_, window)
+            | Counted::InUnknownSources(window) = counted
+            {
                 self.windows.recall(&self.rules, &section.rule, &window, matched, self.now);
             }
             count += tallies.len();

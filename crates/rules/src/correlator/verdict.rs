@@ -16,6 +16,8 @@ pub struct CountedAlert {
     pub window: Window,
     /// Of all the matches in the window, if known.
     pub sources: Option<BTreeSet<SourceId>>,
+    /// Some matches may lie in the window only by a guess at their time.
+    pub times_guessed: bool,
 }
 
 /// What a counting rule found.
@@ -46,15 +48,14 @@ pub struct Verdict {
     pub(super) historical: bool,
     pub window: Window,
     pub(super) sources: Option<BTreeSet<SourceId>>,
-    /// Some matches may lie in the window only by a guess at their time.
-    pub times_guessed: bool,
+    pub(super) times_guessed: bool,
     /// The line stands for another rule's finding, and may stand for others in other windows.
     pub(super) is_derived: bool,
 }
 
 impl Verdict {
     pub fn with_line(self, Line { id, source, file, record, time, raw }: Line) -> CountedAlert {
-        let Self { rule, historical, window, sources, is_derived, .. } = self;
+        let Self { rule, historical, window, sources, times_guessed, is_derived, .. } = self;
         let values = window.group.iter().map(|(_, value)| value.clone());
         let start = is_derived.then(|| format!("{} {historical}", window.time.from.0));
         let id = window_id(&rule.id, &Vec::from_iter(values.chain(start)), id);
@@ -62,6 +63,7 @@ impl Verdict {
             alert: Alert { id, rule, source, file, record, time, historical, raw },
             window,
             sources,
+            times_guessed,
         }
     }
 }

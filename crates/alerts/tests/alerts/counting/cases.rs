@@ -308,8 +308,7 @@ async fn a_ceiling_gives_no_verdict_where_its_inner_rule_forgot_matches() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known issue: an alert does not say that the times of its matches are guesses"]
-async fn known_issue_an_alert_says_if_its_matches_have_guessed_times() {
+async fn an_alert_says_if_its_matches_have_guessed_times() {
     for rule in [count(">= 2"), count("< 3")] {
         let mut rig = Rig::new(&rule).await;
         rig.land(&a("dated", 0..2)).await;
