@@ -133,6 +133,9 @@ impl Outlet {
     }
 
     async fn refuse(mut self, refusal: SearchError) {
+        if self.has_begun {
+            return self.end(Some(Event::Error { error: refusal.to_string() })).await;
+        }
         self.counters.queries.lock().refused += 1;
         self.ended = true;
         _ = self.sender.send(Err(refusal)).await;

@@ -106,6 +106,19 @@ async fn a_page_whose_segments_are_collected_under_it_is_refused() {
         let key = format!("index/{}", object.key(spoor_model::ObjectKind::Segment));
         object_store::ObjectStoreExt::delete(&rig.bucket, &key.into()).await.unwrap();
     }
-    let refusal = rig.nodes[0].searcher.search(page(100, cursor)).await.err();
+    let refusal = rig.nodes[0].searcher.search(page(100, cursor.clone())).await.err();
     assert!(matches!(refusal, Some(SearchError::CursorExpired)), "{refusal:?}");
+
+    // One that is slow has begun by then, with its progress.
+    rig.faulty.set_faults(Faults {
+        stall_rate: 1.0,
+        stall: std::time::Duration::from_secs(3),
+        ..Faults::s3()
+    });
+    let events = rig.nodes[1].searcher.search(page(100, cursor)).await.unwrap();
+    let last = futures::StreamExt::collect::<Vec<_>>(events).await.pop();
+    assert!(
+        matches!(&last, Some(Event::Error { error }) if *error == SearchError::CursorExpired.to_string()),
+        "{last:?}"
+    );
 }
