@@ -7,6 +7,7 @@
 mod event;
 mod group;
 mod horizon;
+mod lookup;
 mod memory;
 mod sequence;
 mod sliding;

@@ -1,6 +1,5 @@
 //! Rules that judge many matches together, over a window of event time.
 
-mod lookup;
 mod parse;
 
 use std::collections::BTreeMap;

@@ -1,7 +1,7 @@
 //! What counting asks of a rule set.
 
-use super::Counting;
 use crate::RuleSet;
+use crate::counting::Counting;
 
 impl RuleSet {
     /// The rule with its present shape.
