@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use spoor_model::{FileRef, ObjectId, Reading, SegmentId, Seq, TimeRange, Timestamp};
 
-use super::succession::{Original, Stream};
+use super::succession::{DISPLACED, Original, Stream, Taken};
 
 /// A line in a local time that names no zone can seem this much later than its file.
 const ZONES_AHEAD: Duration = Duration::from_hours(26);
@@ -49,6 +49,25 @@ pub struct Kept {
 }
 
 impl FileEntry {
+    /// The key of its file, which for a displaced entry is not its own.
+    pub fn name(&self) -> &str {
+        self.file.key.split(DISPLACED).next().unwrap_or_default()
+    }
+
+    /// Whether another file has taken its name.
+    pub fn is_displaced(&self) -> bool {
+        self.file.key.contains(DISPLACED)
+    }
+
+    /// An entry from before there were streams is one by itself.
+    pub fn stream_id(&self) -> u64 {
+        self.facts.stream.as_ref().map_or(self.file.id.0, |stream| stream.id)
+    }
+
+    pub fn taken(&self, loses_end: bool) -> Taken {
+        Taken { name: self.name().to_owned(), stream: self.stream_id(), id: self.file.id, loses_end }
+    }
+
     /// Of its lines. For a file without any, all that it could hold.
     pub fn time(&self) -> TimeRange {
         match self.outcome {

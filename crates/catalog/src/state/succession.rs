@@ -5,8 +5,6 @@
 use serde::{Deserialize, Serialize};
 use spoor_model::{FileId, ObjectId, TimeRange};
 
-use super::FileEntry;
-
 /// No file's name holds it, and it sorts an entry that was displaced right after its key's.
 pub(crate) const DISPLACED: char = '\0';
 
@@ -81,7 +79,7 @@ pub enum Former {
 /// An entry, under any key, whose lines are hidden since the new version has them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Taken {
-    /// As [`FileEntry::name`] gives it, since the entry may be displaced meanwhile.
+    /// As [`FileEntry::name`](crate::FileEntry::name) gives it, since the entry may be displaced meanwhile.
     pub name: String,
     pub stream: u64,
     /// The commit is refused unless the stream's entry still has this.
@@ -108,25 +106,4 @@ pub struct Lead {
 
 pub(crate) fn displaced_key(name: &str, stream: u64) -> String {
     format!("{name}{DISPLACED}{stream:016x}")
-}
-
-impl FileEntry {
-    /// The key of its file, which for a displaced entry is not its own.
-    pub fn name(&self) -> &str {
-        self.file.key.split(DISPLACED).next().unwrap_or_default()
-    }
-
-    /// Whether another file has taken its name.
-    pub fn is_displaced(&self) -> bool {
-        self.file.key.contains(DISPLACED)
-    }
-
-    /// An entry from before there were streams is one by itself.
-    pub fn stream_id(&self) -> u64 {
-        self.facts.stream.as_ref().map_or(self.file.id.0, |stream| stream.id)
-    }
-
-    pub fn taken(&self, loses_end: bool) -> Taken {
-        Taken { name: self.name().to_owned(), stream: self.stream_id(), id: self.file.id, loses_end }
-    }
 }

@@ -41,6 +41,23 @@ pub(super) struct Item {
     pub past: Arc<Past>,
 }
 
+impl Item {
+    /// A new, finished file with no past.
+    pub fn alone(file: Arc<FileRef>, source: Arc<Source>) -> Self {
+        let (also_in, past) = Default::default();
+        Self {
+            file,
+            source,
+            also_in,
+            historical: false,
+            is_redone: false,
+            is_open: false,
+            runs_rules: true,
+            past,
+        }
+    }
+}
+
 pub(super) struct Admitted {
     /// In the lease.
     pub position: usize,
@@ -99,14 +116,12 @@ pub(super) async fn admit(
         let (id, key) = (FileId(node.environment.random()), task.key.to_string());
         let outers = repeats.iter().filter(|repeat| repeat.inner.source.id == source.id);
         let mut item = Item {
-            file: Arc::new(FileRef { id, source: task.source, key, version: task.version.clone() }),
             also_in: outers.map(|repeat| repeat.outer.source.name.clone()).collect(),
-            source,
             historical: task.reason == Reason::Historical,
-            is_redone: false,
-            is_open: false,
-            runs_rules: true,
-            past: Arc::default(),
+            ..Item::alone(
+                Arc::new(FileRef { id, source: task.source, key, version: task.version.clone() }),
+                source.clone(),
+            )
         };
         // A duplicate has no lines to index again, and may have new ones by now.
         let is_duplicate = replaces.as_ref().is_some_and(|entry| entry.facts.duplicate_of.is_some());

@@ -213,3 +213,48 @@ fn matches_of(
     }
     matches
 }
+
+#[cfg(test)]
+mod tests {
+    use std::ops::ControlFlow;
+    use std::time::Duration;
+
+    use spoor_model::Source;
+    use spoor_records::{loose_file, read_file};
+
+    use super::*;
+    use crate::pipeline::stall_detector::StallDetector;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_block_that_takes_many_minutes_is_no_hang_while_its_records_get_done() {
+        let (file, limit) = (loose_file("a.log", Timestamp(0)), Duration::from_secs(60));
+        let source = Source {
+            id: SourceId(1),
+            name: "logs".into(),
+            url: "/logs".into(),
+            added_at: Timestamp(0),
+            settings: Default::default(),
+        };
+        let item = Item::alone(file.clone(), source.into());
+        let signs = std::cell::Cell::new(0);
+        let index = |block: &Block<'_>| {
+            Pass::new(RuleSet::default()).index(&item, block, 0, &|| signs.update(|signs| signs + 1));
+            ControlFlow::Continue(())
+        };
+        let text = "a line\n".repeat(1_000);
+        read_file(text.as_bytes(), file, &Default::default(), Default::default(), index).unwrap();
+
+        let detector = StallDetector::default();
+        detector.beat();
+        let stalled = tokio::spawn({
+            let detector = detector.clone();
+            async move { detector.stalled(limit).await }
+        });
+        for _ in 0..signs.get().max(1) {
+            detector.progress();
+            tokio::time::sleep(limit * 10 / signs.get().max(1)).await;
+        }
+        assert!(!stalled.is_finished());
+        stalled.await.unwrap();
+    }
+}

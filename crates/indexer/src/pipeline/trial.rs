@@ -123,16 +123,7 @@ fn serve(mut input: impl Read) -> io::Result<()> {
     loop {
         survived()?;
         let Case { file, source } = receive(&mut input)?;
-        let item = Item {
-            file,
-            source: serde_json::from_slice(&source)?,
-            also_in: Vec::new(),
-            historical: false,
-            is_redone: false,
-            is_open: false,
-            runs_rules: true,
-            past: Default::default(),
-        };
+        let item = Item::alone(file, serde_json::from_slice(&source)?);
         let mut bytes = input.by_ref().take(item.file.version.size);
         let options = ReadOptions { block_bytes: setup.block_bytes };
         // Damage is for the real pass to report.
