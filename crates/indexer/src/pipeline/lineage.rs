@@ -42,6 +42,8 @@ pub(super) struct Unmarked {
     pub is_reframed: bool,
     /// This much of it is what its key's entry was indexed from.
     pub old_bytes: Option<u64>,
+    /// A deleted file whose name it has, compressed.
+    pub unpacked: Option<FileEntry>,
 }
 
 /// What reading a version has shown.
@@ -143,7 +145,7 @@ impl Descent<'_> {
         is_redone: bool,
         is_due: impl Fn(&FileEntry) -> bool,
     ) -> (Past, Lineage) {
-        let Unmarked { batches, is_reframed, old_bytes } = &self.kin.unmarked;
+        let Unmarked { batches, is_reframed, old_bytes, .. } = &self.kin.unmarked;
         let (stream, repeats) =
             (self.continued(), if self.is_local() { Repeats::Dated } else { Repeats::Any });
         let entries = Vec::from_iter(self.kin.continues.iter().chain(self.rewritten()));
@@ -251,6 +253,11 @@ impl Descent<'_> {
         let others = sources.iter().filter(|entry| !self.is_own(entry));
         let mut taken =
             Vec::from_iter(others.map(|it| it.taken(kin.longer.as_ref() == Some(it) && it.is_listed())));
+        let is_same_text = |entry: &&FileEntry| {
+            entry.file.version.size == text.mark.bytes
+                && entry.facts.digest.is_none_or(|it| it == text.mark.hash)
+        };
+        taken.extend(kin.unmarked.unpacked.iter().filter(is_same_text).map(|entry| entry.taken(false)));
         // Only the last of a key's rewritten versions is remembered.
         let is_spent = |entry: &&FileEntry| !entry.is_listed() && !sources.contains(entry);
         let spent = kin.displaced.iter().filter(|_| former == Former::Remembered).filter(is_spent);

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use spoor_catalog::{CatalogError, FileEntry, Ledger, Original};
+use spoor_model::FileRef;
 use spoor_store::{ReadError, has_grown};
 
 use super::admit::{Admitted, trouble};
@@ -14,7 +15,7 @@ use super::lineage::{Kin, is_unmarked};
 use super::marks::Marker;
 use super::old_logs::OldLogs;
 use super::origin::Origin;
-use super::rotation::former_names;
+use super::rotation::{former_names, uncompressed};
 use super::sample::Sample;
 use crate::node::Node;
 use crate::task::Outcome;
@@ -128,9 +129,19 @@ async fn trace_local(
     file.kin = blocking(trace).await?;
     if file.kin.continues.is_none() && file.kin.duplicate_of.is_none() {
         file.kin.displaced = latest_displaced(ledger, file).await?;
+        file.kin.unmarked.unpacked = deleted_unpacked(ledger, file).await?;
         note_unmarked(ledger, file).await?;
     }
     Ok(())
+}
+
+async fn deleted_unpacked(ledger: &Ledger, file: &Admitted) -> Result<Option<FileEntry>, CatalogError> {
+    let FileRef { source, key, .. } = &*file.item.file;
+    let Some(folder) = file.folder.as_ref().filter(|_| uncompressed(key) != key) else { return Ok(None) };
+    let entry = ledger.file(*source, uncompressed(key)).await?.filter(|it| it.is_listed() && is_unmarked(it));
+    let is_deleted =
+        async || tokio::fs::try_exists(folder.root.join(uncompressed(key))).await.is_ok_and(|is| !is);
+    Ok(if entry.is_some() && is_deleted().await { entry } else { None })
 }
 
 /// Text that was last indexed by a release without marks may have alerted under any name of its log.
@@ -143,7 +154,7 @@ async fn note_unmarked(ledger: &Ledger, file: &mut Admitted) -> Result<(), Catal
     let Some(live) = ledger.file(source, log).await? else { return Ok(()) };
     let has_been_rotated_since = live.facts.generation > 1;
     let mut entries = ledger.displaced(source, log).await?;
-    entries.extend([live].into_iter().chain(file.replaces.clone()));
+    entries.extend([live].into_iter().chain(file.replaces.clone()).chain(file.kin.unmarked.unpacked.clone()));
     entries.retain(is_unmarked);
     if entries.is_empty() && has_been_rotated_since {
         return Ok(());

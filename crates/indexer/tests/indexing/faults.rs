@@ -213,7 +213,7 @@ async fn a_node_that_restarts_suspects_what_it_was_reading() {
     let (running, dead) = (disk.path().join("running"), disk.path().join("dead"));
     let victim = add_struggler(&mut cluster, STALLED, Some(&running)).await;
     eventually(async || {
-        running.read_dir().unwrap().flatten().any(|crumb| crumb.metadata().unwrap().len() > 0)
+        running.read_dir().into_iter().flatten().flatten().any(|crumb| crumb.metadata().unwrap().len() > 0)
     })
     .await;
     // A process that dies tidies nothing up.

@@ -480,3 +480,45 @@ async fn a_copy_that_lacks_the_end_of_a_truncated_log_doubles_nothing_and_leaves
     site.cluster.node().indexer.dismiss_lost_files(&source).await.unwrap();
     assert_eq!(totals(&site.cluster).await.files_failed, 0);
 }
+
+/// While the flag is set, entries are stored as by a release without marks.
+fn store_no_marks(config: &mut Config, is_old_release: Arc<AtomicBool>) {
+    config.publish = Arc::new(move |catalog, mut command| {
+        if let (Command::Publish { files, .. }, true) = (&mut command, is_old_release.load(SeqCst)) {
+            for file in files {
+                (file.facts.stream, file.facts.generation, file.log) = (None, 0, None);
+                file.facts.reading = Default::default();
+            }
+        }
+        async move { catalog.commit(command).await }.boxed()
+    });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn logs_that_have_no_marks_yet_grow_and_are_compressed_with_no_alert_lost_or_doubled() {
+    let is_old_release = Arc::new(AtomicBool::new(true));
+    let (site, mut settings) = (
+        Site::without_source(|it| store_no_marks(it, is_old_release.clone())).await,
+        SourceSettings::default(),
+    );
+    settings.read.format = Some("text".into());
+    site.add_source(settings).await;
+    let event = |id| {
+        format!(
+            "<Event xmlns='http://schemas.microsoft.com/win/2004/08/events/event'>\n  <System>\n    <EventID>{id}</EventID>\n  </System>\n  <Data>evil</Data>\n</Event>\n"
+        )
+    };
+    site.append("events.xml", event(1));
+    site.append("app.log", "");
+    site.append("app.log-20260301", dated(1, "evil"));
+    assert_eq!(site.alerts().await.len(), 2);
+    is_old_release.store(false, SeqCst);
+    site.cluster.node().indexer.update_source("logs", Default::default()).await.unwrap();
+    site.append("events.xml", event(2));
+    site.append("packed.tmp", gzip(&dated(1, "evil")));
+    fs::remove_file(site.path("app.log-20260301")).unwrap();
+    site.rename("packed.tmp", "app.log-20260301.gz");
+    let alerts = site.alerts().await;
+    assert!(alerts.len() == 3 && alerts.contains(&event(2).trim().into()), "{alerts:#?}");
+    site.assert_shown(&["app.log-20260301.gz", "events.xml", "events.xml"], 0).await;
+}
