@@ -4,6 +4,7 @@
 mod admission;
 mod duties;
 mod election;
+mod failures;
 mod feed;
 mod heartbeat;
 mod leader;
@@ -19,7 +20,7 @@ use std::sync::Arc;
 
 use spoor_net::Services;
 
-pub use duties::Declined;
+pub use failures::Declined;
 pub use members::Member;
 pub use node::Node;
 pub use pins::Pin;

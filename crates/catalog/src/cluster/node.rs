@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use super::Member;
-use super::duties::{Declined, Failures};
+use super::failures::{Declined, Failures};
 use super::leader::Leader;
 use super::members::relay_of;
 use super::pins::Pins;

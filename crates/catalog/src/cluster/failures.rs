@@ -1,0 +1,65 @@
+//! When a node declines a duty, and for how long.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use spoor_net::NodeAddress;
+use tokio::time::Instant;
+
+const FAILING_FOR_MAX: Duration = Duration::from_secs(20);
+/// Failures further apart than this are not one trouble. A request that hangs takes about a minute to fail.
+const FAILURES_APART_MAX: Duration = Duration::from_secs(90);
+const DECLINED_FOR: Duration = Duration::from_secs(300);
+/// Every node is told of it.
+const CAUSE_CHARACTERS_MAX: usize = 300;
+
+/// Work that has kept failing on a node in the last minutes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Declined {
+    pub node: NodeAddress,
+    pub duty: String,
+    pub cause: String,
+}
+
+/// This node's own, by duty.
+#[derive(Default)]
+pub struct Failures {
+    /// The first and the last of an unbroken series.
+    series: BTreeMap<String, (Instant, Instant)>,
+    declined: BTreeMap<String, (Instant, String)>,
+}
+
+impl Failures {
+    pub fn note(&mut self, duty: &str, cause: &str, now: Instant) {
+        self.series.retain(|_, (_, last)| now - *last <= FAILURES_APART_MAX);
+        let (first, last) = self.series.entry(duty.to_owned()).or_insert((now, now));
+        *last = now;
+        if now - *first >= FAILING_FOR_MAX {
+            self.decline(duty, cause, now);
+        }
+    }
+
+    pub fn decline(&mut self, duty: &str, cause: &str, now: Instant) {
+        let (at, _) = self.declined.entry(duty.to_owned()).or_insert_with(|| {
+            tracing::warn!(duty, cause, "this node declines a duty that fails here");
+            (now, cause.chars().take(CAUSE_CHARACTERS_MAX).collect())
+        });
+        *at = now;
+    }
+
+    pub fn break_series(&mut self, duty: &str) {
+        self.series.remove(duty);
+    }
+
+    pub fn forgive(&mut self, duty: &str) {
+        self.break_series(duty);
+        self.declined.remove(duty);
+    }
+
+    /// Each duty with its cause.
+    pub fn declined(&mut self, now: Instant) -> impl Iterator<Item = (&str, &str)> {
+        self.declined.retain(|_, (at, _)| now - *at < DECLINED_FOR);
+        self.declined.iter().map(|(duty, (_, cause))| (duty.as_str(), cause.as_str()))
+    }
+}
