@@ -1,0 +1,9 @@
+# The lag was 0 for a source that a node had not heard of
+
+**Showed.** A node that woke from a pause searched a new source with files waiting, and gave a lag of 0.
+
+**Cause.** The lag is taken before the snapshot is confirmed, from the sources known then.
+
+**Fix.** If confirming brings a searched source, the lag is not known. Status confirms first if the leader names a source that it lacks, and what a former leader said of unknown sources is forgotten.
+
+**Test.** `a_node_that_wakes_gives_no_low_lag_for_a_source_that_it_had_not_heard_of` in `cli/tests/operation/nodes.rs`.
