@@ -1,4 +1,4 @@
-//! Tells of records whose time is a guess, or that have no fields, since searches pass them over in silence.
+//! Tells of records whose time is a guess, or that were not wholly read, since searches pass them over in silence.
 
 use futures::StreamExt;
 use spoor_catalog::SourceState;
@@ -8,14 +8,14 @@ use crate::access::Caller;
 use crate::state::Node;
 
 pub(crate) fn warnings(state: &SourceState) -> Vec<String> {
-    about_times(state).into_iter().chain(about_fields(state)).collect()
+    about_times(state).into_iter().chain(about_fields(state)).chain(about_text(state)).collect()
 }
 
 fn about_times(SourceState { source, totals, .. }: &SourceState) -> Option<String> {
     (totals.guessed_times > 0).then(|| {
         format!(
-            "{} of {} records of {} have a guessed time, so a time range may miss them. Set the source's time_field, \
-             time_format, date_order or timezone, and reindex it; `spoor files` says which each file needs.",
+            "{} of {} records of {} have a guessed time, so a time range may miss them and their times may be wrong. \
+             Set the source's time_field, time_format, date_order or timezone, and reindex it; `spoor files` says which each file needs.",
             totals.guessed_times, totals.records, source.name
         )
     })
@@ -31,19 +31,31 @@ fn about_fields(SourceState { source, totals, .. }: &SourceState) -> Option<Stri
     })
 }
 
-/// Adds to the summary of a search with a time range how many times of its sources are guessed.
+fn about_text(SourceState { source, totals, .. }: &SourceState) -> Option<String> {
+    (totals.records_read_in_part > 0).then(|| {
+        format!(
+            "{} of {} records of {} could not be wholly decoded, so a search may miss what they say; \
+             `spoor files` says which files, and why.",
+            totals.records_read_in_part, totals.records, source.name
+        )
+    })
+}
+
+/// Adds to the summary of a search how many times of its sources are guessed, and what else it may pass over.
+///
+/// Even with no time range, since a histogram or a first sighting rests on the times too.
 pub(crate) fn noted(
     node: &Node,
     caller: &Caller,
     sources: Option<&[String]>,
-    has_time_range: bool,
 ) -> impl FnOnce(Events) -> Events + use<> {
     let snapshot = node.catalog.latest();
     let is_searched =
         |name: &String| sources.map_or_else(|| caller.sees_by_default(name), |named| named.contains(name));
-    let searched = || snapshot.sources().filter(|state| has_time_range && is_searched(&state.source.name));
+    let searched = || snapshot.sources().filter(|state| is_searched(&state.source.name));
     let count = searched().map(|state| state.totals.guessed_times).sum();
-    let mut warnings: Vec<_> = searched().filter_map(about_times).collect();
+    let mut warnings: Vec<_> =
+        searched().flat_map(|state| [about_times(state), about_text(state)]).flatten().collect();
     move |events| {
         let note = move |mut event| {
             if let Event::Summary(summary) = &mut event {

@@ -39,6 +39,8 @@ pub struct FileFacts {
     pub duplicate_of: Option<Original>,
     /// Its last record was left out, since its writer may not have finished it.
     pub unfinished: bool,
+    /// Records that are garbled, break off, or met a limit of decoding.
+    pub records_read_in_part: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -80,6 +80,7 @@ pub struct SourceTotals {
     pub files_kept: u64,
     /// Indexed files whose lines are visible under another name.
     pub files_duplicate: u64,
+    pub records_read_in_part: u64,
 }
 
 impl SourceState {
@@ -151,6 +152,7 @@ impl SourceTotals {
                 (&mut self.stored_bytes, file.version.size),
                 (&mut self.guessed_times, facts.guessed_times),
                 (&mut self.records_without_fields, facts.records_without_fields),
+                (&mut self.records_read_in_part, facts.records_read_in_part),
                 (&mut self.files_cut_short, entry.is_unread().into()),
                 (&mut self.files_gone, facts.gone.into()),
                 (&mut self.files_kept, facts.kept.is_some().into()),

@@ -145,8 +145,22 @@ async fn guesses_are_counted_and_name_their_setting() {
     }
 
     let guessed = |answer: Vec<Value>| answer.last().unwrap()["guessed_times"].clone();
-    assert_eq!(guessed(user.json(&["search", "ann"]).await), 0);
+    assert_eq!(guessed(user.json(&["search", "ann | stats min(@time)"]).await), 4);
     assert_eq!(guessed(user.json(&["search", "ann", "--to", "2026-03-02"]).await), 4);
     let ran = user.run(&["sweep", &user.write("list", "192.0.2.1"), "--to", "2026-03-02"]).await;
     assert!(ran.err.contains("warning: 4 of 5 records"), "{}", ran.err);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn records_that_cannot_be_wholly_decoded_are_counted_and_every_search_says_so() {
+    let user = User::new().await;
+    user.land("deep.log", &format!("2026-03-01 10:00:00 go=evil%{}2Eexample\n", "25".repeat(8))).await;
+    user.land("mixed.log", &format!("{}u\0s\0e\0r\0\n", "2026-03-01 10:00:00 up\n".repeat(9))).await;
+
+    let status = user.cluster.client(0).status().await.unwrap();
+    assert_eq!(status["sources"][0]["records_read_in_part"], 2);
+    let files = user.ok(&["files"]).await;
+    assert!(files.contains("limits of decoding") && files.contains("another encoding"), "{files}");
+    let ran = user.run(&["search", "evil.example"]).await;
+    assert!(ran.err.contains("2 of 11 records") && ran.err.contains("wholly decoded"), "{}", ran.err);
 }

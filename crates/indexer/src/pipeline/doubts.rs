@@ -1,11 +1,12 @@
 //! What was guessed or given up on in reading a file's records, which the user must be told.
 
-use spoor_records::{Record, TimeDoubt};
+use spoor_records::{FileSummary, Record, TimeDoubt};
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Doubts {
     pub guessed_times: u64,
     pub without_fields: u64,
+    past_limits: u64,
     zone: Option<TimeDoubt>,
 }
 
@@ -22,16 +23,24 @@ impl Doubts {
             }
         }
         self.without_fields += u64::from(record.lacks_fields());
+        self.past_limits += u64::from(record.is_past_limits());
     }
 
     pub fn add(&mut self, more: Self) {
         self.guessed_times += more.guessed_times;
         self.without_fields += more.without_fields;
+        self.past_limits += more.past_limits;
         self.zone = self.zone.max(more.zone);
     }
 
+    /// The records that may say more than can be found.
+    pub fn read_in_part(&self, summary: &FileSummary) -> u64 {
+        (self.past_limits + summary.garbled_records + u64::from(summary.ends_in_list)).min(summary.records)
+    }
+
     /// Goes on from what reading the file had to say.
-    pub fn warning(&self, of_reading: Option<String>) -> Option<String> {
+    pub fn warning(&self, summary: &FileSummary) -> Option<String> {
+        let of_reading = summary.warning.clone();
         let zone = self.zone.map(|doubt| doubt.to_string());
         let Self { guessed_times, without_fields, .. } = self;
         let times = (*guessed_times > 0)
@@ -43,7 +52,19 @@ impl Doubts {
         });
         let unexplained =
             [zone.is_none().then_some(times).flatten(), fields].map(|it| it.filter(|_| of_reading.is_none()));
-        let all: Vec<_> = [of_reading, zone].into_iter().chain(unexplained).flatten().collect();
+        let (past_limits, garbled) = (self.past_limits, summary.garbled_records);
+        let in_part = [
+            (past_limits > 0).then(|| format!("{past_limits} of its records are encoded past the limits of decoding")),
+            (garbled > 0).then(|| {
+                format!(
+                    "{garbled} of its records hold binary data, or text in another encoding than the file starts in; \
+                     save it as UTF-8 throughout"
+                )
+            }),
+            summary.ends_in_list.then(|| "it ends inside a list of records, so it may have been cut short".into()),
+        ];
+        let all: Vec<_> =
+            [of_reading, zone].into_iter().chain(unexplained).chain(in_part).flatten().collect();
         (!all.is_empty()).then(|| all.join(". "))
     }
 }

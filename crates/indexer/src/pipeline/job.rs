@@ -420,7 +420,7 @@ fn indexed(
 ) -> PublishedFile {
     let FileResult { time, findings: Findings { doubts, stated, asides, matched, cut, .. }, mark, .. } =
         result;
-    let (records, log_bytes, warning) = (summary.records, summary.bytes, doubts.warning(summary.warning));
+    let (records, log_bytes, warning) = (summary.records, summary.bytes, doubts.warning(&summary));
     let text = Text { mark, cut, asides, stated, matched, has_alerts: !alerts.is_empty() };
     let (succession, stream) = admitted.descent().conclude(text);
     let file = published(admitted, FileOutcome::Indexed { records, log_bytes, time, warning }, succession);
@@ -429,6 +429,7 @@ fn indexed(
     let facts = FileFacts {
         guessed_times: doubts.guessed_times,
         records_without_fields: doubts.without_fields,
+        records_read_in_part: doubts.read_in_part(&summary),
         unfinished: summary.is_unfinished && summary.unreadable.is_none(),
         cut_short: summary.unreadable,
         digest: result.digest.filter(|_| is_itself && !summary.is_unfinished),

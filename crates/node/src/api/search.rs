@@ -37,8 +37,7 @@ pub(super) async fn search(
     let request = on_behalf_of(&caller, request)?;
     let events =
         entry.before(node.searcher.search(request.clone()).map_err(ApiError::in_query(&query))).await?;
-    let has_time_range = request.from.is_some() || request.to.is_some();
-    let noted = guesses::noted(&node, &caller, request.sources.as_deref(), has_time_range);
+    let noted = guesses::noted(&node, &caller, request.sources.as_deref());
     Ok(answer(lag, noted(hinted(node.searcher.clone(), request, events))))
 }
 

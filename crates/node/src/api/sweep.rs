@@ -33,8 +33,7 @@ pub(super) async fn sweep(State(node): Shared, caller: Caller, Input(request): I
     let entry = node.audit.begin(&caller, "sweep", details);
     caller.check_sources(request.sources.iter().flatten())?;
     let lag = lag_of(&node, &caller, request.sources.as_deref());
-    let has_time_range = request.from.is_some() || request.to.is_some();
-    let noted = crate::guesses::noted(&node, &caller, request.sources.as_deref(), has_time_range);
+    let noted = crate::guesses::noted(&node, &caller, request.sources.as_deref());
     let request =
         SweepRequest { principal: caller.name.clone(), default_sources: caller.sources.clone(), ..request };
     let events = entry.before(node.searcher.sweep(request)).await?;

@@ -121,7 +121,7 @@ pub struct Summary {
     /// Why nothing was found, if the query is the likely cause. Left empty for the node to fill in.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub hints: Vec<String>,
-    /// With a time range, how many records of the sources have a guessed time. For the node to fill in.
+    /// How many records of the sources have a guessed time. For the node to fill in.
     #[serde(default)]
     pub guessed_times: u64,
     /// How many files of the sources are still to be indexed again, and were searched as they were first read.
