@@ -439,3 +439,23 @@ fn a_native_rule_reads_fields_as_its_search_does_whatever_the_field_map() {
     let matcher = Matcher::new(&search).unwrap();
     for_each_record(log.as_bytes(), &source, |record| assert!(matcher.matches(record)));
 }
+
+#[test]
+fn a_window_that_was_waiting_at_the_upgrade_gets_its_verdict_and_a_settled_one_no_second() {
+    let set = correlation("type: event_count, rules: [a], condition: {lt: 3}");
+    let parts = (vec!["a"], vec!["user"], 0u8, 0u8, 0u8, Some(std::time::Duration::from_secs(300)));
+    let shape = xxhash_rust::xxh3::xxh3_64(&postcard::to_stdvec(&parts).unwrap());
+    let [start, end, due] = [0, 300, 420].map(|second| Timestamp::from_seconds(EPOCH + second));
+    let line = ([7u8; 16], 1u32, "f", 1u64, start, false, "kept");
+    let event = (start, start, Some(1u32), 0u16, 0u64, Some(line));
+    let waiting = (vec!["open"], vec![event], vec![], false, Some(due));
+    let settled = (vec!["settled"], vec![], vec![(start, end, start)], false, None);
+    let old = postcard::to_stdvec(&vec![("r", shape, vec![waiting, settled], 0u64)]).unwrap();
+    let mut upgraded = postcard::from_bytes::<SettledCorrelator>(&old).unwrap().upgrade(&set);
+    let [verdict] = &upgraded.advance(&set, &Horizon::at(due))[..] else { panic!("one verdict is due") };
+    assert_eq!(upgraded.inherited_line(verdict.line).unwrap().raw, "kept");
+
+    let mut live = Live::new(set);
+    live.state = postcard::to_stdvec(&upgraded).unwrap();
+    assert_eq!((live.land(&at(&[10], "settled"), 500), live.land(&[], 1000)), (vec![], vec![]));
+}

@@ -376,3 +376,18 @@ async fn the_status_shows_the_backlog_and_its_age() {
     rig.start().await;
     assert_eq!(rig.status().await, Default::default());
 }
+
+#[tokio::test(start_paused = true)]
+async fn matches_that_were_lost_unread_are_not_taken_for_none() {
+    let mut rig = Rig::new(&count("< 3")).await;
+    rig.land(&a("web", [0])).await;
+    rig.stop().await;
+    rig.land(&a("web", 1..20)).await;
+    let ledger = rig.node.catalog.confirmed_ledger().await.unwrap();
+    let source = ledger.snapshot().source_named("logs").unwrap().source.id;
+    let batch = ledger.file(source, "2.json").await.unwrap().unwrap().alerts[0];
+    rig.cluster.damage(&batch.key(ObjectKind::Alerts), |_| None).await;
+    rig.start().await;
+    assert_eq!(rig.outcome().await, NONE);
+    assert_eq!(rig.status().await.not_judged["r"], 1);
+}
