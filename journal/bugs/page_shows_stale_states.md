@@ -9,6 +9,7 @@ only when their count changed. The verdict came from the last status, however ol
 **Fix.** A read that falls silent is given up, reported and tried again with twice the patience. The delivery of every alert shown is read
 again when the counts change. Files are listed again every 10 seconds. Without a status, health is not known.
 
-**Open.** A plain file that ends inside `{"Records":[` is indexed with no error, so Health has nothing to show. Only the reader can tell.
+A plain file that ends inside `{"Records":[` was indexed with no word, so Health had nothing to show. The reader now counts its last record
+as not wholly read, which Health shows as a warning of the source.
 
 **Test.** `health.test.js`, and the tests of a stalled request and of delivery in `alerts.test.js`.

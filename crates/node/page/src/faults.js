@@ -56,7 +56,7 @@ function ofSource(source) {
     ],
     ...(source.warnings ?? []).map((/** @type {string} */ warning) => [
       warning,
-      `Change settings with \`spoor source set ${name}\`, then run \`spoor source reindex ${name}\`.`,
+      `If a setting is the cause, change it with \`spoor source set ${name}\`, then run \`spoor source reindex ${name}\`.`,
     ]),
     lag_seconds === null &&
       !listing_error && [

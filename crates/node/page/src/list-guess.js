@@ -10,6 +10,8 @@ const WILDCARD_OR_PHRASE = /^\(*("[^"]* [^"]*"$|\*[^\s.*]|\w+\*$)/;
 const DOMAIN_OR_REGEX = /^\(*(domain\(|\/.+\/i?$)/i;
 /** A defanged dot, an address, a name with a dot, or a hash. */
 const INDICATOR = /[[({](\.|dot)[\])}]|\w\.\w|[\da-f]{32}|[\da-f]*:[\da-f]*:/i;
+/** It has a dot too, but after a colon it is what queries look for. */
+const PROGRAM = /^[^/]*\.(exe|dll|ps1|bat)$/i;
 /** What a query seldom needs three of at once. */
 const ADDRESS_OR_HASH = /\d+(\.\d+){3}|[\da-f]{32}/i;
 
@@ -33,12 +35,16 @@ export function isList(text, ifPlainWords) {
   if (withAddresses.length > 2 && !lines.some((line) => OPERATOR_AT_AN_END.test(line))) return true;
   // No line has two values in one field, so a name that repeats is a label.
   const named = lines.filter((line) => !/!=|[<>]/.test(line)).map((line) => line.match(COMPARISON)?.[1]);
-  const isOneLabel = named.length === lines.length && named.every((name) => name && name === named[0]);
+  const hasLabels =
+    named.length === lines.length && named.every(Boolean) && new Set(named).size < named.length;
   /** @param {string} line */
   function isOfQuery(line) {
     if (OPERATOR_AT_AN_END.test(line) || DOMAIN_OR_REGEX.test(line)) return true;
-    if (COMPARISON.test(line)) return !(isOneLabel && INDICATOR.test(line.replace(COMPARISON, "")));
-    return (LABEL.test(line) || WILDCARD_OR_PHRASE.test(line)) && !INDICATOR.test(line.replace(LABEL, ""));
+    if (COMPARISON.test(line)) return !(hasLabels && INDICATOR.test(line.replace(COMPARISON, "")));
+    const value = line.replace(LABEL, "");
+    return value === line
+      ? WILDCARD_OR_PHRASE.test(line) && !INDICATOR.test(line)
+      : !INDICATOR.test(value) || (PROGRAM.test(value) && !/^(file|url)/i.test(line));
   }
   const ofQuery = lines.filter(isOfQuery).length;
   const ofList = lines.filter((line) => INDICATOR.test(line) && !isOfQuery(line)).length;

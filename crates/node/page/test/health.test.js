@@ -1,8 +1,10 @@
 // Health names what is wrong now, and calls nothing well that it cannot see.
 
 import assert from "node:assert/strict";
+import { utimesSync } from "node:fs";
+import { join } from "node:path";
 import { test } from "node:test";
-import { addSource, BROKEN_GZIP, land, open, page, setUp } from "./rig.js";
+import { addSource, BROKEN_GZIP, folder, land, open, page, setUp } from "./rig.js";
 
 const cell = (/** @type {string} */ name) => page.getByRole("cell", { name, exact: true });
 const allWell = () => page.getByText("Nothing needs attention");
@@ -49,15 +51,13 @@ test("health names the file that fails now, not the one that was mended", async 
   assert.equal(await cell("first.gz").count(), 0);
 });
 
-test(
-  "known_issue_page_cut_json_list: health names a plain JSON file that ends inside its list",
-  { todo: true },
-  async () => {
-    addSource("trail", {
-      "a.json": '{"Records":[{"eventTime":"2026-03-01T00:00:00Z","a":"one"},{"eventTime":"20',
-    });
-    land("trail", {});
-    await open("health");
-    await page.locator(".fault", { hasText: /trail.*(in part|cut short)/ }).waitFor();
-  },
-);
+test("health names a plain JSON file that ends inside its list", async () => {
+  addSource("trail", {
+    "a.json": '{"Records":[{"eventTime":"2026-03-01T00:00:00Z","a":"one"},{"eventTime":"20',
+  });
+  // The last record of a file that may still be growing is held back.
+  utimesSync(join(folder, "trail", "a.json"), new Date(2026, 2, 1), new Date(2026, 2, 1));
+  land("trail", {});
+  await open("health");
+  await page.locator(".fault", { hasText: /trail.*wholly/ }).waitFor();
+});

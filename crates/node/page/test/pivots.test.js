@@ -56,6 +56,7 @@ test("a pasted list is swept, however its entries are dressed", async () => {
     "*203.0.113.9 C2\n*192.0.2.1 C2",
     "other.example => 203.0.113.9\nthird.example => 192.0.2.1",
     "ip=203.0.113.9\nip=192.0.2.1",
+    "domain=other.example\ndomain=third.example\nip=203.0.113.9",
     "other.example = 203.0.113.9\nthird.example = 192.0.2.1\nfourth.example = 192.0.2.2",
   ]) {
     await open("search", { sources: "app" });
@@ -64,19 +65,22 @@ test("a pasted list is swept, however its entries are dressed", async () => {
   }
 });
 
+test("tests of several fields stay a query", async () => {
+  for (const query of ["image:cmd.exe\nparent:word.exe", "src=203.0.113.9\ndst=192.0.2.1"]) {
+    await open("search", { q: query, sources: "app" });
+    await outcome("Complete · 0 lines");
+  }
+});
+
 test("lines of indicators that ran as one query give no all-clear", async () => {
   await open("search", { q: "203.0.113.9\nevil.example", as: "query", sources: "app" });
   await page.locator(".empty", { hasText: "no all-clear" }).waitFor();
 });
 
-test(
-  "known_issue_page_number_in_row: Include finds a row's number as it was logged",
-  { todo: true },
-  async () => {
-    await pivot("price | count by amount", /^19\.90?$/, "Include");
-    await outcome("Complete · 1 row");
-  },
-);
+test("Include finds a row's number as it was logged", async () => {
+  await pivot("price | count by amount", /^19\.90?$/, "Include");
+  await outcome("Complete · 1 row");
+});
 
 test("a long integer is not rounded in a line with a line separator", async () => {
   await pivot("separator", /^12345678901234/, "Include");
