@@ -10,5 +10,6 @@ a deleted file does.
 **Test.** `a_file_that_is_emptied_or_gets_other_times_stays_as_a_deleted_one_and_a_corrected_one_does_not` in
 `crates/indexer/tests/indexing/streams.rs`.
 
-**What failed, or is left.** The first rule asked that both versions state times. Then one line without a time would have erased
+**What failed, or is left.** A log without times that was emptied and said the same again was first shown twice; now the new text takes the old one's place.
+The first rule asked that both versions state times. Then one line without a time would have erased
 any file.

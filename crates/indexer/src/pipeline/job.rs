@@ -348,7 +348,10 @@ impl Job {
             return Ok(());
         }
         files.iter_mut().for_each(|file| file.facts.read_as_of = self.as_of);
-        let done = |file: &PublishedFile| match file.facts.unfinished {
+        // A later version than its task's has a task of its own, which does the waiting.
+        let is_as_leased = |it: &&Admitted| it.leased.task.version.same_content(&it.item.file.version);
+        let leased: HashSet<_> = self.to_read.iter().filter(is_as_leased).map(|it| it.item.file.id).collect();
+        let done = |file: &PublishedFile| match file.facts.unfinished && leased.contains(&file.file.id) {
             true => Outcome::Unfinished,
             false => Outcome::Done,
         };

@@ -28,6 +28,9 @@ pub(super) struct Kin {
     pub displaced: Vec<FileEntry>,
     /// A log that was truncated, of which it may be a copy that lacks the end.
     pub longer: Option<FileEntry>,
+    /// Files without times that had its key, and whose text it says again. Its lines alert anew, and theirs would be
+    /// read from it a second time.
+    pub repeated: Vec<FileEntry>,
     pub unmarked: Unmarked,
     /// This much of it was there when its source was added.
     pub historical_bytes: u64,
@@ -258,6 +261,7 @@ impl Descent<'_> {
                 && entry.facts.digest.is_none_or(|it| it == text.mark.hash)
         };
         taken.extend(kin.unmarked.unpacked.iter().filter(is_same_text).map(|entry| entry.taken(false)));
+        taken.extend(kin.repeated.iter().map(|entry| entry.taken(false)));
         // Only the last of a key's rewritten versions is remembered.
         let is_spent = |entry: &&FileEntry| !entry.is_listed() && !sources.contains(entry);
         let spent = kin.displaced.iter().filter(|_| former == Former::Remembered).filter(is_spent);

@@ -137,11 +137,15 @@ impl Sample {
         // Moving and compressing keep a file's date, to the nanosecond.
         let is_unique =
             |entry: &FileEntry| is_dated(entry) || entry.file.version.modified == self.stat.version.modified;
+        let is_emptied =
+            |entry: &&FileEntry| entry.name() == self.key && !is_dated(entry) && !stream(entry).has_moved;
+        let emptied =
+            Vec::from_iter(same_start.iter().filter(is_emptied).filter(|it| it.is_listed()).cloned());
         same_start.retain(|entry| is_unique(entry) && !self.is_unchanged(entry));
         same_start.sort_by_key(|entry| std::cmp::Reverse(stream(entry).mark.bytes));
         let has_failed = own.is_some_and(|own| matches!(own.outcome, FileOutcome::Failed { .. }));
         let own = own.filter(|own| own.facts.stream.is_some());
-        let all = own.into_iter().chain(&same_inode).chain(&same_log).chain(&same_start);
+        let all = own.into_iter().chain(&same_inode).chain(&same_log).chain(&same_start).chain(&emptied);
         let text = self.read(Marker::stopping_at(all.map(|entry| stream(entry).mark.bytes)))?;
         let holds = |entry: &&FileEntry| text.has_passed(stream(entry).mark);
 
@@ -171,6 +175,7 @@ impl Sample {
             })
             .or_else(|| same_log.iter().chain(&same_start).filter(holds).find(|entry| self.has_left(entry)));
         kin.continues = continued.cloned();
+        kin.repeated = emptied.iter().filter(holds).filter(|_| continued.is_none()).cloned().collect();
         if continued.is_some() {
             // The stream's entry guards it, and new files of its log must not hold it up. The inode's clue comes first.
             kin.clues.iter_mut().skip(1).for_each(|clue| clue.newest = None);

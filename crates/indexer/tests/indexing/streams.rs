@@ -522,3 +522,35 @@ async fn logs_that_have_no_marks_yet_grow_and_are_compressed_with_no_alert_lost_
     assert!(alerts.len() == 3 && alerts.contains(&event(2).trim().into()), "{alerts:#?}");
     site.assert_shown(&["app.log-20260301.gz", "events.xml", "events.xml"], 0).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_busy_log_that_always_ends_in_half_a_line_holds_up_no_waiter() {
+    let site = Site::with(|config| config.writer_patience = NEVER).await;
+    let (mut file, is_done) =
+        (fs::File::create(site.path("app.log")).unwrap(), Arc::new(AtomicBool::new(false)));
+    file.write_all(b"first\nhalf").unwrap();
+    let stop = is_done.clone();
+    let writer = std::thread::spawn(move || {
+        while !stop.load(SeqCst) {
+            file.write_all(b" a line\nhalf").unwrap();
+            std::thread::sleep(Duration::from_micros(200));
+        }
+    });
+    for _ in 0..3 {
+        assert!(totals(&site.cluster).await.records > 0);
+    }
+    is_done.store(true, SeqCst);
+    writer.join().unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_without_times_that_is_emptied_and_says_the_same_again_alerts_again_and_is_shown_once() {
+    let site = Site::new().await;
+    for run in 1..=2 {
+        site.append("job.log", "evil\n");
+        site.assert_shown(&["job.log"], 0).await;
+        assert_eq!(site.alerts().await.len(), run);
+        fs::write(site.path("job.log"), "").unwrap();
+        site.assert_shown(&[], 1).await;
+    }
+}
