@@ -7,3 +7,6 @@
 **Fix.** It is read as a stream, and each entry goes straight to the list, which has its limit. The node now peaks at 196 MB.
 
 **Test.** `reading_stays_within_bounds` in `crates/query/tests/memory.rs`.
+
+**Also.** A request's own `indicators` and `sources` are refused at a million items, while they are parsed
+(`a_request_of_millions_of_items_is_refused_while_it_is_parsed`).

@@ -8,3 +8,6 @@ so at once.
 **Fix.** The plans are borrowed. A slice of a large sweep waits for the workers' budget, at twelve times the size of its job.
 
 **Test.** `a_sweep_of_long_urls_is_held_by_only_as_many_workers_as_the_budget_allows` in `crates/search/tests/cluster/bounds.rs`.
+
+**Also.** The node reckoned a sweep at four times its text, while a URL takes ten, and held nothing for a list that waited to be read. Both are now
+charged (`a_sweep_holds_as_much_of_the_budget_as_its_urls_take`).

@@ -107,7 +107,15 @@ impl Searcher {
     pub async fn sweep(&self, mut request: SweepRequest) -> Result<Events, SearchError> {
         let (started, local) = (Instant::now(), self.local.clone());
         let principal = request.principal.clone();
+        let items =
+            request.indicators.iter().chain(&request.list).map(|text| size_of::<String>() + text.len());
+        let waiting = self
+            .admission
+            .memory
+            .claim(&principal, items.sum())
+            .map_err(|OverBudget| SearchError::Overloaded)?;
         let read = self.read_aside(&principal, move || {
+            let _held_until_read = waiting;
             let list = match (request.list.take(), std::mem::take(&mut request.indicators)) {
                 (None, items) => IndicatorList::from_items(items),
                 (Some(text), items) if items.is_empty() => IndicatorList::read(text.as_bytes()),

@@ -7,7 +7,8 @@ use super::entry::{has_shape, is_verbatim};
 use super::hosts::{has_usual_ending, host, is_among, is_archive};
 use super::layout::{Role, tidy, without_folder};
 use super::spot::{holds_any, spot};
-use super::{Indicator, Target, feeds, remarks};
+use super::stix::{stix, stix_within};
+use super::{Indicator, Target, remarks};
 
 pub const MAX_INDICATORS: usize = 100_000;
 pub(super) const MAX_LIST_BYTES: usize = 64 << 20;
@@ -66,7 +67,7 @@ impl Builder {
 
     /// A line of free text.
     pub fn add_line(&mut self, line: &str, separator: Option<char>) -> Added {
-        if let Some(pattern) = feeds::stix_within(line) {
+        if let Some(pattern) = stix_within(line) {
             return self.add_among(line, vec![pattern]);
         }
         match remarks::entries(line, separator) {
@@ -101,7 +102,7 @@ impl Builder {
             Role::Other | Role::Commentary => {
                 let cell = &*tidy(cell);
                 let mut entries =
-                    feeds::stix_within(cell).map_or_else(|| remarks::with_shape(cell, None), |it| vec![it]);
+                    stix_within(cell).map_or_else(|| remarks::with_shape(cell, None), |it| vec![it]);
                 // A description that mentions a common program does not list it.
                 if !cell.contains(' ') && role == Role::Other {
                     entries.extend(remarks::file_names(cell, None));
@@ -122,7 +123,7 @@ impl Builder {
         // MISP joins a file's path and its hash with a bar.
         let is_one = item.contains('\\') && !item.rsplit_once('|').is_some_and(|(_, last)| has_shape(last))
             || item.starts_with("Mozilla/")
-            || feeds::stix(item).is_some()
+            || stix(item).is_some()
             || is_verbatim(item);
         if is_one {
             return self.add_among(item, vec![item]);
@@ -171,7 +172,7 @@ impl Builder {
 
     /// False if the entry may be an indicator together with something that touches it.
     fn add_entry(&mut self, entry: &str) -> Result<bool, ListError> {
-        if let Some(mut all) = feeds::stix(entry) {
+        if let Some(mut all) = stix(entry) {
             if let [Ok(only)] = &mut all[..] {
                 entry.clone_into(&mut only.text);
             }

@@ -10,6 +10,7 @@ mod list;
 mod matcher;
 mod remarks;
 mod spot;
+mod stix;
 mod tokens;
 mod url;
 
@@ -50,6 +51,10 @@ impl Indicator {
         Ok(Self { target: entry::target(&composed(text))?, text: text.to_owned() })
     }
 
+    pub fn memory_bytes(&self) -> usize {
+        size_of::<String>() + self.text.len() + self.target.memory_bytes()
+    }
+
     /// The search that finds the same lines.
     pub fn to_expr(&self) -> Expr {
         self.target.to_expr()
@@ -75,6 +80,15 @@ impl Target {
             Self::Word(word) if entry::is_mail_address(word) => "mail",
             Self::Word(_) | Self::Mac(_, true) => "text",
         }
+    }
+
+    fn memory_bytes(&self) -> usize {
+        size_of::<Self>()
+            + match self {
+                Self::Domain(text) | Self::Word(text) => text.len(),
+                Self::Url(url) => size_of::<Url>() + url.parts().map(Self::memory_bytes).sum::<usize>(),
+                Self::Network(_) | Self::Mac(..) => 0,
+            }
     }
 
     fn to_expr(&self) -> Expr {

@@ -78,6 +78,10 @@ impl Url {
         Target::Url(Self { hosts, paths: Vec::new(), queries: Vec::new() }.into())
     }
 
+    pub(super) fn parts(&self) -> impl Iterator<Item = &Target> {
+        self.hosts.iter().chain(&self.paths).chain(&self.queries)
+    }
+
     pub(super) fn is_only_host(&self) -> bool {
         self.paths.is_empty() && self.queries.is_empty()
     }

@@ -235,9 +235,9 @@ impl Question {
     /// Roughly what it takes in memory, with its copies in the job and the answer.
     pub fn memory_bytes(&self) -> usize {
         let indicators = if let Goal::Sweep(indicators) = &self.goal { &indicators[..] } else { &[] };
-        let texts = indicators.iter().map(|indicator| indicator.text.len() + size_of::<Indicator>());
-        4 * (self.text.len() + texts.sum::<usize>())
-            + LOOKUP_BYTES * self.plans.iter().map(Plan::lookups).sum::<usize>()
+        let listed: usize = indicators.iter().chain(&self.skipped).map(Indicator::memory_bytes).sum();
+        let lookups: usize = self.plans.iter().map(Plan::lookups).sum();
+        4 * self.text.len() + 2 * listed + LOOKUP_BYTES * lookups
     }
 
     /// False if it may stop at its limit, or count blocks by their rows.
