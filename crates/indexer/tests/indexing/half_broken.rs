@@ -106,3 +106,21 @@ async fn a_report_that_was_long_under_way_does_not_lower_the_lag() {
         assert!(lags().await.zip(&before).all(|(lag, before)| lag > before + waited - 0.2), "after {waited}");
     }
 }
+
+/// On real time, by which the store dates its objects.
+#[tokio::test]
+#[ignore = "known issue: after a restart of every node, a waiting file that was uploaded again counts from its last upload"]
+async fn known_issue_lag_of_file_uploaded_again() {
+    let mut cluster = only_discovering(1).await;
+    cluster.add_source().await;
+    cluster.put("a.log", "first\n").await;
+    let landed = Instant::now();
+    sleep(Duration::from_secs(5)).await;
+    cluster.put("a.log", "first\nsecond\n").await;
+    cluster.kill(0);
+    cluster.add_node(|config| config.threads = 0).await;
+    eventually(async || cluster.node().indexer.status().await.files_pending() == 1).await;
+    let waited = landed.elapsed().as_secs_f64();
+    let lag = cluster.node().indexer.status().await.lag().seconds;
+    assert!(lag.is_none_or(|lag| lag > waited - 2.0), "{lag:?} after {waited}");
+}
