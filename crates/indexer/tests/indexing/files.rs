@@ -77,7 +77,7 @@ async fn a_file_that_is_refused_midway_fails_alone_until_it_changes_or_vanishes(
     // It expands past the limit, which shows only after many of its blocks have been given.
     let mut outer = flate2::write::GzEncoder::new(Vec::new(), Default::default());
     let inner =
-        [gzip(&format!("evil\n{}", lines(20_000))), gzip(&"x".repeat(1 << 20)).repeat(1_000)].concat();
+        [gzip(&format!("evil\n{}", lines(200_000))), gzip(&"x".repeat(1 << 20)).repeat(4_000)].concat();
     std::io::Write::write_all(&mut outer, &inner).unwrap();
     let endless = outer.finish().unwrap();
     for key in ["b-long.gz", "d-long.gz"] {

@@ -57,16 +57,16 @@ impl Header {
                 && cells(joined, self.delimiter, Quoting::Spaced).count() != self.columns.len()
     }
 
-    /// Whether each line is as wide as the table and they start alike, so that the quotes in them are stray.
+    /// Whether nearly every line is as wide as the table and starts like the first, so that the quotes are stray.
     fn are_whole_rows(&self, text: &[u8], line_end: u8) -> bool {
-        let rows =
-            text.split(|&byte| byte == line_end).map(|line| line.split(|&byte| byte == self.delimiter));
         let start = text.split(|&byte| byte == self.delimiter).next().unwrap_or(text);
-        let starts_alike = |cell: &[u8]| !cell.is_empty() && shape(cell).eq(shape(start));
-        self.columns.len() > 1
-            && rows
-                .into_iter()
-                .all(|mut row| row.next().is_some_and(starts_alike) && row.count() + 1 == self.columns.len())
+        let is_whole_row = |line: &&[u8]| {
+            let mut row = line.split(|&byte| byte == self.delimiter);
+            row.next().is_some_and(|cell| !cell.is_empty() && shape(cell).eq(shape(start)))
+                && row.count() + 1 == self.columns.len()
+        };
+        let lines = || text.split(|&byte| byte == line_end);
+        self.columns.len() > 1 && lines().filter(is_whole_row).count() * 5 > lines().count() * 4
     }
 }
 

@@ -199,3 +199,12 @@ fn text_in_another_encoding_than_the_files_is_counted() {
         assert_eq!(read(file).summary.garbled_records, expected);
     }
 }
+
+#[test]
+fn one_odd_row_does_not_let_two_stray_quotes_join_the_others() {
+    let file = format!("id,note\n1,\"open\n{}3,a,b\n\n4,27\"\n", "2,fine\n".repeat(20));
+    assert_eq!(
+        Reading { key: "a.csv", ..Reading::default() }.run(file.as_bytes()).unwrap().records.len(),
+        23
+    );
+}
