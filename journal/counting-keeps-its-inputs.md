@@ -16,7 +16,7 @@ Only the chosen options were built. The others were rejected by reasoning.
 | A lost blob | Read the batches again from the oldest that the windows named, taking mutes from recorded alerts | A second copy, which doubles every write |
 | Exact numbers | Tallies keep their double, plus the digits when it would round. Measures use decimals | A new format for batches |
 
-**Costs.** A match takes 80 bytes where it took 48, and a rule that waits keeps its matches for a day past its span. Each alert reads
+**Costs.** Past the budget a thirty-second of it is freed at a time, so a flood stores all windows in most rounds. Freeing an eighth would store less often, and forget more. A match takes 80 bytes where it took 48, and a rule that waits keeps its matches for a day past its span. Each alert reads
 its section once more. A source that cannot be listed holds the `lt` and average verdicts of every rule that reads it, which the status shows.
 
 **Limits.** Past the budget, matches are forgotten and alerts may be missed; that is reported. A rule that reads another does not know that the

@@ -22,7 +22,7 @@ use crate::error::{AlertsError, Result};
 use crate::stored::{Backend, compute, decode, encode};
 use crate::{FormerNames, Lineage, Recorded};
 
-const REGISTER: &str = "rules";
+pub(crate) const REGISTER: &str = "rules";
 
 /// The text of a YAML file, which may hold several rules.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -87,7 +87,10 @@ async fn count(backend: &Backend, book: &RuleBook, config: &Config) -> Result<()
         // Matches that are not read yet may belong in an open window.
         let is_all_read = counter.read_through >= ledger.snapshot().alert_position();
         let horizon = if is_all_read { horizon } else { counter.all_read.clone() };
+        // A window that waits must learn that its rule is disabled, however briefly.
+        let rules_version = ledger.snapshot().register(crate::book::REGISTER).map(|it| it.version);
         if !sections.is_empty()
+            || (counter.windows.next_due().is_some() && rules_version != counter.rules_version)
             || is_due
             || counter.has_error
             || counter.unsaved_loss.is_some()
@@ -95,6 +98,7 @@ async fn count(backend: &Backend, book: &RuleBook, config: &Config) -> Result<()
         {
             let round = async {
                 counter.rules = book.for_snapshot(ledger.snapshot()).await?;
+                counter.rules_version = rules_version;
                 let verdicts = counter.count(backend, config, &ledger, sections, horizon).await?;
                 counter.commit(backend, &ledger, verdicts).await
             };
@@ -118,6 +122,8 @@ async fn count(backend: &Backend, book: &RuleBook, config: &Config) -> Result<()
 struct Counter {
     version: Option<Seq>,
     rules: RuleSet,
+    /// That of the rules' register in the last round.
+    rules_version: Option<Seq>,
     windows: Correlator,
     /// The blob that holds the whole of the windows, as they once were.
     whole: Option<ObjectId>,
@@ -140,6 +146,7 @@ impl Counter {
         let mut counter = Self {
             version: register.map(|register| register.version),
             rules: RuleSet::default(),
+            rules_version: None,
             windows: Correlator::default(),
             whole: None,
             stopwatch: Stopwatch::resume(saved_at),

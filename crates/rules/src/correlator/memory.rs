@@ -127,7 +127,12 @@ impl RuleState {
             }
             let mut stays = stays.into_iter();
             group.retain(|_| stays.next().unwrap_or(true));
-            group.alerted.0.retain(|stretch| !stretch_goes(stretch));
+            // While a match that it mutes is kept, a late one would raise the same alert again.
+            let mutes_a_match = |stretch: &Stretch| {
+                let next = group.events.partition_point(|event| event.time < stretch.first);
+                group.events.get(next).is_some_and(|event| event.time <= stretch.last)
+            };
+            group.alerted.0.retain(|stretch| !stretch_goes(stretch) || (!is_early && mutes_a_match(stretch)));
             count += (before - group.events.len() - group.alerted.0.len()) as u64;
             !group.is_empty()
         });

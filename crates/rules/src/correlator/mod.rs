@@ -30,8 +30,8 @@ use state::{RuleState, Session};
 pub use stored::{Omissions, SettledCorrelator, WallClockCorrelator};
 pub use verdict::{CountedAlert, Line, Verdict, Window};
 
-use crate::RuleSet;
 use crate::counting::{Counting, Feed, Tally};
+use crate::{Rule, RuleSet};
 
 /// Looking for old matches takes a pass over all of them.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(600);
@@ -142,6 +142,10 @@ impl Correlator {
 
     fn judge(&mut self, rules: &RuleSet, horizon: &Horizon, is_replay: bool) -> Vec<Verdict> {
         self.follow(rules);
+        // What such a rule misses now would be taken for none once it is enabled again.
+        self.doubt_where(rules, |rule| {
+            !rule.is_enabled() || rules.bases_of(rule).iter().all(|base| !base.is_enabled())
+        });
         let mut verdicts = Vec::new();
         // How much later than its lines a rule's inputs may come, and the times at which they may be missing.
         let mut inputs = BTreeMap::<&str, (Duration, Vec<TimeRange>)>::new();
@@ -171,6 +175,7 @@ impl Correlator {
                 complete_at,
                 missing: &missing,
                 is_replay,
+                is_enabled: rule.is_enabled(),
                 sources: self.sources.as_ref(),
             });
             for feed in &output.feeds {
@@ -242,15 +247,18 @@ impl Correlator {
 
     /// Matches of some rules were lost unread, and may have belonged in any window of theirs that waits to close.
     pub fn doubt_waiting(&mut self, rules: &RuleSet, is_lost: impl Fn(&str) -> bool) {
+        self.doubt_where(rules, |rule| rules.bases_of(rule).iter().any(|base| is_lost(&base.info().id)));
+    }
+
+    fn doubt_where(&mut self, rules: &RuleSet, is_hit: impl Fn(&Rule) -> bool) {
         for (rule, counting, _) in rules.counting_in_order().filter(|(_, it, _)| !it.is_threshold()) {
-            let is_hit = rules.bases_of(rule).iter().any(|base| is_lost(&base.info().id));
-            let Some(state) = self.rules.get_mut(&rule.info().id).filter(|_| is_hit) else { continue };
+            let Some(state) = self.rules.get_mut(&rule.info().id).filter(|_| is_hit(rule)) else { continue };
             for (key, group) in &state.groups {
                 for event in group.events.iter().filter(|event| event.is_fresh()) {
                     state.forgotten.add(key, TimeRange::at(event.time), counting.span);
+                    self.has_only_grown = false;
                 }
             }
-            self.has_only_grown = false;
         }
     }
 
@@ -270,7 +278,7 @@ impl Correlator {
             // Only rules that take more than an equal share of what the others leave give way.
             weights.sort_by_key(|(bytes, ..)| *bytes);
             // With room to spare, or every later round would have to do this again.
-            let mut room = budget / 8 * 7;
+            let mut room = budget - budget / 32;
             for (done, &(bytes, id, counting)) in weights.iter().enumerate() {
                 let share = room / (weights.len() - done);
                 if let Some(state) = self.rules.get_mut(id).filter(|_| bytes > share) {

@@ -37,6 +37,8 @@ pub struct Session<'a> {
     pub missing: &'a [TimeRange],
     /// The matches were judged once before, and the alerts that they gave are known.
     pub is_replay: bool,
+    /// A rule that is not raises nothing, so it must mute nothing.
+    pub is_enabled: bool,
     pub sources: Option<&'a BTreeSet<SourceId>>,
 }
 
@@ -50,7 +52,8 @@ pub struct Findings {
 
 impl RuleState {
     pub fn judge(&mut self, session: &Session<'_>) -> Findings {
-        let &Session { rule, output, delay, complete_at: now, missing, is_replay, sources } = session;
+        let &Session { rule, output, delay, complete_at: now, missing, is_replay, is_enabled, sources } =
+            session;
         let feeds_temporal = output.feeds.iter().any(|feed| feed.measure.is_temporal());
         let mut findings = Findings::default();
         self.due = None;
@@ -68,7 +71,7 @@ impl RuleState {
                     // While counting is behind, `now` is earlier than what it has read.
                     let now = group.events.iter().map(|event| event.arrived).fold(now, Timestamp::max);
                     let slider = Slider { rule, unknown: Unknown { missing: &[], ..unknown }, now };
-                    if !is_replay || !output.feeds.is_empty() {
+                    if is_enabled && (!is_replay || !output.feeds.is_empty()) {
                         findings.alerts.extend(slider.alerts(group).into_iter().map(keyed));
                     }
                     if feeds_temporal {
@@ -78,7 +81,8 @@ impl RuleState {
                     }
                     group.mark_judged();
                 } else {
-                    let found = Closer { rule, unknown, delay, now }.alerts(group, &mut self.doubted);
+                    let found =
+                        Closer { rule, unknown, delay, now, is_enabled }.alerts(group, &mut self.doubted);
                     findings.alerts.extend(found.into_iter().map(keyed));
                 }
             }

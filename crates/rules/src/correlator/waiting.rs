@@ -37,6 +37,7 @@ pub struct Closer<'a> {
     pub delay: Duration,
     /// Every match that had landed by then has been observed.
     pub now: Timestamp,
+    pub is_enabled: bool,
 }
 
 impl Closer<'_> {
@@ -58,7 +59,7 @@ impl Closer<'_> {
             window[0].progress = Progress::Opened;
             if self.unknown.meets(window[0].time, window[0].time.plus(span)) {
                 *doubted += 1;
-            } else if let Some(finding) = self.verdict(window, &group.alerted) {
+            } else if let Some(finding) = self.verdict(window, &group.alerted).filter(|_| self.is_enabled) {
                 group.alerted.add_finding(&finding, span);
                 found.push(finding);
             }

@@ -266,7 +266,7 @@ fn state_is_bounded_and_says_when_it_overflowed() {
     let mut live = Live::new(correlation(THREE));
     live.land(&(0..).zip(&users).map(|(second, user)| (second, "a", &**user, "")).collect::<Vec<_>>(), 0);
     assert!(live.state.len() < 16 << 20);
-    assert!(matches!(&live.correlator().overflow()[..], [(rule, 1..24_000)] if rule == "r"));
+    assert!(matches!(&live.correlator().overflow()[..], [(rule, 1..20_000)] if rule == "r"));
     assert_eq!(live.land(&at(&[39_999, 39_999], &users[39_999]), 1).len(), 1);
     live.land(&[], 2 * 24 * 3600);
     assert!(live.state.len() < 100);

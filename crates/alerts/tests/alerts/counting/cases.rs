@@ -391,3 +391,60 @@ async fn matches_that_were_lost_unread_are_not_taken_for_none() {
     assert_eq!(rig.outcome().await, NONE);
     assert_eq!(rig.status().await.not_judged["r"], 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_window_whose_matches_trickle_in_for_days_alerts_once() {
+    let mut rig = Rig::new(&largest()).await;
+    rig.land(&pays("eve", 0, "999")).await;
+    for second in 1..3 {
+        seconds(14.0 * 3600.0).await;
+        rig.land(&pays("eve", second, "5")).await;
+    }
+    assert_eq!(rig.outcome().await, ["eve 999"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_a_rule_missed_while_it_was_disabled_is_not_taken_for_none() {
+    let ceiling = correlation("type: event_count, rules: [a], condition: {lt: 3}").replace("1m", "5m");
+    for id in ["id: r\n", "id: a\n"] {
+        let mut rig = Rig::new(&ceiling).await;
+        rig.land(&a("busy", [0])).await;
+        assert!(rig.save(&ceiling.replace(id, &format!("{id}enabled: false\n"))).await);
+        rig.land(&a("busy", 1..5)).await;
+        assert!(rig.save(&ceiling).await);
+        rig.land(&a("quiet", [1000])).await;
+        assert_eq!(rig.outcome().await, ["quiet 1"], "{id}");
+        assert_eq!(rig.status().await.not_judged["r"], 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_verdict_that_fell_due_while_its_rule_was_disabled_mutes_nothing() {
+    let mut rig = Rig::new(&largest()).await;
+    rig.land(&pays("eve", 0, "999")).await;
+    assert!(rig.save(&(largest() + "enabled: false\n")).await);
+    assert_eq!(rig.outcome().await, NONE);
+    assert!(rig.save(&largest()).await);
+    rig.land(&pays("eve", 30, "1000")).await;
+    assert_eq!(rig.outcome().await, ["eve 1000"]);
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known issue: one file that stays pending holds every `lt` or average verdict of the rules that read its source"]
+async fn known_issue_stuck_file_holds_verdicts() {
+    let (mut rig, lag) = lagging(&count("< 3")).await;
+    rig.land(&a("quiet", [0])).await;
+    lag.store(1_000_000, Relaxed);
+    seconds(48.0 * 3600.0).await;
+    assert_eq!(rig.so_far().await, ["quiet 1"]);
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known issue: past their memory budget, counting rules forget matches and miss alerts"]
+async fn known_issue_counting_past_its_budget() {
+    let mut rig = Rig::with(1, &count(">= 2"), |config| config.counting_bytes = 10_000).await;
+    rig.land(&a("eve", [0])).await;
+    rig.land(&crowd(1_000)).await;
+    rig.land(&a("eve", [20])).await;
+    assert_eq!(rig.outcome().await, ["eve 2"]);
+}

@@ -253,9 +253,15 @@ async fn try_seed(seed: u64) -> usize {
             let covers = |alert: &&Raised| (alert.first - first).abs() <= SPAN && alert.live >= live;
             assert!(own.iter().any(covers), "seed {seed}, {rule}: nothing for {} at {first}", USERS[user]);
         }
-        for (at, alert) in own.iter().enumerate().filter(|_| windows == Windows::Slide) {
-            let mutes =
-                |earlier: &&Raised| (earlier.first - alert.first).abs() <= SPAN && earlier.live >= alert.live;
+        // These may raise a window that overlaps an alert's span, but only by a row outside that.
+        let may_overlap =
+            ["ordered", "avg", "median", "percentile: ", "stats"].iter().any(|it| rule.contains(it));
+        for (at, alert) in own.iter().enumerate() {
+            let mutes = |earlier: &&Raised| {
+                let is_within = earlier.first <= alert.first && alert.last <= earlier.first + SPAN;
+                let overlaps = (earlier.first - alert.first).abs() <= SPAN;
+                (is_within || (overlaps && !may_overlap)) && earlier.live >= alert.live
+            };
             assert!(!own[..at].iter().any(mutes), "seed {seed}, {rule}: twice at {}", alert.first);
         }
     }
