@@ -15,4 +15,4 @@ message is only ever sent straight after the whole one was rejected, so a receiv
 
 **Limits.** A rule waits about 15 s before it goes on, and longer if each try times out. A rule's alerts are cut into at most
 8 stretches while the receiver accepts nothing, and 1,000 otherwise. Past 10,000 stretches a rejected message blocks its rule
-again. A receiver that rejects by content with 401, 404, 502 or 503 is taken to be down.
+again.

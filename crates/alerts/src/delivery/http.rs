@@ -27,6 +27,11 @@ pub enum Outcome {
         reason: String,
         retry_after: Option<Duration>,
     },
+    /// The receiver answered as if it were down, which some do to one message alone.
+    Doubtful {
+        reason: String,
+        retry_after: Option<Duration>,
+    },
     /// A failure that may be due to what this message holds.
     Rejected {
         reason: String,
@@ -125,14 +130,16 @@ fn refusal(response: &Response, reason: Option<String>) -> Outcome {
     let status = response.status();
     let advice =
         if status.is_redirection() { "; redirects are not followed, so give the final URL" } else { "" };
-    let retry_after = response.headers().get(RETRY_AFTER).and_then(|value| wait_asked(value.to_str().ok()?));
-    let retry_after = retry_after.or(wait_implied(status));
+    let asked = response.headers().get(RETRY_AFTER).and_then(|value| wait_asked(value.to_str().ok()?));
+    let retry_after = asked.or(wait_implied(status));
     let reason = reason.map(|reason| format!(": {reason}")).unwrap_or_default();
     let reason = format!("the destination answered {status}{reason}{advice}");
-    let is_of_the_receiver = matches!(status.as_u16(), 300..=399 | 401 | 404 | 405 | 407 | 408 | 503);
-    match retry_after.is_some() || is_of_the_receiver {
-        true => Outcome::Failed { reason, retry_after },
-        false => Outcome::Rejected { reason },
+    match status.as_u16() {
+        // It asks for fewer messages, and cutting these up would make more.
+        410 | 429 => Outcome::Failed { reason, retry_after },
+        300..=399 | 401 | 404 | 405 | 407 | 408 | 502..=504 => Outcome::Doubtful { reason, retry_after },
+        _ if asked.is_some() => Outcome::Doubtful { reason, retry_after },
+        _ => Outcome::Rejected { reason },
     }
 }
 
@@ -169,7 +176,9 @@ fn a_receiver_that_is_overloaded_or_gone_is_left_alone() {
         let response =
             headers.iter().fold(response, |response, (name, value)| response.header(*name, *value));
         match refusal(&response.body("").unwrap().into(), None) {
-            Outcome::Failed { retry_after, .. } => retry_after.map(|wait| wait.as_secs()),
+            Outcome::Failed { retry_after, .. } | Outcome::Doubtful { retry_after, .. } => {
+                retry_after.map(|wait| wait.as_secs())
+            }
             Outcome::Rejected { .. } => None,
             Outcome::Accepted => panic!(),
         }
@@ -179,4 +188,18 @@ fn a_receiver_that_is_overloaded_or_gone_is_left_alone() {
         [Some(5), Some(1), Some(3600), None, None]
     );
     assert_eq!(wait(429, &[("retry-after", "2")]), Some(2));
+}
+
+#[test]
+fn any_answer_but_a_plea_for_less_may_be_due_to_one_message() {
+    for status in [302, 400, 401, 403, 404, 405, 408, 410, 429, 500, 502, 503, 504] {
+        let response = axum::http::Response::builder().status(status).body("").unwrap();
+        let outcome = refusal(&response.into(), None);
+        assert_eq!(matches!(outcome, Outcome::Failed { .. }), [410, 429].contains(&status), "{status}");
+        assert_eq!(
+            matches!(outcome, Outcome::Rejected { .. }),
+            [400, 403, 500].contains(&status),
+            "{status}"
+        );
+    }
 }

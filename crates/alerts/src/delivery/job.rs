@@ -12,7 +12,8 @@ use super::schedule::Queue;
 use super::{Outcome, Request, Sender, webhook};
 use crate::batch::{READ_AHEAD, SectionRef, sections_of};
 use crate::destination::aside::{Mark, Stretch};
-use crate::destination::cursor::{Attempt, LaneKey};
+use crate::destination::cursor::Attempt;
+use crate::destination::lane_key::LaneKey;
 use crate::destination::{Destination, Secrets};
 use crate::error::{AlertsError, Result};
 use crate::stored::Backend;
@@ -38,17 +39,15 @@ pub(super) struct Job {
 }
 
 pub(super) enum Report {
-    Delivered {
-        turn: Tried,
-        left_out_text: bool,
-    },
-    /// `rejected` is None unless these very alerts may be the cause.
-    Failed {
-        reason: String,
-        retry_after: Option<Duration>,
-        attempt: Option<Attempt>,
-        rejected: Option<Tried>,
-    },
+    Delivered { turn: Tried, left_out_text: bool },
+    Failed { reason: String, retry_after: Option<Duration>, attempt: Option<Attempt>, blame: Blame },
+}
+
+/// Whether these very alerts may have caused a failure.
+pub(super) enum Blame {
+    None,
+    Unlikely(Tried),
+    Likely(Tried),
 }
 
 #[derive(Clone, Copy)]
@@ -66,7 +65,7 @@ impl Job {
             reason: error.to_string(),
             retry_after: None,
             attempt: self.attempt,
-            rejected: None,
+            blame: Blame::None,
         };
         let outcome = self.deliver().await;
         // Unlike a receiver's refusal, this may be the node's own trouble.
@@ -95,13 +94,14 @@ impl Job {
         let mut left_out_text = false;
         while let Some((messages_sent, (outcome, lacks_text))) = outcomes.next().await {
             left_out_text |= lacks_text;
-            let (reason, retry_after, rejected) = match outcome {
+            let (reason, retry_after, blame) = match outcome {
                 Outcome::Accepted => continue,
-                Outcome::Failed { reason, retry_after } => (reason, retry_after, None),
-                Outcome::Rejected { reason } => (reason, None, Some(turn)),
+                Outcome::Failed { reason, retry_after } => (reason, retry_after, Blame::None),
+                Outcome::Doubtful { reason, retry_after } => (reason, retry_after, Blame::Unlikely(turn)),
+                Outcome::Rejected { reason } => (reason, None, Blame::Likely(turn)),
             };
             let attempt = Some(Attempt { alerts: turn.stretch.alerts, messages_sent });
-            return Ok(Report::Failed { reason, retry_after, attempt, rejected });
+            return Ok(Report::Failed { reason, retry_after, attempt, blame });
         }
         Ok(Report::Delivered { turn, left_out_text })
     }

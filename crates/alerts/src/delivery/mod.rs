@@ -20,7 +20,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
-use self::job::{Job, Report, Tried};
+use self::job::{Blame, Job, Report, Tried};
 use self::schedule::{Next, Pace, Queue, Schedule};
 use crate::destination::cursor::Cursor;
 use crate::destination::registers::{self, cursor_register};
@@ -183,20 +183,28 @@ impl<'a> Deliverer<'a> {
                 self.schedule.succeeded(queue, left_out_text, Instant::now());
                 cursor.last_error.take_if(|_| !self.schedule.is_failing() && cursor.aside.0.is_empty());
             }
-            Report::Failed { reason, retry_after, attempt, rejected } => {
+            Report::Failed { reason, retry_after, attempt, blame } => {
                 tracing::warn!(
                     destination = self.destination.name,
                     reason,
                     "a delivery failed, and will be tried again"
                 );
                 cursor.last_error = Some(Failure { at: now, message: reason });
+                let (rejected, is_hopeless) = match blame {
+                    Blame::None => (None, false),
+                    Blame::Likely(turn) => (Some(turn), self.schedule.is_hopeless(queue)),
+                    Blame::Unlikely(turn) => {
+                        let holds_up_others = cursor.lanes.get(&key).is_some_and(|lane| lane.pending > 1);
+                        (Some(turn), holds_up_others && self.schedule.has_long_failed(queue, Instant::now()))
+                    }
+                };
                 if queue.is_aside {
                     rejected.inspect(|turn| cursor.aside.rejected(key, turn.stretch, cursor.delivered));
                 } else if let Some(turn) = rejected
-                    && self.schedule.is_hopeless(queue)
+                    && is_hopeless
                     && cursor.set_aside(key, turn.stretch, turn.last_recorded_at)
                 {
-                    return self.schedule.moved_on(queue, Instant::now());
+                    return self.schedule.moved_on(queue, retry_after, Instant::now());
                 } else {
                     cursor.lanes.entry(key).and_modify(|lane| lane.attempt = attempt);
                 }

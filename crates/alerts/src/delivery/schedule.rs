@@ -7,7 +7,8 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use crate::DestinationKind;
-use crate::destination::cursor::{Cursor, LaneKey};
+use crate::destination::cursor::Cursor;
+use crate::destination::lane_key::LaneKey;
 
 /// The first of the growing pauses between one rule's messages.
 const FIRST_HUSH: Duration = Duration::from_secs(1);
@@ -18,6 +19,8 @@ const MESSAGES_AT_ONCE: usize = 10;
 /// So many rejections in a row are no chance. The message is then also tried without the logs' text.
 const REJECTIONS_TO_LEAVE_OUT_TEXT: u32 = 4;
 const REJECTIONS_TO_SET_ASIDE: u32 = 6;
+/// A message that is answered as in an outage holds up the others of its rule for so long.
+const LONGEST_HOLD_UP: Duration = Duration::from_secs(15);
 
 /// A lane, or what has been set aside from it. The two take turns as if they were of different rules.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -69,6 +72,8 @@ struct Turn {
     last_started: Instant,
     ready_at: Instant,
     failures: u32,
+    /// When the first of those failures was sent.
+    first_started: Instant,
     rejections: u32,
     hush: Duration,
 }
@@ -128,6 +133,7 @@ impl Schedule {
             last_started: now,
             ready_at: now,
             failures: 0,
+            first_started: now,
             rejections: 0,
             hush: Duration::ZERO,
         };
@@ -136,6 +142,7 @@ impl Schedule {
         *turn = Turn {
             is_sending: true,
             last_started: now,
+            first_started: if turn.failures == 0 { now } else { turn.first_started },
             hush: if was_quiet { fresh.hush } else { turn.hush },
             ..*turn
         };
@@ -151,7 +158,7 @@ impl Schedule {
     }
 
     pub fn may_leave_out_text(&self, key: Queue) -> bool {
-        key.is_aside || self.turns[&key].rejections >= REJECTIONS_TO_LEAVE_OUT_TEXT
+        self.turns[&key].rejections >= REJECTIONS_TO_LEAVE_OUT_TEXT
     }
 
     /// Notes a rejection, and says whether there have been enough to stop waiting for this message.
@@ -161,8 +168,13 @@ impl Schedule {
         turn.rejections >= REJECTIONS_TO_SET_ASIDE
     }
 
+    pub fn has_long_failed(&self, key: Queue, now: Instant) -> bool {
+        now - self.turns[&key].first_started >= LONGEST_HOLD_UP
+    }
+
     /// The alerts behind those that were set aside have not failed yet.
-    pub fn moved_on(&mut self, key: Queue, now: Instant) {
+    pub fn moved_on(&mut self, key: Queue, retry_after: Option<Duration>, now: Instant) {
+        self.open_at = self.open_at.max(now + retry_after.unwrap_or_default());
         let turn = self.end(key, now);
         (turn.failures, turn.ready_at) = (0, now + FIRST_HUSH);
     }
@@ -170,7 +182,8 @@ impl Schedule {
     /// If text had to be left out, the next rejection is believed at once.
     pub fn succeeded(&mut self, key: Queue, left_out_text: bool, now: Instant) {
         (self.failures_in_a_row, self.retry_at) = (0, now);
-        let longest_hush = self.pace.longest_hush;
+        // What was set aside is late already, and no sign of a rule that keeps firing.
+        let longest_hush = if key.is_aside { Duration::ZERO } else { self.pace.longest_hush };
         let turn = self.end(key, now);
         turn.hush = (turn.hush * 2).max(FIRST_HUSH).min(longest_hush);
         (turn.failures, turn.ready_at) = (0, now + turn.hush);

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use spoor_model::{Level, Timestamp};
 
-use super::cursor::LaneKey;
+use super::lane_key::LaneKey;
 use crate::batch::Place;
 
 /// A receiver that rejects everything tells nothing by it, so a rule's alerts are cut no finer than this.
@@ -39,6 +39,8 @@ pub(crate) struct Rejected {
     delivered_before: u64,
     /// No later alert of its lane has been delivered, so what is rejected next can be joined to it.
     borders_its_lane: bool,
+    /// Others that were set aside have since been accepted, so the receiver may only have been down.
+    is_tried_whole: bool,
 }
 
 /// Each lane's are in order.
@@ -76,6 +78,7 @@ impl Aside {
                 tries: 0,
                 delivered_before: delivered,
                 borders_its_lane: true,
+                is_tried_whole: false,
             });
         } else {
             return false;
@@ -94,7 +97,7 @@ impl Aside {
         let next = all.iter().min_by_key(|it| it.tries).expect("no lane is kept empty");
         (
             next.stretch,
-            if self.may_cut(key, next, delivered) {
+            if !next.is_tried_whole && self.may_cut(key, next, delivered) {
                 next.stretch.alerts.div_ceil(2)
             } else {
                 next.stretch.alerts
@@ -115,6 +118,7 @@ impl Aside {
         if !all[at].drop_start(tried) {
             all.remove(at);
         }
+        all.iter_mut().for_each(|it| it.is_tried_whole = it.stretch.alerts > 1);
         self.0.retain(|_, all| !all.is_empty());
     }
 
@@ -128,9 +132,15 @@ impl Aside {
             let tries = old.tries + u32::from(tried.alerts == 1);
             all.insert(
                 at,
-                Rejected { stretch: tried, tries, delivered_before: delivered, borders_its_lane: false },
+                Rejected {
+                    stretch: tried,
+                    tries,
+                    delivered_before: delivered,
+                    borders_its_lane: false,
+                    is_tried_whole: false,
+                },
             );
-        } else {
+        } else if !std::mem::take(&mut all[at].is_tried_whole) {
             all[at].tries = old.tries.saturating_add(1);
         }
     }

@@ -12,7 +12,8 @@ use spoor_model::{Level, Timestamp};
 
 use super::Destination;
 use super::aside::{Aside, Stretch};
-use crate::batch::{Label, Place, RuleKey, SectionRef, sections_of};
+use super::lane_key::LaneKey;
+use crate::batch::{Place, SectionRef, sections_of};
 use crate::error::{Failure, Result};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -36,12 +37,6 @@ pub enum DeliveryState {
     Withheld,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct LaneKey {
-    pub historical: bool,
-    pub rule: RuleKey,
-}
-
 /// From `next` on, the lane's first `pending` alerts are to be sent, and the `withheld` after them not yet.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Lane {
@@ -61,17 +56,6 @@ pub(crate) struct Lane {
 pub(crate) struct Attempt {
     pub alerts: u64,
     pub messages_sent: usize,
-}
-
-impl LaneKey {
-    /// None if the section is not for this destination.
-    pub fn of(section: &SectionRef, destination: &Destination) -> Option<Self> {
-        let Label { rule, level, historical, alerts, .. } = section.label;
-        let is_wanted = alerts
-            && level >= destination.min_level
-            && (historical || section.place.batch > destination.added_after);
-        is_wanted.then_some(Self { historical, rule })
-    }
 }
 
 fn place_after(Stretch { last: (place, _), .. }: Stretch) -> Place {

@@ -10,7 +10,8 @@ use spoor_catalog::{RegisterUpdate, Snapshot};
 use spoor_model::Seq;
 
 use super::aside::Rejected;
-use super::cursor::{Cursor, Lane, LaneKey};
+use super::cursor::{Cursor, Lane};
+use super::lane_key::LaneKey;
 use crate::error::Result;
 use crate::stored::{decode, encode};
 

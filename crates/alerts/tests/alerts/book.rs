@@ -90,3 +90,23 @@ async fn all_the_sigma_rules_are_saved_in_one_call() {
     assert_eq!((saved.len(), listed.len()), (3_754, 3_752));
     assert!(listed.iter().all(|rule| rule.error.is_none()));
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_saved_rules_share_one_limit_however_many_requests_brought_them() {
+    let node = Cluster::new(7).start("a").await;
+    // Each regular expression is charged 16 KiB, so 34 of these come to over 512 MiB.
+    let rule = |at: usize| {
+        let values = Vec::from_iter((0..1_000).map(|value| format!("a{value}"))).join(", ");
+        format!("id: r{at}\ndetection: {{s: {{a|re: [{values}]}}, condition: s}}")
+    };
+    let mut outcomes = Vec::new();
+    for request in [0..17, 17..34] {
+        outcomes.extend(node.add_rules(request.map(rule)).await.into_iter().map(|it| it.outcome));
+    }
+    assert!(outcomes[..17].iter().all(|it| matches!(it, SaveOutcome::Added { .. })));
+    assert!(
+        matches!(&outcomes[33], SaveOutcome::Refused { reason, .. } if reason.contains("the saved rules"))
+    );
+    let smaller = node.add_rules([word_rule("r0")]).await.remove(0).outcome;
+    assert!(matches!(smaller, SaveOutcome::Updated { .. }));
+}

@@ -88,7 +88,7 @@ async fn redirects_are_not_followed_and_retry_after_is_heard() {
             body: Vec::new(),
         })
     };
-    assert!(matches!(post("/moved").await, Outcome::Failed { reason, .. } if reason.contains("307")));
+    assert!(matches!(post("/moved").await, Outcome::Doubtful { reason, .. } if reason.contains("307")));
     assert!(
         matches!(post("/busy").await, Outcome::Failed { retry_after, .. } if retry_after == Some(Duration::from_secs(7)))
     );
@@ -122,7 +122,7 @@ async fn a_password_is_hidden_in_the_form_in_which_it_was_sent() {
     let url = format!("http://spoor:hunter%3F2@{}/", listener.local_addr().unwrap());
     tokio::spawn(axum::serve(listener, axum::Router::new().fallback(echo)).into_future());
     let outcome = HttpSender::default().send(Request { url, headers: Vec::new(), body: Vec::new() }).await;
-    let Outcome::Failed { reason, .. } = outcome else { panic!("{outcome:?}") };
+    let Outcome::Doubtful { reason, .. } = outcome else { panic!("{outcome:?}") };
     assert_eq!(reason.trim_end_matches('='), "the destination answered 401 Unauthorized: got Basic …");
 }
 

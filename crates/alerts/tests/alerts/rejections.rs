@@ -147,3 +147,74 @@ async fn delivery_goes_on_while_more_rules_wait_than_one_register_could_name() {
     }
     assert_eq!(node.catalog.latest().registers("delivery").count(), 0);
 }
+
+fn as_if_down() -> Outcome {
+    Outcome::Doubtful { reason: "502".into(), retry_after: Some(std::time::Duration::from_secs(1)) }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_alert_that_is_answered_as_in_an_outage_holds_up_no_other() {
+    for (kind, neighbours) in [(Webhook, 1), (Webhook, 900), (Slack, 20), (Pagerduty, 1)] {
+        let cluster = Cluster::new(7);
+        let node = cluster.start("a").await;
+        node.add_rules([word_rule("evil")]).await;
+        node.add_destination("soc", kind).await;
+        node.alerts.stop().await;
+        node.land("a.log", &lines("evil", neighbours)).await;
+        let poison = node.list(AlertFilter::default()).await.remove(0).id;
+        let id = poison.clone();
+        cluster.receiver.answer(move |request| match request.body.to_string().contains(&id) {
+            true => as_if_down(),
+            false => Outcome::Accepted,
+        });
+        let _duties = cluster.double(&node);
+        seconds(2.0).await;
+        node.land("b.log", "evil\n").await;
+        seconds(30.0).await;
+        let last = node.list(AlertFilter::default()).await.pop().unwrap();
+        assert_eq!(last.delivery["soc"], DeliveryState::Delivered, "{kind:?}");
+        seconds(600.0).await;
+        assert_eq!(pending(&node, "soc").await, [poison]);
+        cluster.receiver.fail_if(|_| false);
+        assert_eq!(node.drained("soc").await.delivered, neighbours as u64 + 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_that_comes_back_by_halves_gets_every_line() {
+    let cluster = Cluster::new(8);
+    let node = cluster.start("a").await;
+    node.add_rules([word_rule("evil")]).await;
+    node.add_destination("soc", Webhook).await;
+    cluster.receiver.answer(|_| as_if_down());
+    for file in 0..60 {
+        node.land(&format!("{file}.log"), &lines("evil", 5)).await;
+        seconds(10.0).await;
+    }
+    assert!(cluster.receiver.requests("soc").len() < 120, "{}", cluster.receiver.requests("soc").len());
+    let is_up = std::cell::Cell::new(true);
+    cluster
+        .receiver
+        .answer(move |_| if is_up.replace(!is_up.get()) { Outcome::Accepted } else { as_if_down() });
+    assert_eq!(node.drained("soc").await.delivered, 300);
+    assert_eq!(node.all_ids().await, cluster.receiver.ids("soc").into_iter().collect());
+    assert!(cluster.receiver.requests("soc").iter().all(|it| it.body["data"]["alerts"][0]["raw"] != ""));
+}
+
+#[tokio::test(start_paused = true)]
+async fn people_soon_get_a_few_messages_after_an_outage() {
+    for (kind, outage) in [(Slack, Outcome::Rejected { reason: "500".into() }), (Pagerduty, as_if_down())] {
+        let cluster = Cluster::new(9);
+        let node = cluster.start("a").await;
+        node.add_rules([word_rule("evil")]).await;
+        node.add_destination("soc", kind).await;
+        cluster.receiver.answer(move |_| outage.clone());
+        node.land("a.log", &lines("evil", 1_000)).await;
+        seconds(300.0).await;
+        cluster.receiver.fail_if(|_| false);
+        seconds(60.0).await;
+        let accepted = cluster.receiver.requests("soc").iter().filter(|it| it.accepted).count();
+        assert_eq!(node.status_of("soc").await.backlog, 0, "{kind:?} after {accepted} messages");
+        assert!(accepted <= 10, "{kind:?} {accepted}");
+    }
+}
