@@ -166,6 +166,16 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn a_request_is_overtaken_only_once_it_has_stopped_moving() {
+        let stall_first = |hedge| reply_after(if hedge { 30 } else { 100_000 });
+        assert_eq!(Hedger::default().run_unless(|| true, 100, stall_first).await, Ok(100_000));
+        let (started, moves_for) = (Instant::now(), Duration::from_secs(5));
+        let is_moving = || started.elapsed() < moves_for;
+        assert_eq!(Hedger::default().run_unless(is_moving, 100, stall_first).await, Ok(30));
+        assert!(started.elapsed() > moves_for);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_store_that_is_slow_for_everyone_sees_no_storm() {
         let (hedger, sent) = (Hedger::default(), AtomicU32::new(0));
         let request = || {

@@ -15,7 +15,6 @@ use parking_lot::Mutex;
 use percent_encoding::percent_decode_str;
 use quick_xml::events::Event;
 use spoor_model::Access;
-use tokio::time::timeout;
 
 use super::client::AGENT;
 use super::cloud::{Grants, Learnt, is_region};
@@ -23,7 +22,7 @@ use super::endpoint::origin_of;
 use super::marks::{mark_listing, unmark_target};
 use super::pool::Pool;
 use super::refusal::{Complaint, Deed};
-use super::silence::{PATIENCE, timed_out, until_stalled};
+use super::silence::{send_unmetered, until_stalled};
 use super::{Cloud, Grant, Refusal, http_client};
 use crate::Retry;
 use crate::keys::mark;
@@ -31,7 +30,6 @@ use crate::traffic::SentOnce;
 
 /// Only a last resort: requests are timed by their progress.
 const LONGEST_PROXIED: Duration = Duration::from_secs(86_400);
-const PROXIED_PART_BYTES: usize = 1 << 20;
 /// The host, the agent, the payer, and four for the signature.
 const OWN_HEADERS: usize = 7;
 const CHARGED_CLASSES: [&str; 3] = ["STANDARD_IA", "ONEZONE_IA", "GLACIER_IR"];
@@ -274,12 +272,7 @@ impl Service {
         grant.sign(&mut request, "s3", region).await?;
         let reply = match &route.way {
             Way::Direct(pool) => pool.send(request).await,
-            Way::Proxied(client) => {
-                // This client does not show how far an upload has come, so each part of it gets its time.
-                let parts = 1 + request.body().content_length() / PROXIED_PART_BYTES;
-                let sending = client.execute(with_origin(request, &route.base)?);
-                timeout(PATIENCE * parts as u32, sending).await.unwrap_or_else(|_| Err(timed_out()))
-            }
+            Way::Proxied(client) => send_unmetered(client, with_origin(request, &route.base)?).await,
         };
         reply
             .map(|reply| reply.map(until_stalled))

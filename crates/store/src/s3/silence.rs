@@ -8,15 +8,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hyper::body::{Body, Frame, SizeHint};
-use object_store::client::{HttpError, HttpErrorKind, HttpResponseBody};
+use object_store::client::{
+    HttpClient, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpResponseBody,
+};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::time::{Instant, Sleep, sleep};
+use tokio::time::{Instant, Sleep, sleep, timeout};
 
 /// A request is given up when less than a step has moved for so long.
 pub(super) const PATIENCE: Duration = Duration::from_secs(30);
 /// A trickle of single bytes is no progress.
 const STEP_BYTES: usize = 32 << 10;
+const UNMETERED_STEP_BYTES: usize = 1 << 20;
 
 /// The kernel takes a slow upload in bursts, seconds apart.
 const LONGEST_PAUSE: Duration = Duration::from_secs(10);
@@ -76,6 +79,15 @@ impl Progress {
 
 pub(super) fn timed_out() -> HttpError {
     HttpError::new(HttpErrorKind::Unknown, io::Error::from(io::ErrorKind::TimedOut))
+}
+
+/// For a client that does not show how far an upload has come, so each step of it gets its time.
+pub(super) async fn send_unmetered(
+    client: &HttpClient,
+    request: HttpRequest,
+) -> Result<HttpResponse, HttpError> {
+    let steps = 1 + request.body().content_length() / UNMETERED_STEP_BYTES;
+    timeout(PATIENCE * steps as u32, client.execute(request)).await.unwrap_or_else(|_| Err(timed_out()))
 }
 
 /// A connection that notes what it has sent.
@@ -159,6 +171,28 @@ mod tests {
     use http_body_util::StreamBody;
 
     use super::*;
+
+    #[derive(Debug)]
+    struct AnswersAfter(u64);
+
+    #[async_trait::async_trait]
+    impl object_store::client::HttpService for AnswersAfter {
+        async fn call(&self, _: HttpRequest) -> Result<HttpResponse, HttpError> {
+            sleep(Duration::from_secs(self.0)).await;
+            Ok(HttpResponse::new(Bytes::new().into()))
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn through_a_proxy_a_request_gets_time_for_its_size() {
+        for (bytes, seconds, is_answered) in
+            [(0, 29, true), (0, 31, false), (4 << 20, 140, true), (4 << 20, 160, false)]
+        {
+            let (client, request) =
+                (HttpClient::new(AnswersAfter(seconds)), HttpRequest::new(vec![0; bytes].into()));
+            assert_eq!(send_unmetered(&client, request).await.is_ok(), is_answered, "{bytes} {seconds}");
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_slow_body_arrives_and_a_trickle_is_given_up() {

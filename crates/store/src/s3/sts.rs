@@ -129,3 +129,39 @@ impl Sts {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_role_is_taken_and_its_life_counted_by_the_clock_of_sts() {
+        const SESSION: &str = "<R><AssumeRoleResult><Credentials><AccessKeyId>new</AccessKeyId>\
+            <SecretAccessKey>s</SecretAccessKey><Expiration>2020-03-01T10:30:00Z</Expiration>\
+            </Credentials></AssumeRoleResult></R>";
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let sts = Sts { url: format!("http://{}", listener.local_addr().unwrap()), region: "r".into() };
+        tokio::spawn(async move {
+            while let Ok((mut stream, _)) = listener.accept().await {
+                let mut request = String::new();
+                while !request.ends_with("DurationSeconds=3600") {
+                    request.push(stream.read_u8().await.unwrap().into());
+                }
+                let (status, body) =
+                    if request.contains("x-amz-date: 20200301T10") { (200, SESSION) } else { (403, "") };
+                let head = "Date: Sun, 01 Mar 2020 10:00:00 GMT\r\nConnection: close";
+                stream
+                    .write_all(format!("HTTP/1.1 {status} X\r\n{head}\r\n\r\n{body}").as_bytes())
+                    .await
+                    .unwrap();
+            }
+        });
+        let keys =
+            Keys::from(&AwsCredential { key_id: "id".into(), secret_key: "secret".into(), token: None });
+        let proof = Proof::Keys { who: "a".into(), keys, external_id: None };
+        let (keys, life) = sts.assume("role", proof).await.unwrap();
+        assert_eq!((&*keys.access_key_id, life), ("new", Duration::from_secs(1_800)));
+    }
+}
