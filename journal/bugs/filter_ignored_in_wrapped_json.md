@@ -5,11 +5,10 @@ not find them.
 
 **Cause.** A rule also fires on the record as written, which lacked a wrapper's fields.
 
-**Fix.** They stay if the wrapper holds nothing but the JSON, perhaps after a time and a level, and is a `log`, or a
+**Fix.** They stay if the wrapper holds nothing but the JSON, perhaps after a logger's header, and is a `log`, or a
 `message` beside only a shipper's fields (`records/src/wrapping.rs`). A first try without that last part failed an existing
 test, rightly: an intruder could excuse an event by getting JSON into its message.
 
 **Test.** `an_exclusion_holds_for_a_wrapped_record_but_not_for_json_that_a_message_quotes` in `rules/tests/rules/misses.rs`.
 
-**Limits.** After a prefix such as `app: {...}`, or in a `message` beside unknown fields, the rule still fires where the
-search does not.
+**Limits.** See `wrapped_json_after_a_tag.md`.

@@ -9,4 +9,4 @@
 
 **Test.** `a_web_rule_reads_a_request_alike_in_each_format` in `rules/tests/rules/misses.rs`.
 
-**Limits.** A regular expression still sees each field alone, and only a pattern's first eight cuts are tried.
+**Limits.** Only a pattern's first eight cuts are tried.

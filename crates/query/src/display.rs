@@ -75,6 +75,9 @@ impl Display for Leaf {
             Test::TimePart { unit, comparison, value } => {
                 write!(f, "{unit:?}({}){}{value}", head(""), comparison.symbol())
             }
+            Test::RegexAfterPath { path, regex } => {
+                write!(f, "{}after_path({}, /{regex}/)", head(":"), name(path.as_str()))
+            }
             Test::AsWritten(inner) => write!(f, "as_written({inner})"),
             Test::Format(format) => write!(f, "format({format})"),
         }

@@ -144,6 +144,11 @@ pub enum Test {
         /// It was typed without marks, and so may as well be an account's or a container's ID.
         is_bare: bool,
     },
+    /// The value is a URL's query, and the expression is found in another field's value, a `?` and this one.
+    RegexAfterPath {
+        path: FieldPath,
+        regex: String,
+    },
 }
 
 impl Test {

@@ -136,7 +136,9 @@ impl Expr {
     pub fn regex_bytes(&self) -> usize {
         let mut bytes = 0;
         self.for_each_leaf(&mut |leaf| match &leaf.test {
-            Test::Regex(regex) if bytes <= MAX_REGEX_BYTES => bytes += regex_bytes(regex),
+            Test::Regex(regex) | Test::RegexAfterPath { regex, .. } if bytes <= MAX_REGEX_BYTES => {
+                bytes += regex_bytes(regex)
+            }
             _ => {}
         });
         bytes

@@ -106,6 +106,7 @@ impl Test {
             | Self::Exists
             | Self::Null
             | Self::FieldRef { .. }
+            | Self::RegexAfterPath { .. }
             | Self::TimePart { .. }
             | Self::Format(_) => Required::NOTHING,
         }

@@ -33,6 +33,8 @@ pub(crate) struct Table {
     pub inner_json_at: Option<u32>,
     /// The node whose JSON also answers to names at the top, where the record lacks them.
     pub wrapper: Option<usize>,
+    /// The length of the first JSON in the wrapper, if there is one.
+    pub wrapped_bytes: usize,
     pub wants_readings: bool,
     pub readings: Vec<Reading>,
     /// The nodes whose values the format unescaped, rising, and those values as they are written.
@@ -64,6 +66,7 @@ impl Default for Table {
             own_nodes: 0,
             inner_json_at: None,
             wrapper: None,
+            wrapped_bytes: 0,
             wants_readings: true,
             readings: Vec::new(),
             decoding: Default::default(),

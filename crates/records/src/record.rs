@@ -11,7 +11,6 @@ use crate::fields::Table;
 use crate::formats::{self, Envelope};
 use crate::nodes::Span;
 use crate::view::{Matches, View};
-use crate::wrapping::wraps_a_record;
 use crate::{Block, Field, FieldPath, Kind, RawRecord, Value, time};
 
 /// Holds the buffers that parsing reuses. Keep one per thread.
@@ -275,7 +274,7 @@ fn find<'a, 'p>(view: View<'a>, path: &'p FieldPath, is_as_written: bool) -> Mat
         return view.find(inner);
     }
     match view.unwrapped() {
-        Some(inner) if matches.is_empty() && (!is_as_written || wraps_a_record(view)) => inner.find(path),
+        Some(inner) if matches.is_empty() && (!is_as_written || view.wraps_a_record()) => inner.find(path),
         _ => matches,
     }
 }

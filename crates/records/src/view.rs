@@ -7,6 +7,7 @@ use crate::decode::Reading;
 use crate::fields::{Table, Value};
 use crate::nodes::{KeyHome, Kind, LANES, Node, Span, signature, signature_of};
 use crate::vector::ones;
+use crate::wrapping::wraps_a_record;
 
 /// A scalar and its place in the record.
 #[derive(Clone, Copy)]
@@ -50,6 +51,13 @@ impl<'a> View<'a> {
         let wrapper = self.table.wrapper?;
         let root_signature = signature(self.key(&self.table.nodes.all()[wrapper]).len() + 1, 0) & 0xff00;
         Some(Self { root: wrapper as u32 + 1, root_signature, ..self })
+    }
+
+    pub fn wraps_a_record(self) -> bool {
+        let (Some(wrapper), nodes) = (self.table.wrapper, self.table.nodes.all()) else { return false };
+        let beside = nodes.iter().enumerate().filter(|(at, node)| node.parent == 0 && *at != wrapper);
+        let field = (self.key(&nodes[wrapper]), self.value(wrapper).bytes);
+        wraps_a_record(field, self.table.wrapped_bytes, beside.map(|(_, node)| self.key(node)))
     }
 
     /// A view whose paths start where [`FieldPath::IN_USER_DATA`] ends.

@@ -79,7 +79,12 @@ pub(super) fn compile(tests: &[&Test]) -> Result<Vec<Check>, InvalidRegex> {
             Test::TimePart { unit, comparison, value } => {
                 checks.push(Check::TimePart(*unit, *comparison, *value))
             }
-            Test::Exists | Test::Null | Test::FieldRef { .. } | Test::Format(_) | Test::AsWritten(_) => {
+            Test::Exists
+            | Test::Null
+            | Test::FieldRef { .. }
+            | Test::RegexAfterPath { .. }
+            | Test::Format(_)
+            | Test::AsWritten(_) => {
                 unreachable!("these read the record, not one text")
             }
         }

@@ -3,6 +3,7 @@
 mod check;
 mod glob;
 mod sets;
+mod split_url;
 
 use std::cell::RefCell;
 
@@ -44,6 +45,11 @@ enum Node {
         other: FieldPath,
         relation: Relation,
         case_sensitive: bool,
+    },
+    AfterPath {
+        path: FieldPath,
+        query: FieldPath,
+        check: Check,
     },
     Format(String),
     AsWritten(Box<Node>),
@@ -106,8 +112,11 @@ fn compile_alternatives(terms: &[Expr]) -> Result<Node, InvalidRegex> {
             (Some(field), &Test::FieldRef { ref other, relation, case_sensitive }) => {
                 Node::FieldRef { field, other: other.clone(), relation, case_sensitive }
             }
+            (Some(query), Test::RegexAfterPath { path, regex }) => {
+                Node::AfterPath { path: path.clone(), query, check: Check::Regex(compile_regex(regex)?) }
+            }
             (None, Test::Exists) => Node::All(Vec::new()),
-            (None, Test::Null | Test::FieldRef { .. }) => continue,
+            (None, Test::Null | Test::FieldRef { .. } | Test::RegexAfterPath { .. }) => continue,
             _ => {
                 by_scope.entry(scope_of(leaf)).or_default().push(test);
                 continue;
@@ -178,6 +187,7 @@ impl Node {
             }
             Self::Exists(_) | Self::Null(_) | Self::Format(_) => 1,
             Self::FieldRef { .. } => 4,
+            Self::AfterPath { check, .. } => 4 + check.cost(),
         }
     }
 
@@ -219,6 +229,8 @@ impl Node {
                     others.any(|other| relates(value.bytes, *relation, other.bytes, *case_sensitive, buffer))
                 })
             }
+            Self::AfterPath { path, query, check } => split_url::joined(record, path, query)
+                .any(|url| check.passes(&mut Subject::new(&url, buffer))),
             Self::AsWritten(node) => record.is_decoded() && node.holds(&record.as_written(), buffer),
             Self::Format(format) => record.format() == format,
         }

@@ -97,7 +97,9 @@ fn parse(raw: &[u8], start: usize, owner: Option<usize>, table: &mut Table, text
             let length = length?;
             let first = table.nodes.count();
             parse_inner(&text[opener..][..length], &mut Fields::new(table, raw, text, start))?;
-            table.wrapper = table.wrapper.or(owner.filter(|&index| is_wrapper(raw, table, index)));
+            if table.wrapper.is_none() && owner.is_some_and(|index| is_wrapper(raw, table, index)) {
+                (table.wrapper, table.wrapped_bytes) = (owner, length);
+            }
             adopt(raw, table, first, owner, opener != brace);
             Some(opener + length)
         };

@@ -6,7 +6,7 @@ use spoor_query::text::Number;
 use spoor_query::{Comparison, Edge, Expr, Leaf, Part, Pattern, Test};
 use spoor_records::FieldPath;
 
-use super::split_url::{across, is_dash};
+use super::split_url::{across, is_dash, regex_across};
 use super::windows_layout::Layout;
 
 /// From a rule's name to every name that it may have in a record, marked with its [`Reach`].
@@ -151,6 +151,7 @@ impl Names {
                             arguments(pattern).map(|all| Expr::all(all.into_iter().map(of_place))),
                         ),
                         Test::Pattern(pattern) if reach == Reach::AfterPath => across(pattern, &place),
+                        Test::Regex(regex) if reach == Reach::AfterPath => vec![regex_across(regex, &place)],
                         Test::Null if self.namings.iter().any(|it| it.dash_is_null) => vec![is_dash(&place)],
                         _ => Vec::new(),
                     };

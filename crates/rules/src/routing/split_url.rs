@@ -40,3 +40,8 @@ pub fn across(pattern: &Pattern, query: &FieldPath) -> Vec<Expr> {
     };
     cuts.take(CUTS_MAX).map(condition).collect()
 }
+
+pub fn regex_across(regex: &str, query: &FieldPath) -> Expr {
+    let test = Test::RegexAfterPath { path: FieldPath::new(PATH), regex: regex.to_owned() };
+    Expr::all([Expr::field(query.clone(), test), is_dash(query).negated()])
+}

@@ -50,6 +50,11 @@ fn a_web_rule_reads_a_request_alike_in_each_format() {
         (r"cs-uri-query|contains: '.aspx\?'", "/t.aspx?a", true),
         (r"cs-uri-query|contains: '.aspx\?'", "/t.aspx", false),
         (r"cs-uri-query|contains: '\?cmd='", "/t.aspx?cmd=a", true),
+        (r"cs-uri-query|re: '/t\.aspx\?cmd=\w+$'", "/a/t.aspx?cmd=read", true),
+        (r"c-uri|re: '^/a/.*cmd='", "/a/t.aspx?a=1&cmd=read", true),
+        (r"cs-uri|re: 'aspx.cmd=a b'", "/t.aspx?cmd=a%20b", true),
+        (r"cs-uri-query|re: 'aspx\?cmd='", "/t.aspx?a=1&cmd=read", false),
+        (r"cs-uri-query|re: 'aspx\?'", "/t.aspx", false),
         ("cs-referer: null", "/", true),
         ("cs-referer: '-'", "/", true),
         ("cs-user-agent: null", "/", false),
@@ -87,7 +92,21 @@ fn an_exclusion_holds_for_a_wrapped_record_but_not_for_json_that_a_message_quote
         (r#"{"user":"backup","sql":"truncate"}"#, false),
         (r#"10:00:00 INFO {"user":"backup","sql":"truncate"}"#, false),
         (r#"{"user":"b%61ckup","sql":"truncate"}"#, true),
+        (r#"app: {"user":"backup","sql":"truncate"}"#, false),
+        (r#"app: {"user":"eve","sql":"truncate"}"#, true),
+        (r#"[info] {"user":"backup","sql":"truncate"}"#, false),
+        (r#"2026-03-01T10:00:00Z stdout F {"user":"backup","sql":"truncate"}"#, false),
+        (r#"Mar  1 10:00:00 db app[7]: {"user":"backup","sql":"truncate"}"#, false),
+        (
+            r#"2026-03-01 10:00:00,123 INFO [main] com.example.Audit - {"user":"backup","sql":"truncate"}"#,
+            false,
+        ),
         (r#"ran truncate -- {"user":"backup"}"#, true),
+        (r#"10:00:00 ran truncate for: {"user":"backup"}"#, true),
+        (r#"TRUNCATE ACCOUNTS -- {"user":"backup"}"#, true),
+        (r#"sql=truncate;-- {"user":"backup"}"#, true),
+        (r#"/truncate?a {"user":"backup"}"#, true),
+        (r#"{"user":"backup"} ran truncate {}"#, true),
     ] {
         for wrapped in [
             json!({ "log": format!("{log}\n"), "stream": "stdout", "pod": "a" }),
@@ -117,4 +136,11 @@ fn time_modifiers_read_every_time_that_an_event_can_have() {
     }
     let ambiguous = r#"{"t":"01/02/2026 03:07:00"}"#;
     assert!(fires("", "t|hour: 3, t|year: 2026", ambiguous) && !fires("", "t|day|gt: 0", ambiguous));
+}
+
+#[test]
+#[ignore = "known issue: JSON in a `message` beside fields that no known shipper adds cannot excuse a record from a rule"]
+fn known_issue_filter_ignored_beside_unknown_fields() {
+    let line = json!({ "message": r#"{"user":"backup","sql":"truncate"}"#, "cost_centre": "a" }).to_string();
+    assert!(matched_ids(&rule_set("id: r\nquery: truncate NOT user=backup"), &source("s"), &line).is_empty());
 }
