@@ -9,5 +9,5 @@
 **Test.** `a_file_moves_to_the_source_that_it_was_excluded_for` in `indexer/tests/indexing/sources.rs`.
 
 **Note.** Refusing the second source would have made the advice useless. Leaving the file where it was would have hidden it
-from a search of the new source, and lost what is appended. Its old matches are recorded again, as historical ones of the new
-source.
+from a search of the new source, and lost what is appended. For its old matches, see
+[moved_file_alerts_twice](moved_file_alerts_twice.md).

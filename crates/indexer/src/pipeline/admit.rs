@@ -8,13 +8,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use spoor_catalog::{FileEntry, FileOutcome, Ledger, Overlap};
+use spoor_catalog::{FileEntry, FileOutcome, Ledger};
 use spoor_model::{FileId, FileRef, Source, SourceId, Timestamp};
 use spoor_store::ReadError;
 
 use super::folder::{Folder, Stat};
 use super::lineage::{Descent, Kin};
 use super::local::explain;
+use super::moves::{self, Elsewhere};
 use super::origin::Origin;
 use super::past::Past;
 use crate::exclusions::Exclusions;
@@ -66,6 +67,7 @@ pub(super) struct Admitted {
     pub origin: Origin,
     /// The ledger's entry for its key.
     pub replaces: Option<FileEntry>,
+    pub moves_from: Option<Elsewhere>,
     pub folder: Option<Folder>,
     pub kin: Kin,
 }
@@ -104,8 +106,7 @@ pub(super) async fn admit(
             Ok((source, origin, exclusions, folder))
         });
     }
-    let repeats: Vec<_> = ledger.snapshot().overlaps().into_iter().filter(Overlap::is_repeat).collect();
-    let (sources, repeats) = (&sources, &repeats);
+    let (sources, overlaps) = (&sources, &ledger.snapshot().overlaps());
     let admit_one = |(position, leased): (usize, LeasedFile)| async move {
         let (task, (source, origin, exclusions, folder)) =
             (&leased.task, sources[&leased.task.source].clone()?);
@@ -114,7 +115,7 @@ pub(super) async fn admit(
         }
         let replaces = ledger.file(task.source, &task.key).await.map_err(trouble)?;
         let (id, key) = (FileId(node.environment.random()), task.key.to_string());
-        let outers = repeats.iter().filter(|repeat| repeat.inner.source.id == source.id);
+        let outers = overlaps.iter().filter(|pair| pair.inner.source.id == source.id && pair.is_repeat());
         let mut item = Item {
             also_in: outers.map(|repeat| repeat.outer.source.name.clone()).collect(),
             historical: task.reason == Reason::Historical,
@@ -131,7 +132,10 @@ pub(super) async fn admit(
             }
             None => check_version(node, &mut item, replaces.as_ref(), folder.clone()).await?,
         }
-        Ok(Admitted { position, leased, item: Arc::new(item), origin, replaces, folder, kin: Kin::default() })
+        let moves_from = moves::find(ledger, overlaps, &item.file).await.map_err(trouble)?;
+        item.historical |= moves_from.as_ref().is_some_and(|it| it.is_judged);
+        let (item, kin) = (Arc::new(item), Kin::default());
+        Ok(Admitted { position, leased, item, origin, replaces, moves_from, folder, kin })
     };
     stream::iter(files.into_iter().enumerate()).map(admit_one).buffered(LOOKUPS_AT_ONCE).collect().await
 }

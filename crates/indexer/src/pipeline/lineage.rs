@@ -137,7 +137,7 @@ impl Descent<'_> {
         all.filter(|_| self.kin.continues.is_none()).filter(may_repeat)
     }
 
-    fn names_of(entry: &FileEntry) -> Vec<String> {
+    pub fn names_of(entry: &FileEntry) -> Vec<String> {
         entry.facts.stream.as_ref().map_or_else(|| vec![entry.name().to_owned()], |it| it.alerted_as.clone())
     }
 

@@ -17,6 +17,7 @@ mod job;
 mod lineage;
 mod local;
 mod marks;
+mod moves;
 mod neighbours;
 mod old_logs;
 mod origin;

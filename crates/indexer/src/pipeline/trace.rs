@@ -199,7 +199,10 @@ pub(super) async fn recall(
         let source = &file.item.source;
         let is_due =
             |entry: &FileEntry| ledger.snapshot().source(source.id).is_some_and(|it| it.must_reindex(entry));
-        let (past, mut lineage) = file.descent().past(&source.name, file.item.is_redone, is_due);
+        let (mut past, mut lineage) = file.descent().past(&source.name, file.item.is_redone, is_due);
+        if let Some(elsewhere) = &file.moves_from {
+            elsewhere.lend(&mut past, &mut lineage);
+        }
         lineage.batches.retain(|_| file.item.runs_rules);
         (past, lineage)
     };

@@ -1,5 +1,6 @@
 //! Sources that are added and changed while other things go on.
 
+use std::io::Write;
 use std::sync::Arc;
 
 use futures::FutureExt;
@@ -171,4 +172,45 @@ async fn a_longer_retention_holds_for_new_files_and_brings_back_no_file_that_had
         assert!(cluster.ledger().await.into_keys().eq(["kept", "restored"]));
         assert_eq!(node.catalog.latest().source(source).unwrap().retained_from, bound);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_that_moves_to_another_source_has_no_match_recorded_again() {
+    let cluster = Cluster::of(1).await;
+    let indexer = &cluster.node().indexer;
+    cluster.add_rule("evil").await;
+    cluster.add_source().await;
+    cluster.put("web/a.log", "evil\nevil odd\n").await;
+    cluster.settle().await;
+    indexer.update_source("logs", excluding("web/*.log")).await.unwrap();
+    indexer.add_source("web", &format!("{LOGS}/web"), excluding("*.txt")).await.unwrap();
+    // It is older than neither source, so no list of old files has it.
+    cluster.put("web/b.txt", "evil odd\n").await;
+    cluster.settle().await;
+    cluster.add_rule("odd").await;
+    indexer.update_source("logs", excluding("web/*")).await.unwrap();
+    indexer.update_source("web", Default::default()).await.unwrap();
+    cluster.settle().await;
+    assert!(cluster.ledger().await.into_keys().eq(["a.log", "b.txt"]));
+    let expected =
+        [("b.txt", 1, true), ("web/a.log", 1, false), ("web/a.log", 2, false), ("web/b.txt", 1, false)];
+    assert_eq!(cluster.alerts().await, expected.map(|(file, record, old)| (file.to_owned(), record, old)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_has_grown_on_its_way_to_another_source_alerts_for_its_new_lines_alone() {
+    let (cluster, folder) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
+    let (indexer, url) = (&cluster.node().indexer, folder.path().to_str().unwrap());
+    std::fs::create_dir(folder.path().join("web")).unwrap();
+    let mut log = std::fs::File::create(folder.path().join("web/a.log")).unwrap();
+    cluster.add_rule("evil").await;
+    indexer.add_source("all", url, excluding("*.gz")).await.unwrap();
+    indexer.add_source("web", &format!("{url}/web"), excluding("*.log")).await.unwrap();
+    log.write_all(b"evil\n").unwrap();
+    cluster.settle().await;
+    indexer.update_source("all", excluding("web/*")).await.unwrap();
+    log.write_all(b"evil\n").unwrap();
+    indexer.update_source("web", Default::default()).await.unwrap();
+    cluster.settle().await;
+    assert_eq!(cluster.alerts().await, [("a.log".to_owned(), 2, false), ("web/a.log".to_owned(), 1, false)]);
 }
