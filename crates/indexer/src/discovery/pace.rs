@@ -166,7 +166,9 @@ impl Arrivals {
         };
         let expects_nothing = notified || kind == Kind::Internal;
         let (extra_polls, affordable) = match kind {
-            _ if expects_nothing => (0.0, NOTIFIED_SWEEP_SECONDS_PER_PAGE.recip()),
+            // A record is named by its node's clock before its upload, so it may land pages before the end.
+            Kind::Internal => (QUIET_EXTRA_POLL_BUDGET, NOTIFIED_SWEEP_SECONDS_PER_PAGE.recip()),
+            _ if notified => (0.0, NOTIFIED_SWEEP_SECONDS_PER_PAGE.recip()),
             Kind::Directory => (f64::INFINITY, f64::INFINITY),
             _ => (
                 if poll == POLL {

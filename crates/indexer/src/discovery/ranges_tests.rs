@@ -23,6 +23,7 @@ struct World {
     arrivals: Arrivals,
     /// If set, it is quiet and one of so many like it. Otherwise it is busy and alone.
     quiet_among: Option<usize>,
+    kind: Kind,
 }
 
 impl World {
@@ -37,6 +38,7 @@ impl World {
             requests: 0,
             arrivals: Arrivals::new(start),
             quiet_among: None,
+            kind: Kind::Bucket,
         }
     }
 
@@ -96,7 +98,7 @@ impl World {
             self.arrivals.found(&"".into(), now);
         }
         let bucket_sources = BucketSources::of(std::iter::repeat_n(pages, self.quiet_among.unwrap_or(1)));
-        self.ranges.plan(self.arrivals.pace(Kind::Bucket, pages, bucket_sources, now), ROOM, now);
+        self.ranges.plan(self.arrivals.pace(self.kind, pages, bucket_sources, now), ROOM, now);
         self.list();
     }
 
@@ -262,4 +264,20 @@ fn a_full_page_that_ends_with_its_range_leaves_the_next_range_alone() {
     let (first, second) = (ranges.next_scan().unwrap(), ranges.next_scan().unwrap());
     ranges.listed(&first, full_page(), now);
     assert!(ranges.next_scan().is_none(), "{second:?} is listed twice at once");
+}
+
+#[test]
+fn an_audit_record_whose_name_is_minutes_old_is_found_in_time_for_its_alert() {
+    let key = |tenths: i64| format!("{:08}", 1_000_000 + tenths);
+    // Ten searches a second, for three hours.
+    let files = (-108_000..0).map(|tenths| (key(tenths), tenths / 10));
+    let mut world = World { kind: Kind::Internal, ..World::new(files) };
+    world.list();
+    for minutes in [3, 5, 10, 14] {
+        let rounds = world.land(&(key((world.second - minutes * 60) * 10) + "-late"));
+        assert!(rounds <= 60, "{minutes} {rounds}");
+    }
+    let before = world.requests;
+    (0..600).for_each(|_| world.round());
+    assert!(world.requests - before < 1_200, "{}", world.requests - before);
 }
