@@ -17,6 +17,8 @@ const UNREAD_MAX: Duration = Duration::from_secs(3600);
 /// Where connections take half of the node's file descriptors, these take the place of the two above.
 const IDLE_MAX_IF_CROWDED: Duration = Duration::from_secs(1);
 const UNREAD_MAX_IF_CROWDED: Duration = IDLE_MAX;
+/// An answer of this length fits in a socket's buffer and in HTTP/2's first window.
+const SENT_AT_ONCE_BYTES: u64 = 16 << 10;
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 /// Of one connection, which may carry several requests at once.
@@ -26,8 +28,8 @@ pub(crate) struct Activity(Arc<Mutex<State>>);
 struct State {
     /// Requests for which the client waits on the node.
     at_work: usize,
-    /// Whether the last answer was a stream, of which the client may not have read the end.
-    has_streamed: bool,
+    /// Whether an answer was a stream or a long one, of which the client may not have read the end.
+    may_be_unread: bool,
     streams: usize,
     since: Instant,
 }
@@ -39,7 +41,7 @@ impl Activity {
     pub fn new() -> Self {
         Self(Arc::new(Mutex::new(State {
             at_work: 0,
-            has_streamed: false,
+            may_be_unread: false,
             streams: 0,
             since: Instant::now(),
         })))
@@ -51,11 +53,12 @@ impl Activity {
     }
 
     pub fn watch(&self, body: Body) -> Body {
-        if body.size_hint().exact().is_some() {
+        let mut state = self.0.lock();
+        if let Some(bytes) = body.size_hint().exact() {
+            state.may_be_unread |= bytes > SENT_AT_ONCE_BYTES;
             return body;
         }
-        let mut state = self.0.lock();
-        (state.has_streamed, state.streams) = (true, state.streams + 1);
+        (state.may_be_unread, state.streams) = (true, state.streams + 1);
         Body::new(Watched { body, activity: self.clone(), work: None })
     }
 
@@ -66,7 +69,7 @@ impl Activity {
 
     /// Returns once the connection should be dropped with whatever it has not sent.
     pub async fn is_abandoned(&self, is_crowded: &impl Fn() -> bool) {
-        self.until_still(is_crowded, |state| state.has_streamed).await;
+        self.until_still(is_crowded, |state| state.may_be_unread).await;
     }
 
     async fn until_still(&self, is_crowded: &impl Fn() -> bool, is_unread: fn(&State) -> bool) {

@@ -200,6 +200,20 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_long_answer_that_is_made_at_once_waits_for_a_slow_reader() {
+        const BYTES: usize = 64 << 20;
+        let server = start(false).await;
+        server.open(Router::new().fallback(async || vec![0u8; BYTES]));
+        let mut client = TcpStream::connect(server.address()).await.unwrap();
+        client.write_all(b"GET / HTTP/1.0\r\n\r\n").await.unwrap();
+        client.read_u8().await.unwrap();
+        tokio::time::pause();
+        tokio::time::sleep(Duration::from_secs(600)).await;
+        tokio::time::resume();
+        assert!(client.read_to_end(&mut Vec::new()).await.unwrap() > BYTES);
+    }
+
+    #[tokio::test]
     async fn another_machine_may_use_plain_http_only_for_health_checks_or_when_allowed() {
         for (peer, path, allowed, expected) in [
             ("192.0.2.1:5", "/api/v1/status", false, "400"),
