@@ -188,3 +188,15 @@ async fn the_audit_log_follows_an_index_that_is_moved() {
     assert_eq!(Vec::from_iter(alerts.iter().map(|it| &it["historical"])), [false, false]);
     assert_eq!(audited(&moved, &admin, "action=token.create").await.len(), 2);
 }
+
+#[tokio::test]
+async fn a_password_in_a_url_that_is_refused_is_not_recorded() {
+    let scratch = tempfile::tempdir().unwrap();
+    let (cluster, admin) = start(&scratch).await;
+    for call in ["POST /api/v1/sources", "POST /api/v1/preview"] {
+        let body = json!({ "name": "a", "url": "s3://key:hunter2@bucket/a" });
+        let (status, reply) = request(cluster.client(0).url(), Some(&admin), call, body).await;
+        assert!(status == 400 && reply.contains("neither"), "{status} {reply}");
+    }
+    assert_eq!(audited(&cluster, &admin, "hunter2").await, [""; 0]);
+}

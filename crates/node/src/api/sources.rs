@@ -9,6 +9,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use spoor_indexer::Notified;
 use spoor_model::{Source, SourceSettings, TimeRange, Timestamp};
+use spoor_store::Location;
 
 use super::body::{self, Input, Upload};
 use super::change::Change;
@@ -55,6 +56,7 @@ pub(super) async fn add(
     caller.require(Role::Admin)?;
     check_name("source", &new.name)?;
     check_settings(&new.settings)?;
+    check_url(&new.url)?;
     let details = json!({ "name": new.name, "url": new.url, "settings": new.settings });
     let change = Change::record(&node, &caller, "source.add", details).await?;
     let add = node.indexer.add_source(&new.name, &new.url, new.settings);
@@ -139,6 +141,7 @@ pub(super) async fn reindex(
 pub(super) async fn preview(State(node): Shared, caller: Caller, Input(new): Input<NewSource>) -> Reply {
     caller.require(Role::Admin)?;
     check_settings(&new.settings)?;
+    check_url(&new.url)?;
     node.tokens.confirm(&caller.pass).await?;
     let entry =
         node.audit.begin(&caller, "source.preview", json!({ "url": new.url, "access": new.settings.access }));
@@ -168,6 +171,11 @@ async fn named(node: &Node, name: &str) -> Reply<Source> {
         .source_named(name)
         .map(|state| Source::clone(&state.source))
         .ok_or_else(|| ApiError::no_such("source", name))
+}
+
+/// Before it is recorded for good, since a URL of another kind may hold a password or a signature.
+fn check_url(url: &str) -> Reply<()> {
+    Location::parse(url).map(drop).map_err(ApiError::invalid)
 }
 
 fn check_settings(settings: &SourceSettings) -> Reply<()> {
