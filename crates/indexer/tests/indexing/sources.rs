@@ -202,6 +202,7 @@ async fn a_log_that_has_grown_on_its_way_to_another_source_alerts_for_its_new_li
     let (cluster, folder) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
     let (indexer, url) = (&cluster.node().indexer, folder.path().to_str().unwrap());
     std::fs::create_dir(folder.path().join("web")).unwrap();
+    std::fs::write(folder.path().join("web/z.gz"), "").unwrap();
     let mut log = std::fs::File::create(folder.path().join("web/a.log")).unwrap();
     cluster.add_rule("evil").await;
     indexer.add_source("all", url, excluding("*.gz")).await.unwrap();
