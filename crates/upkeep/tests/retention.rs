@@ -68,3 +68,46 @@ async fn a_clock_that_jumps_for_a_moment_gives_up_nothing_and_one_that_stays_is_
     assert_eq!(bound_after_run(1, 2_500).await, -30);
     assert_eq!(bound_after_run(1, 2_500).await, -29);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_bound_that_an_earlier_release_left_ahead_of_its_setting_is_lengthened() {
+    let clock = Arc::new(Stepping { started: Instant::now(), seconds_ahead: 0.into() });
+    let (environment, store) = (Environment::seeded(1, clock.clone()), Arc::new(InMemory::new()));
+    let (services, me) = (Services::default(), Member { address: "a".into(), cores: 1 });
+    let transport = Network::default().join("a", services.clone());
+    let catalog = Catalog::start(
+        store.clone(),
+        transport.clone(),
+        &services,
+        me,
+        environment.clone(),
+        Default::default(),
+    );
+    let catalog = catalog.await.unwrap();
+    for (id, retention_days) in (1..).zip([Some(30), Some(365), None]) {
+        let (name, url, added_at) = (format!("s{id}"), format!("/{id}"), clock.now());
+        let settings = SourceSettings { retention_days, ..Default::default() };
+        catalog.commit(Command::AddSource { name, url, added_at, settings }).await.unwrap();
+        let from = Timestamp::from_seconds(START - 30 * DAY - 600);
+        catalog.commit(Command::Retain { source: SourceId(id), from }).await.unwrap();
+    }
+    // A clock that is behind makes every bound look too late.
+    clock.seconds_ahead.store(-9 * DAY, Ordering::SeqCst);
+    let _upkeep =
+        Upkeep::start(catalog.clone(), store, transport, &services, environment, Default::default());
+    sleep(Duration::from_secs(30)).await;
+    for state in catalog.latest().sources() {
+        if let Some(since) = state.lengthening.map(|it| it.since) {
+            catalog
+                .commit(Command::Lengthen { source: state.source.id, since, expired: vec![] })
+                .await
+                .unwrap();
+        }
+    }
+    sleep(Duration::from_secs(30)).await;
+    let snapshot = catalog.latest();
+    assert!(snapshot.sources().all(|state| state.lengthening.is_none()));
+    let bounds = Vec::from_iter(snapshot.sources().map(|state| state.retained_from));
+    let days_back = |bound: Timestamp| (START - bound.seconds() + DAY / 2) / DAY;
+    assert_eq!((days_back(bounds[0]), days_back(bounds[1]), bounds[2]), (30, 365, Timestamp::MIN));
+}

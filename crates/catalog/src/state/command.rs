@@ -89,6 +89,12 @@ pub enum Command {
         source: SourceId,
         from: Timestamp,
     },
+    /// For a source whose bound, if it is still `bound`, is that of a shorter retention than its own.
+    BeginLengthening {
+        source: SourceId,
+        bound: Timestamp,
+        from_days: u32,
+    },
     /// Ends the lengthening of a retention that began `since`. It hides the files that had expired, whose
     /// blocks only the bound has kept out of sight.
     Lengthen {

@@ -111,6 +111,14 @@ impl SourceState {
         self.revised = seq;
     }
 
+    pub(super) fn begin_lengthening(&mut self, bound: Timestamp, from_days: u32, since: Seq) {
+        if self.retained_from == bound
+            && self.source.settings.retention_days.is_none_or(|days| days > from_days)
+        {
+            self.lengthening.get_or_insert(Lengthening { from_days, since });
+        }
+    }
+
     /// Moves the bound back by as much as the retention has grown, which needs no clock.
     pub(super) fn lengthen(&mut self) {
         let Some(Lengthening { from_days, .. }) = self.lengthening.take() else { return };

@@ -209,6 +209,10 @@ impl<'a> Draft<'a> {
                 return self
                     .change_source(source, |state, _| state.retained_from = from.max(state.retained_from));
             }
+            &Command::BeginLengthening { source, bound, from_days } => {
+                return self
+                    .change_source(source, |state, seq| state.begin_lengthening(bound, from_days, seq));
+            }
             Command::Lengthen { source, since, expired } => {
                 if self.source(*source)?.lengthening.is_none_or(|it| it.since != *since) {
                     return Err(Refusal::SourceChanged(*source).into());
