@@ -89,7 +89,8 @@ impl RuleSet {
             LazyLock::new(|| Routing::new(&Default::default()).plain_names());
         let rule = &self.linked.rules[index];
         let is_native = matches!(rule.kind(), RuleKind::Native | RuleKind::Counting);
-        if is_native && *rule.logsource() == LogSource::default() { &AS_WRITTEN } else { names }
+        let is_search = is_native && *rule.logsource() == LogSource::default() && !rule.is_inherited();
+        if is_search { &AS_WRITTEN } else { names }
     }
 
     /// None if nothing would come of the match.

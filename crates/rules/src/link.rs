@@ -139,7 +139,13 @@ impl Linked {
     }
 
     /// An ID does not win over a name, or saving one rule would redirect those that name another.
-    fn find(&self, reference: &str) -> Result<usize, String> {
+    fn find(&self, reference: &str, named_by: usize) -> Result<usize, String> {
+        let is_inherited = |at: usize| self.rules[at].is_inherited();
+        if let Some(&index) =
+            self.by_id.get(reference).filter(|&&at| is_inherited(at) && is_inherited(named_by))
+        {
+            return Ok(index);
+        }
         let mut named = self.by_reference.get(reference).into_iter().flatten().copied();
         match (named.next(), named.next()) {
             (Some(index), None) => Ok(index),
@@ -169,7 +175,7 @@ impl Linked {
     ) -> Result<(), String> {
         let mut targets = Vec::new();
         for reference in &filter.body.targets {
-            let target = Some(self.find(reference)?).filter(|&target| self.matches_records(target));
+            let target = Some(self.find(reference, index)?).filter(|&target| self.matches_records(target));
             targets.push(target.ok_or_else(|| format!("`{reference}` has no detection to filter"))?);
         }
         if targets.is_empty() {
@@ -207,8 +213,11 @@ impl Linked {
             self.links[index].inputs = vec![index];
             return Ok(());
         }
-        let inputs =
-            counting.inputs.iter().map(|reference| self.find(reference)).collect::<Result<Vec<_>, _>>()?;
+        let inputs = counting
+            .inputs
+            .iter()
+            .map(|reference| self.find(reference, index))
+            .collect::<Result<Vec<_>, _>>()?;
         if inputs.contains(&index) || inputs.iter().collect::<HashSet<_>>().len() < inputs.len() {
             return Err("`rules` names a rule twice, or this rule itself".into());
         }
@@ -217,7 +226,7 @@ impl Linked {
         }
         for (position, &input) in (0..).zip(&inputs) {
             let own_names = |names: &[String]| -> Result<Vec<_>, String> {
-                names.iter().map(|name| self.name_in(input, name, counting)).collect()
+                names.iter().map(|name| self.name_in(input, name, index, counting)).collect()
             };
             let (group_by, fields) = (own_names(&counting.group_by)?, own_names(&counting.fields)?);
             let is_enabled = self.rules[index].is_enabled();
@@ -231,12 +240,12 @@ impl Linked {
     }
 
     /// The field of an input that a counting rule means by `name`.
-    fn name_in(&self, input: usize, name: &str, counting: &Counting) -> Result<String, String> {
+    fn name_in(&self, input: usize, name: &str, index: usize, counting: &Counting) -> Result<String, String> {
         let rule = &self.rules[input];
         let id = &rule.info().id;
         let mut field = name;
         for (reference, own) in counting.aliases.get(name).into_iter().flatten() {
-            if self.find(reference)? == input {
+            if self.find(reference, index)? == input {
                 field = own;
             }
         }

@@ -73,6 +73,7 @@ pub struct Rule {
     info: Arc<RuleInfo>,
     pub(crate) body: Arc<Body>,
     enabled: bool,
+    is_inherited: bool,
 }
 
 #[derive(Debug)]
@@ -115,7 +116,7 @@ impl Rule {
         let mut read = || {
             let (info, body) = (Arc::new(info(&id, &document)?), Arc::new(body(text, &document, &mut work)?));
             check(&document)?;
-            Ok(Self { info, body, enabled: enabled(&document) != Some(false) })
+            Ok(Self { info, body, enabled: enabled(&document) != Some(false), is_inherited: false })
         };
         let rule = read().map_err(|reason: String| Refusal { rule: Some(id.clone()), reason });
         let has_bad_regex = rule.as_ref().is_err_and(|it| it.reason.contains("regular expression"));
@@ -149,6 +150,16 @@ impl Rule {
 
     pub fn switched_on(&self) -> Self {
         Self { enabled: true, ..self.clone() }
+    }
+
+    /// As an earlier release saved it. It goes on reading a source's field map, and an ID that it names
+    /// still wins over a name, since it would otherwise stop firing at the upgrade.
+    pub fn inherited(self) -> Self {
+        Self { is_inherited: true, ..self }
+    }
+
+    pub fn is_inherited(&self) -> bool {
+        self.is_inherited
     }
 
     /// The YAML document that holds this rule alone.

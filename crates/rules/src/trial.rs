@@ -10,6 +10,7 @@ use spoor_model::{Alert, AlertId, FileRef, LogSource, Source, SourceId, TimeRang
 use spoor_query::Expr;
 use spoor_records::{FieldPath, FileSummary, Parser, ReadError, ReadOptions, read_file};
 
+use crate::correlator::GRACE;
 use crate::detector::field_text;
 use crate::routing::Names;
 use crate::{
@@ -78,10 +79,10 @@ impl Count {
     }
 
     /// Closes every window.
-    fn conclude(mut self, rules: &RuleSet) -> Vec<Finding> {
+    fn conclude(&mut self, rules: &RuleSet) -> Vec<Finding> {
         let verdicts = self
             .correlator
-            .advance(rules, &Horizon { unsearched: self.unsearched, ..Horizon::at(Timestamp::MAX) });
+            .advance(rules, &Horizon { unsearched: self.unsearched.clone(), ..Horizon::at(Timestamp::MAX) });
         let finding = |verdict: Verdict| {
             let line = self.lines[verdict.line.batch as usize - 1].clone();
             Finding::from(verdict.with_line(line))
@@ -142,7 +143,7 @@ impl Trial {
     }
 
     /// What the counting rules find in all the files together, oldest first.
-    pub fn finish(self) -> Vec<Finding> {
+    pub fn finish(mut self) -> Vec<Finding> {
         self.count.conclude(&self.rules)
     }
 }
@@ -244,8 +245,18 @@ impl CountingBacktest {
         self.count.unsearched.push(time);
     }
 
+    /// Nor does one that is open at this time, or whose last lines may be on their way.
+    pub fn searched_at(&mut self, now: Timestamp) {
+        self.not_searched(TimeRange::at(now.minus(GRACE)).hull(TimeRange::at(now)));
+    }
+
+    /// After `finish`, how many windows got no verdict for those reasons.
+    pub fn not_judged(&self) -> u64 {
+        self.count.correlator.doubted().iter().filter(|(id, _)| *id == self.id).map(|(_, count)| count).sum()
+    }
+
     /// Oldest first.
-    pub fn finish(self) -> Vec<Finding> {
+    pub fn finish(&mut self) -> Vec<Finding> {
         let mut findings = self.count.conclude(&self.rules);
         findings.retain(|finding| finding.alert.rule.id == self.id);
         findings

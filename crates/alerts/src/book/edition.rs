@@ -52,19 +52,24 @@ pub enum SaveOutcome {
 impl Edition {
     /// Reuses the rules that `earlier` has already loaded.
     pub fn read(bytes: &[u8], earlier: &Self) -> Result<Self> {
-        let pages: BTreeMap<String, Page> = unpack(bytes)?;
+        // Earlier releases stored only the pages, and all of theirs are inherited.
+        let (pages, inherited): (BTreeMap<String, Page>, BTreeSet<String>) = unpack(bytes).or_else(|_| {
+            unpack::<BTreeMap<String, Page>>(bytes).map(|pages| (pages.clone(), pages.into_keys().collect()))
+        })?;
         let load = |(id, page): (&String, &Page)| {
             let is_same = |old: &Page| (old.version, &old.text) == (page.version, &page.text);
             let known = earlier.loaded.get(id).filter(|_| is_same(&earlier.pages[id]));
             let text = page.text.as_ref()?;
-            Some((id.clone(), known.cloned().unwrap_or_else(|| Rule::restore(text, page.version))))
+            let rule = known.cloned().unwrap_or_else(|| Rule::restore(text, page.version));
+            Some((id.clone(), if inherited.contains(id) { rule.map(Rule::inherited) } else { rule }))
         };
         let loaded = pages.par_iter().filter_map(load).collect();
         Ok(Self { pages, loaded, set: RuleSet::default() }.compiled())
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
-        pack(&self.pages)
+        let inherited = self.loaded.values().flatten().filter(|rule| rule.is_inherited());
+        pack(&(&self.pages, BTreeSet::from_iter(inherited.map(|rule| &rule.info().id))))
     }
 
     fn compiled(self) -> Self {
@@ -205,7 +210,69 @@ impl Edition {
 
 #[cfg(test)]
 mod tests {
+    use spoor_model::{Source, SourceId, SourceSettings};
+    use spoor_rules::Trial;
+
     use super::*;
+
+    fn of_an_earlier_release(texts: &[(&str, &str)]) -> Edition {
+        let page = |(id, text): &(&str, &str)| {
+            let text = Some(format!("id: {id}\n{text}\n"));
+            ((*id).to_owned(), Page { version: 1, saved_at: Timestamp::default(), text })
+        };
+        Edition::read(&pack(&BTreeMap::from_iter(texts.iter().map(page))), &Edition::default()).unwrap()
+    }
+
+    /// As another node reads it.
+    fn after_saving(edition: &Edition, text: &str) -> (Edition, SaveOutcome) {
+        let rules = [Rule::restore(text, 1).unwrap()];
+        let (next, mut outcomes) = edition.with_rules(&rules, &Saving::default(), Timestamp::default());
+        (Edition::read(&next.to_bytes(), &Edition::default()).unwrap(), outcomes.remove(0))
+    }
+
+    /// The rules that alert on a line of a source that maps `user` to `actor`.
+    fn fired(edition: &Edition, line: &str) -> Vec<String> {
+        let field_map = [("user".to_owned(), "actor".to_owned())].into();
+        let (added_at, settings) = (Timestamp::default(), SourceSettings { field_map, ..Default::default() });
+        let source = Source { id: SourceId(1), name: "s".into(), url: String::new(), added_at, settings };
+        let (mut trial, mut found) = (Trial::new(&edition.set, &source), Vec::new());
+        trial.read(line.as_bytes(), spoor_records::loose_file("f", added_at), |it| found.push(it)).unwrap();
+        found.into_iter().chain(trial.finish()).map(|it| it.alert.rule.id.clone()).collect()
+    }
+
+    #[test]
+    fn a_native_rule_of_an_earlier_release_reads_the_field_map_until_it_is_changed() {
+        let old = of_an_earlier_release(&[("old", "query: user=ann")]);
+        let (next, _) = after_saving(&old, "id: new\nquery: user=ann");
+        let (next, _) = after_saving(&next, "id: old\nquery: user=ann");
+        assert_eq!(fired(&next, r#"{"actor":"ann"}"#), ["old"]);
+        assert_eq!(fired(&next, r#"{"user":"ann"}"#), ["new"]);
+        let (next, _) = after_saving(&next, "id: old\nquery: user=bob");
+        assert_eq!(fired(&next, r#"{"user":"bob"}"#), ["old"]);
+    }
+
+    #[test]
+    fn a_correlation_of_an_earlier_release_still_takes_an_id_before_a_name() {
+        let counts = |input| {
+            format!(
+                "correlation: {{type: event_count, rules: [{input}], timespan: 5m, condition: {{gte: 1}}}}"
+            )
+        };
+        let old = of_an_earlier_release(&[
+            ("login", "query: alpha"),
+            ("other", "name: login\nquery: beta"),
+            ("third", "name: logout\nquery: gamma"),
+            ("by-id", &counts("login")),
+            ("by-name", &counts("logout")),
+        ]);
+        assert_eq!(fired(&old, "alpha"), ["by-id"]);
+        for redirecting in ["id: logout\nquery: delta", &format!("id: new\n{}", counts("login"))] {
+            assert!(
+                matches!(after_saving(&old, redirecting).1, SaveOutcome::Refused { .. }),
+                "{redirecting}"
+            );
+        }
+    }
 
     #[test]
     fn a_saved_rule_that_no_longer_loads_is_broken_and_so_is_what_counts_it() {
@@ -214,11 +281,6 @@ mod tests {
             ("strict", "query: ad\u{200b}min"),
             ("many", "correlation: {type: event_count, rules: [strict], timespan: 5m, condition: {gte: 3}}"),
         ];
-        let page = |(id, text): (&str, &str)| {
-            let text = Some(format!("id: {id}\n{text}"));
-            (id.to_owned(), Page { version: 1, saved_at: Timestamp::default(), text })
-        };
-        let edition = Edition::read(&pack(&BTreeMap::from(texts.map(page))), &Edition::default()).unwrap();
-        assert_eq!(edition.broken(), ["many", "strict"]);
+        assert_eq!(of_an_earlier_release(&texts).broken(), ["many", "strict"]);
     }
 }

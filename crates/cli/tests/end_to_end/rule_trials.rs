@@ -63,3 +63,18 @@ async fn a_counting_backtest_keeps_encodings_apart_and_judges_no_cut_window() {
         assert_eq!(ran.out.matches("\"value\"").count(), alerts, "{}{}", ran.out, ran.err);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backtest_leaves_out_the_window_that_is_open_now_and_says_so() {
+    let user = User::new().await;
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() as i64;
+    let line = |age, host| {
+        format!("time={} kind=beat host={host}\n", spoor_model::Timestamp::from_seconds(now - age))
+    };
+    user.land("a.log", line(3 * 86_400, "closed") + &line(60, "open")).await;
+    let rule =
+        user.write("draft.yml", "id: r\nwindow: 1d\nquery: kind=beat | count by host | where count < 2\n");
+    let ran = user.run(&["rule", "backtest", &rule]).await;
+    assert!(ran.out.contains("closed") && !ran.out.contains("open"), "{}{}", ran.out, ran.err);
+    assert!(ran.err.contains("not judged"), "{}", ran.err);
+}

@@ -97,6 +97,7 @@ pub(super) async fn backtest(State(node): Shared, caller: Caller, Input(test): I
     };
     let request = on_behalf_of(&caller, request)?;
     let lag = lag_of(&node, &caller, Some(&names));
+    let is_counting = matches!(searches, Searches::Counting(_));
     let events = match searches {
         Searches::Counting(_) if test.pipeline.is_some() || test.cursor.is_some() => {
             return Err(ApiError::invalid("a counting rule's backtest takes no pipeline or cursor"));
@@ -125,7 +126,9 @@ pub(super) async fn backtest(State(node): Shared, caller: Caller, Input(test): I
     let events = events.map(move |mut event| {
         let _held_until_the_end = &memory;
         if let Event::Summary(summary) = &mut event {
-            summary.hints.clone_from(&doubts);
+            // Those of a search would speak of a query that the user did not write.
+            summary.hints.retain(|_| is_counting);
+            summary.hints.extend_from_slice(&doubts);
             if summary.lines == 0 {
                 summary.hints.extend_from_slice(&hints);
             }
@@ -256,6 +259,7 @@ async fn count(
     let hold = |bytes| memory.hold(bytes).map_err(|error| format!("{error}; choose a shorter time range"));
     request.from.inspect(|&to| counting.not_searched(TimeRange { from: Timestamp::MIN, to }));
     request.to.inspect(|&from| counting.not_searched(TimeRange { from, to: Timestamp::MAX }));
+    counting.searched_at(node.environment.now());
     let mut summary = match feed(&node, &mut counting, request, hold, &mut out).await {
         Ok(summary) => summary,
         Err(error) => return drop(out.send(Event::Error { error }).await),
@@ -275,6 +279,9 @@ async fn count(
         values.shift_insert(3, "source".to_owned(), source.into());
         summary.lines += 1;
         let _ = out.send(Event::Row { values }).await;
+    }
+    if let count @ 1.. = counting.not_judged() {
+        summary.hints.push(format!("Windows not judged, being still open or not searched whole: {count}."));
     }
     summary.status = if summary.uncovered.is_empty() { Status::Complete } else { Status::Partial };
     let _ = out.send(Event::Summary(summary)).await;

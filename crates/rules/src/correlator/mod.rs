@@ -29,6 +29,7 @@ use spoor_model::{RuleInfo, SourceId, TimeRange, Timestamp};
 use state::{RuleState, Session};
 pub use stored::{Omissions, SettledCorrelator, WallClockCorrelator};
 pub use verdict::{CountedAlert, Line, Verdict, Window};
+pub(crate) use waiting::GRACE;
 
 use crate::counting::{Counting, Feed, Tally};
 use crate::{Rule, RuleSet};

@@ -14,7 +14,7 @@ use super::unknown::Unknown;
 use crate::counting::{Counting, Measure, decimal_of_float};
 
 /// How long a window that must be complete waits for files that are on their way.
-const GRACE: Duration = Duration::from_secs(120);
+pub const GRACE: Duration = Duration::from_secs(120);
 
 /// How much later than a window's last match its finding may come.
 pub fn delay_of(rule: &Counting) -> Duration {
