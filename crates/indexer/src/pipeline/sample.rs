@@ -159,9 +159,12 @@ impl Sample {
         let is_awaited = |entry: &&FileEntry| {
             (entry.is_displaced() && stream(entry).has_moved && !self.is_renamed(entry)) || is_packed(entry)
         };
-        let mut continued = grown
-            .or_else(|| same_inode.iter().filter(holds).find(is_renamed))
-            .or_else(|| same_log.iter().filter(holds).find(is_awaited));
+        let mut continued =
+            grown.or_else(|| same_inode.iter().filter(holds).find(is_renamed)).or_else(|| {
+                // Of two generations that begin alike, the longer is the better match.
+                let awaited = same_log.iter().filter(holds).find(is_awaited)?;
+                same_log.iter().filter(holds).find(|entry| *entry == awaited || self.has_left(entry))
+            });
         if continued.is_none() && kin.duplicate_of.is_none() && !kin.is_old {
             kin.duplicate_of = self.original()?;
         }
@@ -204,6 +207,10 @@ impl Sample {
     /// Whichever of its names holds the stream, a file that is rotated from any other must find it.
     fn note_other_logs(&self, kin: &mut Kin) {
         let mut logs = Vec::from_iter(kin.continues.iter().flat_map(|entry| stream(entry).logs.clone()));
+        // Its log may be between two files, and not yet known.
+        if kin.log == uncompressed(&self.key) && !kin.is_old {
+            logs.extend(earlier_keys(&self.key));
+        }
         if self.stat.has_links && !kin.is_old {
             let neighbours = self.folder.neighbours(&self.key);
             let links = neighbours.names_of(self.stat.identity).iter().take(LOGS_MAX).cloned();

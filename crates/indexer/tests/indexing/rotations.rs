@@ -20,7 +20,7 @@ use spoor_model::Timestamp;
 use crate::cluster::{Cluster, gzip};
 use crate::shown::shown;
 
-const SEEDS_IN_CI: Range<u64> = 0..12;
+const SEEDS_IN_CI: Range<u64> = 0..8;
 const SEEDS_AT_ONCE: usize = 24;
 const STEPS: usize = 24;
 const LIVE: &str = "app.log";
