@@ -43,7 +43,8 @@ over three texts. `SPOOR_ROTATION_SEEDS=1000..2000` runs other seeds. A seed fix
 
 All of the first 12 seeds failed before streams. With them, about one in 150 still did at first, nearly always because two generations
 began with the same line: one took the other's stream, or passed for its copy. So a stream whose file is still there under another
-name is left to that file, and a copy must be younger than its original.
+name is left to that file, and a copy must be younger than its original. It also found that an equal line in the second in which
+another file ended was taken for a rewritten one. Such a file is now read again, with no comparison.
 
 Two cases cannot be decided, and the model avoids them. A log without times is truncated in place and says the same again before it
 is listed. Or one is compressed and moved to an unrelated name, with lines added, before it is listed.

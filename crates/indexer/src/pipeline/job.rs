@@ -24,7 +24,6 @@ use super::input::FileInput;
 use super::lineage::Text;
 use super::origin::Origin;
 use super::pass::Findings;
-use super::past::Past;
 use super::pool::Pool;
 use super::stall_detector::StallDetector;
 use super::trace::{self, Untraced};
@@ -288,16 +287,14 @@ impl Job {
     /// Publishes what was read, unless a file that failed midway has spoilt it.
     async fn conclude(&mut self, results: ReadResults, mut uploaded: Uploaded) -> Result<(), Outcome> {
         assert_eq!(results.files.len(), self.to_read.len(), "each file that was read has a result");
-        let is_recut = |(admitted, result): &(&mut Admitted, &FileResult)| {
-            let Past { cut, old_bytes, .. } = *admitted.item.past;
-            let is_read = result.read.is_ok() && result.mark.bytes >= old_bytes && admitted.item.runs_rules;
-            is_read && cut.is_some_and(|cut| cut != result.findings.old_cut)
-        };
-        let recut = self.to_read.iter_mut().zip(&results.files).filter(|it| !results.spoiled && is_recut(it));
-        let mut recut = Vec::from_iter(recut.map(|(admitted, _)| admitted));
-        if !recut.is_empty() {
-            recut.iter_mut().for_each(|admitted| admitted.kin.is_recut = true);
-            return trace::recall(&self.node, &self.node.catalog.ledger(), recut).await;
+        let mut misjudged = Vec::new();
+        for (admitted, result) in self.to_read.iter_mut().zip(&results.files) {
+            if !results.spoiled && note_misjudgement(admitted, result) {
+                misjudged.push(admitted);
+            }
+        }
+        if !misjudged.is_empty() {
+            return trace::recall(&self.node, &self.node.catalog.ledger(), misjudged).await;
         }
         let mut files = Vec::new();
         for (admitted, result) in std::mem::take(&mut self.to_read).into_iter().zip(results.files) {
@@ -406,6 +403,19 @@ impl Job {
             Err(outcome) => self.outcomes[admitted.position] = Some(outcome),
         }
     }
+}
+
+/// True if reading the file has shown that it must be judged by another past.
+fn note_misjudgement(admitted: &mut Admitted, FileResult { read, mark, findings, .. }: &FileResult) -> bool {
+    let past = &admitted.item.past;
+    if read.is_err() || !admitted.item.runs_rules {
+        return false;
+    }
+    let is_recut = mark.bytes >= past.old_bytes && past.cut.is_some_and(|cut| cut != findings.old_cut);
+    let is_successor = past.counts_repeats() && admitted.descent().only_follows(findings.stated);
+    admitted.kin.is_recut |= is_recut;
+    admitted.kin.is_successor |= is_successor;
+    is_recut || is_successor
 }
 
 fn duplicate(admitted: &Admitted) -> PublishedFile {

@@ -36,6 +36,8 @@ pub(super) struct Kin {
     pub historical_bytes: u64,
     /// Reading it has shown that the text which it continues was cut into other records.
     pub is_recut: bool,
+    /// Reading it has shown that it only follows the files that it might have rewritten.
+    pub is_successor: bool,
 }
 
 /// What releases without marks left of its log.
@@ -134,7 +136,13 @@ impl Descent<'_> {
         let displaced = displaced.filter(|entry| entry.facts.stream.as_ref().is_none_or(|it| !it.has_moved));
         let may_repeat = |entry: &&FileEntry| !self.is_local() || is_dated(entry) || is_unmarked(entry);
         let all = own.into_iter().chain(displaced).chain(&self.kin.longer);
-        all.filter(|_| self.kin.continues.is_none()).filter(may_repeat)
+        all.filter(|_| self.kin.continues.is_none() && !self.kin.is_successor).filter(may_repeat)
+    }
+
+    /// Whether it starts in the instant in which an earlier file ended, so that equal lines there are different events.
+    pub fn only_follows(&self, times: TimeRange) -> bool {
+        let is_apart = |entry: &FileEntry| is_dated(entry) && !times_meet(stated(entry), times);
+        self.rewritten().any(|entry| stated(entry).overlaps(times)) && self.rewritten().all(is_apart)
     }
 
     pub fn names_of(entry: &FileEntry) -> Vec<String> {

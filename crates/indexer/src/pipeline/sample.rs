@@ -159,14 +159,20 @@ impl Sample {
         let is_awaited = |entry: &&FileEntry| {
             (entry.is_displaced() && stream(entry).has_moved && !self.is_renamed(entry)) || is_packed(entry)
         };
-        let mut continued =
-            grown.or_else(|| same_inode.iter().filter(holds).find(is_renamed)).or_else(|| {
-                // Of two generations that begin alike, the longer is the better match.
-                let awaited = same_log.iter().filter(holds).find(is_awaited)?;
-                same_log.iter().filter(holds).find(|entry| *entry == awaited || self.has_left(entry))
-            });
-        if continued.is_none() && kin.duplicate_of.is_none() && !kin.is_old {
-            kin.duplicate_of = self.original()?;
+        let mut continued = grown.or_else(|| same_inode.iter().filter(holds).find(is_renamed));
+        let is_undecided = |kin: &Kin, continued: Option<_>| {
+            continued.is_none() && kin.duplicate_of.is_none() && !kin.is_old
+        };
+        if is_undecided(kin, continued) && self.is_compressed() {
+            kin.duplicate_of = self.original_among(vec![uncompressed(&self.key).to_owned()])?;
+        }
+        continued = continued.or_else(|| {
+            // Of two generations that begin alike, the longer is the better match.
+            let awaited = same_log.iter().filter(holds).find(is_awaited)?;
+            same_log.iter().filter(holds).find(|entry| *entry == awaited || self.has_left(entry))
+        });
+        if is_undecided(kin, continued) {
+            kin.duplicate_of = self.original_among(earlier_keys(&self.key))?;
         }
         if kin.duplicate_of.is_some() {
             kin.continues = own.filter(holds).filter(|_| !kin.has_moved).cloned();
@@ -233,11 +239,10 @@ impl Sample {
     }
 
     /// The file that this one was copied or compressed from, if that still has all its text.
-    fn original(&self) -> Result<Option<Original>, ReadError> {
+    fn original_among(&self, keys: Vec<String>) -> Result<Option<Original>, ReadError> {
         let Some(local) = self.local else { return Ok(None) };
         let mut whole = None;
-        let unpacked = self.is_compressed().then(|| uncompressed(&self.key).to_owned());
-        for key in unpacked.into_iter().chain(earlier_keys(&self.key)) {
+        for key in keys {
             let Some(stat) = self.folder.find(&key).filter(|stat| self.stat.may_be_copy_of(stat)) else {
                 continue;
             };
@@ -265,8 +270,9 @@ impl Sample {
     /// Whether the entry's text is no longer under its name, nor in its own file under another.
     fn has_left(&self, entry: &FileEntry) -> bool {
         let is_there = |now: Stat| {
-            (Some(now.identity) == identity(entry) || is_dated(entry))
-                && (self.is_unchanged(entry) || self.folder.holds(entry.name(), stream(entry).mark))
+            now.version.same_content(&entry.file.version)
+                || (Some(now.identity) == identity(entry)
+                    && self.folder.holds(entry.name(), stream(entry).mark))
         };
         let now = self.folder.stat(entry.name()).ok().filter(|_| !entry.is_displaced());
         !now.is_some_and(is_there) && !self.is_renamed(entry)

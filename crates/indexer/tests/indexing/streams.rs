@@ -554,3 +554,13 @@ async fn a_log_without_times_that_is_emptied_and_says_the_same_again_alerts_agai
         site.assert_shown(&[], 1).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_equal_line_in_the_second_in_which_its_log_was_emptied_alerts() {
+    let site = Site::new().await;
+    site.append("app.log", dated(1, "fine") + &dated(2, "evil"));
+    site.cluster.settle().await;
+    site.append("next.tmp", dated(2, "evil") + &dated(3, "fine, and longer"));
+    site.rename("next.tmp", "app.log");
+    assert_eq!(site.alerts().await.len(), 2);
+}
