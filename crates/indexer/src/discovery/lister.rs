@@ -170,7 +170,9 @@ impl Lister {
         let Some((at, last)) = key.char_indices().next_back().filter(|_| may_be_listed) else {
             return Ok(None);
         };
-        let mut after = Some(key[..at].to_owned() + &String::from_iter(('\u{1}'..last).next_back()));
+        // Not inside a folder, since the key that follows one is not listed but asked for with a HEAD.
+        let before = ('\u{1}'..last).rfind(|it| !"./".contains(*it));
+        let mut after = Some(key[..at].to_owned() + &String::from_iter(before));
         while let Some(from) = after {
             let mut page = self.page(&from, Some(key), Instant::now()).await?;
             if let Some(file) = page.files.pop_if(|file| file.key == key) {

@@ -10,6 +10,7 @@ use object_store::ObjectStoreExt;
 use serde_json::json;
 use spoor_catalog::Command;
 use spoor_model::{SourceSettings, Timestamp};
+use spoor_store::Cloud;
 use spoor_store::testing::{Faults, FaultyStore};
 
 use crate::cluster::{Cluster, eventually};
@@ -100,6 +101,24 @@ async fn a_notification_is_acknowledged_only_once_the_dispatcher_has_its_file_ev
         let message = json!({"s3Bucket": "bucket", "s3ObjectKey": [format!("logs/{number}")]});
         node.indexer.notify(message.to_string().as_bytes()).await.unwrap();
         assert_eq!(node.indexer.pending_files().await.unwrap().len(), number);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn away_from_aws_a_denied_file_is_found_whatever_its_name_ends_with() {
+    let mut cluster = Cluster::of(0).await;
+    // Nothing is sent there: the cluster opens its own bucket, in memory.
+    let server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let cloud = Cloud::new([("AWS_ENDPOINT_URL", &*format!("http://{}", server.local_addr().unwrap()))]);
+    cluster.add_node(|config| (config.threads, config.cloud) = (0, cloud)).await;
+    cluster.add_source().await;
+    let node = cluster.node();
+    node.logs.set_faults(Faults { denies_reads: true, ..Faults::default() });
+    for (before, key) in ["part-00000", "a/0", "a/b.log.10", "0", "a/b0", "c1"].into_iter().enumerate() {
+        cluster.put(key, "x\n").await;
+        let message = json!({"s3Bucket": "bucket", "s3ObjectKey": [format!("logs/{key}")]});
+        node.indexer.notify(message.to_string().as_bytes()).await.unwrap();
+        assert_eq!(node.indexer.pending_files().await.unwrap().len(), before + 1, "{key}");
     }
 }
 
