@@ -16,3 +16,7 @@ Each node with peers also makes one conditional write in 30 s, which is refused 
 about 38 writes and 67 reads a second.
 
 Loops that panic are started again, the catalog's too: its state is a series of immutable views, so a restart finds nothing half done.
+
+**Left.** A source that has notifications is listed only every 90 s. If one is lost while its node's listings hang, the file waits for that, the timeout and the decline: up to
+140 s. One simulation seed of 5,000 failed so, after 127 s, and `known_issue_unannounced_file_behind_hung_listing` shows it. Counting the 20 s from when the listing
+began, and not from its timeout, would make it 110 s. That has not been tried.

@@ -124,3 +124,23 @@ async fn known_issue_lag_of_file_uploaded_again() {
     let lag = cluster.node().indexer.status().await.lag().seconds;
     assert!(lag.is_none_or(|lag| lag > waited - 2.0), "{lag:?} after {waited}");
 }
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known issue: a file whose notification is lost waits up to 140 s if its source's node hangs in listing"]
+async fn known_issue_unannounced_file_behind_hung_listing() {
+    for phase in (0..90).step_by(15) {
+        let cluster = only_discovering(3).await;
+        add_sources(&cluster).await;
+        for round in 0..8 {
+            for key in (0..SOURCES).map(|number| format!("s{number}/announced{round}")) {
+                cluster.bucket.put(&key.as_str().into(), "a line\n".into()).await.unwrap();
+                let event = serde_json::json!({"s3": {"bucket": {"name": "bucket"}, "object": {"key": key}}});
+                cluster.node().indexer.notify(event.to_string().as_bytes()).await.unwrap();
+            }
+            sleep(Duration::from_secs(10)).await;
+        }
+        sleep(Duration::from_secs(phase)).await;
+        cluster.nodes[1].logs.set_faults(cannot_list(Duration::from_secs(30)));
+        land_and_find(&cluster, "unannounced").await;
+    }
+}
