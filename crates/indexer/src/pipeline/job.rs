@@ -18,14 +18,13 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use super::admit::{Admitted, admit, trouble};
 use super::crew::{self, Fault, FileResult, Plan, Product, ReadResults};
-use super::fetch::Fetcher;
 use super::inherited;
 use super::input::FileInput;
 use super::lineage::Text;
 use super::origin::Origin;
 use super::pass::Findings;
-use super::pool::Pool;
 use super::stall_detector::StallDetector;
+use super::tools::Tools;
 use super::trace::{self, Untraced};
 use super::trial::{Setup, Trial, Verdict};
 use crate::failure::{Failure, damage_is_dismissed, facts_under};
@@ -38,12 +37,6 @@ const UPLOADS_AT_ONCE: usize = 2;
 const TROUBLES_UNTIL_DENIED: u8 = 3;
 /// Whoever kills processes may hit a child too, but hardly this often on one file.
 const DEATHS_UNTIL_GUILTY: usize = 3;
-
-#[derive(Clone)]
-pub(super) struct Tools {
-    pub pool: Arc<Pool>,
-    pub fetcher: Fetcher,
-}
 
 pub(super) struct Job {
     node: Arc<Node>,

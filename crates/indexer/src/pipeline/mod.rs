@@ -29,6 +29,7 @@ mod rotation;
 mod sample;
 mod stall_detector;
 mod strays;
+mod tools;
 mod trace;
 mod trial;
 mod worker;

@@ -10,13 +10,13 @@ use spoor_store::{ReadError, has_grown};
 
 use super::admit::{Admitted, trouble};
 use super::folder::Folder;
-use super::job::Tools;
 use super::lineage::{Kin, is_unmarked};
 use super::marks::Marker;
 use super::old_logs::OldLogs;
 use super::origin::Origin;
 use super::rotation::{former_names, uncompressed};
 use super::sample::Sample;
+use super::tools::Tools;
 use crate::node::Node;
 use crate::task::Outcome;
 

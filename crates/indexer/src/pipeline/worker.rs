@@ -12,8 +12,9 @@ use tokio_util::sync::CancellationToken;
 
 use super::breadcrumbs::Breadcrumbs;
 use super::fetch::Fetcher;
-use super::job::{Job, Tools};
+use super::job::Job;
 use super::pool::Pool;
+use super::tools::Tools;
 use crate::lag_relay;
 use crate::node::{Node, RETRY_PAUSE};
 use crate::protocol::{Finish, Heartbeat, Lags, Lane, Lease, LeaseId, Want};
