@@ -150,7 +150,12 @@ impl Sample {
         let holds = |entry: &&FileEntry| text.has_passed(stream(entry).mark);
 
         let grown = own.filter(holds).filter(|own| is_this_inode(own));
-        kin.has_moved = grown.is_none() && own.is_some_and(|own| self.has_moved(own));
+        // A file that is older than the live log got its name by rotation, so it rewrites nothing.
+        let is_rotated_in = |own: &FileEntry| {
+            let live = self.folder.stat(&kin.log).ok().filter(|_| kin.log != self.key);
+            !is_this_inode(own) && !holds(&own) && live.is_some_and(|live| !self.stat.may_be_copy_of(&live))
+        };
+        kin.has_moved = grown.is_none() && own.is_some_and(|own| is_rotated_in(own) || self.has_moved(own));
         kin.duplicate_of = same_inode.iter().find_map(|entry| self.link_to(entry));
         // A log that was emptied in place, and has no times, may well say the same again.
         let is_renamed = |entry: &&FileEntry| entry.name() != self.key || has_failed;
