@@ -114,11 +114,13 @@ pub(crate) struct Fields<'a> {
     line_start: usize,
     /// False only if the line has no backslash, bar or control character, which several formats look for.
     pub may_have_rare_bytes: bool,
+    /// The source's settings say that every line is of the format that is being tried.
+    pub is_format_chosen: bool,
 }
 
 impl<'a> Fields<'a> {
     pub fn new(table: &'a mut Table, raw: &'a [u8], line: &'a [u8], line_start: usize) -> Self {
-        Self { table, raw, line, line_start, may_have_rare_bytes: true }
+        Self { table, raw, line, line_start, may_have_rare_bytes: true, is_format_chosen: false }
     }
 
     #[inline]

@@ -15,6 +15,7 @@ mod json;
 mod key_value;
 mod leef;
 mod load_balancer;
+mod logger;
 mod panos;
 mod s3_access;
 mod santa;
@@ -193,6 +194,7 @@ pub(crate) fn parse(
             TEXT
         }
         Layout::Lines { only: Some(name) } if !json::starts_record(raw) => {
+            fields.is_format_chosen = true;
             let format = LINE_FORMATS.iter().find(|format| format.name == name);
             format.and_then(|format| attempt(format, raw, &mut fields)).unwrap_or(TEXT)
         }

@@ -4,7 +4,7 @@ use fearless_simd::prelude::*;
 
 use super::escapes::add_unescaped;
 use super::split::{find_near, find_where, is_escaped, is_number, split_once};
-use super::{LineFormat, auditd, json, key_value, windows_xml};
+use super::{LineFormat, auditd, json, key_value, logger, windows_xml};
 use crate::edition::Edition;
 use crate::fields::Fields;
 use crate::time::{self, Written};
@@ -26,7 +26,8 @@ fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
 /// For a format that is carried by syslog: reads what stands before it. None if that is already some message's start,
 /// so that the rest is only text in it, which a client may have sent.
 pub(super) fn add_prefix(prefix: &[u8], fields: &mut Fields<'_>) -> Option<()> {
-    (!fields.table.edition.since_third() || is_only_header(prefix)).then_some(())?;
+    let takes_any = !fields.table.edition.since_third() || fields.is_format_chosen;
+    (takes_any || is_only_header(prefix) || logger::is_header(prefix)).then_some(())?;
     fields.attempt(|fields| header(prefix, fields, true).map(drop));
     Some(())
 }
@@ -44,11 +45,15 @@ fn is_only_header(mut rest: &[u8]) -> bool {
         rest = &rest[octet_count(rest).map_or(0, |(_, length)| length)..];
         let priority =
             rest.strip_prefix(b"<").and_then(|it| split_once(it, b'>')).filter(|it| is_number(it.0));
-        let length = if rest.is_empty() {
-            // After a time that any program may write, two plain words are more likely a message's first.
-            let is_prose =
-                words.len() > 1 && words.iter().all(|word| word.iter().all(u8::is_ascii_alphabetic));
-            return is_syslog || !is_prose || matches!(words[..], [b"stdout" | b"stderr", [_]]);
+        // After a time that any program may write, two plain words are more likely a message's first.
+        let is_prose = !is_syslog
+            && words.len() > 1
+            && words.iter().all(|word| word.iter().all(u8::is_ascii_alphabetic))
+            && !matches!(words[..], [b"stdout" | b"stderr", [_]]);
+        let length = if rest.is_empty() || is_prose || is_daemons_remark(rest.trim_ascii_end()) {
+            return !is_prose;
+        } else if is_syslog && !is_structured && rest.starts_with(b"- ") {
+            1
         } else if let Some((_, after)) = priority {
             (words, is_syslog, most) = (Vec::new(), true, WORDS_AFTER_TIME);
             rest.len() - after.len()
@@ -76,6 +81,18 @@ fn is_only_header(mut rest: &[u8]) -> bool {
             word.len()
         };
         rest = &rest[length..];
+    }
+}
+
+/// What Solaris, rsyslog and NetScaler put between the header and the message.
+fn is_daemons_remark(text: &[u8]) -> bool {
+    let words = Vec::from_iter(text.split(|&byte| byte == b' ').take(10));
+    match words[..] {
+        [b"[ID", number, [.., b']']] | [b"message", b"repeated", number, b"times:", b"["] => {
+            is_number(number)
+        }
+        [[_, b'-', b'P', b'P', b'E', b'-', ..], b":", .., b":"] => words.len() < 10,
+        _ => false,
     }
 }
 

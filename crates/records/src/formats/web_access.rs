@@ -1,8 +1,8 @@
 //! The common and combined access logs of Apache and nginx, with what is often put before and after them.
 
-use super::LineFormat;
 use super::escapes::{add_unescaped, byte_escape};
 use super::split::{Request, Words, find_near, is_number, request_parts, split_once, with_name};
+use super::{LineFormat, logger};
 use crate::edition::Edition;
 use crate::fields::Fields;
 use crate::time::{self, Civil, Written};
@@ -104,10 +104,6 @@ fn add_client_from_left(text: &[u8], line: &[u8], time: Civil, fields: &mut Fiel
             .filter(|&at| at > 1 && text[at - 1] == b' ' && text.get(at + 1) == Some(&b' '));
         dashes.map(|at| (split_last_word(&text[..at - 1]).unwrap_or((&[], &text[..at - 1])), at))
     };
-    let is_address = |word: &[u8]| {
-        word.iter().any(|byte| b".:".contains(byte))
-            && word.iter().all(|byte| byte.is_ascii_hexdigit() || b".:".contains(byte))
-    };
     let found =
         clients().find(|((_, it), _)| is_address(it)).or_else(|| clients().find(|((_, it), _)| *it != b"-"));
     let Some(((before, client), dash)) = found else {
@@ -121,25 +117,45 @@ fn add_client_from_left(text: &[u8], line: &[u8], time: Civil, fields: &mut Fiel
     Some(())
 }
 
+#[inline]
+fn is_address(word: &[u8]) -> bool {
+    let is_clock = matches!(word, [_, _, b':', _, _, b':', _, _] | [_, _, b':', _, _, b':', _, _, b'.', ..]);
+    !is_clock
+        && word.iter().any(|byte| b".:".contains(byte))
+        && word.iter().all(|byte| byte.is_ascii_hexdigit() || b".:".contains(byte))
+}
+
 /// False if the line is another log's, whose message only quotes a request.
 ///
-/// A container's runtime or a program's logger may add the time once more, and two words.
+/// A container's runtime or a program's logger may add the time once more, and its header or two words.
 #[inline]
 fn is_no_message(before: &[u8], time: Civil) -> bool {
     if before.is_empty() {
         return true;
     }
     let words = |from: usize| before[from..].split(|&byte| byte == b' ').filter(|word| !word.is_empty());
-    let is_logged_with_it = |at: usize| {
-        let is_near =
-            |own: Civil| own.year.is_none() || own.year == time.year || (own.month, time.month) == (1, 12);
-        time::scan(&before[at..], Edition::Third).is_some_and(|(own, _)| is_near(own))
+    let Some(own) = time::find_with_clock(before) else {
+        // A list of forwarded addresses holds whatever a client sent.
+        return words(0).all(|word| word.ends_with(b","))
+            || !before.iter().any(|byte| b"=[".contains(byte))
+                && (words(0).count() <= 2 || !words(0).any(time::is_level));
     };
-    !before.iter().any(|byte| b"=[".contains(byte))
-        && match time::find_with_clock(before) {
-            Some(own) => words(own.end).count() <= 2 && is_logged_with_it(own.start),
-            None => words(0).count() <= 2 || !words(0).any(time::is_level),
-        }
+    let is_listed = |word: &&[u8]| word.strip_suffix(b",").is_some_and(is_address);
+    let is_streamed = matches!(words(own.end).next(), Some(b"stdout" | b"stderr"));
+    let has_few_words = !before.iter().any(|byte| b"=[".contains(byte))
+        && words(own.end).filter(|word| !is_listed(word)).count() <= 2 + usize::from(is_streamed);
+    (has_few_words || logger::is_header(before))
+        && time::scan(&before[own.start..], Edition::Third).is_some_and(|(own, _)| is_near(own, time))
+}
+
+/// Within a few days, whichever way round `own` has its day and month.
+fn is_near(own: Civil, time: Civil) -> bool {
+    const YEAR: i32 = 12 * 31;
+    let place = |month: u8, day: u8| 31 * i32::from(month) + i32::from(day);
+    let is_close = |month, day| (place(month, day) - place(time.month, time.day) + 4).rem_euclid(YEAR) <= 8;
+    let is_new_year = matches!((own.month, time.month), (1, 12) | (12, 1));
+    (own.year.is_none() || own.year == time.year || is_new_year)
+        && (is_close(own.month, own.day) || own.may_be_day_first && is_close(own.day, own.month))
 }
 
 fn add_before_client(before: &[u8], fields: &mut Fields<'_>) {

@@ -80,17 +80,50 @@ fn ipv6_and_port(client: &[u8]) -> Option<(&[u8], &[u8])> {
         .then_some((address.as_bytes(), port.as_bytes()))
 }
 
-/// Where nginx's own account of the request starts. What a client sent stands in quotes, before it and after.
-fn context_start(message: &[u8]) -> Option<usize> {
-    let (mut counted_to, mut quotes, mut last) = (0, 0, None);
-    for start in memmem::find_iter(message, b", client: ") {
+const CONTEXT: &[u8] = b", client: ";
+
+/// Where nginx's own account of the request starts. What a client sent stands in quotes, before it and after, and may
+/// hold quotes too. Where the text fits two places, both are given, so that the client cannot hide its address.
+fn context_starts(message: &[u8]) -> [Option<usize>; 2] {
+    let (mut counted_to, mut quotes, mut unquoted, mut last) = (0, 0, None, None);
+    let names_request =
+        |&at: &usize| after_server(&message[at..]).is_some_and(|rest| rest.starts_with(b", request: \""));
+    for start in memmem::find_iter(message, CONTEXT) {
+        let context = &message[start..];
         quotes += memchr::memchr_iter(b'"', &message[counted_to..start]).count();
         (counted_to, last) = (start, Some(start));
-        if quotes % 2 == 0 {
-            break;
+        if !is_whole_context(context) {
+            unquoted = unquoted.or((quotes % 2 == 0).then_some(start));
+            continue;
         }
+        // A quote gets into the message by a user's name, or by a path, which the request then has encoded.
+        let may_follow_a_quote =
+            context.contains(&b'%') || memmem::find(&message[..start], b" user \"").is_some();
+        return match unquoted.filter(names_request) {
+            Some(earlier) => [Some(earlier), may_follow_a_quote.then_some(start)],
+            None => [Some(start), None],
+        };
     }
-    last
+    let named = || memmem::find_iter(message, CONTEXT).find(names_request);
+    [unquoted.filter(names_request).or_else(named).or(unquoted).or(last), None]
+}
+
+/// What follows `, client: A, server: B`.
+fn after_server(context: &[u8]) -> Option<&[u8]> {
+    [CONTEXT, b", server: "].into_iter().try_fold(context, |rest, label| {
+        let value = rest.strip_prefix(label)?;
+        Some(&value[memchr::memchr3(b',', b'"', b' ', value).unwrap_or(value.len())..])
+    })
+}
+
+/// Whether nginx's labels, each with a value that holds no quote, run from here to the end.
+fn is_whole_context(context: &[u8]) -> bool {
+    let labels = [", request: \"", ", subrequest: \"", ", upstream: \"", ", host: \"", ", referrer: \""];
+    let skip = |rest, label: &str| Some(split_once(<[u8]>::strip_prefix(rest, label.as_bytes())?, b'"')?.1);
+    after_server(context).is_some_and(|rest| {
+        rest.starts_with(labels[0].as_bytes())
+            && labels.into_iter().fold(rest, |rest, label| skip(rest, label).unwrap_or(rest)).is_empty()
+    })
 }
 
 /// `[error] 54053#0: *1 message, client: 192.0.2.1, server: example.org, request: "GET / HTTP/1.1"`
@@ -100,14 +133,19 @@ fn nginx(level: &[u8], rest: &[u8], fields: &mut Fields<'_>) -> Option<()> {
     fields.add("level", level);
     fields.add("pid", pid);
     fields.add("message", message);
+    let [start, rival] = if fields.table.edition.since_third() { context_starts(message) } else { [None; 2] };
+    add_context(&message[start.unwrap_or(0)..], fields);
+    rival.into_iter().for_each(|start| add_context(&message[start..], fields));
+    Some(())
+}
+
+fn add_context(message: &[u8], fields: &mut Fields<'_>) {
     let labels = [
         (", client: ", "client_ip"),
         (", server: ", "server"),
         (", request: ", "request"),
         (", host: ", "host"),
     ];
-    let start = context_start(message).filter(|_| fields.table.edition.since_third());
-    let message = &message[start.unwrap_or(0)..];
     for (label, name) in labels {
         let Some(start) = memmem::find(message, label.as_bytes()) else { continue };
         let text = &message[start + label.len()..];
@@ -117,5 +155,4 @@ fn nginx(level: &[u8], rest: &[u8], fields: &mut Fields<'_>) -> Option<()> {
         };
         value.into_iter().for_each(|value| fields.add(name, value));
     }
-    Some(())
 }

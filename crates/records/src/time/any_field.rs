@@ -5,7 +5,7 @@ use super::found::{Located, Standing};
 use super::in_text::in_text;
 use super::other_fields::{complete, in_zone_of_name};
 use super::verdict::{judge, keys};
-use super::{TimeRules, Written, whole};
+use super::{DAY, TimeRules, Written, whole};
 use crate::Kind;
 use crate::nodes::Node;
 use crate::view::View;
@@ -22,12 +22,17 @@ type Merit = (bool, bool, i32, isize);
 
 /// Among equals the outermost wins, and then the first.
 pub(super) fn find(view: View<'_>, rules: &TimeRules) -> Option<Located> {
-    best(view, rules, false)
+    best(view, rules, false).map(|(found, _)| found)
 }
 
 /// A time at the top of the record whose name says that it is the event's.
-pub(super) fn named_for_the_event(view: View<'_>, rules: &TimeRules) -> Option<Written> {
-    best(view, rules, true).map(|found| found.written).filter(|found| found.has_clock())
+///
+/// A deed long before `usual`, such as a grant of access, is the subject's history.
+pub(super) fn named_for_the_event(view: View<'_>, rules: &TimeRules, usual: Written) -> Option<Written> {
+    let (Located { written, .. }, node) = best(view, rules, true)?;
+    let is_history = judge(view, node).names_only_a_deed
+        && rules.place(written).value() < rules.place(usual).value().map(|time| time.minus(DAY));
+    (written.has_clock() && !is_history).then_some(written)
 }
 
 /// What lies deeper may be about some other event.
@@ -38,7 +43,7 @@ fn is_near_top(view: View<'_>, node: &Node) -> bool {
     keys(view, node).skip(1).all(is_about_record)
 }
 
-fn best(view: View<'_>, rules: &TimeRules, must_name_event: bool) -> Option<Located> {
+fn best<'a>(view: View<'a>, rules: &TimeRules, must_name_event: bool) -> Option<(Located, &'a Node)> {
     let (edition, mut clocks_sought) = (view.table.edition, 0);
     let is_table = view.table.format == "csv";
     let is_laid_out = rules.settings.format.is_some();
@@ -94,9 +99,9 @@ fn best(view: View<'_>, rules: &TimeRules, must_name_event: bool) -> Option<Loca
             best = Some((merit(has_clock), index, found));
         }
     }
-    best.map(|((_, is_own, ..), index, found)| Located {
-        written: complete(view, index, found),
-        standing: if is_own { Standing::Own } else { Standing::EarlierMoment },
+    best.map(|((_, is_own, ..), index, found)| {
+        let standing = if is_own { Standing::Own } else { Standing::EarlierMoment };
+        (Located { written: complete(view, index, found), standing }, &view.table.nodes.all()[index])
     })
 }
 

@@ -64,6 +64,9 @@ impl Record<'_> {
                 && continuation::may_continue(self.context, self.raw())
         };
         let Some(Located { written, standing }) = locate(self.view(), line, self.context) else {
+            if rules.habits.is_audit_log {
+                return Stated::Nothing;
+            }
             if !may_continue() {
                 return Stated::Own(FoundTime::None);
             }

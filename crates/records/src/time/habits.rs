@@ -5,7 +5,7 @@ use spoor_model::Timestamp;
 
 use super::civil::value;
 use super::zones::Zone;
-use super::{Civil, DAY, Written, usual};
+use super::{Civil, DAY, Written, in_text, usual};
 use crate::Parser;
 use crate::block::Context;
 use crate::nodes::Span;
@@ -16,6 +16,8 @@ pub(crate) struct Habits {
     pub(super) zones: ZoneHabit,
     /// The date in the file's key, if it is so long before the file's time that they may disagree about a year.
     pub(super) named_date: Option<Timestamp>,
+    /// It is ModSecurity's audit log, whose entries hold whole requests.
+    pub(super) is_audit_log: bool,
 }
 
 /// Tells a zone after a time from the first word of a message.
@@ -31,10 +33,19 @@ pub(super) enum ZoneHabit {
 pub(crate) fn learn_habits(context: &mut Context, key: &str, bytes: &[u8], spans: &[Span]) {
     let long_before = context.time.file_time.minus(300 * DAY);
     let named_date = date_in(key.as_bytes()).filter(|&date| date < long_before);
-    context.time.habits = Habits { zones: zone_habit(context, bytes, spans), named_date };
+    // Only the file's start is sure to be no client's text, and an entry's second line shows the rest of its form.
+    let is_audit_log = context.time.settings.format.is_none()
+        && matches!(spans, [first, second, ..] if starts_audit_entry(first.of(bytes))
+        && in_text::of_audit_entry(second.of(bytes), context.edition).is_some());
+    context.time.habits = Habits { zones: zone_habit(context, bytes, spans), named_date, is_audit_log };
     learn_date_order(context, bytes, spans);
     // The first block may yet settle it.
     context.time.ambiguous = Default::default();
+}
+
+/// `--a1b2c3d4-A--`
+fn starts_audit_entry(line: &[u8]) -> bool {
+    line.starts_with(b"--") && line.ends_with(b"-A--")
 }
 
 fn written_time(parser: &mut Parser, context: &Context, record: &[u8]) -> Option<Written> {

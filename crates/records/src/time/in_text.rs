@@ -91,6 +91,24 @@ pub(super) fn is_labelled(before: &[u8]) -> bool {
     before.first().is_some_and(u8::is_ascii_whitespace)
         || label.is_some_and(|label| !is_level(label) && !label.contains(&b':'))
         || is_value(before)
+        || is_in_sentence(before)
+}
+
+/// As in `Exported <time>` or `was changed at <time>`, which does not start an entry.
+fn is_in_sentence(before: &[u8]) -> bool {
+    let last = before.trim_ascii_end().rsplit(|&byte| byte == b' ').next().unwrap_or(before);
+    let word = last.strip_suffix(b":").unwrap_or(last);
+    word.iter().all(u8::is_ascii_alphabetic)
+        && matches!(word, b"at" | b"on" | b"of" | [_, _, _, .., b'e', b'd'])
+}
+
+/// The time of ModSecurity's `[time] id client port server port`.
+pub(super) fn of_audit_entry(line: &[u8], edition: Edition) -> Option<Written> {
+    let rest = &line.strip_prefix(b"[")?[memchr::memchr(b']', line)?..];
+    let words = Vec::from_iter(rest.split(u8::is_ascii_whitespace).filter(|word| !word.is_empty()).take(6));
+    let is_port = |word: &[u8]| word.iter().all(u8::is_ascii_digit);
+    matches!(words[..], [_, _, from, _, to] if is_port(from) && is_port(to))
+        .then(|| leading(line, edition))?
 }
 
 pub(super) fn is_value(before: &[u8]) -> bool {

@@ -4,7 +4,9 @@ use spoor_model::Timestamp;
 
 use super::epoch::{epoch, spreadsheet_serial, windows_ticks};
 use super::found::{Located, Standing};
-use super::in_text::{in_text, is_labelled, is_value, leading, leading_number, time_at, word_starts};
+use super::in_text::{
+    in_text, is_labelled, is_value, leading, leading_number, of_audit_entry, time_at, word_starts,
+};
 use super::other_fields::{
     complete, first_value, in_zone_of_name, may_have_zone_field, signatures, with_separate_clock,
 };
@@ -100,6 +102,7 @@ pub(super) fn in_usual_place(view: View<'_>, context: &Context) -> Option<Timest
     let (rules, table) = (&context.time, view.table);
     (rules.settings.field.is_none() && rules.settings.format.is_none() && !context.layout.is_cloudwatch())
         .then_some(())?;
+    (!rules.habits.is_audit_log).then_some(())?;
     if let Some(written) = table.time {
         return rules.place(written).if_sure();
     }
@@ -139,6 +142,9 @@ pub(super) fn locate(view: View<'_>, raw: &[u8], context: &Context) -> Option<Lo
     let (rules, edition) = (&context.time, context.edition);
     if let Some(found) = rules.settings.field.as_ref().and_then(|name| in_field(view, name, rules)) {
         return Some(own(found));
+    }
+    if rules.habits.is_audit_log {
+        return of_audit_entry(raw, edition).map(own);
     }
     if context.layout.is_cloudwatch()
         && let Some(found) = first_value(view, "timestamp").and_then(epoch_millis)
@@ -232,7 +238,7 @@ fn in_usual_field(view: View<'_>, rules: &TimeRules) -> Option<Written> {
         _ if !is_own(name) => found.find(|it| is_own(it.0) && it.1.has_clock()).map(|it| it.1),
         _ if is_weak(name) => {
             let named = found.find(|it| is_own(it.0) && is_strong(it)).map(|it| it.1);
-            named.or_else(|| any_field::named_for_the_event(view, rules))
+            named.or_else(|| any_field::named_for_the_event(view, rules, first))
         }
         _ => None,
     };

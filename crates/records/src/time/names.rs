@@ -177,6 +177,10 @@ impl Name {
             && !has(self.own(), LESS_LIKELY)
     }
 
+    pub fn names_only_a_deed(&self) -> bool {
+        has(self.own(), DEEDS) && !has(self.own(), THE_EVENT)
+    }
+
     pub fn is_earlier_moment(&self) -> bool {
         has(self.own(), EARLIER) || has(self.own(), &["last"]) && !has(self.own(), SIGHTINGS)
     }

@@ -17,6 +17,7 @@ pub(super) struct Verdict {
     pub says_only_date: bool,
     pub says_utc: bool,
     pub names_the_event: bool,
+    pub names_only_a_deed: bool,
     pub is_earlier_moment: bool,
     pub rank: i32,
 }
@@ -48,6 +49,7 @@ pub(super) fn judge(view: View<'_>, node: &Node) -> Verdict {
             says_only_date: name.says_only_date(),
             says_utc: name.says_utc(),
             names_the_event: name.names_the_event(),
+            names_only_a_deed: name.names_only_a_deed(),
             is_earlier_moment: name.is_earlier_moment(),
             rank: name.rank(),
         };

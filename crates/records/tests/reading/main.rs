@@ -7,6 +7,7 @@ mod limits;
 mod own_fields;
 mod own_records;
 mod own_times;
+mod product_logs;
 mod properties;
 mod samples;
 mod saved_files;

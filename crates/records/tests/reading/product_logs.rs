@@ -1,0 +1,171 @@
+//! Lines as products write them, beside text that only looks like them.
+
+use spoor_model::{ReadSettings, Timestamp};
+use spoor_records::Parser;
+
+use crate::harness::{Reading, one, read, time, values};
+
+const CEF: &str = "CEF:0|a|b|c|d|e|1|rt=1000000000000 msg=two words";
+const REQUEST: &str = r#"203.0.113.9 - - [01/Mar/2026:10:07:00 +0000] "GET /a HTTP/1.1" 200 1"#;
+const LOGGERS: [&str; 7] = [
+    "2026-03-01 10:07:00 INFO ",
+    "2026-03-01 10:07:00,123 INFO [pool-1 thread-2] com.acme.Audit - ",
+    "2026-03-01 10:07:00,123 - audit - INFO - ",
+    "2026-03-01 10:07:00.123  INFO 812 --- [main] c.a.Audit : ",
+    "2026-03-01 10:07:00,123 audit WARNING ",
+    "[2026-03-01 10:07:00] ",
+    "[2026-03-01T10:07:00,123][INFO ][audit] ",
+];
+
+/// The time of each record, which must be no guess and not depend on where blocks end.
+fn times(file: &str) -> Vec<Option<Timestamp>> {
+    let [whole, cut] =
+        [Reading::default(), Reading { block_bytes: 1, ..Reading::default() }].map(|reading| {
+            let records = reading.run(file.as_bytes()).unwrap().records;
+            Vec::from_iter(records.iter().map(|it| (!it.time_is_guessed).then_some(it.time)))
+        });
+    assert_eq!(whole, cut, "{file}");
+    whole
+}
+
+#[test]
+fn an_event_keeps_its_format_after_a_loggers_or_a_relays_header() {
+    let relays = [
+        "Mar  1 10:07:00 gw fw[12]: [ID 702911 user.notice] ",
+        "Mar  1 10:07:00 gw fw: message repeated 2 times: [ ",
+        "<14>Mar  1 10:07:00 gw forwarder - logs - ",
+        "<134> 03/21/2026:10:07:00 GMT ns 0-PPE-0 : default APPFW APPFW_STARTURL 1234 0 :  ",
+    ];
+    for header in LOGGERS.iter().chain(&relays) {
+        assert_eq!(values(&one(format!("{header}{CEF}")), "msg"), ["two words"], "{header}");
+        assert_eq!(one(format!("{header}LEEF:1.0|a|b|c|d|n=1")).format, "leef", "{header}");
+    }
+}
+
+#[test]
+fn a_message_that_quotes_an_event_stays_a_message() {
+    for start in [
+        "2026-03-01 10:07:00 login failed 2019-01-01 00:00:00 ",
+        "2026-03-01 10:07:00 login failed <1>",
+        "2026-03-01 10:07:00 WARN login failed - ",
+        "2026-03-01 10:07:00 WARN failed: ",
+        "2026-03-01 10:07:00 WARN user - a - ",
+        "2026-03-01 10:07:00 WARN login [a] ",
+        "2026-03-01 10:07:00 WARN login INFO ",
+        "2026-03-01 10:07:00 WARN [main] a.Auth - user - ",
+        "Mar  1 10:07:00 gw sshd[7]: user [ID 1 a.b] ",
+        "Mar  1 10:07:00 gw sshd[7]: message repeated 2 times: [ user ",
+    ] {
+        assert_eq!(one(format!("{start}{CEF}")).time, time("2026-03-01T10:07"), "{start}");
+    }
+    assert_eq!(one(format!("2026-06-01 10:07:00 login {REQUEST}")).time, time("2026-06-01T10:07"));
+}
+
+#[test]
+fn a_source_of_cef_reads_it_after_any_text() {
+    let as_cef = Reading::with(ReadSettings { format: Some("cef".into()), ..ReadSettings::default() });
+    let outcome = as_cef.run(format!("Mar  1 10:07:00 gw fw: reason=hit {CEF}").as_bytes()).unwrap();
+    assert_eq!(values(&outcome.records[0], "msg"), ["two words"]);
+}
+
+#[test]
+fn a_request_keeps_its_fields_after_what_is_logged_with_it() {
+    let others = [
+        "2026-03-01T10:07:00.1Z stdout F a.example:443 ",
+        "2026-03-01T10:07:00.1Z stdout F 192.0.2.1, 192.0.2.2, ",
+        "2026-02-28 23:07:00 INFO ",
+        "for=192.0.2.1, 192.0.2.2, ",
+    ];
+    for before in LOGGERS[..5].iter().chain(&others) {
+        assert_eq!(values(&one(format!("{before}{REQUEST}")), "client_ip"), ["203.0.113.9"], "{before}");
+    }
+}
+
+#[test]
+fn a_raw_quote_never_hides_nginxs_client() {
+    let clients = |path: &str, target: &str, referrer: &str| {
+        let record = one(format!(
+            r#"2026/03/01 10:07:00 [error] 7#7: *1 open() "/{path}" failed (2: No such file), client: 203.0.113.9, server: a, request: "GET /{target} HTTP/1.1", host: "a", referrer: "{referrer}""#
+        ));
+        values(&record, "client_ip").join(" ")
+    };
+    let planted = ", client: 192.0.2.200, server: b";
+    for text in [format!("x\"{planted}"), format!("x\"{planted}, host: \"c"), format!("\"\"\"{planted}")] {
+        assert_eq!(clients(&text, "x%22", "-"), "203.0.113.9", "{text}");
+        assert_eq!(clients("x\"y", "x%22y", &text.replace('"', "")), "203.0.113.9", "{text}");
+        assert_eq!(clients("x", "x", &text), "203.0.113.9", "{text}");
+    }
+    let whole = format!("x\"{planted}, request: \"GET / HTTP/1.1");
+    assert_eq!(clients("x", "x", &whole), "203.0.113.9");
+    // A path that holds this and a referrer that does can give the same line.
+    assert_eq!(clients(&whole, "x%22", "-"), "192.0.2.200 203.0.113.9");
+}
+
+#[test]
+fn a_title_or_a_sentence_does_not_date_the_entries_under_it() {
+    let (march, february) = (Some(time("2026-03-01T10:07")), Some(time("2026-02-01T10:07")));
+    for title in ["Exported", "Report generated on", "Generated:", "The system time was changed at"] {
+        let file = format!(
+            "{title} 2026-05-31 10:07:00\nTime: 2026-03-01 10:07:00\nUser: bob\n  Date: 2026-02-01T10:07:00"
+        );
+        assert_eq!(times(&file)[1..], [march, march, february], "{title}");
+    }
+}
+
+#[test]
+fn nothing_in_a_request_redates_a_modsecurity_entry() {
+    for sent in [
+        "Date: Fri, 01 May 2026 08:00:00 GMT",
+        r#"{"ts":"2019-01-01T00:00:00Z","cmd":"id"}"#,
+        "ts=1500000000 a=1 b=2",
+        "2019-01-01 00:00:00 x",
+        "[01/Jan/2019:00:00:00 +0000]",
+        "03:00:00 x",
+        CEF,
+    ] {
+        for (start, body) in
+            [("--a1b2c3d4-A--", "--a1b2c3d4-C--"), ("---Xy12AbCd---A--", "---Xy12AbCd---C--")]
+        {
+            let entry = |minute| {
+                let opening = format!("[01/Mar/2026:10:0{minute}:00 +0000] Ze 203.0.113.9 555 192.0.2.1 80");
+                format!("{start}\n{opening}\n{body}\n{sent}\nMessage: Access denied\n")
+            };
+            let found = times(&(entry(7) + &entry(6)));
+            assert_eq!(found[1..5], [Some(time("2026-03-01T10:07")); 4], "{sent}");
+            assert_eq!(found[6..], [Some(time("2026-03-01T10:06")); 4], "{sent}");
+        }
+    }
+}
+
+#[test]
+fn a_deed_from_before_a_record_was_made_is_not_its_event() {
+    for other in ["access_granted_at", "request_opened"] {
+        let record =
+            one(format!(r#"{{"created_at":"2026-03-01T10:07:00Z","{other}":"2019-01-01T00:00:00Z"}}"#));
+        assert_eq!(record.time, time("2026-03-01T10:07"), "{other}");
+    }
+    let late = r#"{"created_at":"2026-04-01T00:00:00Z","detected_at":"2026-03-01T10:07:00Z"}"#;
+    assert_eq!(one(late).time, time("2026-03-01T10:07"));
+}
+
+#[test]
+#[ignore = "known issue: what is percent-encoded nine times over is warned of, but not found"]
+fn known_issue_decoding_limits_are_silent() {
+    let (mut parser, line) = (Parser::default(), format!("go=evil%{}2Eexample", "25".repeat(8)));
+    assert!(parser.parse_line(line.as_bytes()).decoded(&"go".into()).any(|it| it == b"evil.example"));
+}
+
+#[test]
+#[ignore = "known issue: a record dated only by an old firstSeen or a number before 2001 has its file's time"]
+fn known_issue_only_time_yields_to_the_files() {
+    let records = read("{\"firstSeen\":\"2026-03-01T10:07:00Z\"}\n{\"timestamp\":946684800}").records;
+    assert_eq!([records[0].time, records[1].time], [time("2026-03-01T10:07"), time("2000-01-01")]);
+}
+
+#[test]
+#[ignore = "known issue: in a table with no times or numbers, a row that holds half the columns' names is taken for a header"]
+fn known_issue_row_of_names_taken_for_header() {
+    let table = Reading { key: "a.csv", ..Reading::default() };
+    let outcome = table.run(b"user,group,kind\nann,staff,local\nuser,group,local\nbob,staff,local").unwrap();
+    assert_eq!(outcome.records.len(), 3);
+}

@@ -1,0 +1,9 @@
+# A title dates the entries under it
+
+**Showed.** Under `Exported <time>`, every older `Time: ...` entry took the title's time, unmarked.
+
+**Cause.** A labelled time yields to the entry above, and any line with an unlabelled time counted as an entry.
+
+**Fix.** A time in a sentence counts as labelled, and so starts no entry. A title that begins with its time still does.
+
+**Test.** `a_title_or_a_sentence_does_not_date_the_entries_under_it`.
