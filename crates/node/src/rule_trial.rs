@@ -41,11 +41,16 @@ pub fn load_rules(yaml: &[u8]) -> Result<Vec<Rule>> {
     Ok(rules)
 }
 
-/// The saved rules with the drafts laid over, or the reason why one would not be saved.
-pub(crate) fn with_drafts(saved: &RuleSet, drafts: &[Rule]) -> Result<RuleSet> {
+pub(crate) fn check_number(drafts: &[Rule]) -> Result<()> {
     if drafts.len() > DRAFTS_MAX {
         bail!("at most {DRAFTS_MAX} rules can be tried at once");
     }
+    Ok(())
+}
+
+/// The saved rules with the drafts laid over, or the reason why one would not be saved.
+pub(crate) fn with_drafts(saved: &RuleSet, drafts: &[Rule]) -> Result<RuleSet> {
+    check_number(drafts)?;
     let mut ids = BTreeSet::new();
     if let Some(twin) = drafts.iter().find(|rule| !ids.insert(&rule.info().id)) {
         bail!("two rules have the ID `{}`", twin.info().id);

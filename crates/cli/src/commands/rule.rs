@@ -118,6 +118,9 @@ async fn add(paths: &[PathBuf], replace_lost: bool, client: &Client) -> Result<E
             })),
         }
     }
+    let texts = Vec::from_iter(files.iter().map(|file| &file["text"]));
+    // The save gives any reason for a refusal itself, and can replace lost rules, of which there is no plan.
+    let plan = client.post(&["rule-plans"], &json!({ "texts": texts })).json().await.unwrap_or_default();
     let request = json!({ "files": files, "replace_lost": replace_lost });
     outcomes.extend(client.post(&["rules"], &request).list().await?);
     let mut counts = BTreeMap::<_, usize>::new();
@@ -133,6 +136,7 @@ async fn add(paths: &[PathBuf], replace_lost: bool, client: &Client) -> Result<E
     let refused = counts.get("refused").copied().unwrap_or(0);
     ensure!(refused < outcomes.len(), "no rule was saved");
     say(&counts.iter().map(|(status, count)| format!("{count} {status}")).collect::<Vec<_>>().join(", "))?;
+    note_side_effects(&plan);
     let ids: BTreeSet<_> = outcomes.iter().map(|outcome| cell(&outcome["id"])).collect();
     let rules = client.get(&["rules"]).list().await?;
     let unfed =
@@ -142,6 +146,20 @@ async fn add(paths: &[PathBuf], replace_lost: bool, client: &Client) -> Result<E
         note_missing_logsources(&unfed);
     }
     Ok(if refused > 0 { EXIT_PARTIAL.into() } else { ExitCode::SUCCESS })
+}
+
+fn note_side_effects(plan: &Value) {
+    for id in plan["silenced"].as_array().into_iter().flatten().map(cell) {
+        note(&format!(
+            "As the input of a correlation, {id} raises no alerts of its own. To keep them, add `generate: true` to the correlation."
+        ));
+    }
+    for pair in plan["doubled"].as_array().into_iter().flatten() {
+        let (new, old) = (cell(&pair[0]), cell(&pair[1]));
+        note(&format!(
+            "{new} differs from the saved rule {old} in its title alone, so lines alert twice until one is removed. A rule that states an `id` stays one rule."
+        ));
+    }
 }
 
 fn is_unfed(rule: &Value) -> bool {

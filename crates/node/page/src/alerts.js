@@ -94,6 +94,8 @@ export function alertsView(main, params, signal) {
   let reading;
   /** The status's counts when all that is shown was last up to date. @type {string | undefined} */
   let seen;
+  /** A token that is limited to some sources is told nothing of delivery. */
+  let knowsDelivery = false;
 
   function choose() {
     seen = undefined;
@@ -109,7 +111,10 @@ export function alertsView(main, params, signal) {
   function show() {
     const shown = feed.first(shownMax);
     rows = new Map(
-      shown.map((alert) => [alert.id, withDelivery(rows.get(alert.id) ?? alertRow(alert), alert)]),
+      shown.map((alert) => [
+        alert.id,
+        withDelivery(rows.get(alert.id) ?? alertRow(alert), alert, knowsDelivery),
+      ]),
     );
     arrange(list, [...rows.values()]);
     const provisional = feed.isWhole ? "" : " so far; those still being read may come first";
@@ -155,6 +160,7 @@ export function alertsView(main, params, signal) {
       it.backlog,
       it.withheld,
     ]);
+    knowsDelivery ||= Boolean(delivery);
     const counts = delivery && JSON.stringify([status.alerts_recorded, delivery]);
     if (reading || silence) return;
     // The counts may be ahead of the listed states.
@@ -165,12 +171,12 @@ export function alertsView(main, params, signal) {
 /** @param {any} alert */
 const isPending = (alert) => Object.values(alert.delivery ?? {}).includes("pending");
 
-/** @param {HTMLElement} element @param {any} alert */
-function withDelivery(element, alert) {
+/** @param {HTMLElement} element @param {any} alert @param {boolean} isKnown whether no state means no delivery */
+function withDelivery(element, alert, isKnown) {
   const states = Object.entries(alert.delivery ?? {});
   const delivery =
     states.map(([name, state]) => `${name}: ${state}`).join(", ") ||
-    (alert.historical ? "withheld" : "no destination");
+    (isKnown && (alert.historical ? "withheld" : "no destination"));
   update(
     /** @type {Element} */ (element.querySelector(".delivery")),
     h("span", isPending(alert) ? "warn" : "quiet", delivery),

@@ -118,3 +118,6 @@ export async function answer(path, options, onEvent) {
 export function missing({ uncovered }) {
   return uncovered.filter((gap) => gap.reason !== "limit");
 }
+
+/** Whether a higher limit on scans would close the gap. @param {Uncovered} gap */
+export const needsScan = (gap) => /^over the scan limit|^skipped$/.test(gap.reason);

@@ -2,7 +2,7 @@
 // A list that runs as a query finds nothing, while a query that is swept finds too much, so doubt favours the list.
 
 const STAGE = /^\|\s*(count|top|histogram|stats|where|sort|limit|fields)\b[^|]*[^|\s]?(\|.*[^|])?$/i;
-const OPERATOR_AT_AN_END = /^(AND|OR|NOT)\b|^(and|or) \S+$|^[()]$|\s(AND|OR|and|or|\()$/;
+const OPERATOR_AT_AN_END = /^(AND|OR|NOT)\b|^(and|or|not) \S+$|^[()]$|\s(AND|OR|and|or|\()$/;
 /** A test of a field, whose name it captures. */
 const COMPARISON = /^\(*("[^"]+"|[a-z_@][\w.@-]*)(?: ?(?:!?=(?!>)|[<>])| (?:not )?in \()/i;
 const LABEL = /^\(*[a-z_@][\w@-]+(\.[\w.@-]+:(?=\D)|:(?![\da-f]*:|\/\/|\s|$))/i;
@@ -14,17 +14,24 @@ const INDICATOR = /[[({](\.|dot)[\])}]|\w\.\w|[\da-f]{32}|[\da-f]*:[\da-f]*:/i;
 const PROGRAM = /^[^/]*\.(exe|dll|ps1|bat)$/i;
 /** What a query seldom needs three of at once. */
 const ADDRESS_OR_HASH = /\d+(\.\d+){3}|[\da-f]{32}/i;
+/** Only a query leaves something out. */
+const EXCLUSION = /!=|^not \S+$/i;
+const KIND_OF_INDICATOR = /^(ip(v[46])?|domain|url|hash|md5|sha-?(1|256)|ioc|indicator)$/i;
 
-/** @param {string} text */
+/** The values of one `in (...)` are on one line. @param {string} text */
 const linesOf = (text) =>
   text
+    .replace(/^[^\s,]+ (not )?in ?\([^()]*\)/gim, (test) => test.replace(/\s+/g, " "))
     .split(/[\r\n]+/)
     .map((line) => line.trim())
     .filter(Boolean);
 
+/** @param {string} line */
+const hasOperator = (line) => OPERATOR_AT_AN_END.test(line) || EXCLUSION.test(line);
+
 /** Whether it may have been meant as a list, however it was run. @param {string} text */
 export function mayBeList(text) {
-  return linesOf(text).filter((line) => INDICATOR.test(line)).length > 1;
+  return linesOf(text).filter((line) => INDICATOR.test(line) && !hasOperator(line)).length > 1;
 }
 
 /** @param {string} text @param {boolean} ifPlainWords the answer if it holds neither query syntax nor an indicator */
@@ -32,11 +39,13 @@ export function isList(text, ifPlainWords) {
   const lines = linesOf(text);
   if (lines.length < 2 || lines.some((line) => STAGE.test(line))) return false;
   const withAddresses = lines.filter((line) => ADDRESS_OR_HASH.test(line));
-  if (withAddresses.length > 2 && !lines.some((line) => OPERATOR_AT_AN_END.test(line))) return true;
-  // No line has two values in one field, so a name that repeats is a label.
+  if (withAddresses.length > 2 && !lines.some(hasOperator)) return true;
+  // No line has two values in one field, so a name that repeats is a label, as is a kind of indicator.
   const named = lines.filter((line) => !/!=|[<>]/.test(line)).map((line) => line.match(COMPARISON)?.[1]);
   const hasLabels =
-    named.length === lines.length && named.every(Boolean) && new Set(named).size < named.length;
+    named.length === lines.length &&
+    named.every(Boolean) &&
+    (new Set(named).size < named.length || named.every((name) => KIND_OF_INDICATOR.test(String(name))));
   /** @param {string} line */
   function isOfQuery(line) {
     if (OPERATOR_AT_AN_END.test(line) || DOMAIN_OR_REGEX.test(line)) return true;

@@ -1,11 +1,10 @@
 // An answer as it streams in: its lines or rows, its progress, and what it did not cover.
 
-import { answer, call, missing, Refusal, Unreachable } from "./api.js";
+import { answer, call, missing, needsScan, Refusal, Unreachable } from "./api.js";
 import { button, fill, h, sentence, showFailure, table } from "./dom.js";
 import { bytes, count, counted, duration, gapText, lag, lateLag, scanCost, text, time } from "./format.js";
 import { highlights } from "./highlight.js";
 import { lineRow } from "./line.js";
-import { mayBeList } from "./list-guess.js";
 import { asQuery } from "./query-text.js";
 import { link } from "./route.js";
 import { requestScope } from "./scope.js";
@@ -14,7 +13,6 @@ import { valueButtons } from "./values.js";
 
 export const TABLE_ROWS_MAX = 2000;
 const NOTICES_MAX = 100;
-const NEEDS_SCAN = /^over the scan limit|^skipped$/;
 
 /** @template T @param {T[]} items @param {(item: T) => Node} show */
 function notices(items, show) {
@@ -82,7 +80,7 @@ export class Results {
       const body = { ...request, ...begin(this.outline), ...this.allowance };
       const summary = await answer(path, { body, signal }, (event) => this.#take(event, progress));
       this.#conclude(summary);
-      if (summary.uncovered.some((gap) => NEEDS_SCAN.test(gap.reason))) this.#offerScan(retry);
+      if (summary.uncovered.some(needsScan)) this.#offerScan(retry);
       return summary;
     } catch (error) {
       fill(
@@ -210,9 +208,7 @@ export class Results {
     if (isPartial) return "Nothing was found in the part that was covered. This is no all-clear.";
     if (hints?.length || warnings?.length)
       return "Nothing was found, but read the above before you take that for an all-clear.";
-    const { q = "", from, to, sources } = this.state;
-    if (mayBeList(q))
-      return "No line holds all of these at once. For a list of indicators that is no all-clear: choose Sweep as a list.";
+    const { from, to, sources } = this.state;
     const range = from || to ? `from ${from || "the start"} to ${to || "the end"}` : "over all time";
     const what = this.outline?.columns.length ? "The query leaves no row" : "No line matches";
     return `${what} in ${sources || "any source"} ${range}.`;

@@ -4,7 +4,7 @@ import { answer, missing } from "./api.js";
 import { button, fill, h, moreButton, showFailure } from "./dom.js";
 import { exportAnswer } from "./export.js";
 import { histogram } from "./histogram.js";
-import { isList } from "./list-guess.js";
+import { isList, mayBeList } from "./list-guess.js";
 import { queryBox } from "./query-box.js";
 import { asQuery } from "./query-text.js";
 import { Results, TABLE_ROWS_MAX } from "./results.js";
@@ -75,10 +75,13 @@ export function searchView(main, params, signal) {
   let counted;
   /** @param {import("./query-text.js").Outline} outline @param {import("./timeline.js").Timeline} ofLines */
   const countAll = (outline, ofLines) =>
-    countTimeline({ ...request, ...results.allowance }, outline, ofLines, signal).then((timeline) => {
-      counted = timeline;
-      chart.draw(counted, missing(results));
-    }, showFailure(results.notice));
+    countTimeline({ ...request, ...results.allowance }, outline, ofLines, results.scans, signal).then(
+      (timeline) => {
+        counted = timeline;
+        chart.draw(counted, missing(results));
+      },
+      showFailure(results.notice),
+    );
 
   /** @param {import("./query-text.js").Outline} [outline] */
   function begin(outline) {
@@ -86,6 +89,21 @@ export function searchView(main, params, signal) {
     chart.element.hidden = !isPlain;
     if (!isPlain && !state.to) newestLog ??= newestTime(request, signal);
     return isSweep ? {} : { limit: isPlain ? PAGE_LINES : TABLE_ROWS_MAX };
+  }
+  /** List or query is a guess, and a list that runs as a query finds nothing. */
+  function sweepToo() {
+    const swept = new Results(here, signal);
+    const why =
+      "No line holds all of these at once. For a list of indicators that is no all-clear, so here is each by itself.";
+    fill(
+      results.body,
+      h("div", "empty", why),
+      h("div", "bar outcome", swept.outcome),
+      swept.notice,
+      swept.body,
+    );
+    const run = () => swept.run("sweep", { list: query, ...requestScope(state) }, run);
+    run();
   }
   /** @param {string} [cursor] */
   async function showPage(cursor) {
@@ -98,6 +116,7 @@ export function searchView(main, params, signal) {
     }
     const { outline } = results;
     if (!outline || outline.stages) return;
+    if (!results.lines.length && mayBeList(query)) sweepToo();
     if (counted) return chart.draw(counted, missing(results));
     if (!results.lines.length && !results.uncovered.length) return chart.element.remove();
     const ofLines = timelineOfLines(outline, results.lines, results.uncovered);

@@ -1,14 +1,18 @@
 // Gets the counts that the histogram draws.
 
-import { answer, missing } from "./api.js";
+import { answer, missing, needsScan, Refusal } from "./api.js";
 import { stepFor } from "./histogram.js";
 import { someReport } from "./status.js";
 
 const DAY_MS = 86400e3;
+/** Nobody asked for the histogram, so it reads no more lines than these. */
+const READ_LINES_MAX = 2000;
+const READ_LINES_MAX_AFTER_A_LOSS = 100_000;
 
 /**
  * @typedef {import("./query-text.js").Outline} Outline
- * @typedef {{points: [number, number][], range: [number, number], uncovered: import("./api.js").Uncovered[]}} Timeline
+ * @typedef {{points: [number, number][], range: [number, number], uncovered: import("./api.js").Uncovered[],
+ *   mayHoldLost?: boolean}} Timeline
  */
 
 /** The search's range, or where it has none, the matches'. @param {Outline} outline @param {[number, number][]} points @param {number} step */
@@ -32,16 +36,12 @@ export function timelineOfLines(outline, lines, uncovered) {
 
 /**
  * Counts every match: by day if the range has no start, and again more finely if they lie close.
- * @param {{sources?: string[]}} request @param {Outline} outline @param {Timeline} ofLines of the newest lines @param {AbortSignal} signal
+ * @param {{sources?: string[]}} request @param {Outline} outline @param {Timeline} ofLines of the newest lines
+ * @param {boolean} scans whether any count reads the lines @param {AbortSignal} signal
  */
-export async function countTimeline(request, outline, ofLines, signal) {
-  const hasLostFiles = (await someReport(signal)).status?.sources.some(
-    (/** @type {any} */ { name, files_gone }) => files_gone > 0 && (request.sources?.includes(name) ?? true),
-  );
-  // The index would also count the lines of deleted files. Only reading the lines tells where those are.
-  const measure = hasLostFiles ? "count(@raw) as count" : "count";
+export async function countTimeline(request, outline, ofLines, scans, signal) {
   /** @param {number} step @returns {Promise<Timeline>} */
-  async function countBy(step) {
+  async function countBy(step, measure = "count") {
     const query = `${outline.matching} | stats ${measure} by @time(${step / 1000}s)`;
     /** @type {[number, number][]} */
     const points = [];
@@ -51,7 +51,19 @@ export async function countTimeline(request, outline, ofLines, signal) {
     return { points, range: rangeOf(outline, points, step), uncovered: missing(summary) };
   }
   const stepOf = (/** @type {Timeline} */ { range }) => stepFor(range[1] - range[0]);
-  const step = outline.from ? stepOf(ofLines) : DAY_MS;
-  const timeline = await countBy(step);
-  return stepOf(timeline) < step ? countBy(stepOf(timeline)) : timeline;
+  const firstStep = outline.from ? stepOf(ofLines) : DAY_MS;
+  const first = await countBy(firstStep);
+  const step = Math.min(stepOf(first), firstStep);
+  const hasLostFiles = (await someReport(signal)).status?.sources.some(
+    (/** @type {any} */ { name, files_gone }) => files_gone > 0 && (request.sources?.includes(name) ?? true),
+  );
+  // The index also counts the lines of deleted files. Only reading the lines tells where those are.
+  const total = first.points.reduce((sum, [, lines]) => sum + lines, 0);
+  if (!scans && total <= (hasLostFiles ? READ_LINES_MAX_AFTER_A_LOSS : READ_LINES_MAX)) {
+    const read = await countBy(step, "count(@raw) as count").catch((error) => {
+      if (!(error instanceof Refusal)) throw error;
+    });
+    if (read && !read.uncovered.some(needsScan)) return read;
+  }
+  return { ...(step < firstStep ? await countBy(step) : first), mayHoldLost: hasLostFiles && !scans };
 }

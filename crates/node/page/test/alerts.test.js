@@ -1,5 +1,6 @@
 // The alerts view speaks of all alerts, and stays up to date.
 
+import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import { test } from "node:test";
@@ -49,6 +50,20 @@ test("the order and the text filter are of all alerts, not of those recorded las
   await outcome("7,001 alerts");
   await press("More alerts");
   await rows().nth(399).waitFor();
+});
+
+test("known_issue_alerts_view_reads_every_alert", { todo: true }, async (context) => {
+  context.after(() => page.unrouteAll({ behavior: "ignoreErrors" }));
+  await open("health");
+  let sent = 0;
+  await page.route("**/api/v1/alerts?*", async (route) => {
+    const response = await route.fetch();
+    sent += (await response.text()).split("\n").length - 1;
+    await route.fulfill({ response });
+  });
+  await page.evaluate(() => (location.hash = "#/alerts"));
+  await outcome("7,001 alerts");
+  assert.ok(sent < BACKFILLED, `${sent} alerts were sent to show 200`);
 });
 
 test("the text filter finds what a line says once it is decoded", async () => {

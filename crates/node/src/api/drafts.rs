@@ -1,11 +1,13 @@
 //! How a query or a rule would be read, for programs that edit them. Nothing is searched or saved.
 
+use std::collections::{HashMap, HashSet};
+
 use axum::Json;
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use spoor_model::Timestamp;
 use spoor_query::Outline;
-use spoor_rules::{Rule, RuleKind, RuleSet};
+use spoor_rules::{Allowance, Rule, RuleKind, RuleSet};
 use spoor_search::{SearchError, SearchRequest};
 
 use super::body::Input;
@@ -14,6 +16,7 @@ use super::{Reply, Shared};
 use crate::access::Caller;
 use crate::error::ApiError;
 use crate::load_rules;
+use crate::rule_trial::{check_number, in_turn};
 
 #[derive(Serialize)]
 pub(super) struct Outlined {
@@ -35,9 +38,24 @@ pub(super) async fn outline(
 }
 
 #[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-pub(super) struct Draft {
-    text: String,
+#[serde(rename_all = "lowercase")]
+pub(super) enum Draft {
+    /// Refused if any of its rules is.
+    Text(String),
+    /// As in a save, the rules that are refused are left out.
+    Texts(Vec<String>),
+}
+
+impl Draft {
+    fn load(&self) -> anyhow::Result<Vec<Rule>> {
+        let allowance = Allowance::default();
+        let load = |text: &String| spoor_rules::load_within(text.as_bytes(), &allowance);
+        let rules = match self {
+            Self::Text(text) => load_rules(text.as_bytes())?,
+            Self::Texts(texts) => texts.iter().flat_map(load).flatten().collect(),
+        };
+        check_number(&rules).map(|()| rules)
+    }
 }
 
 #[derive(Serialize)]
@@ -45,17 +63,19 @@ pub(super) struct RulePlan {
     ids: Vec<String>,
     /// The rules that alert now, or are new, and would then only feed correlations.
     silenced: Vec<String>,
+    /// Each new rule that differs from a saved one in its title alone, with that one.
+    doubled: Vec<(String, String)>,
 }
 
 pub(super) async fn plan_rules(
     State(node): Shared,
     caller: Caller,
-    Input(Draft { text }): Input<Draft>,
+    Input(draft): Input<Draft>,
 ) -> Reply<Json<RulePlan>> {
     caller.require_rule_changes()?;
     let saved = node.alerts.rules().for_snapshot(&*node.catalog.confirmed().await?).await?;
-    let plan = move || load_rules(text.as_bytes()).map(|drafts| RulePlan::of(&saved, &drafts));
-    let plan = tokio::task::spawn_blocking(plan).await.map_err(ApiError::unavailable)?;
+    let plan = move || draft.load().map(|drafts| RulePlan::of(&saved, &drafts));
+    let plan = in_turn(plan).await.map_err(ApiError::unavailable)?;
     plan.map(Json).map_err(|error| ApiError::invalid(format!("{error:#}")))
 }
 
@@ -68,9 +88,20 @@ impl RulePlan {
             could_alert && did && !next.alerts_by_itself(rule)
         };
         let id = |rule: &Rule| rule.info().id.clone();
+        let ids = Vec::from_iter(drafts.iter().map(id));
+        let offered = HashSet::<_>::from_iter(&ids);
+        let others = saved.rules().iter().filter(|old| !offered.contains(&old.info().id));
+        let others = HashMap::<_, _>::from_iter(others.map(|old| (without_title(old), old)));
+        let new = drafts.iter().filter(|rule| saved.get(&rule.info().id).is_none());
         Self {
-            ids: drafts.iter().map(id).collect(),
+            doubled: new.filter_map(|rule| Some((id(rule), id(others.get(&without_title(rule))?)))).collect(),
+            ids,
             silenced: next.rules().iter().filter(is_silenced).map(id).collect(),
         }
     }
+}
+
+fn without_title(rule: &Rule) -> Vec<&str> {
+    let says_something = |line: &&str| !["", "---"].contains(&line.trim_end());
+    rule.text().lines().filter(says_something).filter(|line| !line.starts_with("title:")).collect()
 }

@@ -1,0 +1,50 @@
+//! What a save does to other rules is told.
+
+use serde_json::json;
+
+use crate::user::User;
+
+const DENIED: &str = "id: denied\ndetection: {s: {result: denied}, condition: s}\n";
+const MANY: &str =
+    "id: many\ncorrelation: {type: event_count, rules: [denied], timespan: 1h, condition: {gte: 2}}\n";
+
+/// What it prints on the side.
+async fn add(user: &User, yaml: &str) -> String {
+    user.run(&["rule", "add", &user.write("rules.yml", yaml)]).await.err
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn adding_a_correlation_names_the_rule_that_it_silences() {
+    let user = User::new().await;
+    user.add_rules(DENIED).await;
+    let told = add(&user, &format!("{MANY}---\nid: unreadable\n")).await;
+    assert!(told.contains("denied raises no alerts of its own"), "{told}");
+    let again = add(&user, MANY).await;
+    assert!(!again.contains("no alerts"), "{again}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn adding_a_retitled_rule_names_the_one_that_it_doubles() {
+    let user = User::new().await;
+    user.add_rules("title: Old title\nquery: alpha\n---\ntitle: Other\nquery: beta\n").await;
+    let told = add(&user, "title: New title\nquery: alpha\n").await;
+    assert!(told.contains("new-title") && told.contains("old-title") && !told.contains("other"), "{told}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: `rule add` saves a retitled rule that states no ID beside the old one"]
+async fn known_issue_retitled_rule_is_a_second_rule() {
+    let user = User::new().await;
+    add(&user, "title: Old title\nquery: alpha\n").await;
+    add(&user, "title: New title\nquery: alpha\n").await;
+    assert_eq!(user.json(&["rule", "list"]).await.len(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_plan_of_too_many_rules_is_refused() {
+    let user = User::new().await;
+    let text = String::from_iter((0..10_001).map(|n| format!("---\nid: r{n}\nquery: word{n}\n")));
+    let planned = user.cluster.client(0).post("rule-plans", &json!({ "text": text })).await;
+    let refusal = format!("{:?}", planned.map(drop).unwrap_err());
+    assert!(refusal.contains("at most 10000 rules"), "{refusal}");
+}

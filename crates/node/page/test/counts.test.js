@@ -1,0 +1,60 @@
+// The histogram of a source that has lost a file.
+
+import assert from "node:assert/strict";
+import { rmSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import { addSource, folder, jsonLines, open, page, setUp, spoor } from "./rig.js";
+
+const minute = (/** @type {number} */ at) => new Date(Date.UTC(2026, 2, 1, 0, at)).toISOString();
+/** @param {number} length @param {number} start */
+const log = (length, start) => jsonLines(Array.from({ length }, (_, at) => ({ time: minute(start), at })));
+const readsLines = (/** @type {import("playwright-core").Route} */ route) =>
+  route.request().postData().includes("@raw");
+
+setUp(() => {
+  addSource("large", { "early.json": log(1, -3000), "a.json": log(100_001, 0) });
+  addSource("small", { "early.json": log(1, -3000), "a.json": log(300, 0) });
+  spoor("status", "--wait");
+  rmSync(join(folder, "large", "early.json"));
+  rmSync(join(folder, "small", "early.json"));
+  spoor("status", "--wait");
+});
+
+test("one deleted file does not make a search read all of a large source", async (context) => {
+  context.after(() => page.unrouteAll({ behavior: "ignoreErrors" }));
+  let hasRead = false;
+  await page.route("**/api/v1/search", (route) => ((hasRead ||= readsLines(route)), route.continue()));
+  await open("search", { q: "*", sources: "large" });
+  await page.locator(".peak", { hasText: /^100,00\d / }).waitFor();
+  assert.equal(hasRead, false);
+  assert.match(await page.locator(".peak").innerText(), /may be in deleted files/);
+});
+
+test("lines that are over the scan limit are counted from the index", async (context) => {
+  context.after(() => page.unrouteAll({ behavior: "ignoreErrors" }));
+  await page.route("**/api/v1/search", (route) =>
+    readsLines(route) ? route.fulfill({ status: 422, json: { error: "over the limit" } }) : route.continue(),
+  );
+  await open("search", { q: "*", sources: "small" });
+  await page.locator(".peak", { hasText: /^301 indexed, of which some/ }).waitFor();
+});
+
+test("a deleted file is hatched before a listing has missed it", async (context) => {
+  context.after(() => page.unrouteAll({ behavior: "ignoreErrors" }));
+  // As the status is until the next listing.
+  await page.route("**/api/v1/status*", async (route) => {
+    const json = await (await route.fetch()).json();
+    json.sources.forEach((/** @type {any} */ source) => (source.files_gone = 0));
+    await route.fulfill({ json });
+  });
+  await open("search", { q: "*", sources: "small" });
+  await page.locator(".peak", { hasText: /^30\d / }).waitFor();
+  assert.equal(await page.locator(".histogram .uncovered").count(), 1);
+});
+
+test("known_issue_large_count_is_not_hatched", { todo: true }, async () => {
+  await open("search", { q: "*", sources: "large" });
+  await page.locator(".peak", { hasText: /^100,00\d / }).waitFor();
+  assert.equal(await page.locator(".histogram .uncovered").count(), 1);
+});

@@ -1,0 +1,41 @@
+// A list is never answered as one query that finds nothing, and a query is not taken for a list.
+
+import { test } from "node:test";
+import { addSource, jsonLines, open, outcome, page, paste, setUp } from "./rig.js";
+
+setUp(() =>
+  addSource("app", {
+    "a.json": jsonLines([
+      { src: "10.0.0.1", dst: "203.0.113.9", user: "ann" },
+      { src: "10.0.0.2", dst: "10.0.0.3", user: "bob", site: "evil.example" },
+    ]),
+  }),
+);
+
+test("lines that find nothing together are also swept", async () => {
+  for (const [list, seen] of [
+    ["ip=203.0.113.9\ndomain=evil.example", "2 of 2"],
+    ["a.example = 203.0.113.9\nb.example = 192.0.2.1", "1 of 4"],
+    ["c2=203.0.113.9\nactor=unknown\nstager=other.example", "1 of 2"],
+  ]) {
+    await open("search");
+    await paste(list);
+    await page.getByLabel("Query").press("Enter");
+    await outcome(`${seen} indicators seen`);
+  }
+});
+
+test("a query of several lines stays one, however many addresses it holds", async () => {
+  for (const query of [
+    "src=10.0.0.1\ndst!=10.0.0.2\ndst!=10.0.0.3",
+    "src in (10.0.0.1,\n10.0.0.4,\n10.0.0.5)",
+    "src=10.0.0.0/8\nnot dst=10.0.0.3\nnot dst=10.0.0.4",
+  ]) {
+    await open("search");
+    await paste(query);
+    await page.getByLabel("Query").press("Enter");
+    await outcome("Complete");
+    await page.locator(".reading", { hasText: "Read as" }).waitFor();
+    await outcome("Complete · 1 line");
+  }
+});

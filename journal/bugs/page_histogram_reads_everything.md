@@ -1,0 +1,12 @@
+# One deleted file made the histogram read a whole source
+
+**Showed.** With one file deleted, a search for `*` read every line of the source unasked. Over the scan limit it showed a refusal, and no count.
+A file that no listing had missed yet was counted with no hatching.
+
+**Cause.** To find deleted files the histogram read all matching lines, however many, and only if `status` knew of such a file.
+
+**Fix.** It counts from the index first. It then reads the lines if there are at most 2,000, or 100,000 where files are known to be gone.
+Otherwise, or if that is refused, it keeps the index's count and says that this may hold deleted files. So a search with 201 to 2,000 matches
+now reads them all. Larger counts are still not hatched: for that the node would have to give the time ranges of its gone files.
+
+**Test.** `counts.test.js`, where `known_issue_large_count_is_not_hatched` shows what is left.

@@ -1,0 +1,11 @@
+# `rule add` silenced or doubled rules with no word
+
+**Showed.** Adding a correlation stopped its input's alerts, and adding a rule with no ID under a new title made a second rule. Only the page said so.
+
+**Cause.** The command never asked what a save does to other rules.
+
+**Fix.** It asks `POST /rule-plans` first, and names each silenced rule, and each saved rule from which a new one differs in its title alone.
+The second rule is still made. Saving it under the old ID was rejected: the file would go on stating none, so its next edit would double
+the rule, and no likeness would be left to tell by.
+
+**Test.** `end_to_end/rule_plans.rs`, where `known_issue_retitled_rule_is_a_second_rule` shows what is left.
