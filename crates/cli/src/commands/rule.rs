@@ -60,7 +60,7 @@ pub enum Command {
         #[arg(long, value_name = "N")]
         limit: Option<u64>,
         /// Go on where a backtest with --limit stopped
-        #[arg(long)]
+        #[arg(long, allow_hyphen_values = true)]
         cursor: Option<String>,
         #[command(flatten)]
         shown: Shown,
@@ -119,8 +119,9 @@ async fn add(paths: &[PathBuf], replace_lost: bool, client: &Client) -> Result<E
         }
     }
     let texts = Vec::from_iter(files.iter().map(|file| &file["text"]));
+    let draft = json!({ "texts": texts, "skip_unreadable": true });
     // The save gives any reason for a refusal itself, and can replace lost rules, of which there is no plan.
-    let plan = client.post(&["rule-plans"], &json!({ "texts": texts })).json().await.unwrap_or_default();
+    let plan = client.post(&["rule-plans"], &draft).json().await.unwrap_or_default();
     let request = json!({ "files": files, "replace_lost": replace_lost });
     outcomes.extend(client.post(&["rules"], &request).list().await?);
     let mut counts = BTreeMap::<_, usize>::new();

@@ -114,3 +114,13 @@ async fn late_logs_alert_and_a_count_outlives_a_crash() {
     assert_eq!((alerts.len(), &alerts[0]["window"]["value"]), (1, &3.0.into()));
     assert_eq!(user.alerts("any", 3).await.len(), 3);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cursor_that_begins_with_a_hyphen_reaches_the_node() {
+    let user = User::new().await;
+    user.add_rules("id: a\nquery: alpha\n").await;
+    for command in [&["search", "alpha"][..], &["rule", "backtest", "a"]] {
+        let ran = user.run(&[command, &["--cursor", "-iU6T"]].concat()).await;
+        assert!(ran.err.contains("cursor") && !ran.err.contains("unexpected argument"), "{}", ran.err);
+    }
+}

@@ -44,7 +44,7 @@ async fn known_issue_retitled_rule_is_a_second_rule() {
 async fn a_plan_of_too_many_rules_is_refused() {
     let user = User::new().await;
     let text = String::from_iter((0..10_001).map(|n| format!("---\nid: r{n}\nquery: word{n}\n")));
-    let planned = user.cluster.client(0).post("rule-plans", &json!({ "text": text })).await;
+    let planned = user.cluster.client(0).post("rule-plans", &json!({ "texts": [text] })).await;
     let refusal = format!("{:?}", planned.map(drop).unwrap_err());
     assert!(refusal.contains("at most 10000 rules"), "{refusal}");
 }

@@ -6,7 +6,7 @@ import { call, list, Refusal } from "./api.js";
 /** @typedef {{id: string, version: number, text: string}} Saved */
 
 /** @param {string} text @returns {Promise<Plan>} */
-const planOf = (text) => call("rule-plans", { body: { text } });
+const planOf = (text) => call("rule-plans", { body: { texts: [text] } });
 
 /** @param {unknown} error */
 function ifRefused(error) {

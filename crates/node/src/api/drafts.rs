@@ -15,7 +15,6 @@ use super::search::on_behalf_of;
 use super::{Reply, Shared};
 use crate::access::Caller;
 use crate::error::ApiError;
-use crate::load_rules;
 use crate::rule_trial::{check_number, in_turn};
 
 #[derive(Serialize)]
@@ -38,22 +37,20 @@ pub(super) async fn outline(
 }
 
 #[derive(Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub(super) enum Draft {
-    /// Refused if any of its rules is.
-    Text(String),
-    /// As in a save, the rules that are refused are left out.
-    Texts(Vec<String>),
+#[serde(deny_unknown_fields)]
+pub(super) struct Draft {
+    texts: Vec<String>,
+    #[serde(default)]
+    skip_unreadable: bool,
 }
 
 impl Draft {
     fn load(&self) -> anyhow::Result<Vec<Rule>> {
         let allowance = Allowance::default();
-        let load = |text: &String| spoor_rules::load_within(text.as_bytes(), &allowance);
-        let rules = match self {
-            Self::Text(text) => load_rules(text.as_bytes())?,
-            Self::Texts(texts) => texts.iter().flat_map(load).flatten().collect(),
-        };
+        let loaded = self.texts.iter().flat_map(|text| spoor_rules::load_within(text.as_bytes(), &allowance));
+        let rules =
+            loaded.filter(|rule| rule.is_ok() || !self.skip_unreadable).collect::<Result<Vec<_>, _>>()?;
+        anyhow::ensure!(!rules.is_empty(), "it holds no rule");
         check_number(&rules).map(|()| rules)
     }
 }
