@@ -230,10 +230,11 @@ impl Linked {
             };
             let (group_by, fields) = (own_names(&counting.group_by)?, own_names(&counting.fields)?);
             let is_enabled = self.rules[index].is_enabled();
+            let generates = counting.generate && (is_enabled || self.rules[index].is_inherited());
             let output = self.output(input);
             output.feeds.push(Feed { input: position, group_by, fields, ..feed.clone() });
             output.alerts &= !is_enabled;
-            generated.extend((counting.generate && is_enabled).then_some(input));
+            generated.extend(generates.then_some(input));
         }
         self.links[index].inputs = inputs;
         Ok(())

@@ -152,8 +152,8 @@ impl Rule {
         Self { enabled: true, ..self.clone() }
     }
 
-    /// As an earlier release saved it. It goes on reading a source's field map, and an ID that it names
-    /// still wins over a name, since it would otherwise stop firing at the upgrade.
+    /// As an earlier release saved it. So that no rule stops firing at the upgrade, it goes on reading a
+    /// source's field map, an ID that it names wins over a name, and its `generate` holds while it is disabled.
     pub fn inherited(self) -> Self {
         Self { is_inherited: true, ..self }
     }

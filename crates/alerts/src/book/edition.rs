@@ -275,6 +275,14 @@ mod tests {
     }
 
     #[test]
+    fn a_disabled_correlation_of_an_earlier_release_still_lets_its_input_alert() {
+        let counts = "correlation: {type: event_count, rules: [a], timespan: 5m, condition: {gte: 9}";
+        let (on, off) = (format!("{counts}}}"), format!("{counts}, generate: true}}\nenabled: false"));
+        let old = of_an_earlier_release(&[("a", "query: alpha"), ("on", &on), ("off", &off)]);
+        assert_eq!(fired(&old, "alpha"), ["a"]);
+    }
+
+    #[test]
     fn a_saved_rule_that_no_longer_loads_is_broken_and_so_is_what_counts_it() {
         let texts = [
             ("fine", "query: admin"),

@@ -1,0 +1,11 @@
+# One stuck file holds verdicts with no end (open)
+
+**Showed.** While a source lags, every `lt` or average rule that reads it gives no verdict. A rule with no `sources` reads them all, so a
+backfill or a source that cannot be listed holds rules that have nothing to do with it. `held_seconds` shows it.
+
+**Cause.** A pending file may hold matches that would undo the verdict, and nothing tells which rules it bears on until it is read.
+
+**Not fixed.** A limit on the hold would raise false alerts. So, more rarely, would waiting only for sources that have given the rule a match.
+The verdicts come once the lag ends, and `sources` in the rule avoids the wait.
+
+**Test.** `known_issue_stuck_file_holds_verdicts`, in `crates/alerts/tests/alerts/counting/cases.rs`.
