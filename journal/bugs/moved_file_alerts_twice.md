@@ -10,5 +10,6 @@ matches in an unchanged file is historical.
 **Test.** `a_file_that_moves_to_another_source_has_no_match_recorded_again` and
 `a_log_that_has_grown_on_its_way_to_another_source_alerts_for_its_new_lines_alone` in `indexer/tests/indexing/sources.rs`.
 
-**Note.** The new entry does not inherit those alerts, since they are stored under the other source's name. So a later
-`source reindex` records them as historical ones, and a later rewrite of the file alerts for them.
+**Open.** The new entry does not inherit those alerts, since they are stored under the other source's name. If the file has
+changed or alerted since it moved, `source reindex` records them again as historical ones (`known_issue_moved_file_alerts_twice`),
+and a rewrite of the file alerts for them. A lineage would have to name several sources.

@@ -8,11 +8,11 @@ use spoor_store::has_grown;
 use super::lineage::Descent;
 use super::past::{Past, Repeats};
 
-/// The file as the other source has it.
+/// The file as the other source has it, or remembers it.
 pub(super) struct Elsewhere {
     source: String,
     entry: FileEntry,
-    /// All of it has met the rules there. Otherwise it is a local log that is still being written.
+    /// It moves now, and all of it has met the rules there.
     pub is_judged: bool,
 }
 
@@ -23,11 +23,12 @@ pub(super) async fn find(
 ) -> Result<Option<Elsewhere>, CatalogError> {
     for pair in overlaps.iter().filter(|pair| pair.is_division()) {
         let Some((id, key)) = pair.counterpart(file.source, &file.key) else { continue };
-        let is_shown = |it: &FileEntry| matches!(it.outcome, FileOutcome::Indexed { .. }) && !it.facts.gone;
-        let Some(entry) = ledger.file(id, &key).await?.filter(is_shown) else { continue };
+        let Some(entry) = ledger.file(id, &key).await? else { continue };
+        let is_shown = matches!(entry.outcome, FileOutcome::Indexed { .. }) && !entry.facts.gone;
         let is_same = entry.file.version.same_content(&file.version);
-        if is_same || has_grown(&entry.file.version.etag, &file.version.etag) {
-            let is_judged = is_same && !entry.facts.unfinished;
+        // Long after its move, a log that is longer than it was may hold another text.
+        if is_same || (is_shown && has_grown(&entry.file.version.etag, &file.version.etag)) {
+            let is_judged = is_shown && is_same && !entry.facts.unfinished;
             let other = if pair.outer.source.id == id { pair.outer } else { pair.inner };
             return Ok(Some(Elsewhere { source: other.source.name.clone(), entry, is_judged }));
         }

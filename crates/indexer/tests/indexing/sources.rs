@@ -197,6 +197,36 @@ async fn a_file_that_moves_to_another_source_has_no_match_recorded_again() {
     assert_eq!(cluster.alerts().await, expected.map(|(file, record, old)| (file.to_owned(), record, old)));
 }
 
+/// The alerts of a file that matched `evil`, moved, met the rules `since`, and was indexed again.
+async fn alerts_after_move_and_reindex(since: &[&str]) -> usize {
+    let cluster = Cluster::of(1).await;
+    let indexer = &cluster.node().indexer;
+    cluster.add_rule("evil").await;
+    cluster.add_source().await;
+    cluster.put("web/a", "evil odd\n").await;
+    cluster.settle().await;
+    indexer.update_source("logs", excluding("web/*")).await.unwrap();
+    for word in since {
+        cluster.add_rule(word).await;
+    }
+    let web = indexer.add_source("web", &format!("{LOGS}/web"), Default::default()).await.unwrap();
+    cluster.settle().await;
+    indexer.reindex(web.id, TimeRange::ALL).await.unwrap();
+    cluster.settle().await;
+    cluster.alerts().await.len()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_that_has_moved_has_no_match_recorded_again_when_it_is_indexed_again() {
+    assert_eq!(alerts_after_move_and_reindex(&[]).await, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: indexing again repeats old matches of a file that has alerted in two nested sources"]
+async fn known_issue_moved_file_alerts_twice() {
+    assert_eq!(alerts_after_move_and_reindex(&["odd"]).await, 2);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_log_that_has_grown_on_its_way_to_another_source_alerts_for_its_new_lines_alone() {
     let (cluster, folder) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
