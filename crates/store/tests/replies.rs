@@ -92,6 +92,21 @@ async fn a_page_that_is_not_the_stores_is_no_listing_and_no_object() {
 }
 
 #[tokio::test]
+async fn a_page_with_an_etag_is_no_receipt_for_a_write() {
+    let put = async |page| {
+        let store = store_at("s3://b", move |_| (200, OBJECT.to_owned(), page)).await;
+        let options = object_store::PutOptions { extensions: spoor_store::sent_once(), ..Default::default() };
+        store.put_opts(&object_path("a"), "line".into(), options).await
+    };
+    for page in ["<html>Down for maintenance</html>", "Back soon", r#"{"status":"down"}"#] {
+        assert!(may_pass(put(page).await), "{page}");
+    }
+    for receipt in ["", "\n", "<?xml version=\"1.0\"?><PutObjectResponse/>"] {
+        put(receipt).await.unwrap();
+    }
+}
+
+#[tokio::test]
 async fn an_object_is_read_whatever_headers_it_was_stored_with() {
     let headers = format!("{OBJECT}Content-Disposition: accès.log\r\nx-amz-meta-by: Zoë\r\n");
     let store = store_at("s3://b", move |_| (200, headers.clone(), "line")).await;
@@ -101,7 +116,7 @@ async fn an_object_is_read_whatever_headers_it_was_stored_with() {
 #[tokio::test]
 async fn requests_are_signed_by_the_stores_clock_once_it_has_refused_ours() {
     let answer = |request: &str| match header(request, "x-amz-date").unwrap().starts_with("20200301T10") {
-        true => (200, OBJECT.to_owned(), "line"),
+        true => (200, OBJECT.to_owned(), ""),
         false => (403, "Date: Sun, 01 Mar 2020 10:00:00 GMT\r\n".to_owned(), ""),
     };
     let path = object_path("a");
@@ -136,4 +151,28 @@ async fn keys_with_empty_segments_are_read_and_deleted_as_they_are_spelt() {
         store.delete_stream(stream::iter([Ok(path)]).boxed()).try_collect::<Vec<_>>().await.unwrap();
         assert_eq!(*seen.lock(), [format!("GET /b/{key}"), format!("DELETE /b/{key}")]);
     }
+}
+
+#[tokio::test]
+async fn what_is_listed_under_empty_segments_is_deleted_as_it_is_spelt() {
+    const LISTING: &str = "<ListBucketResult>\
+        <Contents><Key>c//d/segments/1</Key><Size>1</Size><LastModified>2026-03-01T10:00:00Z</LastModified></Contents>\
+        <Contents><Key>c//d/segments/2</Key><Size>1</Size><LastModified>2026-03-01T10:00:00Z</LastModified></Contents>\
+        </ListBucketResult>";
+    let left = Arc::new(Mutex::new(vec!["c//d/segments/1", "c//d/segments/2"]));
+    let keys = left.clone();
+    let store = store_at("s3://b/c//d", move |request| {
+        let is_named = |key| {
+            request.starts_with(&format!("DELETE /b/{key} "))
+                || request.contains(&format!("<Key>{key}</Key>"))
+        };
+        keys.lock().retain(|key| !is_named(*key));
+        let lists = request.starts_with("GET") && request.contains("prefix=c%2F%2Fd%2Fsegments%2F");
+        (200, String::new(), if lists { LISTING } else { "" })
+    });
+    let store = store.await;
+    let listed = store.list(Some(&object_path("segments"))).map_ok(|it| it.location).boxed();
+    let deleted: Vec<_> = store.delete_stream(listed).try_collect().await.unwrap();
+    assert_eq!(deleted, ["segments/1", "segments/2"].map(object_path));
+    assert_eq!(*left.lock(), [""; 0]);
 }

@@ -120,7 +120,10 @@ impl HttpConnector for Service {
 impl HttpService for Service {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         if request.extensions().get::<SentOnce>().is_some() {
-            return Ok(self.send(&request).await?);
+            return Ok(match *request.method() {
+                Method::PUT => self.send_and_read(&request).await?,
+                _ => self.send(&request).await?,
+            });
         }
         let judge = |refusal: &Refusal| (self.retries && refusal.kind.may_pass()).into();
         Ok(Retry::BRIEFLY.run(|| self.send_and_read(&request), judge).await?)
@@ -133,11 +136,21 @@ fn is_listing(request: &HttpRequest) -> bool {
 
 /// The library takes any XML, such as a gateway's page, for a listing of nothing.
 fn holds_a_listing(body: &[u8]) -> bool {
-    let mut reader = quick_xml::Reader::from_reader(body);
+    has_root(body, &["ListBucketResult", "ListObjectsV2Result"])
+}
+
+/// The library takes any reply with an ETag for one, and web servers give that to their pages too.
+fn is_a_receipt(body: &[u8]) -> bool {
+    body.trim_ascii().is_empty()
+        || has_root(body, &["CopyObjectResult", "PutObjectResult", "PutObjectResponse"])
+}
+
+fn has_root(xml: &[u8], names: &[&str]) -> bool {
+    let mut reader = quick_xml::Reader::from_reader(xml);
     loop {
         match reader.read_event() {
             Ok(Event::Start(root) | Event::Empty(root)) => {
-                return matches!(root.local_name().as_ref(), b"ListBucketResult" | b"ListObjectsV2Result");
+                return names.iter().any(|name| root.local_name().as_ref() == name.as_bytes());
             }
             Ok(Event::Eof) | Err(_) => return false,
             Ok(_) => {}
@@ -165,7 +178,11 @@ impl Service {
     async fn send_and_read(&self, request: &HttpRequest) -> Result<HttpResponse, Refusal> {
         let (mut head, body) = self.send(request).await?.into_parts();
         let body = body.bytes().await.map_err(|error| Refusal::unreachable(&format!("{self:?}"), &error))?;
-        if head.status.is_success() && is_listing(request) && !holds_a_listing(&body) {
+        let is_foreign = || match *request.method() {
+            Method::PUT => !is_a_receipt(&body),
+            _ => is_listing(request) && !holds_a_listing(&body),
+        };
+        if head.status.is_success() && is_foreign() {
             return Err(self.not_from_the_store(head.status));
         }
         if head.status.is_success() && (is_listing(request) || request.method() == Method::HEAD) {
