@@ -8,6 +8,7 @@
 again. The code is not used, since the reply to a HEAD has none. STS is treated alike, and a session's life is counted from
 the date of its reply.
 
-**Test.** `requests_are_signed_by_the_stores_clock_once_it_has_refused_ours` in `store/tests/replies.rs`.
+**Test.** `requests_are_signed_by_the_stores_clock_once_it_has_refused_ours` in `store/tests/replies.rs`, and
+`a_role_is_taken_and_its_life_counted_by_the_clock_of_sts` in `store/src/s3/sts.rs`.
 
-**Limits.** SQS learns the time only from S3 requests made with the same credentials. STS's part has no test.
+**Limits.** SQS learns the time only from S3 requests made with the same credentials.

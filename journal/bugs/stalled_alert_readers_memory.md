@@ -7,7 +7,7 @@
 **Fix.** Sections are charged to the caller's share of the memory for searches from when they are read until their last alert
 is sent. An idle follower holds nothing. A listing is refused at its start if there is no room.
 
-**Test.** `a_listing_accounts_for_what_it_holds_and_is_refused_without_room` in `alerts/tests/alerts/listing.rs`, which needs
-the new call and so could not be run without the fix.
+**Test.** `a_listing_accounts_for_what_it_holds_and_is_refused_without_room` in `alerts/tests/alerts/listing.rs`, which fails
+if nothing is charged.
 
 **Limits.** A section is charged just after it is decoded, since its size is not known before.

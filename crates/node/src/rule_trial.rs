@@ -51,6 +51,10 @@ pub(crate) fn check_number(drafts: &[Rule]) -> Result<()> {
 /// The saved rules with the drafts laid over, or the reason why one would not be saved.
 pub(crate) fn with_drafts(saved: &RuleSet, drafts: &[Rule]) -> Result<RuleSet> {
     check_number(drafts)?;
+    laid_over(saved, drafts)
+}
+
+fn laid_over(saved: &RuleSet, drafts: &[Rule]) -> Result<RuleSet> {
     let mut ids = BTreeSet::new();
     if let Some(twin) = drafts.iter().find(|rule| !ids.insert(&rule.info().id)) {
         bail!("two rules have the ID `{}`", twin.info().id);
@@ -63,9 +67,9 @@ pub(crate) fn with_drafts(saved: &RuleSet, drafts: &[Rule]) -> Result<RuleSet> {
 }
 
 impl RuleTrial {
-    /// With no saved rules.
+    /// With no saved rules. It runs on the caller's own machine, so it takes any number.
     pub fn new(drafts: Vec<Rule>, source: Option<String>, settings: SourceSettings) -> Result<Self> {
-        Ok(Self::among(with_drafts(&RuleSet::default(), &drafts)?, drafts, source, settings))
+        Ok(Self::among(laid_over(&RuleSet::default(), &drafts)?, drafts, source, settings))
     }
 
     /// Unless `source` names another, the samples count as coming from the first source that the drafts name.

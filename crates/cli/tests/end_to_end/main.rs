@@ -13,6 +13,7 @@ mod random_logs;
 mod random_queries;
 mod reading;
 mod real_logs;
+mod rule_limits;
 mod rule_plans;
 mod rule_trials;
 mod sweeps;
