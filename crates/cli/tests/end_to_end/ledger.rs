@@ -209,6 +209,37 @@ async fn files_past_retention_leave_the_ledger_and_are_not_indexed_again() {
     assert!(user.alerts("evil", 0).await.is_empty());
 }
 
+/// Two hours within a retention of 30 days by Irish time, but past it by Indian, which is the guess.
+fn line_in_ambiguous_zone() -> String {
+    let local = SystemClock.now().minus(DAY * 30).plus(DAY / 8).to_string();
+    format!("{} IST doubtful\n", local[..19].replace('T', " "))
+}
+
+async fn retain_30_days(site: &Site) {
+    site.put("old.log", line(SystemClock.now().minus(DAY * 40), "expired")).await;
+    site.user.settled().await;
+    site.user.ok(&["source", "set", "logs", "--retention=30d"]).await;
+    eventually("the expiry", async || site.user.run(&["search", "expired"]).await.code == 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn retention_waits_for_the_latest_that_a_guessed_zone_may_mean() {
+    let site = Site::new().await;
+    site.put("irish.log", line_in_ambiguous_zone()).await;
+    retain_30_days(&site).await;
+    assert_eq!(site.user.run(&["search", "doubtful"]).await.code, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a source's first guessed times are hidden if they land within hours of its retention's bound"]
+async fn known_issue_guessed_zone_lands_at_the_bound() {
+    let site = Site::new().await;
+    retain_30_days(&site).await;
+    site.put("irish.log", line_in_ambiguous_zone()).await;
+    site.user.settled().await;
+    assert_eq!(site.user.run(&["search", "doubtful"]).await.code, 0);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn reindexing_applies_new_settings_and_rules_to_a_range_and_nothing_alerts_or_counts_twice() {
     let user = User::new().await;

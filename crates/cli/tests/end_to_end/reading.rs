@@ -145,6 +145,7 @@ async fn guesses_are_counted_and_name_their_setting() {
     }
 
     let guessed = |answer: Vec<Value>| answer.last().unwrap()["guessed_times"].clone();
+    assert_eq!(guessed(user.json(&["search", "ann"]).await), 4);
     assert_eq!(guessed(user.json(&["search", "ann | stats min(@time)"]).await), 4);
     assert_eq!(guessed(user.json(&["search", "ann", "--to", "2026-03-02"]).await), 4);
     let ran = user.run(&["sweep", &user.write("list", "192.0.2.1"), "--to", "2026-03-02"]).await;

@@ -58,9 +58,9 @@ pub(super) fn detect(head: &Head<'_>, is_chosen: bool) -> Option<(Header, usize)
             let names = row(line, delimiter);
             match narrow {
                 None if filled(&names) == 2 && !heads_times(&names, &rows) => narrow = Some(index),
+                // Being wider is not enough, since a row may have a further cell.
                 Some(_)
-                    if !(heads_times(&names, &rows)
-                        || filled(&names) > 2 && rows.first().is_some_and(|it| filled(it) > 2)) => {}
+                    if !(heads_times(&names, &rows) || filled(&names) > 2 && heads_data(&names, &rows)) => {}
                 _ => return Some(header_at(head, index)),
             }
         }
@@ -88,6 +88,16 @@ fn heads_times(names: &Row<'_>, rows: &[Row<'_>]) -> bool {
         let is_time =
             |row: &Row<'_>| row.get(at).is_some_and(|cell| time::whole(cell, Edition::default()).is_some());
         (name.contains("time") || name.contains("date")) && !rows.is_empty() && rows.iter().all(is_time)
+    })
+}
+
+/// Whether a word stands above a column of times, addresses or numbers.
+fn heads_data(names: &Row<'_>, rows: &[Row<'_>]) -> bool {
+    names.iter().enumerate().any(|(at, name)| {
+        let mut column = rows.iter().filter_map(|row| row.get(at)).filter(|cell| !cell.is_empty()).peekable();
+        is_plain_name(name)
+            && column.peek().is_some()
+            && column.all(|cell| is_time_or_address(cell) || is_count(cell))
     })
 }
 

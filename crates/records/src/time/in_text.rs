@@ -94,6 +94,21 @@ pub(super) fn is_labelled(before: &[u8]) -> bool {
         || is_in_sentence(before)
 }
 
+/// Whether the time at `start` is part of a logger's header, as in ` INFO [main] <time>` or `db: <time> INFO`.
+pub(super) fn is_beside_level(line: &[u8], start: usize) -> bool {
+    let words = |text| <[u8]>::split(text, |byte| b" \t[]".contains(byte)).filter(|word| !word.is_empty());
+    let is_loggers = |word: &[u8]| word.iter().all(u8::is_ascii_uppercase) && is_level(word);
+    let (before, rest) = line.split_at(start);
+    let follows_level = words(before).next().is_some_and(is_loggers)
+        && (words(before).count() == 1 || before.trim_ascii_end().ends_with(b"]"));
+    let precedes_level = || {
+        scan(rest, Edition::Third)
+            .and_then(|(_, length)| words(&rest[length..]).next())
+            .is_some_and(is_loggers)
+    };
+    !is_value(before) && (follows_level || precedes_level())
+}
+
 /// As in `Exported <time>` or `was changed at <time>`, which does not start an entry.
 fn is_in_sentence(before: &[u8]) -> bool {
     let last = before.trim_ascii_end().rsplit(|&byte| byte == b' ').next().unwrap_or(before);

@@ -85,7 +85,8 @@ const DEEDS: Stems = &[
 /// Those of the less likely that may lie any time before the event.
 const EARLIER: Stems = &["first$", "modif", "threat", "enrol", "regist", "install", "issu", "join"];
 /// After `last`, these date the latest of the events that a record sums up.
-const SIGHTINGS: Stems = &["seen", "observ", "updat", "event", "occur", "detect", "activ", "time"];
+const SIGHTINGS: Stems =
+    &["seen", "observ", "updat", "event", "occur", "detect", "activ", "time", "packet", "switched"];
 const A_TIME: Stems =
     &["t$", "ts$", "at$", "epoch", "unix", "when$", "created$", "seen$", "occurred$", "received$", "logged$"];
 const A_DURATION: Stems = &[
@@ -182,7 +183,9 @@ impl Name {
     }
 
     pub fn is_earlier_moment(&self) -> bool {
-        has(self.own(), EARLIER) || has(self.own(), &["last"]) && !has(self.own(), SIGHTINGS)
+        let own = self.own();
+        let is_detection = has(own, &["detect", "occur"]) && !has(own, &["first$"]);
+        has(own, EARLIER) && !is_detection || has(own, &["last"]) && own != b"^last$" && !has(own, SIGHTINGS)
     }
 
     pub fn says_duration(&self) -> bool {

@@ -4,7 +4,7 @@ use super::civil::Civil;
 use super::names::Name;
 use super::verdict::judge;
 use super::written::{scan_clock, with_zone};
-use super::zones::{Zone, name_length};
+use super::zones::{Zone, is_word, name_length};
 use super::{Written, scan_date_and_clock, small_letters};
 use crate::Kind;
 use crate::edition::Edition;
@@ -46,7 +46,9 @@ pub(super) const fn signatures<const N: usize>(names: &[&str]) -> [u16; N] {
 fn zone_fields(view: View<'_>) -> impl Iterator<Item = &[u8]> {
     let named = ZONE_SIGNATURES.iter().zip(&ZONE_FIELDS);
     let present = named.filter(move |(signature, _)| view.table.nodes.may_have(**signature));
-    present.filter_map(move |(_, name)| first_value(view, name).filter(|it| may_be_zone(name.as_bytes(), it)))
+    present.filter_map(move |(_, name)| {
+        first_value(view, name).filter(|it| may_be_zone(view, name.as_bytes(), it))
+    })
 }
 
 /// Quicker than finding that there is none.
@@ -56,8 +58,8 @@ pub(super) fn may_have_zone_field(view: View<'_>) -> bool {
         && zone_fields(view).next().is_some()
 }
 
-/// A firewall's or a cloud's `zone` may be a number, and so is an `offset` into a file.
-fn may_be_zone(name: &[u8], value: &[u8]) -> bool {
+/// A firewall's or a cloud's `zone` may be a number or a word such as `west`. An `offset` may be one into a file.
+fn may_be_zone(view: View<'_>, name: &[u8], value: &[u8]) -> bool {
     if name.eq_ignore_ascii_case(b"offset") {
         return matches!(value, [b'+' | b'-', _, _, b':', _, _] | [b'+', _, _, _, _] | [b'-', b'0', _, _, _]);
     }
@@ -65,7 +67,12 @@ fn may_be_zone(name: &[u8], value: &[u8]) -> bool {
     if name.eq_ignore_ascii_case(b"timezoneOffset") {
         return value.contains(&b':');
     }
-    !name.eq_ignore_ascii_case(b"zone") || !value.first().is_some_and(u8::is_ascii_digit)
+    let is_plain_word = || {
+        view.table.edition.since_third()
+            && value.iter().any(u8::is_ascii_lowercase)
+            && is_word(&value.to_ascii_uppercase())
+    };
+    !name.eq_ignore_ascii_case(b"zone") || !(value.first().is_some_and(u8::is_ascii_digit) || is_plain_word())
 }
 
 /// Adds the time of day and the zone to the time in this node, where they have fields of their own.
@@ -86,7 +93,7 @@ pub(super) fn complete(view: View<'_>, index: usize, found: Written) -> Written 
         siblings
             .filter(move |node| names.iter().any(|name| view.key(node).eq_ignore_ascii_case(name.as_bytes())))
             .map(move |node| (view.key(node), node.value.of(view.text)))
-            .filter_map(|(name, value)| may_be_zone(name, value).then_some(value))
+            .filter_map(|(name, value)| may_be_zone(view, name, value).then_some(value))
     };
     if !civil.has_clock
         && let Some(Written::Civil(joined)) =

@@ -163,9 +163,42 @@ fn known_issue_only_time_yields_to_the_files() {
 }
 
 #[test]
-#[ignore = "known issue: in a table with no times or numbers, a row that holds half the columns' names is taken for a header"]
+#[ignore = "known issue: a row with no time or number that holds half the columns' names is taken for a header"]
 fn known_issue_row_of_names_taken_for_header() {
     let table = Reading { key: "a.csv", ..Reading::default() };
     let outcome = table.run(b"user,group,kind\nann,staff,local\nuser,group,local\nbob,staff,local").unwrap();
     assert_eq!(outcome.records.len(), 3);
+}
+
+#[test]
+fn a_row_with_a_further_cell_is_no_header() {
+    let table = Reading { key: "a.csv", ..Reading::default() };
+    let outcome =
+        table.run(b"name,kind\na.example,domain\nb.example,domain,high\nc.example,domain,low").unwrap();
+    assert_eq!(Vec::from_iter(outcome.records.iter().flat_map(|it| values(it, "kind"))), ["domain"; 3]);
+}
+
+#[test]
+fn a_networks_zone_is_no_time_zone() {
+    for (zone, clock) in [("west", "10:07"), ("West", "10:07"), ("cet", "11:07")] {
+        let record = one(format!(r#"{{"time":"2026-03-01 {clock}:00","zone":"{zone}"}}"#));
+        assert_eq!((record.time, record.time_is_guessed), (time("2026-03-01T10:07"), false), "{zone}");
+    }
+}
+
+#[test]
+fn a_detection_or_a_flows_end_is_no_earlier_moment() {
+    for name in ["threat_detected_at", "last_packet", "LAST_SWITCHED", "last"] {
+        let line = format!(r#"{{"first":"2026-03-01T10:00:00Z","{name}":"2026-03-01T10:07:00Z"}}"#);
+        let expected = Some(time("2026-03-01T10:07"));
+        assert_eq!(times(&line), [expected], "{name}");
+    }
+}
+
+#[test]
+fn a_time_beside_a_level_is_the_lines_own_in_any_order() {
+    for line in [" INFO [main] 2026-03-01 10:07:00,000 A.java up", "db: 2026-03-01 10:07:00 INFO up"] {
+        let found = times(&format!("ERROR [main] 2026-04-01 00:00:00,000 A.java down\n{line}"));
+        assert_eq!(found[1], Some(time("2026-03-01T10:07")), "{line}");
+    }
 }
