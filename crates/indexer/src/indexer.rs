@@ -165,6 +165,12 @@ impl Indexer {
     ) -> Result<Notified, Error> {
         let message = notification::parse(message);
         self.node.totals.lock().unknown_notifications += u64::from(message.unknown);
+        if message.is_too_large {
+            let most = notification::ITEMS_MAX;
+            return Err(Error::invalid(format!(
+                "a notification holds at most {most} JSON values; send it in parts"
+            )));
+        }
         if message.unknown && message.objects.is_empty() {
             return Err(Error::invalid("this is not an S3, SNS, EventBridge or CloudTrail event message"));
         }

@@ -12,6 +12,8 @@ use serde_json::Value;
 const ENVELOPES_MAX: u8 = 6;
 /// S3's oldest buckets may have names this long, and newer ones a quarter of it.
 const BUCKET_NAME_MAX: usize = 255;
+/// Parsed, an item takes up to 700 bytes, however short its text. This many are about 30,000 of S3's events.
+pub(crate) const ITEMS_MAX: usize = 1_000_000;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Object {
@@ -34,6 +36,8 @@ pub(crate) struct Message {
     pub subscription: Option<Subscription>,
     /// Some part of it had no known shape.
     pub unknown: bool,
+    /// Some part of it had more than [`ITEMS_MAX`] items, and was not read.
+    pub is_too_large: bool,
 }
 
 pub(crate) fn parse(text: &[u8]) -> Message {
@@ -46,6 +50,10 @@ impl Message {
     fn read_text(&mut self, text: &[u8], depth: u8) {
         // What CloudTrail sends, as plain text, to test a topic.
         if text.starts_with(b"CloudTrail validation message") {
+            return;
+        }
+        if text.iter().filter(|byte| matches!(byte, b',' | b'[' | b'{')).count() > ITEMS_MAX {
+            self.is_too_large = true;
             return;
         }
         self.unknown |= text.trim_ascii().is_empty();
@@ -150,6 +158,16 @@ mod tests {
     fn a_name_that_no_bucket_can_have_is_not_kept_for_each_key() {
         let message = json!({"s3Bucket": "b".repeat(BUCKET_NAME_MAX + 1), "s3ObjectKey": ["0", "1"]});
         assert_eq!(parse(message.to_string().as_bytes()), Message { unknown: true, ..Message::default() });
+    }
+
+    #[test]
+    fn a_message_of_millions_of_items_is_not_parsed() {
+        let many = format!("[{}{}]", "[0],".repeat(ITEMS_MAX / 2), s3_event("k"));
+        let escaped = json!({"Message": many}).to_string().replace(',', "\\u002c");
+        for text in [many, escaped] {
+            assert_eq!(parse(text.as_bytes()), Message { is_too_large: true, ..Message::default() });
+        }
+        assert_eq!(keys(&format!("[{}]", vec![s3_event("k"); 20_000].join(","))), ["k"]);
     }
 
     #[test]
