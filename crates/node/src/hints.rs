@@ -144,18 +144,13 @@ impl FollowUp {
     }
 
     async fn about_edge(&self, term: &Expr, loose: Expr) -> Option<String> {
-        let is_address = matches!(term, Expr::Leaf(Leaf { test: Test::Network { .. }, .. }));
-        // With many logs nobody can say. An address is mostly absent, and a folder mostly has a name beside it.
-        let is_likely = self.finds(loose.clone()).await.unwrap_or(!is_address);
-        if !is_likely || self.finds(term.clone()).await == Some(true) {
+        // With many logs nobody can say, and an address is mostly absent.
+        if self.finds(loose.clone()).await != Some(true) || self.finds(term.clone()).await == Some(true) {
             return None;
         }
-        Some(match is_address {
-            true => format!(
-                "`{term}` with a short port and no brackets reads as another address; `{loose}` finds such lines."
-            ),
-            false => format!("`{term}` is not found where a letter or digit adjoins it; try `{loose}`."),
-        })
+        Some(format!(
+            "`{term}` with a short port and no brackets reads as another address; `{loose}` finds such lines."
+        ))
     }
 
     async fn about_unseen(&self) -> Vec<String> {
@@ -294,7 +289,7 @@ fn wanted_fields<'a>(filter: &'a Expr, into: &mut Wanted<'a>) {
     }
 }
 
-/// The first terms that may miss for no other reason than their edges, each with a term that does not.
+/// The first addresses that may miss only because a short port follows them, each with a term that does not.
 fn with_open_edges<'a>(filter: &'a Expr, into: &mut Vec<(&'a Expr, Expr)>) {
     let (field, test) = match filter {
         Expr::And(terms) | Expr::Or(terms) => {
@@ -307,24 +302,9 @@ fn with_open_edges<'a>(filter: &'a Expr, into: &mut Vec<(&'a Expr, Expr)>) {
         Test::Network { network, whole: false } if network.is_single() && !network.is_ipv4() => {
             Pattern::literal(Edge::Word, &format!("{network}:"), Edge::Open)
         }
-        Test::Pattern(pattern) if let Some(text) = pattern.as_literal() => {
-            let open =
-                |edge, at_folder: bool| if edge == Edge::Word && at_folder { Edge::Open } else { edge };
-            let ends_folder = text.ends_with(['\\', '/']);
-            let starts_folder =
-                text.starts_with('\\') && !text.starts_with(r"\\") || text.starts_with('/') && ends_folder;
-            Pattern {
-                start: open(pattern.start, starts_folder),
-                end: open(pattern.end, ends_folder),
-                ..pattern.clone()
-            }
-        }
         _ => return,
     };
-    let loose = Expr::leaf(field.clone(), Test::Pattern(loose));
-    if loose != *filter {
-        into.push((filter, loose));
-    }
+    into.push((filter, Expr::leaf(field.clone(), Test::Pattern(loose))));
 }
 
 fn excluded_fields<'a>(filter: &'a Expr, into: &mut Wanted<'a>) {

@@ -63,9 +63,25 @@ impl Pattern {
         Self::new(start, [Part::Literal(text.to_owned())], end)
     }
 
-    /// The text, not adjoined by a letter or digit.
+    /// The text, not as part of a longer word.
     pub fn word(text: &str) -> Self {
-        Self::literal(Edge::Word, text, Edge::Word)
+        Self::literal(Edge::Word, text, Edge::Word).open_at_folders()
+    }
+
+    /// What lies beyond a folder's separator is the rest of its path, and no longer word.
+    pub(crate) fn open_at_folders(mut self) -> Self {
+        let text = |part: Option<&Part>| match part {
+            Some(Part::Literal(text)) => text.clone(),
+            _ => String::new(),
+        };
+        let (first, last) = (text(self.parts.first()), text(self.parts.last()));
+        let (starts, ends) = folder_ends(first.as_bytes(), last.as_bytes());
+        for (edge, is_at_folder) in [(&mut self.start, starts), (&mut self.end, ends)] {
+            if is_at_folder && *edge == Edge::Word {
+                *edge = Edge::Open;
+            }
+        }
+        self
     }
 
     pub fn whole(text: &str) -> Self {
@@ -88,4 +104,10 @@ impl Pattern {
             _ => None,
         }
     }
+}
+
+/// Whether a term starts, and whether it ends, inside a path. `/etc/passwd` and `\\host` start at their root.
+pub(crate) fn folder_ends(first: &[u8], last: &[u8]) -> (bool, bool) {
+    let ends = matches!(last, [.., b'\\' | b'/']);
+    (first.starts_with(b"\\") && !first.starts_with(br"\\") || first.starts_with(b"/") && ends, ends)
 }

@@ -122,8 +122,13 @@ fn occurrences<'a>(text: &'a str, part: &'a str) -> impl Iterator<Item = (&'a st
 }
 
 fn has_pattern(text: &str, parts: &[String], whole: bool) -> bool {
-    let starts_well = |before: &str| before.is_empty() || !whole && starts_word(text, before);
-    let ends_well = |after: &str| after.is_empty() || !whole && ends_word(text, after);
+    let ends_in_path = parts.last().is_some_and(|last| last.ends_with(['\\', '/']));
+    let starts_in_path = parts.first().is_some_and(|first| {
+        first.starts_with('\\') && !first.starts_with(r"\\") || first.starts_with('/') && ends_in_path
+    });
+    let starts_well =
+        |before: &str| before.is_empty() || !whole && (starts_in_path || starts_word(text, before));
+    let ends_well = |after: &str| after.is_empty() || !whole && (ends_in_path || ends_word(text, after));
     match parts {
         [] => false,
         [only] => occurrences(text, only).any(|(before, after)| starts_well(before) && ends_well(after)),

@@ -293,7 +293,7 @@ fn word_test(word: Word, edge: Edge) -> Parsed<Test> {
                 .suggest(format!("{fix}, or `{}` for this very text", quote(&text))));
         }
     }
-    Ok(Test::Pattern(Pattern::new(edge, word.parts, edge)))
+    Ok(Test::Pattern(Pattern::new(edge, word.parts, edge).open_at_folders()))
 }
 
 /// Bare text that would be searched for as it is, find nothing, and pass for a clean result.

@@ -3,8 +3,9 @@
 use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
 
+use super::comments::{Comment, is_defanged};
 use super::entry::{has_shape, is_verbatim};
-use super::hosts::{has_usual_ending, host, is_among, is_archive};
+use super::hosts::{has_usual_ending, host, is_among, is_archive, is_lookalike};
 use super::layout::{Role, tidy, without_folder};
 use super::spot::{holds_any, spot};
 use super::stix::{stix, stix_within};
@@ -44,6 +45,8 @@ pub enum ListError {
 /// What tables put in a cell that has no value.
 const BLANKS: &str = "n/a none null unknown";
 
+const SHORTEST_BARE_FILE_NAME: usize = 5;
+
 /// What the dotted fields of common schemas start with.
 const FIELD_GROUPS: &str = "agent client destination dns ecs email event file host http indicator log network observer \
     process registry related rule server source threat tls url user";
@@ -58,6 +61,8 @@ pub(super) struct Builder {
     pub line: usize,
     /// Whether an entry other than plain text has come since this was last cleared.
     pub has_unmistakable: bool,
+    /// Whether the text being read only stands beside the list's entries.
+    is_beside: bool,
 }
 
 impl Builder {
@@ -77,12 +82,17 @@ impl Builder {
         }
     }
 
-    /// Somebody may have put an entry out of use, or written it as a heading. A feed's banner names its own site.
-    pub fn add_comment(&mut self, comment: &str) -> Added {
-        let is_banner = self.is_empty() && !comment.contains("[.]") && !comment.contains("hxxp");
+    /// Somebody may have put an entry out of use, or written it as a heading.
+    pub fn add_comment(&mut self, comment: &str, has_banner: bool) -> Added {
         let (text, mut is_entry) = (comment.trim_start_matches(['#', ';', '/', ' ']), false);
+        let is_in_banner = has_banner && self.is_empty();
+        let kind = Comment::of(text, is_in_banner);
         spot(text, |it| {
-            is_entry |= !is_banner || is_address_or_hash(it) || it == text && !it.contains("://")
+            is_entry |= match kind {
+                Comment::Plain => true,
+                Comment::Citation if !is_in_banner => !it.contains('/') || is_address_or_hash(it),
+                _ => is_address_or_hash(it) || it == text && !it.contains("://"),
+            }
         });
         if is_entry { self.add(Err((comment, "it stands in a comment".to_owned()))) } else { Ok(()) }
     }
@@ -95,6 +105,8 @@ impl Builder {
         }
         match role {
             Role::Listed => self.add_item(cell),
+            // Collections of samples are full of names such as `i` and `x86`, which are in every log.
+            Role::File if cell.len() < SHORTEST_BARE_FILE_NAME && !cell.contains('.') => Ok(()),
             Role::File if has_shape(cell) || without_folder(cell).is_empty() => self.add_item(cell),
             Role::File => {
                 self.add_item(without_folder(cell)).and_then(|()| self.add_spotted(cell, is_address_or_hash))
@@ -107,8 +119,12 @@ impl Builder {
                 if !cell.contains(' ') && role == Role::Other {
                     entries.extend(remarks::file_names(cell, None));
                 }
-                self.add_among(cell, entries)
+                self.is_beside = true;
+                let added = self.add_among(cell, entries);
+                self.is_beside = false;
+                added
             }
+            Role::Reference if is_defanged(cell) => self.add_cell(Role::Other, cell),
             Role::Reference => self.add_spotted(cell, is_address_or_hash),
         }
     }
@@ -210,6 +226,7 @@ impl Builder {
 
     fn add(&mut self, read: Result<Indicator, (&str, String)>) -> Added {
         match read {
+            Ok(it) if self.is_beside && it.target.kind() == "domain" && is_lookalike(&it.text) => {}
             Ok(indicator) => {
                 self.has_unmistakable |= indicator.target.kind() != "text";
                 if self.seen.insert(indicator.target.clone()) {

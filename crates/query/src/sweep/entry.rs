@@ -118,7 +118,7 @@ fn by_shape(text: &str) -> Result<Target, String> {
         [
             (r"^([0-9.]+\.|[0-9a-fA-F:]+:[0-9a-fA-F:]*:)[0-9a-fA-F]*/[0-9]+$", "it is not a valid network"),
             (
-                r"^([0-9]+\.){3}[0-9]+ ?[-–] ?[0-9.]+$",
+                r"^([0-9]+\.){3}[0-9]+ ?[-–] ?[0-9.]+$|^([0-9]+\.){3}[\[{(][0-9]+[-,.]",
                 "write a range of addresses as a network, such as 10.0.0.0/24",
             ),
             (r"^([0-9]{1,3}\.){3}[0-9]{1,3}(:[0-9]+)?$", "it is not a valid address"),
@@ -176,8 +176,10 @@ pub fn refang(text: &str) -> Cow<'_, str> {
 pub(super) fn has_shape(text: &str) -> bool {
     static ATTEMPT: LazyLock<Regex> =
         LazyLock::new(|| regex(r"^([0-9]+\[?\.\]?){3}|^[0-9a-fA-F]{6,}(…|\.\.\.)|\[\.|\.\]"));
+    // Feeds have a type named `ip:port`.
+    let has_digit = |value: &str| value.contains(|c: char| c.is_ascii_digit());
     let is_hash_or_address =
-        |(kind, value): (Kind, &str)| matches!(kind, Kind::Hash(_) | Kind::Address) && !value.is_empty();
+        |(kind, value): (Kind, &str)| matches!(kind, Kind::Hash(_) | Kind::Address) && has_digit(value);
     if text.len() < 12 && text.bytes().all(|byte| byte.is_ascii_alphanumeric()) {
         return false;
     }

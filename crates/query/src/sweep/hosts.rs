@@ -92,6 +92,15 @@ const USUAL_ENDINGS: &str = "app asia best biz bond buzz cam cfd click cloud clu
     gov icu info internal invalid life live local lol mobi monster net onion online org pro quest rest sbs shop site \
     space store support tech test today top vip website win work world xyz";
 
+/// `U.S`, `Trojan.Win32.Agent`, or the `vnd.ms-excel` of a media type.
+pub(super) fn is_lookalike(name: &str) -> bool {
+    let last = name.trim_end_matches('.').rsplit('.').next().unwrap_or(name);
+    let is_word = last.len() > 4 && last.starts_with(char::is_uppercase) && last.contains(char::is_lowercase);
+    name.is_ascii()
+        && !name.contains(['/', '[', ':'])
+        && (last.len() == 1 || name.starts_with("vnd.") || is_word && !has_usual_ending(name))
+}
+
 /// It is a valid name too, but in a path it is a file's.
 pub(super) fn is_archive(name: &str) -> bool {
     name.rsplit_once('.').is_some_and(|(_, last)| is_among("zip gz tgz tar", &last.to_ascii_lowercase()))

@@ -14,8 +14,9 @@ const INDICATOR_COLUMNS: &str = "indicator ioc iocvalue indicatorvalue observabl
     pattern mutex useragent regkey registrykey namedpipe";
 /// Titles of columns that name the file of a hash.
 const FILE_COLUMNS: &str = "file filename filepath";
-/// Titles under which a feed cites its sources, or leads to its other pages.
-const REFERENCE_COLUMNS: &str = "reference ref externalreference permalink urlhauslink next previous";
+/// Titles under which a feed cites its sources.
+const REFERENCE_COLUMNS: &str =
+    "reference ref externalreference permalink urlhauslink phishdetailurl terms avatarurl";
 /// Titles under which a feed talks about its indicators.
 const COMMENTARY_COLUMNS: &str = "galaxy tag org orgc relatedevent comment datetime";
 /// Titles that stand beside those of indicators, and are hardly ever a value.

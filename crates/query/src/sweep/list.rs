@@ -1,6 +1,7 @@
 //! Reads a list of indicators as feeds publish it and people save it.
 
 use super::builder::{Added, Builder, IndicatorList, ListError, MAX_LIST_BYTES};
+use super::comments::is_banner;
 use super::entry::has_shape;
 use super::feeds;
 use super::layout::{Role, Table, cells, common_separator, is_comment, is_rule, tidy};
@@ -45,6 +46,8 @@ fn read_lines(text: &str, builder: &mut Builder) -> Added {
         parts.map(move |it| (number, it.trim_matches(|c: char| c.is_whitespace() && c != '\t')))
     });
     let mut separator = common_separator(lines.clone().map(|(_, it)| it.trim()).filter(|it| !it.is_empty()));
+    let opening = lines.clone().map(|(_, it)| it.trim()).take_while(|it| it.is_empty() || is_comment(it));
+    let has_banner = is_banner(opening);
     let (mut table, mut follows_gap, mut is_first) = (None::<Table>, true, true);
     while let Some((number, line)) = lines.next() {
         let trimmed = line.trim();
@@ -71,7 +74,7 @@ fn read_lines(text: &str, builder: &mut Builder) -> Added {
                 table = (header.width() > 1 && header.lists_any()).then_some(header);
             }
             _ if is_title => {}
-            _ if is_comment(trimmed) => builder.add_comment(trimmed)?,
+            _ if is_comment(trimmed) => builder.add_comment(trimmed, has_banner)?,
             (_, Some(known)) if known.has_row(line, followed_gap) => {
                 let row = known.row(line, &mut lines);
                 for (at, cell) in cells(&row, known.separator).enumerate() {

@@ -16,6 +16,7 @@ use super::anchors::{Anchors, Bloom, head};
 use super::tokens::Tokens;
 use crate::Edge;
 use crate::matcher::is_domain_at;
+use crate::pattern::folder_ends;
 use crate::text::{Mac, Network, find_addresses, find_macs, fold_into};
 
 pub(super) struct Finder {
@@ -180,7 +181,11 @@ impl Finder {
             text[start..].starts_with(own)
                 && match entry.is_domain {
                     true => is_domain_at(text, start, end),
-                    false => Edge::Word.allows_start(text, start) && Edge::Word.allows_end(text, end),
+                    false => {
+                        let (opens_start, opens_end) = folder_ends(own, own);
+                        (opens_start || Edge::Word.allows_start(text, start))
+                            && (opens_end || Edge::Word.allows_end(text, end))
+                    }
                 }
         })
     }

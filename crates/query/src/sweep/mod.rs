@@ -2,6 +2,8 @@
 
 mod anchors;
 mod builder;
+mod comments;
+mod disguises;
 mod entry;
 mod feeds;
 mod hosts;

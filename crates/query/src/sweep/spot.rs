@@ -4,6 +4,7 @@ use std::sync::LazyLock;
 
 use regex::{Captures, Regex};
 
+use super::disguises::undisguised;
 use super::entry::{has_shape, refang};
 use super::hosts::{has_usual_ending, host, regex};
 use crate::text::{find_addresses, is_word_char};
@@ -25,10 +26,11 @@ pub(super) fn spot(text: &str, mut found: impl FnMut(&str)) {
             r"(?<agent>{agent})|(?:\\\\)?(?<it>(?:{before})?{name}(?::[0-9]+)?(?:/{path})?)|{folders}"
         ))
     });
-    if text.len() < 12 && !text.contains(['.', ':']) {
+    if text.len() < 8 && !text.contains(['.', ':']) {
         return;
     }
-    let text = refang(text);
+    let text = undisguised(text);
+    let text = refang(&text);
     let rest = NAMED.replace_all(&text, |seen: &Captures<'_>| {
         let Some(it) = seen.name("it") else {
             return if seen.name("agent").is_some() { " ".to_owned() } else { seen[0].to_owned() };

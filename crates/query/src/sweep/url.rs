@@ -140,7 +140,7 @@ impl Url {
     pub(super) fn to_index_expr(&self) -> Expr {
         self.with_paths(self.paths.iter().filter_map(|path| match path {
             Target::Word(path) if path.starts_with('/') => {
-                Some(Expr::anywhere(Test::Pattern(Pattern::literal(Edge::Open, path, Edge::Word))))
+                Some(Expr::anywhere(Test::Pattern(Pattern { start: Edge::Open, ..Pattern::word(path) })))
             }
             _ => None,
         }))

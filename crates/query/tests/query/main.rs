@@ -9,6 +9,7 @@ mod fixture;
 mod habits;
 mod language;
 mod planted;
+mod published;
 mod random;
 mod real_logs;
 mod short_cuts;

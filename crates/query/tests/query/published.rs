@@ -1,0 +1,127 @@
+//! Lists as feeds publish them and analysts paste them: nothing is lost, and nothing is reported for nothing.
+
+use spoor_query::{IndicatorList, IndicatorMatcher, Matcher, SweepBuffers};
+
+use crate::fixture::for_each_record;
+
+const HASH: &str = "d41d8cd98f00b204e9800998ecf8427e";
+
+fn read(list: &str) -> IndicatorList {
+    IndicatorList::read(list.replace("HASH", HASH).as_bytes()).unwrap()
+}
+
+fn finds(list: &IndicatorList, line: &str) -> bool {
+    let (sweep, mut found) = (IndicatorMatcher::new(&list.indicators), false);
+    for_each_record(line.as_bytes(), |record| {
+        found |= !sweep.find(record, &mut SweepBuffers::default()).is_empty()
+    });
+    found
+}
+
+fn matches(query: &str, line: &str) -> bool {
+    let (matcher, mut found) = (Matcher::new(&spoor_query::parse(query).unwrap().filter).unwrap(), false);
+    for_each_record(line.as_bytes(), |record| found |= matcher.matches(record));
+    found
+}
+
+fn is_no_all_clear(list: &str, line: &str) -> bool {
+    let list = read(list);
+    finds(&list, line) || !list.rejected.is_empty()
+}
+
+#[test]
+fn an_ordinary_feed_gives_its_indicators_and_nothing_else() {
+    for list in [
+        "ioc_value,ioc_type\n203.0.113.5:443,ip:port",
+        r#"[{"ioc": "203.0.113.5:443", "ioc_type": "ip:port"}]"#,
+        "203.0.113.5\n\n# Reference: https://blog.example/post\n# Reference: https://scan.example/HASH/x",
+        "203.0.113.5\n# Source: https://feed.example/hosts\n# See http://blog.example/post for why",
+        "; https://feed.example/drop.txt\n; The DROP List (c) feed.example\n203.0.113.5 ; SBL1",
+        "# feed.example Tracker Botnet C2 IP Blocklist\n203.0.113.5",
+        "ip,file_name,mime_type\n203.0.113.5,i,application/vnd.ms-excel\n203.0.113.5,x86,n/a",
+        "ip,description\n203.0.113.5,U.S. actor with Trojan.Win32.Agent and System.Management.Automation",
+        "url,phish_detail_url\nhttp://evil.example/a,http://feed.example/detail?id=1",
+        "ip,reference\n203.0.113.5,https://blog.example/post",
+    ] {
+        let read = read(list);
+        assert!(read.indicators.len() == 1 && read.rejected.is_empty(), "{list}: {read:?}");
+    }
+}
+
+#[test]
+fn only_a_citation_is_passed_over_in_comments_and_references() {
+    for list in [
+        "# C2: evil.example\n10.1.2.3",
+        "# IOC list\n# C2: evil.example\n10.1.2.3",
+        "# payload http://evil.example/a\n10.1.2.3",
+        "# http://evil.example/a\n10.1.2.3",
+        "# Phishing from evil.example\n\n10.1.2.3",
+        "10.1.2.3\n# See hxxp://evil.example/a",
+        "10.1.2.3\n# http://evil.example/a?ref=source",
+        "ip,reference\n10.1.2.3,hxxp://evil[.]example/a",
+        r#"{"previous": ["evil.example"], "current": ["10.1.2.3"]}"#,
+        r#"[{"type": "link", "value": "hxxp://evil[.]example/a"}, {"value": "10.1.2.3"}]"#,
+    ] {
+        assert!(is_no_all_clear(list, "GET http://evil.example/a"), "{list}");
+    }
+}
+
+#[test]
+fn an_indicator_is_read_through_escapes_spaces_and_wide_letters() {
+    for list in [
+        r#"seen "http:\/\/evil.example\/a" twice"#,
+        r"log\tevil.example\tblocked",
+        "http%3A%2F%2Fevil.example%2Fa",
+        "evil dot example",
+        "evil . example",
+        "evil[,]example",
+        "203 .0 .113 .9",
+        "203. 0. 113. 9",
+        "２０３．０．１１３．９",
+    ] {
+        assert!(finds(&read(list), "203.0.113.9 GET http://evil.example/a"), "{list}: {:?}", read(list));
+    }
+    for list in ["203.0.113.[1-20]", "203.0.113.{8,9}"] {
+        assert!(is_no_all_clear(&format!("a.example\n{list}"), "from 203.0.113.9"), "{list}");
+    }
+    assert_eq!(read(r"C:\test.com").indicators.len(), 1);
+}
+
+#[test]
+fn a_folder_is_found_inside_a_path() {
+    let line = r"ran C:\Users\ann\AppData\Temp\a.exe from /home/ann/.cache/x";
+    for (term, is_found) in [
+        (r"\Temp\", true),
+        (r"C:\Users\", true),
+        (r"\AppData\Temp\a.exe", true),
+        ("/.cache/", true),
+        (r"\Tem", false),
+        (r"emp\", false),
+        ("/ann", false),
+    ] {
+        let list = read(term);
+        assert_eq!(matches(&format!("\"{term}\""), line), is_found, "{term}");
+        assert_eq!(finds(&list, line), is_found, "{term}");
+        assert_eq!(matches(&list.indicators[0].to_expr().to_string(), line), is_found, "{term}");
+    }
+}
+
+#[test]
+#[ignore = "known issue: an IPv6 address joined to a port of up to four digits is read only as a longer address"]
+fn known_issue_silent_zero_by_definition() {
+    assert!(matches("2001:db8::1", "connection from 2001:db8::1:443 closed"));
+}
+
+#[test]
+#[ignore = "known issue: a sweep passes over a plain URL that its list gives as a citation"]
+fn known_issue_sweep_passes_over_citations() {
+    assert!(is_no_all_clear("ip,reference\n10.1.2.3,http://evil.example/a", "GET http://evil.example/a"));
+}
+
+#[test]
+#[ignore = "known issue: of a range in two columns or joined by `to`, a sweep searches only for the ends"]
+fn known_issue_sweep_takes_range_for_its_ends() {
+    for list in ["start_ip,end_ip\n203.0.113.0,203.0.113.255", "203.0.113.1 to 203.0.113.20"] {
+        assert!(is_no_all_clear(list, "from 203.0.113.9"), "{list}");
+    }
+}

@@ -1,0 +1,11 @@
+# A sweep took escaped or spaced indicators for text
+
+**How it showed.** `http:\/\/evil.example\/a`, `evil dot example`, `203 .0 .113 .9`, full-width digits and `203.0.113.[1-20]` were searched for letter for letter, and gave an all-clear.
+
+**Cause.** The finder of indicators undid only defanging.
+
+**Fix.** It undoes these too (`sweep/disguises.rs`), and the text is still searched for as written. A range in brackets is reported.
+
+**Test.** `an_indicator_is_read_through_escapes_spaces_and_wide_letters` in `crates/query/tests/query/published.rs`.
+
+**Left.** Of a range in two columns or joined by `to`, only the ends are searched for (`known_issue_sweep_takes_range_for_its_ends`). The same forms also give the two ends of a connection.
