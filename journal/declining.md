@@ -8,15 +8,11 @@ A node may be alive and unable: a wrong role, a firewall before one bucket, a lo
 | A register | Needs a commit from a node that is in trouble, and a clock to expire |
 | **In heartbeats, and the leader's roster** | No format. A new leader starts from what it last heard, so duties do not flap |
 
-A duty is declined after 20 s of failures, for five minutes, and then comes back for another try. A listing that hangs fails after 30 s, so the
-sources of such a node wait about 50 s in every six minutes. Only three nodes try, since each lists the whole source, and what fails on all is no node's
+A duty is declined after 20 s of failures, for five minutes, and then comes back for another try. A listing that gets no reply for 20 s counts as that, so the
+sources of such a node wait about 20 s in every six minutes. Only three nodes try, since each lists the whole source, and what fails on all is no node's
 fault. Nothing is declined while the index is out of reach, nor because a receiver refuses.
 
 Each node with peers also makes one conditional write in 30 s, which is refused and leaves no version, and a follower one more read in 15 s. At 1,000 nodes that is
 about 38 writes and 67 reads a second.
 
 Loops that panic are started again, the catalog's too: its state is a series of immutable views, so a restart finds nothing half done.
-
-**Left.** A source that has notifications is listed only every 90 s. If one is lost while its node's listings hang, the file waits for that, the timeout and the decline: up to
-140 s. One simulation seed of 5,000 failed so, after 127 s, and `known_issue_unannounced_file_behind_hung_listing` shows it. Counting the 20 s from when the listing
-began, and not from its timeout, would make it 110 s. That has not been tried.

@@ -178,6 +178,11 @@ impl Catalog {
         self.node.duty_failed(duty, cause);
     }
 
+    /// For a duty that has already been stuck for that long.
+    pub fn duty_stalled(&self, duty: &str, cause: &str) {
+        self.node.duty_stalled(duty, cause);
+    }
+
     pub fn duty_worked(&self, duty: &str) {
         self.node.duty_worked(duty);
     }

@@ -24,7 +24,7 @@ pub use clock::store_time;
 pub use directory::{directory_e_tag, has_grown, is_draft, is_staged, remove_staged_files};
 pub use hedge::Hedger;
 pub use keys::{is_addressable, object_key, object_path};
-pub use listing::{list_folder_by_folder, while_pages_come};
+pub use listing::{list_folder_by_folder, pages_stop, while_pages_come};
 pub use object_store::path::Path;
 pub use open::{Location, OpenError, open};
 pub use pace::Priority;

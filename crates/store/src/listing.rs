@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use object_store::{Error, ObjectMeta, ObjectStoreExt, Result};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until};
 
 use crate::{ReadError, Store, object_path};
 
@@ -24,17 +24,23 @@ pub(crate) fn note_page() {
 /// ones, which a listing's stream does not show.
 pub async fn while_pages_come<T>(patience: Duration, listing: impl Future<Output = T>) -> Option<T> {
     let watched = async {
-        let mut listing = std::pin::pin!(listing);
-        loop {
-            let last = LAST_PAGE.with(Cell::get);
-            match timeout_at(last + patience, &mut listing).await {
-                Ok(listed) => return Some(listed),
-                Err(_) if LAST_PAGE.with(Cell::get) == last => return None,
-                Err(_) => {}
-            }
+        tokio::select! {
+            biased;
+            listed = listing => Some(listed),
+            () = pages_stop(patience) => None,
         }
     };
     LAST_PAGE.scope(Cell::new(Instant::now()), watched).await
+}
+
+/// Inside [`while_pages_come`], waits until the server has given no page for this long.
+pub async fn pages_stop(patience: Duration) {
+    let mut awaited = None;
+    while let Ok(last) = LAST_PAGE.try_with(Cell::get)
+        && awaited.replace(last) != Some(last)
+    {
+        sleep_until(last + patience).await;
+    }
 }
 
 /// The objects above `after` in order, at least up to `through`, by requests none of which starts inside a folder

@@ -50,6 +50,12 @@ impl Node {
         }
     }
 
+    pub fn duty_stalled(&self, duty: &str, cause: &str) {
+        if self.reached_store.load(Relaxed) {
+            self.failures.lock().decline(duty, cause, Instant::now());
+        }
+    }
+
     pub fn duty_worked(&self, duty: &str) {
         self.failures.lock().forgive(duty);
     }

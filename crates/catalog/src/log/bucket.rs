@@ -18,8 +18,8 @@ use crate::{CatalogError, Snapshot, codec};
 const HEAD: &str = "catalog/head";
 const OBJECTS: &str = "catalog/objects";
 const PROBE: &str = "catalog/probe";
-const PROBE_LIMIT: Duration = Duration::from_secs(5);
-const PROBE_PAUSE: Duration = Duration::from_secs(1);
+const PROBES_IN_FLIGHT: usize = 4;
+const PROBE_PAUSE: Duration = Duration::from_secs(2);
 /// Encoding a snapshot of more segments than this can take long enough to delay heartbeats.
 const SMALL_SNAPSHOT_SEGMENTS: usize = 1_000;
 
@@ -227,9 +227,10 @@ impl Bucket {
                 Err(error) => Err(error),
             }
         };
-        while !matches!(timeout(PROBE_LIMIT, attempt()).await, Ok(Ok(()))) {
-            sleep(PROBE_PAUSE).await;
-        }
+        // None is given up for being slow, since the store may be as slow for every node.
+        let moments = stream::iter([()]).chain(stream::repeat(()).then(|()| sleep(PROBE_PAUSE)));
+        let attempts = moments.map(|()| attempt()).buffer_unordered(PROBES_IN_FLIGHT);
+        attempts.any(|outcome| std::future::ready(outcome.is_ok())).await;
     }
 
     pub async fn discard(&self, name: Name) {

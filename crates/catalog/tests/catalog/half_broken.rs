@@ -134,3 +134,23 @@ async fn a_loop_that_panics_is_started_again_and_named() {
     seconds(300.0).await;
     assert!(owner.owns("chore") && other.declined().is_empty());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_is_as_slow_for_everyone_makes_no_node_unable() {
+    for stall in [2, 3, 4, 5, 6, 8].map(Duration::from_secs) {
+        let cluster = Cluster::tiny();
+        let nodes = with_stored_ledger(&cluster, 3).await;
+        let leader = nodes[1].leader_changes();
+        nodes
+            .iter()
+            .for_each(|node| node.store.set_faults(Faults { stall_rate: 1.0, stall, ..Faults::s3() }));
+        for _ in 0..300 {
+            seconds(1.0).await;
+            for node in &nodes {
+                assert!(node.declined().is_empty(), "{stall:?}: {:?}", node.declined());
+                assert_eq!(node.members().len(), 3, "{stall:?}");
+            }
+        }
+        assert!(!leader.has_changed().unwrap(), "{stall:?}");
+    }
+}

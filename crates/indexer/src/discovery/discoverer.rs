@@ -13,7 +13,7 @@ use super::pace::{Arrivals, BucketSources, Kind, POLL};
 use super::pending::Pending;
 use super::ranges::{Listed, Ranges, Scan, Unqueued};
 use super::reconcile::{Missing, Reconciler, Scanned};
-use super::remote::{Answer, Order};
+use super::remote::{Answer, Order, duty};
 use super::session::{self, SessionEvent};
 use super::sqs::{self, QueueHealth};
 use crate::age::{Age, UNKNOWN};
@@ -27,6 +27,7 @@ const ALLOWANCE_UNTIL_TOLD: u64 = 20_000;
 const FAILING_FOR_MAX: Duration = Duration::from_secs(8);
 /// The machines of one store agree on the time to within this.
 const DATES_DIFFER_BY: Duration = Duration::from_secs(1);
+const STALLED: &str = "the listing gets no reply";
 
 type Reply = oneshot::Sender<Answer>;
 
@@ -401,6 +402,10 @@ impl Discoverer {
         let all_queued_at = everything.filter(|_| unqueued.files == 0);
         self.all_listed_at = self.all_listed_at.max(everything.filter(|_| !unqueued.fresh));
         self.release_waiters(all_queued_at, now);
+        let stall = self.listing.as_ref().is_some_and(|(it, _)| it.is_stalled()).then_some(STALLED);
+        if let Some(cause) = stall {
+            self.node.catalog.duty_stalled(&duty(self.source.id), cause);
+        }
 
         let (totals, queue) = (self.pending.totals(now), self.queue_health.lock().clone());
         let oldest_pending = totals.oldest.max(unqueued.oldest.map(|age| age.at(now)));
@@ -415,7 +420,7 @@ impl Discoverer {
             skipped_names: self.listing.as_ref().map_or_else(Vec::new, |(_, ranges)| ranges.drafts()),
             bytes_pending: totals.bytes + unqueued.bytes,
             last_file_at: self.last_file_at,
-            listing_error: self.failing.as_ref().map(|(cause, _)| cause.clone()),
+            listing_error: self.failing.as_ref().map(|(cause, _)| cause.as_str()).or(stall).map(Into::into),
             indexing_error: totals.trouble,
             queue_error: queue.error,
             unknown_notifications: queue.unknown_messages,

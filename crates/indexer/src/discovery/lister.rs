@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::TryStreamExt;
@@ -9,7 +10,7 @@ use object_store::ObjectStoreExt;
 use spoor_model::Source;
 use spoor_store::{
     Hedger, Location, ReadError, Refusal, Store, is_addressable, is_draft, list_folder_by_folder,
-    object_path, while_pages_come,
+    object_path, pages_stop, while_pages_come,
 };
 use tokio::time::Instant;
 
@@ -22,6 +23,8 @@ use crate::node::{Node, Place};
 const S3_PAGE_FILES: usize = 1_000;
 const DIRECTORY_PAGE_FILES: usize = 5_000;
 const LISTING_TIMEOUT: Duration = Duration::from_secs(30);
+/// A source with notifications is listed only every 90 s, so another node must try before the timeout.
+const STALLED_AFTER: Duration = Duration::from_secs(20);
 /// Tells the hedger that a listing takes longer than a small read.
 const LISTING_WEIGHT_BYTES: u64 = 16 << 20;
 
@@ -35,6 +38,7 @@ pub(crate) struct Lister {
     /// With its slash, if it lies inside the source.
     index_area: Option<String>,
     excluded: Exclusions,
+    stalled: AtomicBool,
 }
 
 /// By the folder at `root`, which may not be a source yet, or by any source.
@@ -78,7 +82,15 @@ impl Lister {
         };
         let excluded = Exclusions::of_globs(exclude)?;
         let is_at_aws = cloud.server_of(access).is_none();
-        Ok(Self { store, hedger: Hedger::default(), is_at_aws, walker, index_area, excluded })
+        Ok(Self {
+            store,
+            hedger: Hedger::default(),
+            is_at_aws,
+            walker,
+            index_area,
+            excluded,
+            stalled: false.into(),
+        })
     }
 
     /// It also leaves out the files that belong to other sources now.
@@ -95,6 +107,21 @@ impl Lister {
     pub(super) async fn folders(&self, limit: Duration) -> Option<Folders> {
         let (walker, deadline) = (self.walker.clone()?, Instant::now() + limit);
         tokio::task::spawn_blocking(move || walker.folders(deadline)).await.ok()
+    }
+
+    /// Whether a listing has long had no reply, and none has ended since.
+    pub fn is_stalled(&self) -> bool {
+        self.stalled.load(Relaxed)
+    }
+
+    async fn note_stall<T>(&self, listing: impl Future<Output = T>) -> T {
+        let mut listing = std::pin::pin!(listing);
+        tokio::select! {
+            biased;
+            listed = &mut listing => return listed,
+            () = pages_stop(STALLED_AFTER) => self.stalled.store(true, Relaxed),
+        }
+        listing.await
     }
 
     pub fn excludes(&self, key: &str) -> bool {
@@ -115,9 +142,9 @@ impl Lister {
             }
             None => {
                 let listing = self.hedger.run(LISTING_WEIGHT_BYTES, |_| self.bucket_page(after, through));
-                let listed =
-                    while_pages_come(LISTING_TIMEOUT, listing).await.ok_or("the listing timed out")?;
-                listed.map_err(|error| Refusal::explain(&error))?
+                let listed = while_pages_come(LISTING_TIMEOUT, self.note_stall(listing)).await;
+                self.stalled.store(false, Relaxed);
+                listed.ok_or("the listing timed out")?.map_err(|error| Refusal::explain(&error))?
             }
         };
         // Room to grow, so that listing this range again takes one request.

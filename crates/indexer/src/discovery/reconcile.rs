@@ -76,6 +76,10 @@ impl Reconciler {
         self.lister.page_files()
     }
 
+    pub fn is_stalled(&self) -> bool {
+        self.lister.is_stalled()
+    }
+
     pub async fn scan(&self, scan: &Scan) -> Result<Scanned, String> {
         let review = self.review();
         let page = self.lister.page(&scan.after, scan.through.as_deref(), scan.due).await?;

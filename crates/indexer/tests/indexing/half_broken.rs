@@ -126,8 +126,7 @@ async fn known_issue_lag_of_file_uploaded_again() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known issue: a file whose notification is lost waits up to 140 s if its source's node hangs in listing"]
-async fn known_issue_unannounced_file_behind_hung_listing() {
+async fn an_unannounced_file_behind_a_hung_listing_is_found_within_two_minutes() {
     for phase in (0..90).step_by(15) {
         let cluster = only_discovering(3).await;
         add_sources(&cluster).await;
