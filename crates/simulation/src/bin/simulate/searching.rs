@@ -164,9 +164,7 @@ fn judge(world: &World, saved: &Versions, answer: &Answer, began: Instant) -> Re
             source_name(name.source) == gap.source && (gap.from..gap.to).contains(&name.time())
         };
         let mut named = history.landed.iter().filter(|(name, _)| is_named(name));
-        if world.outages.lock().excuse(&gap.reason, began)
-            || gap.reason == COLLECTED && world.may_have_lost_pins(began)
-        {
+        if world.outages.lock().excuse(&gap.reason, began) {
             excused.extend(named.map(|(name, _)| name));
             continue;
         }
