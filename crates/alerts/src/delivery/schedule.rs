@@ -179,7 +179,7 @@ impl Schedule {
         (turn.failures, turn.ready_at) = (0, now + FIRST_HUSH);
     }
 
-    /// If text had to be left out, the next rejection is believed at once.
+    /// If text had to be left out, the second rejection is believed. The first may come from one bad server of two.
     pub fn succeeded(&mut self, key: Queue, left_out_text: bool, now: Instant) {
         (self.failures_in_a_row, self.retry_at) = (0, now);
         // What was set aside is late already, and no sign of a rule that keeps firing.
@@ -187,7 +187,7 @@ impl Schedule {
         let turn = self.end(key, now);
         turn.hush = (turn.hush * 2).max(FIRST_HUSH).min(longest_hush);
         (turn.failures, turn.ready_at) = (0, now + turn.hush);
-        turn.rejections = if left_out_text { REJECTIONS_TO_LEAVE_OUT_TEXT } else { 0 };
+        turn.rejections = if left_out_text { REJECTIONS_TO_LEAVE_OUT_TEXT - 1 } else { 0 };
     }
 
     pub fn failed(&mut self, key: Queue, retry_after: Option<Duration>, now: Instant) {

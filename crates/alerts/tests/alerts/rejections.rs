@@ -218,3 +218,23 @@ async fn people_soon_get_a_few_messages_after_an_outage() {
         assert!(accepted <= 10, "{kind:?} {accepted}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_broken_server_of_two_does_not_take_the_text_from_every_later_alert() {
+    let cluster = Cluster::new(10);
+    let node = cluster.start("a").await;
+    node.add_rules([word_rule("evil")]).await;
+    node.add_destination("soc", Webhook).await;
+    let requests = std::cell::Cell::new(0);
+    cluster.receiver.answer(move |_| match requests.replace(requests.get() + 1) {
+        nth if nth < 4 || nth % 2 == 0 => Outcome::Rejected { reason: "500".into() },
+        _ => Outcome::Accepted,
+    });
+    for file in 0..10 {
+        node.land(&format!("{file}.log"), "evil").await;
+        node.drained("soc").await;
+    }
+    let accepted = cluster.receiver.requests("soc").into_iter().filter(|it| it.accepted);
+    let with_text = accepted.filter(|it| it.body["data"]["alerts"][0]["raw"] == "evil").count();
+    assert!(with_text >= 9, "{with_text}");
+}
