@@ -4,8 +4,8 @@
 
 **Cause.** The finder of indicators undid only defanging.
 
-**Fix.** It undoes these too (`sweep/disguises.rs`), and the text is still searched for as written. A range in brackets is reported.
+**Fix.** It undoes these too (`sweep/disguises.rs`), and the text is still searched for as written. A range in brackets is reported, and `.0` beside `.255` is read as a block.
 
-**Test.** `an_indicator_is_read_through_escapes_spaces_and_wide_letters` in `crates/query/tests/query/published.rs`.
+**Test.** `an_indicator_is_read_through_escapes_spaces_and_wide_letters` and `a_block_given_by_its_first_and_last_address_is_searched_whole` in `crates/query/tests/query/published.rs`.
 
-**Left.** Of a range in two columns or joined by `to`, only the ends are searched for (`known_issue_sweep_takes_range_for_its_ends`). The same forms also give the two ends of a connection.
+**Left.** Of any other range in two columns or joined by `to`, only the ends are searched for (`known_issue_sweep_takes_range_for_its_ends`). The same forms also give the two ends of a connection.

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::comments::{Comment, is_defanged};
 use super::entry::{has_shape, is_verbatim};
-use super::hosts::{has_usual_ending, host, is_among, is_archive, is_lookalike};
+use super::hosts::{has_usual_ending, host, is_among, is_archive, is_file_name, is_lookalike};
 use super::layout::{Role, tidy, without_folder};
 use super::spot::{holds_any, spot};
 use super::stix::{stix, stix_within};
@@ -131,6 +131,9 @@ impl Builder {
 
     /// A title or a key. Those of fields are often dotted.
     pub fn add_title(&mut self, title: &str) -> Added {
+        if is_file_name(title) && !is_field_name(title) {
+            return self.add_item(title);
+        }
         self.add_spotted(title, |it| !is_field_name(it))
     }
 

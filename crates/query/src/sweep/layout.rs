@@ -1,6 +1,7 @@
 //! Where in a line of a list its indicators stand.
 
 use std::borrow::Cow;
+use std::net::Ipv4Addr;
 use std::sync::LazyLock;
 
 use regex::{Captures, Regex};
@@ -81,6 +82,37 @@ pub(super) fn tidy(text: &str) -> Cow<'_, str> {
 /// The line under the header of a Markdown table.
 pub(super) fn is_rule(line: &str) -> bool {
     line.contains("--") && line.contains('\t') && line.chars().all(|c| "-: \t".contains(c))
+}
+
+/// The fence of a Markdown block, a sheet's `sep=;`, or brackets of JSON that does not parse.
+pub(super) fn is_wrapping(line: &str) -> bool {
+    line.strip_prefix("```")
+        .is_some_and(|language| language.len() < 12 && language.chars().all(char::is_alphabetic))
+        || line.len() == 5 && line.starts_with("sep=")
+        || line.chars().all(|c| "[]{}, ".contains(c))
+}
+
+/// The key and the text of a line of JSON that does not parse as a whole. A number or a bracket has no text.
+pub(super) fn json_member(line: &str) -> Option<(&str, String)> {
+    let (key, value) = line.strip_prefix('"')?.split_once("\":").filter(|(key, _)| !key.contains('"'))?;
+    let value = value.trim().trim_end_matches(',');
+    let has_no_text = is_among("[ { [] {} true false null", value) || value.parse::<f64>().is_ok();
+    Some((key, if has_no_text { String::new() } else { serde_json::from_str(value).ok()? }))
+}
+
+/// `10.1.2.0` beside `10.1.2.255` are the ends of a block. Each is given as a network, or else as a range.
+pub(super) fn blocks(line: &str) -> impl Iterator<Item = String> {
+    static ENDS: LazyLock<Regex> = LazyLock::new(|| {
+        regex(r#"(?-u)\b((?:[0-9]{1,3}\.){3}0)(?: to |"? ?[,;\t] ?"?)((?:[0-9]{1,3}\.){3}255)\b"#)
+    });
+    ENDS.captures_iter(line).filter_map(|ends| {
+        let (from, to) = (ends[1].parse::<Ipv4Addr>().ok()?, ends[2].parse::<Ipv4Addr>().ok()?);
+        let size = to.to_bits().checked_sub(from.to_bits()).filter(|size| *size < 1 << 24)? + 1;
+        Some(match size.is_power_of_two() && from.to_bits() % size == 0 {
+            true => format!("{from}/{}", 32 - size.ilog2()),
+            false => format!("{from}-{to}"),
+        })
+    })
 }
 
 /// The folder is often the one in which the list's author kept the sample.

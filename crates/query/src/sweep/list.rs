@@ -2,9 +2,11 @@
 
 use super::builder::{Added, Builder, IndicatorList, ListError, MAX_LIST_BYTES};
 use super::comments::is_banner;
-use super::entry::has_shape;
+use super::entry::{has_shape, is_verbatim};
 use super::feeds;
-use super::layout::{Role, Table, cells, common_separator, is_comment, is_rule, tidy};
+use super::layout::{
+    Role, Table, blocks, cells, common_separator, is_comment, is_rule, is_wrapping, json_member, tidy,
+};
 use super::spot::holds_any;
 
 impl IndicatorList {
@@ -56,6 +58,17 @@ fn read_lines(text: &str, builder: &mut Builder) -> Added {
             continue;
         }
         builder.line = number;
+        if is_wrapping(trimmed) {
+            continue;
+        }
+        if let Some((key, text)) = json_member(trimmed) {
+            builder.add_title(key)?;
+            builder.add_cell(Role::of(key), text.trim())?;
+            continue;
+        }
+        if !is_comment(trimmed) && !is_verbatim(trimmed) {
+            blocks(trimmed).try_for_each(|block| builder.add_item(&block))?;
+        }
         let next = lines.clone().map(|(_, it)| it).find(|it| !it.trim().is_empty()).unwrap_or_default();
         if let Some(names) = numbered_names(trimmed, next.trim()) {
             names.into_iter().try_for_each(|name| builder.add_item(name))?;

@@ -88,6 +88,36 @@ fn an_indicator_is_read_through_escapes_spaces_and_wide_letters() {
 }
 
 #[test]
+fn what_wraps_a_pasted_list_is_no_entry() {
+    for list in [
+        "```csv\nmutex,note\nqz_lock,x\n```",
+        "sep=;\nmutex;note\nqz_lock;x",
+        "```json\n[{\n  \"mutex\": \"qz_lock\",\n  \"score\": 5,\n  \"tags\": [\n]},\n]\n```",
+    ] {
+        let read = read(list);
+        assert!(
+            finds(&read, "qz_lock") && read.indicators.len() == 1 && read.rejected.is_empty(),
+            "{read:?}"
+        );
+    }
+}
+
+#[test]
+fn a_file_name_that_is_a_key_is_an_entry() {
+    for list in [r#"{"dropper.exe": "HASH", "process.exe": 1}"#, r#""dropper.exe": "HASH","#] {
+        assert!(finds(&read(list), "ran dropper.exe") && read(list).indicators.len() == 2, "{list}");
+    }
+}
+
+#[test]
+fn a_block_given_by_its_first_and_last_address_is_searched_whole() {
+    for list in ["Start\tEnd\temail\n203.0.113.0\t203.0.113.255\t", "203.0.112.0 to 203.0.113.255"] {
+        assert!(finds(&read(list), "from 203.0.113.9") && !finds(&read(list), "from 203.0.114.9"), "{list}");
+    }
+    assert!(is_no_all_clear("\"203.0.112.0\",\"203.0.114.255\"", "from 203.0.113.9"));
+}
+
+#[test]
 fn a_folder_is_found_inside_a_path() {
     let line = r"ran C:\Users\ann\AppData\Temp\a.exe from /home/ann/.cache/x";
     for (term, is_found) in [
@@ -119,9 +149,9 @@ fn known_issue_sweep_passes_over_citations() {
 }
 
 #[test]
-#[ignore = "known issue: of a range in two columns or joined by `to`, a sweep searches only for the ends"]
+#[ignore = "known issue: of a range in two columns or joined by `to` that is no whole block, a sweep searches only for the ends"]
 fn known_issue_sweep_takes_range_for_its_ends() {
-    for list in ["start_ip,end_ip\n203.0.113.0,203.0.113.255", "203.0.113.1 to 203.0.113.20"] {
+    for list in ["start_ip,end_ip\n203.0.113.5,203.0.113.40", "203.0.113.1 to 203.0.113.20"] {
         assert!(is_no_all_clear(list, "from 203.0.113.9"), "{list}");
     }
 }
