@@ -13,7 +13,7 @@ judged. One ledger entry holds it. A version continues a stream if the mark hold
 | A table of streams beside the entries | A second row to keep true, for the same answers |
 | **The mark in the entry, found by clues** | Taken. A moved entry's own ID guards the commit, so only files of one stream conflict |
 
-Clues are the inode with its birth time, the first line with the log's name, and the first line alone. The last counts only for text
+Clues are the inode with its birth time, the first line or the first 4 KiB with the log's name, and the first line alone. The last counts only for text
 that states its times or has kept its file's date. Two files cannot both start a stream under the same inode or name clue.
 
 ## While two files have the text

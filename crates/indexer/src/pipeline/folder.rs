@@ -34,6 +34,8 @@ pub(super) struct Stat {
     pub version: FileVersion,
     /// Stays the same through a rename, and tells a file from an earlier one whose inode it has got.
     pub identity: u64,
+    /// Files of two file systems can have one identity. This differs between nodes and restarts, so it is never stored.
+    pub device: u64,
     /// `None` where the file system does not say.
     pub born: Option<Timestamp>,
     /// When it was last written, moved or linked.
@@ -50,6 +52,7 @@ impl Stat {
         Ok(Self {
             version: FileVersion { etag: directory_e_tag(metadata)?, size: metadata.len(), modified },
             identity: xxh3_64_with_seed(&metadata.ino().to_le_bytes(), born.map_or(0, |it| it.0 as u64)),
+            device: metadata.dev(),
             born,
             changed: time(metadata.ctime(), metadata.ctime_nsec()),
             has_links: metadata.nlink() > 1,

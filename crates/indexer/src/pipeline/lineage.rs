@@ -18,6 +18,8 @@ pub(super) struct Kin {
     /// Likewise, for its links and for what it continues.
     pub logs: Vec<String>,
     pub local: Option<LocalFile>,
+    /// The start of its text, if it is in a directory.
+    pub head: Vec<u8>,
     pub clues: Vec<Clue>,
     /// The entry, under any key, whose text it extends.
     pub continues: Option<FileEntry>,
@@ -85,12 +87,6 @@ pub(super) fn is_unmarked(entry: &FileEntry) -> bool {
     entry.facts.stream.is_none() && (has_lines || !entry.alerts.is_empty())
 }
 
-/// Whether the new lines may be the old ones, corrected. A log that is cut in two often has one second in both parts.
-fn times_meet(old: TimeRange, new: TimeRange) -> bool {
-    let follows = old.from < new.from && old.to <= new.from.plus(std::time::Duration::from_nanos(1));
-    !old.is_empty() && !new.is_empty() && old.overlaps(new) && !follows
-}
-
 /// A version with all that is known of where it comes from.
 pub(super) struct Descent<'a> {
     pub kin: &'a Kin,
@@ -103,6 +99,15 @@ pub(super) struct Descent<'a> {
 impl Descent<'_> {
     fn is_local(&self) -> bool {
         !self.kin.log.is_empty()
+    }
+
+    /// Whether the new lines may be the old ones, corrected. A log that is cut in two often has one second in both
+    /// parts, and a local one may be read before it has any other.
+    fn times_meet(&self, old: TimeRange, new: TimeRange) -> bool {
+        let follows = old.from < new.from
+            && old.to <= new.from.plus(std::time::Duration::from_nanos(1))
+            && (self.is_local() || old.to < new.to);
+        !old.is_empty() && !new.is_empty() && old.overlaps(new) && !follows
     }
 
     fn is_own(&self, entry: &FileEntry) -> bool {
@@ -141,7 +146,7 @@ impl Descent<'_> {
 
     /// Whether it starts in the instant in which an earlier file ended, so that equal lines there are different events.
     pub fn only_follows(&self, times: TimeRange) -> bool {
-        let is_apart = |entry: &FileEntry| is_dated(entry) && !times_meet(stated(entry), times);
+        let is_apart = |entry: &FileEntry| is_dated(entry) && !self.times_meet(stated(entry), times);
         self.rewritten().any(|entry| stated(entry).overlaps(times)) && self.rewritten().all(is_apart)
     }
 
@@ -217,8 +222,8 @@ impl Descent<'_> {
         let has_come_from_elsewhere = self.kin.duplicate_of.is_some()
             || self.kin.continues.as_ref().is_some_and(|entry| entry.name() != self.file.key);
         let has_other_times =
-            is_dated(own) && own.facts.reading == self.reading && !times_meet(stated(own), text.stated);
-        let was_deleted = self.is_local() && own.facts.gone && !times_meet(stated(own), text.stated);
+            is_dated(own) && own.facts.reading == self.reading && !self.times_meet(stated(own), text.stated);
+        let was_deleted = self.is_local() && own.facts.gone && !self.times_meet(stated(own), text.stated);
         self.kin.has_moved
             || has_come_from_elsewhere
             || text.mark.bytes == 0
@@ -257,7 +262,7 @@ impl Descent<'_> {
         let is_superseded = |entry: &&FileEntry| match entry {
             _ if self.is_own(entry) => !matches!(former, Former::Stays { .. }),
             _ if kin.longer.as_ref() == Some(entry) => is_cut_off(entry),
-            _ => times_meet(stated(entry), text.stated) || (!entry.is_listed() && !is_dated(entry)),
+            _ => self.times_meet(stated(entry), text.stated) || (!entry.is_listed() && !is_dated(entry)),
         };
         let superseded = Vec::from_iter(self.rewritten().filter(is_superseded));
         let sources = Vec::from_iter(kin.continues.iter().chain(superseded.iter().copied()));

@@ -6,7 +6,7 @@ use spoor_catalog::Mark;
 use spoor_records::text_of;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
-const FIRST_LINE_BYTES_MAX: u64 = 4 << 10;
+const HEAD_BYTES: u64 = 4 << 10;
 const READ_BYTES: usize = 256 << 10;
 
 /// Takes a text in pieces, and notes its marks at given lengths.
@@ -58,9 +58,16 @@ impl Marker {
     }
 }
 
+/// The start of a stored file's text, as far as it can be decoded.
+pub(super) fn head(stored: &mut dyn Read) -> Vec<u8> {
+    let mut head = Vec::new();
+    text_of(stored).ok().and_then(|text| text.take(HEAD_BYTES).read_to_end(&mut head).ok());
+    head
+}
+
 /// A hash. `None` if the stored file has no text.
 pub(super) fn first_line(stored: &mut dyn Read) -> Option<u64> {
     let mut line = Vec::new();
-    BufReader::new(text_of(stored).ok()?.take(FIRST_LINE_BYTES_MAX)).read_until(b'\n', &mut line).ok()?;
+    BufReader::new(text_of(stored).ok()?.take(HEAD_BYTES)).read_until(b'\n', &mut line).ok()?;
     (!line.is_empty()).then(|| xxh3_64(line.trim_ascii_end()))
 }

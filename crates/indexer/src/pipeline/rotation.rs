@@ -19,6 +19,12 @@ pub(super) fn former_names(key: &str) -> Vec<String> {
     stamp_last.chain(stamp_before_extension).chain(only_compressed).collect()
 }
 
+/// What a numbered file was called before the last rotation, if it was not compressed then.
+pub(super) fn previous_generation(key: &str) -> Option<String> {
+    let (log, number) = uncompressed(key).rsplit_once('.')?;
+    Some(format!("{log}.{}", number.parse::<u32>().ok()?.checked_sub(1)?))
+}
+
 /// Each of those also in the folder above, from which logrotate's `olddir` takes it.
 pub(super) fn earlier_keys(key: &str) -> Vec<String> {
     let with_above = |key: String| {

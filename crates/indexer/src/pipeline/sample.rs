@@ -9,14 +9,14 @@ use std::time::Duration;
 use spoor_catalog::{CatalogError, Clue, FileEntry, FileOutcome, Ledger, LocalFile, Original, Stream};
 use spoor_model::{FileRef, SourceId};
 use spoor_store::{ReadError, has_grown};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::folder::{Folder, Stat};
 use super::lineage::{Kin, is_dated};
 use super::local::explain;
-use super::marks::{Marker, first_line};
+use super::marks::{Marker, first_line, head};
 use super::old_logs::OldLogs;
-use super::rotation::{earlier_keys, uncompressed};
+use super::rotation::{earlier_keys, previous_generation, uncompressed};
 
 /// A log may be written to for this long between being copied and being truncated.
 const COPY_TIME: Duration = Duration::from_secs(60);
@@ -32,6 +32,7 @@ pub(super) struct Sample {
     stat: Stat,
     /// `None` if it has no text.
     pub local: Option<LocalFile>,
+    pub head: Vec<u8>,
 }
 
 /// The streams that a file's clues lead to, apart from the one under its key.
@@ -54,7 +55,9 @@ impl Sample {
         }
         let first_line = first_line(&mut (&file).take(version.size));
         let local = first_line.map(|first_line| LocalFile { identity: stat.identity, first_line });
-        Ok(Self { folder, key: key.clone(), file, size: version.size, stat, local })
+        (&file).rewind().map_err(explain)?;
+        let head = head(&mut (&file).take(version.size));
+        Ok(Self { folder, key: key.clone(), file, size: version.size, stat, local, head })
     }
 
     fn read(&self, marker: Marker) -> Result<Marker, ReadError> {
@@ -118,11 +121,26 @@ impl Sample {
                 .extend(follow(clue_of_log(uncompressed(&self.key), first_line), !is_old, is_rotated).await?);
         }
         let same_start = follow(first_line, false, !is_old).await?;
-        if is_rotated {
-            let live =
-                ledger.displaced(source, log).await?.into_iter().chain(ledger.file(source, log).await?);
-            let is_unfound = |entry: &FileEntry| may_end_in_first_line(entry) && !same_log.contains(entry);
-            same_log.extend(Vec::from_iter(live.filter(is_unfound)));
+        // A clue leads to few streams, and all generations of a table have one first line.
+        let mut more = Vec::new();
+        if log != self.key {
+            more = follow(clue_of_log(log, xxh3_64(&self.head)), false, is_rotated).await?;
+        }
+        let unpacked = [uncompressed(&self.key).to_owned()].into_iter().chain(previous_generation(&self.key));
+        let names = [log.to_owned()].into_iter().chain(unpacked.filter(|_| self.is_compressed()));
+        for name in names.filter(|_| is_rotated) {
+            let named =
+                ledger.displaced(source, &name).await?.into_iter().chain(ledger.file(source, &name).await?);
+            more.extend(named.filter(|entry| {
+                let local = entry.facts.stream.as_ref().and_then(|stream| stream.local);
+                local.is_some_and(|it| it.first_line == first_line)
+                    || (name == log && may_end_in_first_line(entry))
+            }));
+        }
+        for entry in more {
+            if !same_log.contains(&entry) {
+                same_log.push(entry);
+            }
         }
         let is_inode_new = clues[0].newest == Some(0);
         Ok(Candidates { same_inode, same_log, same_start, clues, is_inode_new })
@@ -132,7 +150,7 @@ impl Sample {
     pub fn trace(&self, kin: &mut Kin, own: Option<&FileEntry>, found: Candidates) -> Result<(), ReadError> {
         let Candidates { mut same_inode, mut same_log, mut same_start, .. } = found;
         let is_this_inode = |entry: &FileEntry| identity(entry) == Some(self.stat.identity);
-        same_inode.retain(is_this_inode);
+        same_inode.retain(|entry| is_this_inode(entry) && !self.is_only_namesake(entry.name()));
         same_log.sort_by_key(|entry| std::cmp::Reverse(stream(entry).mark.bytes));
         // Moving and compressing keep a file's date, to the nanosecond.
         let is_unique =
@@ -236,6 +254,13 @@ impl Sample {
         }
     }
 
+    /// Whether the file under that key has this one's identity on another file system, as the logs of cloned hosts do.
+    fn is_only_namesake(&self, key: &str) -> bool {
+        self.folder
+            .stat(key)
+            .is_ok_and(|it| it.identity == self.stat.identity && it.device != self.stat.device)
+    }
+
     fn link_to(&self, entry: &FileEntry) -> Option<Original> {
         let is_shown = entry.outcome != FileOutcome::Forgotten && !entry.facts.gone;
         let stat =
@@ -327,4 +352,59 @@ fn stream(entry: &FileEntry) -> &Stream {
 
 fn identity(entry: &FileEntry) -> Option<u64> {
     stream(entry).local.map(|local| local.identity)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+    use std::sync::Arc;
+
+    use spoor_catalog::FileFacts;
+    use spoor_model::{FileId, TimeRange};
+
+    use super::*;
+    use crate::exclusions::Exclusions;
+
+    #[test]
+    fn one_inode_number_on_two_file_systems_is_two_logs() {
+        let root = tempfile::tempdir().unwrap();
+        fs::write(root.path().join("a"), "evil\n").unwrap();
+        fs::hard_link(root.path().join("a"), root.path().join("b")).unwrap();
+        let folder = Folder::new(root.path().into(), Arc::new(Exclusions::of_globs(&[]).unwrap()));
+        let file = |key: &str| {
+            let version = folder.stat(key).unwrap().version;
+            FileRef { id: FileId(1), source: SourceId(1), key: key.into(), version }
+        };
+        let mut sample = Sample::open(folder.clone(), &file("b")).unwrap();
+        let stream = Stream {
+            id: 1,
+            mark: sample.read(Marker::stopping_at([u64::MAX])).unwrap().mark(),
+            cut: 0,
+            asides: 0,
+            stated: TimeRange::EMPTY,
+            matched: Vec::new(),
+            alerted_as: Vec::new(),
+            is_rewrite: false,
+            has_moved: false,
+            local: sample.local,
+            logs: Vec::new(),
+        };
+        let entry = FileEntry {
+            file: file("a"),
+            outcome: FileOutcome::Indexed { records: 1, log_bytes: 5, time: TimeRange::ALL, warning: None },
+            facts: FileFacts { stream: Some(stream), ..FileFacts::default() },
+            seq: 1,
+            segments: Vec::new(),
+            alerts: Vec::new(),
+        };
+        let is_taken_for_it = |sample: &Sample| {
+            let mut kin = Kin { log: "b".into(), ..Kin::default() };
+            let found = Candidates { same_inode: vec![entry.clone()], ..Candidates::default() };
+            sample.trace(&mut kin, None, found).unwrap();
+            kin.duplicate_of.is_some() || kin.continues.is_some()
+        };
+        assert!(is_taken_for_it(&sample));
+        sample.stat.device += 1;
+        assert!(!is_taken_for_it(&sample));
+    }
 }

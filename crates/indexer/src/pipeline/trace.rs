@@ -1,6 +1,6 @@
 //! Works out what each admitted file is to the entries before it, and so how it is to be judged.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
@@ -117,7 +117,7 @@ async fn trace_local(
         return Ok(());
     }
     let mut candidates = sample.candidates(ledger, source, &kin.log, kin.is_old).await?;
-    kin.clues = std::mem::take(&mut candidates.clues);
+    (kin.clues, kin.head) = (std::mem::take(&mut candidates.clues), sample.head.clone());
     let trace = move || {
         if candidates.is_inode_new
             && own.as_ref().is_none_or(|own| own.facts.generation == 0 && own.facts.stream.is_none())
@@ -177,14 +177,22 @@ pub(super) fn has_lost_original(Admitted { kin, folder, .. }: &Admitted) -> bool
     })
 }
 
-/// Takes out the files that the catalog would refuse beside an earlier one of the batch, since they are of its stream.
+/// Takes out the files that may be of one stream with an earlier one of the batch. They are traced again once that is
+/// committed.
 pub(super) fn leave_out_rivals(files: &mut Vec<Admitted>) {
-    let mut claimed = HashSet::new();
+    let mut claimed = HashMap::<_, Vec<Vec<u8>>>::new();
     files.retain(|Admitted { kin, item, .. }| {
-        let guards = kin.clues.iter().filter(|clue| clue.newest.is_some()).map(|clue| clue.hash);
-        let claims = Vec::from_iter(guards.chain(kin.continues.as_ref().map(FileEntry::stream_id)));
-        let is_free = claims.iter().all(|claim| !claimed.contains(&(item.source.id, *claim)));
-        claimed.extend(claims.into_iter().filter(|_| is_free).map(|claim| (item.source.id, claim)));
+        // The inode's clue comes first. A first line makes rivals only of texts that go on alike.
+        let guards = kin.clues.iter().enumerate().filter(|(_, clue)| clue.newest.is_some());
+        let guards = guards.map(|(at, clue)| (clue.hash, if at == 0 { &[][..] } else { &kin.head }));
+        let claims = Vec::from_iter(guards.chain(kin.continues.as_ref().map(|it| (it.stream_id(), &[][..]))));
+        let is_free = claims.iter().all(|(claim, head)| {
+            let mut heads = claimed.get(&(item.source.id, *claim)).into_iter().flatten();
+            !heads.any(|other| other.starts_with(head) || head.starts_with(other))
+        });
+        for (claim, head) in claims.into_iter().filter(|_| is_free) {
+            claimed.entry((item.source.id, claim)).or_default().push(head.to_vec());
+        }
         is_free
     });
 }

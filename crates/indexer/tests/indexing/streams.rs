@@ -564,3 +564,66 @@ async fn an_equal_line_in_the_second_in_which_its_log_was_emptied_alerts() {
     site.rename("next.tmp", "app.log");
     assert_eq!(site.alerts().await.len(), 2);
 }
+
+fn table(day: usize) -> String {
+    format!("ts,msg\n2026-03-01T{:02}:{:02}:00Z,evil {day}\n", day / 60, day % 60)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn many_tables_with_one_header_and_rotated_names_are_indexed_together() {
+    let (site, staged) = (Site::new().await, tempfile::tempdir().unwrap());
+    fs::write(staged.path().join("export.csv"), table(100)).unwrap();
+    for day in 0..100 {
+        fs::write(staged.path().join(format!("export-20260{day:03}.csv")), table(day)).unwrap();
+    }
+    fs::rename(staged.path(), site.path("exports")).unwrap();
+    assert_eq!(site.alerts().await.len(), 101);
+    let segments = site.cluster.node().catalog.latest().segments().count();
+    assert!(segments < 50, "{segments} commits");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_with_a_header_is_followed_however_many_generations_are_kept() {
+    tokio::join!(keep_many_generations(table), keep_many_generations(|_| "evil\n".into()));
+}
+
+async fn keep_many_generations(table: fn(usize) -> String) {
+    const KEPT: usize = 24;
+    let site = Site::without_source(|_| {}).await;
+    (2..=KEPT).for_each(|number| site.append(&format!("app.csv.{number}.gz"), gzip(&table(KEPT - number))));
+    site.append("app.csv.1", table(KEPT - 1));
+    site.append("app.csv", table(KEPT));
+    site.add_source(Default::default()).await;
+    for day in KEPT + 1..KEPT + 3 {
+        site.cluster.settle().await;
+        for number in (2..day).rev() {
+            site.rename(&format!("app.csv.{number}.gz"), &format!("app.csv.{}.gz", number + 1));
+        }
+        site.cluster.settle().await;
+        site.rename("app.csv.1", "app.csv.2");
+        site.compress("app.csv.2");
+        site.cluster.settle().await;
+        fs::copy(site.path("app.csv"), site.path("app.csv.1")).unwrap();
+        fs::write(site.path("app.csv"), "").unwrap();
+        site.cluster.settle().await;
+        site.append("app.csv", table(day));
+        let totals = totals(&site.cluster).await;
+        assert_eq!((site.alerts().await.len(), totals.records as usize), (day + 1, day + 1));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_object_that_is_corrected_down_to_its_last_instant_is_replaced() {
+    let cluster = Cluster::of(1).await;
+    cluster.add_source().await;
+    for (text, expected) in [
+        (dated(1, "misdated") + &dated(2, "fine"), (2, 0)),
+        (dated(2, "mended") + &dated(2, "fine"), (2, 0)),
+        (dated(1, "misdated") + &dated(2, "fine"), (2, 0)),
+        (dated(2, "the next part") + &dated(3, "of a log"), (4, 1)),
+    ] {
+        cluster.put("a.log", text.clone()).await;
+        let totals = totals(&cluster).await;
+        assert_eq!((totals.records, totals.files_gone), expected, "{text}");
+    }
+}

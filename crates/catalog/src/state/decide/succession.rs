@@ -142,7 +142,8 @@ impl Draft<'_> {
         Ok(entries)
     }
 
-    /// Gives the files that would start a stream beside one which they have not seen.
+    /// Gives the files that would start a stream beside one which they have not seen. Those of one commit have seen
+    /// each other.
     fn leave_clues(&mut self, files: &[PublishedFile]) -> Result<Vec<FileId>, Stop> {
         let streams =
             files.iter().filter_map(|new| Some((new, new.facts.stream.as_ref()?.id, new.log.as_ref()?)));
@@ -153,10 +154,10 @@ impl Draft<'_> {
         let (mut lists, mut overtaken) = (BTreeMap::new(), Vec::new());
         for (((new, stream, clue), key), row) in clues.into_iter().zip(&keys).zip(self.read(&keys)?) {
             let stored: Vec<Lead> = row.map(|row| codec::decode(row)).transpose()?.unwrap_or_default();
-            let leads = lists.entry(key.clone()).or_insert(stored);
-            if clue.newest.is_some_and(|newest| newest != leads.first().map_or(0, |lead| lead.stream)) {
+            if clue.newest.is_some_and(|newest| newest != stored.first().map_or(0, |lead| lead.stream)) {
                 overtaken.push(new.file.id);
             }
+            let leads = lists.entry(key.clone()).or_insert(stored);
             leads.retain(|lead| lead.stream != stream);
             leads.insert(0, Lead { name: new.file.key.clone(), stream });
             leads.truncate(LEADS_PER_CLUE);
