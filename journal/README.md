@@ -2,7 +2,7 @@
 
 One entry for each design decision: the problem, the options with their measured numbers, and what went wrong.
 The numbers are those of the day; [performance.md](../docs/performance.md) has the current ones, and
-[experiments/](../experiments/README.md) the code that lost.
+[experiments/](../experiments/README.md) the code that lost. [bugs/](bugs) has an entry for each bug: how it showed, its cause, its fix and its test.
 
 The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against which later versions are measured.
 
@@ -12,6 +12,8 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [gzip-seek-points](gzip-seek-points.md) | Entering a gzip file in the middle, and keeping the windows small |
 | [parsing](parsing.md) | A JSON parser of our own, and recognising formats line by line |
 | [event-times](event-times.md) | The time of any record: unknown fields, zones, stack traces, and blocks of earlier releases |
+| [third-edition](third-edition.md) | Mending times and fields while old blocks read as before |
+| [streams](streams.md) | Knowing a log by its text, through growth and rotation |
 | [asides](asides.md) | Searching titles and headers without counting them; pages, depth, and files cut short |
 | [strays](strays.md) | Keeping a line from 2099 out of every search |
 | [decoding](decoding.md) | Finding text behind any encoding, and what negation means then |
@@ -39,6 +41,8 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | The catalog | |
 |---|---|
 | [catalog](catalog.md) | A commit log of our own in the bucket, or SlateDB |
+| [declining](declining.md) | Moving duties off a node that is alive but unable |
+| [histories](histories.md) | Keeping a node to its own index, through copies and rollbacks |
 | [failover](failover.md) | Who replaces the leader, and when |
 | [large-clusters](large-clusters.md) | What 1,000 nodes cost their leader |
 | [directory-store](directory-store.md) | Compare-and-swap on a directory |
@@ -64,6 +68,8 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [search-overload](search-overload.md) | Admitting hunts, and pacing scans beside them |
 | [repeated-hunts](repeated-hunts.md) | Remembering hunts without giving a stale answer |
 | [access](access.md) | One port, the audit log, and what is safe by default |
+| [audit-order](audit-order.md) | Storing an audit record before its search or change |
+| [sweep-lists](sweep-lists.md) | Finding every indicator in a list of any shape |
 | [sealing](sealing.md) | Sealing the nodes' key and the destinations' secrets |
 
 | Detection | |
@@ -71,6 +77,7 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [sigma](sigma.md) | Reading and routing Sigma, checked against another engine |
 | [rule-matching](rule-matching.md) | Thousands of rules on every record |
 | [counting-rules](counting-rules.md) | Windows when files come in any order, and with no clock to trust |
+| [counting-keeps-its-inputs](counting-keeps-its-inputs.md) | Late matches, memory, and rebuilding lost windows |
 | [alert-delivery](alert-delivery.md) | Delivery when one rule matches a million lines |
 
 | Checking and measuring | |
@@ -80,6 +87,7 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [stand-in-store](stand-in-store.md) | A stand-in for S3, and where it is kinder |
 | [simulation](simulation.md) | The deterministic simulation, and the planted faults that it catches |
 | [promise-checks](promise-checks.md) | Checking the promises from outside, on ten machines |
+| [changed-promises](changed-promises.md) | The promises whose wording a fix changed, and why |
 | [twelve-machines](twelve-machines.md) | The peak with routers, beside 0.2.0, and why its targets are missed |
 | [scale](scale.md) | 5 TB and a year's load on up to 1,000 machines, and where it broke |
 | [peers](peers.md) | Comparing fairly with Quickwit, ClickHouse, VictoriaLogs and DuckDB |
