@@ -5,6 +5,6 @@ first 1,000 indicators.
 
 **Cause.** Records were uploaded on a timer.
 
-**Fix.** The record is uploaded while the search begins, and the answer waits for it. See [audit-order](../audit-order.md).
+**Fix.** The search waits until its record is stored. See [audit-order](../audit-order.md).
 
 **Test.** `crates/cli/tests/operation/audit.rs`, `reads_that_were_answered_are_recorded_whole_though_the_node_is_killed`.

@@ -200,3 +200,24 @@ async fn a_password_in_a_url_that_is_refused_is_not_recorded() {
     }
     assert_eq!(audited(&cluster, &admin, "hunter2").await, [""; 0]);
 }
+
+/// One that did would fill its outlet with nobody to read it, and be ended for that.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_search_does_not_run_while_its_record_waits() {
+    let site = Site::new().await;
+    let cluster = site.start().await;
+    site.put("web/a.log", "2026-03-01T00:00:00Z user=ann\n").await;
+    cluster.add_source("web", "s3://site/web").await.unwrap();
+    cluster.wait_until_indexed().await.unwrap();
+    let before = site.stats().await;
+    let log_reads =
+        async || site.stats().await.since(&before).sum("site/web", &[spoor_lab::store::Kind::Get]).requests;
+    site.set_faults(Faults { error_rate: 1.0, only: Some("site/index/audit/".into()), ..Faults::default() })
+        .await;
+    assert!(cluster.client(0).search("ann | count by user").await.is_err());
+    assert_eq!(log_reads().await, 0);
+    site.set_faults(Faults::default()).await;
+    let answered = || async { Ok(cluster.client(0).search("ann | count by user").await.ok()) };
+    assert_eq!(wait_for("the audit log to recover", PATIENCE, answered).await.unwrap().rows.len(), 1);
+    assert!(log_reads().await > 0);
+}

@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 use spoor_catalog::Catalog;
 use spoor_model::Environment;
 use spoor_store::Store;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use self::source::OwnSource;
 pub(crate) use self::source::allowed_settings;
@@ -24,13 +24,14 @@ use crate::error::ApiError;
 const FOLDER: &str = "audit";
 /// As long as a search waits for a bucket that throttles.
 const PATIENCE: Duration = Duration::from_secs(20);
+const USUAL_UPLOAD: Duration = Duration::from_millis(200);
 /// For what must go ahead without its record, or has one already.
 const SHORT_PATIENCE: Duration = Duration::from_secs(2);
 
 pub(crate) struct Audit {
     uploads: Uploads,
     source: Arc<OwnSource>,
-    node: String,
+    catalog: Catalog,
     environment: Environment,
 }
 
@@ -39,18 +40,27 @@ pub(crate) struct Entry {
     /// What each line about the act begins with.
     head: Value,
     upload: Result<Upload, ApiError>,
+    catalog: Catalog,
 }
 
 impl Audit {
     pub fn start(catalog: Catalog, store: Store, index_url: &str, environment: Environment) -> Self {
-        let node = catalog.me().address.clone();
-        let source = OwnSource::start(catalog, format!("{index_url}/{FOLDER}"));
-        Self { uploads: Uploads::new(store, environment.clone(), source.clone()), source, node, environment }
+        let source = OwnSource::start(catalog.clone(), format!("{index_url}/{FOLDER}"));
+        Self {
+            uploads: Uploads::new(store, environment.clone(), source.clone()),
+            source,
+            catalog,
+            environment,
+        }
     }
 
     pub fn begin(&self, caller: &Caller, action: &str, details: Value) -> Entry {
         let head = self.head(caller);
-        Entry { upload: self.uploads.add_unless_full(record::lines(&head, action, details)), head }
+        Entry {
+            upload: self.uploads.add_unless_full(record::lines(&head, action, details)),
+            head,
+            catalog: self.catalog.clone(),
+        }
     }
 
     /// For an act that no fault of the log may hold up. Its record is stored as soon as it can be.
@@ -58,7 +68,7 @@ impl Audit {
         let head = self.head(caller);
         let upload = self.uploads.add(record::lines(&head, action, details));
         let _ = timeout(SHORT_PATIENCE, upload.clone()).await;
-        Entry { head, upload: Ok(upload) }
+        Entry { head, upload: Ok(upload), catalog: self.catalog.clone() }
     }
 
     /// Adds what came of a change, and sees to it that `status --wait` from now on covers both records.
@@ -82,26 +92,36 @@ impl Audit {
             "time": self.environment.now(),
             "user": caller.name,
             "client": caller.address.ip(),
-            "node": self.node,
+            "node": self.catalog.me().address,
             "request": format!("{:016x}", self.environment.random()),
         })
     }
 }
 
 impl Entry {
-    /// Lets a read begin at once, and gives its answer only when the record is stored.
+    /// Begins a read once its record is stored. One that ran meanwhile would look as if its client had stopped reading.
     pub async fn before<T, E: Into<ApiError>>(
         self,
         read: impl Future<Output = Result<T, E>>,
     ) -> Result<T, ApiError> {
-        Ok(tokio::try_join!(async { read.await.map_err(E::into) }, self.stored())?.0)
+        self.stored().await?;
+        read.await.map_err(E::into)
     }
 
     pub async fn stored(&self) -> Result<(), ApiError> {
-        timeout(PATIENCE, self.upload.clone()?).await.map_err(|_| {
-            ApiError::unavailable(
-                "the audit log cannot be written: the store does not take it from this node",
-            )
-        })
+        // A node that knows that it has lost the store says so at once, so that its client can ask another.
+        let store_is_lost = async {
+            sleep(USUAL_UPLOAD).await;
+            match self.catalog.confirmed().await {
+                Ok(_) => std::future::pending().await,
+                Err(error) => error,
+            }
+        };
+        let unwritable = "the audit log cannot be written: the store does not take it from this node";
+        tokio::select! {
+            biased;
+            stored = timeout(PATIENCE, self.upload.clone()?) => stored.map_err(|_| ApiError::unavailable(unwritable)),
+            error = store_is_lost => Err(error.into()),
+        }
     }
 }

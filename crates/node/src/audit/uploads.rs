@@ -5,13 +5,16 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use object_store::path::Path;
 use parking_lot::Mutex;
 use spoor_model::Environment;
 use spoor_search::SearchError;
 use spoor_store::{Store, object_path, put_immutable};
 use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
 use tokio_util::task::TaskTracker;
 
 use super::FOLDER;
@@ -24,6 +27,8 @@ const UPLOADS_AT_ONCE: usize = 4;
 const LONG_BYTES: usize = 256 << 10;
 /// For each lane.
 const WAITING_BYTES_MAX: usize = 64 << 20;
+const TRY_ALLOWANCE: Duration = Duration::from_secs(3);
+const SLOW_BYTES_PER_SECOND: u64 = 100_000;
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 /// Ends once the records are stored.
@@ -101,11 +106,52 @@ impl Lane {
         // A file keeps its name across failed uploads, so one whose reply was lost is not written twice.
         let name = format!("{}-{:016x}.jsonl", time.strftime("%Y/%m/%d/%H/%M%S"), self.environment.random());
         let path = object_path(&format!("{FOLDER}/{name}"));
-        while let Err(error) = put_immutable(&self.store, &path, lines.clone()).await {
-            tracing::warn!(%error, "audit records wait for the next try");
-            tokio::time::sleep(RETRY_PAUSE).await;
-        }
+        store_in_the_end(&self.store, &path, &lines).await;
         self.waiting_bytes.fetch_sub(lines.len(), Relaxed);
         self.source.has_files();
+    }
+}
+
+/// Searches wait for this, and the store's client takes longer than they do to give up on a dead connection. So a
+/// try that is late gets another beside it.
+async fn store_in_the_end(store: &Store, path: &Path, lines: &Bytes) {
+    let allowed = TRY_ALLOWANCE + Duration::from_secs(lines.len() as u64 / SLOW_BYTES_PER_SECOND);
+    let mut tries = FuturesUnordered::new();
+    loop {
+        tries.push(put_immutable(store, path, lines.clone()));
+        match timeout(allowed, tries.select_next_some()).await {
+            Ok(Ok(())) => return,
+            Ok(Err(error)) => {
+                tracing::warn!(%error, "audit records wait for the next try");
+                sleep(RETRY_PAUSE).await;
+            }
+            Err(_) => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::memory::InMemory;
+    use spoor_store::testing::{Faults, FaultyStore};
+    use tokio::time::Instant;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn an_upload_does_not_wait_for_connections_that_have_died() {
+        let dead = Faults { stall_rate: 1.0, stall: Duration::from_secs(30), ..Faults::default() };
+        let faulty = FaultyStore::new(Arc::new(InMemory::new()), 1, dead);
+        let (store, path, began): (Store, _, _) = (Arc::new(faulty.clone()), "a".into(), Instant::now());
+        let new_ones_work = async {
+            sleep(Duration::from_secs(8)).await;
+            faulty.set_faults(Faults::default());
+        };
+        let lines = Bytes::from("{}\n");
+        // So many that the store client's own budget for hedges is soon spent.
+        let uploads = futures::future::join_all((0..30).map(|_| store_in_the_end(&store, &path, &lines)));
+        tokio::join!(uploads, new_ones_work);
+        assert!(began.elapsed() < Duration::from_secs(15), "{:?}", began.elapsed());
+        store.get_opts(&path, Default::default()).await.unwrap();
     }
 }
