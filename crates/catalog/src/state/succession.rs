@@ -26,6 +26,8 @@ pub struct Stream {
     pub asides: u64,
     /// Of the records that state their own time.
     pub stated: TimeRange,
+    /// Of those too.
+    pub ends: Option<Ends>,
     /// Hashes of the IDs of the rules that have matched in it, sorted. They outlast the alerts.
     pub matched: Vec<u32>,
     /// The keys that the entry's alerts were raised under.
@@ -37,6 +39,13 @@ pub struct Stream {
     pub local: Option<LocalFile>,
     /// The names that it was written under, of which a local file has several if it was linked or moved.
     pub logs: Vec<String>,
+}
+
+/// Hashes of the first and the last of some records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ends {
+    pub first: u64,
+    pub last: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -27,6 +27,7 @@ use super::stall_detector::StallDetector;
 use super::tools::Tools;
 use super::trace::{self, Untraced};
 use super::trial::{Setup, Trial, Verdict};
+use super::uploaded_rotation;
 use crate::failure::{Failure, damage_is_dismissed, facts_under};
 use crate::node::Node;
 use crate::protocol::LeasedFile;
@@ -353,10 +354,10 @@ impl Job {
                     .into_iter()
                     .zip(outcomes)
                     .for_each(|(at, outcome)| self.outcomes[at] = Some(outcome));
-                self.to_read.clear();
+                let logs = uploaded_rotation::logs_of(&std::mem::take(&mut self.to_read));
                 self.failed.clear();
                 self.node.totals.lock().add(totals);
-                Ok(())
+                uploaded_rotation::forget_repeats(&self.node, logs).await
             }
             // The next lease of those finds out whether the ledger now has their version.
             Err(CommitError::Refused(Refusal::FilesChanged(refused))) if !refused.is_empty() => {
@@ -401,6 +402,7 @@ impl Job {
 /// True if reading the file has shown that it must be judged by another past.
 fn note_misjudgement(admitted: &mut Admitted, FileResult { read, mark, findings, .. }: &FileResult) -> bool {
     let past = &admitted.item.past;
+    admitted.kin.has_old_end = findings.has_old_end;
     if read.is_err() || !admitted.item.runs_rules {
         return false;
     }
@@ -424,10 +426,11 @@ fn indexed(
     result: FileResult,
     alerts: Vec<ObjectId>,
 ) -> PublishedFile {
+    let ends = result.findings.ends();
     let FileResult { time, findings: Findings { doubts, stated, asides, matched, cut, .. }, mark, .. } =
         result;
     let (records, log_bytes, warning) = (summary.records, summary.bytes, doubts.warning(&summary));
-    let text = Text { mark, cut, asides, stated, matched, has_alerts: !alerts.is_empty() };
+    let text = Text { mark, cut, asides, stated, ends, matched, has_alerts: !alerts.is_empty() };
     let (succession, stream) = admitted.descent().conclude(text);
     let file = published(admitted, FileOutcome::Indexed { records, log_bytes, time, warning }, succession);
     // The bytes of a copy are not its file's.

@@ -1,12 +1,18 @@
 //! What a version is to the entries before it, and what follows from that, as policy with no I/O.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use spoor_alerts::Lineage;
-use spoor_catalog::{Clue, FileEntry, FileOutcome, Former, LocalFile, Mark, Original, Stream, Succession};
+use spoor_catalog::{
+    Clue, Ends, FileEntry, FileOutcome, Former, LocalFile, Mark, Original, Stream, Succession,
+};
 use spoor_model::{FileRef, ObjectId, Reading, TimeRange};
 
 use super::past::{Past, Repeats, Review};
+
+/// A line may be written this long after the time that it states, such as the start of a request.
+const DISORDER: Duration = Duration::from_mins(5);
 
 /// What was found out about a version before it is read.
 #[derive(Default)]
@@ -40,6 +46,8 @@ pub(super) struct Kin {
     pub is_recut: bool,
     /// Reading it has shown that it only follows the files that it might have rewritten.
     pub is_successor: bool,
+    /// Reading it has shown that it has the last line of one of those.
+    pub has_old_end: bool,
 }
 
 /// What releases without marks left of its log.
@@ -59,6 +67,7 @@ pub(super) struct Text {
     pub cut: u64,
     pub asides: u64,
     pub stated: TimeRange,
+    pub ends: Option<Ends>,
     pub matched: BTreeSet<u32>,
     pub has_alerts: bool,
 }
@@ -103,11 +112,20 @@ impl Descent<'_> {
 
     /// Whether the new lines may be the old ones, corrected. A log that is cut in two often has one second in both
     /// parts, and a local one may be read before it has any other.
-    fn times_meet(&self, old: TimeRange, new: TimeRange) -> bool {
+    fn times_meet(&self, entry: &FileEntry, new: TimeRange) -> bool {
+        let old = stated(entry);
+        if old.is_empty() || new.is_empty() || !old.overlaps(new) {
+            return false;
+        }
         let follows = old.from < new.from
-            && old.to <= new.from.plus(std::time::Duration::from_nanos(1))
+            && old.to <= new.from.plus(Duration::from_nanos(1))
             && (self.is_local() || old.to < new.to);
-        !old.is_empty() && !new.is_empty() && old.overlaps(new) && !follows
+        // A log that was trimmed to its last minutes has the old last line, and the next log does not.
+        let only_grazes = old.to.since(new.from) < DISORDER.min(new.from.since(old.from))
+            && self.is_local()
+            && entry.facts.stream.is_some()
+            && !self.kin.has_old_end;
+        !follows && !only_grazes
     }
 
     fn is_own(&self, entry: &FileEntry) -> bool {
@@ -146,7 +164,7 @@ impl Descent<'_> {
 
     /// Whether it starts in the instant in which an earlier file ended, so that equal lines there are different events.
     pub fn only_follows(&self, times: TimeRange) -> bool {
-        let is_apart = |entry: &FileEntry| is_dated(entry) && !self.times_meet(stated(entry), times);
+        let is_apart = |entry: &FileEntry| is_dated(entry) && !self.times_meet(entry, times);
         self.rewritten().any(|entry| stated(entry).overlaps(times)) && self.rewritten().all(is_apart)
     }
 
@@ -201,6 +219,10 @@ impl Descent<'_> {
             matched: stream.map(|it| it.matched.clone()),
             generation: self.generation(),
             recorded: Default::default(),
+            old_ends: self
+                .rewritten()
+                .filter_map(|entry| Some(entry.facts.stream.as_ref()?.ends?.last))
+                .collect(),
         };
         let (is_reframed, recounts) = (is_reframed || review == Review::Live, review == Review::Historical);
         let mut lineage = Lineage { source: source.to_owned(), is_reframed, recounts, ..Lineage::default() };
@@ -222,8 +244,8 @@ impl Descent<'_> {
         let has_come_from_elsewhere = self.kin.duplicate_of.is_some()
             || self.kin.continues.as_ref().is_some_and(|entry| entry.name() != self.file.key);
         let has_other_times =
-            is_dated(own) && own.facts.reading == self.reading && !self.times_meet(stated(own), text.stated);
-        let was_deleted = self.is_local() && own.facts.gone && !self.times_meet(stated(own), text.stated);
+            is_dated(own) && own.facts.reading == self.reading && !self.times_meet(own, text.stated);
+        let was_deleted = self.is_local() && own.facts.gone && !self.times_meet(own, text.stated);
         self.kin.has_moved
             || has_come_from_elsewhere
             || text.mark.bytes == 0
@@ -262,7 +284,7 @@ impl Descent<'_> {
         let is_superseded = |entry: &&FileEntry| match entry {
             _ if self.is_own(entry) => !matches!(former, Former::Stays { .. }),
             _ if kin.longer.as_ref() == Some(entry) => is_cut_off(entry),
-            _ => self.times_meet(stated(entry), text.stated) || (!entry.is_listed() && !is_dated(entry)),
+            _ => self.times_meet(entry, text.stated) || (!entry.is_listed() && !is_dated(entry)),
         };
         let superseded = Vec::from_iter(self.rewritten().filter(is_superseded));
         let sources = Vec::from_iter(kin.continues.iter().chain(superseded.iter().copied()));
@@ -296,6 +318,7 @@ impl Descent<'_> {
             cut: further.map_or(text.cut, |it| it.cut),
             asides: text.asides,
             stated: text.stated,
+            ends: text.ends,
             matched: matched.into_iter().collect(),
             alerted_as: alerted_as.into_iter().collect(),
             is_rewrite: continued.map_or_else(

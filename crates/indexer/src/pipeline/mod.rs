@@ -32,6 +32,7 @@ mod strays;
 mod tools;
 mod trace;
 mod trial;
+mod uploaded_rotation;
 mod worker;
 
 pub(crate) use fetch::Fetcher;

@@ -4,11 +4,12 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::OnceLock;
 
 use spoor_alerts::{BatchWriter, MatchedLine, MatchedText};
+use spoor_catalog::Ends;
 use spoor_model::{FileId, SourceId, TimeRange, Timestamp};
 use spoor_records::{Block, Parser, RawRecord, TimeDoubt};
 use spoor_rules::{Detector, Match, RuleSet, Tally};
 use spoor_segment::{Builder, IndexedBlocks};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::admit::Item;
 use super::doubts::Doubts;
@@ -34,6 +35,11 @@ pub(super) struct Findings {
     pub doubts: Doubts,
     /// Of the records that state their own time.
     pub stated: TimeRange,
+    /// The number and hash of the first and of the last of those.
+    first: Option<(u64, u64)>,
+    last: Option<(u64, u64)>,
+    /// One of them is among [`Past::old_ends`](super::past::Past::old_ends).
+    pub has_old_end: bool,
     pub asides: u64,
     pub matched: BTreeSet<u32>,
     /// Sums of a hash of each record's place and format: of all, and of those that had been judged.
@@ -46,6 +52,9 @@ impl Default for Findings {
         Self {
             doubts: Doubts::default(),
             stated: TimeRange::EMPTY,
+            first: None,
+            last: None,
+            has_old_end: false,
             asides: 0,
             matched: BTreeSet::new(),
             cut: 0,
@@ -55,7 +64,14 @@ impl Default for Findings {
 }
 
 impl Findings {
+    pub fn ends(&self) -> Option<Ends> {
+        Some(Ends { first: self.first?.1, last: self.last?.1 })
+    }
+
     pub fn add(&mut self, more: Self) {
+        self.first = self.first.into_iter().chain(more.first).min();
+        self.last = self.last.max(more.last);
+        self.has_old_end |= more.has_old_end;
         self.doubts.add(more.doubts);
         self.stated = self.stated.hull(more.stated);
         self.asides += more.asides;
@@ -102,6 +118,7 @@ impl Pass {
         times.clear();
         added.clear();
         builder.start_block(block);
+        let (hashed, mut last_dated) = (|raw: RawRecord<'_>| (raw.number, xxh3_64(raw.bytes)), None);
         for raw in block.records() {
             if times.len() % RECORDS_PER_SIGN_OF_LIFE == 0 {
                 is_alive();
@@ -131,6 +148,9 @@ impl Pass {
             let is_dated = !record.is_aside() && record.time_doubt() != Some(TimeDoubt::FromFile);
             if is_dated {
                 findings.stated = findings.stated.hull(TimeRange::at(time));
+                findings.first.get_or_insert_with(|| hashed(raw));
+                findings.has_old_end |= !past.old_ends.is_empty() && past.old_ends.contains(&hashed(raw).1);
+                last_dated = Some(raw);
             }
             // A record that may be a stray waits until the times of all are known.
             if added.is_empty() || (range.from.minus(strays::GAP)..range.to.plus(strays::GAP)).contains(&time)
@@ -164,6 +184,7 @@ impl Pass {
                 alerts.push(matched, MatchedLine { source, file, generation, record, time, historical, raw });
             });
         }
+        findings.last = last_dated.map(hashed);
         if added.len() < times.len() {
             return (self.index_by_time(block), findings);
         }

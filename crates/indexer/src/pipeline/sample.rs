@@ -382,6 +382,7 @@ mod tests {
             cut: 0,
             asides: 0,
             stated: TimeRange::EMPTY,
+            ends: None,
             matched: Vec::new(),
             alerted_as: Vec::new(),
             is_rewrite: false,

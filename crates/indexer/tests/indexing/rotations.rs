@@ -27,10 +27,21 @@ const LIVE: &str = "app.log";
 const LINK: &str = "current";
 /// The last matches no rule, though its beginning does.
 const TEXTS: [&str; 3] = ["evil one", "evil two", "evilish"];
-/// Files are dated by a clock that ticks this coarsely, and logs are not rotated twice within a tick.
 const TICK: Duration = Duration::from_millis(12);
 
 type Serial = usize;
+
+/// Files are dated by a coarse clock, which a busy machine lets stand still. Logs are not rotated twice within its tick.
+async fn tick() {
+    let now = || tempfile::tempfile().unwrap().metadata().unwrap().modified().unwrap();
+    let before = now();
+    loop {
+        tokio::time::sleep(TICK).await;
+        if now() >= before + TICK / 3 {
+            return;
+        }
+    }
+}
 
 struct Model {
     cluster: Cluster,
@@ -108,7 +119,7 @@ impl Model {
                 self.story.push("(pause)".into());
                 self.check_meanwhile().await;
             }
-            _ => tokio::time::sleep(TICK).await,
+            _ => tick().await,
         }
     }
 
@@ -161,7 +172,7 @@ impl Model {
         if self.random.random_ratio(1, 3) {
             self.append(&name).await;
         }
-        tokio::time::sleep(TICK).await;
+        tick().await;
         self.create();
         if fs::remove_file(self.path(LINK)).is_ok() {
             self.link();

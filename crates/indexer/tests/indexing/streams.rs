@@ -627,3 +627,86 @@ async fn an_object_that_is_corrected_down_to_its_last_instant_is_replaced() {
         assert_eq!((totals.records, totals.files_gone), expected, "{text}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_whose_lines_come_a_little_out_of_order_is_not_hidden_by_the_next_but_a_trimmed_one_is() {
+    let site = Site::new().await;
+    for (text, expected) in [
+        (dated(0, "fine") + &dated(19, "evil") + &dated(20, "last"), (3, 0, 1)),
+        (dated(19, "evil") + &dated(20, "last") + &dated(40, "after the trimming"), (3, 0, 1)),
+        (dated(39, "evil and slow") + &dated(41, "in the next log"), (5, 1, 2)),
+    ] {
+        site.append("next.tmp", &text);
+        site.rename("next.tmp", "access.log");
+        let totals = totals(&site.cluster).await;
+        assert_eq!((totals.records, totals.files_gone, site.alerts().await.len()), expected, "{text}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn logs_that_are_rotated_and_then_uploaded_over_their_keys_are_counted_once_in_any_order() {
+    tokio::join!(upload_rotations_to(""), upload_rotations_to("old/"));
+}
+
+async fn upload_rotations_to(folder: &str) {
+    let cluster = Cluster::of(1).await;
+    cluster.add_source().await;
+    let whole = |day: u32| dated(day * 2, "early") + &dated(day * 2 + 1, "late");
+    for day in 0..4 {
+        let mut uploads = vec![("app.log".to_owned(), dated(day * 2, "early").into_bytes())];
+        uploads.extend((1..=day).map(|age| match age {
+            1 => (format!("{folder}app.log.1"), whole(day - age).into_bytes()),
+            _ => (format!("{folder}app.log.{age}.gz"), gzip(&whole(day - age))),
+        }));
+        if day == 2 && folder.is_empty() {
+            uploads.reverse();
+        }
+        for (key, bytes) in uploads {
+            cluster.put(&key, bytes).await;
+            if day < 3 {
+                cluster.settle().await;
+            }
+        }
+        let totals = totals(&cluster).await;
+        assert_eq!((totals.records, totals.files_gone), (u64::from(day) * 2 + 1, 0), "day {day}");
+    }
+    cluster.put("app.log.9", dated(6, "another log") + &dated(7, "of the same time")).await;
+    cluster.put("app.log", "").await;
+    assert_eq!(totals(&cluster).await.files_gone, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_in_any_encoding_holds_back_half_a_line_and_is_followed_as_it_grows() {
+    type Encode = fn(&str) -> Vec<u8>;
+    let encodings: [(&str, Encode); 3] = [
+        ("utf-8", |text| text.into()),
+        ("utf-16le", |text| text.encode_utf16().flat_map(u16::to_le_bytes).collect()),
+        ("utf-16be", |text| text.encode_utf16().flat_map(u16::to_be_bytes).collect()),
+    ];
+    let site = Site::with(|config| config.writer_patience = NEVER).await;
+    let append = |text| encodings.iter().for_each(|(name, encode)| site.append(name, encode(text)));
+    append("\u{feff}evil é\r\nevil");
+    eventually(async || alerts(&site.cluster).await.len() >= 3).await;
+    append("ish\r\nevil 2\r\n");
+    site.cluster.settle().await;
+    for (name, _) in encodings {
+        fs::copy(site.path(name), site.path(&format!("{name}.1"))).unwrap();
+        fs::write(site.path(name), "").unwrap();
+    }
+    assert_eq!(site.alerts().await, [["evil 2"; 3], ["evil é"; 3]].concat());
+    assert_eq!(totals(&site.cluster).await.records, 9);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a log whose lines all have one time is taken for a rewrite of the one before it, if that had the same"]
+async fn known_issue_generations_within_one_second_lose_an_alert() {
+    let site = Site::new().await;
+    site.append("app.log", dated(1, "fine") + &dated(1, "evil"));
+    site.cluster.settle().await;
+    site.append("next.tmp", dated(1, "evil") + &dated(1, "in the next log"));
+    site.rename("app.log", "far/away/moving.tmp");
+    site.rename("next.tmp", "app.log");
+    site.cluster.settle().await;
+    site.rename("far/away/moving.tmp", "elsewhere");
+    assert_eq!(site.alerts().await.len(), 2);
+}
