@@ -7,6 +7,7 @@ use super::comments::{Comment, is_defanged};
 use super::entry::{has_shape, is_verbatim};
 use super::hosts::{has_usual_ending, host, is_among, is_archive, is_file_name, is_lookalike};
 use super::layout::{Role, tidy, without_folder};
+use super::shorthand::abbreviated_addresses;
 use super::spot::{holds_any, spot};
 use super::stix::{stix, stix_within};
 use super::{Indicator, Target, remarks};
@@ -79,7 +80,12 @@ impl Builder {
             Ok(entries) => self.add_among(line, entries),
             Err(_) if holds_any(line) => self.add_among(line, Vec::new()),
             Err(reason) => self.add(Err((line, reason.to_owned()))),
-        }
+        }?;
+        self.add_abbreviated_addresses(line, separator == Some(','))
+    }
+
+    fn add_abbreviated_addresses(&mut self, text: &str, is_row: bool) -> Added {
+        abbreviated_addresses(text, is_row).iter().try_for_each(|address| self.add(parse(address)))
     }
 
     /// Somebody may have put an entry out of use, or written it as a heading.
@@ -164,7 +170,8 @@ impl Builder {
             }
             _ => entries.extend(files),
         }
-        self.add_among(text, entries)
+        self.add_among(text, entries)?;
+        self.add_abbreviated_addresses(text, false)
     }
 
     /// Adds `entries`, which are parts of `text`, and then whatever they leave over.

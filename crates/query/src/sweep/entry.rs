@@ -93,7 +93,7 @@ pub(super) fn labelled(text: &str) -> Option<(Kind, &str)> {
         && label.starts_with(|c: char| c.is_ascii_alphabetic())
         && label.chars().all(|c| c.is_ascii_alphanumeric() || " _-".contains(c));
     let is_hex_group = || label.len() <= 4 && is_hex(label) && rest.contains(':') && !rest.contains('.');
-    if !is_label || rest.starts_with("//") || is_hex_group() {
+    if !is_label || rest.starts_with("//") && !is_verbatim(text) || is_hex_group() {
         return None;
     }
     let value = rest.trim().trim_matches(['"', '\'']);

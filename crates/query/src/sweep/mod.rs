@@ -11,6 +11,7 @@ mod layout;
 mod list;
 mod matcher;
 mod remarks;
+mod shorthand;
 mod spot;
 mod stix;
 mod tokens;

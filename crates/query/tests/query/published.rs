@@ -118,6 +118,48 @@ fn a_block_given_by_its_first_and_last_address_is_searched_whole() {
 }
 
 #[test]
+fn addresses_that_share_their_first_three_numbers_are_each_searched_for() {
+    for list in [
+        "192.0.2.40/41/42",
+        "192.0.2.20/21/42",
+        "192.0.2.42/43/44",
+        "192.0.2.40,41,42",
+        "192.0.2.40,42",
+        "C2: 192.0.2[.]7, .42, .90 (active)\nevil.example",
+        "Seen at 192.0.2.40/41/42.",
+        "192.0.2.40,41,42\n198.51.100.1,2,3",
+        "ip,note\n192.0.2.40/41/42,scanner",
+        r#"["192.0.2.40,41,42"]"#,
+    ] {
+        assert!(finds(&read(list), "from 192.0.2.42"), "{list}: {:?}", read(list));
+    }
+}
+
+#[test]
+fn ports_counts_and_paths_after_an_address_are_no_addresses() {
+    for list in [
+        "192.0.2.4,42",
+        "192.0.2.40,42,443",
+        "192.0.2.50,42,7",
+        "192.0.2.40,42\n198.51.100.1,80",
+        "192.0.2.4,42,80\n198.51.100.1,22,80",
+        "ip,reports,targets\n192.0.2.40,41,42",
+        "192.0.2.40,42.5",
+        "http://192.0.2.40/41/42",
+        "192.0.2.40/41/42/a.php",
+        "text:192.0.2.40/41/42",
+    ] {
+        assert!(!finds(&read(list), "from 192.0.2.42"), "{list}: {:?}", read(list));
+    }
+}
+
+#[test]
+fn text_that_starts_with_two_slashes_is_no_url() {
+    let list = read("text://files/share/");
+    assert!(finds(&list, "mount //files/share/a") && !finds(&list, "files /share"), "{list:?}");
+}
+
+#[test]
 fn a_folder_is_found_inside_a_path() {
     let line = r"ran C:\Users\ann\AppData\Temp\a.exe from /home/ann/.cache/x";
     for (term, is_found) in [

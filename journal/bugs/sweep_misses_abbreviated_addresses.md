@@ -1,0 +1,14 @@
+# A sweep missed addresses that were given by their last number alone
+
+**How it showed.** `192.0.2.40/41/42` was searched for as a URL, and of `192.0.2.30,31,32` only the first address. Both gave an all-clear.
+
+**Cause.** Nothing read a bare number as the end of the address before it.
+
+**Fix.** Rising numbers up to 255 after an address are also searched for as addresses. Ports and counts stand there too, so a single number
+must lie within nine of the address, and in a list whose rows have commas there must be two or more that count on by one.
+`192.0.2.30,77` still gives only the first, as does a run that does not rise.
+
+The first attempt left out the first address of a run with slashes, which a sweep on a real node showed.
+
+**Test.** `addresses_that_share_their_first_three_numbers_are_each_searched_for` and `ports_counts_and_paths_after_an_address_are_no_addresses`
+in `crates/query/tests/query/published.rs`.
