@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use spoor_lab::harness::{Cluster, Node};
+use spoor_lab::harness::{Cluster, Node, Setup};
+use spoor_lab::store::{Args, Faults, Latency, Server};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -89,4 +90,29 @@ async fn an_issued_token_in_a_node_s_environment_is_not_the_bootstrap_token() {
         );
     }
     assert_eq!(status(&reader, "GET /api/v1/whoami", Value::Null).await, 401);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn queries_are_listed_and_cancelled_or_refused_while_the_store_hangs() {
+    const BOOTSTRAP: &str = "a-bootstrap-token-for-this-test";
+    let scratch = tempfile::tempdir().unwrap();
+    let store = Server::start(Args::local(scratch.path().join("store"))).await.unwrap();
+    let (index, s3_endpoint) = ("s3://index/spoor".into(), Some(store.endpoint()));
+    let setup = Setup { index, s3_endpoint, ..setup(scratch.path()) };
+    let mut command = setup.command();
+    command.env("SPOOR_TOKEN", BOOTSTRAP);
+    let node = Node::start_as(command, &setup).await.unwrap();
+    let (server, grant) = (node.client.url(), json!({ "name": "ada", "role": "admin" }));
+    let (_, created) = request(server, Some(BOOTSTRAP), "POST /api/v1/tokens", grant).await;
+    let created: Value = serde_json::from_str(&created).unwrap();
+    let hang = Faults { latency: Latency::FixedMs(3_600_000), ..Faults::default() };
+    store.admin().set_faults(&hang).await.unwrap();
+
+    let check = async |(call, with_bootstrap)| {
+        assert_eq!(request(server, Some(BOOTSTRAP), call, Value::Null).await.0, with_bootstrap, "{call}");
+        let (status, reply) = request(server, created["token"].as_str(), call, Value::Null).await;
+        assert!(status == 503 && reply.contains("cannot confirm your access"), "{call}: {reply}");
+    };
+    let calls = [("GET /api/v1/queries", 200), ("DELETE /api/v1/queries/5f0c1e9a7b3d2c41", 404)];
+    tokio::time::timeout(PATIENCE, futures::future::join_all(calls.map(check))).await.unwrap();
 }

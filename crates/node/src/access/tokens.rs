@@ -1,6 +1,7 @@
 //! Tokens, kept in the catalog as hashes.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,7 @@ const RANDOM_DIGITS: usize = 64;
 /// The users that have no stored token, as the audit log names them.
 const BOOTSTRAP: &str = "bootstrap";
 const LOCAL: &str = "local";
+const PATIENCE_WITH_STORE: Duration = Duration::from_secs(5);
 
 /// Each may do all that those before it may.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -128,6 +130,17 @@ impl Tokens {
     pub async fn confirm(&self, pass: &Pass) -> Result<(), ApiError> {
         self.catalog.confirmed().await?;
         self.check(pass)
+    }
+
+    /// The same for a call that needs the store for nothing else, and is wanted most when that hangs.
+    pub async fn confirm_soon(&self, pass: &Pass) -> Result<(), ApiError> {
+        // Nothing that is stored revokes it.
+        if matches!(pass, Pass::Bootstrap) {
+            return Ok(());
+        }
+        let unconfirmed =
+            |_| ApiError::unavailable("the store does not answer, so this node cannot confirm your access");
+        tokio::time::timeout(PATIENCE_WITH_STORE, self.confirm(pass)).await.map_err(unconfirmed)?
     }
 
     /// Against the latest snapshot, with no I/O.

@@ -10,7 +10,7 @@ use crate::access::{Caller, Role};
 use crate::error::ApiError;
 
 pub(super) async fn list(State(node): Shared, caller: Caller) -> Reply {
-    node.tokens.confirm(&caller.pass).await?;
+    node.tokens.confirm_soon(&caller.pass).await?;
     let Queries { running, silent } = node.searcher.queries(only_user(&caller)).await;
     let silent = silent.into_iter().map(|(node, error)| json!({ "node": node, "error": error }));
     Ok(body::list(running.iter().map(|query| json!(query)).chain(silent).collect()))
@@ -21,7 +21,7 @@ pub(super) async fn cancel(
     caller: Caller,
     Path(id): Path<String>,
 ) -> Reply<Json<Value>> {
-    node.tokens.confirm(&caller.pass).await?;
+    node.tokens.confirm_soon(&caller.pass).await?;
     let Queries { running, silent } = node.searcher.cancel(id.clone(), only_user(&caller)).await;
     match (running.first(), silent.first()) {
         (Some(query), _) => {
