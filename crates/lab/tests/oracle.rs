@@ -33,6 +33,10 @@ fn each_form_matches_what_the_manual_says() {
             ],
             &["aa:0b:4c:1:8d:ee", "12345678-aa0b-4c01-8dee-123456789abc", "aa0b4c018dee0"],
         ),
+        (r#""\Temp\""#, &[r"C:\Temp\a.exe"], &[r"C:\Temps\a.exe"]),
+        (r#""/tmp/""#, &["/var/tmp/a"], &["/var/tmp"]),
+        (r#""/tmp/"*"#, &["/var/tmp/a"], &["/var/tmp"]),
+        (r#""/tmp/a""#, &["ran /tmp/a"], &["/var/tmp/a", "/tmp/ab"]),
         ("k", &["K"], &["\u{212a}"]),
         (
             "10.1.2.3",

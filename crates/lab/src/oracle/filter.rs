@@ -122,7 +122,8 @@ fn occurrences<'a>(text: &'a str, part: &'a str) -> impl Iterator<Item = (&'a st
 }
 
 fn has_pattern(text: &str, parts: &[String], whole: bool) -> bool {
-    let ends_in_path = parts.last().is_some_and(|last| last.ends_with(['\\', '/']));
+    // A star after a folder takes nothing from what the folder finds.
+    let ends_in_path = parts.iter().rfind(|it| !it.is_empty()).is_some_and(|it| it.ends_with(['\\', '/']));
     let starts_in_path = parts.first().is_some_and(|first| {
         first.starts_with('\\') && !first.starts_with(r"\\") || first.starts_with('/') && ends_in_path
     });
