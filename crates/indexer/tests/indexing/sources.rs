@@ -245,3 +245,20 @@ async fn a_log_that_has_grown_on_its_way_to_another_source_alerts_for_its_new_li
     cluster.settle().await;
     assert_eq!(cluster.alerts().await, [("a.log".to_owned(), 2, false), ("web/a.log".to_owned(), 1, false)]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: files page again when their inner source is removed and the outer one stops excluding them"]
+async fn known_issue_file_of_removed_source_pages_again() {
+    let cluster = Cluster::of(1).await;
+    let indexer = &cluster.node().indexer;
+    cluster.add_rule("evil").await;
+    indexer.add_source("logs", LOGS, excluding("web/*")).await.unwrap();
+    indexer.add_source("web", &format!("{LOGS}/web"), Default::default()).await.unwrap();
+    cluster.put("web/a.log", "evil\n").await;
+    cluster.settle().await;
+    indexer.remove_source("web").await.unwrap();
+    indexer.update_source("logs", Default::default()).await.unwrap();
+    cluster.settle().await;
+    let paged = cluster.alerts().await.into_iter().filter(|(.., historical)| !historical);
+    assert_eq!(Vec::from_iter(paged), [("a.log".to_owned(), 1, false)]);
+}

@@ -8,6 +8,7 @@ setUp(() =>
     "a.json": jsonLines([
       { src: "10.0.0.1", dst: "203.0.113.9", user: "ann" },
       { src: "10.0.0.2", dst: "10.0.0.3", user: "bob", site: "evil.example" },
+      { src: "172.16.0.9", user: "cy", site: "evil.example" },
     ]),
   }),
 );
@@ -38,4 +39,12 @@ test("a query of several lines stays one, however many addresses it holds", asyn
     await page.locator(".reading", { hasText: "Read as" }).waitFor();
     await outcome("Complete · 1 line");
   }
+});
+
+test("known_issue_list_that_matches_as_a_query_is_not_swept", { todo: true }, async () => {
+  await open("search");
+  await paste("dst=10.0.0.3\nsite=evil.example");
+  await page.getByLabel("Query").press("Enter");
+  await outcome("Complete");
+  await page.locator(".outcome", { hasText: "2 of 2 indicators seen" }).waitFor({ timeout: 2000 });
 });
