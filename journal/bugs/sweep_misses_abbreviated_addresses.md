@@ -6,7 +6,7 @@
 
 **Fix.** Rising numbers up to 255 after an address are also searched for as addresses. Ports and counts stand there too, so a single number
 must lie within nine of the address, and in a list whose rows have commas there must be two or more that count on by one.
-`192.0.2.30,77` still gives only the first, as does a run that does not rise.
+`192.0.2.30,77` still gives only the first, as does a run that does not rise (`known_issue_sweep_misses_abbreviated_addresses`).
 
 The first attempt left out the first address of a run with slashes, which a sweep on a real node showed.
 

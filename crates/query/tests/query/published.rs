@@ -197,3 +197,11 @@ fn known_issue_sweep_takes_range_for_its_ends() {
         assert!(is_no_all_clear(list, "from 203.0.113.9"), "{list}");
     }
 }
+
+#[test]
+#[ignore = "known issue: a sweep takes last numbers after an address for ports or counts if they fall, or one stands alone and far from it"]
+fn known_issue_sweep_misses_abbreviated_addresses() {
+    for list in ["192.0.2.30,77", "192.0.2.90,77,12"] {
+        assert!(is_no_all_clear(list, "from 192.0.2.77"), "{list}");
+    }
+}
