@@ -203,7 +203,13 @@ impl Sample {
         }
         continued = continued
             .or_else(|| {
-                own.filter(holds).filter(|own| !kin.has_moved || (is_dated(own) && !self.is_renamed(own)))
+                let own = own
+                    .filter(holds)
+                    .filter(|own| !kin.has_moved || (is_dated(own) && !self.is_renamed(own)))?;
+                let is_better = |entry: &&FileEntry| {
+                    stream(entry).mark.bytes > stream(own).mark.bytes && self.has_left(entry)
+                };
+                same_log.iter().filter(holds).find(is_better).or(Some(own))
             })
             .or_else(|| same_log.iter().chain(&same_start).filter(holds).find(|entry| self.has_left(entry)));
         kin.continues = continued.cloned();

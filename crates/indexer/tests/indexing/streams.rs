@@ -710,3 +710,31 @@ async fn known_issue_generations_within_one_second_lose_an_alert() {
     site.rename("far/away/moving.tmp", "elsewhere");
     assert_eq!(site.alerts().await.len(), 2);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_continues_its_log_and_not_the_shorter_generation_whose_name_it_takes() {
+    let site = Site::new().await;
+    site.append("app.log.1", dated(1, "fine"));
+    site.cluster.settle().await;
+    site.append("app.log", dated(1, "fine") + &dated(2, "evil"));
+    site.cluster.settle().await;
+    site.rename("app.log.1", "app.log.2");
+    site.compress("app.log.2");
+    fs::copy(site.path("app.log"), site.path("app.log.1")).unwrap();
+    fs::write(site.path("app.log"), "").unwrap();
+    site.assert_shown(&["app.log.1", "app.log.1", "app.log.2.gz"], 0).await;
+    assert_eq!(site.alerts().await.len(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: in a mirrored folder, a generation that is indexed before its old name is overwritten is doubled"]
+async fn known_issue_mirrored_generation_arrives_early() {
+    let site = Site::new().await;
+    site.append("app.log", "");
+    for (name, minute) in [("app.log.9", 1), ("app.log.10", 1), ("app.log.9", 2)] {
+        site.append("next.tmp", dated(minute, "evil"));
+        site.rename("next.tmp", name);
+        site.cluster.settle().await;
+    }
+    assert_eq!((site.alerts().await.len(), totals(&site.cluster).await.records), (2, 2));
+}
