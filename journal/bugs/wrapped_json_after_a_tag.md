@@ -13,3 +13,6 @@ a tag (`records/src/wrapping.rs`). The JSON must reach the end.
 **Limits.** In a `message` beside unknown fields the rule still fires where the search does not
 (`known_issue_filter_ignored_beside_unknown_fields`). Such a line has the very shape of an event whose message an intruder
 filled. Judging the record without its JSON was weighed: an intruder would put the exploit inside the JSON, and be excused.
+
+A request's path before its body, as in `/admin/truncate {"user":"backup"}`, first passed for a header, and no longer does. But
+`truncate: {"user":"backup"}` has the very shape of `app: {...}`, and is excused (`known_issue_json_after_a_label_excuses_its_line`).

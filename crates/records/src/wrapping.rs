@@ -35,6 +35,8 @@ fn is_a_header(text: &[u8]) -> bool {
     let names = usize::from(has_tag && words().any(is_time));
     text.chars().next_back().is_none_or(char::is_whitespace)
         && text.chars().all(|c| c.is_alphanumeric() || c.is_whitespace() || "[]()<>:.,/|+-_@#".contains(c))
+        // A path is a request's, and the JSON after it is the body that a client sent.
+        && !words().any(|word| word.starts_with('/'))
         && words().filter(is_prose).count() <= names
 }
 

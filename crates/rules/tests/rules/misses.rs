@@ -106,6 +106,7 @@ fn an_exclusion_holds_for_a_wrapped_record_but_not_for_json_that_a_message_quote
         (r#"TRUNCATE ACCOUNTS -- {"user":"backup"}"#, true),
         (r#"sql=truncate;-- {"user":"backup"}"#, true),
         (r#"/truncate?a {"user":"backup"}"#, true),
+        (r#"10.0.0.1 /admin/truncate {"user":"backup"}"#, true),
         (r#"{"user":"backup"} ran truncate {}"#, true),
     ] {
         for wrapped in [
@@ -143,4 +144,11 @@ fn time_modifiers_read_every_time_that_an_event_can_have() {
 fn known_issue_filter_ignored_beside_unknown_fields() {
     let line = json!({ "message": r#"{"user":"backup","sql":"truncate"}"#, "cost_centre": "a" }).to_string();
     assert!(matched_ids(&rule_set("id: r\nquery: truncate NOT user=backup"), &source("s"), &line).is_empty());
+}
+
+#[test]
+#[ignore = "known issue: JSON after one word and a colon is taken for a wrapped record, and can excuse its line from a rule"]
+fn known_issue_json_after_a_label_excuses_its_line() {
+    let line = json!({ "log": r#"truncate: {"user":"backup"}"#, "stream": "stdout" }).to_string();
+    assert_eq!(matched_ids(&rule_set("id: r\nquery: truncate NOT user=backup"), &source("s"), &line), ["r"]);
 }
