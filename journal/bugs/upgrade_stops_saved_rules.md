@@ -7,7 +7,7 @@ A correlation that named one rule's ID, which was also another's name, was count
 **Cause.** Each fix changed what a saved text means.
 
 **Fix.** The saved rules end with the IDs of those that an earlier release saved; a book without that list is all such rules. They keep
-the old readings until their text is changed. A save that would redirect one of them is still refused.
+the old readings until their text is changed (for a native rule, its `query`). A save that would redirect one of them is still refused.
 
 **Test.** `a_native_rule_of_an_earlier_release_reads_the_field_map_until_it_is_changed` and
 the two tests after it, in `crates/alerts/src/book/edition.rs`.

@@ -11,7 +11,7 @@ use spoor_records::{FieldPath, Record};
 use crate::engine::Scratch;
 use crate::routing::{Memo, Names, Routing};
 use crate::set::Tables;
-use crate::{RuleKind, RuleSet, Tally};
+use crate::{RuleSet, Tally};
 
 /// One thread's matcher for one source.
 pub struct Detector {
@@ -87,10 +87,7 @@ impl RuleSet {
     pub(crate) fn names_for<'a>(&self, index: usize, names: &'a Names) -> &'a Names {
         static AS_WRITTEN: LazyLock<Names> =
             LazyLock::new(|| Routing::new(&Default::default()).plain_names());
-        let rule = &self.linked.rules[index];
-        let is_native = matches!(rule.kind(), RuleKind::Native | RuleKind::Counting);
-        let is_search = is_native && *rule.logsource() == LogSource::default() && !rule.is_inherited();
-        if is_search { &AS_WRITTEN } else { names }
+        if self.linked.rules[index].is_a_search() { &AS_WRITTEN } else { names }
     }
 
     /// None if nothing would come of the match.

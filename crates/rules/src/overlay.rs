@@ -7,7 +7,10 @@ use crate::{Rule, RuleKind, RuleSet};
 impl RuleSet {
     /// The set as it would be if these were saved.
     pub fn overlaid(&self, drafts: &[Rule]) -> Self {
-        let all = self.rules().iter().chain(drafts).map(|rule| (&rule.info().id, rule.clone()));
+        let saved = self.rules().iter().map(|rule| (&rule.info().id, rule.clone()));
+        let all = saved.chain(
+            drafts.iter().map(|rule| (&rule.info().id, rule.clone().replacing(self.get(&rule.info().id)))),
+        );
         Self::compile(all.collect::<BTreeMap<_, _>>().into_values())
     }
 

@@ -158,6 +158,20 @@ impl Rule {
         Self { is_inherited: true, ..self }
     }
 
+    /// In the place of a saved rule. A new title or level, or a time switched off, must not change what that finds.
+    pub fn replacing(self, old: Option<&Self>) -> Self {
+        let is_same =
+            |old: &Self| old.text() == self.text() || self.query().is_some_and(|it| Some(it) == old.query());
+        if old.is_some_and(|old| old.is_inherited && is_same(old)) { self.inherited() } else { self }
+    }
+
+    /// Such a rule reads fields as a search does, with no field map.
+    pub fn is_a_search(&self) -> bool {
+        matches!(self.kind(), RuleKind::Native | RuleKind::Counting)
+            && *self.logsource() == LogSource::default()
+            && !self.is_inherited
+    }
+
     pub fn is_inherited(&self) -> bool {
         self.is_inherited
     }
@@ -169,8 +183,13 @@ impl Rule {
 
     /// Sentences on the parts of its `query` that probably do not say what was meant.
     pub fn hints(&self) -> Vec<String> {
-        let document = yaml::parse(self.text(), 0, &Allowance::default()).ok();
-        document.and_then(|it| Some(spoor_query::hints(it.text("query").ok()??))).unwrap_or_default()
+        self.query().map(|query| spoor_query::hints(&query)).unwrap_or_default()
+    }
+
+    /// A native rule's, as it is written.
+    pub fn query(&self) -> Option<String> {
+        let document = yaml::parse(self.text(), 0, &Allowance::default()).ok()?;
+        Some(document.text("query").ok()??.to_owned())
     }
 
     pub fn kind(&self) -> RuleKind {

@@ -101,7 +101,8 @@ impl Edition {
                         id.clone(),
                         Page { version, saved_at: now, text: Some(rule.text().to_owned()) },
                     );
-                    next.loaded.insert(id.clone(), Ok(rule.with_version(version)));
+                    let old = self.loaded.get(id).and_then(|old| old.as_ref().ok());
+                    next.loaded.insert(id.clone(), Ok(rule.with_version(version).replacing(old)));
                     changed.insert(id.as_str(), index);
                 }
             }
@@ -249,6 +250,18 @@ mod tests {
         assert_eq!(fired(&next, r#"{"user":"ann"}"#), ["new"]);
         let (next, _) = after_saving(&next, "id: old\nquery: user=bob");
         assert_eq!(fired(&next, r#"{"user":"bob"}"#), ["old"]);
+    }
+
+    #[test]
+    fn a_native_rule_of_an_earlier_release_keeps_the_field_map_while_its_query_stays() {
+        let mut edition = of_an_earlier_release(&[("old", "query: user=ann")]);
+        for edit in ["enabled: false", "level: high", "title: Ann"] {
+            edition = after_saving(&edition, &format!("id: old\n{edit}\nquery: user=ann")).0;
+        }
+        assert_eq!(fired(&edition, r#"{"actor":"ann"}"#), ["old"]);
+        let draft = Rule::restore("id: old\nquery: 'user=ann'", 1).unwrap();
+        edition.set = edition.set.overlaid(&[draft]);
+        assert_eq!(fired(&edition, r#"{"actor":"ann"}"#), ["old"]);
     }
 
     #[test]

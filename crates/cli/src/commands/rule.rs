@@ -155,6 +155,11 @@ fn note_side_effects(plan: &Value) {
             "As the input of a correlation, {id} raises no alerts of its own. To keep them, add `generate: true` to the correlation."
         ));
     }
+    for id in plan["unmapped"].as_array().into_iter().flatten().map(cell) {
+        note(&format!(
+            "With its new query, {id} no longer reads a source's field map. Write the log's own field names in it."
+        ));
+    }
     for pair in plan["doubled"].as_array().into_iter().flatten() {
         let (new, old) = (cell(&pair[0]), cell(&pair[1]));
         note(&format!(

@@ -2,7 +2,7 @@
 
 import { call, list, Refusal } from "./api.js";
 
-/** @typedef {{ids: string[], silenced: string[]}} Plan */
+/** @typedef {{ids: string[], silenced: string[], unmapped?: string[]}} Plan */
 /** @typedef {{id: string, version: number, text: string}} Saved */
 
 /** @param {string} text @returns {Promise<Plan>} */
@@ -39,6 +39,8 @@ export class RuleSaving {
         others.length > 0 &&
         `${others.join(", ")} would be a second rule beside ${left.join(", ")}, which goes on alerting until it is removed.`,
       plan.silenced.length > 0 && silencing(plan.silenced),
+      plan.unmapped?.length &&
+        `With its new query, ${plan.unmapped.join(", ")} no longer reads a source's field map. Write the log's own field names in it.`,
     ].filter(Boolean);
     if (questions.length && !confirm(`${questions.join("\n\n")}\n\nSave?`))
       throw new Refusal({ error: "you cancelled it" });

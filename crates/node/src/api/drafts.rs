@@ -62,6 +62,8 @@ pub(super) struct RulePlan {
     silenced: Vec<String>,
     /// Each new rule that differs from a saved one in its title alone, with that one.
     doubled: Vec<(String, String)>,
+    /// The rules of an earlier release that would no longer read their sources' field maps.
+    unmapped: Vec<String>,
 }
 
 pub(super) async fn plan_rules(
@@ -70,19 +72,28 @@ pub(super) async fn plan_rules(
     Input(draft): Input<Draft>,
 ) -> Reply<Json<RulePlan>> {
     caller.require_rule_changes()?;
-    let saved = node.alerts.rules().for_snapshot(&*node.catalog.confirmed().await?).await?;
-    let plan = move || draft.load().map(|drafts| RulePlan::of(&saved, &drafts));
+    let snapshot = node.catalog.confirmed().await?;
+    let saved = node.alerts.rules().for_snapshot(&snapshot).await?;
+    let mapped = snapshot.sources().filter(|state| !state.source.settings.field_map.is_empty());
+    let mapped = Vec::from_iter(mapped.map(|state| state.source.name.clone()));
+    let plan = move || draft.load().map(|drafts| RulePlan::of(&saved, &drafts, &mapped));
     let plan = in_turn(plan).await.map_err(ApiError::unavailable)?;
     plan.map(Json).map_err(|error| ApiError::invalid(format!("{error:#}")))
 }
 
 impl RulePlan {
-    fn of(saved: &RuleSet, drafts: &[Rule]) -> Self {
+    fn of(saved: &RuleSet, drafts: &[Rule], mapped_sources: &[String]) -> Self {
         let next = saved.overlaid(drafts);
         let is_silenced = |rule: &&Rule| {
             let could_alert = rule.is_enabled() && rule.kind() != RuleKind::Filter;
             let did = saved.get(&rule.info().id).is_none_or(|old| saved.alerts_by_itself(old));
             could_alert && did && !next.alerts_by_itself(rule)
+        };
+        let is_unmapped = |rule: &&Rule| {
+            saved.get(&rule.info().id).is_some_and(Rule::is_inherited)
+                && rule.is_a_search()
+                && rule.query().is_some()
+                && mapped_sources.iter().any(|source| rule.reads(source))
         };
         let id = |rule: &Rule| rule.info().id.clone();
         let ids = Vec::from_iter(drafts.iter().map(id));
@@ -93,6 +104,7 @@ impl RulePlan {
         Self {
             doubled: new.filter_map(|rule| Some((id(rule), id(others.get(&without_title(rule))?)))).collect(),
             ids,
+            unmapped: next.rules().iter().filter(is_unmapped).map(id).collect(),
             silenced: next.rules().iter().filter(is_silenced).map(id).collect(),
         }
     }
@@ -101,4 +113,17 @@ impl RulePlan {
 fn without_title(rule: &Rule) -> Vec<&str> {
     let says_something = |line: &&str| !["", "---"].contains(&line.trim_end());
     rule.text().lines().filter(says_something).filter(|line| !line.starts_with("title:")).collect()
+}
+
+#[test]
+fn a_plan_names_the_old_rule_that_a_new_query_takes_off_a_field_map() {
+    let rule = |text: &str| Rule::restore(&format!("id: r\n{text}"), 1).unwrap();
+    let unmapped = |saved, draft, mapped: &[String]| {
+        RulePlan::of(&RuleSet::compile([saved]), &[rule(draft)], mapped).unmapped
+    };
+    let (old, mapped) = (|| rule("query: user=ann").inherited(), ["app".to_owned()]);
+    assert_eq!(unmapped(old(), "query: user=bob", &mapped), ["r"]);
+    assert!(unmapped(old(), "query: user=bob", &[]).is_empty());
+    assert!(unmapped(old(), "level: high\nquery: user=ann", &mapped).is_empty());
+    assert!(unmapped(rule("query: user=ann"), "query: user=bob", &mapped).is_empty());
 }
