@@ -107,6 +107,19 @@ async fn a_page_with_an_etag_is_no_receipt_for_a_write() {
 }
 
 #[tokio::test]
+#[ignore = "known issue: a gateway's empty 200 with an ETag is believed as the receipt for a write"]
+async fn known_issue_empty_reply_loses_writes() {
+    let store = store_at("s3://b", |request| match request.starts_with("PUT") {
+        true => (200, OBJECT.to_owned(), ""),
+        false => (404, String::new(), NO_SUCH_KEY),
+    });
+    let (store, path) = (store.await, object_path("a"));
+    let put = spoor_store::put_immutable(&store, &path, "line".into());
+    let outcome = tokio::time::timeout(std::time::Duration::from_secs(5), put).await;
+    assert!(!matches!(outcome, Ok(Ok(()))), "nothing was stored");
+}
+
+#[tokio::test]
 async fn an_object_is_read_whatever_headers_it_was_stored_with() {
     let headers = format!("{OBJECT}Content-Disposition: accès.log\r\nx-amz-meta-by: Zoë\r\n");
     let store = store_at("s3://b", move |_| (200, headers.clone(), "line")).await;
