@@ -96,6 +96,8 @@ async fn count(backend: &Backend, book: &RuleBook, config: &Config) -> Result<()
             || counter.unsaved_loss.is_some()
             || counter.read_through > counter.saved_through + UNSAVED_BATCHES
         {
+            // An empty round may succeed on a node that can count nothing.
+            let has_matches = !sections.is_empty();
             let round = async {
                 counter.rules = book.for_snapshot(ledger.snapshot()).await?;
                 counter.rules_version = rules_version;
@@ -104,6 +106,9 @@ async fn count(backend: &Backend, book: &RuleBook, config: &Config) -> Result<()
             };
             if !backend.catalog.attend(REGISTER, round).await? {
                 return Ok(());
+            }
+            if has_matches {
+                backend.catalog.duty_worked(REGISTER);
             }
             if is_all_read {
                 tokio::time::sleep(config.counting_interval).await;

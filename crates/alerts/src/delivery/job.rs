@@ -39,8 +39,18 @@ pub(super) struct Job {
 }
 
 pub(super) enum Report {
-    Delivered { turn: Tried, left_out_text: bool },
-    Failed { reason: String, retry_after: Option<Duration>, attempt: Option<Attempt>, blame: Blame },
+    Delivered {
+        turn: Tried,
+        left_out_text: bool,
+    },
+    Failed {
+        reason: String,
+        retry_after: Option<Duration>,
+        attempt: Option<Attempt>,
+        blame: Blame,
+        /// The start of the turn, if more of it has been accepted than before.
+        accepted: Option<Stretch>,
+    },
 }
 
 /// Whether these very alerts may have caused a failure.
@@ -66,6 +76,7 @@ impl Job {
             retry_after: None,
             attempt: self.attempt,
             blame: Blame::None,
+            accepted: None,
         };
         let outcome = self.deliver().await;
         // Unlike a receiver's refusal, this may be the node's own trouble.
@@ -82,12 +93,12 @@ impl Job {
     async fn deliver(&self) -> Result<Report> {
         let secrets = self.destination.secrets(&self.backend.cluster_key)?;
         let (turn, pieces) = self.gather().await?;
-        let reads = stream::iter(pieces).map(|piece| self.read(piece)).buffered(READ_AHEAD);
+        let reads = stream::iter(pieces.clone()).map(|piece| self.read(piece)).buffered(READ_AHEAD);
         let alerts: Vec<ListedAlert> = self.backend.catalog.attend(&self.duty(), reads.try_concat()).await?;
         let per_message = if self.is_digest() { alerts.len() } else { webhook::IDS_PER_MESSAGE };
         let already_sent = self.attempt.map_or(0, |attempt| attempt.messages_sent);
         // Those after a failed one are sent again, so a receiver that has failed gets one at a time.
-        let at_once = if self.attempt.is_some() { 1 } else { self.messages_at_once };
+        let at_once = if self.attempt.is_some() || self.queue.is_aside { 1 } else { self.messages_at_once };
         let messages = alerts.chunks(per_message).skip(already_sent);
         let sends = Vec::from_iter(messages.map(|alerts| self.send(alerts, turn.stretch, &secrets)));
         let mut outcomes = stream::iter(already_sent..).zip(stream::iter(sends).buffered(at_once).boxed());
@@ -101,7 +112,9 @@ impl Job {
                 Outcome::Rejected { reason } => (reason, None, Blame::Likely(turn)),
             };
             let attempt = Some(Attempt { alerts: turn.stretch.alerts, messages_sent });
-            return Ok(Report::Failed { reason, retry_after, attempt, blame });
+            let accepted = start_of(turn.stretch, &pieces, messages_sent * per_message)
+                .filter(|_| messages_sent > already_sent);
+            return Ok(Report::Failed { reason, retry_after, attempt, blame, accepted });
         }
         Ok(Report::Delivered { turn, left_out_text })
     }
@@ -171,6 +184,13 @@ impl Job {
         }
         Err(AlertsError::Damaged("the catalog has fewer alerts than are waiting".to_owned()))
     }
+}
+
+/// The first so many alerts of the turn that is made of these pieces.
+fn start_of(turn: Stretch, pieces: &[Piece], alerts: usize) -> Option<Stretch> {
+    let mut marks =
+        pieces.iter().flat_map(|(section, entries)| entries.clone().map(|entry| (section.place, entry)));
+    Some(Stretch { last: marks.nth(alerts.checked_sub(1)?)?, alerts: alerts as u64, ..turn })
 }
 
 /// A firewall before the receiver may take a logged exploit for an attack on itself.

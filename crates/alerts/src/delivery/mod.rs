@@ -55,6 +55,10 @@ pub(crate) async fn run(
             Some(outcome) = OptionFuture::from(saving.as_mut()) => {
                 let Some(version) = outcome? else { return Ok(()) };
                 (deliverer.cursor_version, saving) = (version, None);
+                // One rule's success would hide that another's alerts cannot be read here.
+                if deliverer.cursor.backlog() == 0 {
+                    backend.catalog.duty_worked(&settings_register(name));
+                }
             }
             () = sleep_until(save_at), if may_save => {
                 (save_at, saving) = (Instant::now() + config.save_interval, Some(deliverer.save()));
@@ -183,13 +187,23 @@ impl<'a> Deliverer<'a> {
                 self.schedule.succeeded(queue, left_out_text, Instant::now());
                 cursor.last_error.take_if(|_| !self.schedule.is_failing() && cursor.aside.0.is_empty());
             }
-            Report::Failed { reason, retry_after, attempt, blame } => {
+            Report::Failed { reason, retry_after, attempt, blame, accepted } => {
                 tracing::warn!(
                     destination = self.destination.name,
                     reason,
                     "a delivery failed, and will be tried again"
                 );
                 cursor.last_error = Some(Failure { at: now, message: reason });
+                if let Some(start) = accepted {
+                    self.schedule.got_further(queue, Instant::now());
+                    // A lane notes how far it came in its attempt. What is set aside has none, and shrinks instead.
+                    if queue.is_aside {
+                        cursor.aside.accepted(key, start);
+                        (cursor.delivered, cursor.last_delivered_at) =
+                            (cursor.delivered + start.alerts, Some(now));
+                        return self.schedule.failed(queue, retry_after, Instant::now());
+                    }
+                }
                 let (rejected, is_hopeless) = match blame {
                     Blame::None => (None, false),
                     Blame::Likely(turn) => (Some(turn), self.schedule.is_hopeless(queue)),

@@ -172,6 +172,14 @@ impl Schedule {
         now - self.turns[&key].first_started >= LONGEST_HOLD_UP
     }
 
+    /// Part of the turn was accepted, so the message that has failed now is not the one that failed before.
+    pub fn got_further(&mut self, key: Queue, now: Instant) {
+        (self.failures_in_a_row, self.retry_at) = (0, now);
+        self.turns
+            .entry(key)
+            .and_modify(|turn| (turn.failures, turn.rejections, turn.first_started) = (0, 0, now));
+    }
+
     /// The alerts behind those that were set aside have not failed yet.
     pub fn moved_on(&mut self, key: Queue, retry_after: Option<Duration>, now: Instant) {
         self.open_at = self.open_at.max(now + retry_after.unwrap_or_default());

@@ -36,3 +36,28 @@ async fn others_count_and_deliver_for_a_node_that_cannot_reach_some_objects() {
         );
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn two_hitches_with_work_between_them_move_no_duty() {
+    let cluster = Cluster::new(2);
+    let nodes = [cluster.start("a").await, cluster.start("b").await, cluster.start("c").await];
+    nodes[0].add_rules([RULE.to_owned()]).await;
+    nodes[0].add_destination("hook", DestinationKind::Webhook).await;
+    seconds(5.0).await;
+    for (duty, verb, keys) in [("counting", Verb::Put, "blobs/"), ("destinations/hook", Verb::Get, "alerts/")]
+    {
+        let owner = nodes.iter().find(|node| node.catalog.owns(duty)).unwrap();
+        for hitch in 0..2 {
+            let (user, sent) = (format!("{verb:?}{hitch}"), cluster.receiver.ids("hook").len());
+            let broken = Some(Broken { verb, keys, after: Duration::from_secs(23) });
+            owner.store.set_faults(Faults { broken, ..Faults::s3() });
+            let log: String = (1..=3).map(|second| failure(&user, second)).collect();
+            nodes[0].land(&format!("{user}.json"), &log).await;
+            seconds(23.0).await;
+            owner.store.set_faults(Faults::s3());
+            seconds(37.0).await;
+            assert_eq!(cluster.receiver.ids("hook").len(), sent + 1, "{duty}");
+            assert_eq!(*nodes[0].catalog.declined(), [], "{duty}");
+        }
+    }
+}

@@ -145,3 +145,30 @@ async fn status_never_shows_a_secret() {
     let status = serde_json::to_string(&node.alerts.status().await.unwrap()).unwrap();
     assert!(status.contains("403") && !status.contains("SECRET") && !status.contains("whsec"), "{status}");
 }
+
+#[tokio::test]
+#[ignore = "known issue: a message that is always answered 410 or 429 holds up the later alerts of its rule"]
+async fn known_issue_plea_for_less_blocks_rule() {
+    let (port, _requests) = serve().await;
+    let post = async |path| {
+        let url = format!("http://127.0.0.1:{port}{path}");
+        HttpSender::default().send(Request { url, headers: Vec::new(), body: Vec::new() }).await
+    };
+    let refusals = [post("/busy").await, post("/slack").await];
+    tokio::time::pause();
+    for refusal in refusals {
+        let cluster = Cluster::new(1);
+        let node = cluster.start("a").await;
+        node.add_rules([word_rule("evil")]).await;
+        node.add_destination("hook", spoor_alerts::DestinationKind::Webhook).await;
+        cluster.receiver.answer(move |request| match request.body.to_string().contains("unwanted") {
+            true => refusal.clone(),
+            false => Outcome::Accepted,
+        });
+        node.land("1.log", "evil unwanted").await;
+        seconds(2.0).await;
+        node.land("2.log", "evil").await;
+        seconds(3.0 * 3600.0).await;
+        assert_eq!(cluster.receiver.ids("hook").len(), 1);
+    }
+}

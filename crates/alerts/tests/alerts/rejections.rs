@@ -1,6 +1,8 @@
 //! Messages that a receiver will not take, and destinations with very many rules waiting.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use spoor_alerts::DestinationKind::{Pagerduty, Slack, Webhook};
 use spoor_alerts::{AlertFilter, DeliveryState, NewDestination, Outcome};
@@ -149,7 +151,7 @@ async fn delivery_goes_on_while_more_rules_wait_than_one_register_could_name() {
 }
 
 fn as_if_down() -> Outcome {
-    Outcome::Doubtful { reason: "502".into(), retry_after: Some(std::time::Duration::from_secs(1)) }
+    Outcome::Doubtful { reason: "502".into(), retry_after: Some(Duration::from_secs(1)) }
 }
 
 #[tokio::test(start_paused = true)]
@@ -192,7 +194,7 @@ async fn a_gateway_that_comes_back_by_halves_gets_every_line() {
         seconds(10.0).await;
     }
     assert!(cluster.receiver.requests("soc").len() < 120, "{}", cluster.receiver.requests("soc").len());
-    let is_up = std::cell::Cell::new(true);
+    let is_up = Cell::new(true);
     cluster
         .receiver
         .answer(move |_| if is_up.replace(!is_up.get()) { Outcome::Accepted } else { as_if_down() });
@@ -237,4 +239,47 @@ async fn one_broken_server_of_two_does_not_take_the_text_from_every_later_alert(
     let accepted = cluster.receiver.requests("soc").into_iter().filter(|it| it.accepted);
     let with_text = accepted.filter(|it| it.body["data"]["alerts"][0]["raw"] == "evil").count();
     assert!(with_text >= 9, "{with_text}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_was_set_aside_in_an_outage_gets_past_a_rate_limit_once() {
+    let cluster = Cluster::new(10);
+    let node = cluster.start("a").await;
+    node.add_rules([word_rule("evil")]).await;
+    node.add_destination("soc", Webhook).await;
+    cluster.receiver.answer(|_| as_if_down());
+    node.land("a.log", &lines("evil", 8_000)).await;
+    seconds(30.0).await;
+    let slow_down = Outcome::Failed { reason: "429".into(), retry_after: Some(Duration::from_secs(5)) };
+    let (began, taken) = (tokio::time::Instant::now(), Cell::new((0, 0)));
+    cluster.receiver.answer(move |request| {
+        let (period, (last, count)) = ((request.at - began).as_secs() / 5, taken.get());
+        taken.set((period, if period == last { count + 1 } else { 1 }));
+        if taken.get().1 <= 2 { Outcome::Accepted } else { slow_down.clone() }
+    });
+    assert_eq!(node.drained("soc").await.delivered, 8_000);
+    assert_eq!(cluster.receiver.ids("soc").len(), 8_000);
+    assert_eq!(node.all_ids().await, cluster.receiver.ids("soc").into_iter().collect());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_storm_that_fails_now_and_then_keeps_its_text_and_does_not_start_over() {
+    for failure in [Outcome::Rejected { reason: "500".into() }, as_if_down()] {
+        let cluster = Cluster::new(11);
+        let node = cluster.start("a").await;
+        node.add_rules([word_rule("evil")]).await;
+        node.add_destination("soc", Webhook).await;
+        let requests = Cell::new(0);
+        cluster.receiver.answer(move |_| match requests.replace(requests.get() + 1) % 3 {
+            0 => failure.clone(),
+            _ => Outcome::Accepted,
+        });
+        node.land("a.log", &lines("evil", 16_000)).await;
+        assert_eq!(node.drained("soc").await.delivered, 16_000);
+        assert!(cluster.receiver.requests("soc").iter().all(|it| it.body["data"]["alerts"][0]["raw"] != ""));
+        let ids = cluster.receiver.ids("soc");
+        // In each of the two turns, only the nine messages that went out beside the first failure may come twice.
+        assert!(ids.len() <= 16_000 + 2 * 9 * 400, "{}", ids.len());
+        assert_eq!(BTreeSet::from_iter(ids).len(), 16_000);
+    }
 }
