@@ -4,6 +4,7 @@ mod first_edition;
 mod formats;
 mod harness;
 mod limits;
+mod look_alikes;
 mod own_fields;
 mod own_records;
 mod own_times;

@@ -18,7 +18,7 @@ const LOGGERS: [&str; 7] = [
 ];
 
 /// The time of each record, which must be no guess and not depend on where blocks end.
-fn times(file: &str) -> Vec<Option<Timestamp>> {
+pub fn times(file: &str) -> Vec<Option<Timestamp>> {
     let [whole, cut] =
         [Reading::default(), Reading { block_bytes: 1, ..Reading::default() }].map(|reading| {
             let records = reading.run(file.as_bytes()).unwrap().records;
@@ -156,18 +156,10 @@ fn known_issue_decoding_limits_are_silent() {
 }
 
 #[test]
-#[ignore = "known issue: a record dated only by an old firstSeen or a number before 2001 has its file's time"]
+#[ignore = "known issue: a record dated only by an old firstSeen or a number before 1997 has its file's time"]
 fn known_issue_only_time_yields_to_the_files() {
-    let records = read("{\"firstSeen\":\"2026-03-01T10:07:00Z\"}\n{\"timestamp\":946684800}").records;
-    assert_eq!([records[0].time, records[1].time], [time("2026-03-01T10:07"), time("2000-01-01")]);
-}
-
-#[test]
-#[ignore = "known issue: a row with no time or number that holds half the columns' names is taken for a header"]
-fn known_issue_row_of_names_taken_for_header() {
-    let table = Reading { key: "a.csv", ..Reading::default() };
-    let outcome = table.run(b"user,group,kind\nann,staff,local\nuser,group,local\nbob,staff,local").unwrap();
-    assert_eq!(outcome.records.len(), 3);
+    let records = read("{\"firstSeen\":\"2026-03-01T10:07:00Z\"}\n{\"timestamp\":631152000}").records;
+    assert_eq!([records[0].time, records[1].time], [time("2026-03-01T10:07"), time("1990-01-01")]);
 }
 
 #[test]
