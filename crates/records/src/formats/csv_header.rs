@@ -213,7 +213,7 @@ pub(crate) fn next_table(header: &Header, line: &[u8], below: &[u8], edition: Ed
     is_header.then(|| Header { format: header.format, ..Header::new(header.delimiter, names.into_iter()) })
 }
 
-/// The header of a further table, if `line` is only names, and half of them are those in force.
+/// The header of a further table, if `line` is only names, half of them are those in force, and it cannot be a row.
 #[inline]
 pub(super) fn renamed(header: &Header, line: &[u8]) -> Option<Header> {
     let names = || cells(line, header.delimiter).map(|cell| cell.bytes);
@@ -222,8 +222,15 @@ pub(super) fn renamed(header: &Header, line: &[u8]) -> Option<Header> {
     let mut known = Vec::from_iter(names().take(limits::COLUMNS).filter(is_known));
     known.sort_unstable();
     known.dedup();
-    (known.len() >= 2 && known.len() * 2 >= header.columns.len().min(names().count()))
-        .then(|| Header { format: header.format, ..Header::new(header.delimiter, names()) })
+    let width = names().take(limits::COLUMNS).count();
+    (known.len() >= 2 && known.len() * 2 >= header.columns.len().min(width)).then_some(())?;
+    let stands_for_a_time = |(name, column): (&[u8], &String)| {
+        time::is_name_of_time(column.as_bytes()) && (is_known(&name) || time::is_name_of_time(name))
+    };
+    (width != header.columns.len()
+        || known.len() == width
+        || names().zip(&header.columns).any(stands_for_a_time))
+    .then(|| Header { format: header.format, ..Header::new(header.delimiter, names()) })
 }
 
 fn is_count(cell: &[u8]) -> bool {

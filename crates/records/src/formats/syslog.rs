@@ -84,7 +84,7 @@ fn is_only_header(mut rest: &[u8]) -> bool {
     }
 }
 
-/// What Solaris, rsyslog and NetScaler put between the header and the message.
+/// What Solaris, rsyslog, NetScaler and Carbon Black put between the header and the message.
 fn is_daemons_remark(text: &[u8]) -> bool {
     let words = Vec::from_iter(text.split(|&byte| byte == b' ').take(10));
     match words[..] {
@@ -92,6 +92,9 @@ fn is_daemons_remark(text: &[u8]) -> bool {
             is_number(number)
         }
         [[_, b'-', b'P', b'P', b'E', b'-', ..], b":", .., b":"] => words.len() < 10,
+        [pair] => ["reason=watchlist.", "reason=feed.", "reason=alert."]
+            .iter()
+            .any(|start| pair.starts_with(start.as_bytes())),
         _ => false,
     }
 }

@@ -109,7 +109,7 @@ fn add_client_from_left(text: &[u8], line: &[u8], time: Civil, fields: &mut Fiel
     let Some(((before, client), dash)) = found else {
         return is_no_message(text, time).then(|| add_client(text, line, fields))?;
     };
-    is_no_message(before, time).then_some(())?;
+    (is_no_message(before, time) || is_address(client) && is_one_value(before)).then_some(())?;
     fields.add("client_ip", client);
     fields.add("ident", &text[dash..=dash]);
     fields.add("user", &text[dash + 2..]);
@@ -146,6 +146,12 @@ fn is_no_message(before: &[u8], time: Civil) -> bool {
         && words(own.end).filter(|word| !is_listed(word)).count() <= 2 + usize::from(is_streamed);
     (has_few_words || logger::is_header(before))
         && time::scan(&before[own.start..], Edition::Third).is_some_and(|(own, _)| is_near(own, time))
+}
+
+/// A host's name or the last of a forwarded list, which holds whatever a client sent.
+fn is_one_value(before: &[u8]) -> bool {
+    before.split(|&byte| byte == b' ').rev().skip(1).all(|word| word.ends_with(b","))
+        && time::find_with_clock(before).is_none()
 }
 
 /// Within a few days, whichever way round `own` has its day and month.

@@ -88,7 +88,7 @@ impl From<Guess> for TimeDoubt {
                 "times of day have no date that can be read, and took that of a line above; set the source's time_format"
             }
             Guess::Number => {
-                "a number gives a time before 2001 or years ahead, so it may not count from 1970; if it does, set the source's time_format to %s"
+                "a number gives a time decades ago or years ahead, so it may not count from 1970; if it does, set the source's time_format to %s"
             }
             Guess::MentionOrOwn => {
                 "a line's time is hours before the entry above, and was taken for a mention; set the source's timezone"

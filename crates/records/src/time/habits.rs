@@ -10,6 +10,9 @@ use crate::Parser;
 use crate::block::Context;
 use crate::nodes::Span;
 
+/// How many of the first records are looked at.
+const SAMPLE: usize = 12;
+
 /// Stored with each block.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Habits {
@@ -18,6 +21,8 @@ pub(crate) struct Habits {
     pub(super) named_date: Option<Timestamp>,
     /// It is ModSecurity's audit log, whose entries hold whole requests.
     pub(super) is_audit_log: bool,
+    /// The year of the file's first date, if it has two digits and stands last, as in `24/05/25`.
+    pub(super) year_written_last: Option<i16>,
 }
 
 /// Tells a zone after a time from the first word of a message.
@@ -37,7 +42,9 @@ pub(crate) fn learn_habits(context: &mut Context, key: &str, bytes: &[u8], spans
     let is_audit_log = context.time.settings.format.is_none()
         && matches!(spans, [first, second, ..] if starts_audit_entry(first.of(bytes))
         && in_text::of_audit_entry(second.of(bytes), context.edition).is_some());
-    context.time.habits = Habits { zones: zone_habit(context, bytes, spans), named_date, is_audit_log };
+    let (zones, year_written_last) =
+        (zone_habit(context, bytes, spans), year_written_last(context, bytes, spans));
+    context.time.habits = Habits { zones, named_date, is_audit_log, year_written_last };
     learn_date_order(context, bytes, spans);
     // The first block may yet settle it.
     context.time.ambiguous = Default::default();
@@ -54,8 +61,18 @@ fn written_time(parser: &mut Parser, context: &Context, record: &[u8]) -> Option
     record.written_time()
 }
 
+fn year_written_last(context: &Context, bytes: &[u8], spans: &[Span]) -> Option<i16> {
+    let mut parser = Parser::default();
+    match spans.iter().take(SAMPLE).find_map(|span| written_time(&mut parser, context, span.of(bytes)))? {
+        // `25/05/25` says nothing.
+        Written::Civil(last) if last.may_be_year_first && last.year != Some(2000 + i16::from(last.month)) => {
+            last.year.filter(|_| context.time.with_short_year(last).0.year == last.year)
+        }
+        _ => None,
+    }
+}
+
 fn zone_habit(context: &Context, bytes: &[u8], spans: &[Span]) -> ZoneHabit {
-    const SAMPLE: usize = 12;
     let (mut parser, mut stated, mut unstated, mut possible) = (Parser::default(), 0, 0, Vec::new());
     let lines = spans.iter().take(SAMPLE).map(|span| span.of(bytes));
     for line in lines.filter(|line| !crate::formats::starts_json(line)) {

@@ -71,7 +71,9 @@ pub(super) fn leading_clock(line: &[u8]) -> Option<Civil> {
     const REACH: usize = 32;
     let colon = memchr::memchr(b':', &line[..line.len().min(REACH)])?;
     let start = colon - line[..colon].iter().rev().take_while(|byte| byte.is_ascii_digit()).count();
-    let (clock, _) = scan_clock(&line[start..]).filter(|_| line.get(colon + 3) == Some(&b':'))?;
+    let (clock, length) = scan_clock(&line[start..]).filter(|_| line.get(colon + 3) == Some(&b':'))?;
+    let next = line[start + length..].split(|byte| b" ],".contains(byte)).find(|word| !word.is_empty());
+    (!matches!(next, Some(b"elapsed" | b"remaining"))).then_some(())?;
     let mut words = line[..start].split(|byte| b" []".contains(byte)).filter(|word| !word.is_empty());
     let is_date = words.clone().count() <= 4 && words.clone().any(|word| word[0].is_ascii_digit());
     let is_apart = !line[0].is_ascii_whitespace() && matches!(line[..start], [] | [.., b' ' | b'[']);
@@ -107,6 +109,24 @@ pub(super) fn is_beside_level(line: &[u8], start: usize) -> bool {
             .is_some_and(is_loggers)
     };
     !is_value(before) && (follows_level || precedes_level())
+}
+
+/// Whether only an indent, a priority, `[tags]` or a quote stands before the time at `start`, and a message after it.
+pub(super) fn opens_message(line: &[u8], start: usize) -> bool {
+    let (before, rest) = line.split_at(start);
+    let before = before.strip_suffix(b"\"").or_else(|| before.strip_suffix(b"[")).unwrap_or(before);
+    let starts_line = matches!(
+        before.trim_ascii(),
+        [] | [b'[', .., b']'] | [b'<', b'0'..=b'9', b'>'] | [b'<', b'0'..=b'9', .., b'0'..=b'9', b'>']
+    );
+    let is_before_message = |(_, length): (Civil, usize)| match &rest[length..] {
+        [b'"' | b']', b' ' | b'\t', message @ ..] | [b' ' | b'\t', message @ ..] => {
+            // Not a key or an element of indented JSON.
+            !matches!(message.trim_ascii(), [] | [b':' | b',' | b']', ..])
+        }
+        _ => false,
+    };
+    starts_line && scan(rest, Edition::Third).is_some_and(is_before_message)
 }
 
 /// As in `Exported <time>` or `was changed at <time>`, which does not start an entry.

@@ -5,8 +5,8 @@ use spoor_model::Timestamp;
 use super::epoch::{epoch, spreadsheet_serial, windows_ticks};
 use super::found::{Located, Standing};
 use super::in_text::{
-    in_text, is_beside_level, is_labelled, is_value, leading, leading_number, of_audit_entry, time_at,
-    word_starts,
+    in_text, is_beside_level, is_labelled, is_value, leading, leading_number, of_audit_entry, opens_message,
+    time_at, word_starts,
 };
 use super::other_fields::{
     complete, first_value, in_zone_of_name, may_have_zone_field, signatures, with_separate_clock,
@@ -187,7 +187,9 @@ fn within_text(view: View<'_>, line: &[u8], rules: &TimeRules) -> Option<Located
     let bare = in_text(line, rules).map(|(index, written)| (&line[..index], written));
     let in_line = |(before, written): (&[u8], _)| Located {
         written,
-        standing: standing(is_labelled(before) && !is_beside_level(line, before.len())),
+        standing: standing(
+            is_labelled(before) && !is_beside_level(line, before.len()) && !opens_message(line, before.len()),
+        ),
     };
     let may_have_own = !continuation::is_in_trace(line);
     if let Some((before, _)) = bare.filter(|_| since_third) {

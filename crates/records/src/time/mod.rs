@@ -39,6 +39,7 @@ pub use found::TimeDoubt;
 pub(crate) use habits::{Habits, learn_date_order, learn_habits};
 pub(crate) use in_text::{find_with_clock, is_level};
 use locate::{in_usual_place, locate};
+pub(crate) use names::is_name_of_time;
 pub(crate) use other_fields::in_stated_zone;
 pub use wall_clock::WallClock;
 pub(crate) use written::{scan, scan_date_and_clock, whole};

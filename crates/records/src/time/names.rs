@@ -111,6 +111,12 @@ const A_DURATION: Stems = &[
     "id$",
 ];
 
+/// These name a duration where the value is only a clock, as in `Talk Time` and `Time to resolve`.
+const TIME_SPENT: Stems = &[
+    "length", "spent", "talk$", "hold$", "ring$", "queue$", "wrap", "handl", "billable", "billed", "average",
+    "avg$", "to$",
+];
+
 /// A field's key and those above it, in words.
 pub(super) struct Name {
     /// Each word in lower case, between `^` and `$`.
@@ -189,7 +195,7 @@ impl Name {
     }
 
     pub fn says_duration(&self) -> bool {
-        has(self.own(), A_DURATION) || has(self.own(), &["length", "spent"])
+        has(self.own(), A_DURATION) || has(self.own(), TIME_SPENT)
     }
 
     /// Whether the two differ only in saying date or time, as `Login Date` and `Login Time` do.
@@ -206,6 +212,10 @@ impl Name {
             - 5 * i32::from(has(self.own(), LESS_LIKELY))
             - 5 * i32::from(has(&self.words, SUBJECTS))
     }
+}
+
+pub(crate) fn is_name_of_time(key: &[u8]) -> bool {
+    Name::new([key].into_iter()).says_time()
 }
 
 fn words(text: &[u8]) -> impl Iterator<Item = &[u8]> {

@@ -31,14 +31,16 @@ impl TimeRules {
         }
     }
 
-    /// As Apple's count of seconds since 2001 is, or `2026030110`.
+    /// As a count of seconds since 2000 or Apple's since 2001 is, or `2026030110`.
     #[inline]
     fn is_far_fetched(&self, counted: Timestamp) -> bool {
+        const FROM_1970_TO_2000: Duration = Duration::from_secs(946_684_800);
+        let fits_later_epoch =
+            || counted.seconds() >= FIRST_EPOCH_SECOND && counted.plus(FROM_1970_TO_2000) <= self.latest();
         self.edition.since_third()
             && self.settings.format.is_none()
             && is_recent(self.file_time)
-            && (!is_recent(counted) && counted.seconds() >= FIRST_EPOCH_SECOND
-                || counted > self.file_time.plus(1000 * DAY))
+            && (!is_recent(counted) && fits_later_epoch() || counted > self.file_time.plus(1000 * DAY))
     }
 
     #[inline]
@@ -104,9 +106,17 @@ impl TimeRules {
         match age(first) {
             None => (last, true),
             Some(_) if self.settings.date_order.is_some() && of_last <= plausible => (last, true),
+            Some(of_first)
+                if of_first < of_last
+                    && of_last <= plausible
+                    && self.habits.year_written_last == last.year =>
+            {
+                (last, true)
+            }
             Some(of_first) => {
                 let (least, most) = (of_first.min(of_last), of_first.max(of_last));
-                let is_sure = least <= recent || most > plausible || least == most;
+                // Far more logs put the year last, so only that reading is settled by being recent.
+                let is_sure = of_last <= recent || most > plausible || least == most;
                 (if of_first <= of_last { first } else { last }, is_sure)
             }
         }

@@ -28,7 +28,11 @@ fn a_row_that_holds_some_of_the_columns_names_is_a_record() {
     }
     let timed = "user,action,time\nann,login,2026-03-01 10:07\n";
     for row in ["user,action,", "action,user,never"] {
-        assert_eq!(last_user(&format!("{timed}{row}\nbob,login,2026-03-01 10:08")), (3, "bob".into()), "{row}");
+        assert_eq!(
+            last_user(&format!("{timed}{row}\nbob,login,2026-03-01 10:08")),
+            (3, "bob".into()),
+            "{row}"
+        );
     }
     for table in [
         "action,user,time\nlogin,bob,2026-03-01 10:08",
@@ -43,7 +47,9 @@ fn a_row_that_holds_some_of_the_columns_names_is_a_record() {
 #[test]
 fn an_event_follows_carbon_blacks_reason() {
     let format = |pair| one(format!("Mar  1 10:07:00 cb cb-notifications[12]: {pair} {LEEF}")).format;
-    for pair in ["reason=watchlist.hit", "reason=feed.storage.hit", "reason=alert.watchlist.hit.query.process"] {
+    for pair in
+        ["reason=watchlist.hit", "reason=feed.storage.hit", "reason=alert.watchlist.hit.query.process"]
+    {
         assert_eq!(format(pair), "leef", "{pair}");
     }
     assert_eq!([format("reason=denied"), format("reason=watchlist.hit user=a")], ["syslog"; 2]);
@@ -64,7 +70,9 @@ fn any_one_word_may_stand_before_a_requests_client() {
 fn a_short_year_stays_last_in_a_file_that_starts_so() {
     assert_eq!(times("24/12/25 10:07:00 up\n26/12/25 10:07:00 up")[1], Some(time("2025-12-26T10:07")));
     assert_eq!(times("26/12/25 10:07:00 up"), [None]);
-    for (line, own) in [("25/12/26 10:07:00 up", "2026-12-25T10:07"), ("26/12/05 10:07:00 up", "2026-12-05T10:07")] {
+    for (line, own) in
+        [("25/12/26 10:07:00 up", "2026-12-25T10:07"), ("26/12/05 10:07:00 up", "2026-12-05T10:07")]
+    {
         assert_eq!(times(line), [Some(time(own))], "{line}");
     }
 }
@@ -135,6 +143,8 @@ fn known_issue_user_name_plants_client() {
 #[test]
 #[ignore = "known issue: a table with no header, as PostgreSQL's csvlog, is read by line"]
 fn known_issue_headerless_table_is_read_by_line() {
-    let row = |query| format!("2026-03-01 10:07:00.123 UTC,\"bob\",\"db\",12,LOG,\"statement: {query}\",,,\"psql\"\n");
+    let row = |query| {
+        format!("2026-03-01 10:07:00.123 UTC,\"bob\",\"db\",12,LOG,\"statement: {query}\",,,\"psql\"\n")
+    };
     assert_eq!(read(row("select\n1") + &row("select 2")).records.len(), 2);
 }
