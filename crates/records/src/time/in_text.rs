@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::civil::value;
 use super::epoch::epoch;
-use super::names::Name;
+use super::names::{Name, is_name_of_time};
 use super::written::{scan_clock, scan_month_and_day};
 use super::{Civil, DAY, TimeRules, Written, continuation, scan, small_letters};
 use crate::edition::Edition;
@@ -111,7 +111,8 @@ pub(super) fn is_beside_level(line: &[u8], start: usize) -> bool {
     !is_value(before) && (follows_level || precedes_level())
 }
 
-/// Whether only an indent, a priority, `[tags]` or a quote stands before the time at `start`, and a message after it.
+/// Whether only an indent, a priority, `[tags]`, a quote or a host's label stands before the time at `start`, and a
+/// message after it.
 pub(super) fn opens_message(line: &[u8], start: usize) -> bool {
     let (before, rest) = line.split_at(start);
     let before = before.strip_suffix(b"\"").or_else(|| before.strip_suffix(b"[")).unwrap_or(before);
@@ -119,22 +120,32 @@ pub(super) fn opens_message(line: &[u8], start: usize) -> bool {
         before.trim_ascii(),
         [] | [b'[', .., b']'] | [b'<', b'0'..=b'9', b'>'] | [b'<', b'0'..=b'9', .., b'0'..=b'9', b'>']
     );
+    // Headers start with a capital, and a key such as `created` names the time itself.
+    let is_host = |name: &[u8]| {
+        matches!(name, [b'a'..=b'z', ..])
+            && !name.contains(&b' ')
+            && !is_in_sentence(name)
+            && !is_name_of_time(name)
+    };
+    let starts_line = starts_line || before.strip_suffix(b": ").is_some_and(is_host);
     let is_before_message = |(_, length): (Civil, usize)| match &rest[length..] {
         [b'"' | b']', b' ' | b'\t', message @ ..] | [b' ' | b'\t', message @ ..] => {
-            // Not a key or an element of indented JSON.
-            !matches!(message.trim_ascii(), [] | [b':' | b',' | b']', ..])
+            // Not a key or an element of indented JSON, nor a value with a remark.
+            !matches!(message.trim_ascii(), [] | [b':' | b',' | b']' | b'(' | b'#', ..])
         }
         _ => false,
     };
     starts_line && scan(rest, Edition::Third).is_some_and(is_before_message)
 }
 
-/// As in `Exported <time>` or `was changed at <time>`, which does not start an entry.
+/// As in `Exported <time>`, `Export date: <time>` or `was changed at <time>`, which does not start an entry.
 fn is_in_sentence(before: &[u8]) -> bool {
     let last = before.trim_ascii_end().rsplit(|&byte| byte == b' ').next().unwrap_or(before);
     let word = last.strip_suffix(b":").unwrap_or(last);
-    word.iter().all(u8::is_ascii_alphabetic)
-        && matches!(word, b"at" | b"on" | b"of" | [_, _, _, .., b'e', b'd'])
+    let words = || before.split(|byte| b" #:".contains(byte)).filter(|word| !word.is_empty());
+    let is_plain = |word: &[u8]| word.iter().all(u8::is_ascii_alphabetic);
+    is_plain(word) && matches!(word, b"at" | b"on" | b"of" | [_, _, _, .., b'e', b'd'])
+        || words().count() > 1 && words().all(|word| is_plain(word) && !is_level(word))
 }
 
 /// The time of ModSecurity's `[time] id client port server port`.
