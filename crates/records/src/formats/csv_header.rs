@@ -56,11 +56,17 @@ pub(super) fn detect(head: &Head<'_>, is_chosen: bool) -> Option<(Header, usize)
         let rows: Vec<_> = rows.take(SAMPLE_ROWS).map(|line| row(line, delimiter)).collect();
         if !is_logged && names_columns(line, &rows, delimiter, is_expected) {
             let names = row(line, delimiter);
+            let heads_wider_table = |first: usize| {
+                let mut above = (first + 1..index).filter_map(|at| head.line(at));
+                filled(&names) > 2
+                    && heads_data(&names, &rows)
+                    && !rows.iter().any(|row| share_a_value(row, &names))
+                    && !above.any(|line| share_a_value(&row(line, delimiter), &names))
+            };
             match narrow {
                 None if filled(&names) == 2 && !heads_times(&names, &rows) => narrow = Some(index),
                 // Being wider is not enough, since a row may have a further cell.
-                Some(_)
-                    if !(heads_times(&names, &rows) || filled(&names) > 2 && heads_data(&names, &rows)) => {}
+                Some(first) if !(heads_times(&names, &rows) || heads_wider_table(first)) => {}
                 _ => return Some(header_at(head, index)),
             }
         }
@@ -79,6 +85,10 @@ pub(super) fn detect(head: &Head<'_>, is_chosen: bool) -> Option<(Header, usize)
         }
     }
     narrow.or((is_chosen && head.line(0).is_some()).then_some(0)).map(|index| header_at(head, index))
+}
+
+fn share_a_value(one: &Row<'_>, other: &Row<'_>) -> bool {
+    one.iter().zip(other).any(|(cell, same)| cell == same && !cell.is_empty())
 }
 
 /// Whether a column is called a time or a date, and is full of them.
@@ -186,7 +196,7 @@ fn names_columns(line: &[u8], rows: &[Row<'_>], delimiter: u8, is_expected: bool
     let is_regular =
         as_wide > 0 && nearly_as_wide * 2 >= rows.len() || names.len() >= 3 && nearly_as_wide == rows.len();
     // In a table without names, the first row resembles the others: some value recurs in its column.
-    let recurs = |row: &Row<'_>| row.iter().zip(&names).any(|(cell, name)| cell == name && !name.is_empty());
+    let recurs = |row: &Row<'_>| share_a_value(row, &names);
     let has_data_unlike_names = rows.iter().flatten().any(|cell| !cell.is_empty() && !is_plain_name(cell));
     let is_prose = line.windows(2).any(|pair| pair == [delimiter, b' '])
         || names.iter().any(|name| name.contains(&b' '));

@@ -467,6 +467,12 @@ impl<'a> Scanner<'a> {
                 self.civil.zone = zones::place(std::mem::take(&mut self.rest))?;
                 Some(())
             }
+            // ModSecurity 2 doubles the minus.
+            [b'-', b'-', _, _, _, _, b']', ..] if self.edition.since_third() => {
+                self.one_of(b"-");
+                self.civil.offset = Some(self.offset(false)?);
+                Some(())
+            }
             [b'+' | b'-', ..] => {
                 // PostgreSQL writes a zone that has no abbreviation as ` +03`.
                 let is_hours = !self.edition.is_first()
