@@ -156,7 +156,7 @@ fn known_issue_decoding_limits_are_silent() {
 }
 
 #[test]
-#[ignore = "known issue: a record dated only by an old firstSeen or a number before 1997 has its file's time"]
+#[ignore = "known issue: a record with only an old firstSeen or a number over 30 years old has its file's time"]
 fn known_issue_only_time_yields_to_the_files() {
     let records = read("{\"firstSeen\":\"2026-03-01T10:07:00Z\"}\n{\"timestamp\":631152000}").records;
     assert_eq!([records[0].time, records[1].time], [time("2026-03-01T10:07"), time("1990-01-01")]);
