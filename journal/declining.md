@@ -12,6 +12,9 @@ A duty is declined after 20 s of failures, for five minutes, and then comes back
 sources of such a node wait about 20 s in every six minutes. Only three nodes try, since each lists the whole source, and what fails on all is no node's
 fault. Nothing is declined while the index is out of reach, nor because a receiver refuses.
 
+A discoverer's other waits, for the index or for one file, count after 20 s too, but only once the leader has written in more than 15 seconds of the wait.
+With a plain limit of 20 s, a store that took 14 s a request for all nodes moved their sources.
+
 Each node with peers also makes one conditional write in 30 s, which is refused and leaves no version, and a follower one more read in 15 s. At 1,000 nodes that is
 about 38 writes and 67 reads a second.
 

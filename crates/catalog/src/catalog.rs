@@ -192,6 +192,12 @@ impl Catalog {
         self.node.attend(duty, step).await
     }
 
+    /// Ends once a step of a few requests that began with it is stuck: after 20 s, if the leader's writes show that
+    /// the store is far quicker for others.
+    pub async fn until_overdue(&self) {
+        self.node.until_overdue().await;
+    }
+
     /// Runs a loop until it returns. One that panics is started again, and declined if it is a duty.
     pub async fn keep_running<F: Future<Output = ()>>(&self, name: &str, run: impl FnMut() -> F) {
         self.node.keep_running(name, run).await;

@@ -23,6 +23,10 @@ impl Age {
         Self { was, measured }
     }
 
+    pub fn or_older(self, other: Self, now: Instant) -> Self {
+        if other.at(now) > self.at(now) { other } else { self }
+    }
+
     pub fn at(self, now: Instant) -> Duration {
         self.was.saturating_add(now.saturating_duration_since(self.measured))
     }

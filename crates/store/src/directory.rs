@@ -137,11 +137,17 @@ pub fn directory_e_tag(metadata: &fs::Metadata) -> io::Result<String> {
 /// Whether two versions that a directory store reported are of one inode, and the second is longer.
 /// Its old bytes may have been overwritten all the same.
 pub fn has_grown(from: &str, to: &str) -> bool {
-    fn inode_and_size(e_tag: &str) -> Option<(&str, u64)> {
-        let mut parts = e_tag.trim_matches('"').split('-');
-        Some((parts.next()?, u64::from_str_radix(parts.nth(1)?, 16).ok()?))
-    }
     inode_and_size(from).zip(inode_and_size(to)).is_some_and(|(from, to)| from.0 == to.0 && from.1 < to.1)
+}
+
+/// `None` unless a directory store reported the version.
+pub fn inode_of(e_tag: &str) -> Option<&str> {
+    inode_and_size(e_tag).map(|(inode, _)| inode)
+}
+
+fn inode_and_size(e_tag: &str) -> Option<(&str, u64)> {
+    let mut parts = e_tag.trim_matches('"').split('-');
+    Some((parts.next()?, u64::from_str_radix(parts.nth(1)?, 16).ok()?))
 }
 
 /// Deletes the `name#digits` files under `folder` that were last written over `age` ago. Listings pass

@@ -13,10 +13,14 @@ use tokio::time::{Instant, sleep, timeout};
 use super::failures::Declined;
 use super::members::owner;
 use super::node::Node;
+use super::store_watch::newest_write;
 
 /// What a node that is off the member list is shown to decline.
 const EVERY_DUTY: &str = "all";
 const STALLED_AFTER: Duration = Duration::from_secs(20);
+/// The leader writes once a second if the store is quick. No step takes this many requests in a row.
+const WRITES_DURING_A_STEP_MAX: u32 = 15;
+const WRITES_COUNTED_EVERY: Duration = Duration::from_secs(1);
 const RESTART_PAUSE_FIRST: Duration = Duration::from_millis(250);
 const RESTART_PAUSE_MAX: Duration = Duration::from_secs(10);
 
@@ -67,6 +71,16 @@ impl Node {
                 Ok(outcome) => return outcome,
                 Err(_) => self.duty_failed(duty, "it makes no progress"),
             }
+        }
+    }
+
+    pub async fn until_overdue(&self) {
+        // A burst counts once, as does all that was written while this process was paused.
+        let (started, mut writes) = (Instant::now(), 0);
+        while started.elapsed() < STALLED_AFTER || writes <= WRITES_DURING_A_STEP_MAX {
+            let before = newest_write(self);
+            sleep(WRITES_COUNTED_EVERY).await;
+            writes += u32::from(newest_write(self) > before);
         }
     }
 

@@ -86,7 +86,7 @@ async fn watch_writes(node: &Node) {
 }
 
 /// A node that cannot read may be unable to follow the feed, so the leader's word counts too.
-fn newest_write(node: &Node) -> u64 {
+pub(super) fn newest_write(node: &Node) -> u64 {
     let told = node.contact.borrow().map_or(0, |contact| contact.leader_write);
     told.max(node.replica.view().head.write)
 }

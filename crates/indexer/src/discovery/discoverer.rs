@@ -16,6 +16,7 @@ use super::reconcile::{Missing, Reconciler, Scanned};
 use super::remote::{Answer, Order, duty};
 use super::session::{self, SessionEvent};
 use super::sqs::{self, QueueHealth};
+use super::stalls::Stalls;
 use crate::age::{Age, UNKNOWN};
 use crate::node::{Node, Place, RETRY_PAUSE};
 use crate::protocol::{Ages, Health};
@@ -28,6 +29,7 @@ const FAILING_FOR_MAX: Duration = Duration::from_secs(8);
 /// The machines of one store agree on the time to within this.
 const DATES_DIFFER_BY: Duration = Duration::from_secs(1);
 const STALLED: &str = "the listing gets no reply";
+const REQUEST_STALLED: &str = "a request to the index or for a file gets no reply";
 
 type Reply = oneshot::Sender<Answer>;
 
@@ -67,6 +69,7 @@ struct Discoverer {
     last_file_at: Option<Timestamp>,
     /// The last error, and since when listings have been failing.
     failing: Option<(String, Instant)>,
+    stalls: Stalls,
     queue_health: Arc<Mutex<QueueHealth>>,
 }
 
@@ -78,7 +81,7 @@ pub(super) async fn run(
     let (session_events, mut session) = mpsc::unbounded_channel();
     let mut discoverer = Discoverer::new(node.clone(), source.clone());
     let mut companions = JoinSet::new();
-    companions.spawn(session::run(node.clone(), source.id, session_events));
+    companions.spawn(session::run(node.clone(), source.clone(), session_events));
     if let Some(url) = source.settings.sqs_queue_url.clone() {
         companions.spawn(sqs::consume(
             node,
@@ -133,6 +136,7 @@ impl Discoverer {
     fn new(node: Arc<Node>, source: Arc<Source>) -> Self {
         Self {
             allowance: ALLOWANCE_UNTIL_TOLD.min(node.config.queued_files_max),
+            stalls: Stalls::new(node.catalog.clone()),
             node,
             source,
             listing: None,
@@ -153,11 +157,11 @@ impl Discoverer {
     }
 
     fn open(&mut self, pause: Duration) {
-        let (node, source) = (self.node.clone(), self.source.clone());
+        let (node, source, stalls) = (self.node.clone(), self.source.clone(), self.stalls.clone());
         let has_failed_for = self.failing.as_ref().map_or(Duration::ZERO, |(_, since)| since.elapsed());
         self.work.spawn(async move {
             sleep(pause).await;
-            Event::Opened(Reconciler::new(node, source, has_failed_for).await)
+            Event::Opened(Reconciler::new(node, source, stalls, has_failed_for).await)
         });
     }
 
@@ -188,6 +192,7 @@ impl Discoverer {
                 self.pending.offer_all_again();
                 self.report_due = true;
             }
+            SessionEvent::Replaced(keys) => keys.iter().for_each(|key| self.pending.note_departure(key, now)),
             SessionEvent::News(news) => {
                 let stale = news.into_iter().filter_map(|(task, outcome)| {
                     let key = task.key.clone();
@@ -347,7 +352,9 @@ impl Discoverer {
         match asker {
             None => {
                 for key in &keys {
-                    if let (true, Some((_, ranges))) = (self.pending.drop_if_stale(key), &mut self.listing) {
+                    if let (true, Some((_, ranges))) =
+                        (self.pending.drop_if_stale(key, now), &mut self.listing)
+                    {
                         ranges.distrust(key);
                     }
                 }
@@ -402,7 +409,9 @@ impl Discoverer {
         let all_queued_at = everything.filter(|_| unqueued.files == 0);
         self.all_listed_at = self.all_listed_at.max(everything.filter(|_| !unqueued.fresh));
         self.release_waiters(all_queued_at, now);
+        self.pending.hand_on_ages(summary.and_then(|it| it.latest), now);
         let stall = self.listing.as_ref().is_some_and(|(it, _)| it.is_stalled()).then_some(STALLED);
+        let stall = stall.or(self.stalls.any().then_some(REQUEST_STALLED));
         if let Some(cause) = stall {
             self.node.catalog.duty_stalled(&duty(self.source.id), cause);
         }

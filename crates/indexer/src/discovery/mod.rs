@@ -4,6 +4,7 @@ mod absences;
 mod baseline;
 mod directory;
 mod discoverer;
+mod first_line;
 mod lister;
 mod pace;
 mod page;
@@ -16,6 +17,7 @@ mod series;
 mod session;
 mod sns;
 mod sqs;
+mod stalls;
 mod supervisor;
 
 pub(crate) use baseline::{note_baseline, register_name as baseline_register};

@@ -4,10 +4,12 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use spoor_store::{has_grown, inode_of};
 use tokio::time::Instant;
 
 use super::ranges::Room;
 use crate::age::Age;
+use crate::pipeline::earlier_keys;
 use crate::task::{Outcome, Reason, Task};
 
 /// Longer than a listing takes from reading the ledger to being applied.
@@ -30,9 +32,24 @@ struct Entry {
     troubled: bool,
 }
 
+impl Entry {
+    fn has_new_lines(&self) -> bool {
+        !self.committed && self.task.reason.redoes().is_none()
+    }
+}
+
+/// A local file that left its name while it waited. If it was rotated, its lines wait on under another.
+struct Departed {
+    task: Task,
+    age: Age,
+    noticed: Instant,
+}
+
 #[derive(Default)]
 pub(super) struct Pending {
     entries: BTreeMap<Arc<str>, Entry>,
+    /// In the order in which they were noticed.
+    departed: VecDeque<Departed>,
     unoffered: BTreeSet<Arc<str>>,
     fresh: u64,
     /// Files that are searchable already. They take no room from others, and are no lag.
@@ -78,6 +95,12 @@ impl Pending {
             added: now,
             troubled: false,
         };
+        if let Some(before) = self.entries.get(&key)
+            && !before.task.version.same_content(&entry.task.version)
+            && !has_grown(&before.task.version.etag, &entry.task.version.etag)
+        {
+            self.note_departure(&key, now);
+        }
         match self.remove(&key) {
             Some(before) if before.task.reason.redoes().is_some() => entry.entered = before.entered,
             Some(before) if before.committed => {
@@ -94,10 +117,49 @@ impl Pending {
             }
             None => {}
         }
+        // A log that was copied and emptied may already be as long again, and so never seem to have left.
+        if inode_of(&entry.task.version.etag).is_some() {
+            for log in earlier_keys(&key).iter().filter_map(|name| self.entries.get(name.as_str())) {
+                if log.has_new_lines() {
+                    entry.age = entry.age.or_older(log.age, now);
+                }
+            }
+        }
         self.fresh += u64::from(entry.task.reason == Reason::Fresh);
         self.redone += u64::from(entry.task.reason.redoes().is_some());
         self.unoffered.insert(key.clone());
         self.entries.insert(key, entry);
+    }
+
+    pub fn note_departure(&mut self, key: &str, now: Instant) {
+        if let Some(entry) = self.entries.get(key)
+            && entry.has_new_lines()
+            && inode_of(&entry.task.version.etag).is_some()
+        {
+            self.departed.push_back(Departed { task: entry.task.clone(), age: entry.age, noticed: now });
+        }
+    }
+
+    /// A file that left its name counts in the lag until a later listing, and then leaves its age to the files that
+    /// have its inode, or a name that a rotation would give it.
+    pub fn hand_on_ages(&mut self, listed_at: Option<Instant>, now: Instant) {
+        let due = self.departed.partition_point(|it| Some(it.noticed) < listed_at);
+        if due == 0 {
+            return;
+        }
+        let due = Vec::from_iter(self.departed.drain(..due));
+        let (mut by_name, mut by_inode) = (HashMap::new(), HashMap::new());
+        for Departed { task, age, .. } in &due {
+            let keep_older = |kept: &mut Age| *kept = kept.or_older(*age, now);
+            by_name.entry(&*task.key).and_modify(keep_older).or_insert(*age);
+            by_inode.entry(inode_of(&task.version.etag)).and_modify(keep_older).or_insert(*age);
+        }
+        let waiting = self.entries.values_mut().map(|it| (&it.task, &mut it.age));
+        for (task, age) in waiting.chain(self.departed.iter_mut().map(|it| (&it.task, &mut it.age))) {
+            let named = earlier_keys(&task.key).into_iter().filter_map(|name| by_name.get(name.as_str()));
+            let left = named.chain(by_inode.get(&inode_of(&task.version.etag)));
+            *age = left.fold(*age, |age, left| age.or_older(*left, now));
+        }
     }
 
     fn remove(&mut self, key: &str) -> Option<Entry> {
@@ -141,9 +203,12 @@ impl Pending {
     }
 
     /// After looking at a key again, and adding what was found there. True if a version was dropped unindexed.
-    pub fn drop_if_stale(&mut self, key: &str) -> bool {
-        self.entries.get(key).is_some_and(|entry| entry.stale)
-            && self.remove(key).is_some_and(|entry| !entry.committed)
+    pub fn drop_if_stale(&mut self, key: &str, now: Instant) -> bool {
+        let is_stale = self.entries.get(key).is_some_and(|entry| entry.stale);
+        if is_stale {
+            self.note_departure(key, now);
+        }
+        is_stale && self.remove(key).is_some_and(|entry| !entry.committed)
     }
 
     pub fn forget_old_finishes(&mut self, now: Instant) {
@@ -179,7 +244,8 @@ impl Pending {
     }
 
     pub fn totals(&self, now: Instant) -> Totals {
-        let (mut bytes, mut oldest, mut troubled) = (0, None, false);
+        let mut oldest = self.departed.iter().map(|it| it.age.at(now)).max();
+        let (mut bytes, mut troubled) = (0, false);
         for entry in self.entries.values() {
             if entry.task.reason.redoes().is_none() {
                 bytes += entry.task.version.size;
@@ -225,13 +291,33 @@ mod tests {
     }
 
     #[test]
+    fn a_log_that_left_its_name_counts_until_the_next_listing_and_then_in_its_heirs() {
+        let local = |key, inode| {
+            let mut task = example(1, key, 1, Reason::Fresh);
+            task.version.etag = format!("{inode}-1-1");
+            task
+        };
+        for (key, inode, seconds) in [("moved", 1, 62), ("log.1.gz", 2, 62), ("unrelated", 2, 1)] {
+            let (mut pending, now) = (Pending::default(), Instant::now());
+            pending.add(local("log", 1), SECOND * 60, now);
+            pending.note_departure("log", now);
+            pending.hear(local("log", 1), Outcome::Done, now);
+            pending.hand_on_ages(Some(now), now);
+            assert_eq!(pending.totals(now).oldest, Some(SECOND * 60));
+            pending.add(local(key, inode), Duration::ZERO, now + SECOND);
+            pending.hand_on_ages(Some(now + SECOND), now + SECOND);
+            assert_eq!(pending.totals(now + SECOND * 2).oldest, Some(SECOND * seconds), "{key}");
+        }
+    }
+
+    #[test]
     fn a_file_that_keeps_changing_shows_in_the_lag_but_holds_no_waiter() {
         let (mut pending, now) = (Pending::default(), Instant::now());
         pending.add(example(1, "a", 1, Reason::Fresh), Duration::ZERO, now);
         assert!(pending.hear(example(1, "a", 1, Reason::Fresh), Outcome::Stale, now + SECOND));
         assert!(pending.waits_since("a", now));
         pending.add(example(1, "a", 2, Reason::Fresh), Duration::ZERO, now + SECOND);
-        pending.drop_if_stale("a");
+        pending.drop_if_stale("a", now + SECOND);
         assert!(!pending.waits_since("a", now));
         assert_eq!(pending.totals(now + SECOND * 5).oldest, Some(SECOND * 5));
     }

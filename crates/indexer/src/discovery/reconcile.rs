@@ -1,23 +1,29 @@
 //! Compares what the store has with what the ledger has.
 
+use std::collections::BTreeSet;
 use std::ops::Bound;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use spoor_catalog::{Amend, Amendment, Command, CommitError, FileEntry, FileOutcome, Ledger, PublishedFile};
+use spoor_catalog::{
+    Amend, Amendment, CatalogError, Command, CommitError, FileEntry, FileOutcome, Ledger, PublishedFile,
+};
 use spoor_model::{FileId, FileRef, Source, Timestamp};
 use spoor_store::{ReadError, Reader, has_grown, is_addressable};
 use tokio::time::Instant;
 
 use super::absences::Absences;
 use super::baseline::Baseline;
+use super::first_line;
 use super::lister::Lister;
 use super::page::ListedFile;
 use super::ranges::Scan;
 use super::review::Review;
 use super::series::Series;
+use super::stalls::Stalls;
 use crate::failure::{Failure, Need, facts_under, failed_in_earlier_release, need, was_unreadable};
 use crate::node::{Node, Place};
 use crate::readable::can_be_read;
@@ -36,6 +42,8 @@ pub(super) struct Reconciler {
     reader: Reader,
     baseline: Baseline,
     absences: Mutex<Absences>,
+    /// Every wait goes through this, but for listings, which the lister watches.
+    stalls: Stalls,
 }
 
 pub(super) struct Missing {
@@ -63,13 +71,27 @@ fn text(error: impl ToString) -> String {
 }
 
 impl Reconciler {
-    pub async fn new(node: Arc<Node>, source: Arc<Source>, has_failed_for: Duration) -> Result<Self, String> {
+    pub async fn new(
+        node: Arc<Node>,
+        source: Arc<Source>,
+        stalls: Stalls,
+        has_failed_for: Duration,
+    ) -> Result<Self, String> {
         let lister = Lister::of(&node, &source)?;
         let reader = node.reader(Place::of(&source)).map_err(text)?;
         let patience = node.config.absence_patience;
-        let baseline =
-            Baseline::load(&node, &node.catalog.latest(), &source, has_failed_for > patience).await?;
-        Ok(Self { node, source, lister, reader, baseline, absences: Mutex::new(Absences::new(patience)) })
+        let baseline = stalls
+            .watch(Baseline::load(&node, &node.catalog.latest(), &source, has_failed_for > patience))
+            .await?;
+        Ok(Self {
+            node,
+            source,
+            lister,
+            reader,
+            baseline,
+            absences: Mutex::new(Absences::new(patience)),
+            stalls,
+        })
     }
 
     pub fn page_files(&self) -> usize {
@@ -110,6 +132,9 @@ impl Reconciler {
         let (blocked, pairs) = pairs.into_iter().partition(|(file, _)| file.obstacle.is_some());
         self.record_obstacles(blocked).await?;
         let mut tasks = self.tasks(pairs, scan.only_new_files).await;
+        if !scan.only_new_files {
+            tasks = self.date_first_lines(tasks).await?;
+        }
         tasks.extend(duplicates);
         Ok(Scanned {
             missing: Missing { tasks, as_of },
@@ -134,20 +159,45 @@ impl Reconciler {
         let check = |entry: FileEntry| async move {
             let listed = files.binary_search_by(|file| file.key.cmp(&entry.file.key)).map(|at| &files[at]);
             let listed = listed.ok().filter(|file| file.version.same_content(&entry.file.version));
-            let Some((file, original)) = listed.zip(entry.facts.duplicate_of) else { return Ok(None) };
-            let now = self.lister.file(&original.key).await.ok().flatten();
+            let (file, original) = listed.zip(entry.facts.duplicate_of)?;
+            let now = self.file(&original.key).await.ok().flatten();
             let has_changed = now.is_none_or(|now| now.version.etag != original.etag);
             let rechecks = Some(entry.file.id);
-            Ok(has_changed.then(|| Task { rechecks, ..Task::of(entry.file, self.baseline.reason_for(file)) }))
+            has_changed.then(|| Task { rechecks, ..Task::of(entry.file, self.baseline.reason_for(file)) })
         };
         let keys = (Bound::Included(&*first.key), Bound::Included(&*last.key));
-        self.ledger()
-            .await?
-            .duplicate_files(source, keys)
-            .try_filter_map(check)
-            .try_collect()
-            .await
-            .map_err(text)
+        let (mut duplicates, mut tasks) = (self.ledger().await?.duplicate_files(source, keys), Vec::new());
+        while let Some(entry) = self.stalls.watch(duplicates.try_next()).await.map_err(text)? {
+            tasks.extend(check(entry).await);
+        }
+        Ok(tasks)
+    }
+
+    /// Historical files need none, as they count from when their source was added.
+    async fn date_first_lines(&self, mut tasks: Vec<Task>) -> Result<Vec<Task>, String> {
+        let needs_date = |task: &Task| matches!(task.reason, Reason::Fresh | Reason::Doubtful);
+        if !self.is_local() || !tasks.iter().any(needs_date) {
+            return Ok(tasks);
+        }
+        let names: BTreeSet<_> =
+            tasks.iter().filter(|it| needs_date(it)).flat_map(first_line::names_of).collect();
+        let (ledger, source) = (&self.ledger().await?, self.source.clone());
+        let versions = |name: String| async move {
+            let mut entries = Vec::from_iter(self.stalls.watch(ledger.file(self.source.id, &name)).await?);
+            if !entries.is_empty() {
+                entries.extend(self.stalls.watch(ledger.displaced(self.source.id, &name)).await?);
+            }
+            Ok::<_, CatalogError>((name, entries.into_iter().map(|entry| entry.file.version).collect()))
+        };
+        let indexed = stream::iter(names).map(versions).buffered(REQUESTS_AT_ONCE);
+        let indexed: first_line::Indexed = indexed.try_collect().await.map_err(text)?;
+        let date = move || {
+            for task in tasks.iter_mut().filter(|it| needs_date(it)) {
+                task.waits_from = first_line::date(task, Path::new(&source.url), &indexed);
+            }
+            tasks
+        };
+        tokio::task::spawn_blocking(date).await.map_err(text)
     }
 
     /// Looks at these keys alone.
@@ -167,7 +217,7 @@ impl Reconciler {
     }
 
     async fn current_version(&self, key: String) -> Result<Option<ListedFile>, String> {
-        match self.lister.file(&key).await {
+        match self.file(&key).await {
             // The listing gives its version, and reading it will give the cause.
             Err(ReadError::Denied(_) | ReadError::Archived) => self.lister.listed_file(&key).await,
             Ok(None) => Ok(self.lister.listed_file(&key).await?.map(|mut file| {
@@ -181,13 +231,18 @@ impl Reconciler {
         }
     }
 
+    async fn file(&self, key: &str) -> Result<Option<ListedFile>, ReadError> {
+        self.stalls.watch(self.lister.file(key)).await
+    }
+
     async fn ledger(&self) -> Result<Ledger, String> {
-        self.node.catalog.confirmed_ledger().await.map_err(text)
+        self.stalls.watch(self.node.catalog.confirmed_ledger()).await.map_err(text)
     }
 
     async fn look_up(&self, ledger: &Ledger, files: Vec<ListedFile>) -> Result<Vec<Pair>, String> {
         let pair = |file: ListedFile| async move {
-            ledger.file(self.source.id, &file.key).await.map(|entry| (file, entry)).map_err(text)
+            let entry = self.stalls.watch(ledger.file(self.source.id, &file.key)).await;
+            entry.map(|entry| (file, entry)).map_err(text)
         };
         stream::iter(files).map(pair).buffered(REQUESTS_AT_ONCE).try_collect().await
     }
@@ -215,7 +270,7 @@ impl Reconciler {
         let mut entries = self.ledger().await?.entries(self.source.id, keys);
         let mut pairs: Vec<Pair> = files.into_iter().map(|file| (file, None)).collect();
         let (mut at, mut amendments) = (0, Vec::new());
-        while let Some(entry) = entries.try_next().await.map_err(text)? {
+        while let Some(entry) = self.stalls.watch(entries.try_next()).await.map_err(text)? {
             let key = &entry.file.key;
             at += pairs[at..].iter().take_while(|(file, _)| file.key < *key).count();
             let in_denied_folder = pairs[..at]
@@ -268,7 +323,7 @@ impl Reconciler {
     /// Takes each with whether the store must confirm that its file is not there.
     async fn amend(&self, amendments: Vec<(Amendment, bool)>) -> Result<(), String> {
         let confirm = |(amendment, needs_proof): (Amendment, bool)| async move {
-            (!needs_proof || matches!(self.lister.file(&amendment.key).await, Ok(None))).then_some(amendment)
+            (!needs_proof || matches!(self.file(&amendment.key).await, Ok(None))).then_some(amendment)
         };
         let confirmed = stream::iter(amendments).map(confirm).buffered(REQUESTS_AT_ONCE);
         let files: Vec<_> = confirmed.filter_map(std::future::ready).collect().await;
@@ -305,7 +360,7 @@ impl Reconciler {
 
     /// A refusal means that somebody else was quicker, and the next sweep looks again.
     async fn commit(&self, command: Command) -> Result<(), String> {
-        match self.node.catalog.commit(command).await {
+        match self.stalls.watch(self.node.catalog.commit(command)).await {
             Ok(_) | Err(CommitError::Refused(_)) => Ok(()),
             Err(error) => Err(text(error)),
         }
@@ -359,7 +414,8 @@ impl Reconciler {
 
     async fn readable(&self, tasks: Vec<Task>) -> Vec<Task> {
         let probe = |task: Task| async move {
-            (can_be_read(&self.reader, &task.key, &task.version).await == Ok(true)).then_some(task)
+            let readable = self.stalls.watch(can_be_read(&self.reader, &task.key, &task.version)).await;
+            (readable == Ok(true)).then_some(task)
         };
         stream::iter(tasks)
             .map(probe)

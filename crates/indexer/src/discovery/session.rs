@@ -1,18 +1,21 @@
 //! A discoverer's line to the dispatcher, opened anew whenever a message may have been lost.
 
+use std::fs;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use spoor_model::SourceId;
+use spoor_model::{Source, SourceId};
 use spoor_net::call_stream;
+use spoor_store::{directory_e_tag, has_grown, inode_of};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::remote::duty;
 use crate::node::{Node, RETRY_PAUSE};
 use crate::protocol::{Health, News, Report, WATCH, Watch};
-use crate::task::Task;
+use crate::task::{Outcome, Reason, Task};
 
 const PATIENCE: Duration = Duration::from_secs(5);
 /// Gathers the results of listings that end together into one report.
@@ -25,18 +28,21 @@ pub(super) enum SessionEvent {
     /// The dispatcher may know nothing of this source.
     Opened,
     News(News),
+    /// Comes before the news that these are done.
+    Replaced(Vec<Arc<str>>),
     /// Answer when there is something to report, with the time at which it held.
     ReadyToReport(oneshot::Sender<(Vec<Task>, Health, Instant)>),
     /// The last report arrived, and this many files of each kind may be on offer.
     Reported(u64),
 }
 
-pub(super) async fn run(node: Arc<Node>, source: SourceId, events: mpsc::UnboundedSender<SessionEvent>) {
+pub(super) async fn run(node: Arc<Node>, source: Arc<Source>, events: mpsc::UnboundedSender<SessionEvent>) {
     loop {
         let leader = node.catalog.leader();
         let talk = async {
             if let Some(leader) = &leader {
-                converse(&node, leader, Watch { source, session: node.environment.random() }, &events).await;
+                let watch = Watch { source: source.id, session: node.environment.random() };
+                converse(&node, leader, watch, Path::new(&source.url), &events).await;
             }
             sleep(RETRY_PAUSE).await;
         };
@@ -51,6 +57,7 @@ async fn converse(
     node: &Node,
     leader: &String,
     watch: Watch,
+    root: &Path,
     events: &mpsc::UnboundedSender<SessionEvent>,
 ) -> Option<()> {
     let mut news = call_stream::<_, News>(&*node.transport, leader, WATCH, &watch);
@@ -58,7 +65,9 @@ async fn converse(
     events.send(SessionEvent::Opened).ok()?;
     let listen = async {
         loop {
-            events.send(SessionEvent::News(news.next().await?.ok()?)).ok()?;
+            let news = news.next().await?.ok()?;
+            events.send(SessionEvent::Replaced(replaced(root, &news).await?)).ok()?;
+            events.send(SessionEvent::News(news)).ok()?;
         }
     };
     let report = async {
@@ -80,6 +89,28 @@ async fn converse(
         ended = listen => ended,
         ended = report => ended,
     }
+}
+
+/// The local files that are done, but have left their names. A worker reads whichever file has the name by then, so
+/// the lines that were offered may still be waiting under another.
+async fn replaced(root: &Path, news: &News) -> Option<Vec<Arc<str>>> {
+    let done = news.iter().filter(|(task, outcome)| {
+        *outcome == Outcome::Done
+            && task.reason != Reason::Historical
+            && inode_of(&task.version.etag).is_some()
+    });
+    let done = Vec::from_iter(done.map(|(task, _)| task.clone()));
+    if done.is_empty() {
+        return Some(Vec::new());
+    }
+    let root = root.to_owned();
+    let has_left = move |Task { key, version, .. }: &Task| {
+        let now = fs::metadata(root.join(&**key)).and_then(|metadata| directory_e_tag(&metadata));
+        !now.is_ok_and(|now| now == version.etag || has_grown(&version.etag, &now))
+    };
+    tokio::task::spawn_blocking(|| done.into_iter().filter(has_left).map(|task| task.key).collect())
+        .await
+        .ok()
 }
 
 fn judge_duty(node: &Node, source: SourceId, health: &Health) {

@@ -40,5 +40,6 @@ pub(crate) use input::FileInput;
 pub(crate) use old_logs::OldLogs;
 pub(crate) use origin::Origin;
 pub use pass::BEFORE_EACH_BLOCK;
+pub(crate) use rotation::earlier_keys;
 pub use trial::trial_main;
 pub(crate) use worker::Worker;

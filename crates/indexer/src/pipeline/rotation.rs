@@ -26,7 +26,7 @@ pub(super) fn previous_generation(key: &str) -> Option<String> {
 }
 
 /// Each of those also in the folder above, from which logrotate's `olddir` takes it.
-pub(super) fn earlier_keys(key: &str) -> Vec<String> {
+pub(crate) fn earlier_keys(key: &str) -> Vec<String> {
     let with_above = |key: String| {
         let above = key.rsplit_once('/').map(|(folder, name)| match folder.rsplit_once('/') {
             Some((above, _)) => format!("{above}/{name}"),

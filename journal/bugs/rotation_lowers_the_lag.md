@@ -1,0 +1,18 @@
+# A rotation lowered the lag
+
+**How it showed.** In the promise check the lag fell from 6.8 s to 1.0 s when a local log was rotated while its lines waited. After a restart it was 4.2 s
+for a line that had waited 7.8 s.
+
+**Cause.** Ages were kept by name. A running discoverer took the rotated name for a file that had landed since the last listing, and dropped the old name
+with its age. A new one found no entry under the rotated name, and counted from the last write.
+
+**Fix.** A waiting file that leaves its name counts in the lag until the next listing, and then leaves its age to the files with its inode or a rotated form
+of its name. That holds too when a worker reports it done after reading the file that took its name. A first listing counts from the version that the ledger
+has under this name or an earlier one, or from the file's birth. That overstates the wait of a log that was long idle, until it is indexed.
+
+**Tests.** `indexer/tests/indexing/rotated_lag.rs`, and `a_log_that_left_its_name_counts_until_the_next_listing_and_then_in_its_heirs`.
+
+**Guessed wrongly.** That an earlier date was enough: the last listing caps it. Lifting the cap would have shown hours of lag at each rotation of an idle log.
+
+**Left.** Nothing dates the lines of a log that began, was compressed and was deleted while every node was down
+(`known_issue_lag_of_log_compressed_unseen`). A copy under an unrelated name counts as a new file, as does a rotated log in a range that polls leave out.
