@@ -10,5 +10,4 @@ commit hides the expired files and moves the bound back by the difference.
 **Test.** `a_longer_retention_holds_for_new_files_and_brings_back_no_file_that_had_expired` in
 `indexer/tests/indexing/sources.rs`.
 
-**Note.** A file that lay across the old bound shows its earlier lines again, as far as merges have kept them. A bound for
-each file would avoid that, but counts are answered from the index by source and time, with no file at hand.
+**Note.** At first this [brought back expired lines](longer_retention_brings_lines_back.md) of files that lay across the old bound.

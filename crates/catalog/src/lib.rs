@@ -24,7 +24,8 @@ pub use error::CatalogError;
 pub use ledger::Ledger;
 pub use state::succession::{Clue, Ends, Former, Lead, LocalFile, Mark, Original, Stream, Succession, Taken};
 pub use state::{
-    AlertPosition, Amend, Amendment, Command, CommitError, Committed, ExpiredBatch, FileEntry, FileFacts,
-    FileOutcome, Kept, Overlap, Proviso, PublishedFile, RecordedBatch, Refusal, Register, RegisterChange,
-    RegisterUpdate, Reindexing, Retired, Segment, Snapshot, SourceState, SourceTotals, Unread,
+    AlertPosition, Amend, Amendment, Command, CommitError, Committed, ExpiredBatch, ExpiredPart, FileEntry,
+    FileFacts, FileOutcome, Floor, Kept, Overlap, Proviso, PublishedFile, RecordedBatch, Refusal, Register,
+    RegisterChange, RegisterUpdate, Reindexing, Retired, Segment, Snapshot, SourceState, SourceTotals,
+    Unread,
 };

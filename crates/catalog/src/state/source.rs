@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use spoor_model::{Seq, Source, SourceSettings, TimeRange, Timestamp};
+use spoor_model::{SegmentId, Seq, Source, SourceSettings, TimeRange, Timestamp};
 
-use super::{FileEntry, FileOutcome, Reindexing, as_json};
+use super::{ExpiredPart, FileEntry, FileOutcome, Floor, Reindexing, as_json};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "StoredSource", into = "StoredSource")]
@@ -22,6 +22,8 @@ pub struct SourceState {
     pub lengthening: Option<Lengthening>,
     /// The latest bound that a longer retention has moved back from. Files that are older still stay unread.
     pub once_retained_from: Option<Timestamp>,
+    /// The former bounds that the present one has yet to pass.
+    pub floors: Vec<Floor>,
 }
 
 /// A longer retention was set, and the bound has yet to move back. Nothing more expires meanwhile.
@@ -99,6 +101,18 @@ impl SourceState {
     /// Files and blocks that end by this time may be dropped.
     pub fn expired_by(&self) -> Timestamp {
         if self.lengthening.is_some() { Timestamp::MIN } else { self.retained_from }
+    }
+
+    /// Its lines in this segment have expired before this time, even if the bound is earlier.
+    pub fn floor_of(&self, segment: SegmentId) -> Option<Timestamp> {
+        self.floors.iter().filter(|floor| floor.segments.contains(&segment)).map(|floor| floor.from).max()
+    }
+
+    /// What a later reading of the entry's text, which was `bytes` long, must leave out.
+    pub fn expired_parts(&self, entry: &FileEntry, bytes: u64) -> Vec<ExpiredPart> {
+        let laid_since = self.floors.iter().filter(|floor| entry.facts.read_as_of < Some(floor.since));
+        let parts = laid_since.map(|floor| ExpiredPart { bytes, before: floor.from });
+        entry.facts.expired.iter().copied().chain(parts).collect()
     }
 
     pub(super) fn set(&mut self, settings: SourceSettings, seq: Seq) {
@@ -213,12 +227,22 @@ struct Described {
     revised: Seq,
     lengthening: Option<Lengthening>,
     once_retained_from: Option<Timestamp>,
+    #[serde(default)]
+    floors: Vec<Floor>,
 }
 
 impl From<StoredSource> for SourceState {
     fn from(StoredSource(described, first_totals, retained_from): StoredSource) -> Self {
-        let Described { source, totals, reindexing, unread, revised, lengthening, once_retained_from } =
-            described;
+        let Described {
+            source,
+            totals,
+            reindexing,
+            unread,
+            revised,
+            lengthening,
+            once_retained_from,
+            floors,
+        } = described;
         Self {
             source,
             totals: totals.unwrap_or(first_totals.into()),
@@ -228,6 +252,7 @@ impl From<StoredSource> for SourceState {
             revised,
             lengthening,
             once_retained_from,
+            floors,
         }
     }
 }
@@ -243,6 +268,7 @@ impl From<SourceState> for StoredSource {
             revised,
             lengthening,
             once_retained_from,
+            floors,
         } = state;
         Self(
             Described {
@@ -253,6 +279,7 @@ impl From<SourceState> for StoredSource {
                 revised,
                 lengthening,
                 once_retained_from,
+                floors,
             },
             FirstTotals::default(),
             retained_from,

@@ -7,6 +7,7 @@ mod commands;
 mod detection;
 mod hints;
 mod ledger;
+mod lengthened;
 mod load;
 mod pitfalls;
 mod random_logs;

@@ -25,11 +25,19 @@ impl Review {
         self.dates_hold && file.landed_by.plus(ZONE_MARGIN) < self.retained_from
     }
 
+    /// Whether a longer retention would take in its lines again, were its log only renamed and found as a new one.
+    fn could_return(self, entry: &FileEntry) -> bool {
+        let Some(stream) = entry.facts.stream.as_ref().filter(|it| it.local.is_some()) else { return false };
+        let latest = if stream.stated.is_empty() { entry.file.version.modified } else { stream.stated.to };
+        latest > self.retained_from
+    }
+
     pub fn of(self, entry: &FileEntry, listed: Option<&ListedFile>) -> Option<Amend> {
         let gone = listed.is_none();
         match entry.outcome {
             _ if gone && entry.seq > self.listed_after => None,
             FileOutcome::Forgotten => None,
+            FileOutcome::Expired if gone && self.could_return(entry) => None,
             FileOutcome::Expired => listed.is_none_or(|file| self.is_too_old(file)).then_some(Amend::Forget),
             _ if entry.time().to <= self.retained_from => Some(Amend::Expire),
             FileOutcome::Failed { .. } if entry.is_displaced() => None,

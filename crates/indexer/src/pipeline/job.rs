@@ -7,8 +7,8 @@ use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use spoor_catalog::{
-    Amend, Amendment, Command, CommitError, FileFacts, FileOutcome, Kept, PublishedFile, Refusal, Snapshot,
-    Succession,
+    Amend, Amendment, Command, CommitError, ExpiredPart, FileFacts, FileOutcome, Kept, PublishedFile,
+    Refusal, Snapshot, Succession,
 };
 use spoor_model::{AlertBatchMeta, FileId, ObjectId, ObjectKind, SegmentMeta, Seq, SourceId, TimeRange};
 use spoor_records::{FileSummary, ReadOptions};
@@ -435,7 +435,9 @@ fn indexed(
     let file = published(admitted, FileOutcome::Indexed { records, log_bytes, time, warning }, succession);
     // The bytes of a copy are not its file's.
     let is_itself = !matches!(admitted.origin, Origin::Copy(_));
+    let within_text = |part: &ExpiredPart| ExpiredPart { bytes: part.bytes.min(mark.bytes), ..*part };
     let facts = FileFacts {
+        expired: admitted.item.past.expired.iter().map(within_text).collect(),
         guessed_times: doubts.guessed_times,
         records_without_fields: doubts.without_fields,
         records_read_in_part: doubts.read_in_part(&summary),

@@ -3,8 +3,8 @@
 use std::collections::HashMap;
 
 use spoor_alerts::{MatchedText, Recorded};
-use spoor_catalog::Mark;
-use spoor_model::FIRST_ASIDE;
+use spoor_catalog::{ExpiredPart, Mark};
+use spoor_model::{FIRST_ASIDE, Timestamp};
 use spoor_rules::Match;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -50,6 +50,7 @@ pub(super) struct Past {
     pub generation: u32,
     /// Hashes of the last lines of the versions that it may rewrite.
     pub old_ends: Vec<u64>,
+    pub expired: Vec<ExpiredPart>,
 }
 
 /// A record that is to be judged.
@@ -88,6 +89,12 @@ impl Past {
         let is_before_source =
             self.historical_bytes > 0 && (end <= self.historical_bytes || line.number >= FIRST_ASIDE);
         is_before_source || (line.is_old && self.review == Review::Historical)
+    }
+
+    /// Whether it had passed a retention that has since been made longer. `end` is where it ends in the text.
+    pub fn has_expired(&self, number: u64, is_old: bool, end: u64, time: Timestamp) -> bool {
+        let holds = |part: &ExpiredPart| if number >= FIRST_ASIDE { is_old } else { end <= part.bytes };
+        self.expired.iter().any(|part| time < part.before && holds(part))
     }
 
     /// Leaves of a match what has not been recorded. `met` counts the recorded ones that the version has had so far.

@@ -36,7 +36,7 @@ impl Coverage {
         let time = if is_secret { TimeRange::ALL } else { unread.time };
         for id in sources {
             if let Some(source) = selection.sources.get(id) {
-                self.add_gap(*id, time.intersect(source.time), unread.cause.to_string());
+                self.add_gap(*id, time.intersect(source.time_in(unread.segment)), unread.cause.to_string());
             }
         }
     }

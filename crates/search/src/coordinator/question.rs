@@ -270,6 +270,8 @@ impl Question {
             let filter =
                 self.filter_of_source.as_ref().map_or(Some(0), |filters| filters.get(&source.id).copied())?;
             let time = self.scope.time.intersect(TimeRange { from: state.retained_from, to: Timestamp::MAX });
+            let floored = state.floors.iter().filter(|it| it.from > time.from).flat_map(|it| &it.segments);
+            let floored = floored.filter(|id| snapshot.segment(**id).is_some());
             Some((
                 source.id,
                 JobSource {
@@ -277,6 +279,7 @@ impl Question {
                     url: source.url.clone(),
                     access: source.settings.access.clone(),
                     time,
+                    floors: floored.filter_map(|&id| Some((id, state.floor_of(id)?))).collect(),
                     filter,
                 },
             ))
@@ -295,7 +298,7 @@ impl Question {
             if meta
                 .sources
                 .iter()
-                .any(|id| sources.get(id).is_some_and(|source| source.time.overlaps(meta.time)))
+                .any(|id| sources.get(id).is_some_and(|source| source.time_in(meta.id).overlaps(meta.time)))
             {
                 segments.push(meta.clone());
             }

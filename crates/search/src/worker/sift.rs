@@ -38,11 +38,16 @@ impl<'a> Sifter<'a> {
     }
 
     /// Adds the block to an aggregate without reading it, if all its lines match and only their number matters.
-    pub fn count_unread(&self, info: &BlockInfo, outcome: &mut Outcome) -> Result<bool, String> {
+    pub fn count_unread(
+        &self,
+        segment: SegmentId,
+        info: &BlockInfo,
+        outcome: &mut Outcome,
+    ) -> Result<bool, String> {
         let job = &self.compiled.job;
         match (&job.goal, job.sources.get(&info.file.source)) {
             (Goal::Aggregate { pipeline, .. }, Some(source))
-                if job.filters[source.filter] == Expr::TRUE && source.time.covers(info.time) =>
+                if job.filters[source.filter] == Expr::TRUE && source.time_in(segment).covers(info.time) =>
             {
                 // `*` passes over asides.
                 if is_asides(info) {
@@ -70,7 +75,7 @@ impl<'a> Sifter<'a> {
             Goal::Lines(goal) => self.lines(segment, block, info, source, goal, outcome),
             Goal::Aggregate { pipeline, .. } => {
                 let (partial, origin) = (self.partial(outcome, pipeline)?, origin(source, info));
-                self.each_match(block, info, source, |record| {
+                self.each_match(segment, block, info, source, |record| {
                     let added = match read.times_only {
                         true => partial.add_unread(0, TimeRange::at(record.time()), origin).map(drop),
                         false => partial.add(record, origin),
@@ -79,7 +84,7 @@ impl<'a> Sifter<'a> {
                 })
             }
             Goal::Sweep(_) => {
-                self.sweep(block, read, source, outcome);
+                self.sweep(block, read, source.time_in(segment), outcome);
                 Ok(())
             }
         }
@@ -93,14 +98,16 @@ impl<'a> Sifter<'a> {
 
     fn each_match(
         &mut self,
+        segment: SegmentId,
         block: &Block<'_>,
         info: &BlockInfo,
         source: &JobSource,
         mut visit: impl FnMut(&Record<'_>) -> Result<(), String>,
     ) -> Result<(), String> {
-        let all_in_range = source.time.covers(info.time);
+        let time = source.time_in(segment);
+        let all_in_range = time.covers(info.time);
         self.compiled.scans()?[source.filter].each_match(block, &mut self.buffers.scan, |record| {
-            if all_in_range || source.time.contains(record.time()) { visit(record) } else { Ok(()) }
+            if all_in_range || time.contains(record.time()) { visit(record) } else { Ok(()) }
         })
     }
 
@@ -114,7 +121,7 @@ impl<'a> Sifter<'a> {
         outcome: &mut Outcome,
     ) -> Result<(), String> {
         let mut lines = BlockLinesBuilder::default();
-        self.each_match(block, info, source, |record| {
+        self.each_match(segment, block, info, source, |record| {
             let position = (record.time(), info.file.source, info.file.key.as_str(), record.number());
             if goal
                 .below
@@ -145,7 +152,7 @@ impl<'a> Sifter<'a> {
         Ok(())
     }
 
-    fn sweep(&mut self, block: &Block<'_>, read: &BlockRead, source: &JobSource, outcome: &mut Outcome) {
+    fn sweep(&mut self, block: &Block<'_>, read: &BlockRead, time: TimeRange, outcome: &mut Outcome) {
         let matcher = self.compiled.indicator_matcher();
         let is_wanted = |indicator: &u32| {
             read.addresses.binary_search(indicator).is_ok()
@@ -155,7 +162,7 @@ impl<'a> Sifter<'a> {
         for raw in block.records() {
             let record = self.buffers.parser.parse(block, raw);
             for &indicator in matcher.find(&record, &mut self.buffers.sweep) {
-                if is_wanted(&indicator) && source.time.contains(record.time()) {
+                if is_wanted(&indicator) && time.contains(record.time()) {
                     outcome.see(
                         indicator,
                         lines,

@@ -152,8 +152,9 @@ impl Draft<'_> {
 
 /// What must be known of a file whose lines have left the index, in case its text comes back.
 pub(super) fn memory(entry: FileEntry, outcome: FileOutcome) -> FileEntry {
-    let FileFacts { reading, digest, stream, generation, .. } = entry.facts;
-    let facts = FileFacts { reading, digest, stream, generation, ..FileFacts::default() };
+    let FileFacts { reading, digest, stream, generation, read_as_of, expired, .. } = entry.facts;
+    let facts =
+        FileFacts { reading, digest, stream, generation, read_as_of, expired, ..FileFacts::default() };
     FileEntry { outcome, facts, segments: Vec::new(), ..entry }
 }
 

@@ -1,6 +1,7 @@
 //! From a command to its effects, or to the reason that it has none.
 
 mod files;
+mod floors;
 mod ownership;
 mod succession;
 
@@ -188,7 +189,7 @@ impl<'a> Draft<'a> {
             }
             Command::UpdateSource { id, replaces, settings } => {
                 self.require_settings(*id, replaces)?;
-                return self.change_source(*id, |state, seq| state.set(settings.clone(), seq));
+                return self.change_retention(*id, |state, seq| state.set(settings.clone(), seq));
             }
             Command::RequireSettings { id, settings } => return Ok(self.require_settings(*id, settings)?),
             Command::MoveSource { id, url, settings } => {
@@ -206,12 +207,13 @@ impl<'a> Draft<'a> {
                 self.segment(segment)?.damaged.is_some().then_some(Change::MarkSound(segment))
             }
             &Command::Retain { source, from } => {
-                return self
-                    .change_source(source, |state, _| state.retained_from = from.max(state.retained_from));
+                return self.change_retention(source, |state, _| {
+                    state.retained_from = from.max(state.retained_from)
+                });
             }
             &Command::BeginLengthening { source, bound, from_days } => {
                 return self
-                    .change_source(source, |state, seq| state.begin_lengthening(bound, from_days, seq));
+                    .change_retention(source, |state, seq| state.begin_lengthening(bound, from_days, seq));
             }
             Command::Lengthen { source, since, expired } => {
                 if self.source(*source)?.lengthening.is_none_or(|it| it.since != *since) {
@@ -275,6 +277,7 @@ impl<'a> Draft<'a> {
             revised: self.seq,
             lengthening: None,
             once_retained_from: None,
+            floors: Vec::new(),
         }))
     }
 
@@ -343,6 +346,7 @@ impl<'a> Draft<'a> {
             let hidden: BTreeSet<_> = inputs.iter().flat_map(|input| &input.hidden).collect();
             let dropped = BTreeSet::from_iter(dropped);
             self.add_segment(output, hidden.difference(&dropped).map(|file| **file).collect())?;
+            self.carry_floors(&inputs, output)?;
         }
         let successor = codec::encode(&output.map(|meta| meta.id));
         for input in inputs {
