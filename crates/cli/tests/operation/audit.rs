@@ -189,14 +189,19 @@ async fn the_audit_log_follows_an_index_that_is_moved() {
     assert_eq!(audited(&moved, &admin, "action=token.create").await.len(), 2);
 }
 
-#[tokio::test]
+#[tokio::test(flavor = "multi_thread")]
 async fn a_password_in_a_url_that_is_refused_is_not_recorded() {
-    let scratch = tempfile::tempdir().unwrap();
-    let (cluster, admin) = start(&scratch).await;
+    let site = Site::new().await;
+    let cluster = site.start().await;
+    let admin = create_token(&cluster, &["ada", "--role=admin"]).await;
     for call in ["POST /api/v1/sources", "POST /api/v1/preview"] {
         let body = json!({ "name": "a", "url": "s3://key:hunter2@bucket/a" });
         let (status, reply) = request(cluster.client(0).url(), Some(&admin), call, body).await;
         assert!(status == 400 && reply.contains("neither"), "{status} {reply}");
+        for url in ["key:hunter2@bucket/a", "s3://site/a?X-Amz-Signature=hunter2"] {
+            let body = json!({ "name": "a", "url": url });
+            assert_eq!(request(cluster.client(0).url(), Some(&admin), call, body).await.0, 400, "{url}");
+        }
     }
     assert_eq!(audited(&cluster, &admin, "hunter2").await, [""; 0]);
 }

@@ -175,7 +175,15 @@ async fn named(node: &Node, name: &str) -> Reply<Source> {
 
 /// Before it is recorded for good, since a URL of another kind may hold a password or a signature.
 fn check_url(url: &str) -> Reply<()> {
-    Location::parse(url).map(drop).map_err(ApiError::invalid)
+    match Location::parse(url).map_err(ApiError::invalid)? {
+        Location::S3 { prefix, .. } if prefix.contains("Signature=") => Err(ApiError::invalid(
+            "a signed URL is no source: give s3://bucket/prefix, and the node its credentials",
+        )),
+        Location::Directory(path) if url.contains('@') && !path.exists() => {
+            Err(ApiError::invalid(format!("`{url}` is neither s3://bucket/prefix nor a directory")))
+        }
+        _ => Ok(()),
+    }
 }
 
 fn check_settings(settings: &SourceSettings) -> Reply<()> {
