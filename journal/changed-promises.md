@@ -14,7 +14,7 @@
 | P40 | One budget of memory for all rules. A live alert may follow a historical one for the same span | [counting-keeps-its-inputs](counting-keeps-its-inputs.md) |
 | P44 | Narrower: a retry keeps its `webhook-id` only while it is the same message. One that is rejected is sent again without the log's text, and after an outage alerts may be put together anew | Otherwise one message [blocks its rule](bugs/rejected_message_blocks_rule.md) for good, against P47. Alerts keep their IDs |
 | P48 | Alerts stay past their retention while a counting rule's window needs their batch | Lost windows are rebuilt from the batches |
-| P51 | Also `null` in the first answer that hears of a source | [It was given as zero](bugs/lag_zero_for_unheard_source.md) |
+| P51 | Also `null` for a new source, until the node has heard of its lag | [It was given as zero](bugs/lag_zero_for_unheard_source.md) |
 | P56, P58, P67 | Stronger: also nodes that can only read, or only write | [declining](declining.md) |
 | P1, P60 | Less available: a node that cannot write to the index area refuses searches | It could not keep P76: [audit-order](audit-order.md) |
 | P65 | An export holds the rules. The program refuses to export an earlier release's index | [That release could not read it](bugs/backup_before_upgrade_is_no_way_back.md) |

@@ -61,3 +61,18 @@ async fn expired_lines_stay_so_when_their_log_grows_is_renamed_or_is_indexed_aga
     eventually("indexing again", is_done).await;
     assert_finds(&user, 55, "indexed again").await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: after a longer retention, a file that is rewritten shows its expired lines again"]
+async fn known_issue_rewritten_file_brings_expired_lines_back() {
+    let user = User::new().await;
+    let expired = lines("expired", [50]);
+    user.land("a.log", lines("kept", [1]) + &expired).await;
+    user.ok(&["source", "set", "logs", "--retention=30d"]).await;
+    eventually("the expiry", async || user.run(&["search", "expired"]).await.code == 1).await;
+    user.ok(&["source", "set", "logs", "--retention=365d"]).await;
+    user.land("late.log", lines("late", [100])).await;
+    eventually("the late file", async || user.run(&["search", "late"]).await.code == 0).await;
+    user.land("a.log", lines("kept", [2]) + &expired).await;
+    assert_eq!(user.search(&["expired"]).await, [""; 0]);
+}

@@ -78,3 +78,19 @@ async fn a_backtest_leaves_out_the_window_that_is_open_now_and_says_so() {
     assert!(ran.out.contains("closed") && !ran.out.contains("open"), "{}{}", ran.out, ran.err);
     assert!(ran.err.contains("not judged"), "{}", ran.err);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a backtest gives an `lt` verdict on a window that lies in the future"]
+async fn known_issue_backtest_judges_future_window() {
+    let user = User::new().await;
+    let tomorrow = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() as i64 + 86_400;
+    user.land(
+        "a.log",
+        format!("time={} kind=beat host=ahead\n", spoor_model::Timestamp::from_seconds(tomorrow)),
+    )
+    .await;
+    let rule =
+        user.write("draft.yml", "id: r\nwindow: 1h\nquery: kind=beat | count by host | where count < 2\n");
+    let ran = user.run(&["rule", "backtest", &rule]).await;
+    assert!(!ran.out.contains("ahead"), "{}", ran.out);
+}
