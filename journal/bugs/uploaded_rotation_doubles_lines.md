@@ -5,8 +5,8 @@ deleted file beside the object that now had its lines, so counts grew with each 
 
 **Cause.** Keeping a version that is overwritten with other times was new, and text was followed between names only in directories.
 
-**Fix.** After a commit of such objects, a gone version is forgotten if another generation of its log has the same text, or the same first
-line with its time and more after it. Doing it afterwards needs no download, and holds in any order of uploads.
+**Fix.** After a commit of such objects, a gone version is forgotten if another generation of its log has the same text, or, for the live key
+alone, the same first line with its time and more after it. Doing it afterwards needs no download, and holds in any order of uploads.
 
 **Test.** `logs_that_are_rotated_and_then_uploaded_over_their_keys_are_counted_once_in_any_order` in `indexer/tests/indexing/streams.rs`.
 

@@ -226,3 +226,14 @@ async fn a_search_does_not_run_while_its_record_waits() {
     assert_eq!(wait_for("the audit log to recover", PATIENCE, answered).await.unwrap().rows.len(), 1);
     assert!(log_reads().await > 0);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a password in a source's refused endpoint, or a secret with a slash in its URL, is recorded"]
+async fn known_issue_refused_secret_is_recorded() {
+    let site = Site::new().await;
+    let cluster = site.start().await;
+    let admin = create_token(&cluster, &["ada", "--role=admin"]).await;
+    let body = json!({ "name": "a", "url": "s3://site/a?x-amz-signature=hunter2" });
+    assert_eq!(request(cluster.client(0).url(), Some(&admin), "POST /api/v1/sources", body).await.0, 400);
+    assert_eq!(audited(&cluster, &admin, "hunter2").await, [""; 0]);
+}

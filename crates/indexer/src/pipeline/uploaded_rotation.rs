@@ -77,15 +77,17 @@ async fn repeats(ledger: &Ledger, log: &Log) -> Result<Vec<Amendment>, CatalogEr
     }
     entries.retain(|entry| entry.name() == log || earlier_keys(entry.name()).iter().any(|name| name == log));
     let (gone, present): (Vec<_>, Vec<_>) = entries.into_iter().partition(|entry| entry.facts.gone);
-    let is_repeated =
-        |old: &&FileEntry| present.iter().any(|new| new.name() != log && has_lines_of(new, old));
+    let is_repeated = |old: &&FileEntry| {
+        present.iter().any(|new| new.name() != log && has_lines_of(new, old, old.name() == log))
+    };
     Ok(gone.iter().filter(is_repeated).map(|old| old.amend(Amend::Forget)).collect())
 }
 
-/// It has the same text, or the same first line, with its time, and goes on at least as far.
-fn has_lines_of(new: &FileEntry, old: &FileEntry) -> bool {
+/// It has the same text. A log that `was_live` may have grown before it was rotated, so for that one it is enough to have
+/// the same first line, with its time, and to go on at least as far.
+fn has_lines_of(new: &FileEntry, old: &FileEntry, was_live: bool) -> bool {
     let (Some(new), Some(old)) = (&new.facts.stream, &old.facts.stream) else { return false };
     let starts_alike = new.ends.zip(old.ends).is_some_and(|(new, old)| new.first == old.first);
     new.mark == old.mark
-        || (starts_alike && new.mark.bytes > old.mark.bytes && new.stated.to >= old.stated.to)
+        || (was_live && starts_alike && new.mark.bytes > old.mark.bytes && new.stated.to >= old.stated.to)
 }

@@ -738,3 +738,33 @@ async fn known_issue_mirrored_generation_arrives_early() {
     }
     assert_eq!((site.alerts().await.len(), totals(&site.cluster).await.records), (2, 2));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deleted_object_is_not_forgotten_for_a_sibling_that_only_starts_alike() {
+    let cluster = Cluster::of(1).await;
+    cluster.add_source().await;
+    cluster.put("export.log", dated(30, "latest")).await;
+    cluster.put("export-2026-03-01.log", dated(1, "started") + &dated(2, "needle")).await;
+    cluster.put("export-2026-03-02.log", dated(1, "started") + &dated(2, "other") + &dated(3, "more")).await;
+    cluster.settle().await;
+    object_store::ObjectStoreExt::delete(&cluster.bucket, &"logs/export-2026-03-01.log".into())
+        .await
+        .unwrap();
+    assert_eq!(totals(&cluster).await.files_gone, 1);
+    cluster.put("export.log", dated(30, "latest") + &dated(31, "grown")).await;
+    let totals = totals(&cluster).await;
+    assert_eq!((totals.records, totals.files_gone), (7, 1));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a log that is trimmed to its last lines but one shows and alerts on them twice"]
+async fn known_issue_trimmed_log_repeats_its_lines() {
+    let site = Site::new().await;
+    let lines =
+        |minutes: std::ops::Range<u32>| String::from_iter(minutes.map(|minute| dated(minute, "evil")));
+    site.append("app.log", lines(0..40));
+    site.cluster.settle().await;
+    site.append("next.tmp", lines(37..39) + &lines(40..42));
+    site.rename("next.tmp", "app.log");
+    assert_eq!(site.alerts().await.len(), 42);
+}
