@@ -364,3 +364,23 @@ Hunts were far slower than in the fourth run, which had few segments. Medians ro
 from 0.08 to 0.35 s, which points to the store's machine. Lag reached 111 s. With damaged segments, one answer in five or six was partial.
 
 The simulation, with 24 seeds, noticed 13 of its 15 planted faults. It missed `facts-outlive-flush` and `old-leader-sweeps-new-objects`, as [it always has](simulation.md).
+
+## One machine, after the fixes
+
+An [independent checker](../experiments/promise-check/README.md), each time run by a model that had written none of the product. Every node is its own process.
+
+| Commit | First seed | Checks | Violations | What they were |
+|---|--:|--:|--:|---|
+| 698e884 | 510501 | 1,300,447 | 617 | Known bugs, and 51 slow answers on a busy machine. Seven runs, with the checker unchanged |
+| 2c17090 | 620100 | 1,419,210 | 2,277 | 2,165 from two bugs that fixes had made: [doubled corrections](bugs/correction_in_one_instant_doubles_lines.md) and [expired lines that came back](bugs/longer_retention_brings_lines_back.md). 7 from [hung discovery](bugs/hung_discoverer_keeps_its_duty.md) and [a rotation's lag](bugs/rotation_lowers_the_lag.md). 71 slow scans at a load of 125. 34 put down to the judge |
+| 11b6574 | 730100 | 1,541,680 | 1,422 | All from the judge, see below |
+| 598b0e9 | 840100 | 1,505,445 | 11 | 2 from [half a line under a wrong clock](bugs/wrong_clock_judges_half_a_line.md). 9 lags that were not known on a cut-off node |
+
+The last three are 13 runs each, with seeds counted up from the first: `--faults store` in two parts, `hangs` in two, `peers` in three, `stops` in two, `void`, `refusals`, `kills`, and `cases`.
+They last 100 to 220 s. Three have `--directories` besides `kills`, which also has wrong clocks. All 13 at once overloaded 32 cores, so the last two ran seven at a time.
+
+**The judge was changed before the last check.** For a file that grows while a retention is lengthened, it allowed only "all old lines hidden" or "all shown", and so demanded expired lines back.
+It now allows a cut at the end of any upload, and none before one that is known to be saved. A second reader found that as strict, and with it the histories of 11b6574 pass. The planted tampers were not run again.
+
+Not run: `storm`, `outage`, `sleep`, `aging`, large merges and 36 nodes. The search that a cut-off leader once held did not recur in the last two checks.
+The judge accepts refusals while faults last. Among those, a node whose open connections fell silent refused searches for up to 22 s after the fault, probably until the store client's 30 s ran out.

@@ -768,3 +768,15 @@ async fn known_issue_trimmed_log_repeats_its_lines() {
     site.rename("next.tmp", "app.log");
     assert_eq!(site.alerts().await.len(), 42);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: half a line is judged at once if the node's clock and the file's differ by over 30 s"]
+async fn known_issue_wrong_clock_judges_half_a_line() {
+    let site = Site::with(|config| config.writer_patience = Duration::from_secs(30)).await;
+    site.append("next.tmp", "evil whole\nevil");
+    let file = fs::File::options().append(true).open(site.path("next.tmp")).unwrap();
+    file.set_modified(std::time::SystemTime::now() - Duration::from_secs(300)).unwrap();
+    site.rename("next.tmp", "app.log");
+    eventually(async || !alerts(&site.cluster).await.is_empty()).await;
+    assert_eq!(alerts(&site.cluster).await, ["evil whole"]);
+}
