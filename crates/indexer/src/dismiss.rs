@@ -3,16 +3,18 @@
 //! That is never final for a file that was only denied or archived: it is indexed once it can be read.
 
 use std::collections::BTreeSet;
+use std::future::ready;
 use std::time::Duration;
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use spoor_catalog::{Amend, Amendment, Command, FileEntry, FileOutcome};
-use spoor_model::{CopyPolicy, Reading, Source};
+use spoor_catalog::{Amend, Amendment, Command, FileEntry, FileOutcome, Ledger};
+use spoor_model::Source;
+use spoor_store::Reader;
 use tokio::time::timeout;
 
 use crate::discovery::Lister;
-use crate::failure::was_unreadable;
 use crate::node::Place;
+use crate::pipeline::HeldBlocks;
 use crate::recheck::tighten_gap;
 use crate::{Error, Indexer};
 
@@ -25,45 +27,60 @@ impl Indexer {
     /// All that failed, were cut short, or are gone and have no copy. Gives how many there were.
     pub async fn dismiss_lost_files(&self, source: &Source) -> Result<usize, Error> {
         let _ = timeout(CATCH_UP_PATIENCE, self.catch_up(source)).await;
-        let ledger = self.node.catalog.confirmed_ledger().await?;
-        // 0.1.0 and 0.2.0 did not note copies. Only an attempt to index the file again shows that there is none.
-        let copies_all = source.settings.read.copy == CopyPolicy::Always;
-        let may_have_copy = |entry: &FileEntry| {
-            entry.facts.copied
-                || (entry.facts.reading == Reading::default() && (copies_all || !was_unreadable(entry)))
-        };
-        let is_lost = |entry: &FileEntry| entry.facts.gone && !may_have_copy(entry);
-        let unread = ledger
-            .troubled_files(source.id)
-            .map_ok(|entry| (entry.is_unread() && !is_lost(&entry)).then(|| entry.amend(Amend::Dismiss)));
-        let gone =
-            ledger.gone_files(source.id).map_ok(|entry| is_lost(&entry).then(|| entry.amend(Amend::Forget)));
-        let amendments = unread.chain(gone).filter_map(|amendment| std::future::ready(amendment.transpose()));
-        self.amend(source, amendments.err_into()).await
+        let ledger = &self.node.catalog.confirmed_ledger().await?;
+        let unread = ledger.troubled_files(source.id).err_into().try_filter_map(|entry| {
+            ready(Ok((entry.is_unread() && !entry.facts.gone).then(|| entry.amend(Amend::Dismiss))))
+        });
+        let mut count = self.amend(source, unread).await?;
+        let mut groups = ledger.gone_files(source.id).try_chunks(FILES_PER_COMMIT);
+        while let Some(gone) = groups.try_next().await.map_err(|failed| failed.1)? {
+            let (mut copied, lost) = self.split_by_copy(ledger, gone).await?;
+            copied.retain(FileEntry::is_unread);
+            let mut amendments = Vec::from_iter(copied.iter().map(|entry| entry.amend(Amend::Dismiss)));
+            amendments.extend(lost.iter().map(|entry| entry.amend(Amend::Forget)));
+            count += self.amend(source, stream::iter(amendments).map(Ok)).await?;
+        }
+        Ok(count)
+    }
+
+    /// Those of which the index may have a copy, and the others. It asks the index itself, since neither an entry nor
+    /// an attempt that failed proves that there is none.
+    async fn split_by_copy(
+        &self,
+        ledger: &Ledger,
+        entries: Vec<FileEntry>,
+    ) -> Result<(Vec<FileEntry>, Vec<FileEntry>), Error> {
+        let unsure = entries.iter().filter(|entry| !entry.facts.copied).collect();
+        let held = HeldBlocks::of(ledger, &Reader::from(self.node.config.index.clone()), unsure).await?;
+        Ok(entries.into_iter().partition(|entry| held.may_have_copy(entry)))
     }
 
     /// Each must have failed, be cut short, or be indexed and gone from the source, as are the earlier files of its name.
-    /// Otherwise none is dismissed.
+    /// Otherwise none is dismissed. Copies go only if nothing else is wrong under the name, since that is what was meant.
     pub async fn dismiss_files(&self, source: &Source, keys: &[String]) -> Result<usize, Error> {
         let ledger = &self.node.catalog.confirmed_ledger().await?;
         // Without the source's exclusions, which would make a file that is there look gone.
         let lister = &Lister::new(&self.node, Place::of(source), &[]).map_err(Error::Unavailable)?;
         let judge = |key: String| async move {
-            let displaced = ledger.displaced(source.id, &key).await?.into_iter().filter(FileEntry::is_listed);
-            let mut amendments = Vec::from_iter(displaced.map(|entry| entry.amend(Amend::Forget)));
+            let mut gone = ledger.displaced(source.id, &key).await?;
+            gone.retain(FileEntry::is_listed);
+            let mut amendments = Vec::new();
             let refusal = match ledger.file(source.id, &key).await?.filter(FileEntry::is_listed) {
                 None => format!("{} has no file `{key}`", source.name),
                 Some(entry) => {
                     if matches!(entry.outcome, FileOutcome::Failed { .. }) {
                         amendments.push(entry.amend(Amend::Dismiss));
                     } else if lister.file(&key).await.map_err(Error::unavailable)?.is_none() {
-                        amendments.push(entry.amend(Amend::Forget));
+                        gone.push(entry);
                     } else if entry.facts.cut_short.is_some() {
                         amendments.push(entry.amend(Amend::Dismiss));
                     }
                     format!("`{key}` is indexed, and still there")
                 }
             };
+            let (copied, lost) = self.split_by_copy(ledger, gone).await?;
+            let forgotten = if lost.is_empty() && amendments.is_empty() { copied } else { lost };
+            amendments.extend(forgotten.iter().map(|entry| entry.amend(Amend::Forget)));
             if amendments.is_empty() { Err(Error::Invalid(refusal)) } else { Ok(amendments) }
         };
         let judged = stream::iter(BTreeSet::from_iter(keys.to_vec())).map(judge).buffered(REQUESTS_AT_ONCE);

@@ -1,21 +1,22 @@
 //! Files that 0.1.0 or 0.2.0 indexed. Their entries have no digest and do not note copies, so their blocks are asked.
 //! So are those of a log that has no mark, and grows before its turn to be indexed again.
 
-use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use spoor_catalog::{FileEntry, FileOutcome, Ledger};
-use spoor_model::{CopyPolicy, FIRST_ASIDE, FileId, FileRef, Reading, SegmentId, Source, TimeRange};
+use spoor_catalog::{FileEntry, Ledger};
+use spoor_model::{CopyPolicy, FIRST_ASIDE, FileRef, Reading, Source};
 use spoor_records::preamble_of;
-use spoor_segment::{Candidate, SegmentReader};
+use spoor_segment::Candidate;
 use spoor_store::{ReadError, Reader, has_grown, object_path};
 
 use super::admit::{Admitted, trouble};
-use super::index_copy::{IndexCopy, open, unless_damaged};
+use super::held_blocks::HeldBlocks;
+use super::index_copy::{IndexCopy, open};
 use super::lineage::is_unmarked;
+use super::marks::Marker;
 use super::origin::Origin;
+use super::rotation::earlier_keys;
 use crate::node::{Node, Place};
 use crate::readable::can_be_read;
 use crate::task::{Outcome, Reason};
@@ -29,27 +30,33 @@ pub(super) async fn consult(
     files: &mut Vec<Admitted>,
 ) -> Result<Vec<Admitted>, Outcome> {
     let asked = stream::iter(0..files.len()).map(|at| needs_its_blocks(node, &files[at]));
-    let needs: Vec<bool> = asked.buffered(FILES_AT_ONCE).collect().await;
+    let needs: Vec<bool> = asked.buffered(FILES_AT_ONCE).try_collect().await.map_err(trouble)?;
     let entries =
-        files.iter().zip(needs).filter_map(|(file, needs)| file.replaces.as_ref().filter(|_| needs));
+        files.iter().zip(&needs).filter_map(|(file, needs)| file.replaces.as_ref().filter(|_| *needs));
     let index = &Reader::from(node.config.index.clone());
-    let mut blocks = blocks_of(ledger, index, entries.collect()).await?;
-    let with_blocks =
-        |file: Admitted| (file.replaces.as_ref().and_then(|entry| blocks.remove(&entry.file.id)), file);
-    let consult_one = |(blocks, mut file): (Option<Vec<Candidate>>, Admitted)| async move {
+    let mut held = HeldBlocks::of(ledger, index, entries.collect()).await.map_err(trouble)?;
+    let with_blocks = |(file, needs): (Admitted, bool)| {
+        let entry = file.replaces.as_ref().filter(|_| needs);
+        let copy = entry.filter(|it| !file.item.is_redone && held.may_have_copy(it)).map(|it| held.first(it));
+        (entry.and_then(|entry| held.take_whole(entry)), copy, file)
+    };
+    let consult_one = |(blocks, copy, mut file): (Option<Vec<_>>, Option<_>, Admitted)| async move {
+        if let Some(first) = copy {
+            file.kin.unmarked.is_only_in_index = !is_still_in_a_file(index, &file, first).await?;
+        }
         match blocks {
             Some(blocks) if file.item.is_redone => read_from_copy(&mut file, index, blocks),
             Some(blocks) if has_been_added_to(&file) => {
                 note_old_part(node, index, &mut file, &blocks).await?
             }
-            Some(blocks) => {
+            Some(blocks) if may_be_retagged(&file) => {
                 return Ok((holds_the_same(node, index, &file, &blocks).await.map_err(trouble)?, file));
             }
-            None => {}
+            _ => {}
         }
         Ok::<_, Outcome>((false, file))
     };
-    let all = Vec::from_iter(files.drain(..).map(with_blocks));
+    let all = Vec::from_iter(files.drain(..).zip(needs).map(with_blocks));
     let consulted: Vec<_> = stream::iter(all).map(consult_one).buffered(FILES_AT_ONCE).try_collect().await?;
     let mut repeats = Vec::new();
     for (is_repeat, file) in consulted {
@@ -79,56 +86,50 @@ async fn note_old_part(
     Ok(())
 }
 
-async fn needs_its_blocks(node: &Node, admitted: &Admitted) -> bool {
+async fn needs_its_blocks(node: &Node, admitted: &Admitted) -> Result<bool, ReadError> {
     let Admitted { replaces, item, leased, .. } = admitted;
-    if has_been_added_to(admitted) {
-        return true;
-    }
-    let is_inherited = |entry: &&FileEntry| entry.facts.reading == Reading::default() && entry.is_listed();
-    let Some(FileEntry { file, .. }) = replaces.as_ref().filter(is_inherited) else { return false };
-    match (leased.task.reason, node.reader(Place::of(&item.source))) {
-        (Reason::Reindex { .. }, Ok(logs)) => can_be_read(&logs, &file.key, &file.version).await == Ok(false),
-        _ => file.version.size == item.file.version.size && file.version.etag != item.file.version.etag,
-    }
+    let Some(entry @ FileEntry { file, .. }) =
+        replaces.as_ref().filter(|it| it.is_listed() || is_unmarked(it))
+    else {
+        return Ok(false);
+    };
+    let is_inherited = entry.facts.reading == Reading::default() && entry.is_listed();
+    Ok(match (leased.task.reason, node.reader(Place::of(&item.source))) {
+        (Reason::Reindex { .. }, Ok(logs)) if is_inherited => {
+            !can_be_read(&logs, &file.key, &file.version).await?
+        }
+        _ if file.version.same_content(&item.file.version) => false,
+        _ => has_been_added_to(admitted) || is_inherited || (is_unmarked(entry) && entry.facts.copied),
+    })
 }
 
-/// In order. It leaves out a file of which any are damaged, or past retention.
-async fn blocks_of(
-    ledger: &Ledger,
-    index: &Reader,
-    entries: Vec<&FileEntry>,
-) -> Result<HashMap<FileId, Vec<Candidate>>, Outcome> {
-    let (mut places, mut successors) = (BTreeMap::<SegmentId, TimeRange>::new(), HashMap::new());
-    for (entry, &first) in
-        Vec::from_iter(entries.iter().flat_map(|entry| entry.segments.iter().map(move |id| (entry, id))))
-    {
-        if let Entry::Vacant(unknown) = successors.entry(first) {
-            unknown.insert(ledger.live_segment(first).await.map_err(trouble)?);
-        }
-        if let Some(live) = successors[&first] {
-            let time = places.entry(live).or_insert(TimeRange::EMPTY);
-            *time = time.hull(entry.time());
-        }
-    }
-    let wanted: HashSet<_> = entries.iter().map(|entry| entry.file.id).collect();
-    let mut found = HashMap::<FileId, Vec<Candidate>>::new();
-    for (id, time) in places {
-        let Some(segment) = ledger.snapshot().segment(id) else { continue };
-        let read = async {
-            SegmentReader::new(index.clone(), &segment.meta)?.blocks_of(|id| wanted.contains(&id), time).await
-        };
-        for block in unless_damaged(read.await).map_err(trouble)?.into_iter().flatten() {
-            found.entry(block.info.file.id).or_default().push(block);
-        }
-    }
-    let whole = |entry: &FileEntry| {
-        let mut blocks = found.remove(&entry.file.id)?;
-        blocks.sort_by_key(|block| block.info.first_record);
-        let held: u64 = blocks.iter().map(|block| u64::from(block.info.records)).sum();
-        matches!(entry.outcome, FileOutcome::Indexed { records, .. } if records == held)
-            .then_some((entry.file.id, blocks))
+fn may_be_retagged(Admitted { replaces, item, .. }: &Admitted) -> bool {
+    let is_alike = |it: &FileEntry| {
+        it.facts.reading == Reading::default() && it.file.version.size == item.file.version.size
     };
-    Ok(entries.into_iter().filter_map(whole).collect())
+    replaces.as_ref().is_some_and(is_alike)
+}
+
+/// Whether a local log, or a file that was rotated from it, starts with this copy of a block.
+async fn is_still_in_a_file(
+    index: &Reader,
+    file: &Admitted,
+    first: Option<Candidate>,
+) -> Result<bool, Outcome> {
+    let (Some(folder), Some(first)) = (file.folder.clone(), first) else { return Ok(false) };
+    let Some(text) = open(index, &first, Default::default()).await.map_err(trouble)? else {
+        return Ok(false);
+    };
+    let (mut marker, key) = (Marker::stopping_at([]), file.item.file.key.clone());
+    marker.add(preamble_of(&first.info).as_bytes());
+    marker.add(&text);
+    let look = move || {
+        let logs = earlier_keys(&key).into_iter().chain([key.clone()]);
+        let neighbours = folder.neighbours(&key);
+        let rotated = logs.flat_map(|log| neighbours.rotated_from(&log).to_vec());
+        [key.clone()].into_iter().chain(rotated).any(|key| folder.holds(&key, marker.mark()))
+    };
+    tokio::task::spawn_blocking(look).await.map_err(trouble)
 }
 
 fn read_from_copy(file: &mut Admitted, index: &Reader, blocks: Vec<Candidate>) {

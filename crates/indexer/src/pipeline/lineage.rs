@@ -59,6 +59,8 @@ pub(super) struct Unmarked {
     pub old_bytes: Option<u64>,
     /// A deleted file whose name it has, compressed.
     pub unpacked: Option<FileEntry>,
+    /// The index has a copy of its key's entry, and no file was seen to have that text.
+    pub is_only_in_index: bool,
 }
 
 /// What reading a version has shown.
@@ -264,11 +266,23 @@ impl Descent<'_> {
             || was_deleted
     }
 
+    /// Whether hiding its key's entry would destroy a copy.
+    fn has_copy(&self, own: &FileEntry) -> bool {
+        if is_unmarked(own) { self.kin.unmarked.is_only_in_index } else { own.facts.copied }
+    }
+
+    /// Whether its key's entry has a copy of lines that it does not correct, by whichever reading they are dated.
+    fn spares_copy(&self, own: &FileEntry, text: &Text) -> bool {
+        let is_new = own.facts.gone && own.file.version.size != self.file.version.size;
+        self.has_copy(own) && !own.time().overlaps(text.stated) && (is_new || !text.stated.is_empty())
+    }
+
     /// For a version that has no lines of its own. `hides` is for one whose failure stands for the old lines too.
     pub fn without_text(&self, hides: bool) -> Succession {
         let is_shown_elsewhere = self.kin.duplicate_of.is_some() && self.kin.continues.is_some();
         let former = match self.own {
             _ if is_shown_elsewhere => Former::Replaced,
+            Some(own) if self.has_copy(own) => Former::Stays { has_moved: self.kin.has_moved },
             // Nothing could ever show that another name has its lines.
             Some(own) if self.is_local() && is_unmarked(own) => Former::Remembered,
             _ if hides && !self.kin.has_moved => Former::Remembered,
@@ -285,6 +299,7 @@ impl Descent<'_> {
         let former = match self.own {
             _ if kin.continues.as_ref().is_some_and(|entry| self.is_own(entry)) => Former::Replaced,
             Some(own) if own.facts.generation == self.generation() => Former::Replaced,
+            Some(own) if self.spares_copy(own, &text) => Former::Stays { has_moved: kin.has_moved },
             Some(own) if self.is_local() && is_unmarked(own) => Former::Remembered,
             Some(own) if self.is_another_file(own, &text) => Former::Stays { has_moved: kin.has_moved },
             _ if self.is_local() => Former::Remembered,

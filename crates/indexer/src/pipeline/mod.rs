@@ -10,6 +10,7 @@ mod doubts;
 mod download;
 mod fetch;
 mod folder;
+mod held_blocks;
 mod index_copy;
 mod inherited;
 mod input;
@@ -36,6 +37,7 @@ mod uploaded_rotation;
 mod worker;
 
 pub(crate) use fetch::Fetcher;
+pub(crate) use held_blocks::HeldBlocks;
 pub(crate) use input::FileInput;
 pub(crate) use old_logs::OldLogs;
 pub(crate) use origin::Origin;

@@ -1,6 +1,7 @@
 //! Whole clusters in one process, with the real catalog, rules and segments.
 
 mod cluster;
+mod copies;
 mod discovery;
 mod faults;
 mod files;

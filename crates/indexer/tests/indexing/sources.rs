@@ -4,9 +4,8 @@ use std::io::Write;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use object_store::ObjectStoreExt;
-use spoor_catalog::{Command, FileFacts, FileOutcome, PublishedFile};
-use spoor_model::{FileId, FileRef, FileVersion, SourceSettings, TimeRange, Timestamp};
+use spoor_catalog::Command;
+use spoor_model::{SourceSettings, TimeRange, Timestamp};
 use tokio::sync::watch;
 
 use crate::cluster::{Cluster, LOGS, eventually};
@@ -101,35 +100,6 @@ async fn a_source_and_its_list_of_old_files_come_in_one_commit() {
         async { snapshots.wait_for(|it| it.register("baseline/logs").is_some()).await.unwrap().clone() };
     let (first, _) = tokio::join!(has_list, cluster.add_source());
     assert!(first.source_named("logs").is_some());
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_deleted_file_of_an_old_release_is_not_dismissed_before_its_copy_was_looked_for() {
-    let cluster = Cluster::of(1).await;
-    let (source, node) = (cluster.add_source().await, cluster.node());
-    let version = FileVersion { etag: "e".into(), size: 1, modified: Timestamp(0) };
-    let files = vec![PublishedFile {
-        file: FileRef { id: FileId(1), source: source.id, key: "old".into(), version },
-        replaces: None,
-        outcome: FileOutcome::Indexed {
-            records: 1,
-            log_bytes: 1,
-            time: TimeRange::at(Timestamp(0)),
-            warning: None,
-        },
-        facts: FileFacts::default(),
-        alerts: Vec::new(),
-        log: None,
-    }];
-    node.catalog.commit(Command::Publish { files, segments: Vec::new(), alerts: Vec::new() }).await.unwrap();
-    cluster.put("new", "x\n").await;
-    cluster.settle().await;
-    cluster.bucket.delete(&"logs/new".into()).await.unwrap();
-    cluster.settle().await;
-    assert_eq!(node.indexer.dismiss_lost_files(&source).await.unwrap(), 1);
-    node.indexer.reindex(source.id, TimeRange::ALL).await.unwrap();
-    cluster.settle().await;
-    assert_eq!(node.indexer.dismiss_lost_files(&source).await.unwrap(), 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]
