@@ -1,9 +1,9 @@
-# A backtest judges a window in the future (open)
+# A backtest judged a window in the future
 
 **How it showed.** A line dated tomorrow gave an `lt` verdict in a backtest, though more lines of its window may yet come.
 
-**Cause.** The fix of [backtest_judges_open_window](backtest_judges_open_window.md) covers only the window that is open now.
+**Cause.** The fix of [backtest_judges_open_window](backtest_judges_open_window.md) covered only the window that is open now.
 
-**Fix.** None tried.
+**Fix.** All time from two minutes ago onwards counts as not searched. The hint counts such windows.
 
-**Test.** `crates/cli/tests/end_to_end/rule_trials.rs`, `known_issue_backtest_judges_future_window`, which is expected to fail.
+**Test.** `a_backtest_gives_no_verdict_on_a_window_that_has_not_begun`, in `crates/cli/tests/end_to_end/rule_trials.rs`.

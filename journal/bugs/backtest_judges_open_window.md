@@ -9,4 +9,4 @@ since leaving them out in silence would look like finding nothing.
 
 **Test.** `a_backtest_leaves_out_the_window_that_is_open_now_and_says_so`, in `crates/cli/tests/end_to_end/rule_trials.rs`.
 
-**Also.** Windows that lie wholly in the future are still judged, as live counting judges them.
+**Also.** Windows that lie wholly in the future: [backtest_judges_future_window](backtest_judges_future_window.md).

@@ -6,7 +6,8 @@ use std::io::Read;
 use anyhow::{Context, Result, bail};
 use serde_json::{Value, json};
 use spoor_model::{Source, SourceId, SourceSettings, Timestamp};
-use spoor_rules::{Finding, Rule, RuleKind, RuleSet, Trial};
+use spoor_rules::{Finding, MayHold, Rule, RuleKind, RuleSet, Trial};
+use spoor_search::Reservation;
 use tokio::sync::Semaphore;
 use tokio::task::JoinError;
 
@@ -87,6 +88,10 @@ impl RuleTrial {
         Self { trial: Trial::new(&rules, &source), shown: rules.decided_by(&drafts), rules, source, drafts }
     }
 
+    pub(crate) fn limit_memory(&mut self, memory: Reservation) {
+        self.trial.limit_memory(within(memory));
+    }
+
     pub fn read(
         &mut self,
         name: &str,
@@ -116,24 +121,34 @@ impl RuleTrial {
     }
 
     /// What the counting rules found.
-    pub fn finish(self) -> impl Iterator<Item = Value> {
-        self.trial.finish().into_iter().filter(move |it| self.shown.contains(&it.alert.rule.id)).map(describe)
+    pub fn finish(self) -> Result<impl Iterator<Item = Value>> {
+        Ok(self
+            .trial
+            .finish()?
+            .into_iter()
+            .filter(move |it| self.shown.contains(&it.alert.rule.id))
+            .map(describe))
     }
 
     /// Why a rule that matches the samples would raise nothing, or may not match what was meant.
     pub fn notes(&self) -> Vec<String> {
+        let outermost = self.rules.outermost(&self.drafts);
+        let outermost = BTreeSet::from_iter(outermost.iter().map(|it| &it.info().id));
         let note = |rule: &Rule| {
             let id = &rule.info().id;
             let is_silent = rule.kind() != RuleKind::Filter && !self.rules.alerts_by_itself(rule);
-            let is_outermost = || self.rules.outermost(&self.drafts).iter().any(|it| it.info().id == *id);
             match rule.is_enabled() {
                 false => Some(format!("`{id}` has `enabled: false`, so it does nothing.")),
-                true => (is_silent && is_outermost())
+                true => (is_silent && outermost.contains(id))
                     .then(|| format!("A saved correlation counts `{id}`, so it raises no alert by itself.")),
             }
         };
         self.drafts.iter().flat_map(|rule| note(rule).into_iter().chain(rule.hints())).collect()
     }
+}
+
+pub(crate) fn within(mut memory: Reservation) -> MayHold {
+    Box::new(move |bytes| memory.hold(bytes).is_ok())
 }
 
 pub(crate) fn describe(Finding { alert, window }: Finding) -> Value {

@@ -28,4 +28,4 @@ pub use id::{alert_id, in_generation};
 pub use rule::{Refusal, Rule, RuleKind, load, load_within};
 pub use set::RuleSet;
 pub use size::{Allowance, MAX_TOTAL_BYTES};
-pub use trial::{BacktestSearch, CountingBacktest, Finding, FoundLine, Trial};
+pub use trial::{BacktestSearch, CountingBacktest, Finding, FoundLine, MayHold, TooLarge, Trial};

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
-use crate::counting::{Counting, Feed, stable_hash};
+use crate::counting::{Counting, Feed, MAX_INPUTS, stable_hash};
 use crate::routing::is_part_of;
 use crate::{Refusal, Rule, RuleKind};
 
@@ -29,7 +29,7 @@ pub struct Links {
     pub outline: Option<u64>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Linked {
     pub rules: Vec<Rule>,
     pub links: Vec<Links>,
@@ -46,6 +46,8 @@ pub struct Linked {
 const MAX_CHAIN: usize = 8;
 /// The filters with `rules: any`, times the rules that each is held against.
 const MAX_FILTER_PAIRS: usize = 10_000_000;
+/// What all correlations name in `rules`, each with all that those below it name. Every round of counting follows them.
+const MAX_REACH: usize = 1_000_000;
 
 pub fn link(rules: impl IntoIterator<Item = Rule>) -> Linked {
     let mut seen = HashSet::new();
@@ -102,6 +104,7 @@ impl Linked {
         generated.into_iter().for_each(|input| self.output(input).alerts = true);
         // Also if some are broken, or a long chain would take a round for each of its links.
         broken.extend(self.order_counting());
+        broken.extend(self.refuse_multiplying());
         broken
     }
 
@@ -224,9 +227,16 @@ impl Linked {
         if inputs.iter().any(|&input| self.rules[input].kind() == RuleKind::Filter) {
             return Err("`rules` names a filter, which has no matches to count".into());
         }
+        let mut aliases = HashMap::new();
+        for name in counting.group_by.iter().chain(&counting.fields).collect::<BTreeSet<_>>() {
+            for (reference, own) in counting.aliases.get(name).into_iter().flatten() {
+                aliases.insert((name, self.find(reference, index)?), own);
+            }
+        }
         for (position, &input) in (0..).zip(&inputs) {
             let own_names = |names: &[String]| -> Result<Vec<_>, String> {
-                names.iter().map(|name| self.name_in(input, name, index, counting)).collect()
+                let own = names.iter().map(|name| aliases.get(&(name, input)).map_or(name, |own| own));
+                own.map(|field| self.passed_on_by(input, field)).collect()
             };
             let (group_by, fields) = (own_names(&counting.group_by)?, own_names(&counting.fields)?);
             let is_enabled = self.rules[index].is_enabled();
@@ -240,22 +250,57 @@ impl Linked {
         Ok(())
     }
 
-    /// The field of an input that a counting rule means by `name`.
-    fn name_in(&self, input: usize, name: &str, index: usize, counting: &Counting) -> Result<String, String> {
+    /// The field, if a rule that reads this input can see it.
+    fn passed_on_by(&self, input: usize, field: &str) -> Result<String, String> {
         let rule = &self.rules[input];
         let id = &rule.info().id;
-        let mut field = name;
-        for (reference, own) in counting.aliases.get(name).into_iter().flatten() {
-            if self.find(reference, index)? == input {
-                field = own;
-            }
-        }
         match &rule.body.counting {
             Some(inner) if !inner.group_by.iter().any(|key| key == field) => {
                 Err(format!("`{id}` passes on only the fields that it groups by, and `{field}` is not one"))
             }
             _ => Ok(field.to_owned()),
         }
+    }
+
+    /// Nesting must not make one line more work for a rule than naming the most inputs does.
+    fn refuse_multiplying(&self) -> Vec<Refusal> {
+        // In how many of a rule's groups one line can be. Only aliases put it in several.
+        let mut groups = vec![1; self.rules.len()];
+        let (mut reach, mut refusals) = (0, Vec::new());
+        for &index in &self.counting_order {
+            let (rule, inputs) = (&self.rules[index], &self.links[index].inputs);
+            let Some(counting) = rule.body.counting.as_ref().filter(|it| !it.inputs.is_empty()) else {
+                continue;
+            };
+            let copies: usize = inputs.iter().map(|&input| groups[input]).sum();
+            if !counting.group_by.is_empty() && (copies > inputs.len() || !counting.aliases.is_empty()) {
+                groups[index] = copies.min(MAX_INPUTS);
+            }
+            if reach <= MAX_REACH {
+                reach += self.below(index).into_iter().map(|at| self.links[at].inputs.len()).sum::<usize>();
+            }
+            if copies > MAX_INPUTS {
+                let reason =
+                    format!("through `aliases`, one line could reach it more than {MAX_INPUTS} times");
+                refusals.push(rule.refusal(reason));
+            } else if reach > MAX_REACH {
+                let reason =
+                    format!("all correlations, each with those below it, may name {MAX_REACH} rules");
+                refusals.push(rule.refusal(reason));
+            }
+        }
+        refusals
+    }
+
+    /// The rule, and all that it names or that those do.
+    pub fn below(&self, index: usize) -> BTreeSet<usize> {
+        let (mut reached, mut waiting) = (BTreeSet::from([index]), vec![index]);
+        while let Some(at) = waiting.pop() {
+            if !self.matches_records(at) {
+                waiting.extend(self.links[at].inputs.iter().filter(|&&input| reached.insert(input)));
+            }
+        }
+        reached
     }
 
     fn order_counting(&mut self) -> Vec<Refusal> {

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use crate::link::Linked;
 use crate::{Rule, RuleKind, RuleSet};
 
 impl RuleSet {
@@ -12,6 +13,18 @@ impl RuleSet {
             drafts.iter().map(|rule| (&rule.info().id, rule.clone().replacing(self.get(&rule.info().id)))),
         );
         Self::compile(all.collect::<BTreeMap<_, _>>().into_values())
+    }
+
+    /// The same rules, of which none feeds a correlation but this one and those below it. None but this alerts.
+    pub(crate) fn only_for(&self, index: usize) -> Self {
+        let (below, mut linked) = (self.linked.below(index), Linked::clone(&self.linked));
+        for (at, links) in linked.links.iter_mut().enumerate() {
+            links.findings.alerts &= at == index;
+            for output in [&mut links.matches, &mut links.findings] {
+                output.feeds.retain(|feed| below.contains(&linked.by_id[&feed.rule]));
+            }
+        }
+        Self::of(linked)
     }
 
     /// Whether the rule, or any that it names, names a source that fails the test.

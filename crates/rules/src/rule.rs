@@ -7,7 +7,7 @@ use spoor_model::{Level, LogSource, RuleInfo};
 use spoor_query::Expr;
 
 use crate::counting::{self, Counting};
-use crate::size::{Allowance, Size};
+use crate::size::{Allowance, Size, check_bytes};
 use crate::yaml::{self, Node};
 use crate::{routing, sigma};
 
@@ -309,8 +309,10 @@ fn body(text: &str, document: &Node, work: &mut Size) -> Result<Body, String> {
         }
     }
     body.expr_bytes = size.bytes;
-    if body.counting.is_some() {
+    if let Some(counting) = &body.counting {
         body.kind = RuleKind::Counting;
+        check_bytes(counting.links_bytes())?;
+        body.bytes += counting.links_bytes();
     }
     Ok(body)
 }

@@ -1,6 +1,6 @@
 //! All the rules that run together, and their matching tables.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -37,7 +37,11 @@ pub(crate) struct Tables {
 
 impl RuleSet {
     pub fn compile(rules: impl IntoIterator<Item = Rule>) -> Self {
-        Self { linked: Arc::new(link(rules)), tables: Arc::default() }
+        Self::of(link(rules))
+    }
+
+    pub(crate) fn of(linked: Linked) -> Self {
+        Self { linked: Arc::new(linked), tables: Arc::default() }
     }
 
     /// The rules that run.
@@ -91,13 +95,7 @@ impl RuleSet {
 
     /// The rules that match records on behalf of this one; itself, if it does so.
     pub(crate) fn base_rules(&self, index: usize) -> Vec<usize> {
-        let (mut reached, mut waiting) = (BTreeSet::from([index]), vec![index]);
-        while let Some(at) = waiting.pop() {
-            if !self.linked.matches_records(at) {
-                waiting.extend(self.linked.links[at].inputs.iter().filter(|&&input| reached.insert(input)));
-            }
-        }
-        reached.into_iter().filter(|&at| self.linked.matches_records(at)).collect()
+        self.linked.below(index).into_iter().filter(|&at| self.linked.matches_records(at)).collect()
     }
 
     /// About what a backtest's searches of this source take, each of which holds its rule's filters anew.

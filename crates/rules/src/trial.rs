@@ -15,7 +15,7 @@ use crate::detector::field_text;
 use crate::routing::Names;
 use crate::{
     Correlator, CountedAlert, Detector, Horizon, Line, LinePlace, Match, Observed, Rule, RuleKind, RuleSet,
-    Tally, Verdict, Window, alert_id,
+    Tally, Window, alert_id,
 };
 
 /// An alert that would have been raised.
@@ -57,39 +57,74 @@ fn alert(matched: &Match<'_>, source: SourceId, line: FoundLine<'_>) -> Alert {
     }
 }
 
+/// Counting would take more memory than it may have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "counting needs more memory than the node has left; try fewer lines, a shorter time range or fewer rules"
+)]
+pub struct TooLarge;
+
+/// Is told how many bytes counting holds in all, and says whether it may.
+pub type MayHold = Box<dyn FnMut(usize) -> bool + Send + Sync>;
+
+/// Beside a line's text: its place in lists that double, and what the allocator adds.
+const BYTES_PER_LINE: usize = 220;
+
 /// Counts matches as if all had arrived together long ago.
 #[derive(Default)]
 struct Count {
     correlator: Correlator,
     lines: Vec<Line>,
     unsearched: Vec<TimeRange>,
+    /// None for no limit.
+    may_hold: Option<MayHold>,
+    bytes_of_lines: usize,
+    is_too_large: bool,
 }
 
 impl Count {
-    fn observe(&mut self, rules: &RuleSet, alert: &Alert, tallies: Vec<Tally>) {
+    fn observe(&mut self, rules: &RuleSet, alert: &Alert, tallies: Vec<Tally>) -> Result<(), TooLarge> {
         if tallies.is_empty() {
-            return;
+            return Ok(());
         }
         let &Alert { id, source, record, time, historical, ref file, ref raw, .. } = alert;
+        self.bytes_of_lines += BYTES_PER_LINE + file.len() + raw.len();
+        self.hold(self.correlator.grown_bytes())?;
         self.lines.push(Line { id, source, file: file.clone(), record, time, raw: raw.clone() });
         // Each line is a batch of its own.
         let line = LinePlace { batch: self.lines.len() as u64, ..LinePlace::default() };
         let observed = Observed { line, source, file, record, time, historical };
         self.correlator.observe(rules, observed, tallies, Timestamp::default());
+        Ok(())
+    }
+
+    /// Once it has failed, matches are missing, so it always does.
+    fn hold(&mut self, bytes_of_windows: usize) -> Result<(), TooLarge> {
+        let bytes = self.bytes_of_lines + bytes_of_windows;
+        self.is_too_large = self.is_too_large || self.may_hold.as_mut().is_some_and(|may| !may(bytes));
+        if self.is_too_large { Err(TooLarge) } else { Ok(()) }
     }
 
     /// Closes every window.
-    fn conclude(&mut self, rules: &RuleSet) -> Vec<Finding> {
-        let verdicts = self
-            .correlator
-            .advance(rules, &Horizon { unsearched: self.unsearched.clone(), ..Horizon::at(Timestamp::MAX) });
-        let finding = |verdict: Verdict| {
-            let line = self.lines[verdict.line.batch as usize - 1].clone();
-            Finding::from(verdict.with_line(line))
-        };
-        let mut findings = Vec::from_iter(verdicts.into_iter().map(finding));
-        findings.sort_by_key(|finding| finding.alert.time);
-        findings
+    fn conclude(&mut self, rules: &RuleSet) -> Result<Vec<Finding>, TooLarge> {
+        let horizon = Horizon { unsearched: self.unsearched.clone(), ..Horizon::at(Timestamp::MAX) };
+        let mut findings = Vec::new();
+        self.hold(self.correlator.grown_bytes())?;
+        loop {
+            let verdicts = self.correlator.advance(rules, &horizon);
+            let bytes_of_windows = self.correlator.bytes();
+            self.hold(bytes_of_windows)?;
+            for verdict in verdicts {
+                let line = self.lines[verdict.line.batch as usize - 1].clone();
+                self.bytes_of_lines += size_of::<Finding>() + line.file.len() + line.raw.len();
+                self.hold(bytes_of_windows)?;
+                findings.push(Finding::from(verdict.with_line(line)));
+            }
+            if !self.correlator.is_unfinished() {
+                findings.sort_by_key(|finding| finding.alert.time);
+                return Ok(findings);
+            }
+        }
     }
 }
 
@@ -106,6 +141,10 @@ impl Trial {
     pub fn new(rules: &RuleSet, source: &Source) -> Self {
         let detector = Detector::new(rules, source);
         Self { rules: rules.clone(), source: source.clone(), detector, count: Count::default() }
+    }
+
+    pub fn limit_memory(&mut self, may_hold: MayHold) {
+        self.count.may_hold = Some(may_hold);
     }
 
     /// Reports plain matches as they are found. Make `file` with `spoor_records::loose_file`.
@@ -127,11 +166,15 @@ impl Trial {
                         raw: raw.bytes,
                     };
                     let alert = alert(&matched, self.source.id, line);
-                    self.count.observe(&self.rules, &alert, matched.tallies);
+                    // `finish` says so.
+                    let _ = self.count.observe(&self.rules, &alert, matched.tallies);
                     if matched.alerts {
                         found(Finding { alert, window: None });
                     }
                 });
+                if self.count.is_too_large {
+                    return ControlFlow::Break(());
+                }
             }
             ControlFlow::Continue(())
         })
@@ -143,7 +186,7 @@ impl Trial {
     }
 
     /// What the counting rules find in all the files together, oldest first.
-    pub fn finish(mut self) -> Vec<Finding> {
+    pub fn finish(mut self) -> Result<Vec<Finding>, TooLarge> {
         self.count.conclude(&self.rules)
     }
 }
@@ -207,7 +250,7 @@ impl CountingBacktest {
     /// None unless `rule` is a counting rule of the set.
     pub fn new(rules: &RuleSet, rule: &Rule, sources: &[Source]) -> Option<Self> {
         let index = rules.position(rule).filter(|_| rule.kind() == RuleKind::Counting)?;
-        let mut searches = Vec::new();
+        let (rules, mut searches) = (rules.only_for(index), Vec::new());
         for base_rule in rules.base_rules(index) {
             let feeds = &rules.linked.links[base_rule].matches.feeds;
             for source in sources {
@@ -220,8 +263,12 @@ impl CountingBacktest {
                 }
             }
         }
-        let (id, rules) = (rule.info().id.clone(), rules.clone());
+        let id = rule.info().id.clone();
         Some(Self { rules, id, searches, counted: HashSet::new(), count: Count::default() })
+    }
+
+    pub fn limit_memory(&mut self, may_hold: MayHold) {
+        self.count.may_hold = Some(may_hold);
     }
 
     /// Run each, and give every line of it to `feed`, in any order.
@@ -230,14 +277,20 @@ impl CountingBacktest {
     }
 
     /// `search` is a position in `searches()`, and `value` reads one of its `fields` from this line.
-    pub fn feed(&mut self, search: usize, line: FoundLine<'_>, value: impl Fn(&FieldPath) -> Value) {
+    pub fn feed(
+        &mut self,
+        search: usize,
+        line: FoundLine<'_>,
+        value: impl Fn(&FieldPath) -> Value,
+    ) -> Result<(), TooLarge> {
         let search = &self.searches[search];
         let read = |name: &str| field_text(&search.names.places(name), &value);
-        let Some(matched) = self.rules.match_of(search.base_rule, read) else { return };
+        let Some(matched) = self.rules.match_of(search.base_rule, read) else { return Ok(()) };
         let alert = alert(&matched, search.source, line);
         if self.counted.insert(alert.id) {
-            self.count.observe(&self.rules, &alert, matched.tallies);
+            self.count.observe(&self.rules, &alert, matched.tallies)?;
         }
+        Ok(())
     }
 
     /// A window that reaches into time that was not searched gets no verdict that more lines could undo.
@@ -245,9 +298,9 @@ impl CountingBacktest {
         self.count.unsearched.push(time);
     }
 
-    /// Nor does one that is open at this time, or whose last lines may be on their way.
+    /// Nor does one that is not over at this time, or whose last lines may be on their way.
     pub fn searched_at(&mut self, now: Timestamp) {
-        self.not_searched(TimeRange::at(now.minus(GRACE)).hull(TimeRange::at(now)));
+        self.not_searched(TimeRange { from: now.minus(GRACE), to: Timestamp::MAX });
     }
 
     /// After `finish`, how many windows got no verdict for those reasons.
@@ -256,9 +309,7 @@ impl CountingBacktest {
     }
 
     /// Oldest first.
-    pub fn finish(&mut self) -> Vec<Finding> {
-        let mut findings = self.count.conclude(&self.rules);
-        findings.retain(|finding| finding.alert.rule.id == self.id);
-        findings
+    pub fn finish(&mut self) -> Result<Vec<Finding>, TooLarge> {
+        self.count.conclude(&self.rules)
     }
 }

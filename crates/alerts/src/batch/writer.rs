@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use spoor_model::{AlertBatchMeta, FileId, FileRef, ObjectId, RuleInfo, Source, SourceId, Timestamp};
-use spoor_rules::{CountedAlert, Match, alert_id, in_generation};
+use spoor_rules::{CountedAlert, Match, Tally, alert_id, in_generation};
 
 use super::{Counted, Entry, Label, RuleKey, Section, SummaryEntry};
 use crate::stored::{encode, pack};
@@ -154,5 +154,8 @@ impl BatchWriter {
 }
 
 fn entry_bytes(entry: &Entry) -> usize {
-    size_of::<Entry>() + entry.file.len() + entry.raw.len()
+    size_of::<Entry>()
+        + entry.file.len()
+        + entry.raw.len()
+        + entry.tallies.iter().map(Tally::bytes).sum::<usize>()
 }

@@ -238,7 +238,7 @@ mod tests {
         let source = Source { id: SourceId(1), name: "s".into(), url: String::new(), added_at, settings };
         let (mut trial, mut found) = (Trial::new(&edition.set, &source), Vec::new());
         trial.read(line.as_bytes(), spoor_records::loose_file("f", added_at), |it| found.push(it)).unwrap();
-        found.into_iter().chain(trial.finish()).map(|it| it.alert.rule.id.clone()).collect()
+        found.into_iter().chain(trial.finish().unwrap()).map(|it| it.alert.rule.id.clone()).collect()
     }
 
     #[test]

@@ -10,7 +10,7 @@ use crate::error::{AlertsError, Result};
 use crate::stored::{Backend, compute};
 
 /// A batch is read in one round however large it is, so this bounds what is held before it is judged.
-const UNJUDGED_TALLIES: usize = 500_000;
+const UNJUDGED_BYTES: usize = 128 << 20;
 
 /// Owns the windows while they are brought up to date.
 pub(super) struct Reading<'a> {
@@ -56,12 +56,12 @@ impl Reading<'_> {
 
     /// With no horizon, they were judged once before.
     async fn read(&mut self, sections: Vec<SectionRef>, horizon: Option<&Horizon>) -> Result<()> {
-        let (backend, mut unjudged) = (self.backend, 0);
+        let backend = self.backend;
         let read = |place: SectionRef| async move { (place.read(backend).await, place) };
         let mut reads = stream::iter(sections).map(read).buffered(READ_AHEAD);
         while let Some((section, place)) = reads.next().await {
             match section {
-                Ok(section) => unjudged += self.observe(&place, section),
+                Ok(section) => self.observe(&place, section),
                 // Waiting for damaged data would stop every counting rule for ever. Any other error may pass.
                 Err(error @ AlertsError::Damaged(_)) => {
                     self.windows.doubt_waiting(&self.rules, |rule| RuleKey::of(rule) == place.label.rule);
@@ -69,17 +69,15 @@ impl Reading<'_> {
                 }
                 Err(error) => return Err(error),
             }
-            if unjudged >= UNJUDGED_TALLIES {
-                unjudged = 0;
+            if self.windows.grown_bytes() >= UNJUDGED_BYTES {
                 self.judge(horizon).await?;
             }
         }
         Ok(())
     }
 
-    /// How many tallies it held.
-    fn observe(&mut self, at: &SectionRef, section: Section) -> usize {
-        let (source, historical, mut count) = (at.label.source, at.label.historical, 0);
+    fn observe(&mut self, at: &SectionRef, section: Section) {
+        let (source, historical) = (at.label.source, at.label.historical);
         for (Entry { file, record, time, tallies, counted, .. }, entry) in
             section.entries.into_iter().zip(0..)
         {
@@ -91,13 +89,20 @@ impl Reading<'_> {
             {
                 self.windows.recall(&self.rules, &section.rule, &window, matched, self.now);
             }
-            count += tallies.len();
             self.windows.observe(&self.rules, matched, tallies, self.now);
         }
-        count
     }
 
     async fn judge(&mut self, horizon: Option<&Horizon>) -> Result<()> {
+        loop {
+            self.pass(horizon).await?;
+            if !self.windows.is_unfinished() {
+                return Ok(());
+            }
+        }
+    }
+
+    async fn pass(&mut self, horizon: Option<&Horizon>) -> Result<()> {
         let (mut windows, rules, budget) =
             (std::mem::take(&mut self.windows), self.rules.clone(), self.budget);
         let sources = self.ledger.snapshot().sources().map(|state| state.source.id).collect();

@@ -217,7 +217,7 @@ fn test(
     }
     let unfed = trial.unfed();
     trial.notes().iter().for_each(|it| note(it));
-    trial.finish().for_each(show);
+    trial.finish()?.for_each(show);
     printed?;
     printer.flush()?;
     note(&format!("{matches} match{}", if matches == 1 { "" } else { "es" }));

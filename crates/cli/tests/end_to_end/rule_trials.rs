@@ -80,8 +80,7 @@ async fn a_backtest_leaves_out_the_window_that_is_open_now_and_says_so() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a backtest gives an `lt` verdict on a window that lies in the future"]
-async fn known_issue_backtest_judges_future_window() {
+async fn a_backtest_gives_no_verdict_on_a_window_that_has_not_begun() {
     let user = User::new().await;
     let tomorrow = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() as i64 + 86_400;
     user.land(
@@ -93,4 +92,23 @@ async fn known_issue_backtest_judges_future_window() {
         user.write("draft.yml", "id: r\nwindow: 1h\nquery: kind=beat | count by host | where count < 2\n");
     let ran = user.run(&["rule", "backtest", &rule]).await;
     assert!(!ran.out.contains("ahead"), "{}", ran.out);
+    assert!(ran.err.contains("not judged"), "{}", ran.err);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nested_correlations_are_backtested_tested_and_counted() {
+    let user = User::new().await;
+    let mut rules = Vec::from_iter((0..20).map(|at| format!("id: l0r{at}\nquery: evil")));
+    for (level, width) in [(1, 20), (2, 20), (3, 20), (4, 1)] {
+        let below = Vec::from_iter((0..20).map(|at| format!("l{}r{at}", level - 1))).join(", ");
+        let section = format!("correlation: {{type: temporal, timespan: 1h, rules: [{below}]}}");
+        rules.extend((0..width).map(|at| format!("id: l{level}r{at}\n{section}")));
+    }
+    let (text, sample) = (rules.join("\n---\n"), "2026-03-01T10:00:00Z evil\n".repeat(200));
+    assert_eq!(post(&user, "rule-tests", json!({ "text": text, "sample": sample })).await["count"], 1);
+    user.add_rules(&text).await;
+    user.land("a.log", &sample).await;
+    assert_eq!(user.alerts("l4r0", 1).await.len(), 1);
+    let ran = user.run(&["rule", "backtest", &user.write("draft.yml", &text), "--output", "jsonl"]).await;
+    assert_eq!(ran.out.matches("\"value\"").count(), 1, "{}{}", ran.out, ran.err);
 }

@@ -22,11 +22,9 @@ use super::{Reply, Shared};
 use crate::access::Caller;
 use crate::error::ApiError;
 use crate::rule_scope;
-use crate::rule_trial::{describe, in_turn, load_rules, with_drafts};
+use crate::rule_trial::{describe, in_turn, load_rules, with_drafts, within};
 use crate::state::Node;
 
-/// A counting rule's windows are held in memory, each match with its line and this much more.
-const BYTES_PER_MATCH: usize = 300;
 const DOUBTS_MAX: usize = 10;
 
 /// A row of a counting rule's search.
@@ -255,18 +253,22 @@ async fn count(
     mut out: mpsc::Sender<Event>,
 ) {
     let sources = request.sources.clone().unwrap_or_default();
-    let mut memory = node.searcher.reserve(&request.principal);
-    let hold = |bytes| memory.hold(bytes).map_err(|error| format!("{error}; choose a shorter time range"));
+    counting.limit_memory(within(node.searcher.reserve(&request.principal)));
     request.from.inspect(|&to| counting.not_searched(TimeRange { from: Timestamp::MIN, to }));
     request.to.inspect(|&from| counting.not_searched(TimeRange { from, to: Timestamp::MAX }));
     counting.searched_at(node.environment.now());
-    let mut summary = match feed(&node, &mut counting, request, hold, &mut out).await {
+    let mut summary = match feed(&node, &mut counting, request, &mut out).await {
         Ok(summary) => summary,
         Err(error) => return drop(out.send(Event::Error { error }).await),
     };
     let snapshot = node.catalog.latest();
     summary.uncovered.iter().for_each(|gap| counting.not_searched(TimeRange { from: gap.from, to: gap.to }));
-    for finding in counting.finish().into_iter().rev() {
+    let (findings, counting) = match in_turn(move || (counting.finish(), counting)).await {
+        Ok((Ok(findings), counting)) => (findings, counting),
+        Ok((Err(error), _)) => return drop(out.send(Event::Error { error: error.to_string() }).await),
+        Err(error) => return drop(out.send(Event::Error { error: error.to_string() }).await),
+    };
+    for finding in findings.into_iter().rev() {
         let source =
             snapshot.source(finding.alert.source).map(|state| state.source.name.clone()).unwrap_or_default();
         if Some(summary.lines) == limit {
@@ -291,7 +293,6 @@ async fn feed(
     node: &Node,
     counting: &mut CountingBacktest,
     request: SearchRequest,
-    mut hold: impl FnMut(usize) -> Result<(), String>,
     out: &mut mpsc::Sender<Event>,
 ) -> Result<Summary, String> {
     let mut total = Summary {
@@ -307,7 +308,6 @@ async fn feed(
         late_lag_seconds: None,
         stats: Default::default(),
     };
-    let mut held_bytes = 0;
     for index in 0..counting.searches().len() {
         let search = &counting.searches()[index];
         let fields: String =
@@ -324,11 +324,10 @@ async fn feed(
                 Event::Row { values } => {
                     let Counted { time, file, record, raw, fields } =
                         serde_json::from_value(values.into()).map_err(|error| error.to_string())?;
-                    held_bytes += BYTES_PER_MATCH + file.len() + raw.len();
-                    hold(held_bytes)?;
                     let found = FoundLine { file: &file, record, time, raw: raw.as_bytes() };
                     counting
-                        .feed(index, found, |path| fields.get(path.as_str()).cloned().unwrap_or_default());
+                        .feed(index, found, |path| fields.get(path.as_str()).cloned().unwrap_or_default())
+                        .map_err(|error| error.to_string())?;
                 }
                 Event::Summary(summary) => {
                     total.stats += summary.stats;

@@ -12,9 +12,11 @@ use serde_json::{Value, json};
 use spoor_alerts::{AlertsError, RuleFile, SaveOutcome, SavedRule, Saving};
 use spoor_model::{Source, Timestamp};
 use spoor_rules::{Rule, RuleSet};
+use spoor_search::SearchRequest;
 
 use super::body::{self, Input};
 use super::change::Change;
+use super::search::on_behalf_of;
 use super::{Reply, Shared};
 use crate::access::{AUDIT_SOURCE, Caller, Role};
 use crate::error::ApiError;
@@ -134,14 +136,16 @@ pub(super) async fn test(
         None => caller.default_sources(&snapshot).map(|state| state.source.clone()).collect(),
     };
     let (saved, now) = (node.alerts.rules().for_snapshot(&snapshot).await?, node.environment.now());
+    let principal = on_behalf_of(&caller, SearchRequest::default())?.principal;
     let run = move || {
         let drafts = load_rules(test.text.as_bytes())?;
         let rules = with_drafts(&rule_scope::under_drafts(saved, &caller), &drafts)?;
         let mut best: Option<Tested> = None;
         for source in worth_trying(&sources, &rules, &drafts, test.source.is_some()) {
             let (name, settings) = source.map(|it| (it.name.clone(), it.settings.clone())).unzip();
-            let trial =
+            let mut trial =
                 RuleTrial::among(rules.clone(), drafts.clone(), name.clone(), settings.unwrap_or_default());
+            trial.limit_memory(node.searcher.reserve(&principal));
             let tested = Tested::of(trial, name, &test.sample, now)?;
             let merit = |it: &Tested| (it.count, Reverse(it.unfed.len()));
             best = best.filter(|best| merit(best) >= merit(&tested)).or(Some(tested));
@@ -193,7 +197,7 @@ impl Tested {
         };
         trial.read("sample", now, sample.as_bytes(), &mut keep)?;
         let (unfed, notes) = (trial.unfed(), trial.notes());
-        trial.finish().for_each(keep);
+        trial.finish()?.for_each(keep);
         Ok(Self { source, count, matches, unfed, notes })
     }
 }

@@ -39,6 +39,7 @@ pub struct Group {
     /// In time order, unless `changed`.
     pub events: Vec<Event>,
     pub alerted: Stretches,
+    /// It has more to be judged.
     pub changed: bool,
     /// When its next window that waits to close may be judged, by the stopwatch.
     pub due: Option<Timestamp>,
@@ -50,8 +51,9 @@ pub struct Group {
 impl Group {
     pub fn push(&mut self, event: Event) {
         // Most groups never get a second match, and a vector would make room for four.
-        if self.events.is_empty() {
-            self.events.reserve_exact(1);
+        // Nor may a large one double, since it is weighed only afterwards.
+        if self.events.len() == self.events.capacity() {
+            self.events.reserve_exact(self.events.len() / 4 + 1);
         }
         self.events.push(event);
         (self.changed, self.is_stored) = (true, false);
@@ -59,7 +61,7 @@ impl Group {
 
     /// Ties never go by the order in which matches were observed.
     pub fn put_in_order(&mut self, rule: &Counting) {
-        if !std::mem::take(&mut self.changed) {
+        if !self.changed {
             return;
         }
         if rule.measure.is_temporal() {
@@ -70,6 +72,24 @@ impl Group {
                 .sort_by_key(|it| (it.time, !it.is_refund(rule), it.file, it.record, it.value, it.input));
             self.events.dedup_by(|event, kept| event.is_echo_of(kept));
         }
+    }
+
+    /// A burst that an inner rule found as historical and then as live is one burst. `spans` are the inputs'.
+    pub fn drop_superseded(&mut self, spans: &[Duration]) {
+        let is_found = |event: &Event, kind| event.is_derived && event.kind == kind;
+        if !self.events.iter().any(|event| is_found(event, Kind::Historical)) {
+            return;
+        }
+        let start = |event: &Event| Timestamp(event.record as i64);
+        let live = self.events.iter().filter(|event| is_found(event, Kind::Live) && event.is_fresh());
+        let live = BTreeSet::from_iter(live.map(|event| (event.input, event.file, start(event))));
+        let is_superseded = |old: &Event| {
+            let span = spans.get(usize::from(old.input)).copied().unwrap_or_default();
+            let [from, to] =
+                [start(old).minus(span), start(old).plus(span)].map(|it| (old.input, old.file, it));
+            live.range(from..=to).next().is_some()
+        };
+        self.retain(|event| !(is_found(event, Kind::Historical) && is_superseded(event)));
     }
 
     /// A source that is added again has a higher ID, and each of its lines takes the place of its old self.

@@ -1,7 +1,9 @@
 //! What counting asks of a rule set.
 
-use crate::RuleSet;
+use std::time::Duration;
+
 use crate::counting::Counting;
+use crate::{Rule, RuleSet};
 
 impl RuleSet {
     /// The rule with its present shape.
@@ -18,6 +20,14 @@ impl RuleSet {
 
     pub fn counting_ids(&self) -> impl Iterator<Item = &str> {
         self.counting_in_order().map(|(rule, ..)| rule.info().id.as_str())
+    }
+
+    /// By input. Zero for one that does not count.
+    pub(crate) fn input_spans(&self, rule: &Rule) -> Vec<Duration> {
+        let span = |input: usize| {
+            self.rules()[input].body.counting.as_ref().map_or(Duration::ZERO, |it: &Counting| it.span)
+        };
+        self.position(rule).iter().flat_map(|&at| &self.linked.links[at].inputs).copied().map(span).collect()
     }
 
     /// Whether another rule reads this counting rule's findings.

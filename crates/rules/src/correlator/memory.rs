@@ -41,9 +41,21 @@ impl Worth {
 }
 
 /// Beside its matches and alerts. The nodes of a B-tree are about two thirds full.
-fn bare_bytes(key: &[String]) -> usize {
+pub fn bare_bytes(key: &[String]) -> usize {
     let texts: usize = key.iter().map(|value| size_of::<String>() + value.len() + OVERHEAD).sum();
     (size_of::<Vec<String>>() + size_of::<Group>()) * 3 / 2 + 2 * OVERHEAD + texts
+}
+
+pub fn group_bytes(key: &[String], group: &Group) -> usize {
+    bare_bytes(key)
+        + group.events.capacity() * size_of::<Event>()
+        + group.alerted.0.capacity() * size_of::<Stretch>()
+}
+
+/// The most that a finding of this group takes in a rule that groups by so many of its fields.
+pub fn passed_on_bytes(key: &[String], fields: usize) -> usize {
+    let longest = key.iter().map(String::len).max().unwrap_or(0);
+    size_of::<Event>() + bare_bytes(key) + fields * longest
 }
 
 /// What is forgotten together: a window that waits goes whole, so that the next still opens where it did.
@@ -53,12 +65,7 @@ fn units<'a>(events: &'a mut [Event], rule: &Counting) -> impl Iterator<Item = &
 
 impl RuleState {
     pub fn bytes(&self) -> usize {
-        let of = |(key, group): (&Vec<String>, &Group)| {
-            bare_bytes(key)
-                + group.events.capacity() * size_of::<Event>()
-                + group.alerted.0.capacity() * size_of::<Stretch>()
-        };
-        self.groups.iter().map(of).sum()
+        self.groups.iter().map(|(key, group)| group_bytes(key, group)).sum()
     }
 
     /// Forgets what had arrived by `limit` and has had its verdict. Whether there was any.
@@ -72,6 +79,7 @@ impl RuleState {
         let worth = |unit: &[Event]| unit.iter().map(Worth::of).max();
         let mut kept = Vec::new();
         for (key, group) in &mut self.groups {
+            group.put_in_order(rule);
             group.events.shrink_to_fit();
             group.alerted.0.shrink_to_fit();
             let start = kept.len();
@@ -114,6 +122,7 @@ impl RuleState {
         let matters = |it: &Event| !rule.is_threshold() || it.is_refund(rule);
         let mut count = 0;
         self.groups.retain(|key, group| {
+            group.put_in_order(rule);
             let (before, mut stays) = (group.events.len() + group.alerted.0.len(), Vec::new());
             for unit in units(&mut group.events, rule) {
                 let goes = unit_goes(unit);

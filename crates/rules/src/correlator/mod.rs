@@ -28,6 +28,7 @@ use serde::{Deserialize, Serialize};
 use spoor_model::{RuleInfo, SourceId, TimeRange, Timestamp};
 use state::{RuleState, Session};
 pub use stored::{Omissions, SettledCorrelator, WallClockCorrelator};
+use unknown::joined;
 pub use verdict::{CountedAlert, Line, Verdict, Window};
 pub(crate) use waiting::GRACE;
 
@@ -36,6 +37,19 @@ use crate::{Rule, RuleSet};
 
 /// Looking for old matches takes a pass over all of them.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(600);
+
+/// What the findings of one pass may take in the rules that read them.
+const PASSED_ON_BYTES: usize = 64 << 20;
+
+/// What a rule must know of the counting rules that it reads.
+#[derive(Default)]
+struct Inputs {
+    /// How much later than their lines their findings may come.
+    delay: Duration,
+    /// The times at which those may be missing.
+    missing: Vec<TimeRange>,
+    is_unfinished: bool,
+}
 
 /// The open windows of all counting rules. Store it (postcard) with the cursor and the alerts it gave.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -52,6 +66,11 @@ pub struct Correlator {
     /// Those that exist, if any may have been removed.
     #[serde(skip)]
     sources: Option<BTreeSet<SourceId>>,
+    /// By how many bytes the windows have grown since the last pass began.
+    #[serde(skip)]
+    grown: usize,
+    #[serde(skip)]
+    is_unfinished: bool,
 }
 
 /// A recorded match.
@@ -92,10 +111,32 @@ impl Correlator {
         self.oldest_batch = self.oldest_batch.into_iter().chain(event.line.in_batch()).min();
         let state = self.rules.entry(rule).or_default();
         state.shape = shape;
-        state.groups.entry(group).or_default().push(Event { input, value, exact, is_time_guessed, ..event });
+        let bare_bytes = memory::bare_bytes(&group);
+        let group = state.groups.entry(group).or_insert_with(|| {
+            self.grown += bare_bytes;
+            group::Group::default()
+        });
+        let room = group.events.capacity();
+        group.push(Event { input, value, exact, is_time_guessed, ..event });
+        self.grown += (group.events.capacity() - room) * size_of::<Event>();
     }
 
-    /// Judges what was observed. Call it before storing the state, and again by `next_due`.
+    /// What the windows take in memory. It takes a pass over them.
+    pub fn bytes(&self) -> usize {
+        self.rules.values().map(RuleState::bytes).sum()
+    }
+
+    /// What has been added to that since the last pass began.
+    pub fn grown_bytes(&self) -> usize {
+        self.grown
+    }
+
+    /// A pass adds only so much to the windows, so that the caller can weigh them before it asks for the next.
+    pub fn is_unfinished(&self) -> bool {
+        self.is_unfinished
+    }
+
+    /// One pass over what was observed. Repeat it while `is_unfinished` before storing the state, and again by `next_due`.
     pub fn advance(&mut self, rules: &RuleSet, horizon: &Horizon) -> Vec<Verdict> {
         self.judge(rules, horizon, false)
     }
@@ -148,37 +189,45 @@ impl Correlator {
             !rule.is_enabled() || rules.bases_of(rule).iter().all(|base| !base.is_enabled())
         });
         let mut verdicts = Vec::new();
-        // How much later than its lines a rule's inputs may come, and the times at which they may be missing.
-        let mut inputs = BTreeMap::<&str, (Duration, Vec<TimeRange>)>::new();
+        let mut inputs = BTreeMap::<&str, Inputs>::new();
+        let links: usize = rules.counting_in_order().map(|(_, _, output)| output.feeds.len()).sum();
+        (self.grown, self.is_unfinished) = (0, false);
         for (rule, counting, output) in rules.counting_in_order() {
             let info = rule.info();
-            let (delay, mut missing) = inputs.remove(&*info.id).unwrap_or_default();
+            let Inputs { delay, mut missing, is_unfinished } = inputs.remove(&*info.id).unwrap_or_default();
             missing.extend(&horizon.unsearched);
-            let state = self.rules.get_mut(&info.id);
-            let evicted = state.iter().filter(|it| it.overflow > 0).flat_map(|it| &it.forgotten.summary);
-            let widened = |it: &TimeRange| TimeRange {
-                from: it.from.minus(counting.span),
-                to: it.to.plus(counting.span),
+            let judge = |state: &mut RuleState| {
+                state.judge(&Session {
+                    rule: counting,
+                    output,
+                    delay,
+                    complete_at: if is_unfinished {
+                        Timestamp::MIN
+                    } else {
+                        horizon.complete_at(rules, rule)
+                    },
+                    missing: &missing,
+                    is_replay,
+                    is_enabled: rule.is_enabled(),
+                    sources: self.sources.as_ref(),
+                    input_spans: &rules.input_spans(rule),
+                    room: PASSED_ON_BYTES.div_ceil(links.max(1)),
+                })
             };
+            let found = self.rules.get_mut(&info.id).map(judge).unwrap_or_default();
+            self.is_unfinished |= found.is_unfinished;
+            let evicted = self.rules.get(&info.id).filter(|it| it.overflow > 0);
+            let lacks = missing.iter().chain(evicted.iter().flat_map(|it| &it.forgotten.summary));
+            let span = counting.span;
+            let lacks = joined(
+                lacks.map(|it| TimeRange { from: it.from.minus(span), to: it.to.plus(span) }).collect(),
+            );
             for feed in &output.feeds {
-                let (longest, lacks) = inputs.entry(&feed.rule).or_default();
-                *longest = (*longest).max(delay + waiting::delay_of(counting));
-                lacks.extend(missing.iter().chain(evicted.clone()).map(widened));
-                lacks.sort();
-                lacks.dedup();
+                let reader = inputs.entry(&feed.rule).or_default();
+                reader.delay = reader.delay.max(delay + waiting::delay_of(counting));
+                reader.missing = joined([&reader.missing[..], &lacks].concat());
+                reader.is_unfinished |= is_unfinished || found.is_unfinished;
             }
-            let Some(state) = state else { continue };
-            let complete_at = horizon.complete_at(rules, rule);
-            let found = state.judge(&Session {
-                rule: counting,
-                output,
-                delay,
-                complete_at,
-                missing: &missing,
-                is_replay,
-                is_enabled: rule.is_enabled(),
-                sources: self.sources.as_ref(),
-            });
             for feed in &output.feeds {
                 let is_of_moments = feed.measure.is_temporal() && counting.is_threshold();
                 for (key, finding) in if is_of_moments { &found.moments } else { &found.alerts } {
@@ -228,15 +277,6 @@ impl Correlator {
         };
         if !feed.measure.is_temporal() {
             (event.file, event.record) = (short_hash(&key), finding.first.0 as u64);
-            // A burst that was found as historical and then as live is one burst.
-            let is_replaced = |old: &Event| {
-                (old.input, old.file, old.kind) == (tally.input, event.file, Kind::Historical)
-                    && (old.record as i64).abs_diff(finding.first.0) <= inner.span.as_nanos() as u64
-            };
-            let group = self.rules.get_mut(&tally.rule).and_then(|state| state.groups.get_mut(&tally.group));
-            if let Some(group) = group.filter(|_| event.kind == Kind::Live) {
-                group.retain(|old| !is_replaced(old));
-            }
         }
         self.add(rules, tally, event);
     }

@@ -17,6 +17,8 @@ pub struct Slider<'a> {
     pub rule: &'a Counting,
     pub unknown: Unknown<'a>,
     pub now: Timestamp,
+    /// It stops at so many findings, and goes on from there if the matches are left fresh.
+    pub most: usize,
 }
 
 impl Slider<'_> {
@@ -39,26 +41,38 @@ impl Slider<'_> {
                 group.alerted.add_finding(&finding, span);
                 rest = &rest[rest.partition_point(|event| event.time <= finding.first.plus(span))..];
                 found.push(finding);
+                if found.len() == self.most {
+                    return found;
+                }
             }
         }
         found
     }
 
-    /// One for each match at which the threshold holds, muted or not, unless it was reported before.
+    /// One for each line at which the threshold holds, muted or not, unless it was reported before.
+    ///
+    /// One for each input that has the line would multiply the matches at every level of nesting.
     pub fn moments(&self, group: &mut Group) -> Vec<Finding> {
         let (near, mut found) = (self.near_fresh(&group.events), Vec::new());
         let events = &mut group.events[near];
-        for kind in [Kind::Live, Kind::Historical] {
-            let (all, mut reported) = (Vec::from_iter(events.iter()), Vec::new());
-            let _ = self.slide::<()>(&all, kind, |met| {
-                if all[met.end].reported < Some(kind) {
-                    found.push(self.finding(&all, &met));
-                    reported.push(met.end);
-                }
-                ControlFlow::Continue(())
-            });
-            reported.into_iter().for_each(|at| events[at].reported = Some(kind));
+        let line = |event: &Event| (event.time, event.file, event.record);
+        let mut reported = HashMap::new();
+        for event in events.iter().filter(|event| event.reported.is_some()) {
+            let kind = reported.entry(line(event)).or_default();
+            *kind = event.reported.max(*kind);
         }
+        let all = Vec::from_iter(events.iter());
+        let _ = [Kind::Live, Kind::Historical].into_iter().try_for_each(|kind| {
+            self.slide(&all, kind, |met| {
+                let before = reported.entry(line(all[met.end])).or_default();
+                if *before < Some(kind) {
+                    *before = Some(kind);
+                    found.push(self.finding(&all, &met));
+                }
+                if found.len() == self.most { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            })
+        });
+        events.iter_mut().for_each(|event| event.reported = reported.get(&line(event)).copied().flatten());
         found
     }
 

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use spoor_model::{SourceId, TimeRange, Timestamp};
 
 use super::group::{Finding, Group};
+use super::memory::passed_on_bytes;
 use super::sliding::Slider;
 use super::unknown::{Forgotten, Unknown};
 use super::waiting::Closer;
@@ -40,6 +41,10 @@ pub struct Session<'a> {
     /// A rule that is not raises nothing, so it must mute nothing.
     pub is_enabled: bool,
     pub sources: Option<&'a BTreeSet<SourceId>>,
+    /// Of the counting rules that it reads, by input.
+    pub input_spans: &'a [Duration],
+    /// What its findings may take in each rule that reads them. The others are left for the next pass.
+    pub room: usize,
 }
 
 #[derive(Default)]
@@ -48,46 +53,74 @@ pub struct Findings {
     pub alerts: Vec<(Vec<String>, Finding)>,
     /// For temporal rules, which need every moment at which a threshold holds.
     pub moments: Vec<(Vec<String>, Finding)>,
+    /// More may follow from the same matches.
+    pub is_unfinished: bool,
 }
 
 impl RuleState {
     pub fn judge(&mut self, session: &Session<'_>) -> Findings {
-        let &Session { rule, output, delay, complete_at: now, missing, is_replay, is_enabled, sources } =
-            session;
-        let feeds_temporal = output.feeds.iter().any(|feed| feed.measure.is_temporal());
+        let &Session { rule, output, complete_at: now, missing, mut room, .. } = session;
+        let most_fields = output.feeds.iter().map(|feed| feed.group_by.len()).max();
         let mut findings = Findings::default();
         self.due = None;
         for (key, group) in &mut self.groups {
-            if group.changed || group.due.is_some_and(|due| due <= now) {
-                let keyed = |finding| (key.clone(), finding);
+            let is_due = group.changed || group.due.is_some_and(|due| due <= now);
+            if is_due && room == 0 {
+                findings.is_unfinished = true;
+            } else if is_due {
                 let unknown = match rule.can_be_undone() {
                     true => Unknown { forgotten: self.forgotten.of(key), missing },
                     false => Unknown::default(),
                 };
-                group.is_stored = false;
-                group.put_in_order(rule);
-                group.drop_read_again(|source| sources.is_some_and(|all| !all.contains(&source)));
-                if rule.is_threshold() {
-                    // While counting is behind, `now` is earlier than what it has read.
-                    let now = group.events.iter().map(|event| event.arrived).fold(now, Timestamp::max);
-                    let slider = Slider { rule, unknown: Unknown { missing: &[], ..unknown }, now };
-                    if is_enabled && (!is_replay || !output.feeds.is_empty()) {
-                        findings.alerts.extend(slider.alerts(group).into_iter().map(keyed));
-                    }
-                    if feeds_temporal {
-                        findings.moments.extend(slider.moments(group).into_iter().map(keyed));
-                    } else {
-                        group.drop_alerted(rule);
-                    }
-                    group.mark_judged();
-                } else {
-                    let found =
-                        Closer { rule, unknown, delay, now, is_enabled }.alerts(group, &mut self.doubted);
-                    findings.alerts.extend(found.into_iter().map(keyed));
-                }
+                let each = most_fields.map(|fields| passed_on_bytes(key, fields));
+                let most = each.map_or(usize::MAX, |each| room.div_ceil(each));
+                let [alerts, moments] = session.judge(group, unknown, most, &mut self.doubted);
+                room = room.saturating_sub(each.unwrap_or(0) * alerts.len().max(moments.len()));
+                findings.is_unfinished |= group.changed;
+                findings.alerts.extend(alerts.into_iter().map(|it| (key.clone(), it)));
+                findings.moments.extend(moments.into_iter().map(|it| (key.clone(), it)));
             }
             self.due = self.due.into_iter().chain(group.due).min();
         }
         findings
+    }
+}
+
+impl Session<'_> {
+    /// The alerts and the moments. A group that gives `most` of either stays `changed`.
+    fn judge(
+        &self,
+        group: &mut Group,
+        unknown: Unknown<'_>,
+        most: usize,
+        doubted: &mut u64,
+    ) -> [Vec<Finding>; 2] {
+        let &Self { rule, output, delay, complete_at: now, is_replay, is_enabled, sources, .. } = self;
+        group.is_stored = false;
+        group.put_in_order(rule);
+        group.drop_read_again(|source| sources.is_some_and(|all| !all.contains(&source)));
+        if !rule.measure.is_temporal() {
+            group.drop_superseded(self.input_spans);
+        }
+        if !rule.is_threshold() {
+            let alerts = Closer { rule, unknown, delay, now, is_enabled, most }.alerts(group, doubted);
+            group.changed = alerts.len() == most;
+            return [alerts, Vec::new()];
+        }
+        // While counting is behind, `now` is earlier than what it has read.
+        let now = group.events.iter().map(|event| event.arrived).fold(now, Timestamp::max);
+        let slider = Slider { rule, unknown: Unknown { missing: &[], ..unknown }, now, most };
+        let feeds_temporal = output.feeds.iter().any(|feed| feed.measure.is_temporal());
+        let raises = is_enabled && (!is_replay || !output.feeds.is_empty());
+        let alerts = if raises { slider.alerts(group) } else { Vec::new() };
+        let moments = if feeds_temporal { slider.moments(group) } else { Vec::new() };
+        group.changed = alerts.len().max(moments.len()) == most;
+        if !group.changed {
+            if !feeds_temporal {
+                group.drop_alerted(rule);
+            }
+            group.mark_judged();
+        }
+        [alerts, moments]
     }
 }

@@ -57,6 +57,17 @@ fn insert(ranges: &mut Vec<TimeRange>, time: TimeRange, span: Duration, most: us
     }
 }
 
+/// The same times in as few ranges as hold them.
+pub fn joined(mut ranges: Vec<TimeRange>) -> Vec<TimeRange> {
+    ranges.sort();
+    ranges.dedup_by(|later, kept| {
+        let touches = later.from <= kept.to;
+        *kept = if touches { kept.hull(*later) } else { *kept };
+        touches
+    });
+    ranges
+}
+
 /// What one group may lack, if more matches could undo its rule's verdict.
 #[derive(Clone, Copy, Default)]
 pub struct Unknown<'a> {

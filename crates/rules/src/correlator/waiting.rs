@@ -38,6 +38,8 @@ pub struct Closer<'a> {
     /// Every match that had landed by then has been observed.
     pub now: Timestamp,
     pub is_enabled: bool,
+    /// It stops at so many findings, and leaves the later windows as they are.
+    pub most: usize,
 }
 
 impl Closer<'_> {
@@ -62,6 +64,9 @@ impl Closer<'_> {
             } else if let Some(finding) = self.verdict(window, &group.alerted).filter(|_| self.is_enabled) {
                 group.alerted.add_finding(&finding, span);
                 found.push(finding);
+                if found.len() == self.most {
+                    break;
+                }
             }
         }
         found

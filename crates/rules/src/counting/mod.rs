@@ -12,6 +12,11 @@ use spoor_query::Comparison;
 use spoor_query::text::Number;
 use xxhash_rust::xxh3::Xxh3;
 
+pub(crate) const MAX_INPUTS: usize = 1000;
+/// A longer value of a group keeps [`KEPT_OF_VALUE`] bytes and a hash.
+const LONGEST_VALUE: usize = KEPT_OF_VALUE + 20;
+const KEPT_OF_VALUE: usize = 512;
+
 /// What a counting rule asks, as written.
 #[derive(Debug)]
 pub struct Counting {
@@ -75,6 +80,14 @@ impl Counting {
         self.bounds.iter().all(|(comparison, bound)| comparison.holds(value.cmp(bound)))
     }
 
+    /// About what its links to its inputs take, with the tallies of one line. Each link has all the fields anew.
+    pub(crate) fn links_bytes(&self) -> usize {
+        let fields = self.group_by.iter().chain(&self.fields);
+        let longest_alias = self.aliases.values().flat_map(BTreeMap::values).map(String::len).max();
+        let each = |name: &String| name.len().max(longest_alias.unwrap_or(0)) + LONGEST_VALUE;
+        self.inputs.len() * (size_of::<Feed>() + size_of::<Tally>() + fields.map(each).sum::<usize>())
+    }
+
     /// Whether the condition can be declared met before the window is over.
     pub(crate) fn is_threshold(&self) -> bool {
         use Measure::{Count, Distinct, Inputs, InputsInOrder, Sum};
@@ -133,6 +146,12 @@ impl Tally {
         self.input != marked
     }
 
+    /// About what it takes in memory.
+    pub fn bytes(&self) -> usize {
+        let group = self.group.iter().map(|value| size_of::<String>() + value.len());
+        size_of::<Self>() + self.rule.len() + group.sum::<usize>()
+    }
+
     /// The counting rule's ID.
     pub fn rule(&self) -> &str {
         &self.rule
@@ -188,10 +207,9 @@ impl Feed {
 
 /// Keeps a huge value from filling the state, while unequal values stay unequal.
 fn shorten(text: String) -> String {
-    const KEPT: usize = 512;
-    if text.len() <= KEPT + 20 {
+    if text.len() <= LONGEST_VALUE {
         return text;
     }
     let hash = xxhash_rust::xxh3::xxh3_64(text.as_bytes());
-    format!("{}…{hash:016x}", &text[..text.floor_char_boundary(KEPT)])
+    format!("{}…{hash:016x}", &text[..text.floor_char_boundary(KEPT_OF_VALUE)])
 }

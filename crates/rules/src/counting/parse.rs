@@ -7,12 +7,12 @@ use bigdecimal::{BigDecimal, RoundingMode};
 use spoor_query::text::Number;
 use spoor_query::{Comparison, Expr, Function, Input, Key, Leaf, Pipeline, RowOperator, Test};
 
-use super::{Counting, Measure, decimal};
+use super::{Counting, MAX_INPUTS, Measure, decimal};
 use crate::sigma::comparison;
 use crate::yaml::Node;
 
 const MAX_SPAN: Duration = Duration::from_secs(366 * 24 * 3600);
-const MAX_INPUTS: usize = 1000;
+const MAX_FIELDS: usize = 100;
 
 fn span(node: &Node, key: &str) -> Result<Duration, String> {
     let text = node.required_text(key)?;
@@ -41,9 +41,13 @@ pub fn from_sigma(document: &Node) -> Result<Counting, String> {
         (_, 1) | (Measure::Distinct | Measure::Share, 2..) => {}
         _ => return Err("`condition` needs one `field`".into()),
     }
+    let group_by = section.texts("group-by")?;
+    if group_by.len() + fields.len() > MAX_FIELDS {
+        return Err(format!("`group-by` and `field` may name {MAX_FIELDS} fields together"));
+    }
     let generate = section.get("generate").or(document.get("generate"));
     let mut counting = Counting {
-        group_by: section.texts("group-by")?,
+        group_by,
         aliases: aliases(section)?,
         span: span(section, "timespan")?,
         bounds: bounds(section)?,

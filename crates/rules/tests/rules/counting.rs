@@ -36,7 +36,7 @@ fn windows(set: &RuleSet, events: &[Event<'_>]) -> Vec<(String, f64)> {
     let (source, log) = (source("s"), events.iter().map(|&event| line(event) + "\n").collect::<String>());
     let mut trial = Trial::new(set, &source);
     trial.read(log.as_bytes(), loose_file("f", Timestamp::default()), |_| {}).unwrap();
-    let mut found = trial.finish();
+    let mut found = trial.finish().unwrap();
     found.retain(|finding| finding.alert.rule.id == "r");
 
     let mut backtest =
@@ -50,11 +50,11 @@ fn windows(set: &RuleSet, events: &[Event<'_>]) -> Vec<(String, f64)> {
                     FoundLine { file: "f", record: record.number(), time: record.time(), raw: record.raw() };
                 let asked =
                     |field: &_| fields.contains(field).then(|| spoor_query::project_field(field, record));
-                backtest.feed(search, line, |field| asked(field).unwrap_or_default());
+                backtest.feed(search, line, |field| asked(field).unwrap_or_default()).unwrap();
             }
         });
     }
-    assert_eq!(backtest.finish(), found);
+    assert_eq!(backtest.finish().unwrap(), found);
     found.into_iter().flat_map(|finding| finding.window).map(|it| (it.group[0].1.clone(), it.value)).collect()
 }
 
@@ -383,10 +383,10 @@ fn a_backtest_gives_no_verdict_on_a_window_that_its_range_cuts() {
         let mut backtest = CountingBacktest::new(&set, set.get("r").unwrap(), &[source("s")]).unwrap();
         for record in [1, 1000] {
             let time = Timestamp::from_seconds(EPOCH + record as i64);
-            backtest.feed(0, FoundLine { file: "f", record, time, raw: b"" }, |_| 1.into());
+            backtest.feed(0, FoundLine { file: "f", record, time, raw: b"" }, |_| 1.into()).unwrap();
         }
         backtest.not_searched(TimeRange { from: Timestamp::from_seconds(EPOCH + 1100), to: Timestamp::MAX });
-        assert_eq!(backtest.finish().len(), expected, "{condition}");
+        assert_eq!(backtest.finish().unwrap().len(), expected, "{condition}");
     }
 }
 
@@ -417,7 +417,7 @@ fn names_that_are_not_utf8_stay_apart() {
     let mut trial = Trial::new(&set, &source("s"));
     let log = b"kind=a n=1 user=\xe0\xe1\nkind=a n=2 user=\xe1\xe2\n";
     trial.read(&log[..], loose_file("f", Timestamp::default()), |_| {}).unwrap();
-    assert_eq!(Vec::from_iter(trial.finish().iter().map(|it| &it.alert.rule.id)), ["several"]);
+    assert_eq!(Vec::from_iter(trial.finish().unwrap().iter().map(|it| &it.alert.rule.id)), ["several"]);
 }
 
 #[test]
@@ -434,7 +434,7 @@ fn a_native_rule_reads_fields_as_its_search_does_whatever_the_field_map() {
     let file = loose_file("f", Timestamp::default());
     trial.read(log.as_bytes(), file, |it| ids.extend([it.alert.rule.id.clone()])).unwrap();
     assert_eq!(Vec::from_iter(ids), ["native", "sigma"]);
-    assert_eq!(trial.finish()[0].window.as_ref().unwrap().group[0].1, "ann");
+    assert_eq!(trial.finish().unwrap()[0].window.as_ref().unwrap().group[0].1, "ann");
     let search = set.backtest_filter(set.get("native").unwrap(), &source).unwrap();
     let matcher = Matcher::new(&search).unwrap();
     for_each_record(log.as_bytes(), &source, |record| assert!(matcher.matches(record)));

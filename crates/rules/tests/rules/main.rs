@@ -6,6 +6,7 @@ mod limits;
 mod loading;
 mod misses;
 mod modifiers;
+mod nesting;
 mod pcre;
 mod public_rules;
 mod routing;
