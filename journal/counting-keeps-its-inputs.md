@@ -19,7 +19,7 @@ Only the chosen options were built. The others were rejected by reasoning.
 **Costs.** Past the budget a thirty-second of it is freed at a time, so a flood stores all windows in most rounds. Freeing an eighth would store less often, and forget more. A match takes 80 bytes where it took 48, and a rule that waits keeps its matches for a day past its span. Each alert reads
 its section once more. A source that cannot be listed holds the `lt` and average verdicts of every rule that reads it, which the status shows.
 
-**Limits.** Past the budget, matches are forgotten and alerts may be missed; that is reported. A rule that reads another does not know that the
+**Limits.** Past the budget and what [spills](counting-spills.md), matches are forgotten and alerts may be missed; that is reported. A rule that reads another does not know that the
 other forgot. A rebuild cannot bring back matches counted before the upgrade, once a round has stored the new format.
 
 **Test.** `counting/model.rs` in the alerts tests judges 18 rules against brute force, with shuffled, historical and live files, restarts,

@@ -56,6 +56,8 @@ pub struct Config {
     pub counting_interval: Duration,
     /// The memory for the open windows of all counting rules.
     pub counting_bytes: usize,
+    /// How much more of them may wait in the store. One round may have to read it all.
+    pub counting_spilled_bytes: usize,
     /// A verdict that more matches could undo waits for the files that had landed.
     pub indexing_lag: IndexingLag,
 }
@@ -70,6 +72,7 @@ impl Default for Config {
             save_interval: Duration::from_secs(1),
             counting_interval: Duration::from_millis(500),
             counting_bytes: 512 << 20,
+            counting_spilled_bytes: 4 << 30,
             indexing_lag: std::sync::Arc::new(|_| [Some(Duration::ZERO); 2]),
         }
     }

@@ -20,7 +20,7 @@ mod yaml;
 
 pub use correlator::{
     Correlator, CountedAlert, Horizon, Line, LinePlace, Observed, Omissions, SettledCorrelator, SourceLag,
-    Verdict, WallClockCorrelator, Window,
+    SpilledPage, Verdict, WallClockCorrelator, Window,
 };
 pub use counting::Tally;
 pub use detector::{Detector, Match};

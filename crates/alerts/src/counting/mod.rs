@@ -16,7 +16,9 @@ use spoor_model::{ObjectId, ObjectKind, Seq, SourceId, Timestamp};
 use spoor_rules::{Correlator, Horizon, RuleSet, SettledCorrelator, SourceLag, Verdict, WallClockCorrelator};
 
 pub use self::progress::CountingStatus;
-use self::progress::{DETAILS_REGISTER, Details, LOSS_REGISTER, Progress, STOPWATCH_REGISTER, progress};
+use self::progress::{
+    DETAILS_REGISTER, Details, LOSS_REGISTER, PAGES_REGISTER, Progress, STOPWATCH_REGISTER, progress,
+};
 pub(crate) use self::progress::{REGISTER, needed_after, status};
 use self::reading::Reading;
 use crate::batch::{SectionRef, sections_of};
@@ -166,17 +168,27 @@ impl Counter {
         counter.rules = book.for_snapshot(snapshot).await?;
         match read_windows(backend, snapshot, &counter.rules, *whole, changes.first()).await {
             Ok(windows) => (counter.windows, counter.whole) = (windows, Some(*whole)),
-            Err(error @ AlertsError::Damaged(_)) => {
-                let details: Details = progress::read(snapshot, DETAILS_REGISTER)?.unwrap_or_default();
-                counter.windows = Correlator::after_loss(details.omissions);
-                let mut reading = counter.reading(backend, config, &ledger);
-                reading.loss = Some(("rebuilt its open windows from the stored matches".to_owned(), error));
-                reading.rebuild(details.needed_after, progress.counted_through).await?;
-                counter.take_back(reading);
-            }
+            Err(error @ AlertsError::Damaged(_)) => counter.rebuild(backend, config, &ledger, error).await?,
             Err(error) => return Err(error),
         }
         Ok(counter)
+    }
+
+    /// Makes the windows what they were at the last commit.
+    async fn rebuild(
+        &mut self,
+        backend: &Backend,
+        config: &Config,
+        ledger: &Ledger,
+        cause: AlertsError,
+    ) -> Result<()> {
+        let details: Details = progress::read(ledger.snapshot(), DETAILS_REGISTER)?.unwrap_or_default();
+        self.windows = Correlator::after_loss(details.omissions);
+        let mut reading = self.reading(backend, config, ledger);
+        reading.loss = Some(("rebuilt its open windows from the stored matches".to_owned(), cause));
+        reading.rebuild(details.needed_after, self.saved_through).await?;
+        self.take_back(reading);
+        Ok(())
     }
 
     /// Asking for every source's lag is not free, so it is left unknown unless something is due.
@@ -213,6 +225,7 @@ impl Counter {
             ledger,
             rules: self.rules.clone(),
             budget: config.counting_bytes,
+            spill_limit: config.counting_spilled_bytes,
             now: self.stopwatch.read(),
             windows: std::mem::take(&mut self.windows),
             verdicts: Vec::new(),
@@ -240,7 +253,15 @@ impl Counter {
     ) -> Result<Vec<Verdict>> {
         let forgotten = self.windows.overflow();
         let mut reading = self.reading(backend, config, ledger);
-        reading.count(sections, &self.all_read, &horizon).await?;
+        match reading.count(sections.clone(), &self.all_read, &horizon).await {
+            Err(error @ AlertsError::Damaged(_)) => {
+                drop(reading);
+                self.rebuild(backend, config, ledger, error).await?;
+                reading = self.reading(backend, config, ledger);
+                reading.count(sections, &self.all_read, &horizon).await?;
+            }
+            outcome => outcome?,
+        }
         self.all_read = horizon;
         for (rule, matches) in reading.windows.overflow().into_iter().filter(|it| !forgotten.contains(it)) {
             tracing::error!(rule, matches, "counting is out of memory, and has forgotten matches early");
@@ -282,13 +303,21 @@ impl Counter {
             RegisterUpdate::set(name, ledger.snapshot().register(name).map(|it| it.version), value)
         };
         let loss = self.unsaved_loss.take().map(|loss| set(LOSS_REGISTER, encode(&loss)));
+        let (pages, stored) =
+            (Vec::from_iter(self.windows.pages()), ledger.snapshot().register(PAGES_REGISTER));
+        let pages = (pages != stored.map_or(&[][..], |it| &it.blobs)).then(|| RegisterUpdate {
+            name: PAGES_REGISTER.to_owned(),
+            expected: stored.map(|it| it.version),
+            change: RegisterChange::Set { value: Default::default(), blobs: pages },
+        });
         let updates = [
             update,
             set(STOPWATCH_REGISTER, encode(&saved_at)),
             set(DETAILS_REGISTER, encode(&self.details())),
         ];
         let alerts = batch.into_iter().map(|batch| batch.meta).collect();
-        self.version = backend.transact(updates.into_iter().chain(loss).collect(), alerts).await?;
+        self.version =
+            backend.transact(updates.into_iter().chain(loss).chain(pages).collect(), alerts).await?;
         (self.saved_through, self.saved_at, self.has_error) = (self.read_through, saved_at, false);
         Ok(self.version.is_some())
     }

@@ -19,6 +19,8 @@ pub(crate) const REGISTER: &str = "counting";
 pub(super) const STOPWATCH_REGISTER: &str = "counting-stopwatch";
 /// Windows that have none are in an earlier format.
 pub(super) const DETAILS_REGISTER: &str = "counting-details";
+/// Its blobs are the pages of groups that do not fit in memory.
+pub(super) const PAGES_REGISTER: &str = "counting-pages";
 pub(super) const LOSS_REGISTER: &str = "counting-loss";
 const LOSS_SHOWN_FOR: Duration = Duration::from_secs(7 * 86_400);
 /// The status must stay quick, however far behind counting is.

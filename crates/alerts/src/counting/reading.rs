@@ -2,12 +2,12 @@
 
 use futures::{StreamExt, TryStreamExt, stream};
 use spoor_catalog::{AlertPosition, Ledger};
-use spoor_model::Timestamp;
+use spoor_model::{ObjectKind, Timestamp};
 use spoor_rules::{Correlator, Horizon, LinePlace, Observed, RuleSet, Verdict};
 
 use crate::batch::{Counted, Entry, READ_AHEAD, RuleKey, Section, SectionRef, sections_of};
 use crate::error::{AlertsError, Result};
-use crate::stored::{Backend, compute};
+use crate::stored::{Backend, compute, pack, unpack};
 
 /// A batch is read in one round however large it is, so this bounds what is held before it is judged.
 const UNJUDGED_BYTES: usize = 128 << 20;
@@ -18,6 +18,7 @@ pub(super) struct Reading<'a> {
     pub ledger: &'a Ledger,
     pub rules: RuleSet,
     pub budget: usize,
+    pub spill_limit: usize,
     /// By the stopwatch.
     pub now: Timestamp,
     pub windows: Correlator,
@@ -27,7 +28,7 @@ pub(super) struct Reading<'a> {
 }
 
 impl Reading<'_> {
-    /// `before` holds until these are read, and `after` from then on.
+    /// `before` holds until these are read, and `after` from then on. `Damaged` means that a page of the windows is.
     pub async fn count(
         &mut self,
         sections: Vec<SectionRef>,
@@ -99,7 +100,26 @@ impl Reading<'_> {
             if !self.windows.is_unfinished() {
                 return Ok(());
             }
+            self.restore().await?;
         }
+    }
+
+    /// Brings back wanted pages, as many as may be held before they are judged.
+    async fn restore(&mut self) -> Result<()> {
+        while let Some(object) = self.windows.wanted_page() {
+            // Rebuilding is quicker than waiting to be sure that it is lost.
+            let bytes = self.backend.read_once(ObjectKind::Blob, object, None).await?;
+            let (mut windows, rules) = (std::mem::take(&mut self.windows), self.rules.clone());
+            self.windows = compute(move || {
+                windows.restore(&rules, object, unpack(&bytes)?);
+                Ok::<_, AlertsError>(windows)
+            })
+            .await??;
+            if self.windows.grown_bytes() >= UNJUDGED_BYTES {
+                break;
+            }
+        }
+        Ok(())
     }
 
     async fn pass(&mut self, horizon: Option<&Horizon>) -> Result<()> {
@@ -107,8 +127,9 @@ impl Reading<'_> {
             (std::mem::take(&mut self.windows), self.rules.clone(), self.budget);
         let sources = self.ledger.snapshot().sources().map(|state| state.source.id).collect();
         let horizon = horizon.cloned();
-        let verdicts;
-        (self.windows, verdicts) = compute(move || {
+        let (backend, spill_limit) = (self.backend.clone(), self.spill_limit);
+        let (verdicts, pages);
+        (self.windows, verdicts, pages) = compute(move || {
             windows.set_sources(sources);
             let verdicts = match &horizon {
                 Some(horizon) => windows.advance(&rules, horizon),
@@ -117,11 +138,15 @@ impl Reading<'_> {
                     Vec::new()
                 }
             };
+            let pages = windows.spill(budget, spill_limit, || backend.new_object());
+            let pages = Vec::from_iter(pages.into_iter().map(|(object, page)| (object, pack(&page))));
             windows.forget(&rules, &horizon.unwrap_or(Horizon::at(Timestamp::MIN)), budget);
-            (windows, verdicts)
+            (windows, verdicts, pages)
         })
         .await?;
         self.verdicts.extend(verdicts);
-        Ok(())
+        let uploads =
+            pages.into_iter().map(|(id, bytes)| self.backend.upload(ObjectKind::Blob, id, bytes.into()));
+        stream::iter(Vec::from_iter(uploads)).buffer_unordered(READ_AHEAD).try_collect().await
     }
 }

@@ -3,6 +3,7 @@
 mod cases;
 mod model;
 mod rig;
+mod spill;
 
 use spoor_alerts::{AlertFilter, DestinationKind};
 

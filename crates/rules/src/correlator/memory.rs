@@ -5,15 +5,14 @@ use std::time::Duration;
 use spoor_model::{TimeRange, Timestamp};
 
 use super::event::{Event, Kind};
-use super::group::{Group, Stretch};
+use super::group::Stretch;
 use super::state::RuleState;
 use super::waiting::windows;
+use super::weight::{bare_bytes, group_bytes};
 use crate::counting::Counting;
 
 /// How long past its rule's span a match is remembered, from its arrival, to be joined by late ones.
 pub const MEMORY: Duration = Duration::from_secs(24 * 3600);
-/// What the allocator adds to a small allocation.
-const OVERHEAD: usize = 16;
 
 /// From the first to be pushed out to the last.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -38,24 +37,6 @@ impl Worth {
             Kind::Live => Self::Live { arrived: event.arrived, time: event.time },
         }
     }
-}
-
-/// Beside its matches and alerts. The nodes of a B-tree are about two thirds full.
-pub fn bare_bytes(key: &[String]) -> usize {
-    let texts: usize = key.iter().map(|value| size_of::<String>() + value.len() + OVERHEAD).sum();
-    (size_of::<Vec<String>>() + size_of::<Group>()) * 3 / 2 + 2 * OVERHEAD + texts
-}
-
-pub fn group_bytes(key: &[String], group: &Group) -> usize {
-    bare_bytes(key)
-        + group.events.capacity() * size_of::<Event>()
-        + group.alerted.0.capacity() * size_of::<Stretch>()
-}
-
-/// The most that a finding of this group takes in a rule that groups by so many of its fields.
-pub fn passed_on_bytes(key: &[String], fields: usize) -> usize {
-    let longest = key.iter().map(String::len).max().unwrap_or(0);
-    size_of::<Event>() + bare_bytes(key) + fields * longest
 }
 
 /// What is forgotten together: a window that waits goes whole, so that the next still opens where it did.

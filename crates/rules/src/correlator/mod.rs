@@ -11,11 +11,13 @@ mod lookup;
 mod memory;
 mod sequence;
 mod sliding;
+mod spill;
 mod state;
 mod stored;
 mod unknown;
 mod verdict;
 mod waiting;
+mod weight;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -25,7 +27,9 @@ use event::{Event, Kind, short_hash};
 use group::{Finding, Stretch};
 pub use horizon::{Horizon, SourceLag};
 use serde::{Deserialize, Serialize};
-use spoor_model::{RuleInfo, SourceId, TimeRange, Timestamp};
+use spill::SpillRoom;
+pub use spill::SpilledPage;
+use spoor_model::{ObjectId, RuleInfo, SourceId, TimeRange, Timestamp};
 use state::{RuleState, Session};
 pub use stored::{Omissions, SettledCorrelator, WallClockCorrelator};
 use unknown::joined;
@@ -40,6 +44,11 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(600);
 
 /// What the findings of one pass may take in the rules that read them.
 const PASSED_ON_BYTES: usize = 64 << 20;
+
+/// Each is named in the catalog's snapshot.
+const MAX_PAGES: usize = 4096;
+/// Between passes, groups that wait for their pages may take this much beyond the budget.
+const UNFINISHED_BYTES: usize = 256 << 20;
 
 /// What a rule must know of the counting rules that it reads.
 #[derive(Default)]
@@ -111,7 +120,7 @@ impl Correlator {
         self.oldest_batch = self.oldest_batch.into_iter().chain(event.line.in_batch()).min();
         let state = self.rules.entry(rule).or_default();
         state.shape = shape;
-        let bare_bytes = memory::bare_bytes(&group);
+        let bare_bytes = weight::bare_bytes(&group);
         let group = state.groups.entry(group).or_insert_with(|| {
             self.grown += bare_bytes;
             group::Group::default()
@@ -133,7 +142,58 @@ impl Correlator {
 
     /// A pass adds only so much to the windows, so that the caller can weigh them before it asks for the next.
     pub fn is_unfinished(&self) -> bool {
-        self.is_unfinished
+        self.is_unfinished || self.wanted_page().is_some()
+    }
+
+    /// Gives up groups until the rest fit in `budget` bytes, or pages hold `limit`. Call it after `advance`.
+    pub fn spill(
+        &mut self,
+        budget: usize,
+        limit: usize,
+        mut new_object: impl FnMut() -> ObjectId,
+    ) -> Vec<(ObjectId, SpilledPage)> {
+        let mut room = SpillRoom {
+            bytes: limit.saturating_sub(self.rules.values().map(|state| state.spilled.bytes()).sum()),
+            pages: MAX_PAGES.saturating_sub(self.pages().count()),
+            largest_group: limit / 16,
+        };
+        let weights = Vec::from_iter(self.rules.values_mut().map(|state| (state.bytes(), state)));
+        let mut pages = Vec::new();
+        if weights.iter().map(|(bytes, _)| bytes).sum::<usize>() > budget {
+            for (bytes, share, state) in weight::shares(weights, budget - budget / 8) {
+                pages.extend(state.spilled.take_in(
+                    &mut state.groups,
+                    bytes - share,
+                    &mut room,
+                    &mut new_object,
+                ));
+            }
+        }
+        self.has_only_grown &= pages.is_empty();
+        pages
+    }
+
+    /// Keep these stored with the windows.
+    pub fn pages(&self) -> impl Iterator<Item = ObjectId> {
+        self.rules.values().flat_map(|state| state.spilled.objects())
+    }
+
+    /// Give it to `restore` before the next pass.
+    pub fn wanted_page(&self) -> Option<ObjectId> {
+        self.rules.values().find_map(|state| state.spilled.wanted())
+    }
+
+    pub fn restore(&mut self, rules: &RuleSet, object: ObjectId, page: SpilledPage) {
+        let owner = self.rules.iter_mut().find(|(_, state)| state.spilled.objects().any(|it| it == object));
+        let Some((id, state)) = owner else { return };
+        let Some((restored, (_, rule))) = state.spilled.give_back(object, page).zip(rules.counting(id))
+        else {
+            return;
+        };
+        self.grown +=
+            restored.groups.iter().map(|(key, group)| weight::group_bytes(key, group)).sum::<usize>();
+        state.restore(rule, restored);
+        self.has_only_grown = false;
     }
 
     /// One pass over what was observed. Repeat it while `is_unfinished` before storing the state, and again by `next_due`.
@@ -151,10 +211,12 @@ impl Correlator {
         at: Timestamp,
     ) {
         let key = Vec::from_iter(window.group.iter().map(|(_, value)| value.clone()));
+        let is_spilled = self.rules.get_mut(&rule.id).is_some_and(|state| state.spilled.want(&key));
         let matches = self.rules.get(&rule.id).and_then(|state| state.groups.get(&key));
         // With no match before it, the alert of an earlier version may be of something else.
         let is_current = rules.get(&rule.id).is_some_and(|now| now.info().version == rule.version);
-        let Some((shape, counting)) = rules.counting(&rule.id).filter(|_| is_current || matches.is_some())
+        let Some((shape, counting)) =
+            rules.counting(&rule.id).filter(|_| is_current || is_spilled || matches.is_some())
         else {
             return;
         };
@@ -295,51 +357,54 @@ impl Correlator {
         for (rule, counting, _) in rules.counting_in_order().filter(|(_, it, _)| !it.is_threshold()) {
             let Some(state) = self.rules.get_mut(&rule.info().id).filter(|_| is_hit(rule)) else { continue };
             for (key, group) in &state.groups {
-                for event in group.events.iter().filter(|event| event.is_fresh()) {
-                    state.forgotten.add(key, TimeRange::at(event.time), counting.span);
-                    self.has_only_grown = false;
-                }
+                self.has_only_grown &= !state.forgotten.add_waiting(key, group, counting.span);
             }
+            self.has_only_grown &= !state.spilled.doubt_waiting();
         }
     }
 
-    /// Forgets what is old, and then what does not fit in `budget` bytes. Call it after `advance`.
+    /// Forgets what is old, and then what does not fit in `budget` bytes. Call it after `spill`.
     pub fn forget(&mut self, rules: &RuleSet, horizon: &Horizon, budget: usize) {
+        let budget = if self.is_unfinished { budget + UNFINISHED_BYTES } else { budget };
         let (mut is_swept, mut weights) = (false, Vec::new());
         let sweeps = self.next_sweep().is_some_and(|due| due <= horizon.at);
         for (rule, counting, _) in rules.counting_in_order() {
             let Some(state) = self.rules.get_mut(&rule.info().id) else { continue };
             if sweeps {
                 let all_read = horizon.behind(rules, rule, |lag| lag.longest);
-                is_swept |= state.forget_old(counting, all_read.minus(counting.span + memory::MEMORY));
+                let limit = all_read.minus(counting.span + memory::MEMORY);
+                is_swept |= state.forget_old(counting, limit);
+                state.spilled.want_old(limit);
             }
-            weights.push((state.bytes(), &rule.info().id, counting));
+            weights.push((state.bytes(), (&rule.info().id, counting)));
         }
         if weights.iter().map(|(bytes, ..)| bytes).sum::<usize>() > budget {
-            // Only rules that take more than an equal share of what the others leave give way.
-            weights.sort_by_key(|(bytes, ..)| *bytes);
             // With room to spare, or every later round would have to do this again.
-            let mut room = budget - budget / 32;
-            for (done, &(bytes, id, counting)) in weights.iter().enumerate() {
-                let share = room / (weights.len() - done);
-                if let Some(state) = self.rules.get_mut(id).filter(|_| bytes > share) {
-                    state.shrink_to(counting, share);
-                }
-                room -= bytes.min(share);
+            for (_, share, (id, counting)) in weight::shares(weights, budget - budget / 32) {
+                self.rules.entry(id.clone()).and_modify(|state| state.shrink_to(counting, share));
             }
             is_swept = true;
         }
         self.swept_at = if sweeps { horizon.at } else { self.swept_at };
-        if is_swept {
-            self.has_only_grown = false;
-            self.oldest_batch = self.groups().flat_map(group::Group::batches).min();
+        self.has_only_grown &= !is_swept;
+        // Also for pages that were forgotten since the last sweep.
+        if is_swept || sweeps {
+            self.oldest_batch = self
+                .groups()
+                .flat_map(group::Group::batches)
+                .chain(self.rules.values().filter_map(|state| state.spilled.oldest_batch()))
+                .min();
         }
         if sweeps && !self.inherited_lines.is_empty() && !self.has_inherited_match() {
             (self.inherited_lines, self.has_only_grown) = (Vec::new(), false);
         }
-        if self.groups().next().is_none() {
+        if self.is_empty() {
             self.oldest_batch = None;
         }
+    }
+
+    fn is_empty(&self) -> bool {
+        self.groups().next().is_none() && self.pages().next().is_none()
     }
 
     fn groups(&self) -> impl Iterator<Item = &group::Group> {
@@ -353,7 +418,7 @@ impl Correlator {
 
     /// When `forget` should be called, even if nothing was observed.
     pub fn next_sweep(&self) -> Option<Timestamp> {
-        self.groups().next().map(|_| self.swept_at.plus(SWEEP_INTERVAL))
+        (!self.is_empty()).then(|| self.swept_at.plus(SWEEP_INTERVAL))
     }
 
     /// Each rule with a window that is due, and for how long that has been held back by files that are not indexed.

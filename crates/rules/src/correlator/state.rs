@@ -7,10 +7,11 @@ use serde::{Deserialize, Serialize};
 use spoor_model::{SourceId, TimeRange, Timestamp};
 
 use super::group::{Finding, Group};
-use super::memory::passed_on_bytes;
 use super::sliding::Slider;
+use super::spill::{Restored, Spilled};
 use super::unknown::{Forgotten, Unknown};
 use super::waiting::Closer;
+use super::weight::passed_on_bytes;
 use crate::counting::Counting;
 use crate::link::Output;
 
@@ -18,6 +19,7 @@ use crate::link::Output;
 pub struct RuleState {
     pub shape: u64,
     pub groups: BTreeMap<Vec<String>, Group>,
+    pub spilled: Spilled,
     pub forgotten: Forgotten,
     /// The earliest of its groups'.
     pub due: Option<Timestamp>,
@@ -62,10 +64,11 @@ impl RuleState {
         let &Session { rule, output, complete_at: now, missing, mut room, .. } = session;
         let most_fields = output.feeds.iter().map(|feed| feed.group_by.len()).max();
         let mut findings = Findings::default();
-        self.due = None;
+        self.spilled.want_due(now);
+        self.due = self.spilled.due();
         for (key, group) in &mut self.groups {
             let is_due = group.changed || group.due.is_some_and(|due| due <= now);
-            if is_due && room == 0 {
+            if (group.changed && self.spilled.want(key)) || (is_due && room == 0) {
                 findings.is_unfinished = true;
             } else if is_due {
                 let unknown = match rule.can_be_undone() {
@@ -82,7 +85,27 @@ impl RuleState {
             }
             self.due = self.due.into_iter().chain(group.due).min();
         }
+        findings.is_unfinished |= self.spilled.wanted().is_some();
         findings
+    }
+
+    /// Joins groups that were spilled with what has been observed for them since.
+    pub fn restore(&mut self, rule: &Counting, Restored { groups, is_doubted, old_by }: Restored) {
+        for (key, mut group) in groups {
+            if is_doubted {
+                self.forgotten.add_waiting(&key, &group, rule.span);
+            }
+            if let Some(newer) = self.groups.remove(&key) {
+                group.events.reserve_exact(newer.events.len());
+                group.events.extend(newer.events);
+                newer.alerted.0.into_iter().for_each(|stretch| group.alerted.add(stretch));
+                group.changed = true;
+            }
+            self.groups.insert(key, group);
+        }
+        if let Some(limit) = old_by {
+            self.forget_old(rule, limit);
+        }
     }
 }
 

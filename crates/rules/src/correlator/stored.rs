@@ -54,7 +54,10 @@ impl Correlator {
         let changes = |(id, state): (&String, &RuleState)| {
             let changed = state.groups.iter().filter(|(_, group)| !group.is_stored);
             let groups = changed.map(|(key, group)| (key.clone(), group.clone())).collect();
-            (id.clone(), RuleState { groups, forgotten: Default::default(), ..*state })
+            (
+                id.clone(),
+                RuleState { groups, spilled: Default::default(), forgotten: Default::default(), ..*state },
+            )
         };
         let sizes = self.groups().map(|group| (group.events.len() + 1, group.is_stored));
         let (all, changed) = sizes.fold((0, 0), |(all, changed), (size, is_stored)| {

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use spoor_model::{TimeRange, Timestamp};
 
 use super::event::short_hash;
+use super::group::Group;
 
 /// A group that is forgotten must take no room, so groups share these by hash.
 const BUCKETS: u32 = 4096;
@@ -31,6 +32,12 @@ impl Forgotten {
     pub fn add(&mut self, group: &[String], time: TimeRange, span: Duration) {
         insert(self.buckets.entry(short_hash(&group) % BUCKETS).or_default(), time, span, RANGES_PER_BUCKET);
         self.add_to_summary(time, span);
+    }
+
+    /// Any window of the group that waits may lack matches. Whether it has one.
+    pub fn add_waiting(&mut self, key: &[String], group: &Group, span: Duration) -> bool {
+        let waiting = group.events.iter().filter(|event| event.is_fresh());
+        waiting.map(|event| self.add(key, TimeRange::at(event.time), span)).count() > 0
     }
 
     /// For matches whose lack only the rules that read this one must know of.

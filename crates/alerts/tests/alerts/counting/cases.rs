@@ -17,7 +17,7 @@ fn native(pipeline: &str) -> String {
     format!("id: r\nwindow: 1m\nquery: 'a=true | {pipeline}'\n")
 }
 
-fn count(condition: &str) -> String {
+pub fn count(condition: &str) -> String {
     native(&format!("count by user | where count {condition}"))
 }
 
@@ -25,15 +25,15 @@ fn largest() -> String {
     native("stats max(v) as m by user | where m > 100")
 }
 
-fn correlation(rest: &str) -> String {
+pub fn correlation(rest: &str) -> String {
     format!("{BASES}id: r\ncorrelation: {{group-by: [user], timespan: 1m, {rest}}}\n")
 }
 
-fn a(user: &str, seconds: impl IntoIterator<Item = i64>) -> String {
+pub fn a(user: &str, seconds: impl IntoIterator<Item = i64>) -> String {
     seconds.into_iter().map(|second| line(second, user, r#""a":true"#)).collect()
 }
 
-fn b(user: &str, second: i64) -> String {
+pub fn b(user: &str, second: i64) -> String {
     line(second, user, r#""b":true"#)
 }
 
@@ -41,8 +41,12 @@ fn pays(user: &str, second: i64, amount: &str) -> String {
     line(second, user, &format!(r#""a":true,"v":{amount}"#))
 }
 
+fn with_no_room_to_spill(config: &mut spoor_alerts::Config) {
+    (config.counting_bytes, config.counting_spilled_bytes) = (20_000, 0);
+}
+
 /// So many groups of one match each.
-fn crowd(size: usize) -> String {
+pub fn crowd(size: usize) -> String {
     (0..size).map(|user| a(&format!("u{user}"), [10])).collect()
 }
 
@@ -277,7 +281,7 @@ async fn the_line_of_a_waiting_window_outlasts_the_retention_of_alerts() {
 
 #[tokio::test(start_paused = true)]
 async fn matches_that_have_alerted_take_no_room() {
-    let mut rig = Rig::with(1, &count(">= 5"), |config| config.counting_bytes = 20_000).await;
+    let mut rig = Rig::with(1, &count(">= 5"), with_no_room_to_spill).await;
     for file in 0..10 {
         rig.land(&a(&format!("scanner{file}"), [0; 1_000])).await;
     }
@@ -286,7 +290,7 @@ async fn matches_that_have_alerted_take_no_room() {
 
 #[tokio::test(start_paused = true)]
 async fn matches_that_did_not_fit_are_reported_and_not_taken_for_none() {
-    let mut rig = Rig::with(1, &count("< 100"), |config| config.counting_bytes = 20_000).await;
+    let mut rig = Rig::with(1, &count("< 100"), with_no_room_to_spill).await;
     rig.land(&a("busy", [0; 1_000])).await;
     rig.land(&a("quiet", [5; 10])).await;
     rig.lose_windows().await;
@@ -300,7 +304,7 @@ async fn matches_that_did_not_fit_are_reported_and_not_taken_for_none() {
 async fn a_ceiling_gives_no_verdict_where_its_inner_rule_forgot_matches() {
     let inner = "---\nid: many\ncorrelation: {type: event_count, rules: [a], group-by: [user], timespan: 10s, condition: {gte: 2}}";
     let rules = correlation("type: event_count, rules: [many], condition: {lt: 2}") + inner;
-    let mut rig = Rig::with(1, &rules, |config| config.counting_bytes = 20_000).await;
+    let mut rig = Rig::with(1, &rules, with_no_room_to_spill).await;
     rig.land(&a("eve", [0, 1, 30])).await;
     rig.land(&crowd(1_000)).await;
     rig.land(&a("eve", [31])).await;
@@ -325,7 +329,7 @@ async fn an_alert_says_if_its_matches_have_guessed_times() {
 async fn a_rule_that_floods_the_memory_takes_nothing_from_a_small_one() {
     let flood = count(">= 3").replace("id: r", "id: flood");
     let rules = format!("{flood}---\n{}", count(">= 3").replace("a=", "b="));
-    let mut rig = Rig::with(1, &rules, |config| config.counting_bytes = 20_000).await;
+    let mut rig = Rig::with(1, &rules, with_no_room_to_spill).await;
     rig.land(&b("eve", 0).repeat(2)).await;
     rig.land(&crowd(1_000)).await;
     rig.land(&b("eve", 1)).await;
@@ -437,14 +441,4 @@ async fn known_issue_stuck_file_holds_verdicts() {
     lag.store(1_000_000, Relaxed);
     seconds(48.0 * 3600.0).await;
     assert_eq!(rig.so_far().await, ["quiet 1"]);
-}
-
-#[tokio::test(start_paused = true)]
-#[ignore = "known issue: past their memory budget, counting rules forget matches and miss alerts"]
-async fn known_issue_counting_past_its_budget() {
-    let mut rig = Rig::with(1, &count(">= 2"), |config| config.counting_bytes = 10_000).await;
-    rig.land(&a("eve", [0])).await;
-    rig.land(&crowd(1_000)).await;
-    rig.land(&a("eve", [20])).await;
-    assert_eq!(rig.outcome().await, ["eve 2"]);
 }

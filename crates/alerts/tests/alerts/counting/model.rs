@@ -9,7 +9,7 @@ use std::ops::Range;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
-use spoor_alerts::ListedAlert;
+use spoor_alerts::{Config, ListedAlert};
 
 use super::rig::{BASES, EPOCH, Rig, line};
 use crate::fixture::seconds;
@@ -206,13 +206,15 @@ fn files(random: &mut StdRng, windows: Windows) -> Vec<Vec<Row>> {
     files
 }
 
-/// How many alerts there were.
-async fn try_seed(seed: u64) -> usize {
+/// How many alerts there were. If it `spills`, next to nothing fits in memory, and yet nothing may be forgotten.
+async fn try_seed(seed: u64, spills: bool) -> usize {
     let (rule, windows, holds) = RULES[seed as usize % RULES.len()];
     let mut random = StdRng::seed_from_u64(seed);
     let (is_cramped, is_faulty) = (random.random_bool(0.2), random.random_bool(0.5));
     let budget = if is_cramped { random.random_range(500..3_000) } else { 1 << 20 };
-    let mut rig = Rig::with(seed, &yaml(rule, windows), |config| config.counting_bytes = budget).await;
+    let limits = if spills { (seed as usize % 1_500, 1 << 20) } else { (budget, 0) };
+    let configure = |config: &mut Config| (config.counting_bytes, config.counting_spilled_bytes) = limits;
+    let mut rig = Rig::with(seed, &yaml(rule, windows), configure).await;
     let (mut landed, mut alerts) = (Vec::new(), Vec::<Raised>::new());
     let files = files(&mut random, windows);
     for (number, file) in files.iter().enumerate() {
@@ -229,6 +231,7 @@ async fn try_seed(seed: u64) -> usize {
                 rig.stop().await;
                 rig.start().await;
             }
+            4 if is_faulty && spills => rig.lose_a_page().await,
             2 | 3 => seconds(200.0).await,
             _ => {}
         }
@@ -244,7 +247,7 @@ async fn try_seed(seed: u64) -> usize {
     }
     let ids = BTreeSet::from_iter(rig.alerts().await.into_iter().map(|alert| alert.id));
     let has_forgotten = !rig.status().await.forgotten_early.is_empty();
-    assert!(is_cramped || !has_forgotten);
+    assert!((is_cramped && !spills) || !has_forgotten, "seed {seed}, {rule}");
     // With too little memory alerts may be missed or repeated, but only if the status says so.
     for user in (0..USERS.len()).filter(|_| !has_forgotten) {
         assert_eq!(ids.len(), alerts.len(), "seed {seed}, {rule}");
@@ -274,11 +277,20 @@ fn seeds() -> Range<u64> {
     from.parse().unwrap()..to.parse().unwrap()
 }
 
-#[test]
-fn every_alert_is_true_and_every_window_that_is_met_has_one() {
+fn try_seeds(spills: bool) {
     let run = |seed| {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
-        runtime.unwrap().block_on(try_seed(seed))
+        runtime.unwrap().block_on(try_seed(seed, spills))
     };
     assert!(seeds().map(run).sum::<usize>() >= seeds().count());
+}
+
+#[test]
+fn every_alert_is_true_and_every_window_that_is_met_has_one() {
+    try_seeds(false);
+}
+
+#[test]
+fn the_same_holds_for_groups_that_are_spilled() {
+    try_seeds(true);
 }

@@ -1,7 +1,7 @@
 //! One node whose counting can be restarted and robbed of its windows.
 
 use spoor_alerts::{AlertFilter, Alerts, Config, CountingStatus, ListedAlert};
-use spoor_model::{ObjectKind, Timestamp};
+use spoor_model::{ObjectId, ObjectKind, Timestamp};
 
 use crate::fixture::{Cluster, Node, seconds};
 
@@ -72,6 +72,18 @@ impl Rig {
             self.cluster.damage(&blob.key(ObjectKind::Blob), |_| None).await;
         }
         self.start().await;
+    }
+
+    /// Of the groups that do not fit in memory.
+    pub async fn pages(&self) -> Vec<ObjectId> {
+        let snapshot = self.node.catalog.confirmed().await.unwrap();
+        snapshot.register("counting-pages").map(|register| register.blobs.to_vec()).unwrap_or_default()
+    }
+
+    pub async fn lose_a_page(&self) {
+        if let Some(page) = self.pages().await.first() {
+            self.cluster.damage(&page.key(ObjectKind::Blob), |_| None).await;
+        }
     }
 
     pub async fn status(&self) -> CountingStatus {
