@@ -149,7 +149,7 @@ impl FollowUp {
             return None;
         }
         Some(format!(
-            "`{term}` with a short port and no brackets reads as another address; `{loose}` finds such lines."
+            "`{term}` is the start of other addresses, whose last group is not taken for a port; `{loose}` finds such lines."
         ))
     }
 
@@ -289,7 +289,7 @@ fn wanted_fields<'a>(filter: &'a Expr, into: &mut Wanted<'a>) {
     }
 }
 
-/// The first addresses that may miss only because a short port follows them, each with a term that does not.
+/// The first addresses that may miss only because another group follows them, each with a term that does not.
 fn with_open_edges<'a>(filter: &'a Expr, into: &mut Vec<(&'a Expr, Expr)>) {
     let (field, test) = match filter {
         Expr::And(terms) | Expr::Or(terms) => {

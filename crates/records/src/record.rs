@@ -93,6 +93,12 @@ impl<'a> Record<'a> {
         self.number >= FIRST_ASIDE
     }
 
+    /// False in a block that an earlier release indexed, and that has not been indexed again.
+    #[inline]
+    pub fn is_read_as_today(&self) -> bool {
+        self.context.edition.since_third()
+    }
+
     /// One of `json`, `csv`, `zeek`, `w3c`, `cloudfront`, `vpc-flow`, `alb`, `nlb`, `elb`, `s3-access`,
     /// `web-access`, `web-error`, `syslog`, `cef`, `leef`, `windows-xml`, `panos`, `auditd`, `key-value` and `text`.
     ///

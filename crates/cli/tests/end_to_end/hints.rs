@@ -100,7 +100,7 @@ async fn hints_tell_a_limited_token_nothing_of_other_sources() {
 async fn a_term_that_misses_only_by_its_edge_gets_a_hint() {
     let user = User::new().await;
     user.land("logins.json", LOGINS).await;
-    user.land("net.log", "connection from 2001:db8::1:443 closed\n").await;
+    user.land("net.log", "connection from 2001:db8::1:7 closed\n").await;
     let said = hints(&user, &["2001:db8::1"]).await;
     assert!(said.contains(r#"`"2001:db8::1:"*`"#), "{said}");
     for folder in [r#""\Temp\""#, r"Image:Temp\ | count"] {

@@ -56,17 +56,19 @@ pub fn find_all(text: &str) -> Vec<u128> {
         let end = start + tokens[start..].iter().take_while(|token| in_run(token)).count();
         let is_word = |at: Option<usize>| at.and_then(|at| tokens.get(at)?.chars().next()).is_some_and(joins);
         let up_to = |end: usize| {
-            run_as_address(&tokens[start..end].concat(), is_word(start.checked_sub(1)), is_word(Some(end)))
+            addresses_of_run(&tokens[start..end].concat(), is_word(start.checked_sub(1)), is_word(Some(end)))
         };
         if end - start >= 2 && dotted(end - 1).is_none() {
             found.extend(up_to(end));
         } else if end - start >= 2 {
             let with_dotted_end = up_to(end + 6);
-            found.extend(with_dotted_end);
+            found.extend(&with_dotted_end);
             // Unless it spells IPv4, this may also be two addresses with a colon or a dot between them.
-            if with_dotted_end.is_none_or(|address| Ipv6Addr::from(address).to_ipv4_mapped().is_none()) {
+            if with_dotted_end.iter().all(|&address| Ipv6Addr::from(address).to_ipv4_mapped().is_none()) {
                 found.extend(up_to(end - 1));
-                found.extend(dotted(end + 1).filter(|_| tokens[end] == ".").and_then(|_| up_to(end)));
+                if dotted(end + 1).is_some() && tokens[end] == "." {
+                    found.extend(up_to(end));
+                }
             }
         }
         start = end + 1;
@@ -86,13 +88,18 @@ fn tokens(mut text: &str) -> Vec<&str> {
     tokens
 }
 
-/// A lone colon at either end is punctuation, and a last group that spoils the address is a port.
-fn run_as_address(run: &str, word_before: bool, word_after: bool) -> Option<u128> {
+/// A lone colon at either end is punctuation, and a last group is a port if it spoils the address, or may be one if it is 10 to 9999.
+fn addresses_of_run(run: &str, word_before: bool, word_after: bool) -> Vec<u128> {
     if word_before && run.starts_with("::") || word_after && run.ends_with("::") {
-        return None;
+        return Vec::new();
     }
     let run = run.strip_prefix(':').filter(|rest| !rest.starts_with(':')).unwrap_or(run);
     let run = run.strip_suffix(':').filter(|rest| !rest.ends_with(':')).unwrap_or(run);
-    let without_port = run.rsplit_once(':').filter(|(_, port)| port.parse::<u16>().is_ok());
-    run.parse::<Ipv6Addr>().ok().or_else(|| without_port?.0.parse().ok()).map(u128::from)
+    let (before, port) = run.rsplit_once(':').unwrap_or_default();
+    let whole = run.parse::<Ipv6Addr>().ok();
+    let is_port = port.parse::<u16>().is_ok_and(|number| match whole {
+        None => true,
+        Some(whole) => number >= 10 && number.to_string() == port && whole.to_ipv4_mapped().is_none(),
+    });
+    whole.into_iter().chain(before.parse().ok().filter(|_| is_port)).map(u128::from).collect()
 }

@@ -2,7 +2,7 @@
 
 use memchr::memmem::Finder;
 use regex::bytes::{Regex, RegexBuilder};
-use spoor_records::WallClock;
+use spoor_records::{Record, WallClock};
 
 use super::InvalidRegex;
 use super::glob::Glob;
@@ -141,7 +141,7 @@ impl Check {
     }
 
     #[inline]
-    pub fn passes(&self, subject: &mut Subject<'_>) -> bool {
+    pub fn passes(&self, subject: &mut Subject<'_>, record: &Record<'_>) -> bool {
         let text = subject.text;
         match self {
             Self::Equals(wanted) => text.eq_ignore_ascii_case(wanted),
@@ -162,7 +162,7 @@ impl Check {
                 parse_address(text).is_some_and(|it| networks.contains(it))
             }
             Self::Networks { networks, whole: false } => {
-                any_address(text, |found| networks.contains(found.address))
+                any_address(text, |found| networks.contains(found.address) && found.counts_in(record))
             }
             Self::Mac { mac, whole: true } => Mac::parse(text) == Some(*mac),
             Self::Mac { mac, whole: false } => {

@@ -203,7 +203,7 @@ impl Node {
                 Self::Text { scope, checks, accepts_null } if wanted => checks.iter().any(|check| {
                     let mut passes = |record: &Record<'_>| {
                         scope.any_text(record, *accepts_null, |text| {
-                            check.passes(&mut Subject::new(text, buffer))
+                            check.passes(&mut Subject::new(text, buffer), record)
                         })
                     };
                     passes(record) && !passes(empty)
@@ -219,7 +219,7 @@ impl Node {
             Self::Not(node) => !node.holds(record, buffer),
             Self::Text { scope, checks, accepts_null } => scope.any_text(record, *accepts_null, |text| {
                 let mut subject = Subject::new(text, buffer);
-                checks.iter().any(|check| check.passes(&mut subject))
+                checks.iter().any(|check| check.passes(&mut subject, record))
             }),
             Self::Exists(field) => record.get(field).next().is_some(),
             Self::Null(field) => record.get(field).all(|value| value.kind == Kind::Null),
@@ -230,7 +230,7 @@ impl Node {
                 })
             }
             Self::AfterPath { path, query, check } => split_url::joined(record, path, query)
-                .any(|url| check.passes(&mut Subject::new(&url, buffer))),
+                .any(|url| check.passes(&mut Subject::new(&url, buffer), record)),
             Self::AsWritten(node) => record.is_decoded() && node.holds(&record.as_written(), buffer),
             Self::Format(format) => record.format() == format,
         }

@@ -100,7 +100,7 @@ fn find_members(networks: &NetworkSet, text: &[u8], mut visit: impl FnMut(usize)
             visit(at);
         }
     };
-    find_addresses(text, |Found { address, span }| check(address, span.start));
+    find_addresses(text, |Found { address, span, .. }| check(address, span.start));
     // A load balancer writes `2001:db8::1:443`, and only decoding tells the port from a group.
     find_addresses_before_ports(text, check);
 }

@@ -126,7 +126,7 @@ impl Finder {
             buffers.found.clear();
             record.pieces().for_each(|piece| self.find_texts(piece, buffers));
         }
-        self.find_networks(text, &mut buffers.found);
+        self.find_networks(record, &mut buffers.found);
         if !self.macs.is_empty() {
             find_macs(text, |mac, _| buffers.found.extend(self.macs.get(&mac).into_iter().flatten()));
         }
@@ -135,13 +135,13 @@ impl Finder {
         &buffers.found
     }
 
-    fn find_networks(&self, text: &[u8], found: &mut Vec<u32>) {
+    fn find_networks(&self, record: &Record<'_>, found: &mut Vec<u32>) {
         if self.prefixes.is_empty() {
             return;
         }
-        find_addresses(text, |sighting| {
+        find_addresses(record.text(), |sighting| {
             for network in self.prefixes.iter().map(|&prefix| Network::new(sighting.address, prefix)) {
-                if self.known_networks.may_have(key_of_network(network)) {
+                if self.known_networks.may_have(key_of_network(network)) && sighting.counts_in(record) {
                     found.extend(self.chain(self.networks.get(&network).copied().unwrap_or(NONE)));
                 }
             }

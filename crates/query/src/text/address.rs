@@ -3,6 +3,8 @@
 use std::net::Ipv6Addr;
 use std::ops::Range;
 
+use spoor_records::Record;
+
 use super::landmarks::{Landmark, any_landmark};
 use super::{word_at, word_before};
 
@@ -10,13 +12,24 @@ use super::{word_at, word_before};
 pub struct Found {
     pub address: Address,
     pub span: Range<usize>,
+    /// It is another reading of a longer address, as `2001:db8::1` is of `2001:db8::1:443`.
+    pub has_short_port: bool,
+}
+
+impl Found {
+    /// The index of a block that an earlier release read has no key for an address before a short port.
+    #[inline]
+    pub(crate) fn counts_in(&self, record: &Record<'_>) -> bool {
+        !self.has_short_port || record.is_read_as_today()
+    }
 }
 
 /// Reports every address in the text, some perhaps twice. None is adjoined by a letter or digit.
 ///
 /// IPv4 is every window of four dotted decimal octets, so `10.1.2.3.443` holds 10.1.2.3. IPv6 is a whole run
-/// of hex groups and colons, less a port if it is no address with it, so `::1:2` does not hold `::1`. A run that
-/// ends in dotted octets is read both as one address and as an IPv6 address joined to an IPv4 address.
+/// of hex groups and colons, less a port if it is no address with it. If it is one with and without a port of two to four
+/// digits, it holds both. A run that ends in dotted octets is read both as one address and as an IPv6 address joined to an
+/// IPv4 address.
 #[inline]
 pub fn find_addresses(bytes: &[u8], mut report: impl FnMut(Found)) {
     any_address(bytes, |found| {
@@ -72,9 +85,13 @@ fn any_address_or_else(
             examined_to = run.end;
             let whole = ipv6_in(bytes, run.clone());
             let is_mapped = whole.as_ref().is_some_and(|found| found.address >> 32 == IPV4_BASE >> 32);
-            whole.is_some_and(&mut passes)
+            let mut passes_either_way = |found: Found| {
+                let shorter = without_short_port(bytes, &found);
+                passes(found) || shorter.is_some_and(&mut passes)
+            };
+            whole.is_some_and(&mut passes_either_way)
                 || tail.is_some_and(|tail| {
-                    !is_mapped && ipv6_before_ipv4(bytes, run.start, tail).any(&mut passes)
+                    !is_mapped && ipv6_before_ipv4(bytes, run.start, tail).any(&mut passes_either_way)
                 })
         }
         Landmark::Colon => false,
@@ -111,8 +128,11 @@ fn ipv4_around(bytes: &[u8], third_dot: usize) -> Option<Found> {
             return None;
         }
     }
-    (!word_before(bytes, start) && !word_at(bytes, end))
-        .then(|| Found { address: IPV4_BASE | Address::from(bits), span: start..end })
+    (!word_before(bytes, start) && !word_at(bytes, end)).then(|| Found {
+        address: IPV4_BASE | Address::from(bits),
+        span: start..end,
+        has_short_port: false,
+    })
 }
 
 /// The bits of the four octets at `at`, and where they end.
@@ -222,12 +242,22 @@ fn ipv6_in(bytes: &[u8], run: Range<usize>) -> Option<Found> {
     }
     let found = |end: usize| {
         let address = (!word_at(bytes, end)).then(|| parse_ipv6(&bytes[start..end]))??;
-        Some(Found { address, span: start..end })
+        Some(Found { address, span: start..end, has_short_port: false })
     };
     found(end).or_else(|| {
         let port = bytes[start..end].iter().rev().take_while(|byte| byte.is_ascii_digit()).count();
         (port > 0 && end - port > start && bytes[end - port - 1] == b':').then(|| found(end - port - 1))?
     })
+}
+
+/// Hosts are often numbered `::1:2`, while no service has a port of one digit.
+fn without_short_port(bytes: &[u8], found: &Found) -> Option<Found> {
+    let text = &bytes[found.span.clone()];
+    let (rest, port) = text.split_at(text.iter().rposition(|&byte| byte == b':')?);
+    let is_port = matches!(port, [_, b'1'..=b'9', _, ..]) && port[1..].iter().all(u8::is_ascii_digit);
+    // `::ffff:a01:203` is an IPv4 address.
+    let address = (is_port && found.address >> 32 != IPV4_BASE >> 32).then(|| parse_ipv6(rest))??;
+    Some(Found { address, span: found.span.start..found.span.start + rest.len(), has_short_port: true })
 }
 
 /// IPv6 as it is, and IPv4 as `::ffff:a.b.c.d`.

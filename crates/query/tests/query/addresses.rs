@@ -22,6 +22,11 @@ fn addresses_are_found_in_the_company_they_keep() {
         ("ip-10.1.2.3_x 256.1.2.3 1.2.3.4444 1.2.3 1..2.3.4 é1.2.3.4", "10.1.2.3"),
         ("[2001:db8::1]:443", "2001:db8::1"),
         ("2001:db8::1.443 > 2001:db8::2:44321", "2001:db8::1 2001:db8::2"),
+        ("2001:db8::1:443: refused", "2001:db8::1 2001:db8::1:443"),
+        ("::1:22 fe80::0:8080", "::1 ::1:22 fe80:: fe80::8080"),
+        ("2001:db8::1:80:10.3.2.0", "10.3.2.0 2001:db8::1 2001:db8::1:80 2001:db8::1:80:a03:200"),
+        ("2001:db8::443 1::2:3 1::2:044 1::2:44a", "2001:db8::443 1::2:3 1::2:44 1::2:44a"),
+        ("::ffff:a01:203 1:2:3:4:5:6:7:80", "10.1.2.3 1:2:3:4:5:6:7:80"),
         ("2001:db8:0:0:0:0:0:1:443", "2001:db8::1"),
         ("IPv6:2001:DB8::1: refused, src:::1", "2001:db8::1 ::1"),
         ("10.1.2.3:2001:db8::1", "10.1.2.3 2001:db8::1"),
@@ -80,6 +85,11 @@ fn every_spelling_of_ipv6_is_found() {
             pick(&mut random, &["", "]", "%1", ".", "/64", ": x"]),
         );
         let text = format!("{}{before}{spelled}{after}", " ".repeat(random.random_range(0..64)));
-        assert_eq!(found_in(&text), [address.to_canonical().to_string()].into(), "{text}");
+        let mut expected = BTreeSet::from([address.to_canonical().to_string()]);
+        let (before, last) = spelled.rsplit_once(':').unwrap();
+        if last.parse::<u16>().is_ok_and(|port| port >= 10 && port.to_string() == last) {
+            expected.extend(before.parse::<Ipv6Addr>().map(|it| it.to_canonical().to_string()));
+        }
+        assert_eq!(found_in(&text), expected, "{text}");
     }
 }

@@ -179,9 +179,13 @@ fn a_folder_is_found_inside_a_path() {
 }
 
 #[test]
-#[ignore = "known issue: an IPv6 address joined to a port of up to four digits is read only as a longer address"]
-fn known_issue_silent_zero_by_definition() {
-    assert!(matches("2001:db8::1", "connection from 2001:db8::1:443 closed"));
+fn an_ipv6_address_is_found_before_a_short_port() {
+    for line in ["from 2001:db8::1:443 closed", r#"{"peer": "2001:0DB8::0:1:22"}"#, r"at\n2001:db8::1:8080"] {
+        assert!(matches("2001:db8::1", line) && finds(&read("2001:db8::1"), line), "{line}");
+        assert!(matches("2001:db8::/120", line), "{line}");
+    }
+    let line = r#"{"peer": "2001:db8::1:443"}"#;
+    assert!(matches("peer:2001:db8::1 peer=2001:db8::1:443", line) && !matches("peer=2001:db8::1", line));
 }
 
 #[test]
