@@ -6,9 +6,9 @@
 
 **Fix.** Rising numbers up to 255 after an address are also searched for as addresses. Ports and counts stand there too, so a single number
 must lie within nine of the address, and in a list whose rows have commas there must be two or more that count on by one.
-`192.0.2.30,77` still gives only the first, as does a run that does not rise (`known_issue_sweep_misses_abbreviated_addresses`).
+Any other, as in `192.0.2.30,77`, is searched for and [reported if it is seen](sweep_passes_over_citations.md), unless the list is a table.
 
 The first attempt left out the first address of a run with slashes, which a sweep on a real node showed.
 
-**Test.** `addresses_that_share_their_first_three_numbers_are_each_searched_for` and `ports_counts_and_paths_after_an_address_are_no_addresses`
+**Test.** `addresses_that_share_their_first_three_numbers_are_each_searched_for`, `a_number_that_may_end_an_address_is_reported_if_a_line_holds_that` and `ports_counts_and_paths_after_an_address_are_no_addresses`
 in `crates/query/tests/query/published.rs`.

@@ -8,4 +8,4 @@
 
 **Test.** `only_a_citation_is_passed_over_in_comments_and_references` in `crates/query/tests/query/published.rs`.
 
-**Left.** A plain name or URL that the list gives as a citation is passed over (`known_issue_sweep_passes_over_citations`). Reporting those would make most feeds partial.
+What is a citation is searched for too: see [sweep_passes_over_citations](sweep_passes_over_citations.md).

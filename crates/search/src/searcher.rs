@@ -122,7 +122,8 @@ impl Searcher {
                 _ => return Err(SearchError::Invalid("give `list` or `indicators`, not both".into())),
             };
             let list = list.map_err(|error| SearchError::Invalid(error.to_string()))?;
-            Ok::<_, SearchError>((Question::sweep(&local, request, list.indicators)?, list.rejected))
+            let indicators = list.indicators.into_iter().chain(list.doubtful).collect();
+            Ok::<_, SearchError>((Question::sweep(&local, request, indicators)?, list.rejected))
         });
         let (question, rejected) = read.await??;
         let events = self.ask(question, started).await?;

@@ -66,3 +66,40 @@ async fn a_short_entry_is_left_out_until_its_scan_is_asked_for() {
     assert!(user.ok(&["sweep", &list, "--output=csv", "--max-scan", "1GB"]).await.contains("\n81,1,"));
     assert!(user.ok(&["sweep", &user.write("list.txt", "81"), "--output=csv"]).await.contains("\n81,1,"));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_a_list_only_cites_is_reported_if_it_is_seen() {
+    let user = User::new().await;
+    user.land("a.log", "GET http://blog.example/post from 192.0.2.77 port 81\n").await;
+    let sweep = async |list: &str| user.run(&["sweep", &user.write("list.txt", list)]).await;
+    let quiet = sweep("ip,reference\n10.1.2.3,http://blog.example/other").await;
+    assert!(quiet.code == 1 && !(quiet.out + &quiet.err).contains("blog"));
+    for (list, seen) in [
+        ("ip,reference\n10.1.2.3,http://blog.example/post", "line 2, `http://blog.example/post`"),
+        ("192.0.2.30,77", "line 1, `192.0.2.77`"),
+    ] {
+        let told = sweep(list).await;
+        assert!(
+            told.code == 3 && told.err.contains(seen) && told.err.contains("1 line holds"),
+            "{}",
+            told.err
+        );
+        let events = user.json(&["sweep", &user.write("list.txt", list)]).await;
+        assert!(
+            of_type(&events, "indicator").len() == 1 && events.last().unwrap()["lines"] == 0,
+            "{events:?}"
+        );
+    }
+    assert_eq!(sweep("81\n# Reference: http://blog.example/other").await.code, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_index_counts_an_ipv6_address_before_a_short_port() {
+    let user = User::new().await;
+    user.land("a.log", "from 2001:db8::1:443 closed\nfrom 2001:db8::1 to 2001:db8::1:80\n2001:db8::1:2\n")
+        .await;
+    assert_eq!(user.search(&["2001:db8::1"]).await.len(), 2);
+    assert_eq!(user.ok(&["search", "2001:db8::1 | count", "--output=raw"]).await.trim(), "2");
+    let swept = user.ok(&["sweep", &user.write("list.txt", "2001:db8::1"), "--output=csv"]).await;
+    assert!(swept.contains("\n2001:db8::1,2,"), "{swept}");
+}

@@ -46,7 +46,7 @@ pub(super) async fn read_list(
     Input(List { list }): Input<List>,
 ) -> Reply<Json<Value>> {
     let read = move || {
-        let IndicatorList { indicators, rejected } =
+        let IndicatorList { indicators, rejected, .. } =
             IndicatorList::read(list.as_bytes()).map_err(ApiError::invalid)?;
         let describe = |it: &Indicator| json!({ "indicator": it.text, "kind": it.target.kind(), "query": it.to_expr().to_string() });
         Ok(Json(

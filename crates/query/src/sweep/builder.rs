@@ -4,13 +4,16 @@ use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
 
 use super::comments::{Comment, is_defanged};
-use super::entry::{has_shape, is_verbatim};
+use super::doubts::{Doubt, DoubtKind, Doubts};
+use super::entry::{has_shape, is_verbatim, refang};
 use super::hosts::{has_usual_ending, host, is_among, is_archive, is_file_name, is_lookalike};
 use super::layout::{Role, tidy, without_folder};
+use super::ranges::{Range, ranges_in};
 use super::shorthand::abbreviated_addresses;
 use super::spot::{holds_any, spot};
 use super::stix::{stix, stix_within};
 use super::{Indicator, Target, remarks};
+use crate::text::find_addresses;
 
 pub const MAX_INDICATORS: usize = 100_000;
 pub(super) const MAX_LIST_BYTES: usize = 64 << 20;
@@ -19,6 +22,8 @@ pub(super) const MAX_LIST_BYTES: usize = 64 << 20;
 pub struct IndicatorList {
     /// In the order listed, each once.
     pub indicators: Vec<Indicator>,
+    /// To be searched for too. Each has a [`Doubt`].
+    pub doubtful: Vec<Indicator>,
     /// To be shown: these were not searched for.
     pub rejected: Vec<Rejected>,
 }
@@ -29,6 +34,12 @@ pub struct Rejected {
     pub line: usize,
     pub text: String,
     pub reason: String,
+}
+
+impl Rejected {
+    pub(super) fn new(line: usize, text: &str, reason: String) -> Self {
+        Self { line, text: text.chars().take(200).collect(), reason }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -58,6 +69,9 @@ pub(super) type Added = Result<(), ListError>;
 pub(super) struct Builder {
     list: IndicatorList,
     seen: HashSet<Target>,
+    doubts: Doubts,
+    /// Whether the lines are rows of one width, so that a number after an address is another cell.
+    pub numbers_are_cells: bool,
     /// The line, or in JSON the item, that is being read.
     pub line: usize,
     /// Whether an entry other than plain text has come since this was last cleared.
@@ -81,11 +95,45 @@ impl Builder {
             Err(_) if holds_any(line) => self.add_among(line, Vec::new()),
             Err(reason) => self.add(Err((line, reason.to_owned()))),
         }?;
-        self.add_abbreviated_addresses(line, separator == Some(','))
+        self.add_abbreviated_addresses(line, separator.is_some_and(|it| it != '\t'))
     }
 
     fn add_abbreviated_addresses(&mut self, text: &str, is_row: bool) -> Added {
-        abbreviated_addresses(text, is_row).iter().try_for_each(|address| self.add(parse(address)))
+        for (address, is_sure) in abbreviated_addresses(text, is_row) {
+            if is_sure {
+                self.add(parse(&address))?;
+            } else if !(is_row && self.numbers_are_cells) {
+                self.doubt(&address, DoubtKind::Abbreviated);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn add_ranges_in(&mut self, text: &str) -> Added {
+        if is_verbatim(text) { Ok(()) } else { self.add_ranges(ranges_in(text)) }
+    }
+
+    pub fn add_ranges(&mut self, ranges: impl IntoIterator<Item = Range>) -> Added {
+        let reason =
+            "if it is a range, write it as a network, such as 10.0.0.0/24; only its ends were searched for";
+        ranges.into_iter().try_for_each(|range| match range {
+            Range::Sure(networks) => networks.iter().try_for_each(|it| self.add(parse(&it.to_string()))),
+            Range::Perhaps(text) => self.add(Err((&text, reason.to_owned()))),
+        })
+    }
+
+    fn doubt(&mut self, text: &str, kind: DoubtKind) {
+        if let Ok(indicator) = parse(text) {
+            self.doubts.add(indicator, Doubt { line: self.line, kind });
+        }
+    }
+
+    fn add_citations(&mut self, text: &str) {
+        spot(text, |found| {
+            if !is_lookalike(found) {
+                self.doubt(found, DoubtKind::Cited);
+            }
+        });
     }
 
     /// Somebody may have put an entry out of use, or written it as a heading.
@@ -100,7 +148,11 @@ impl Builder {
                 _ => is_address_or_hash(it) || it == text && !it.contains("://"),
             }
         });
-        if is_entry { self.add(Err((comment, "it stands in a comment".to_owned()))) } else { Ok(()) }
+        if is_entry {
+            return self.add(Err((comment, "it stands in a comment".to_owned())));
+        }
+        self.add_citations(text);
+        Ok(())
     }
 
     pub fn add_cell(&mut self, role: Role, cell: &str) -> Added {
@@ -131,7 +183,10 @@ impl Builder {
                 added
             }
             Role::Reference if is_defanged(cell) => self.add_cell(Role::Other, cell),
-            Role::Reference => self.add_spotted(cell, is_address_or_hash),
+            Role::Reference => {
+                self.add_citations(cell);
+                self.add_spotted(cell, is_address_or_hash)
+            }
         }
     }
 
@@ -239,22 +294,32 @@ impl Builder {
             Ok(it) if self.is_beside && it.target.kind() == "domain" && is_lookalike(&it.text) => {}
             Ok(indicator) => {
                 self.has_unmistakable |= indicator.target.kind() != "text";
+                if matches!(indicator.target, Target::Network(it) if it.is_single() && !it.is_ipv4()) {
+                    self.doubt_port(&refang(&indicator.text));
+                }
                 if self.seen.insert(indicator.target.clone()) {
                     self.list.indicators.push(indicator);
                 }
             }
-            Err((text, reason)) => self.list.rejected.push(Rejected {
-                line: self.line,
-                text: text.chars().take(200).collect(),
-                reason,
-            }),
+            Err((text, reason)) => self.list.rejected.push(Rejected::new(self.line, text, reason)),
         }
         let longest = self.list.indicators.len().max(self.list.rejected.len());
         if longest > MAX_INDICATORS { Err(ListError::TooLong) } else { Ok(()) }
     }
 
-    pub fn finish(self) -> Result<IndicatorList, ListError> {
+    fn doubt_port(&mut self, address: &str) {
+        find_addresses(address.as_bytes(), |found| {
+            if found.has_short_port && !address[..found.span.start].ends_with('[') {
+                self.doubt(&address[found.span], DoubtKind::BeforePort);
+            }
+        });
+    }
+
+    pub fn finish(mut self) -> Result<IndicatorList, ListError> {
         if !self.is_empty() {
+            let (doubtful, left_out) = self.doubts.finish(&self.seen);
+            self.list.doubtful = doubtful;
+            self.list.rejected.extend(left_out);
             return Ok(self.list);
         }
         Err(self.list.rejected.into_iter().next().map_or(ListError::Empty, ListError::AllRejected))

@@ -7,6 +7,7 @@ use serde::de::{DeserializeSeed, Deserializer, MapAccess, SeqAccess, Visitor};
 use super::builder::{Added, Builder};
 use super::hosts::is_among;
 use super::layout::Role;
+use super::ranges::{End, Ends};
 
 /// MISP's types of attribute that talk about the others.
 const COMMENTARY_TYPES: &str = "comment text other datetime";
@@ -38,7 +39,8 @@ impl Feed<'_> {
     fn add(&mut self, role: Role, text: &str) {
         if self.added.is_ok() {
             self.builder.line += usize::from(role <= Role::File || self.builder.line == 0);
-            self.added = self.builder.add_cell(role, text.trim());
+            self.added =
+                self.builder.add_cell(role, text.trim()).and_then(|()| self.builder.add_ranges_in(text));
         }
     }
 }
@@ -77,14 +79,21 @@ impl<'de> Visitor<'de> for Under<'_, '_> {
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut members: A) -> Result<Self::Value, A::Error> {
-        let (feed, mut strings) = (self.feed, Vec::new());
+        let (feed, mut strings, mut ends) = (self.feed, Vec::new(), Ends::default());
         let mut least = if self.role >= Role::Commentary { self.role } else { Role::Listed };
         while let Some(key) = members.next_key::<String>()? {
-            if feed.added.is_ok() && self.role != Role::Reference {
-                feed.added = feed.builder.add_title(&key);
+            if feed.added.is_ok() {
+                feed.added = match self.role {
+                    Role::Reference => feed.builder.add_cell(Role::Reference, &key),
+                    _ => feed.builder.add_title(&key),
+                };
             }
             let role = Role::of(&key).max(least);
-            match members.next_value_seed(Under { feed, role })? {
+            let value = members.next_value_seed(Under { feed, role })?;
+            if let Some(text) = value.as_ref().filter(|it| feed.added.is_ok() && it.len() < 64) {
+                feed.added = feed.builder.add_ranges(End::of(&key).and_then(|end| ends.with(end, text)));
+            }
+            match value {
                 Some(kind) if key == "type" && kind == "link" => least = Role::Reference,
                 Some(kind) if key == "type" && is_among(COMMENTARY_TYPES, &kind) => {
                     least = least.max(Role::Commentary)

@@ -1,13 +1,13 @@
 //! Where in a line of a list its indicators stand.
 
 use std::borrow::Cow;
-use std::net::Ipv4Addr;
 use std::sync::LazyLock;
 
 use regex::{Captures, Regex};
 
 use super::entry::{bare_title, has_shape};
 use super::hosts::{is_among, is_file_name, regex};
+use super::ranges::End;
 
 /// Titles of columns that hold indicators, with all but letters and digits removed.
 const INDICATOR_COLUMNS: &str = "indicator ioc iocvalue indicatorvalue observable value ip ipaddress address dstip \
@@ -37,7 +37,7 @@ pub(super) enum Role {
     Other,
     /// The same, and no title below it says otherwise.
     Commentary,
-    /// Only addresses and hashes.
+    /// Only addresses and hashes. The rest are citations.
     Reference,
 }
 
@@ -100,21 +100,6 @@ pub(super) fn json_member(line: &str) -> Option<(&str, String)> {
     Some((key, if has_no_text { String::new() } else { serde_json::from_str(value).ok()? }))
 }
 
-/// `10.1.2.0` beside `10.1.2.255` are the ends of a block. Each is given as a network, or else as a range.
-pub(super) fn blocks(line: &str) -> impl Iterator<Item = String> {
-    static ENDS: LazyLock<Regex> = LazyLock::new(|| {
-        regex(r#"(?-u)\b((?:[0-9]{1,3}\.){3}0)(?: to |"? ?[,;\t] ?"?)((?:[0-9]{1,3}\.){3}255)\b"#)
-    });
-    ENDS.captures_iter(line).filter_map(|ends| {
-        let (from, to) = (ends[1].parse::<Ipv4Addr>().ok()?, ends[2].parse::<Ipv4Addr>().ok()?);
-        let size = to.to_bits().checked_sub(from.to_bits()).filter(|size| *size < 1 << 24)? + 1;
-        Some(match size.is_power_of_two() && from.to_bits() % size == 0 {
-            true => format!("{from}/{}", 32 - size.ilog2()),
-            false => format!("{from}-{to}"),
-        })
-    })
-}
-
 /// The folder is often the one in which the list's author kept the sample.
 pub(super) fn without_folder(path: &str) -> &str {
     path.rsplit(['/', '\\']).next().unwrap_or(path)
@@ -130,6 +115,30 @@ pub(super) fn common_separator<'a>(lines: impl Iterator<Item = &'a str> + Clone)
     let enough = rows.clone().count().div_ceil(2).max(2);
     let rows_with = |separator| rows.clone().filter(|row| cells(row, separator).nth(1).is_some()).count();
     SEPARATORS.into_iter().find(|&separator| rows_with(separator) >= enough)
+}
+
+/// Whether there are several lines with commas, and all have as many.
+pub(super) fn has_even_rows<'a>(lines: impl Iterator<Item = &'a str>) -> bool {
+    let mut widths =
+        lines.filter(|line| !is_comment(line)).map(|line| cells(line, ',').count()).filter(|&it| it > 1);
+    let first = widths.next();
+    widths.try_fold(1, |rows, width| (Some(width) == first).then_some(rows + 1)).is_some_and(|rows| rows >= 3)
+}
+
+/// The titles of a header that names both ends of a range, whether or not it heads a [`Table`].
+pub(super) struct RangeColumns {
+    pub separator: char,
+    pub ends: Vec<Option<(End, bool)>>,
+}
+
+impl RangeColumns {
+    pub fn headed(line: &str) -> Option<Self> {
+        (line.len() <= MAX_HEADER_BYTES && !line.contains(['.', ':'])).then_some(())?;
+        let separator = SEPARATORS.into_iter().find(|&separator| line.contains(separator))?;
+        let ends = Vec::from_iter(cells(line, separator).map(End::of));
+        let has = |wanted| ends.iter().flatten().any(|&(end, _)| end == wanted);
+        (has(End::First) && has(End::Last)).then_some(Self { separator, ends })
+    }
 }
 
 impl Table {

@@ -2,11 +2,13 @@
 
 use super::builder::{Added, Builder, IndicatorList, ListError, MAX_LIST_BYTES};
 use super::comments::is_banner;
-use super::entry::{has_shape, is_verbatim};
+use super::entry::has_shape;
 use super::feeds;
 use super::layout::{
-    Role, Table, blocks, cells, common_separator, is_comment, is_rule, is_wrapping, json_member, tidy,
+    RangeColumns, Role, Table, cells, common_separator, has_even_rows, is_comment, is_rule, is_wrapping,
+    json_member, tidy,
 };
+use super::ranges::{End, Ends};
 use super::spot::holds_any;
 
 impl IndicatorList {
@@ -35,7 +37,9 @@ impl IndicatorList {
         let mut builder = Builder::default();
         for item in items {
             builder.line += 1;
-            builder.add_item(item.as_ref().trim())?;
+            let item = item.as_ref().trim();
+            builder.add_item(item)?;
+            builder.add_ranges_in(item)?;
         }
         builder.finish()
     }
@@ -50,6 +54,8 @@ fn read_lines(text: &str, builder: &mut Builder) -> Added {
     let mut separator = common_separator(lines.clone().map(|(_, it)| it.trim()).filter(|it| !it.is_empty()));
     let opening = lines.clone().map(|(_, it)| it.trim()).take_while(|it| it.is_empty() || is_comment(it));
     let has_banner = is_banner(opening);
+    builder.numbers_are_cells = separator == Some(',') && has_even_rows(lines.clone().map(|(_, it)| it));
+    let (mut range_columns, mut member_ends) = (None, Ends::default());
     let (mut table, mut follows_gap, mut is_first) = (None::<Table>, true, true);
     while let Some((number, line)) = lines.next() {
         let trimmed = line.trim();
@@ -64,10 +70,19 @@ fn read_lines(text: &str, builder: &mut Builder) -> Added {
         if let Some((key, text)) = json_member(trimmed) {
             builder.add_title(key)?;
             builder.add_cell(Role::of(key), text.trim())?;
+            builder.add_ranges_in(&text)?;
+            builder.add_ranges(End::of(key).and_then(|end| member_ends.with(end, &text)))?;
             continue;
         }
-        if !is_comment(trimmed) && !is_verbatim(trimmed) {
-            blocks(trimmed).try_for_each(|block| builder.add_item(&block))?;
+        let new_range_columns = RangeColumns::headed(line.trim_start_matches('#'));
+        let heads_ranges = new_range_columns.is_some();
+        range_columns = new_range_columns.or(range_columns);
+        if !is_comment(trimmed) {
+            builder.add_ranges_in(trimmed)?;
+            if let Some(RangeColumns { separator, ends: titles }) = &range_columns {
+                let (mut ends, row) = (Ends::default(), titles.iter().zip(cells(line, *separator)));
+                builder.add_ranges(row.filter_map(|(&end, cell)| ends.with(end?, cell)))?;
+            }
         }
         let next = lines.clone().map(|(_, it)| it).find(|it| !it.trim().is_empty()).unwrap_or_default();
         if let Some(names) = numbered_names(trimmed, next.trim()) {
@@ -86,7 +101,7 @@ fn read_lines(text: &str, builder: &mut Builder) -> Added {
                 }
                 table = (header.width() > 1 && header.lists_any()).then_some(header);
             }
-            _ if is_title => {}
+            _ if is_title || heads_ranges && table.is_none() && !holds_any(line) => {}
             _ if is_comment(trimmed) => builder.add_comment(trimmed, has_banner)?,
             (_, Some(known)) if known.has_row(line, followed_gap) => {
                 let row = known.row(line, &mut lines);

@@ -4,12 +4,14 @@ mod anchors;
 mod builder;
 mod comments;
 mod disguises;
+mod doubts;
 mod entry;
 mod feeds;
 mod hosts;
 mod layout;
 mod list;
 mod matcher;
+mod ranges;
 mod remarks;
 mod shorthand;
 mod spot;
@@ -20,6 +22,7 @@ mod url;
 use serde::{Deserialize, Serialize};
 
 pub use self::builder::{IndicatorList, ListError, MAX_INDICATORS, Rejected};
+pub use self::doubts::Doubt;
 pub use self::entry::refang;
 pub use self::url::{IndicatorMatcher, SweepBuffers, Url};
 use spoor_records::composed;
@@ -32,6 +35,8 @@ pub struct Indicator {
     /// As the user listed it.
     pub text: String,
     pub target: Target,
+    /// Set if it is no entry, and is reported only if it is seen.
+    pub doubt: Option<Doubt>,
 }
 
 /// Each matches exactly what its expression does in a search.
@@ -51,11 +56,11 @@ impl Indicator {
     /// Fails with the reason.
     pub fn parse(text: &str) -> Result<Self, String> {
         let text = text.trim();
-        Ok(Self { target: entry::target(&composed(text))?, text: text.to_owned() })
+        Ok(Self { target: entry::target(&composed(text))?, text: text.to_owned(), doubt: None })
     }
 
     pub fn memory_bytes(&self) -> usize {
-        size_of::<String>() + self.text.len() + self.target.memory_bytes()
+        size_of::<(String, Option<Doubt>)>() + self.text.len() + self.target.memory_bytes()
     }
 
     /// The search that finds the same lines.

@@ -8,6 +8,7 @@ use super::Indicator;
 use super::entry::{has_shape, is_verbatim, labelled, refang};
 use super::hosts::{has_usual_ending, host, is_among, is_file_name, regex};
 use super::layout::{QUOTES, Role, SEPARATORS, cells, without_folder};
+use super::ranges::DASHED;
 use super::spot::{SINKS, holds_any};
 
 /// A line of nothing but these words introduces a part of the list.
@@ -92,11 +93,9 @@ pub(super) fn entries(line: &str, separator: Option<char>) -> Result<Vec<&str>, 
 
 /// The addresses, names, URLs and hashes of a line, and its failed attempts at them.
 pub(super) fn with_shape(line: &str, separator: Option<char>) -> Vec<&str> {
-    static RANGE: LazyLock<Regex> =
-        LazyLock::new(|| regex(r"([0-9]+\.){3}[0-9]+ ?[-–] ?([0-9]+\.){3}[0-9]+"));
-    let words = RANGE.split(line).flat_map(|part| words(part, separator));
+    let words = DASHED.split(line).flat_map(|part| words(part, separator));
     let mut found: Vec<&str> = words.filter(|item| has_shape(item)).collect();
-    found.extend(RANGE.find_iter(line).map(|range| range.as_str()));
+    found.extend(DASHED.find_iter(line).map(|range| range.as_str()));
     if matches!(found[..], [first, _, ..] if SINKS.contains(&first)) {
         found.remove(0);
     }

@@ -10,32 +10,36 @@ use super::hosts::regex;
 /// A single number that is further from the address than this is more likely a port or a count.
 const FURTHEST_NEIGHBOUR: u8 = 9;
 
-/// Each of them in full. In a row that commas divide, numbers are other cells unless they count on.
-pub(super) fn abbreviated_addresses(text: &str, is_row: bool) -> Vec<String> {
+/// Each of them in full, with whether it is surely meant. In a row that commas divide, only numbers that count on are.
+pub(super) fn abbreviated_addresses(text: &str, is_row: bool) -> Vec<(String, bool)> {
     static RUN: LazyLock<Regex> = LazyLock::new(|| {
         regex(concat!(
-            r"(?-u:\b)(?<network>(?:[0-9]{1,3}\.){3})",
-            r"(?<ends>[0-9]{1,3}(?:(?:/\.?[0-9]{1,3}){2,}|(?:, ?\.?[0-9]{1,3})+))(?:$|[\s,;)\]]|\.(?:\s|$))",
+            r"(?-u:\b)(?<network>(?:[0-9]{1,3}\.){3})(?<ends>[0-9]{1,3}",
+            r"(?:(?:/\.?[0-9]{1,3}){2,}|(?:(?:[,;] ?|,? (?:and|or) | ?[&+] ?)\.?[0-9]{1,3}|[ /]\.[0-9]{1,3})+))",
+            r"(?:$|[\s,;)\]]|\.(?:\s|$))",
         ))
     });
-    if !text.contains([',', '/']) || is_verbatim(text) {
+    if !text.contains([',', '/', ';', '&', '+', ' ']) || is_verbatim(text) {
         return Vec::new();
     }
     let (text, mut addresses) = (refang(text), Vec::new());
     for run in RUN.captures_iter(&text) {
-        let is_in_url = text[..run.get_match().start()].ends_with(['/', '.', '@', '=']);
-        let ends = run["ends"].split([',', '/']).map(|it| it.trim_start_matches([' ', '.']).parse::<u8>());
-        let Ok(ends) = ends.collect::<Result<Vec<_>, _>>() else { continue };
-        let longest_step = match (is_row && run["ends"].contains(','), ends.len()) {
-            (true, 2) => continue,
+        let is_in_url = text[..run.get_match().start()].ends_with(['/', '.', '@']);
+        let ends = run["ends"]
+            .split(|c: char| !c.is_ascii_digit())
+            .filter(|it| !it.is_empty())
+            .map(str::parse::<u8>);
+        let Some(ends) = ends.collect::<Result<Vec<_>, _>>().ok().filter(|_| !is_in_url) else { continue };
+        let longest_step = match (is_row && run["ends"].contains([',', ';']), ends.len()) {
+            (true, 2) => 0,
             (true, _) => 1,
             (false, 2) => FURTHEST_NEIGHBOUR,
             (false, _) => u8::MAX,
         };
         let rises = |[from, to]: &[u8; 2]| from < to && to - from <= longest_step;
-        if !is_in_url && ends.array_windows().all(rises) {
-            addresses.extend(ends.iter().map(|end| format!("{}{end}", &run["network"])));
-        }
+        let is_sure = run["ends"].matches('.').count() + 1 == ends.len() || ends.array_windows().all(rises);
+        let address = |(end, at)| (format!("{}{end}", &run["network"]), is_sure || at == 0);
+        addresses.extend(ends.iter().zip(0..).map(address));
     }
     addresses
 }

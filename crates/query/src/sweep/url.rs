@@ -52,14 +52,18 @@ fn is_bare(path: &Target) -> bool {
     matches!(path, Target::Word(path) if path.starts_with('/'))
 }
 
+fn name_of(host: &Target) -> Option<String> {
+    match host {
+        Target::Domain(name) | Target::Word(name) => Some(name.clone()),
+        Target::Network(address) => Some(address.to_string()),
+        Target::Url(_) | Target::Mac(..) => None,
+    }
+}
+
 /// Fails where the host stands only in URLs with paths of their own, such as a referrer. A path elsewhere in that
 /// record is another host's.
 fn stands_apart(hosts: &[Target]) -> Expr {
-    let name = |host: &Target| match host {
-        Target::Domain(name) | Target::Word(name) => Some(regex_syntax::escape(name)),
-        Target::Network(address) => Some(regex_syntax::escape(&address.to_string())),
-        Target::Url(_) | Target::Mac(..) => None,
-    };
+    let name = |host: &Target| name_of(host).map(|name| regex_syntax::escape(&name));
     let host = format!("({})(:[0-9]+)?", Vec::from_iter(hosts.iter().filter_map(name)).join("|"));
     let regex = |regex| Expr::anywhere(Test::Regex(regex));
     Expr::any([
@@ -80,6 +84,12 @@ impl Url {
 
     pub(super) fn parts(&self) -> impl Iterator<Item = &Target> {
         self.hosts.iter().chain(&self.paths).chain(&self.queries)
+    }
+
+    /// As text, and as a target that is found wherever the URL is.
+    pub(super) fn host(&self) -> (String, Target) {
+        let text = self.hosts.first().and_then(name_of).unwrap_or_default();
+        (text, Target::Url(Self { hosts: self.hosts.clone(), paths: Vec::new(), queries: Vec::new() }.into()))
     }
 
     pub(super) fn is_only_host(&self) -> bool {

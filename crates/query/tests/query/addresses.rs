@@ -5,9 +5,12 @@ use std::net::Ipv6Addr;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use spoor_model::{BlockInfo, TimeRange, Timestamp};
 use spoor_query::text::{find_addresses, to_ip};
+use spoor_query::{Indicator, IndicatorMatcher, SweepBuffers};
+use spoor_records::{BlockReader, Parser, loose_file};
 
-use crate::fixture::{joined, pick};
+use crate::fixture::{joined, matches_in, pick};
 
 fn found_in(text: &str) -> BTreeSet<String> {
     let mut all = BTreeSet::new();
@@ -91,5 +94,29 @@ fn every_spelling_of_ipv6_is_found() {
             expected.extend(before.parse::<Ipv6Addr>().map(|it| it.to_canonical().to_string()));
         }
         assert_eq!(found_in(&text), expected, "{text}");
+    }
+}
+
+/// Its index has only the longer address, and an answer must not depend on whether the index or the block gave it.
+#[test]
+fn a_block_of_an_earlier_release_matches_as_it_was_indexed() {
+    let (line, mut checksum) = (b"from 2001:db8::1:443\n", flate2::Crc::new());
+    checksum.update(line);
+    let info = BlockInfo {
+        file: loose_file("log", Timestamp::from_seconds(1_780_000_000)),
+        first_record: 1,
+        records: 1,
+        bytes: line.len() as u32,
+        time: TimeRange::ALL,
+        raw: 0..line.len() as u64,
+        resume: [b"\x03\x00", &checksum.sum().to_le_bytes()[..], b"\0\0\n\0\x01\0\0\0\0\0\0"].concat(),
+    };
+    let (mut reader, mut parser) = (BlockReader::default(), Parser::default());
+    let block = reader.open(&info, line, &[]).unwrap();
+    let record = parser.parse(&block, block.records().next().unwrap());
+    for (address, lines) in [("2001:db8::1", 0), ("2001:db8::1:443", 1)] {
+        let listed = [Indicator::parse(address).unwrap()];
+        assert_eq!(matches_in(&listed[0].to_expr(), &block).len(), lines);
+        assert_eq!(IndicatorMatcher::new(&listed).find(&record, &mut SweepBuffers::default()).len(), lines);
     }
 }

@@ -1,6 +1,6 @@
 //! Lists as feeds publish them and analysts paste them: nothing is lost, and nothing is reported for nothing.
 
-use spoor_query::{IndicatorList, IndicatorMatcher, Matcher, SweepBuffers};
+use spoor_query::{IndicatorList, IndicatorMatcher, MAX_INDICATORS, Matcher, SweepBuffers};
 
 use crate::fixture::for_each_record;
 
@@ -26,7 +26,12 @@ fn matches(query: &str, line: &str) -> bool {
 
 fn is_no_all_clear(list: &str, line: &str) -> bool {
     let list = read(list);
-    finds(&list, line) || !list.rejected.is_empty()
+    finds(&list, line) || doubts(&list, line) || !list.rejected.is_empty()
+}
+
+/// Whether the line makes the sweep report something that is no entry.
+fn doubts(list: &IndicatorList, line: &str) -> bool {
+    finds(&IndicatorList { indicators: list.doubtful.clone(), ..IndicatorList::default() }, line)
 }
 
 #[test]
@@ -189,23 +194,109 @@ fn an_ipv6_address_is_found_before_a_short_port() {
 }
 
 #[test]
-#[ignore = "known issue: a sweep passes over a plain URL that its list gives as a citation"]
-fn known_issue_sweep_passes_over_citations() {
-    assert!(is_no_all_clear("ip,reference\n10.1.2.3,http://evil.example/a", "GET http://evil.example/a"));
-}
-
-#[test]
-#[ignore = "known issue: of a range in two columns or joined by `to` that is no whole block, a sweep searches only for the ends"]
-fn known_issue_sweep_takes_range_for_its_ends() {
-    for list in ["start_ip,end_ip\n203.0.113.5,203.0.113.40", "203.0.113.1 to 203.0.113.20"] {
-        assert!(is_no_all_clear(list, "from 203.0.113.9"), "{list}");
+fn a_citation_is_reported_if_a_line_holds_it() {
+    for list in [
+        "ip,reference\n10.1.2.3,http://evil.example/a",
+        "ip,ref\n10.1.2.3,evil.example",
+        "10.1.2.3\n# Reference: http://evil.example/a",
+        "# Blocklist of hosts that evil.example uses\n10.1.2.3",
+        r#"[{"type": "link", "value": "http://evil.example/a"}, {"value": "10.1.2.3"}]"#,
+        r#"{"ip": "10.1.2.3", "references": {"evil.example": 1}}"#,
+        r#"{"ip": "10.1.2.3", "external_references": [{"url": "http://evil.example/a"}]}"#,
+    ] {
+        let read = read(list);
+        assert!(doubts(&read, "GET http://evil.example/a") && !doubts(&read, "10.1.2.3 a.example"), "{list}");
+        assert!(read.indicators.len() == 1 && read.rejected.is_empty(), "{list}: {read:?}");
     }
 }
 
 #[test]
-#[ignore = "known issue: a sweep takes last numbers after an address for ports or counts if they fall, or one stands alone and far from it"]
-fn known_issue_sweep_misses_abbreviated_addresses() {
-    for list in ["192.0.2.30,77", "192.0.2.90,77,12"] {
-        assert!(is_no_all_clear(list, "from 192.0.2.77"), "{list}");
+fn citations_take_no_room_from_a_full_list() {
+    let list = |link: fn(usize) -> String| {
+        let rows =
+            (0..MAX_INDICATORS).map(|n| format!("{n:032x},{}\n", if n < 1100 { link(n) } else { "".into() }));
+        read(&format!("md5,reference\n{}", rows.collect::<String>()))
+    };
+    let one_host = list(|n| format!("https://feed.example/{n}"));
+    assert!(one_host.rejected.is_empty() && doubts(&one_host, "GET https://feed.example/1099"));
+    let many_hosts = list(|n| format!("https://h{n}.example/a"));
+    assert_eq!((many_hosts.indicators.len(), many_hosts.rejected.len()), (MAX_INDICATORS, 1));
+}
+
+#[test]
+fn a_range_is_searched_whole() {
+    for list in [
+        "start_ip,end_ip\n203.0.113.5,203.0.113.40",
+        "EndAddress;owner;StartAddress\n203.0.113.40;x;203.0.113.5",
+        "| First IP | Last IP |\n|---|---|\n| 203.0.113[.]5 | 203.0.113[.]40 |",
+        "url,start,end\na.example,203.0.113.5,203.0.113.40",
+        "203.0.113.5 through 203.0.113.40",
+        "203.0.113.5..203.0.113.40",
+        "Scanning range 203.0.113.5 to 203.0.113.40",
+        r#"[{"startAddress": "203.0.113.5", "endAddress": "203.0.113.40"}]"#,
+        r#"["203.0.113.5 ~ 203.0.113.40"]"#,
+        "\"start\": \"203.0.113.5\",\n\"end\": \"203.0.113.40\",",
+    ] {
+        let read = read(list);
+        let found = (0..=255).filter(|n| finds(&read, &format!("from 203.0.113.{n}")));
+        assert!(found.eq(5..=40) && read.rejected.is_empty(), "{list}: {read:?}");
     }
+    for list in ["start,end\n2001:db8::5,2001:db8::1:0", "2001:db8::,2001:db8::ffff"] {
+        assert!(finds(&read(list), "from 2001:db8::aa") && !finds(&read(list), "2001:db8::1:1"), "{list}");
+    }
+}
+
+#[test]
+fn what_may_be_a_range_is_reported() {
+    for list in [
+        "203.0.113.1 to 203.0.113.20",
+        "from,to\n203.0.113.1,203.0.113.20",
+        "Hosts between 203.0.113.1 and 203.0.113.20",
+        "203.0.113[.]1 — 203.0.113[.]20",
+        "203.0.113[.]1 - 203.0.113[.]20\na.example",
+        "2001:db8::1 - 2001:db8::ff",
+        "2001:db8::1-2001:db8::ff",
+    ] {
+        assert!(is_no_all_clear(list, "from 203.0.113.9 or 2001:db8::9"), "{list}: {:?}", read(list));
+    }
+    for list in [
+        "from 10.1.2.3 to 203.0.113.20",
+        "203.0.113.1,203.0.113.20",
+        "203.0.113.1 and 203.0.113.20",
+        "src_ip,dst_ip\n203.0.113.1,203.0.113.20",
+        "ip,first_seen,last_seen\n203.0.113.1,2026-01-01,2026-01-02",
+        "text:203.0.113.1 through 203.0.113.20",
+    ] {
+        assert!(!is_no_all_clear(list, "from 203.0.113.9"), "{list}: {:?}", read(list));
+    }
+}
+
+#[test]
+fn a_number_that_may_end_an_address_is_reported_if_a_line_holds_that() {
+    for list in [
+        "192.0.2.30,77",
+        "192.0.2.90,77,12",
+        "a.example\n192.0.2.90/77/12",
+        "192.0.2.30;77",
+        "C2: 192.0.2.90 and 77",
+        "192.0.2.30,77\n198.51.100.1,9",
+        "192.0.2.30,77\n198.51.100.1,9,4\n198.51.100.70,3",
+        "ip,note\n\"192.0.2.30,77\",x",
+    ] {
+        assert!(doubts(&read(list), "from 192.0.2.77"), "{list}: {:?}", read(list));
+    }
+    for list in ["192.0.2.90, .77", "192.0.2.90 and .77", "192.0.2.90, .12 & .77"] {
+        assert!(finds(&read(list), "from 192.0.2.77"), "{list}: {:?}", read(list));
+    }
+    for list in
+        ["192.0.2.30,77\n198.51.100.1,80\n198.51.100.2,22", "ip,port\n192.0.2.30,77", "192.0.2.30,77,443"]
+    {
+        assert!(!is_no_all_clear(list, "from 192.0.2.77"), "{list}: {:?}", read(list));
+    }
+}
+
+#[test]
+fn a_listed_ipv6_address_may_have_a_short_port() {
+    assert!(doubts(&read("2001:db8::1:443"), r#"{"ip": "2001:db8::1", "port": 443}"#));
+    assert!(read("[2001:db8::1:443]:80").doubtful.is_empty());
 }

@@ -158,6 +158,13 @@ async fn reports(session: &mut Session<'_>, indicators: &[Indicator]) -> Result<
     let total = merge_all(session, Outcome::default()).await?;
     for (number, indicator) in (0..).zip(indicators) {
         let seen = total.seen.get(&number);
+        if let Some(doubt) = indicator.doubt {
+            if let Some(seen) = seen {
+                let event = Event::Rejected(doubt.report(&indicator.text, seen.lines));
+                session.send(event, 2 * indicator.text.len()).await?;
+            }
+            continue;
+        }
         let sources = seen.iter().flat_map(|seen| &seen.sources);
         let mut sources: Vec<_> =
             sources.map(|source| session.gather.selection.name(*source).to_string()).collect();
@@ -183,6 +190,7 @@ async fn reports(session: &mut Session<'_>, indicators: &[Indicator]) -> Result<
             session.send(event, 2 * indicator.text.len()).await?;
         }
     }
-    session.sent = total.seen.len() as u64;
+    session.sent =
+        total.seen.keys().filter(|&&number| indicators[number as usize].doubt.is_none()).count() as u64;
     Ok(())
 }

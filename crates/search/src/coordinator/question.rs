@@ -164,7 +164,10 @@ impl Question {
     ) -> Result<Self, SearchError> {
         let scope = Scope::new(request.from, request.to, request.sources, request.default_sources)?;
         let of = |indicators: Vec<Indicator>, must_scan: bool| Self {
-            text: format!("(a sweep of {} indicators)", indicators.len()),
+            text: format!(
+                "(a sweep of {} indicators)",
+                indicators.iter().filter(|it| it.doubt.is_none()).count()
+            ),
             must_scan,
             scan_limit: request.max_scan_bytes.unwrap_or(local.config.scan_limit_bytes),
             lane: if must_scan || indicators.len() > MOST_INDICATORS_OF_A_HUNT {
@@ -178,7 +181,8 @@ impl Question {
         };
         let scans: Vec<bool> =
             indicators.iter().map(|it| Plan::new(&it.to_index_expr()).must_scan()).collect();
-        if !scans.contains(&true) || !scans.contains(&false) {
+        let all_entries_scan = indicators.iter().zip(&scans).all(|(it, &scans)| scans || it.doubt.is_some());
+        if !scans.contains(&true) || all_entries_scan {
             return Ok(of(indicators, scans.contains(&true)));
         }
         if let Some(limit) = request.max_scan_bytes {
