@@ -4,6 +4,8 @@
 
 **Cause.** The text is as good a query as a list, and the page sweeps too only where the query finds nothing.
 
-**Open.** No fix was tried. Sweeping always would put a second answer under every query of several lines. "Sweep as a list" overrules the guess.
+**Fix.** Two or more lines of indicators with no operator are swept whatever the query finds, and the sweep is shown above its lines.
 
-**Test.** `known_issue_list_that_matches_as_a_query_is_not_swept` in `crates/node/page/test/lists.test.js`.
+**Cost.** Such a query, if it was meant as one, has a second answer and its lookups.
+
+**Test.** `crates/node/page/test/lists.test.js`, "lines that find something together are also swept".

@@ -7,6 +7,7 @@ A file that no listing had missed yet was counted with no hatching.
 
 **Fix.** It counts from the index first. It then reads the lines if there are at most 2,000, or 100,000 where files are known to be gone.
 Otherwise, or if that is refused, it keeps the index's count and says that this may hold deleted files. So a search with 201 to 2,000 matches
-now reads them all. Larger counts are still not hatched: for that the node would have to give the time ranges of its gone files.
+now reads them all. A larger count is hatched at the times of the source's gone files, which `GET /files` now gives. Until a listing has missed a file,
+only reading shows it, and a larger count is that of the index.
 
-**Test.** `counts.test.js`, where `known_issue_large_count_is_not_hatched` shows what is left.
+**Test.** `counts.test.js`.

@@ -31,7 +31,7 @@ export function histogram(zoom) {
    * @param {import("./timeline.js").Timeline} timeline
    * @param {import("./api.js").Uncovered[]} unreadable where lines could not be read, though the index may count them
    */
-  function draw({ points, range: [from, to], uncovered, mayHoldLost }, unreadable = []) {
+  function draw({ points, range: [from, to], uncovered, lost = [] }, unreadable = []) {
     const step = stepFor(to - from);
     const floor = (/** @type {number} */ at) => Math.floor(at / step) * step;
     [start, end] = [floor(from), floor(to - 1) + step];
@@ -44,7 +44,17 @@ export function histogram(zoom) {
       bar.style.height = `${(lines / peak) * 80}%`;
       return bar;
     });
-    const hatched = new Map([...uncovered, ...unreadable].map((gap) => [gapText(gap), gap]));
+    const known = [...uncovered, ...unreadable];
+    const isKnown = (/** @type {import("./api.js").Uncovered} */ { source, from, to }) =>
+      known.some(
+        (it) =>
+          it.source === source &&
+          Date.parse(it.from) <= Date.parse(from) &&
+          Date.parse(it.to) >= Date.parse(to),
+      );
+    const hatched = new Map(
+      [...known, ...lost.filter((it) => !isKnown(it))].map((gap) => [gapText(gap), gap]),
+    );
     const gaps = [...hatched.values()].map((gap) =>
       band("uncovered", Date.parse(gap.from), Date.parse(gap.to), `${gap.source}: ${gap.reason}`),
     );
@@ -65,7 +75,7 @@ export function histogram(zoom) {
         ? "in what was covered"
         : unreadable.length
           ? "indexed, of which some cannot be read"
-          : mayHoldLost
+          : lost.length
             ? "indexed, of which some may be in deleted files"
             : "in all";
     fill(

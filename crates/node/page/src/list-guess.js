@@ -29,6 +29,9 @@ const linesOf = (text) =>
 /** @param {string} line */
 const hasOperator = (line) => OPERATOR_AT_AN_END.test(line) || EXCLUSION.test(line);
 
+/** The lines of one quoted value are no list. @param {string} text */
+export const withValuesOnOneLine = (text) => text.replace(/"[^"]*"/g, (it) => it.replace(/[\r\n]/g, " "));
+
 /** Whether it may have been meant as a list, however it was run. @param {string} text */
 export function mayBeList(text) {
   return linesOf(text).filter((line) => INDICATOR.test(line) && !hasOperator(line)).length > 1;

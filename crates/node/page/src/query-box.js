@@ -3,7 +3,7 @@
 import { call, Refusal } from "./api.js";
 import { button, fill, h, sentence } from "./dom.js";
 import { counted, scanCost } from "./format.js";
-import { isList } from "./list-guess.js";
+import { isList, withValuesOnOneLine } from "./list-guess.js";
 
 const PAUSE_BEFORE_CHECK_MS = 250;
 const MIRRORED_CHARACTERS_MAX = 4000;
@@ -79,11 +79,7 @@ export function queryBox(initial, initialIsList, scope, submit, signal) {
   }
 
   input.oninput = () => {
-    // The lines of one quoted value are no list.
-    const outside = holdsList
-      ? input.value
-      : input.value.replace(/"[^"]*"/g, (it) => it.replaceAll("\n", " "));
-    holdsList = isList(outside, holdsList);
+    holdsList = isList(holdsList ? input.value : withValuesOnOneLine(input.value), holdsList);
     fill(mirror, `${input.value.slice(0, MIRRORED_CHARACTERS_MAX)} `);
     clearTimeout(timer);
     timer = setTimeout(check, PAUSE_BEFORE_CHECK_MS);

@@ -4,7 +4,7 @@ import { answer, missing } from "./api.js";
 import { button, fill, h, moreButton, showFailure } from "./dom.js";
 import { exportAnswer } from "./export.js";
 import { histogram } from "./histogram.js";
-import { isList, mayBeList } from "./list-guess.js";
+import { isList, mayBeList, withValuesOnOneLine } from "./list-guess.js";
 import { queryBox } from "./query-box.js";
 import { asQuery } from "./query-text.js";
 import { Results, TABLE_ROWS_MAX } from "./results.js";
@@ -90,18 +90,18 @@ export function searchView(main, params, signal) {
     if (!isPlain && !state.to) newestLog ??= newestTime(request, signal);
     return isSweep ? {} : { limit: isPlain ? PAGE_LINES : TABLE_ROWS_MAX };
   }
-  /** List or query is a guess, and a list that runs as a query finds nothing. */
+  /** List or query is a guess, and a list that runs as a query misses the lines that hold only some of it. */
   function sweepToo() {
     const swept = new Results(here, signal);
+    const parts = [h("div", "bar outcome", swept.outcome), swept.notice, swept.body];
     const why =
       "No line holds all of these at once. For a list of indicators that is no all-clear, so here is each by itself.";
-    fill(
-      results.body,
-      h("div", "empty", why),
-      h("div", "bar outcome", swept.outcome),
-      swept.notice,
-      swept.body,
-    );
+    if (results.lines.length) {
+      const other =
+        "The lines below hold all of these at once. In case this is a list, here is each by itself.";
+      main.querySelector(".swept")?.remove();
+      results.notice.after(h("div", "swept", h("div", "bar quiet", other), ...parts));
+    } else fill(results.body, h("div", "empty", why), ...parts);
     const run = () => swept.run("sweep", { list: query, ...requestScope(state) }, run);
     run();
   }
@@ -116,7 +116,7 @@ export function searchView(main, params, signal) {
     }
     const { outline } = results;
     if (!outline || outline.stages) return;
-    if (!results.lines.length && mayBeList(query)) sweepToo();
+    if (!cursor && mayBeList(results.lines.length ? withValuesOnOneLine(query) : query)) sweepToo();
     if (counted) return chart.draw(counted, missing(results));
     if (!results.lines.length && !results.uncovered.length) return chart.element.remove();
     const ofLines = timelineOfLines(outline, results.lines, results.uncovered);

@@ -1,6 +1,6 @@
 // Gets the counts that the histogram draws.
 
-import { answer, missing, needsScan, Refusal } from "./api.js";
+import { answer, list, missing, needsScan, Refusal } from "./api.js";
 import { stepFor } from "./histogram.js";
 import { someReport } from "./status.js";
 
@@ -8,11 +8,12 @@ const DAY_MS = 86400e3;
 /** Nobody asked for the histogram, so it reads no more lines than these. */
 const READ_LINES_MAX = 2000;
 const READ_LINES_MAX_AFTER_A_LOSS = 100_000;
+const GONE_FILES_MAX = 10_000;
 
 /**
  * @typedef {import("./query-text.js").Outline} Outline
  * @typedef {{points: [number, number][], range: [number, number], uncovered: import("./api.js").Uncovered[],
- *   mayHoldLost?: boolean}} Timeline
+ *   lost?: import("./api.js").Uncovered[]}} Timeline `lost` is where the count may hold lines of deleted files
  */
 
 /** The search's range, or where it has none, the matches'. @param {Outline} outline @param {[number, number][]} points @param {number} step */
@@ -54,16 +55,45 @@ export async function countTimeline(request, outline, ofLines, scans, signal) {
   const firstStep = outline.from ? stepOf(ofLines) : DAY_MS;
   const first = await countBy(firstStep);
   const step = Math.min(stepOf(first), firstStep);
-  const hasLostFiles = (await someReport(signal)).status?.sources.some(
+  const withLosses = ((await someReport(signal)).status?.sources ?? []).filter(
     (/** @type {any} */ { name, files_gone }) => files_gone > 0 && (request.sources?.includes(name) ?? true),
   );
-  // The index also counts the lines of deleted files. Only reading the lines tells where those are.
+  // The index also counts the lines of deleted files. Only reading the lines tells which matches those are.
   const total = first.points.reduce((sum, [, lines]) => sum + lines, 0);
-  if (!scans && total <= (hasLostFiles ? READ_LINES_MAX_AFTER_A_LOSS : READ_LINES_MAX)) {
+  if (!scans && total <= (withLosses.length ? READ_LINES_MAX_AFTER_A_LOSS : READ_LINES_MAX)) {
     const read = await countBy(step, "count(@raw) as count").catch((error) => {
       if (!(error instanceof Refusal)) throw error;
     });
     if (read && !read.uncovered.some(needsScan)) return read;
   }
-  return { ...(step < firstStep ? await countBy(step) : first), mayHoldLost: hasLostFiles && !scans };
+  const counted = step < firstStep ? await countBy(step) : first;
+  const lost = await Promise.all(
+    withLosses.map((/** @type {any} */ { name }) => lostTimes(name, counted.range, signal)),
+  );
+  return { ...counted, lost: lost.flat() };
+}
+
+/**
+ * Where in the range the source has deleted files, with neighbours joined.
+ * @param {string} source @param {[number, number]} range @param {AbortSignal} signal
+ * @returns {Promise<import("./api.js").Uncovered[]>}
+ */
+async function lostTimes(source, [start, end], signal) {
+  const asked = new URLSearchParams({ state: "gone", source, limit: String(GONE_FILES_MAX) });
+  const files = await list(`files?${asked}`, { signal });
+  const times = files.flatMap(({ unreadable: it }) => (it ? [[it.from, it.to].map(Date.parse)] : []));
+  // Those that were not listed may be anywhere.
+  if (files.length === GONE_FILES_MAX) times.push([start, end]);
+  /** @type {number[][]} */
+  const joined = [];
+  for (const [from, to] of times.sort(([a], [b]) => a - b)) {
+    const last = joined.at(-1);
+    if (from >= end || to < start) continue;
+    if (last && from - last[1] < stepFor(end - start) / 2) last[1] = Math.max(last[1], to);
+    else joined.push([from, to]);
+  }
+  return joined.map((bounds) => {
+    const [from, to] = bounds.map((at) => new Date(at).toISOString());
+    return { source, from, to, reason: "log files of this time were deleted" };
+  });
 }

@@ -71,6 +71,8 @@ test("the text filter finds what a line says once it is decoded", async () => {
     await open("alerts", { rule: "grave", words });
     await first("Grave");
   }
+  await open("alerts", { rule: "grave", words: "Josef" });
+  await page.getByText("No such alert").waitFor();
 });
 
 test("a stalled request is reported, and does not stop the view", async (context) => {

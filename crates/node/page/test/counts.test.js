@@ -53,8 +53,17 @@ test("a deleted file is hatched before a listing has missed it", async (context)
   assert.equal(await page.locator(".histogram .uncovered").count(), 1);
 });
 
-test("known_issue_large_count_is_not_hatched", { todo: true }, async () => {
+test("a count that is too large to read is hatched where files were deleted", async () => {
   await open("search", { q: "*", sources: "large" });
   await page.locator(".peak", { hasText: /^100,00\d / }).waitFor();
-  assert.equal(await page.locator(".histogram .uncovered").count(), 1);
+  const hatched = page.locator(".histogram .uncovered");
+  assert.match(await hatched.getAttribute("title"), /^large: .*deleted/);
+  const [gap, bar] = await Promise.all(
+    [hatched, page.locator(".bucket").last()].map((it) => it.boundingBox()),
+  );
+  assert.ok(gap.width > 0 && gap.x + gap.width < bar.x, JSON.stringify([gap, bar]));
+
+  await open("search", { q: "*", sources: "large", from: minute(-60) });
+  await page.locator(".peak", { hasText: /^100,001 in all/ }).waitFor();
+  assert.equal(await hatched.count(), 0);
 });

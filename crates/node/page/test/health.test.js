@@ -21,6 +21,15 @@ test("health is not called well while the node does not answer", async (context)
   assert.equal(await allWell().count(), 0);
 });
 
+test("health is not called well while the node hangs", async (context) => {
+  await open("health");
+  await allWell().waitFor();
+  await page.route(STATUS, () => {});
+  context.after(() => page.unrouteAll({ behavior: "ignoreErrors" }));
+  await page.getByRole("alert").getByText("node is hung").waitFor();
+  assert.equal(await allWell().count(), 0);
+});
+
 test("an index that cannot be written is not blamed on the logs", async (context) => {
   await page.route(STATUS, async (route) => {
     const json = await (await route.fetch()).json();

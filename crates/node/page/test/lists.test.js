@@ -1,7 +1,8 @@
 // A list is never answered as one query that finds nothing, and a query is not taken for a list.
 
+import assert from "node:assert/strict";
 import { test } from "node:test";
-import { addSource, jsonLines, open, outcome, page, paste, setUp } from "./rig.js";
+import { addSource, jsonLines, notice, open, outcome, page, paste, rows, setUp } from "./rig.js";
 
 setUp(() =>
   addSource("app", {
@@ -38,13 +39,26 @@ test("a query of several lines stays one, however many addresses it holds", asyn
     await outcome("Complete");
     await page.locator(".reading", { hasText: "Read as" }).waitFor();
     await outcome("Complete · 1 line");
+    assert.equal(await page.locator(".swept").count(), 0);
   }
 });
 
-test("known_issue_list_that_matches_as_a_query_is_not_swept", { todo: true }, async () => {
+test("lines that find something together are also swept", async () => {
   await open("search");
   await paste("dst=10.0.0.3\nsite=evil.example");
   await page.getByLabel("Query").press("Enter");
-  await outcome("Complete");
-  await page.locator(".outcome", { hasText: "2 of 2 indicators seen" }).waitFor({ timeout: 2000 });
+  await outcome("Complete · 1 line");
+  await outcome("2 of 2 indicators seen");
+  const site = page.locator(".swept tr", { hasText: "evil.example" });
+  assert.equal(await site.locator('td[data-column="Lines"]').innerText(), "2");
+  assert.equal(await rows().count(), 1);
+});
+
+test("a citation that was seen is named, and one that was not is no gap", async () => {
+  const list = (/** @type {string} */ cited) => ({ q: `ip,reference\n192.0.2.1,${cited}`, as: "list" });
+  await open("search", list("blog.example"));
+  await outcome("Complete · 0 of 1 indicator seen");
+  await open("search", list("evil.example"));
+  await outcome("Partial · 0 of 1 indicator seen");
+  await notice(/evil.example.*2 lines hold it/);
 });

@@ -115,6 +115,10 @@ fn describe(source: &str, entry: FileEntry) -> Value {
     let state = if FileState::Failed.holds(&entry) { "failed" } else { "indexed" };
     let (name, lost) = (entry.name().to_owned(), if entry.is_displaced() { "replaced" } else { "deleted" });
     let FileEntry { file, outcome, facts, .. } = entry;
+    let unreadable = match outcome {
+        FileOutcome::Indexed { time, .. } if facts.gone && !facts.copied && !time.is_empty() => Some(time),
+        _ => None,
+    };
     let (records, error, warning) = match outcome {
         FileOutcome::Indexed { records, warning, .. } => (records, facts.cut_short, warning),
         FileOutcome::Failed { cause, .. } => (0, Some(cause), None),
@@ -129,6 +133,9 @@ fn describe(source: &str, entry: FileEntry) -> Value {
         [dismissed, facts.gone.then_some(gone), duplicate, kept, warning].into_iter().flatten().collect();
     if let Some(error) = error.filter(|_| !facts.dismissed) {
         file["error"] = error.into();
+    }
+    if let Some(time) = unreadable {
+        file["unreadable"] = json!({ "from": time.from, "to": time.to });
     }
     if !warnings.is_empty() {
         file["warning"] = warnings.join("; ").into();
