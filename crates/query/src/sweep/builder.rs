@@ -12,10 +12,9 @@ use super::ranges::{Range, ranges_in};
 use super::shorthand::abbreviated_addresses;
 use super::spot::{holds_any, spot};
 use super::stix::{stix, stix_within};
-use super::{Indicator, Target, remarks};
+use super::{Indicator, MAX_INDICATORS, Rejected, Target, remarks};
 use crate::text::find_addresses;
 
-pub const MAX_INDICATORS: usize = 100_000;
 pub(super) const MAX_LIST_BYTES: usize = 64 << 20;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,20 +25,6 @@ pub struct IndicatorList {
     pub doubtful: Vec<Indicator>,
     /// To be shown: these were not searched for.
     pub rejected: Vec<Rejected>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Rejected {
-    /// From 1.
-    pub line: usize,
-    pub text: String,
-    pub reason: String,
-}
-
-impl Rejected {
-    pub(super) fn new(line: usize, text: &str, reason: String) -> Self {
-        Self { line, text: text.chars().take(200).collect(), reason }
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -21,7 +21,7 @@ mod url;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::builder::{IndicatorList, ListError, MAX_INDICATORS, Rejected};
+pub use self::builder::{IndicatorList, ListError};
 pub use self::doubts::Doubt;
 pub use self::entry::refang;
 pub use self::url::{IndicatorMatcher, SweepBuffers, Url};
@@ -30,6 +30,8 @@ use spoor_records::composed;
 use crate::text::{Mac, Network};
 use crate::{Expr, Pattern, Test};
 
+pub const MAX_INDICATORS: usize = 100_000;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Indicator {
     /// As the user listed it.
@@ -37,6 +39,20 @@ pub struct Indicator {
     pub target: Target,
     /// Set if it is no entry, and is reported only if it is seen.
     pub doubt: Option<Doubt>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rejected {
+    /// From 1.
+    pub line: usize,
+    pub text: String,
+    pub reason: String,
+}
+
+impl Rejected {
+    fn new(line: usize, text: &str, reason: String) -> Self {
+        Self { line, text: text.chars().take(200).collect(), reason }
+    }
 }
 
 /// Each matches exactly what its expression does in a search.
