@@ -5,15 +5,15 @@ use serde::{Deserialize, Serialize};
 
 use super::comments::{Comment, is_defanged};
 use super::doubts::{Doubt, DoubtKind, Doubts};
-use super::entry::{has_shape, is_verbatim, refang};
+use super::entry::{has_shape, is_verbatim};
 use super::hosts::{has_usual_ending, host, is_among, is_archive, is_file_name, is_lookalike};
 use super::layout::{Role, tidy, without_folder};
 use super::ranges::{Range, ranges_in};
 use super::shorthand::abbreviated_addresses;
 use super::spot::{holds_any, spot};
 use super::stix::{stix, stix_within};
+use super::variants::{BrokenHashes, variants};
 use super::{Indicator, MAX_INDICATORS, Rejected, Target, remarks};
-use crate::text::find_addresses;
 
 pub(super) const MAX_LIST_BYTES: usize = 64 << 20;
 
@@ -55,6 +55,7 @@ pub(super) struct Builder {
     list: IndicatorList,
     seen: HashSet<Target>,
     doubts: Doubts,
+    broken_hashes: BrokenHashes,
     /// Whether the lines are rows of one width, so that a number after an address is another cell.
     pub numbers_are_cells: bool,
     /// The line, or in JSON the item, that is being read.
@@ -103,8 +104,16 @@ impl Builder {
             "if it is a range, write it as a network, such as 10.0.0.0/24; only its ends were searched for";
         ranges.into_iter().try_for_each(|range| match range {
             Range::Sure(networks) => networks.iter().try_for_each(|it| self.add(parse(&it.to_string()))),
+            Range::Unlikely(networks) => {
+                networks.iter().for_each(|it| self.doubt(&it.to_string(), DoubtKind::InRange));
+                Ok(())
+            }
             Range::Perhaps(text) => self.add(Err((&text, reason.to_owned()))),
         })
+    }
+
+    pub fn add_broken_hashes(&mut self, line: &str) {
+        self.broken_hashes.ending_in(line).iter().for_each(|hash| self.doubt(hash, DoubtKind::Wrapped));
     }
 
     fn doubt(&mut self, text: &str, kind: DoubtKind) {
@@ -279,9 +288,7 @@ impl Builder {
             Ok(it) if self.is_beside && it.target.kind() == "domain" && is_lookalike(&it.text) => {}
             Ok(indicator) => {
                 self.has_unmistakable |= indicator.target.kind() != "text";
-                if matches!(indicator.target, Target::Network(it) if it.is_single() && !it.is_ipv4()) {
-                    self.doubt_port(&refang(&indicator.text));
-                }
+                variants(&indicator).into_iter().for_each(|(text, kind)| self.doubt(&text, kind));
                 if self.seen.insert(indicator.target.clone()) {
                     self.list.indicators.push(indicator);
                 }
@@ -290,14 +297,6 @@ impl Builder {
         }
         let longest = self.list.indicators.len().max(self.list.rejected.len());
         if longest > MAX_INDICATORS { Err(ListError::TooLong) } else { Ok(()) }
-    }
-
-    fn doubt_port(&mut self, address: &str) {
-        find_addresses(address.as_bytes(), |found| {
-            if found.has_short_port && !address[..found.span.start].ends_with('[') {
-                self.doubt(&address[found.span], DoubtKind::BeforePort);
-            }
-        });
     }
 
     pub fn finish(mut self) -> Result<IndicatorList, ListError> {

@@ -12,8 +12,8 @@ const TO_FULL_WIDTH: u32 = 0xfee0;
 pub(super) fn undisguised(text: &str) -> Cow<'_, str> {
     static DISGUISE: LazyLock<Regex> = LazyLock::new(|| {
         regex(concat!(
-            r"(?<spaced>^[a-z0-9-]+(?: (?:\.|dot) [a-z0-9-]+)+$|[0-9]{1,3}(?: ?\. ?[0-9]{1,3}){3})",
-            r"|(?<encoded>(?i-u:https?%3a%2f%2f)[0-9A-Za-z%._~-]+)|(?<wide>[０-９Ａ-Ｚａ-ｚ．])|\\/|\[,\]|\\[nrt]",
+            r"(?<spaced>^[a-z0-9-]+(?: (?:\.|dot|DOT) [a-z0-9-]+)+$|[0-9]{1,3}(?: ?\. ?[0-9]{1,3}){3})",
+            r"|(?<encoded>(?i-u:https?%3a%2f%2f)[0-9A-Za-z%._~-]+)|(?<wide>[０-９Ａ-Ｚａ-ｚ．])|\\/|\[,\]|․|&#46;|\\[nrt]",
         ))
     });
     // In a path, `\t` starts a name.
@@ -22,7 +22,7 @@ pub(super) fn undisguised(text: &str) -> Cow<'_, str> {
     DISGUISE.replace_all(text, |seen: &Captures<'_>| match &seen[0] {
         // `1. 10.1.2.3` is an item of a numbered list.
         it if seen.name("spaced").is_some() && it.matches(' ').count() >= it.matches('.').count() => {
-            it.replace(" dot ", ".").replace(' ', "")
+            it.replace(" dot ", ".").replace(" DOT ", ".").replace(' ', "")
         }
         it if seen.name("encoded").is_some() => {
             format!(" {}", percent_encoding::percent_decode_str(it).decode_utf8_lossy())
@@ -31,7 +31,7 @@ pub(super) fn undisguised(text: &str) -> Cow<'_, str> {
             it.chars().filter_map(|c| char::from_u32(u32::from(c) - TO_FULL_WIDTH)).collect()
         }
         r"\/" => "/".to_owned(),
-        "[,]" => ".".to_owned(),
+        "[,]" | "․" | "&#46;" => ".".to_owned(),
         r"\n" | r"\r" | r"\t" if !keeps_escapes => " ".to_owned(),
         it => it.to_owned(),
     })

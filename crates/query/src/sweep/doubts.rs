@@ -22,6 +22,8 @@ pub(super) enum DoubtKind {
     Cited,
     Abbreviated,
     BeforePort,
+    InRange,
+    Wrapped,
 }
 
 impl Doubt {
@@ -31,6 +33,8 @@ impl Doubt {
             DoubtKind::Cited => "the list cites it as a source",
             DoubtKind::Abbreviated => "the list has only its last number, which may be a port or a count",
             DoubtKind::BeforePort => "the list has it only if the last group of an address is a port",
+            DoubtKind::InRange => "the list has it only if a number after an address gives a range",
+            DoubtKind::Wrapped => "the list has it only within or across other text",
         };
         let held = if lines == 1 { "1 line holds".to_owned() } else { format!("{lines} lines hold") };
         Rejected::new(self.line, text, format!("{why}, but {held} it; list it by itself to see where"))

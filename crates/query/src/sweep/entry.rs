@@ -114,7 +114,7 @@ fn by_shape(text: &str) -> Result<Target, String> {
     if let Some(target) = host(text).map(|host| Url::of_host(host, text)).or_else(|| Url::target(text)) {
         return Ok(target);
     }
-    static MISTAKES: LazyLock<[(Regex, &str); 7]> = LazyLock::new(|| {
+    static MISTAKES: LazyLock<[(Regex, &str); 8]> = LazyLock::new(|| {
         [
             (r"^([0-9.]+\.|[0-9a-fA-F:]+:[0-9a-fA-F:]*:)[0-9a-fA-F]*/[0-9]+$", "it is not a valid network"),
             (
@@ -124,6 +124,10 @@ fn by_shape(text: &str) -> Result<Target, String> {
             (r"^([0-9]{1,3}\.){3}[0-9]{1,3}(:[0-9]+)?$", "it is not a valid address"),
             (r"…|[0-9a-zA-Z/]\.\.\.($|[0-9a-fA-F]+$)", "it has been shortened"),
             (r"^(?i)(https?|ftp)://|^\S*(\[\.|\.\])\S*$", "it is not a valid URL or name"),
+            (
+                r"^(?:\(?\^|/[^/])\S*\\\.\S*(?:\$|/i?|\))$|^\S*\\\.[a-z]+\$$",
+                "it reads as a regular expression; search for it, or write `text:` before it",
+            ),
             (r"\*", "a sweep takes no wildcards; search for it, or write `text:` before it"),
             (
                 r#"^[A-Za-z_][\w.]* ?(!?=|[<>]=?) ?[^= ]|^\| ?[a-z]+\b|(^| )(AND|OR|NOT) |^domain\("#,

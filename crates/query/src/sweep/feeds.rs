@@ -5,12 +5,15 @@ use std::fmt;
 use serde::de::{DeserializeSeed, Deserializer, MapAccess, SeqAccess, Visitor};
 
 use super::builder::{Added, Builder};
+use super::entry::bare_title;
 use super::hosts::is_among;
 use super::layout::Role;
 use super::ranges::{End, Ends};
 
 /// MISP's types of attribute that talk about the others.
 const COMMENTARY_TYPES: &str = "comment text other datetime";
+/// Keys whose value makes a network of the address beside it.
+const LENGTH_KEYS: &str = "prefix prefixlen prefixlength length bits cidr mask netmask subnetmask masklen";
 const MOST_STRINGS_HELD: usize = 256;
 
 /// Adds the entries of a JSON document or of JSON lines, without ever holding one whole. None if the text is neither.
@@ -19,7 +22,7 @@ pub(super) fn json(text: &str, builder: &mut Builder) -> Option<Added> {
         return None;
     }
     let (mut documents, mut feed) =
-        (serde_json::Deserializer::from_str(text), Feed { builder, added: Ok(()) });
+        (serde_json::Deserializer::from_str(text), Feed { builder, added: Ok(()), number: None });
     while feed.added.is_ok() && documents.end().is_err() {
         if let Some(text) =
             (Under { feed: &mut feed, role: Role::Listed }).deserialize(&mut documents).ok()?
@@ -33,6 +36,8 @@ pub(super) fn json(text: &str, builder: &mut Builder) -> Option<Added> {
 struct Feed<'a> {
     builder: &'a mut Builder,
     added: Added,
+    /// The value that was just read, if it is a whole number.
+    number: Option<u64>,
 }
 
 impl Feed<'_> {
@@ -81,6 +86,7 @@ impl<'de> Visitor<'de> for Under<'_, '_> {
     fn visit_map<A: MapAccess<'de>>(self, mut members: A) -> Result<Self::Value, A::Error> {
         let (feed, mut strings, mut ends) = (self.feed, Vec::new(), Ends::default());
         let mut least = if self.role >= Role::Commentary { self.role } else { Role::Listed };
+        let mut length = None;
         while let Some(key) = members.next_key::<String>()? {
             if feed.added.is_ok() {
                 feed.added = match self.role {
@@ -93,6 +99,10 @@ impl<'de> Visitor<'de> for Under<'_, '_> {
             if let Some(text) = value.as_ref().filter(|it| feed.added.is_ok() && it.len() < 64) {
                 feed.added = feed.builder.add_ranges(End::of(&key).and_then(|end| ends.with(end, text)));
             }
+            let number = feed.number.take().filter(|_| value.is_none()).map(|it| it.to_string());
+            if is_among(LENGTH_KEYS, &bare_title(&key)) {
+                length = number.or_else(|| value.clone().filter(|it| it.len() < 16)).or(length);
+            }
             match value {
                 Some(kind) if key == "type" && kind == "link" => least = Role::Reference,
                 Some(kind) if key == "type" && is_among(COMMENTARY_TYPES, &kind) => {
@@ -101,6 +111,11 @@ impl<'de> Visitor<'de> for Under<'_, '_> {
                 Some(text) if strings.len() < MOST_STRINGS_HELD => strings.push((role, text)),
                 Some(text) => feed.add(role, &text),
                 None => {}
+            }
+        }
+        for (length, (_, text)) in length.iter().cycle().zip(&strings) {
+            if feed.added.is_ok() && text.len() < 64 {
+                feed.added = feed.builder.add_ranges_in(&format!("{text},{length}"));
             }
         }
         strings.into_iter().for_each(|(role, text)| feed.add(role.max(least), &text));
@@ -119,7 +134,8 @@ impl<'de> Visitor<'de> for Under<'_, '_> {
         Ok(None)
     }
 
-    fn visit_u64<E>(self, _: u64) -> Result<Self::Value, E> {
+    fn visit_u64<E>(self, number: u64) -> Result<Self::Value, E> {
+        self.feed.number = Some(number);
         Ok(None)
     }
 

@@ -45,7 +45,7 @@ fn without_service(text: &str) -> &str {
 }
 
 /// `10.1.2.0/255.255.255.0`, or as access lists write it, `10.1.2.0/0.0.0.255`.
-fn network_with_mask(text: &str) -> Option<Network> {
+pub(super) fn network_with_mask(text: &str) -> Option<Network> {
     let (address, mask) = text.split_once('/')?;
     let mask = mask.parse::<Ipv4Addr>().ok()?.to_bits();
     let mask = [mask, !mask].into_iter().find(|&it| it != 0 && it.leading_ones() == it.count_ones())?;
@@ -60,7 +60,7 @@ pub(super) fn split_port(text: &str) -> (&str, Option<u16>) {
 
 /// `198.51.100.*` or `10.1.x.x`.
 fn network_with_stars(text: &str) -> Option<Network> {
-    let is_star = |part: &&str| matches!(*part, "*" | "x" | "X" | "xxx");
+    let is_star = |part: &&str| is_among("* x X xx XX xxx XXX", part);
     text.rsplit('.').next().filter(is_star)?;
     let parts: Vec<&str> = text.split('.').collect();
     let (known, stars) = parts.split_at(parts.iter().position(is_star)?);

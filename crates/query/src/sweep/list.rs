@@ -79,6 +79,7 @@ fn read_lines(text: &str, builder: &mut Builder) -> Added {
         range_columns = new_range_columns.or(range_columns);
         if !is_comment(trimmed) {
             builder.add_ranges_in(trimmed)?;
+            builder.add_broken_hashes(trimmed);
             if let Some(RangeColumns { separator, ends: titles }) = &range_columns {
                 let (mut ends, row) = (Ends::default(), titles.iter().zip(cells(line, *separator)));
                 builder.add_ranges(row.filter_map(|(&end, cell)| ends.with(end?, cell)))?;

@@ -18,6 +18,7 @@ mod spot;
 mod stix;
 mod tokens;
 mod url;
+mod variants;
 
 use serde::{Deserialize, Serialize};
 

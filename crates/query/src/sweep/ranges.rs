@@ -7,7 +7,7 @@ use foldhash::HashSet;
 use regex::Regex;
 
 use super::entry::refang;
-use super::hosts::{is_among, regex};
+use super::hosts::{is_among, network_with_mask, regex};
 use crate::text::{Address, Found, Network, find_addresses, parse_address};
 
 pub(super) static DASHED: LazyLock<Regex> =
@@ -20,10 +20,13 @@ pub(super) enum End {
     Last,
 }
 
-/// The networks that it is made of. If it may be just two addresses, its text instead.
 pub(super) enum Range {
+    /// The networks that it is made of.
     Sure(Vec<Network>),
+    /// Its text, since it may be just two addresses.
     Perhaps(String),
+    /// The networks after its first address, since that is more likely followed by a port or a count.
+    Unlikely(Vec<Network>),
 }
 
 impl End {
@@ -58,7 +61,7 @@ impl Ends {
     }
 }
 
-/// Those of neighbouring addresses with no titles, told by what joins them or by their numbers.
+/// Those with no titles, told by their numbers and by what joins them.
 pub(super) fn ranges_in(line: &str) -> Vec<Range> {
     let (text, mut found) = (refang(line), Vec::<Found>::new());
     find_addresses(text.as_bytes(), |it| found.extend((!it.has_short_port).then_some(it)));
@@ -84,7 +87,37 @@ pub(super) fn ranges_in(line: &str) -> Vec<Range> {
             _ => None,
         }
     };
-    found.array_windows().filter_map(range).collect()
+    let with_number = found.iter().filter_map(|it| up_to_number(it.address, &text[it.span.end..]));
+    found.array_windows().filter_map(range).chain(with_number).collect()
+}
+
+/// `10.1.2.3 to 20`, or `10.1.2.0` with a length, a size or a mask beside it.
+fn up_to_number(first: Address, after: &str) -> Option<Range> {
+    static NUMBER: LazyLock<Regex> = LazyLock::new(|| {
+        regex(concat!(
+            r#"^(?:(?: [-–] | ?[~～] ?|\.\.| (?:to|through) )\.?(?<last>[0-9]{1,3})|"?(?<joint>[,;|\t] ?| +)"?"#,
+            r#"(?:(?<mask>[0-9]{1,3}(?:\.[0-9]{1,3}){3})|/?(?<number>[0-9]{1,8})))(?:$|[\s,;|")]|\.(?:\s|$))"#,
+        ))
+    });
+    let seen = NUMBER.captures(after).filter(|_| Network::single(first).is_ipv4())?;
+    let number = |name| seen.name(name)?.as_str().parse::<Address>().ok();
+    if let Some(mask) = seen.name("mask") {
+        let network = network_with_mask(&format!("{}/{}", Network::single(first), mask.as_str()))?;
+        let is_meant = network.first() == first && network.prefix() >= 96 + 8 && !network.is_single();
+        return is_meant.then(|| Range::Sure(vec![network]));
+    }
+    let last = match (number("last"), number("number")) {
+        (Some(last @ ..=255), _) => first & !255 | last,
+        (_, Some(length @ 8..=30)) if first as u8 == 0 || length > 24 && first.trailing_zeros() >= 4 => {
+            Some(Network::new(first, 96 + length as u8)).filter(|it| it.first() == first)?.last()
+        }
+        // As the registries publish their blocks.
+        (_, Some(size @ 256..)) if &seen["joint"] == "|" && first as u8 == 0 && size % 256 == 0 => {
+            first + size - 1
+        }
+        _ => return None,
+    };
+    (last > first).then(|| Range::Unlikely(networks(first + 1, last)))
 }
 
 /// From a `.0` to a `.255` within one /8, or any other network that is too large to be there by chance.

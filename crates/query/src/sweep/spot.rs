@@ -11,7 +11,7 @@ use crate::text::{find_addresses, is_word_char};
 
 /// What hosts files send names to.
 pub(super) const SINKS: [&str; 4] = ["0.0.0.0", "127.0.0.1", "::1", "::"];
-const HASH_DIGITS: [usize; 6] = [32, 40, 56, 64, 96, 128];
+pub(super) const HASH_DIGITS: [usize; 6] = [32, 40, 56, 64, 96, 128];
 
 /// The URLs, names, addresses and hashes of the text, with their fangs restored.
 pub(super) fn spot(text: &str, mut found: impl FnMut(&str)) {

@@ -300,3 +300,60 @@ fn a_listed_ipv6_address_may_have_a_short_port() {
     assert!(doubts(&read("2001:db8::1:443"), r#"{"ip": "2001:db8::1", "port": 443}"#));
     assert!(read("[2001:db8::1:443]:80").doubtful.is_empty());
 }
+
+#[test]
+fn a_network_is_not_lost_when_its_size_stands_beside_it() {
+    for list in [
+        "network,netmask\n203.0.113.0,255.255.255.0",
+        "203.0.113.0\t255.255.255.0",
+        "deny ip 203.0.113.0 0.0.0.255 any",
+        r#"{"mask": "255.255.255.240", "network": "203.0.113.0"}"#,
+        "203.0.113.XX",
+    ] {
+        assert!(finds(&read(list), "from 203.0.113.9") && !finds(&read(list), "203.0.114.9"), "{list}");
+    }
+    for list in [
+        "network,prefix\n203.0.113.0,24",
+        "\"203.0.112.0\",\"/23\"",
+        r#"{"network": "203.0.113.0", "prefix_length": 24}"#,
+        "apnic|JP|ipv4|203.0.113.0|256|20110412|allocated",
+        "203.0.113.1 - 20",
+        "203.0.113[.]1 to .20",
+        "203.0.113.1~20",
+    ] {
+        let read = read(list);
+        assert!(doubts(&read, "from 203.0.113.9") && !doubts(&read, "203.0.114.9"), "{list}: {read:?}");
+        assert!(!doubts(&read, &read.indicators.last().unwrap().text) && read.rejected.is_empty(), "{list}");
+    }
+    for list in
+        ["ip,port\n203.0.113.1,22", "203.0.113.0\t3", "203.0.113.1 - 443", "203.0.113.1,255.255.255.0"]
+    {
+        assert!(!is_no_all_clear(list, "from 203.0.113.9"), "{list}: {:?}", read(list));
+    }
+}
+
+#[test]
+fn an_indicator_inside_a_link_or_a_pattern_or_broken_in_two_is_no_all_clear() {
+    let line = format!("GET http://evil.example/a/gate.php {HASH}");
+    for list in [
+        "https://x.safelinks.protection.outlook.com/?url=http%3A%2F%2Fevil.example%2Fa%2Fgate.php&data=1",
+        "https://urldefense.com/v3/__http://evil.example/a/gate.php__;!!x$",
+        "<http://evil.example/a/gate.php|click>",
+        "http://evil.example/a/{id}.php",
+        "hxxp://evil[.]example/a/[random].php",
+        "https://scan.example/gui/file/HASH/detection",
+        "d41d8cd98f00b204e980\n0998ecf8427e",
+        "MD5 d41d8cd98f00b204 e9800998ecf8427e",
+        "D4:1D:8C:D9:8F:00:B2:04:E9:80:09:98:EC:F8:42:7E",
+        r"(^|\.)evil\.example$",
+        r"/evil\.example/",
+        "evil DOT example",
+        "evil&#46;example",
+        "evil․example",
+    ] {
+        assert!(is_no_all_clear(&format!("a.example\n{list}"), &line), "{list}");
+    }
+    for list in ["HASH\nHASH", "http://a.example/?next=http://evil.example/", r"\\.\pipe\a", "/tmp/.x/"] {
+        assert!(read(list).doubtful.is_empty() && read(list).rejected.is_empty(), "{list}");
+    }
+}

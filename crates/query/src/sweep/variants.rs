@@ -1,0 +1,77 @@
+//! The other indicators that an entry may stand for.
+
+use std::sync::LazyLock;
+
+use percent_encoding::percent_decode_str;
+use regex::Regex;
+
+use super::Indicator;
+use super::doubts::DoubtKind;
+use super::entry::{is_hex, is_verbatim, refang};
+use super::hosts::regex;
+use super::spot::HASH_DIGITS;
+use crate::text::find_addresses;
+
+pub(super) fn variants(entry: &Indicator) -> Vec<(String, DoubtKind)> {
+    let text = || refang(&entry.text);
+    let parts = match entry.target.kind() {
+        "address" if entry.text.contains(':') => return before_port(&text()),
+        "url" => parts_of_url(&text()),
+        "text" if !is_verbatim(&entry.text) => Vec::from_iter(without_colons(&entry.text)),
+        _ => Vec::new(),
+    };
+    parts.into_iter().map(|part| (part, DoubtKind::Wrapped)).collect()
+}
+
+fn before_port(text: &str) -> Vec<(String, DoubtKind)> {
+    let mut addresses = Vec::new();
+    find_addresses(text.as_bytes(), |found| {
+        if found.has_short_port && !text[..found.span.start].ends_with('[') {
+            addresses.push((text[found.span].to_owned(), DoubtKind::BeforePort));
+        }
+    });
+    addresses
+}
+
+/// What comes before a placeholder or a chat's label, the URL that a mail gateway wrapped, and the hash that a page is about.
+fn parts_of_url(url: &str) -> Vec<String> {
+    static PARTS: LazyLock<[Regex; 3]> = LazyLock::new(|| {
+        [
+            r"^([^|?]*/)[^/|?]*(?:\{[A-Za-z_]+\}|\[[A-Za-z_]+\]|\[[^/]*\]\{)|^([^|]*)\|",
+            r"(?i-u)(?:safelinks|urldefense|web\.archive\.org|google\.com/url)[ -~]*?(https?(?::|%3a)[!-%'-~]*?)(?:&|__;|$)",
+            r"(?i-u)/(?:file|files|sample|samples|hash|analysis)/([0-9a-f]{32,})\b",
+        ]
+        .map(regex)
+    });
+    let found = PARTS.iter().filter_map(|part| part.captures(url)?.iter().skip(1).flatten().next());
+    found.map(|it| percent_decode_str(it.as_str()).decode_utf8_lossy().into_owned()).collect()
+}
+
+/// Tools print a certificate's fingerprint with colons, and most logs have it without.
+fn without_colons(text: &str) -> Option<String> {
+    let digits = text.rsplit([' ', '=']).next()?.replace(':', "");
+    (text.contains(':') && is_hex(&digits) && HASH_DIGITS.contains(&digits.len())).then_some(digits)
+}
+
+/// Joins a hash that a narrow column has broken in two.
+#[derive(Default)]
+pub(super) struct BrokenHashes {
+    last_word: String,
+}
+
+impl BrokenHashes {
+    /// Those whose second part is in this line.
+    pub fn ending_in(&mut self, line: &str) -> Vec<String> {
+        let mut hashes = Vec::new();
+        for word in line.split_whitespace() {
+            let are_whole = [word, &self.last_word].iter().all(|it| HASH_DIGITS.contains(&it.len()));
+            let is_part = word.len() < 128 && is_hex(word);
+            let length = self.last_word.len() + word.len();
+            if is_part && !are_whole && self.last_word.len() >= 16 && HASH_DIGITS.contains(&length) {
+                hashes.push([&self.last_word, word].concat());
+            }
+            self.last_word.replace_range(.., if is_part { word } else { "" });
+        }
+        hashes
+    }
+}
