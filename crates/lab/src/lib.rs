@@ -3,6 +3,7 @@
 pub mod bench;
 pub mod check;
 pub mod compare;
+pub mod drill;
 pub mod generate;
 pub mod harness;
 pub mod load;

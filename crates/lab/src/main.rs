@@ -1,5 +1,5 @@
 use clap::Parser;
-use spoor_lab::{bench, check, compare, generate, load, scan, store};
+use spoor_lab::{bench, check, compare, drill, generate, load, scan, store};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -20,6 +20,8 @@ enum Command {
     Load(Box<load::Args>),
     /// Record clients under load and faults, and judge what they got against each promise
     Check(check::Args),
+    /// Put small clusters under load through one trouble each, and demand progress, recovery and exact answers
+    Drill(drill::Args),
     /// Measure Quickwit, ClickHouse, VictoriaLogs and DuckDB beside Spoor, checking every answer
     Compare(compare::Args),
 }
@@ -33,6 +35,7 @@ async fn main() -> anyhow::Result<()> {
         Command::Bench(args) => bench::run(args).await,
         Command::Load(args) => load::run(*args).await,
         Command::Check(args) => check::run(args).await,
+        Command::Drill(args) => drill::run(args).await,
         Command::Compare(args) => compare::run(args).await,
     }
 }

@@ -31,6 +31,7 @@ pub struct Summary {
     pub lines: u64,
     pub uncovered: Vec<Value>,
     pub cursor: Option<String>,
+    pub lag_seconds: Option<f64>,
     pub stats: SearchStats,
 }
 
@@ -154,6 +155,10 @@ impl Client {
 
     pub async fn post(&self, call: &str, request: &Value) -> anyhow::Result<bytes::Bytes> {
         self.send(self.http.post(format!("{}/api/v1/{call}", self.url)).json(request)).await
+    }
+
+    pub async fn patch(&self, call: &str, request: &Value) -> anyhow::Result<()> {
+        self.send(self.http.patch(format!("{}/api/v1/{call}", self.url)).json(request)).await.map(drop)
     }
 
     pub async fn delete(&self, call: &str) -> anyhow::Result<()> {

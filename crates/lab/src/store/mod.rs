@@ -34,6 +34,7 @@ pub use admin::Admin;
 pub use counters::{Stats, Tally};
 pub use faults::{Faults, Latency, Refusal};
 pub use request::Kind;
+pub(crate) use request::Target;
 pub use shards::shard_of;
 
 #[derive(Clone, clap::Args)]
