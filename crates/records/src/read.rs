@@ -349,6 +349,7 @@ fn frame_next(
         let rest = &content.bytes()[last.start as usize..];
         (content.damage().is_some() || (is_open && content.has_all()))
             && progress.position == content.bytes().len()
+            && last.start as usize >= progress.seen_to
             && !framer.is_complete(last.of(content.bytes()), rest)
     };
     if let Some(left_out) = spans.pop_if(|last| oversized == Some(Rest::Passed) || is_cut_off(last)) {

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::brackets::{Extent, extent};
 use super::json_tokens::{Member, container, member, skip, string_end, token, value_end};
-use super::page::{self, Role};
+use super::page::{self, Place, Role, Verdict};
 use super::{Advance, Aside, BYTE_ORDER_MARK, NeedMore, Window};
 use crate::edition::Edition;
 use crate::formats::{Envelope, Layout};
@@ -38,17 +38,13 @@ pub(super) enum State {
 }
 
 impl State {
-    /// Also gives the layout of a file that is one page, whose records share its other members.
-    pub(super) fn at_start_of(head: &[u8]) -> (Self, Option<Layout>) {
+    pub(super) fn at_start_of(head: &[u8]) -> Self {
         let is_alone = match head.starts_with(b"{").then(|| extent(head, Edition::default())) {
             Some(Extent::Open) => true,
             Some(Extent::Closed { length, .. }) => length == head.len(),
             _ => false,
         };
-        match is_alone.then(|| page::shared_by_file(whole(head))).flatten() {
-            Some(layout) => (Self::Alone, Some(layout)),
-            None => (Self::Start, None),
-        }
+        if is_alone && page::may_be_shared(whole(head)) { Self::Alone } else { Self::Start }
     }
 
     pub(super) fn is_in_list(self) -> bool {
@@ -95,18 +91,25 @@ impl State {
         let may_be_page = *self != Self::Values
             || bytes[start..].starts_with(b"{\"@odata")
             || window.edition.since_third() && first_key().starts_with(b"\"Records\"");
-        if may_be_page
-            && !window.edition.is_first()
-            && let Some(layout) =
-                page::layout_of(window.up_to(start + PAGE_HEAD_BYTES), start, *self == Self::Alone)?
-        {
-            let is_known = *self == Self::Alone && window.edition.since_third();
-            *self = Self::InPage(1);
-            return Ok(Advance { layout: (!is_known).then_some(layout), ..Advance::skip_to(start + 1) });
-        }
-        *self = match *self {
-            Self::AmongPages => Self::AmongPages,
-            Self::Start if window.edition.since_third() && page::is_error_reply(first_key()) => Self::Start,
+        let place = match self {
+            Self::Alone => Place::Alone,
+            Self::AmongPages => Place::AmongPages,
+            _ => Place::Elsewhere,
+        };
+        let verdict = match may_be_page && !window.edition.is_first() {
+            true => page::judge(window.up_to(start + PAGE_HEAD_BYTES), start, place)?,
+            false => Verdict::Record,
+        };
+        *self = match (verdict, *self) {
+            (Verdict::Page { layout, seen_to }, _) => {
+                *self = Self::InPage(1);
+                return Ok(Advance { layout: Some(layout), seen_to, ..Advance::skip_to(start + 1) });
+            }
+            (_, Self::AmongPages) => Self::AmongPages,
+            (Verdict::ShortEnvelope, Self::Start | Self::Alone) => Self::Start,
+            (_, Self::Start) if window.edition.since_third() && page::is_error_reply(first_key()) => {
+                Self::Start
+            }
             _ => Self::Values,
         };
 

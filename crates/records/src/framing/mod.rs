@@ -50,6 +50,8 @@ pub(crate) struct Progress {
     pub asides: Vec<Aside>,
     /// The last record is what was left of a list of JSON records, which breaks off in it.
     pub ends_in_broken_list: bool,
+    /// The bytes up to here decided how records are framed, so nothing may end before it.
+    pub seen_to: usize,
 }
 
 /// Text that is no record.
@@ -85,6 +87,7 @@ impl Default for Progress {
             envelopes: Envelopes::default(),
             asides: Vec::new(),
             ends_in_broken_list: false,
+            seen_to: 0,
         }
     }
 }
@@ -108,11 +111,13 @@ struct Advance {
     next: usize,
     is_plain_line: bool,
     layout: Option<Layout>,
+    /// See [`Progress::seen_to`].
+    seen_to: usize,
 }
 
 impl Advance {
     fn skip_to(next: usize) -> Self {
-        Self { record: None, aside: None, next, is_plain_line: false, layout: None }
+        Self { record: None, aside: None, next, is_plain_line: false, layout: None, seen_to: 0 }
     }
 }
 
@@ -227,8 +232,7 @@ impl Framer {
         let is_unnamed_table = layout == Layout::default() && formats::looks_like_table(&head);
         let first = lines.iter().find(|line| line.start as usize >= preamble);
         let body = first.map_or(&[][..], |line| &bytes[line.start as usize..]).trim_ascii();
-        let (json, batch) = json::State::at_start_of(body);
-        let layout = batch.filter(|_| layout == Layout::Json).unwrap_or(layout);
+        let json = json::State::at_start_of(body);
         Detected {
             framer: Self { layout, line_end, json, edition: Edition::default() },
             preamble,
@@ -255,7 +259,7 @@ impl Framer {
         spans: &mut Vec<Span>,
     ) -> bool {
         let window = Window { bytes, is_whole, line_end: self.line_end, edition: self.edition };
-        while progress.position < cut {
+        while progress.position < cut.max(progress.seen_to) {
             if progress.position == bytes.len() {
                 return is_whole;
             }
@@ -290,6 +294,7 @@ impl Framer {
                 progress.asides.push(aside);
             }
             progress.position = step.next;
+            progress.seen_to = progress.seen_to.max(step.seen_to);
             progress.plain_lines &= step.is_plain_line;
         }
         true

@@ -1,6 +1,6 @@
 //! Tells a saved page of an API, whose lists hold records, from a record that holds a list.
 //!
-//! What speaks for a page comes no later than its first record, so that a block which ends there sees it too.
+//! A search frames a block with nothing after it, so no block may end before all that spoke for a page.
 
 use super::json_tokens::{Member, container, member, token, value_end};
 use super::{NeedMore, Window};
@@ -87,6 +87,25 @@ const PAGING: [&str; 27] = [
     "self",
 ];
 
+/// Events have keys such as `status` too, but seldom these.
+const ONLY_OF_PAGES: [&str; 11] = [
+    "errors",
+    "next",
+    "nexttoken",
+    "nextlink",
+    "nextcursor",
+    "nextpage",
+    "nextpagetoken",
+    "@odata.nextlink",
+    "continuationtoken",
+    "hasmore",
+    "pagination",
+];
+/// An event's own list, such as the answers to a DNS query, is shorter than this,
+const LONG_LIST: usize = 50;
+/// and than this if its elements have times.
+const LONG_TIMED_LIST: usize = 5;
+
 fn plain(quoted_key: &[u8]) -> String {
     let letters = quoted_key.iter().take(64).filter(|byte| !b"\"_-".contains(byte));
     letters.map(|&byte| char::from(byte.to_ascii_lowercase())).collect()
@@ -131,64 +150,92 @@ pub(super) fn role(window: Window<'_>, member: &Member, depth: u8) -> Result<Rol
 
 #[derive(Default)]
 struct Evidence<'a> {
-    reads_all: bool,
-    first_list: Option<List<'a>>,
+    /// Where the object ends, if that is in the window.
+    end: Option<usize>,
+    list: Option<List<'a>>,
     has_empty_list: bool,
     has_paging_key: bool,
-    /// The members that are neither lists nor about paging, each after a comma.
-    others: Vec<u8>,
+    has_key_only_of_pages: bool,
+    /// The members that are neither lists nor about paging.
+    others: Vec<&'a [u8]>,
 }
 
+/// The one that decides: the first, unless it says nothing and an envelope's follows.
 #[derive(Clone, Copy)]
 struct List<'a> {
+    is_first: bool,
     is_named: bool,
     is_envelope: bool,
+    /// `records` is too common a name to go by alone.
+    is_capitalised: bool,
     first_record: &'a [u8],
-    /// How much of `others` stands before it.
-    others_before: usize,
+    first_record_end: usize,
 }
 
-/// None unless the object is a page.
-///
-/// A batch of events with a `host` beside them is one record. But where the file `is_alone` with this object or it is
-/// an envelope, and only the events have times, they are the records.
-pub(super) fn layout_of(
-    window: Window<'_>,
-    start: usize,
-    is_alone: bool,
-) -> Result<Option<Layout>, NeedMore> {
+/// Where in its file an object stands.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Place {
+    Alone,
+    AmongPages,
+    Elsewhere,
+}
+
+pub(super) enum Verdict {
+    /// No block or section may end in it before `seen_to`.
+    Page {
+        layout: Layout,
+        seen_to: usize,
+    },
+    /// It is a record, but the next object of its kind may have a longer list.
+    ShortEnvelope,
+    Record,
+}
+
+pub(super) fn judge(window: Window<'_>, start: usize, place: Place) -> Result<Verdict, NeedMore> {
     let (evidence, is_closed) = Evidence::of(window, start)?;
-    let Evidence { reads_all, first_list, has_empty_list, has_paging_key, others } = evidence;
-    let (since_third, has_time) = (window.edition.since_third(), |it: &[u8]| has_time(it, window.edition));
-    let Some(list) = first_list else {
-        let is_empty_page =
-            is_closed && has_empty_list && (has_paging_key || since_third) && others.is_empty();
-        return Ok(is_empty_page.then_some(Layout::Json));
+    let edition = window.edition;
+    let plain_page = |is_page| match is_page {
+        true => Verdict::Page { layout: Layout::Json, seen_to: start },
+        false => Verdict::Record,
     };
-    if others.is_empty() {
-        return Ok((list.is_named || has_time(list.first_record)).then_some(Layout::Json));
+    let Evidence { has_empty_list, has_paging_key, ref others, .. } = evidence;
+    let Some(list) = evidence.list else {
+        let is_reply = has_paging_key || edition.since_third();
+        return Ok(plain_page(is_closed && has_empty_list && is_reply && others.is_empty()));
+    };
+    if others.is_empty() && list.is_first {
+        return Ok(plain_page(list.is_named || has_time(list.first_record, edition)));
     }
-    // An envelope too long to be seen whole is no single event, whatever it says of itself.
-    let is_event = (reads_all || !list.is_envelope) && has_time(&object_of(&others));
-    let before = &others[..list.others_before];
-    // Only a file's one page is known whole before its records are.
-    let loses_members = since_third && !is_alone && before.len() < others.len();
-    let is_page =
-        (is_alone || list.is_envelope) && has_time(list.first_record) && !is_event && !loses_members;
-    Ok(is_page.then(|| if since_third { sharing(before) } else { Layout::Json }))
+    let is_timed = has_time(list.first_record, edition);
+    if !edition.since_third() {
+        return Ok(plain_page(place == Place::Alone && is_timed && !has_time(&object_of(others), edition)));
+    }
+    Ok(if evidence.shows_page(window, list, is_timed, place)? {
+        Verdict::Page {
+            layout: sharing(others, is_timed),
+            seen_to: evidence.end.unwrap_or(list.first_record_end),
+        }
+    } else if list.is_envelope {
+        Verdict::ShortEnvelope
+    } else {
+        Verdict::Record
+    })
 }
 
-/// For a file that may be one page. None if its records could not keep all its other members, and need not be parted.
-pub(super) fn shared_by_file(head: Window<'_>) -> Option<Layout> {
-    let (evidence, is_closed) = Evidence::of(head, 0).ok()?;
-    (!is_closed || evidence.others.len() <= SHARED_BYTES_MAX).then(|| sharing(&evidence.others))
+/// For a file that is one object. False if its records could not keep all its other members, and need not be parted.
+pub(super) fn may_be_shared(head: Window<'_>) -> bool {
+    Evidence::of(head, 0).is_ok_and(|(evidence, is_closed)| {
+        !is_closed || evidence.others.iter().map(|member| member.len() + 1).sum::<usize>() <= SHARED_BYTES_MAX
+    })
 }
 
 /// Every block stores them, and every record has them as fields.
 const SHARED_BYTES_MAX: usize = 4 << 10;
 
-fn sharing(others: &[u8]) -> Layout {
-    let (object, mut parser, mut left) = (object_of(others), Parser::default(), SHARED_BYTES_MAX);
+/// The page's time is shared only with records that lack one, since it would pass for theirs.
+fn sharing(others: &[&[u8]], is_timed: bool) -> Layout {
+    let shared = Vec::from_iter(others.iter().copied().filter(|member| !(is_timed && is_time(member))));
+    let (object, mut parser, mut left) = (object_of(&shared), Parser::default(), SHARED_BYTES_MAX);
     let record = parser.parse_line(&object);
     let members = record.fields().filter(|field| field.value.kind != crate::Kind::Null).filter_map(|field| {
         let mut path = Vec::new();
@@ -197,12 +244,15 @@ fn sharing(others: &[u8]) -> Layout {
         Some((path, field.value.bytes.to_vec()))
     });
     let members = SharedMembers::from_iter(members);
-    // A time among them would pass for each record's.
-    if members.is_empty() || record.written_time().is_some() { Layout::Json } else { Layout::Batch(members) }
+    if members.is_empty() { Layout::Json } else { Layout::Batch(members) }
 }
 
-fn object_of(others: &[u8]) -> Vec<u8> {
-    [b"{", others.get(1..).unwrap_or_default(), b"}"].concat()
+fn object_of(members: &[&[u8]]) -> Vec<u8> {
+    [b"{", &members.join(&b',')[..], b"}"].concat()
+}
+
+fn is_time(member: &[u8]) -> bool {
+    has_time(&object_of(&[member]), Edition::Third)
 }
 
 fn has_time(document: &[u8], edition: Edition) -> bool {
@@ -211,30 +261,80 @@ fn has_time(document: &[u8], edition: Edition) -> bool {
     Parser::default().begin(&context, 1, document, None).written_time().is_some()
 }
 
+impl List<'_> {
+    fn has_at_least(self, window: Window<'_>, elements: usize) -> Result<bool, NeedMore> {
+        let mut end = self.first_record_end;
+        for _ in 1..elements {
+            let Some((comma, b',')) = token(window, end)? else { return Ok(false) };
+            let Some((next, _)) = token(window, comma + 1)? else { return Ok(false) };
+            let Some(next_end) = value_end(window, next)? else { return Ok(false) };
+            end = next_end;
+        }
+        Ok(true)
+    }
+}
+
 impl<'a> Evidence<'a> {
     /// Also says whether all of the object was seen.
     fn of(window: Window<'a>, start: usize) -> Result<(Self, bool), NeedMore> {
         // What follows the first record counts only in an object that would be one whole record otherwise.
-        let mut evidence = Self { reads_all: container(window, start)?.is_some(), ..Self::default() };
+        let mut evidence = Self { end: container(window, start)?.map(|(end, _)| end), ..Self::default() };
         let is_closed = evidence.gather(window, start, 1)?.is_some();
         Ok((evidence, is_closed))
     }
 
+    /// For an object with more members than lists and paging. It is an event if it says when and what about, unless
+    /// its list or its keys are plainly a page's. A batch with a `host` beside its events is one record too, unless
+    /// it is the whole file or an envelope.
+    fn shows_page(
+        &self,
+        window: Window<'_>,
+        list: List<'_>,
+        is_timed: bool,
+        place: Place,
+    ) -> Result<bool, NeedMore> {
+        let has_own_time = || has_time(&object_of(&self.others), Edition::Third);
+        if !list.is_envelope {
+            let is_paged = list.is_named && self.has_key_only_of_pages;
+            return Ok(is_timed && (is_paged || place == Place::Alone && !has_own_time()));
+        }
+        let says_only_when = || self.others.iter().all(|member| is_time(member));
+        if list.first_record.is_empty() {
+            let is_last_page = place == Place::AmongPages && (self.has_key_only_of_pages || !has_own_time());
+            return Ok(is_last_page || list.is_capitalised && says_only_when());
+        }
+        // An envelope too long to be seen whole is no single event, whatever it says of itself.
+        Ok((is_timed || list.is_capitalised)
+            && (self.end.is_none()
+                || self.has_key_only_of_pages
+                || is_timed && place == Place::AmongPages
+                || !has_own_time()
+                || says_only_when()
+                || list.has_at_least(window, if is_timed { LONG_TIMED_LIST } else { LONG_LIST })?))
+    }
+
     /// Gives where the object ends, if that is in the window.
     fn gather(&mut self, window: Window<'a>, start: usize, depth: u8) -> Result<Option<usize>, NeedMore> {
-        let mut position = start + 1;
+        let (mut position, mut awaits_envelope) = (start + 1, false);
         while let Some(member) = member(window, position)? {
             let (role, key) = (role(window, &member, depth)?, plain(&window.bytes[member.key.clone()]));
-            if let (Role::List(first), None) = (&role, self.first_list) {
-                let is_envelope = depth == 1 && is_envelope_key(window, &member);
-                let record = value_end(window, *first)?.map(|end| &window.bytes[*first..end]);
-                self.first_list = record.or(is_envelope.then_some(&[])).map(|first_record| List {
+            let is_envelope = depth == 1 && is_envelope_key(window, &member);
+            if let Role::List(first) = role
+                && (self.list.is_none() || awaits_envelope && is_envelope)
+            {
+                let end = value_end(window, first)?.or(is_envelope.then_some(first));
+                self.list = end.map(|end| List {
+                    is_first: self.list.is_none(),
                     is_named: LISTS.contains(&key.as_str()),
                     is_envelope,
-                    first_record,
-                    others_before: self.others.len(),
+                    is_capitalised: window.bytes[member.key.start + 1] == b'R',
+                    first_record: &window.bytes[first..end],
+                    first_record_end: end,
                 });
-                if !self.reads_all {
+                awaits_envelope = depth == 1
+                    && window.edition.since_third()
+                    && self.list.is_some_and(|it| !it.is_named && !has_time(it.first_record, window.edition));
+                if self.end.is_none() && !awaits_envelope {
                     return Ok(None);
                 }
             }
@@ -245,9 +345,12 @@ impl<'a> Evidence<'a> {
             let Some(end) = end else { return Ok(None) };
             match (role, window.bytes[member.value + 1..end].trim_ascii()) {
                 (Role::List(_) | Role::Wrapper, _) => {}
-                _ if is_about_paging(&key) => self.has_paging_key = true,
+                _ if is_about_paging(&key) => {
+                    self.has_paging_key = true;
+                    self.has_key_only_of_pages |= ONLY_OF_PAGES.contains(&key.as_str());
+                }
                 (_, b"]") => self.has_empty_list |= LISTS.contains(&key.as_str()),
-                _ => self.others.extend(b",".iter().chain(&window.bytes[member.key.start..end])),
+                _ => self.others.push(&window.bytes[member.key.start..end]),
             }
             position = match token(window, end)? {
                 Some((comma, b',')) => comma + 1,

@@ -110,7 +110,7 @@ pub(super) fn in_usual_place(view: View<'_>, context: &Context) -> Option<Timest
     (table.json_nodes.is_some() || matches!(table.format, "csv" | "zeek")).then_some(())?;
     let (name, index) =
         usual_fields(view).find_map(|name| Some((name, view.find(name.as_bytes()).next()?)))?;
-    (!is_weak(name) || !table.edition.since_third()).then_some(())?;
+    (!is_weak(name) && index < table.own_nodes || !table.edition.since_third()).then_some(())?;
     let value = view.value(index).bytes;
     match value.get(4)? {
         b'-' => usual::instant(value, || {

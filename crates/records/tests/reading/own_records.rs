@@ -4,7 +4,7 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 
 use crate::formats::CASES;
-use crate::harness::{Reading, read, values};
+use crate::harness::{FILE_TIME, Reading, read, time, values};
 use crate::properties::{compress, for_seeds, mangle, pick, reading};
 
 const EVENT: &str = r#"{"at":"2026-03-01T10:07:00Z"}"#;
@@ -84,6 +84,67 @@ fn the_elements_of_a_batch_keep_its_other_fields() {
     }
 }
 
+/// Pages of these lengths, each with its elements at `L`.
+fn pages(page: &str, element: &str, lengths: &[usize], joint: &str) -> String {
+    let page = |&length| page.replace('L', &format!("[{}]", vec![element; length].join(",")));
+    Vec::from_iter(lengths.iter().map(page)).join(joint)
+}
+
+const TIMED: &str = r#"{"id":7,"eventTime":"2026-03-01T10:07:00Z"}"#;
+
+#[track_caller]
+fn assert_parted(page: &str, element: &str, lengths: &[usize], at: &str) {
+    let indented = page.replace('{', "{\n  ").replace(',', ",\n  ").replace('}', "\n}");
+    for (page, joint) in [(page, "\n"), (page, ""), (&indented, "\n")] {
+        let records = read(pages(page, element, lengths, joint)).records;
+        assert_eq!(records.len(), lengths.iter().sum::<usize>(), "{lengths:?} in {page}");
+        for record in records {
+            assert_eq!((values(&record, "id"), record.time), (vec!["7"], time(at)), "{page}");
+            assert_eq!(values(&record, "host").len(), page.matches("host").count(), "{page}");
+        }
+    }
+}
+
+#[test]
+fn a_page_gives_its_records_whatever_stands_beside_its_list() {
+    for page in [
+        r#"{"Records":L,"errors":[],"ts":1772400000}"#,
+        r#"{"ts":1772400000,"Records":L}"#,
+        r#"{"Records":L,"host":"a"}"#,
+        r#"{"host":"a","Records":L,"NextToken":"b","ts":1772400000}"#,
+    ] {
+        let own = if page.contains("ts") { "2026-03-01T21:20" } else { FILE_TIME };
+        for lengths in [&[1][..], &[2, 0, 1], &[60, 60, 3]] {
+            assert_parted(page, TIMED, lengths, "2026-03-01T10:07");
+            assert_parted(page, r#"{"id":7}"#, lengths, own);
+        }
+    }
+    for page in [
+        r#"{"Records":L,"host":"a","ts":1772400000}"#,
+        r#"{"ts":1772400000,"host":"a","records":L}"#,
+        r#"{"items":L,"host":"a","ts":1772400000,"next_cursor":"b"}"#,
+    ] {
+        assert_parted(page, TIMED, &[5, 5, 1], "2026-03-01T10:07");
+    }
+}
+
+#[test]
+fn a_page_of_any_length_gives_its_records() {
+    for page in
+        [r#"{"Records":L,"errors":[],"ts":1772400000}"#, r#"{"host":"a","tags":[{"b":1}],"Records":L}"#]
+    {
+        let element = format!(r#"{{"id":7,"text":"{}"}}"#, "a".repeat(4000));
+        let records = read(pages(page, &element, &[20, 70, 2], "\n")).records;
+        assert_eq!(records.iter().filter(|it| values(it, "id") == ["7"]).count(), 92, "{page}");
+    }
+}
+
+#[test]
+fn an_elements_own_time_beats_its_pages() {
+    let records = read(format!(r#"{{"Records":[{{"id":1}},{TIMED}],"ts":1772400000}}"#)).records;
+    assert_eq!([records[0].time, records[1].time], [time("2026-03-01T21:20"), time("2026-03-01T10:07")]);
+}
+
 #[test]
 fn records_are_parted_whatever_joins_them() {
     for joint in ["\0", "\0\0", "\0\n", "\\n", "\\r\\n", "\n\x1e"] {
@@ -107,7 +168,7 @@ fn json_part(random: &mut StdRng) -> String {
     let member = |random: &mut StdRng| {
         let key = pick(
             random,
-            &["records", "Records", "items", "data", "host", "next", "ts", "logEvents", "error"],
+            &["records", "Records", "items", "data", "host", "next", "ts", "logEvents", "error", "errors"],
         );
         let value = pick(
             random,
