@@ -1,4 +1,4 @@
-//! Counts the records that are not all text in their file's encoding, which its start decides.
+//! Counts the records that hold what is no text, even once their file is recoded.
 
 use crate::nodes::Span;
 

@@ -126,6 +126,9 @@ impl<'a> Content<'a> {
         let length = self.layer.next(&mut self.buffer[self.live.end..end])?;
         self.live.end += length;
         self.has_all = length == 0;
+        if self.layer.has_recoded() {
+            self.access = Access::Copy;
+        }
         Ok(())
     }
 

@@ -4,22 +4,14 @@ use std::cell::{Cell, OnceCell};
 use std::io::{self, BufReader, Cursor, Read};
 use std::rc::Rc;
 
-use encoding_rs_io::DecodeReaderBytesBuilder;
-
+use super::appended_gzip::AppendedGzip;
 use super::input::{Decode, uninterrupted};
 use super::seek::SeekMap;
 use super::sniff::{HEAD_BYTES, Sniffed, WIDE_HEAD_BYTES, has_lines_of_text, sniff};
+use super::stretches::Stretches;
+use super::utf16::{Order, Utf16Lines};
 use super::{members, zstandard};
 use crate::{ReadError, limits};
-
-/// A reader that has no seek points to offer.
-struct Opaque<R>(R);
-
-impl<R: Read> Decode for Opaque<R> {
-    fn decode(&mut self, output: &mut [u8], _: &mut SeekMap) -> Result<usize, ReadError> {
-        uninterrupted(|| self.0.read(output))
-    }
-}
 
 /// The file itself, which counts the bytes that every layer's expansion is measured against.
 struct File<'a>(&'a mut dyn Read, Rc<Cell<u64>>);
@@ -71,9 +63,23 @@ impl UntilDamage<'_> {
 }
 
 /// The output of one decoder, whose beginning has been looked at.
-pub(super) struct Layer<'a> {
+struct Peeked<'a> {
     head: Cursor<Vec<u8>>,
     decoder: UntilDamage<'a>,
+}
+
+impl Decode for Peeked<'_> {
+    fn decode(&mut self, output: &mut [u8], map: &mut SeekMap) -> Result<usize, ReadError> {
+        match self.head.read(output)? {
+            0 if !output.is_empty() => self.decoder.decode(output, map),
+            length => Ok(length),
+        }
+    }
+}
+
+pub(super) struct Layer<'a> {
+    output: Peeked<'a>,
+    has_recoded: Rc<Cell<bool>>,
     written: u64,
     file_bytes: Rc<Cell<u64>>,
     pub map: SeekMap,
@@ -85,27 +91,20 @@ impl<'a> Layer<'a> {
         let file_bytes = Rc::new(Cell::new(0));
         let damage = Rc::new(OnceCell::new());
         let new = |decoder| {
-            Self::new(UntilDamage { decoder: Some(decoder), damage: damage.clone() }, file_bytes.clone())
+            let decoder = UntilDamage { decoder: Some(decoder), damage: damage.clone() };
+            Self::new(decoder, file_bytes.clone(), SeekMap::default())
         };
         let mut layer = new(Box::new(File(input, file_bytes.clone())))?;
         let mut encodings = Vec::new();
-        let refusal = |name| ReadError::Refused(format!("{name} is not a format that Spoor reads"));
         loop {
             let buffered = |layer| BufReader::with_capacity(64 << 10, Box::new(layer) as Box<dyn Read>);
-            let (encoding, decoder): (_, Box<dyn Decode>) = match sniff(layer.head.get_ref()) {
-                Sniffed::Text => return Ok((layer, encodings)),
-                Sniffed::Noisy => {
-                    layer.widen_head(WIDE_HEAD_BYTES)?;
-                    let is_text = has_lines_of_text(layer.head.get_ref());
-                    return if is_text { Ok((layer, encodings)) } else { Err(refusal("unknown binary")) };
-                }
+            let (encoding, next) = match sniff(layer.output.head.get_ref()) {
+                Sniffed::Text => return Ok((layer.into_text(None)?, encodings)),
+                Sniffed::Noisy => return Ok((layer.into_text(None)?.unless_binary()?, encodings)),
                 Sniffed::Binary(name) => return Err(refusal(name)),
-                Sniffed::Gzip => (Encoding::Gzip, Box::new(members::Decoder::new(buffered(layer)))),
-                Sniffed::Zstd => (Encoding::Zstd, Box::new(zstandard::Decoder::new(buffered(layer)))),
-                Sniffed::Utf16(encoding) => {
-                    let text = DecodeReaderBytesBuilder::new().encoding(Some(encoding)).build(layer);
-                    (Encoding::Utf16, Box::new(Opaque(text)))
-                }
+                Sniffed::Gzip => (Encoding::Gzip, new(Box::new(members::Decoder::new(buffered(layer))))),
+                Sniffed::Zstd => (Encoding::Zstd, new(Box::new(zstandard::Decoder::new(buffered(layer))))),
+                Sniffed::Utf16(order) => (Encoding::Utf16, layer.into_text(Some(order))?.unless_binary()),
             };
             encodings.push(encoding);
             if encodings.len() > limits::LAYERS {
@@ -114,23 +113,48 @@ impl<'a> Layer<'a> {
                     limits::LAYERS
                 )));
             }
-            layer = new(decoder)?;
+            layer = next?;
+            if encoding == Encoding::Utf16 {
+                return Ok((layer, encodings));
+            }
         }
     }
 
-    fn new(decoder: UntilDamage<'a>, file_bytes: Rc<Cell<u64>>) -> Result<Self, ReadError> {
-        let mut layer =
-            Self { head: Cursor::default(), decoder, written: 0, file_bytes, map: SeekMap::default() };
+    fn new(decoder: UntilDamage<'a>, file_bytes: Rc<Cell<u64>>, map: SeekMap) -> Result<Self, ReadError> {
+        let output = Peeked { head: Cursor::default(), decoder };
+        let mut layer = Self { output, has_recoded: Rc::default(), written: 0, file_bytes, map };
         layer.widen_head(HEAD_BYTES)?;
         Ok(layer)
     }
 
+    /// The innermost layer, as UTF-8 in whatever encodings it goes on. It keeps the map.
+    fn into_text(self, order: Option<Order>) -> Result<Self, ReadError> {
+        let Self { output, has_recoded, file_bytes, map, .. } = self;
+        let damage = output.decoder.damage.clone();
+        let inflated = Stretches::new(Box::new(output), AppendedGzip::default(), has_recoded.clone());
+        let text = Stretches::new(Box::new(inflated), Utf16Lines::starting_in(order), has_recoded.clone());
+        let decoder = UntilDamage { decoder: Some(Box::new(text)), damage };
+        Ok(Self { has_recoded, ..Self::new(decoder, file_bytes, map)? })
+    }
+
+    fn unless_binary(mut self) -> Result<Self, ReadError> {
+        match sniff(self.output.head.get_ref()) {
+            Sniffed::Binary(name) => Err(refusal(name)),
+            Sniffed::Noisy => {
+                self.widen_head(WIDE_HEAD_BYTES)?;
+                let is_text = has_lines_of_text(self.output.head.get_ref());
+                if is_text { Ok(self) } else { Err(refusal("unknown binary")) }
+            }
+            _ => Ok(self),
+        }
+    }
+
     fn widen_head(&mut self, bytes: usize) -> Result<(), ReadError> {
-        let head = self.head.get_mut();
+        let head = self.output.head.get_mut();
         let mut length = head.len();
         head.resize(bytes, 0);
         while length < head.len() {
-            match self.decoder.decode(&mut head[length..], &mut self.map)? {
+            match self.output.decoder.decode(&mut head[length..], &mut self.map)? {
                 0 => head.truncate(length),
                 more => length += more,
             }
@@ -140,15 +164,17 @@ impl<'a> Layer<'a> {
 
     /// Why the text ends before the file does. It may be known a little before the text has ended.
     pub fn damage(&self) -> Option<&str> {
-        self.decoder.damage.get().map(String::as_str)
+        self.output.decoder.damage.get().map(String::as_str)
+    }
+
+    /// Some of the text so far is not as the file has it, so positions in the text lead nowhere in the file.
+    pub fn has_recoded(&self) -> bool {
+        self.has_recoded.get()
     }
 
     /// Gives 0 only at the end.
     pub fn next(&mut self, output: &mut [u8]) -> Result<usize, ReadError> {
-        let length = match self.head.read(output)? {
-            0 if !output.is_empty() => self.decoder.decode(output, &mut self.map)?,
-            length => length,
-        };
+        let length = self.output.decode(output, &mut self.map)?;
         self.written += length as u64;
         let ratio = limits::EXPANSION_RATIO;
         if self.written > limits::EXPANSION_FREE_BYTES.max(self.file_bytes.get().saturating_mul(ratio)) {
@@ -158,6 +184,10 @@ impl<'a> Layer<'a> {
         }
         Ok(length)
     }
+}
+
+fn refusal(name: &str) -> ReadError {
+    ReadError::Refused(format!("{name} is not a format that Spoor reads"))
 }
 
 /// The file's text as its blocks have it, up to any damage.

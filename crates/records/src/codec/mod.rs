@@ -1,5 +1,6 @@
 //! Compression and text encodings, told by content, and the way back into the middle of a file.
 
+mod appended_gzip;
 mod codes;
 mod content;
 mod cuts;
@@ -12,7 +13,9 @@ mod reopener;
 mod seek;
 mod sniff;
 mod splice;
+mod stretches;
 mod symbols;
+mod utf16;
 mod window;
 mod zstandard;
 

@@ -1,6 +1,6 @@
 //! Tells what bytes are from how they begin. A file's name says nothing reliable.
 
-use encoding_rs::{Encoding, UTF_16BE, UTF_16LE};
+use super::utf16::Order;
 
 pub(super) const HEAD_BYTES: usize = 1024;
 
@@ -11,7 +11,7 @@ pub(super) enum Sniffed {
     Text,
     Gzip,
     Zstd,
-    Utf16(&'static Encoding),
+    Utf16(Order),
     Binary(&'static str),
     /// Binary in no known format, or a log with a binary message near its top.
     Noisy,
@@ -60,20 +60,14 @@ pub(super) fn sniff(head: &[u8]) -> Sniffed {
     if let Some((name, ..)) = BINARY_FORMATS.iter().find(|(_, offset, magic)| is_at(*offset, magic)) {
         return Sniffed::Binary(name);
     }
-    if is_at(0, b"\xff\xfe") || is_mostly_ascii_utf16(head, 0) {
-        Sniffed::Utf16(UTF_16LE)
-    } else if is_at(0, b"\xfe\xff") || is_mostly_ascii_utf16(head, 1) {
-        Sniffed::Utf16(UTF_16BE)
+    let unmarked = || [Order::Little, Order::Big].into_iter().find(|order| order.is_mostly_ascii(head));
+    if let Some(order) = Order::marked_in(head).or_else(unmarked) {
+        Sniffed::Utf16(order)
     } else if is_binary(head) {
         Sniffed::Noisy
     } else {
         Sniffed::Text
     }
-}
-
-fn is_mostly_ascii_utf16(head: &[u8], low_byte: usize) -> bool {
-    let is_ascii = |unit: &&[u8]| unit[1 - low_byte] == 0 && matches!(unit[low_byte], b'\t'..=b'~');
-    head.len() >= 4 && head.chunks_exact(2).filter(is_ascii).count() * 8 >= head.len() * 3
 }
 
 /// Random bytes are a tenth control characters, and are not UTF-8. Logs may be either, but seldom both.

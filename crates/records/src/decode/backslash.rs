@@ -23,6 +23,15 @@ enum Meaning {
     Char(char),
 }
 
+impl Meaning {
+    fn write(self, out: &mut Vec<u8>) {
+        match self {
+            Self::Byte(byte) => out.push(byte),
+            Self::Char(c) => out.extend_from_slice(c.encode_utf8(&mut [0; 4]).as_bytes()),
+        }
+    }
+}
+
 #[inline]
 fn parts_runs(byte: u8) -> bool {
     const PARTS: [bool; 256] = {
@@ -70,6 +79,13 @@ fn meaning_of(escape: &[u8]) -> Option<(Meaning, usize)> {
         b'x' | b'0'..=b'3' => Some((Meaning::Byte(coded_byte(escape)?), 4)),
         _ => decode_escape(escape).map(|(c, length)| (Meaning::Char(c), length)),
     }
+}
+
+/// Decodes an escape that gives a character by its number, which a path seldom seems to hold, and says how long it was.
+pub(super) fn decode_code(escape: &[u8], out: &mut Vec<u8>) -> Option<usize> {
+    let (meaning, length) = meaning_of(escape).filter(|(_, length)| *length > 2)?;
+    meaning.write(out);
+    Some(length)
 }
 
 /// Some writers escape line ends and tabs but not backslashes: `C:\a.exe\r\nUser:`. Names in paths seldom look so.
@@ -186,10 +202,7 @@ pub(super) fn decode(text: &[u8], first: usize, edition: Edition, out: &mut Vec<
     let mut done = first;
     for (at, meaning, length) in Run::around(text, first, edition).escapes(text) {
         out.extend_from_slice(&text[done..at]);
-        match meaning {
-            Meaning::Byte(byte) => out.push(byte),
-            Meaning::Char(c) => out.extend_from_slice(c.encode_utf8(&mut [0; 4]).as_bytes()),
-        }
+        meaning.write(out);
         done = at + length;
     }
     Some(done - first)

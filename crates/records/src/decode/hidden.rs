@@ -9,7 +9,7 @@ use std::ops::Range;
 use fearless_simd::{Level, dispatch};
 
 use super::signs::{Encoding, Patterns, encoding_at, may_combine};
-use super::{backslash, marks, percent};
+use super::{backslash, code_page, marks, percent};
 use crate::formats::hex;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,12 +26,17 @@ pub enum Hidden {
 /// parse, so it also reports what only looks like one. A plus may be left out unless the caller `seeks_spaces`.
 pub fn find_hidden(bytes: &[u8], seeks_spaces: bool, mut visit: impl FnMut(Range<usize>, Hidden)) {
     static PATTERNS: Patterns = Patterns::new(b"uUxe=|]'0123");
+    let mut strays = code_page::strays(bytes).peekable();
     let mut examine = |start: usize| {
+        while let Some(stray) = strays.next_if(|stray| stray.start <= start) {
+            visit(stray, Hidden::BeyondAscii(None));
+        }
         if let Some((length, hidden)) = hidden_at(bytes, start) {
             visit(start..start + length, hidden);
         }
     };
     dispatch!(Level::new(), simd => PATTERNS.each_place(simd, bytes, seeks_spaces, &mut examine));
+    strays.for_each(|stray| visit(stray, Hidden::BeyondAscii(None)));
 }
 
 #[inline]
@@ -56,6 +61,7 @@ fn hidden_at(text: &[u8], at: usize) -> Option<(usize, Hidden)> {
         | Encoding::Link
         | Encoding::MailWord
         | Encoding::Accent
+        | Encoding::CodePage
         | Encoding::Audit
         | Encoding::ByteArray => return Some((1, Hidden::Anything)),
     };

@@ -8,7 +8,7 @@ use unicode_normalization::{UnicodeNormalization, is_nfc};
 
 use super::signs::Encoding::{self, *};
 use super::signs::{Sign, find_signs};
-use super::{audit, backslash, links, marks, mime, percent};
+use super::{audit, backslash, code_page, innermost, links, marks, mime, percent};
 use crate::edition::Edition;
 use crate::limits;
 use crate::nodes::Span;
@@ -92,7 +92,7 @@ impl Layers {
             self.keep(text);
         }
         let (mut unhexed, mut text) = (mem::take(&mut self.unhexed), text);
-        let mut present = self.find_signs(text);
+        let (mut present, was_past_limits) = (self.find_signs(text), mem::take(&mut self.is_past_limits));
         if present & Audit.bit() != 0 {
             unhexed.clear();
             audit::decode_all(text, &mut unhexed);
@@ -102,12 +102,37 @@ impl Layers {
                 present = self.find_signs(text);
             }
         }
+        self.peel_both_ways(text, present);
+        if present & CodePage.bit() != 0 {
+            self.add_beyond_allowance(&code_page::decode(text));
+        }
+        if self.is_past_limits && self.edition.since_third() {
+            let innermost = innermost::decode(text);
+            self.add_beyond_allowance(&innermost);
+            if present & CodePage.bit() != 0 {
+                self.keep(&code_page::decode(&innermost));
+            }
+        }
+        self.is_past_limits |= was_past_limits;
+        self.unhexed = unhexed;
+        &self.found
+    }
+
+    /// For a reading that is made once of a text, so that padding cannot hide what it says.
+    fn add_beyond_allowance(&mut self, reading: &[u8]) {
+        self.keep(reading);
+        let left = self.allowance;
+        self.allowance = left.max(2 * reading.len());
+        let present = self.find_signs(reading);
+        self.peel_both_ways(reading, present);
+        self.allowance = self.allowance.min(left);
+    }
+
+    fn peel_both_ways(&mut self, text: &[u8], present: EncodingSet) {
         if self.peel(text, present, EncodingSet::MAX) & DOUBTFUL != 0 && present & !DOUBTFUL != 0 {
             self.find_signs(text);
             self.peel(text, present, !DOUBTFUL);
         }
-        self.unhexed = unhexed;
-        &self.found
     }
 
     /// Adds a further reading of the last text, which is not decoded in its turn.
@@ -211,7 +236,7 @@ fn decode_at(
             return Some(length);
         }
         Rsyslog => marks::hash_escape(rest).map(|(byte, length)| (byte.into(), length))?,
-        Accent | Audit | ByteArray => return None,
+        Accent | Audit | ByteArray | CodePage => return None,
     };
     out.extend_from_slice(character.encode_utf8(&mut [0; 4]).as_bytes());
     Some(length)

@@ -7,8 +7,10 @@
 
 mod audit;
 mod backslash;
+mod code_page;
 mod embedded;
 mod hidden;
+mod innermost;
 mod layers;
 mod links;
 mod marks;

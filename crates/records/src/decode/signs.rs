@@ -7,7 +7,7 @@ use fearless_simd::{Level, dispatch, u8x64};
 use unicode_normalization::char::canonical_combining_class;
 use unicode_normalization::{IsNormalized, is_nfc_quick};
 
-use super::{audit, backslash, links, marks, percent};
+use super::{audit, backslash, code_page, links, marks, percent};
 use crate::edition::Edition;
 use crate::vector::{CHUNK, below, look_up, ones};
 
@@ -25,6 +25,7 @@ pub(super) enum Encoding {
     Audit,
     ByteArray,
     MailWord,
+    CodePage,
 }
 
 impl Encoding {
@@ -215,6 +216,10 @@ fn each_sign(level: Level, edition: Edition, text: &[u8], mut visit: impl FnMut(
             examine(at);
         }
     }));
+    if edition.since_third() {
+        code_page::strays(text)
+            .for_each(|stray| visit(Sign { at: stray.start as u32, encoding: Encoding::CodePage }));
+    }
 }
 
 /// In order. A run with backslash escapes has one sign.

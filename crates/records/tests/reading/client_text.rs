@@ -132,6 +132,15 @@ fn repeated_text_is_read_in_linear_time() {
 }
 
 #[test]
+fn any_number_of_layers_is_read_in_linear_time() {
+    for (start, layer) in
+        [("%", "25"), ("&", "amp;"), (r"\", "x5c"), ("%", "%25"), ("%", "3"), ("%252525252525252525", "&a")]
+    {
+        assert_linear(&format!("go={start}{}41", layer.repeat(400_000 / layer.len())));
+    }
+}
+
+#[test]
 fn a_list_of_times_is_read_in_linear_time() {
     for time in ["\"2026-03-01 10:07:00\",", "\"2026-03-01\","] {
         assert_linear(&format!(r#"{{"history":{{"event_date":[{}1]}}}}"#, time.repeat(40_000)));

@@ -1,3 +1,4 @@
+mod appended;
 mod asides;
 mod client_text;
 mod first_edition;

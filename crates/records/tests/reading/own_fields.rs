@@ -192,7 +192,34 @@ fn a_record_says_when_decoding_met_a_limit() {
 }
 
 #[test]
-#[ignore = "known issue: text in another encoding than the file starts in is reported, but its words are not found"]
-fn known_issue_encoding_changes_in_file() {
-    assert_eq!(values(&one(b"time,user\n2026-03-01 10:07:00,M\xfcller\n"), "user"), ["Müller"]);
+fn a_byte_that_is_no_utf8_is_also_read_as_windows_1252() {
+    for line in [&b"user=M\xfcller"[..], b"{\"user\":\"M\xfcller\",\"a\":\"\xc3\xa9\"}", b"user=M\xfcl%6Cer"]
+    {
+        let mut parser = Parser::default();
+        assert!(parser.parse_line(line).decoded(&"user".into()).any(|it| it == "Müller".as_bytes()));
+        assert_eq!(read(line).summary.garbled_records, 1);
+    }
+    assert!(!says("user=M%FCller", "user", "Müller") && !says("user=Müller", "user", "MÃ¼ller"));
+}
+
+#[test]
+fn text_is_found_under_any_number_of_layers() {
+    for layers in [9, 30, 5000] {
+        for (start, layer, end) in [
+            ("%", "25", "2E"),
+            ("&", "amp;", "#46;"),
+            (r"\", "x5c", "x2e"),
+            (r"\", "u005c", "u002e"),
+            ("%", "26#37;", "2e"),
+            ("%", "26amp%3B%2337%3B", "2E"),
+        ] {
+            let line =
+                format!("go=\"evil{start}{}{end}example+a{}\"", layer.repeat(layers), "a".repeat(9000));
+            let (mut parser, path) = (Parser::default(), "go".into());
+            let is_found =
+                parser.parse_line(line.as_bytes()).decoded(&path).any(|it| it.starts_with(b"evil.example a"));
+            assert!(is_found, "{layers} of {layer}");
+        }
+    }
+    assert!(says(&format!("go=evil{}u002eexample", r"\".repeat(1 << 11)), "go", "evil.example"));
 }

@@ -251,8 +251,10 @@ fn text_in_another_encoding_than_the_files_is_counted() {
     let utf16 = |text: &str| Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes));
     let chinese = "用户登录失败，请检查您的用户名和密码是否正确，然后再试一次。ログインにしっぱいしましたのでもういちどおためしください\n";
     for (file, expected) in [
-        ([early.as_bytes(), &utf16(late)].concat(), 1),
-        ([&utf16(&early), late.as_bytes()].concat(), 1),
+        ([early.as_bytes(), &utf16(late)].concat(), 0),
+        ([early.as_bytes(), b"got ", &utf16("ann"), b" from bob\n"].concat(), 1),
+        ([&utf16(&early), late.as_bytes()].concat(), 0),
+        ([&utf16(&early), late.trim_end().as_bytes(), b"\x01\x01", &utf16(late)].concat(), 1),
         ([early.as_bytes(), b"M\xfcller\n"].concat(), 1),
         (utf16(&format!("{early}{chinese}")), 0),
         (format!("{early}{chinese}").into(), 0),
