@@ -194,4 +194,6 @@ pub(crate) struct LeasedFile {
     pub suspect: bool,
     /// How often it was put back with [`Outcome::Trouble`].
     pub troubles: u8,
+    /// The task's version was seen at least this long ago.
+    pub known_for: Duration,
 }

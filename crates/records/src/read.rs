@@ -54,7 +54,7 @@ pub struct FileSummary {
     pub garbled_records: u64,
     /// It ends inside a list of JSON records, so that it was probably cut short. All that it holds was read.
     pub ends_in_list: bool,
-    /// The last record of an [open](Following::is_open) file was left out.
+    /// The last record of an [open](Following::is_open) file was left out, or its list of records goes on.
     pub is_unfinished: bool,
 }
 
@@ -195,7 +195,8 @@ pub fn follow_file(
     if let Some(block) = flow.is_continue().then(|| asides.take(&file, &context, first_time)).flatten() {
         let _ = sink(&block.as_block());
     }
-    summary.ends_in_list &= flow.is_continue() && !is_open && summary.unreadable.is_none();
+    summary.ends_in_list &= flow.is_continue() && summary.unreadable.is_none();
+    summary.is_unfinished |= is_open && std::mem::take(&mut summary.ends_in_list);
     summary.bytes = content.position();
     summary.warning = context.time.warning().or_else(|| warning_of_layout(&context));
     Ok(summary)

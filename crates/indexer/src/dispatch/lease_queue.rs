@@ -74,6 +74,8 @@ enum Rank {
 
 struct Entry {
     file: LeasedFile,
+    /// The first tick after it was offered.
+    first_tick: u64,
     losses: u8,
     /// Half of a batch that it came back from, which may have been too slow to commit.
     batch_work_max: u64,
@@ -118,6 +120,7 @@ pub(crate) struct LeaseQueue {
     virtual_times: HashMap<SourceId, u64>,
     next_backfill: u32,
     gathering_until: Option<Instant>,
+    ticks: u64,
 }
 
 impl LeaseQueue {
@@ -145,8 +148,10 @@ impl LeaseQueue {
         } else {
             (Lane::Bulk, Rank::Backfill { source: task.source, newest_first: -task.day() })
         };
-        let file = LeasedFile { task, suspect: false, troubles: 0 };
-        self.entries.insert(key.clone(), Entry { file, losses: 0, batch_work_max: u64::MAX, lane, rank });
+        let file = LeasedFile { task, suspect: false, troubles: 0, known_for: Duration::ZERO };
+        let entry =
+            Entry { file, first_tick: self.ticks + 1, losses: 0, batch_work_max: u64::MAX, lane, rank };
+        self.entries.insert(key.clone(), entry);
         match self.resting_until.get(&key) {
             Some(&until) => self.paused.entry(until).or_default().push(key),
             None => self.enqueue(key),
@@ -252,7 +257,11 @@ impl LeaseQueue {
 
     fn grant(&mut self, id: LeaseId, mut held: Held) -> Lease {
         held.files.retain(|key| self.entries.contains_key(key));
-        let files = held.files.iter().map(|key| self.entries[key].file.clone()).collect();
+        let leased = |entry: &Entry| {
+            let ticks = u32::try_from(self.ticks.saturating_sub(entry.first_tick)).unwrap_or(u32::MAX);
+            LeasedFile { known_for: TICK * ticks, ..entry.file.clone() }
+        };
+        let files = held.files.iter().map(|key| leased(&self.entries[key])).collect();
         self.leases.insert(id, Held { silent_ticks: 0, ..held });
         Lease { id, files }
     }
@@ -328,6 +337,7 @@ impl LeaseQueue {
 
     /// To be called every [`TICK`].
     pub fn tick(&mut self, now: Instant) {
+        self.ticks += 1;
         self.resting_until.retain(|_, until| now < *until);
         let lost = self.leases.extract_if(.., |_, held| {
             held.silent_ticks += 1;

@@ -25,6 +25,8 @@ use crate::protocol::LeasedFile;
 use crate::task::{Outcome, Reason};
 
 const LOOKUPS_AT_ONCE: usize = 64;
+/// A file server's clock may be in the wrong zone.
+const CLOCK_ERROR_MAX: Duration = Duration::from_hours(26);
 
 /// A file to read, as the pool's threads see it.
 #[derive(Clone)]
@@ -130,7 +132,7 @@ pub(super) async fn admit(
             Some(id) => {
                 check_redone(ledger, &mut item, task.reason, replaces.as_ref().filter(|it| it.file.id == id))?
             }
-            None => check_version(node, &mut item, replaces.as_ref(), folder.clone()).await?,
+            None => check_version(node, &leased, &mut item, replaces.as_ref(), folder.clone()).await?,
         }
         let moves_from = moves::find(ledger, overlaps, &item.file).await.map_err(trouble)?;
         item.historical |= moves_from.as_ref().is_some_and(|it| it.is_judged);
@@ -159,6 +161,7 @@ fn check_redone(
 /// version to read is the present one.
 async fn check_version(
     node: &Node,
+    leased: &LeasedFile,
     item: &mut Item,
     entry: Option<&FileEntry>,
     folder: Option<Folder>,
@@ -198,14 +201,22 @@ async fn check_version(
             return Err(Outcome::Done);
         }
     }
-    item.is_open = is_being_written(&now, node.environment.now(), node.config.writer_patience);
+    let folder_time = || node.time_at(Place::of(&item.source)).from;
+    item.is_open = !is_still(leased, &now, folder_time, node.config.writer_patience);
     if item.is_open && is_held(item) { Err(Outcome::Unfinished) } else { Ok(()) }
 }
 
-/// A date that lies far ahead comes from a wrong clock, and waiting for it would never end.
-fn is_being_written(file: &Stat, now: Timestamp, patience: Duration) -> bool {
-    let written = file.version.modified.min(file.changed);
-    now.since(written) < patience && written.since(now) < patience
+/// A file's date may come from any clock, so it must be seen to stand still. Only a backfill's old files are believed,
+/// or each that lacks a last line end would be read twice.
+fn is_still(
+    LeasedFile { task, known_for, .. }: &LeasedFile,
+    file: &Stat,
+    folder_time: impl Fn() -> Timestamp,
+    patience: Duration,
+) -> bool {
+    let is_old =
+        || task.reason != Reason::Fresh && folder_time().since(file.version.modified) > CLOCK_ERROR_MAX;
+    file.version.same_content(&task.version) && (*known_for >= patience || is_old())
 }
 
 pub(super) fn trouble(cause: impl ToString) -> Outcome {

@@ -401,6 +401,15 @@ impl Job {
 
 /// True if reading the file has shown that it must be judged by another past.
 fn note_misjudgement(admitted: &mut Admitted, FileResult { read, mark, findings, .. }: &FileResult) -> bool {
+    // A line that has been found once must stay so. Only reading shows how long a compressed text is.
+    if admitted.item.is_open
+        && read.as_ref().is_ok_and(|it| {
+            it.is_unfinished && it.bytes == admitted.item.past.old_bytes && mark.bytes < it.bytes
+        })
+    {
+        Arc::make_mut(&mut admitted.item).is_open = false;
+        return true;
+    }
     let past = &admitted.item.past;
     admitted.kin.has_old_end = findings.has_old_end;
     if read.is_err() || !admitted.item.runs_rules {

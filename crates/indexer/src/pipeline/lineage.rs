@@ -42,6 +42,8 @@ pub(super) struct Kin {
     pub unmarked: Unmarked,
     /// This much of it was there when its source was added.
     pub historical_bytes: u64,
+    /// The clue of that text, if no other stream has had it.
+    pub old_log: Option<u64>,
     /// Reading it has shown that the text which it continues was cut into other records.
     pub is_recut: bool,
     /// Reading it has shown that it only follows the files that it might have rewritten.

@@ -15,7 +15,7 @@ use super::folder::{Folder, Stat};
 use super::lineage::{Kin, is_dated};
 use super::local::explain;
 use super::marks::{Marker, first_line, head};
-use super::old_logs::OldLogs;
+use super::old_logs::OldLog;
 use super::rotation::{earlier_keys, previous_generation, uncompressed};
 
 /// A log may be written to for this long between being copied and being truncated.
@@ -29,7 +29,7 @@ pub(super) struct Sample {
     key: String,
     file: std::fs::File,
     size: u64,
-    stat: Stat,
+    pub stat: Stat,
     /// `None` if it has no text.
     pub local: Option<LocalFile>,
     pub head: Vec<u8>,
@@ -75,8 +75,9 @@ impl Sample {
         }
     }
 
-    pub fn old_bytes(&self, old_logs: &OldLogs) -> u64 {
-        old_logs.old_bytes(&self.file, self.stat.identity)
+    /// How much of its text is the old log's, if it is that file or has taken its place.
+    pub fn old_bytes(&self, log: &OldLog) -> Option<u64> {
+        log.text_bytes_in(&self.file).filter(|_| log.is_file(&self.stat) || !log.is_in(&self.folder))
     }
 
     /// The name under which the file was written. A number in a name proves no rotation, so the name without it

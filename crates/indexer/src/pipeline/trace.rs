@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
-use spoor_catalog::{CatalogError, FileEntry, Ledger, Original};
+use spoor_catalog::{CatalogError, Clue, FileEntry, Ledger, Original};
 use spoor_model::FileRef;
 use spoor_store::{ReadError, has_grown};
 
@@ -40,7 +40,7 @@ pub(super) async fn trace(
     files: Vec<Admitted>,
 ) -> Vec<(Admitted, Result<(), Untraced>)> {
     let mut old_logs = HashMap::new();
-    for Admitted { item, .. } in files.iter().filter(|file| file.folder.is_some() && !file.item.historical) {
+    for Admitted { item, .. } in files.iter().filter(|file| file.folder.is_some()) {
         old_logs
             .entry(item.source.id)
             .or_insert_with(|| Arc::new(OldLogs::of(ledger.snapshot(), &item.source)));
@@ -114,23 +114,62 @@ async fn trace_local(
     if has_grown {
         let logs = own.iter().flat_map(|own| &own.facts.stream).flat_map(|it| it.logs.clone()).collect();
         file.kin = Kin { continues: own, logs, ..kin };
-        return Ok(());
+        return note_old_log(ledger, sample, &old_logs, false, file).await;
     }
     let mut candidates = sample.candidates(ledger, source, &kin.log, kin.is_old).await?;
     (kin.clues, kin.head) = (std::mem::take(&mut candidates.clues), sample.head.clone());
-    let trace = move || {
-        if candidates.is_inode_new
-            && own.as_ref().is_none_or(|own| own.facts.generation == 0 && own.facts.stream.is_none())
-        {
-            kin.historical_bytes = sample.old_bytes(&old_logs);
-        }
-        sample.trace(&mut kin, own.as_ref(), candidates).map(|()| kin)
-    };
-    file.kin = blocking(trace).await?;
+    let is_inode_new = candidates.is_inode_new;
+    let (sample, kin) =
+        blocking(move || sample.trace(&mut kin, own.as_ref(), candidates).map(|()| (sample, kin))).await?;
+    file.kin = kin;
+    note_old_log(ledger, sample, &old_logs, is_inode_new, file).await?;
     if file.kin.continues.is_none() && file.kin.duplicate_of.is_none() {
         file.kin.displaced = latest_displaced(ledger, file).await?;
         file.kin.unmarked.unpacked = deleted_unpacked(ledger, file).await?;
         note_unmarked(ledger, file).await?;
+    }
+    Ok(())
+}
+
+/// Finds how much of its text was there when the source was added. Only one stream may have each such text, since a log
+/// without times can say the same again.
+async fn note_old_log(
+    ledger: &Ledger,
+    sample: Sample,
+    old_logs: &OldLogs,
+    is_inode_new: bool,
+    Admitted { item, kin, replaces, .. }: &mut Admitted,
+) -> Result<(), Untraced> {
+    if item.is_redone || kin.duplicate_of.is_some() {
+        return Ok(());
+    }
+    let (continued, mut logs) = (kin.continues.as_ref(), Vec::new());
+    for log in old_logs.related_to(&item.file.key, &sample.stat) {
+        let may_have_it = match continued {
+            Some(entry) => !item.historical && log.goes_beyond(entry),
+            None if log.is_file(&sample.stat) => {
+                is_inode_new && !replaces.as_ref().is_some_and(|own| log.was_emptied(own))
+            }
+            None => !item.historical,
+        };
+        if may_have_it {
+            let heir = ledger.leads(item.file.source, log.clue()).await?.first().map(|lead| lead.stream);
+            logs.extend((heir == continued.map(FileEntry::stream_id)).then(|| log.clone()));
+        }
+    }
+    let found = match logs.first() {
+        None => None,
+        Some(log) if item.historical => Some((log.clue(), 0)),
+        Some(_) => {
+            let find = move || logs.iter().find_map(|log| Some((log.clue(), sample.old_bytes(log)?)));
+            blocking(move || Ok(find())).await?
+        }
+    };
+    let Some((hash, bytes)) = found else { return Ok(()) };
+    kin.historical_bytes = bytes;
+    if continued.is_none() {
+        kin.old_log = Some(hash);
+        kin.clues.push(Clue { hash, newest: Some(0) });
     }
     Ok(())
 }
@@ -185,7 +224,8 @@ pub(super) fn leave_out_rivals(files: &mut Vec<Admitted>) {
         // The inode's clue comes first. A first line makes rivals only of texts that go on alike.
         let guards = kin.clues.iter().enumerate().filter(|(_, clue)| clue.newest.is_some());
         let guards = guards.map(|(at, clue)| (clue.hash, if at == 0 { &[][..] } else { &kin.head }));
-        let claims = Vec::from_iter(guards.chain(kin.continues.as_ref().map(|it| (it.stream_id(), &[][..]))));
+        let texts = kin.continues.as_ref().map(FileEntry::stream_id).into_iter().chain(kin.old_log);
+        let claims = Vec::from_iter(guards.chain(texts.map(|claim| (claim, &[][..]))));
         let is_free = claims.iter().all(|(claim, head)| {
             let mut heads = claimed.get(&(item.source.id, *claim)).into_iter().flatten();
             !heads.any(|other| other.starts_with(head) || head.starts_with(other))
@@ -223,10 +263,7 @@ pub(super) async fn recall(
     let recorded = node.rules.recorded(&lineages, former_names).await.map_err(trouble)?;
     for ((file, mut past), recorded) in files.iter_mut().zip(pasts).zip(recorded) {
         past.recorded = recorded;
-        let item = Arc::make_mut(&mut file.item);
-        // A line that has been found once must stay so.
-        item.is_open &= past.old_bytes != item.file.version.size;
-        item.past = Arc::new(past);
+        Arc::make_mut(&mut file.item).past = Arc::new(past);
     }
     Ok(())
 }

@@ -769,14 +769,128 @@ async fn known_issue_trimmed_log_repeats_its_lines() {
     assert_eq!(site.alerts().await.len(), 42);
 }
 
+fn set_date(path: PathBuf, date: SystemTime) {
+    fs::File::options().append(true).open(path).unwrap().set_modified(date).unwrap();
+}
+
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: half a line is judged at once if the node's clock and the file's differ by over 30 s"]
-async fn known_issue_wrong_clock_judges_half_a_line() {
-    let site = Site::with(|config| config.writer_patience = Duration::from_secs(30)).await;
-    site.append("next.tmp", "evil whole\nevil");
-    let file = fs::File::options().append(true).open(site.path("next.tmp")).unwrap();
-    file.set_modified(std::time::SystemTime::now() - Duration::from_secs(300)).unwrap();
-    site.rename("next.tmp", "app.log");
-    eventually(async || !alerts(&site.cluster).await.is_empty()).await;
-    assert_eq!(alerts(&site.cluster).await, ["evil whole"]);
+async fn half_a_line_waits_whatever_the_date_of_its_file() {
+    let site = Site::without_source(|config| config.writer_patience = Duration::from_secs(200)).await;
+    let (now, minutes, days) = (SystemTime::now(), Duration::from_mins(5), Duration::from_hours(48));
+    let land = |name: &str, date| {
+        site.append("next.tmp", "evil whole\nevil");
+        set_date(site.path("next.tmp"), date);
+        site.rename("next.tmp", name);
+    };
+    land("was there", now - minutes);
+    site.add_source(Default::default()).await;
+    for (number, date) in [now - minutes, now + minutes, now - days, now + days].into_iter().enumerate() {
+        land(&format!("log-{number}"), date);
+    }
+    eventually(async || site.cluster.ledger().await.len() == 5).await;
+    assert_eq!(alerts(&site.cluster).await, [&["evil whole"; 4][..], &["old: evil whole"]].concat());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_last_line_of_a_long_finished_file_does_not_hold_up_a_backfill() {
+    let site = Site::without_source(|config| config.writer_patience = NEVER).await;
+    site.append("app.log", "evil");
+    set_date(site.path("app.log"), SystemTime::now() - Duration::from_hours(48));
+    site.add_source(Default::default()).await;
+    assert_eq!(site.alerts().await, ["old: evil"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_last_line_that_was_found_stays_so_when_its_log_is_compressed() {
+    let mut site = Site::new().await;
+    site.append("app.log", dated(1, "fine") + dated(2, "evil").trim_end());
+    site.cluster.settle().await;
+    site.cluster.kill(0);
+    site.rename("app.log", "app.log.1");
+    site.compress("app.log.1");
+    site.cluster.add_node(|config| config.writer_patience = NEVER).await;
+    eventually(async || site.cluster.ledger().await.contains_key("app.log.1.gz")).await;
+    assert_eq!(site.shown().await, (vec!["app.log.1.gz".to_owned(); 2], 0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_list_that_stays_open_is_reported_once_its_file_is_still() {
+    let site = Site::new().await;
+    site.append("page.json", "[\n{\"a\":1},\n{\"a\":2},\n");
+    let source = site.cluster.node().catalog.latest().source_named("logs").unwrap().source.id;
+    site.cluster.settle().await;
+    let ledger = site.cluster.node().catalog.confirmed_ledger().await.unwrap();
+    assert_eq!(ledger.file(source, "page.json").await.unwrap().unwrap().facts.records_read_in_part, 1);
+}
+
+impl Site {
+    /// Its files are known, and none is read until another node comes.
+    async fn behind_a_backfill(files: &[(&str, Vec<u8>)]) -> Self {
+        let site = Self::without_source(|config| config.threads = 0).await;
+        files.iter().for_each(|(name, bytes)| site.append(name, bytes));
+        site.add_source(Default::default()).await;
+        let pending = async || site.cluster.node().indexer.status().await.files_pending();
+        eventually(async || pending().await == files.len() as u64).await;
+        site
+    }
+
+    fn copy_and_truncate(&self, from: &str, to: &str) {
+        fs::copy(self.path(from), self.path(to)).unwrap();
+        fs::write(self.path(from), "").unwrap();
+    }
+
+    /// As gzip does, it keeps the date.
+    fn compress_to(&self, from: &str, to: &str) {
+        self.append(to, gzip(&fs::read_to_string(self.path(from)).unwrap()));
+        set_date(self.path(to), fs::metadata(self.path(from)).unwrap().modified().unwrap());
+        fs::remove_file(self.path(from)).unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_old_lines_of_logs_that_are_rotated_before_they_are_first_read_page_nobody() {
+    let text = |name: &str| format!("{}evil {name}\n", lines(200));
+    let plain = ["copied", "packed", "moved", "web.log.1"].map(|name| (name, text(name).into_bytes()));
+    let packed = ["web.log.2.gz", "grown.gz"].map(|name| (name, gzip(&text(name))));
+    let mut site = Site::behind_a_backfill(&[&plain[..], &packed].concat()).await;
+    site.append("copied", "evil added\n");
+    site.copy_and_truncate("copied", "copied.1");
+    site.append("copied", "evil next\n");
+    site.append("packed", "evil added\n");
+    site.compress_to("packed", "old/packed-20260301.gz");
+    site.rename("moved", "elsewhere");
+    site.rename("web.log.2.gz", "web.log.4.gz");
+    site.compress_to("web.log.1", "web.log.3.gz");
+    site.append("grown.gz", gzip("evil added\n"));
+    site.cluster.add_node(|_| {}).await;
+    let old = ["copied", "grown.gz", "moved", "packed", "web.log.1", "web.log.2.gz"];
+    let new = ["evil added", "evil added", "evil added", "evil next"].map(String::from);
+    assert_eq!(site.alerts().await, [&new[..], &old.map(|name| format!("old: evil {name}"))].concat());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_says_again_what_it_said_before_its_source_was_added_pages() {
+    let files =
+        ["job.log", "kept.log", "report-20260301"].map(|name| (name, format!("evil {name}\n").into()));
+    let mut site = Site::behind_a_backfill(&files).await;
+    site.copy_and_truncate("job.log", "job.log.2");
+    site.append("job.log.1", "evil job.log\n");
+    site.append("kept.log.1", "evil kept.log\nand more\n");
+    site.append("report-20260302", "evil report-20260301\n");
+    site.cluster.add_node(|_| {}).await;
+    let once = files.map(|(name, _)| format!("evil {name}"));
+    assert_eq!(site.alerts().await, [once.clone(), once.map(|text| format!("old: {text}"))].concat());
+    fs::remove_file(site.path("report-20260301")).unwrap();
+    site.append("report-20260301.gz", gzip("other\n"));
+    site.append("job.log-20260301", "evil job.log\n");
+    assert_eq!(site.alerts().await.iter().filter(|it| *it == "evil job.log").count(), 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_last_line_with_no_line_end_pages_nobody_after_a_rotation() {
+    let mut site = Site::behind_a_backfill(&[("app.log", "evil first\nevil last".into())]).await;
+    site.copy_and_truncate("app.log", "app.log.1");
+    site.cluster.kill(0);
+    site.cluster.add_node(|_| {}).await;
+    assert_eq!(site.alerts().await, ["old: evil first", "old: evil last"]);
 }
