@@ -5,7 +5,7 @@ use std::fs::{self, File, Metadata};
 use std::io::{self, Read};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use parking_lot::Mutex;
@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::local::open;
 use super::marks::{Marker, first_line};
-use super::neighbours::Neighbours;
+use super::neighbours::{Neighbours, keys_by_inode};
 use crate::exclusions::Exclusions;
 
 /// A folder with more is read once for a batch, or rewriting all its files would take quadratic time.
@@ -27,6 +27,7 @@ pub(super) struct Folder {
     pub root: Arc<Path>,
     exclusions: Arc<Exclusions>,
     large: Arc<Mutex<HashMap<String, Arc<Neighbours>>>>,
+    by_inode: Arc<OnceLock<HashMap<u64, Vec<String>>>>,
 }
 
 #[derive(Clone)]
@@ -68,7 +69,7 @@ impl Stat {
 
 impl Folder {
     pub fn new(root: Arc<Path>, exclusions: Arc<Exclusions>) -> Self {
-        Self { root, exclusions, large: Arc::default() }
+        Self { root, exclusions, large: Arc::default(), by_inode: Arc::default() }
     }
 
     pub fn stat(&self, key: &str) -> io::Result<Stat> {
@@ -102,6 +103,12 @@ impl Folder {
 
     pub fn holds(&self, key: &str, mark: Mark) -> bool {
         self.read_to(key, mark).has_passed(mark)
+    }
+
+    /// The source's names are read once for a batch. `inode` is as an ETag has it.
+    pub fn keys_of(&self, inode: &str) -> &[String] {
+        let keys = self.by_inode.get_or_init(|| keys_by_inode(&self.root));
+        u64::from_str_radix(inode, 16).ok().and_then(|inode| keys.get(&inode)).map_or(&[], Vec::as_slice)
     }
 
     pub fn neighbours(&self, key: &str) -> Arc<Neighbours> {

@@ -339,6 +339,8 @@ impl Job {
             return Ok(());
         }
         files.iter_mut().for_each(|file| file.facts.read_as_of = self.as_of);
+        uploaded_rotation::hide_repeats(&self.node.catalog.ledger(), &self.tools, &self.to_read, &mut files)
+            .await?;
         // A later version than its task's has a task of its own, which does the waiting.
         let is_as_leased = |it: &&Admitted| it.leased.task.version.same_content(&it.item.file.version);
         let leased: HashSet<_> = self.to_read.iter().filter(is_as_leased).map(|it| it.item.file.id).collect();
@@ -354,10 +356,10 @@ impl Job {
                     .into_iter()
                     .zip(outcomes)
                     .for_each(|(at, outcome)| self.outcomes[at] = Some(outcome));
-                let logs = uploaded_rotation::logs_of(&std::mem::take(&mut self.to_read));
+                self.to_read.clear();
                 self.failed.clear();
                 self.node.totals.lock().add(totals);
-                uploaded_rotation::forget_repeats(&self.node, logs).await
+                Ok(())
             }
             // The next lease of those finds out whether the ledger now has their version.
             Err(CommitError::Refused(Refusal::FilesChanged(refused))) if !refused.is_empty() => {

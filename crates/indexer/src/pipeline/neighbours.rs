@@ -1,10 +1,14 @@
-//! The files in a log's folder and in those right below it, where rotation puts logs.
+//! The files in a log's folder and in those right below it, where rotation puts logs, and those further away.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::fs;
+use std::os::unix::fs::DirEntryExt;
 use std::path::Path;
 
 use super::rotation::earlier_keys;
+
+/// About a tenth of a second's worth.
+const NAMES_SEARCHED_MAX: usize = 100_000;
 
 #[derive(Default)]
 pub(super) struct Neighbours {
@@ -13,24 +17,46 @@ pub(super) struct Neighbours {
     by_earlier_key: HashMap<String, Vec<String>>,
 }
 
-/// Each key, and whether it is a folder's.
-fn list(root: &Path, prefix: &str) -> Vec<(String, bool)> {
+struct Name {
+    key: String,
+    is_folder: bool,
+    inode: u64,
+}
+
+fn list(root: &Path, prefix: &str) -> impl Iterator<Item = Name> + use<> {
     let entries = fs::read_dir(root.join(prefix)).into_iter().flatten().flatten();
-    let describe = |entry: fs::DirEntry| {
-        Some((format!("{prefix}{}", entry.file_name().to_str()?), entry.file_type().ok()?.is_dir()))
-    };
-    entries.filter_map(describe).collect()
+    let prefix = prefix.to_owned();
+    entries.filter_map(move |entry| {
+        let key = format!("{prefix}{}", entry.file_name().to_str()?);
+        Some(Name { key, is_folder: entry.file_type().ok()?.is_dir(), inode: entry.ino() })
+    })
+}
+
+/// Of the files at any depth, the shallowest first. It blocks, but reads only folders.
+pub(super) fn keys_by_inode(root: &Path) -> HashMap<u64, Vec<String>> {
+    let (mut keys, mut folders) = (HashMap::<_, Vec<_>>::new(), VecDeque::from([String::new()]));
+    let mut left = NAMES_SEARCHED_MAX;
+    while let Some(prefix) = folders.pop_front_if(|_| left > 0) {
+        for Name { key, is_folder, inode } in list(root, &prefix).take(left) {
+            left -= 1;
+            match is_folder {
+                true => folders.push_back(key + "/"),
+                false => keys.entry(inode).or_default().push(key),
+            }
+        }
+    }
+    keys
 }
 
 impl Neighbours {
     /// It blocks. `identity` gives none for a key that is not the source's.
     pub fn read(root: &Path, prefix: &str, identity: impl Fn(&str) -> Option<u64>) -> Self {
-        let with_below = |(key, is_folder): (String, bool)| match is_folder {
-            true => list(root, &format!("{key}/")),
-            false => vec![(key, false)],
+        let with_below = |name: Name| match name.is_folder {
+            true => list(root, &format!("{}/", name.key)).collect(),
+            false => vec![name],
         };
         let mut neighbours = Self::default();
-        for (key, _) in list(root, prefix).into_iter().flat_map(with_below) {
+        for Name { key, .. } in list(root, prefix).flat_map(with_below) {
             let Some(identity) = identity(&key) else { continue };
             for earlier in earlier_keys(&key) {
                 neighbours.by_earlier_key.entry(earlier).or_default().push(key.clone());

@@ -19,6 +19,8 @@ use super::marks::Marker;
 use super::rotation::{earlier_keys, previous_generation, uncompressed};
 
 const END_BYTES: u64 = 4 << 10;
+/// So that the register stays within its limit. A log with a longer one is known by its inode and date.
+const KEY_BYTES_MAX: usize = 900;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct OldLog {
@@ -65,6 +67,7 @@ impl OldLogs {
             let Stat { identity, version, .. } = Stat::of(&file.metadata().ok()?).ok()?;
             let (bytes, is_plain) = (version.size, is_plain(&file) == Some(true));
             let end = hash_of_end(&file, bytes).filter(|_| bytes > 0)?;
+            let key = if key.len() <= KEY_BYTES_MAX { key } else { String::new() };
             Some(OldLog { key, identity, modified: version.modified, is_plain, bytes, end })
         };
         Self { logs: keys.into_iter().filter_map(note).collect() }

@@ -7,8 +7,8 @@ use std::io::{Read, Seek};
 use std::time::Duration;
 
 use spoor_catalog::{CatalogError, Clue, FileEntry, FileOutcome, Ledger, LocalFile, Original, Stream};
-use spoor_model::{FileRef, SourceId};
-use spoor_store::{ReadError, has_grown};
+use spoor_model::{FileRef, SourceId, TimeRange};
+use spoor_store::{ReadError, has_grown, inode_of};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::folder::{Folder, Stat};
@@ -196,7 +196,15 @@ impl Sample {
             same_log.iter().filter(holds).find(|entry| *entry == awaited || self.has_left(entry))
         });
         if is_undecided(kin, continued) {
-            kin.duplicate_of = self.original_among(earlier_keys(&self.key))?;
+            // A mirror may bring a generation's new name before it overwrites the old one.
+            let previous = previous_generation(&self.key);
+            let is_mirrored = |entry: &&FileEntry| {
+                is_dated(entry) && previous.as_deref() == Some(uncompressed(&entry.file.key))
+            };
+            let mirrored =
+                same_log.iter().filter(holds).filter(is_mirrored).map(|entry| entry.file.key.clone());
+            kin.duplicate_of =
+                self.original_among(earlier_keys(&self.key).into_iter().chain(mirrored).collect())?;
         }
         if kin.duplicate_of.is_some() {
             kin.continues = own.filter(holds).filter(|_| !kin.has_moved).cloned();
@@ -340,7 +348,23 @@ impl Sample {
             }
         };
         let neighbours = self.folder.neighbours(&self.key);
-        log.iter().flat_map(|log| neighbours.rotated_from(log)).any(is_copied) || self.is_renamed(own)
+        log.iter().flat_map(|log| neighbours.rotated_from(log)).any(is_copied)
+            || self.is_renamed(own)
+            || self.is_far_away(own)
+    }
+
+    /// Times cannot tell a log of one instant, rewritten, from the next log of that instant. So its file is looked for
+    /// in all of the source.
+    fn is_far_away(&self, own: &FileEntry) -> bool {
+        let Stream { stated, mark, .. } = *stream(own);
+        let is_it = |key: &String| {
+            self.folder.find(key).is_some_and(|it| Some(it.identity) == identity(own))
+                && self.folder.holds(key, mark)
+        };
+        stated == TimeRange::at(stated.from)
+            && identity(own) != Some(self.stat.identity)
+            && inode_of(&own.file.version.etag)
+                .is_some_and(|inode| self.folder.keys_of(inode).iter().any(is_it))
     }
 }
 
@@ -367,7 +391,7 @@ mod tests {
     use std::sync::Arc;
 
     use spoor_catalog::FileFacts;
-    use spoor_model::{FileId, TimeRange};
+    use spoor_model::FileId;
 
     use super::*;
     use crate::exclusions::Exclusions;

@@ -78,11 +78,8 @@ async fn trace_object(ledger: &Ledger, tools: &Tools, file: &mut Admitted) -> Re
         return Ok(());
     }
     let marker = Marker::stopping_at(marked.iter().map(|(_, mark)| mark.bytes));
-    let mut input = tools.fetcher.start([file.input()]).remove(0);
-    let read = tools.pool.run(move || (marker.read(&mut input), input.take_error())).await;
     // If decoding panics, it will again when the file is indexed, which blames the file.
-    let Some((text, error)) = read else { return Ok(()) };
-    error.map_or(Ok(()), |error| Err(Untraced(error)))?;
+    let Some(text) = tools.read_marks(file.input(), marker).await.map_err(Untraced)? else { return Ok(()) };
     let extended = marked.into_iter().filter(|(_, mark)| text.has_passed(*mark));
     file.kin.continues = extended.min_by_key(|(_, mark)| u64::MAX - mark.bytes).map(|(it, _)| it.clone());
     Ok(())

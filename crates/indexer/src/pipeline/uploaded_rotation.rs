@@ -1,93 +1,202 @@
 //! Logs that are rotated on their host and then uploaded, so that each key is overwritten with the text of another.
 //! A version that was displaced or deleted must not stay beside the object that has its lines now.
+//!
+//! The commit that would bring the two together hides the old one. Both sides leave a clue of the text, so of two
+//! commits that have not seen each other the later is refused.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::ops::Bound::{Excluded, Included};
+use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use spoor_catalog::{Amend, Amendment, CatalogError, Command, FileEntry, Ledger};
-use spoor_model::SourceId;
+use spoor_catalog::{CatalogError, Clue, FileEntry, Former, Ledger, PublishedFile, Stream};
+use spoor_model::{FileRef, SourceId};
+use spoor_store::ReadError;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::admit::{Admitted, trouble};
+use super::marks::Marker;
+use super::origin::Origin;
 use super::rotation::{earlier_keys, uncompressed};
-use crate::node::Node;
+use super::tools::Tools;
 use crate::task::Outcome;
 
 const LOGS_AT_ONCE: usize = 32;
 const GENERATIONS_MAX: usize = 10_000;
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Log {
+struct Log {
     source: SourceId,
     key: String,
-    /// Its own folder, or one right below.
-    rotated_in: String,
+}
+
+/// The files of a commit, each as it was admitted and as it is to be published.
+struct Batch<'a> {
+    admitted: &'a [Admitted],
+    files: &'a [PublishedFile],
+}
+
+/// What the commit must do for one log.
+#[derive(Default)]
+struct Findings {
+    /// With the position of the file that leaves each.
+    clues: Vec<(usize, Clue)>,
+    /// Likewise, of a file that can take it out.
+    repeats: Vec<(usize, FileEntry)>,
 }
 
 fn split(key: &str) -> (&str, &str) {
     key.split_at(key.rfind('/').map_or(0, |slash| slash + 1))
 }
 
-/// The logs of which these objects may have displaced a version, or be a generation.
-pub(super) fn logs_of(files: &[Admitted]) -> BTreeSet<Log> {
-    let mut logs = BTreeSet::new();
-    for Admitted { item, replaces, .. } in
-        files.iter().filter(|it| it.folder.is_none() && !it.item.historical)
-    {
-        let key = &item.file.key;
-        let rotated_from =
-            earlier_keys(key).into_iter().filter(|it| split(it).1 != split(uncompressed(key)).1);
-        let overwritten = replaces.is_some().then(|| key.clone());
-        logs.extend(rotated_from.chain(overwritten).map(|log| Log {
-            source: item.file.source,
-            key: log,
-            rotated_in: split(key).0.into(),
-        }));
-    }
-    logs
+fn rotated_from(key: &str) -> impl Iterator<Item = String> {
+    earlier_keys(key).into_iter().filter(|it| split(it).1 != split(uncompressed(key)).1)
 }
 
-/// To be called after their commit. Of two nodes that each commit one of a pair, the later then sees both.
-pub(super) async fn forget_repeats(node: &Node, mut logs: BTreeSet<Log>) -> Result<(), Outcome> {
-    let ledger = node.catalog.ledger();
-    logs.retain(|log| ledger.snapshot().source(log.source).is_some_and(|it| it.totals.files_gone > 0));
-    let ledger = &ledger;
-    let find = |log: Log| async move { repeats(ledger, &log).await.map(|files| (log.source, files)) };
-    let found: Vec<_> =
-        stream::iter(logs).map(find).buffered(LOGS_AT_ONCE).try_collect().await.map_err(trouble)?;
-    let amendments = found.into_iter().filter(|(_, files)| !files.is_empty());
-    for (source, files) in amendments {
-        node.catalog.commit(Command::Amend { source, files }).await.map_err(trouble)?;
+fn clue_of(log: &str, text: &Stream) -> u64 {
+    xxh3_64_with_seed(log.as_bytes(), text.ends.map_or(text.mark.hash, |ends| ends.first))
+}
+
+/// Has the commit of these files hide the gone versions whose lines another object has.
+pub(super) async fn hide_repeats(
+    ledger: &Ledger,
+    tools: &Tools,
+    admitted: &[Admitted],
+    files: &mut [PublishedFile],
+) -> Result<(), Outcome> {
+    let batch = &Batch { admitted, files };
+    let find =
+        |(log, members): (Log, Vec<usize>)| async move { batch.find(ledger, tools, &log, &members).await };
+    let found: Vec<_> = stream::iter(batch.logs()).map(find).buffered(LOGS_AT_ONCE).try_collect().await?;
+    let successor: HashMap<_, _> =
+        files.iter().enumerate().filter_map(|(at, it)| Some((it.replaces?, at))).collect();
+    let mut taken: HashSet<_> =
+        files.iter().flat_map(|it| &it.log).flat_map(|it| &it.taken).map(|it| it.id).collect();
+    for Findings { clues, repeats } in found {
+        clues.into_iter().for_each(|(at, clue)| files[at].log.get_or_insert_default().clues.push(clue));
+        for (at, old) in repeats.into_iter().filter(|(_, old)| taken.insert(old.file.id)) {
+            match successor.get(&old.file.id) {
+                Some(&at) => files[at].log.get_or_insert_default().former = Former::Remembered,
+                None => files[at].log.get_or_insert_default().taken.push(old.taken(false)),
+            }
+        }
     }
     Ok(())
 }
 
-async fn repeats(ledger: &Ledger, log: &Log) -> Result<Vec<Amendment>, CatalogError> {
-    let (source, rotated_in, log) = (log.source, log.rotated_in.as_str(), log.key.as_str());
-    // A number in a name proves no rotation, so the name without it must be known too.
-    if ledger.file(source, log).await?.is_none() {
-        return Ok(Vec::new());
+impl Batch<'_> {
+    /// The logs of which its objects may displace a version, or be a generation, with those objects' positions.
+    fn logs(&self) -> BTreeMap<Log, Vec<usize>> {
+        let mut logs = BTreeMap::<_, Vec<_>>::new();
+        for (at, Admitted { item, replaces, folder, .. }) in self.admitted.iter().enumerate() {
+            let FileRef { source, key, .. } = &*item.file;
+            let keys = rotated_from(key).chain(replaces.is_some().then(|| key.clone()));
+            for key in keys.filter(|_| folder.is_none() && !item.historical) {
+                logs.entry(Log { source: *source, key }).or_default().push(at);
+            }
+        }
+        logs
     }
-    let (folder, name) = split(log);
-    let (stem, mut entries) = (name.rsplit_once('.').map_or(name, |it| it.0), Vec::new());
-    for folder in BTreeSet::from([folder, rotated_in]) {
-        let (first, end) = (format!("{folder}{stem}"), format!("{folder}{stem}/"));
-        let named = ledger.files(source, (Included(&first), Excluded(&end))).take(GENERATIONS_MAX);
-        entries.extend(named.try_collect::<Vec<_>>().await?);
+
+    /// The entry that is to stay as a deleted file does.
+    fn displaced_by(&self, at: usize) -> Option<&FileEntry> {
+        let stays = self.files[at].log.as_ref().is_some_and(|it| matches!(it.former, Former::Stays { .. }));
+        self.admitted[at].replaces.as_ref().filter(|own| stays && own.is_listed())
     }
-    entries.retain(|entry| entry.name() == log || earlier_keys(entry.name()).iter().any(|name| name == log));
-    let (gone, present): (Vec<_>, Vec<_>) = entries.into_iter().partition(|entry| entry.facts.gone);
-    let is_repeated = |old: &&FileEntry| {
-        present.iter().any(|new| new.name() != log && has_lines_of(new, old, old.name() == log))
-    };
-    Ok(gone.iter().filter(is_repeated).map(|old| old.amend(Amend::Forget)).collect())
+
+    async fn find(
+        &self,
+        ledger: &Ledger,
+        tools: &Tools,
+        log: &Log,
+        members: &[usize],
+    ) -> Result<Findings, Outcome> {
+        // A number in a name proves no rotation, so the name without it must be known too.
+        if ledger.file(log.source, &log.key).await.map_err(trouble)?.is_none() {
+            return Ok(Findings::default());
+        }
+        let (clues, mut entries) = self.follow_clues(ledger, log, members).await.map_err(trouble)?;
+        let displaced = Vec::from_iter(members.iter().filter_map(|&at| self.displaced_by(at)));
+        if !displaced.is_empty()
+            || ledger.snapshot().source(log.source).is_some_and(|it| it.totals.files_gone > 0)
+        {
+            let folders = members.iter().map(|&at| split(&self.files[at].file.key).0);
+            entries.extend(generations(ledger, log, folders).await.map_err(trouble)?);
+        }
+        let replaced: HashSet<_> = self.files.iter().filter_map(|it| it.replaces).collect();
+        entries.retain(|entry| entry.is_listed() && !replaced.contains(&entry.file.id));
+        let (gone, present): (Vec<_>, Vec<_>) = entries.iter().partition(|entry| entry.facts.gone);
+        let published = members.iter().map(|&at| (&self.files[at].file, &self.files[at].facts));
+        let holders = present.iter().map(|it| (&it.file, &it.facts)).chain(published);
+        let holders = holders.filter(|(file, _)| file.key != log.key);
+        let holders =
+            Vec::from_iter(holders.filter_map(|(file, facts)| Some((file, facts.stream.as_ref()?))));
+        let (origin, mut repeats) = (&self.admitted[members[0]].origin, Vec::new());
+        for old in gone.into_iter().chain(displaced) {
+            let Some(text) = &old.facts.stream else { continue };
+            for &(file, new) in &holders {
+                let may_have_grown = old.name() == log.key && starts_alike_and_is_longer(new, text);
+                if new.mark == text.mark || (may_have_grown && starts_with(tools, origin, file, text).await?)
+                {
+                    repeats.push((members[0], old.clone()));
+                    break;
+                }
+            }
+        }
+        Ok(Findings { clues, repeats })
+    }
+
+    /// Gives the clues to leave, and the entries that have left them before.
+    async fn follow_clues(
+        &self,
+        ledger: &Ledger,
+        log: &Log,
+        members: &[usize],
+    ) -> Result<(Vec<(usize, Clue)>, Vec<FileEntry>), CatalogError> {
+        let (mut clues, mut entries) = (Vec::new(), Vec::new());
+        for &at in members {
+            let PublishedFile { file, facts, .. } = &self.files[at];
+            let displaced = self.displaced_by(at).and_then(|own| own.facts.stream.as_ref());
+            for text in facts.stream.iter().filter(|_| file.key != log.key).chain(displaced) {
+                let hash = clue_of(&log.key, text);
+                let leads = ledger.leads(log.source, hash).await?;
+                clues.push((at, Clue { hash, newest: Some(leads.first().map_or(0, |lead| lead.stream)) }));
+                for lead in &leads {
+                    entries.extend(ledger.follow(log.source, lead).await?);
+                }
+            }
+        }
+        Ok((clues, entries))
+    }
 }
 
-/// It has the same text. A log that `was_live` may have grown before it was rotated, so for that one it is enough to have
-/// the same first line, with its time, and to go on at least as far.
-fn has_lines_of(new: &FileEntry, old: &FileEntry, was_live: bool) -> bool {
-    let (Some(new), Some(old)) = (&new.facts.stream, &old.facts.stream) else { return false };
-    let starts_alike = new.ends.zip(old.ends).is_some_and(|(new, old)| new.first == old.first);
-    new.mark == old.mark
-        || (was_live && starts_alike && new.mark.bytes > old.mark.bytes && new.stated.to >= old.stated.to)
+/// The log's entries in its own folder and in these.
+async fn generations<'a>(
+    ledger: &Ledger,
+    log: &'a Log,
+    folders: impl Iterator<Item = &'a str>,
+) -> Result<Vec<FileEntry>, CatalogError> {
+    let (folder, name) = split(&log.key);
+    let (stem, mut entries) = (name.rsplit_once('.').map_or(name, |it| it.0), Vec::new());
+    for folder in BTreeSet::from_iter(folders.chain([folder])) {
+        let (first, end) = (format!("{folder}{stem}"), format!("{folder}{stem}/"));
+        let named = ledger.files(log.source, (Included(&first), Excluded(&end))).take(GENERATIONS_MAX);
+        entries.extend(named.try_collect::<Vec<_>>().await?);
+    }
+    entries.retain(|entry| entry.name() == log.key || earlier_keys(entry.name()).contains(&log.key));
+    Ok(entries)
+}
+
+fn starts_alike_and_is_longer(new: &Stream, old: &Stream) -> bool {
+    new.ends.zip(old.ends).is_some_and(|(new, old)| new.first == old.first) && new.mark.bytes > old.mark.bytes
+}
+
+/// Reads the object as far as the text goes. One that cannot be fetched any more shows nothing.
+async fn starts_with(tools: &Tools, origin: &Origin, file: &FileRef, text: &Stream) -> Result<bool, Outcome> {
+    let marker = Marker::stopping_at([text.mark.bytes]);
+    match tools.read_marks((origin.clone(), Arc::new(file.clone())), marker).await {
+        Ok(read) => Ok(read.is_some_and(|it| it.has_passed(text.mark))),
+        Err(error @ ReadError::Unavailable(_)) => Err(trouble(error)),
+        Err(_) => Ok(false),
+    }
 }

@@ -698,8 +698,7 @@ async fn a_log_in_any_encoding_holds_back_half_a_line_and_is_followed_as_it_grow
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a log whose lines all have one time is taken for a rewrite of the one before it, if that had the same"]
-async fn known_issue_generations_within_one_second_lose_an_alert() {
+async fn generations_within_one_second_each_alert_wherever_in_the_source_the_first_is_moved() {
     let site = Site::new().await;
     site.append("app.log", dated(1, "fine") + &dated(1, "evil"));
     site.cluster.settle().await;
@@ -708,6 +707,24 @@ async fn known_issue_generations_within_one_second_lose_an_alert() {
     site.rename("next.tmp", "app.log");
     site.cluster.settle().await;
     site.rename("far/away/moving.tmp", "elsewhere");
+    assert_eq!(site.alerts().await.len(), 2);
+    site.assert_shown(&["app.log", "app.log", "elsewhere", "elsewhere"], 0).await;
+
+    site.append("next.tmp", dated(1, "a correction") + &dated(1, "evil"));
+    site.rename("next.tmp", "app.log");
+    assert_eq!(site.alerts().await.len(), 2);
+    site.assert_shown(&["app.log", "app.log", "elsewhere", "elsewhere"], 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a log whose lines all have one time passes for a rewrite of one that had the same and has left the source"]
+async fn known_issue_generation_of_one_second_leaves_its_source() {
+    let (site, outside) = (Site::new().await, tempfile::tempdir().unwrap());
+    site.append("app.log", dated(1, "fine") + &dated(1, "evil"));
+    site.cluster.settle().await;
+    site.append("next.tmp", dated(1, "evil") + &dated(1, "in the next log"));
+    fs::hard_link(site.path("app.log"), outside.path().join("app.log.1")).unwrap();
+    site.rename("next.tmp", "app.log");
     assert_eq!(site.alerts().await.len(), 2);
 }
 
@@ -727,16 +744,24 @@ async fn a_copy_continues_its_log_and_not_the_shorter_generation_whose_name_it_t
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: in a mirrored folder, a generation that is indexed before its old name is overwritten is doubled"]
-async fn known_issue_mirrored_generation_arrives_early() {
-    let site = Site::new().await;
-    site.append("app.log", "");
-    for (name, minute) in [("app.log.9", 1), ("app.log.10", 1), ("app.log.9", 2)] {
-        site.append("next.tmp", dated(minute, "evil"));
-        site.rename("next.tmp", name);
-        site.cluster.settle().await;
-    }
-    assert_eq!((site.alerts().await.len(), totals(&site.cluster).await.records), (2, 2));
+async fn a_mirrored_generation_that_arrives_before_its_old_name_is_overwritten_is_not_doubled() {
+    let mirror = async |old: &str, new: &str| {
+        let (site, now) = (Site::new().await, SystemTime::now());
+        site.append("app.log", "");
+        for (name, minute, expected) in [(old, 1, 1), (new, 1, 1), (old, 2, 2), (new, 2, 2), (old, 3, 3)] {
+            let text = dated(minute, "evil");
+            site.append("next.tmp", if name.ends_with(".gz") { gzip(&text) } else { text.into() });
+            set_date(site.path("next.tmp"), now - Duration::from_hours(9 - u64::from(minute)));
+            site.rename("next.tmp", name);
+            let seen = (site.alerts().await.len(), totals(&site.cluster).await.records as usize);
+            assert_eq!(seen, (expected, expected), "{name} {minute}");
+        }
+    };
+    tokio::join!(
+        mirror("app.log.9", "app.log.10"),
+        mirror("app.log.9.gz", "app.log.10.gz"),
+        mirror("app.log.1", "app.log.2.gz")
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -754,6 +779,89 @@ async fn a_deleted_object_is_not_forgotten_for_a_sibling_that_only_starts_alike(
     cluster.put("export.log", dated(30, "latest") + &dated(31, "grown")).await;
     let totals = totals(&cluster).await;
     assert_eq!((totals.records, totals.files_gone), (7, 1));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_overwritten_log_is_not_forgotten_for_a_longer_sibling_that_only_starts_alike() {
+    let cluster = Cluster::of(1).await;
+    cluster.add_source().await;
+    cluster.put("export.log", dated(1, "started") + &dated(2, "needle")).await;
+    cluster.put("export-2026-03-02.log", dated(1, "started") + &dated(2, "other") + &dated(3, "more")).await;
+    cluster.settle().await;
+    cluster.put("export.log", dated(30, "latest")).await;
+    let totals = totals(&cluster).await;
+    assert_eq!((totals.records, totals.files_gone), (6, 1));
+}
+
+/// The node goes no further after a commit that has this file, as if it had died.
+fn stop_after(config: &mut Config, name: &'static str, commits: Arc<AtomicUsize>) {
+    config.publish = Arc::new(move |catalog, command| {
+        let is_named =
+            matches!(&command, Command::Publish { files, .. } if files.iter().any(|it| it.file.key == name));
+        let commits = commits.clone();
+        let publish = async move {
+            let committed = catalog.commit(command).await;
+            if is_named && committed.is_ok() {
+                commits.fetch_add(1, SeqCst);
+                std::future::pending::<()>().await;
+            }
+            committed
+        };
+        publish.boxed()
+    });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_commit_that_completes_an_uploaded_rotation_shows_no_line_twice() {
+    let rotate = async |keys: [&'static str; 2]| {
+        let (mut cluster, commits) = (Cluster::of(1).await, Arc::new(AtomicUsize::new(0)));
+        let upload = async |cluster: &Cluster, key| match key {
+            "app.log" => cluster.put(key, dated(9, "next")).await,
+            _ => cluster.put(key, dated(1, "early") + &dated(2, "late")).await,
+        };
+        cluster.add_source().await;
+        cluster.put("app.log", dated(1, "early")).await;
+        cluster.settle().await;
+        upload(&cluster, keys[0]).await;
+        cluster.settle().await;
+        cluster.kill(0);
+        cluster.add_node(|config| stop_after(config, keys[1], commits.clone())).await;
+        upload(&cluster, keys[1]).await;
+        eventually(async || commits.load(SeqCst) > 0).await;
+        let totals = cluster.node().catalog.confirmed().await.unwrap().source_named("logs").unwrap().totals;
+        assert_eq!((totals.records, totals.files_gone), (3, 0), "{keys:?}");
+    };
+    let orders = ["app.log.1", "old/app.log.1"].map(|key| [["app.log", key], [key, "app.log"]]);
+    futures::future::join_all(orders.into_iter().flatten().map(rotate)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_two_halves_of_an_uploaded_rotation_do_not_pass_each_other() {
+    let halves = [("app.log.1", "app.log"), ("app.log", "app.log.1")];
+    for ((slow, quick), next) in [0, 1].into_iter().flat_map(|next| halves.map(|it| (it, next))) {
+        let (mut cluster, is_held, held) =
+            (Cluster::of(0).await, Arc::new(AtomicBool::new(false)), Arc::new(AtomicUsize::new(0)));
+        cluster.add_node(|config| hold_back(config, slow, is_held.clone(), held.clone())).await;
+        cluster.add_source().await;
+        cluster.put("app.log", dated(1, "early")).await;
+        cluster.settle().await;
+        let text = |key| {
+            if key == "app.log" {
+                dated(9, "next").repeat(next)
+            } else {
+                dated(1, "early") + &dated(2, "late")
+            }
+        };
+        let (before, indexed) = (held.load(SeqCst), cluster.node().indexer.totals().files);
+        is_held.store(true, SeqCst);
+        cluster.put(slow, text(slow)).await;
+        eventually(async || held.load(SeqCst) > before).await;
+        cluster.put(quick, text(quick)).await;
+        eventually(async || cluster.node().indexer.totals().files > indexed).await;
+        is_held.store(false, SeqCst);
+        let totals = totals(&cluster).await;
+        assert_eq!((totals.records, totals.files_gone), (2 + next as u64, 0), "{slow}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

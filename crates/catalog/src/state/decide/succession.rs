@@ -145,8 +145,8 @@ impl Draft<'_> {
     /// Gives the files that would start a stream beside one which they have not seen. Those of one commit have seen
     /// each other.
     fn leave_clues(&mut self, files: &[PublishedFile]) -> Result<Vec<FileId>, Stop> {
-        let streams =
-            files.iter().filter_map(|new| Some((new, new.facts.stream.as_ref()?.id, new.log.as_ref()?)));
+        let stream_id = |new: &PublishedFile| new.facts.stream.as_ref().map_or(new.file.id.0, |it| it.id);
+        let streams = files.iter().filter_map(|new| Some((new, stream_id(new), new.log.as_ref()?)));
         let clues = Vec::from_iter(
             streams.flat_map(|(new, stream, it)| it.clues.iter().map(move |clue| (new, stream, clue))),
         );
