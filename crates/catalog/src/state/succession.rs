@@ -28,6 +28,8 @@ pub struct Stream {
     pub stated: TimeRange,
     /// Of those too.
     pub ends: Option<Ends>,
+    /// Of a local log, hashes of a few pairs of those that come shortly before its end.
+    pub near_end: Vec<u64>,
     /// Hashes of the IDs of the rules that have matched in it, sorted. They outlast the alerts.
     pub matched: Vec<u32>,
     /// The keys that the entry's alerts were raised under.

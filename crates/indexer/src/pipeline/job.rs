@@ -438,10 +438,14 @@ fn indexed(
     alerts: Vec<ObjectId>,
 ) -> PublishedFile {
     let ends = result.findings.ends();
-    let FileResult { time, findings: Findings { doubts, stated, asides, matched, cut, .. }, mark, .. } =
-        result;
+    let FileResult {
+        time,
+        findings: Findings { doubts, stated, asides, matched, cut, near_end, .. },
+        mark,
+        ..
+    } = result;
     let (records, log_bytes, warning) = (summary.records, summary.bytes, doubts.warning(&summary));
-    let text = Text { mark, cut, asides, stated, ends, matched, has_alerts: !alerts.is_empty() };
+    let text = Text { mark, cut, asides, stated, ends, near_end, matched, has_alerts: !alerts.is_empty() };
     let (succession, stream) = admitted.descent().conclude(text);
     let file = published(admitted, FileOutcome::Indexed { records, log_bytes, time, warning }, succession);
     // The bytes of a copy are not its file's.

@@ -48,7 +48,7 @@ pub(super) struct Kin {
     pub is_recut: bool,
     /// Reading it has shown that it only follows the files that it might have rewritten.
     pub is_successor: bool,
-    /// Reading it has shown that it has the last line of one of those.
+    /// Reading it has shown that it has the last line of one of those, or two lines shortly before that.
     pub has_old_end: bool,
 }
 
@@ -72,6 +72,7 @@ pub(super) struct Text {
     pub asides: u64,
     pub stated: TimeRange,
     pub ends: Option<Ends>,
+    pub near_end: Vec<u64>,
     pub matched: BTreeSet<u32>,
     pub has_alerts: bool,
 }
@@ -235,7 +236,8 @@ impl Descent<'_> {
             recorded: Default::default(),
             old_ends: self
                 .rewritten()
-                .filter_map(|entry| Some(entry.facts.stream.as_ref()?.ends?.last))
+                .flat_map(|entry| &entry.facts.stream)
+                .flat_map(|it| it.near_end.iter().copied().chain(it.ends.map(|ends| ends.last)))
                 .collect(),
             expired: Vec::new(),
         };
@@ -347,6 +349,7 @@ impl Descent<'_> {
             asides: text.asides,
             stated: text.stated,
             ends: text.ends,
+            near_end: if self.is_local() { text.near_end } else { Vec::new() },
             matched: matched.into_iter().collect(),
             alerted_as: alerted_as.into_iter().collect(),
             is_rewrite: continued.map_or_else(

@@ -18,6 +18,8 @@ use super::strays;
 
 /// Slow rules can take minutes over a block, which is no hang.
 const RECORDS_PER_SIGN_OF_LIFE: usize = 16;
+/// Whoever trims a log misses the lines that are written meanwhile. So many before the last are pairs that it may keep.
+const LINES_BEFORE_END: [usize; 6] = [1, 4, 16, 64, 256, 1_024];
 
 /// Given each block's file key. Tests set it to stand for a record that panics or hangs.
 #[doc(hidden)]
@@ -38,7 +40,8 @@ pub(super) struct Findings {
     /// The number and hash of the first and of the last of those.
     first: Option<(u64, u64)>,
     last: Option<(u64, u64)>,
-    /// One of them is among [`Past::old_ends`](super::past::Past::old_ends).
+    pub near_end: Vec<u64>,
+    /// One of them, or a pair, is among [`Past::old_ends`](super::past::Past::old_ends).
     pub has_old_end: bool,
     pub asides: u64,
     pub matched: BTreeSet<u32>,
@@ -54,6 +57,7 @@ impl Default for Findings {
             stated: TimeRange::EMPTY,
             first: None,
             last: None,
+            near_end: Vec::new(),
             has_old_end: false,
             asides: 0,
             matched: BTreeSet::new(),
@@ -68,9 +72,25 @@ impl Findings {
         Some(Ends { first: self.first?.1, last: self.last?.1 })
     }
 
+    /// Takes the number and text of each of a block's records that states its time.
+    fn note_ends(&mut self, dated: &[(u64, &[u8])], old_ends: &[u64]) {
+        let hashed = |&(number, text): &(u64, &[u8])| (number, xxh3_64(text));
+        (self.first, self.last) = (dated.first().map(hashed), dated.last().map(hashed));
+        // A line that is said again and again may well be in the next log too.
+        let of_pair = |pair: &[(u64, &[u8])]| {
+            (pair[0].1 != pair[1].1).then(|| xxh3_64_with_seed(pair[1].1, xxh3_64(pair[0].1)))
+        };
+        let before_end = |lines: &usize| of_pair(dated.windows(2).nth_back(*lines)?);
+        self.near_end = LINES_BEFORE_END.iter().filter_map(before_end).collect();
+        let mut hashes = dated.iter().map(|it| hashed(it).1).chain(dated.windows(2).filter_map(of_pair));
+        self.has_old_end = !old_ends.is_empty() && hashes.any(|hash| old_ends.contains(&hash));
+    }
+
     pub fn add(&mut self, more: Self) {
         self.first = self.first.into_iter().chain(more.first).min();
-        self.last = self.last.max(more.last);
+        if more.last > self.last {
+            (self.last, self.near_end) = (more.last, more.near_end);
+        }
         self.has_old_end |= more.has_old_end;
         self.doubts.add(more.doubts);
         self.stated = self.stated.hull(more.stated);
@@ -119,7 +139,7 @@ impl Pass {
         added.clear();
         let mut expired = Vec::new();
         builder.start_block(block);
-        let (hashed, mut last_dated) = (|raw: RawRecord<'_>| (raw.number, xxh3_64(raw.bytes)), None);
+        let mut dated = Vec::new();
         for raw in block.records() {
             if times.len() % RECORDS_PER_SIGN_OF_LIFE == 0 {
                 is_alive();
@@ -149,9 +169,7 @@ impl Pass {
             let is_dated = !record.is_aside() && record.time_doubt() != Some(TimeDoubt::FromFile);
             if is_dated {
                 findings.stated = findings.stated.hull(TimeRange::at(time));
-                findings.first.get_or_insert_with(|| hashed(raw));
-                findings.has_old_end |= !past.old_ends.is_empty() && past.old_ends.contains(&hashed(raw).1);
-                last_dated = Some(raw);
+                dated.push((raw.number, raw.bytes));
             }
             // A record that may be a stray waits until the times of all are known.
             if added.is_empty() || (range.from.minus(strays::GAP)..range.to.plus(strays::GAP)).contains(&time)
@@ -188,7 +206,7 @@ impl Pass {
                 alerts.push(matched, MatchedLine { source, file, generation, record, time, historical, raw });
             });
         }
-        findings.last = last_dated.map(hashed);
+        findings.note_ends(&dated, &past.old_ends);
         if added.len() < times.len() || !expired.is_empty() {
             return (self.index_by_time(block, &expired), findings);
         }

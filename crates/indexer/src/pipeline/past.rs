@@ -48,7 +48,7 @@ pub(super) struct Past {
     /// The rules that have matched in that part, if it is known.
     pub matched: Option<Vec<u32>>,
     pub generation: u32,
-    /// Hashes of the last lines of the versions that it may rewrite.
+    /// Hashes of the last lines, and of pairs of lines before them, of the versions that it may rewrite.
     pub old_ends: Vec<u64>,
     pub expired: Vec<ExpiredPart>,
 }

@@ -414,6 +414,7 @@ mod tests {
             asides: 0,
             stated: TimeRange::EMPTY,
             ends: None,
+            near_end: Vec::new(),
             matched: Vec::new(),
             alerted_as: Vec::new(),
             is_rewrite: false,

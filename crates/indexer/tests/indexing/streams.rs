@@ -865,16 +865,89 @@ async fn the_two_halves_of_an_uploaded_rotation_do_not_pass_each_other() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a log that is trimmed to its last lines but one shows and alerts on them twice"]
-async fn known_issue_trimmed_log_repeats_its_lines() {
+async fn a_log_that_is_trimmed_to_its_last_lines_less_the_very_last_does_not_repeat_them() {
+    let trim = async |kept: std::ops::Range<u32>| {
+        let site = Site::new().await;
+        let line = |second: u32| format!("2026-03-01T10:{:02}:{:02}Z evil\n", second / 60, second % 60);
+        site.append("app.log", String::from_iter((0..400).map(line)));
+        site.cluster.settle().await;
+        site.append("next.tmp", String::from_iter(kept.clone().chain(400..402).map(line)));
+        site.rename("next.tmp", "app.log");
+        assert_eq!(site.alerts().await.len(), 402, "{kept:?}");
+        site.assert_shown(&vec!["app.log"; kept.len() + 2], 0).await;
+    };
+    futures::future::join_all([397..399, 380..397, 300..380].map(trim)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn equal_lines_out_of_order_do_not_make_the_next_log_a_trimmed_one() {
     let site = Site::new().await;
-    let lines =
-        |minutes: std::ops::Range<u32>| String::from_iter(minutes.map(|minute| dated(minute, "evil")));
-    site.append("app.log", lines(0..40));
+    let twice = dated(19, "evil").repeat(2);
+    site.append("app.log", dated(0, "fine") + &twice + &dated(20, "last"));
     site.cluster.settle().await;
-    site.append("next.tmp", lines(37..39) + &lines(40..42));
+    site.append("next.tmp", twice + &dated(21, "in the next log"));
     site.rename("next.tmp", "app.log");
-    assert_eq!(site.alerts().await.len(), 42);
+    assert_eq!((site.alerts().await.len(), totals(&site.cluster).await.records), (4, 7));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_object_that_is_deleted_after_its_compressed_form_was_indexed_is_not_counted_beside_it() {
+    let cluster = Cluster::of(1).await;
+    cluster.add_source().await;
+    cluster.put("app.log", dated(9, "next")).await;
+    cluster.put("app.log-20260301", dated(1, "rotated")).await;
+    cluster.put("app.log-20260302", dated(1, "rotated") + &dated(2, "and lost")).await;
+    cluster.settle().await;
+    cluster.put("app.log-20260301.gz", gzip(&dated(1, "rotated"))).await;
+    cluster.settle().await;
+    for key in ["logs/app.log-20260301", "logs/app.log-20260302"] {
+        cluster.bucket.delete(&key.into()).await.unwrap();
+    }
+    let totals = totals(&cluster).await;
+    assert_eq!((totals.records, totals.files_gone), (4, 1));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_generations_with_one_text_that_are_deleted_together_are_not_forgotten_for_each_other() {
+    let mut cluster = Cluster::of(1).await;
+    cluster.add_source().await;
+    for key in ["app.log", "app.log.1", "app.log.2"] {
+        cluster.put(key, dated(u32::from(key == "app.log"), "line")).await;
+        cluster.settle().await;
+    }
+    cluster.kill(0);
+    for key in ["logs/app.log.1", "logs/app.log.2"] {
+        cluster.bucket.delete(&key.into()).await.unwrap();
+    }
+    cluster.add_node(|_| {}).await;
+    assert_eq!(totals(&cluster).await.files_gone, 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: lines that copytruncate loses leave the index, even if it has a copy of them"]
+async fn known_issue_truncation_drops_copied_lines() {
+    let (site, mut settings) = (Site::without_source(|_| {}).await, SourceSettings::default());
+    settings.read.copy = CopyPolicy::Always;
+    site.add_source(settings).await;
+    let copied = dated(1, "first") + &dated(2, "second");
+    site.append("app.log", copied.clone() + &dated(3, "lost"));
+    site.cluster.settle().await;
+    site.append("app.log.1", copied);
+    fs::write(site.path("app.log"), "").unwrap();
+    assert_eq!(totals(&site.cluster).await.records, 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a file that is not among the 1,000 newest pages if it is rotated before its backfill reads it"]
+async fn known_issue_old_file_of_many_pages_when_rotated() {
+    let mut site = Site::without_source(|config| config.threads = 0).await;
+    site.append("app.log.1", "evil\n");
+    set_date(site.path("app.log.1"), SystemTime::now() - Duration::from_hours(1));
+    (0..1_000).for_each(|number| site.append(&format!("other-{number}"), format!("fine {number}\n")));
+    site.add_source(Default::default()).await;
+    site.rename("app.log.1", "app.log.2");
+    site.cluster.add_node(|_| {}).await;
+    assert_eq!(site.alerts().await, ["old: evil"]);
 }
 
 fn set_date(path: PathBuf, date: SystemTime) {
