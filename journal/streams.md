@@ -49,9 +49,7 @@ another file ended was taken for a rewritten one. Such a file is now read again,
 Two cases cannot be decided, and the model avoids them. A log without times is truncated in place and says the same again before it
 is listed. Or one is compressed and moved to an unrelated name, with lines added, before it is listed.
 
-Seed 600739 shows a third, which stands: two generations whose lines all have one time, of which the first is moved out of sight before
-the second is listed. The second passes for a rewrite (`known_issue_generations_within_one_second_lose_an_alert`). Another is a mirror such as
-rsync's in which `app.log.10` is indexed before `app.log.9` is overwritten: it is a new file (`known_issue_mirrored_generation_arrives_early`).
+Seed 600739 showed a third: [two generations within one second](bugs/generations_within_one_second.md). It can be decided while the first stays in the source.
 
 The last two seeds that failed did so in 238 of 240 runs and in 12 of 12, so the steps decide far more than the timing does. The model
 waits for the file system's clock to tick, and not for a fixed time.

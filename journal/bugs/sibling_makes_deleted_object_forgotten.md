@@ -6,7 +6,8 @@ complete answers, copies included.
 **Cause.** The fix of [uploaded_rotation_doubles_lines](uploaded_rotation_doubles_lines.md) took any longer generation with the same first line for
 the gone one, grown.
 
-**Fix.** Only a version of the live key can have grown. Any other needs the same text. For the live key it is still a guess, which a longer sibling
-with the same dated first line would mislead.
+**Fix.** Only a version of the live key can have grown. Any other needs the same text. For the live key, a longer sibling with the same
+first line is read as far as the old text goes.
 
-**Test.** `crates/indexer/tests/indexing/streams.rs`, `a_deleted_object_is_not_forgotten_for_a_sibling_that_only_starts_alike`.
+**Test.** `crates/indexer/tests/indexing/streams.rs`, `a_deleted_object_is_not_forgotten_for_a_sibling_that_only_starts_alike` and
+`an_overwritten_log_is_not_forgotten_for_a_longer_sibling_that_only_starts_alike`.

@@ -5,11 +5,16 @@ deleted file beside the object that now had its lines, so counts grew with each 
 
 **Cause.** Keeping a version that is overwritten with other times was new, and text was followed between names only in directories.
 
-**Fix.** After a commit of such objects, a gone version is forgotten if another generation of its log has the same text, or, for the live key
-alone, the same first line with its time and more after it. Doing it afterwards needs no download, and holds in any order of uploads.
+**Fix.** A gone version is hidden if another generation of its log has the same text, or, for the live key, starts with it. That happens in the commit
+that brings the two together, or that finds the old one deleted. Both sides leave a clue of the text, so of two commits that have not seen each other the
+later is refused. It costs a row for each, and one more read of the start of a generation that has grown.
 
-**Test.** `logs_that_are_rotated_and_then_uploaded_over_their_keys_are_counted_once_in_any_order` in `indexer/tests/indexing/streams.rs`.
+**Tests.** In `indexer/tests/indexing/streams.rs`: `logs_that_are_rotated_and_then_uploaded_over_their_keys_are_counted_once_in_any_order`,
+`the_commit_that_completes_an_uploaded_rotation_shows_no_line_twice`, `the_two_halves_of_an_uploaded_rotation_do_not_pass_each_other` and
+`an_object_that_is_deleted_after_its_compressed_form_was_indexed_is_not_counted_beside_it`.
 
-**Note.** The lines still alert again under each new key, as they always have in a bucket. They are counted twice between the two commits,
-and until the log's next upload if the node dies there. That wait also applies if a generation in a folder below is
-indexed before its log is overwritten.
+**What failed.** The first fix took a second commit. Lines were counted twice in between, and until the log's next upload if the node died there, if the
+generation lay in a folder below, or if the old object was deleted later.
+
+**Note.** The lines still alert again under each new key, as they always have in a bucket. Until the old key's next version is indexed, the two are
+two files.

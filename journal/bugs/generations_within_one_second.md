@@ -1,0 +1,13 @@
+# Two generations within one second lost an alert
+
+**How it showed.** In seed 600739 of the rotation model. All lines of a log had one time, it was moved to a distant folder, and the next log had an equal
+line of that time, which did not alert.
+
+**Cause.** Times could not tell the next log from a rewrite, and the old file was looked for only in its folder and those right below.
+
+**Fix.** When another file takes the name of a log of one instant, its inode is looked for among the source's first 100,000 names, once for a batch.
+
+**Test.** `generations_within_one_second_each_alert_wherever_in_the_source_the_first_is_moved` in `crates/indexer/tests/indexing/streams.rs`.
+
+**Open.** If the first has left the source, the folder is just as it is after a correction (`known_issue_generation_of_one_second_leaves_its_source`).
+Taking each such file for a new one would double, and page for, all rows of a daily table with a date column whenever it is written anew.

@@ -1,0 +1,16 @@
+# A log that was rotated while it waited in a backfill paged for its old lines
+
+**How it showed.** A log was there at `source add`, and was copied and truncated, or compressed, before its turn. The rotated file was a new one, so all
+its matches were delivered. So were those of `app.log.2.gz` if it was only renamed, and an old last line that had waited for its line end.
+
+**Cause.** What `source add` notes of a log was found only by its inode, only if it was uncompressed, and only at its first reading.
+
+**Fix.** It also notes the key and the date, and compressed files. A file has an old log's text if it starts with it, and is that file, or has a rotated
+form of its name or its very date while the log's own file no longer has the text. A clue gives each old text to one stream, since a log without times
+may say the same again, and that must page.
+
+**Tests.** In `crates/indexer/tests/indexing/streams.rs`: `the_old_lines_of_logs_that_are_rotated_before_they_are_first_read_page_nobody`,
+`a_log_that_says_again_what_it_said_before_its_source_was_added_pages` and `an_old_last_line_with_no_line_end_pages_nobody_after_a_rotation`.
+
+**Open.** Only the 1,000 files written last are noted, as every node holds the notes and each costs a read (`known_issue_old_file_of_many_pages_when_rotated`).
+A log in UTF-16 is known when it is copied or renamed, but not when it is compressed, since only decoding all of it would give its text's length.
