@@ -14,7 +14,5 @@ has under this name or an earlier one, or from the file's birth. That overstates
 
 **Guessed wrongly.** That an earlier date was enough: the last listing caps it. Lifting the cap would have shown hours of lag at each rotation of an idle log.
 
-**Later.** Nothing dates the lines of a log that began, was compressed and was deleted while every node was down. So a compressed generation with no earlier
-version counts from when its source was added, until it is indexed (`a_log_that_began_and_was_compressed_while_every_node_was_down_is_not_taken_for_young`).
-
-**Left.** A copy under an unrelated name counts as a new file, as does a rotated log in a range that polls leave out.
+**Left.** Nothing dates the lines of a log that began, was compressed and was deleted while every node was down
+(`known_issue_lag_of_log_compressed_unseen`). A copy under an unrelated name counts as a new file, as does a rotated log in a range that polls leave out.
