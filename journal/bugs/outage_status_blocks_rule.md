@@ -11,5 +11,4 @@ such an alert stays pending until it is accepted whole.
 **Test.** `an_alert_that_is_answered_as_in_an_outage_holds_up_no_other` in `alerts/tests/alerts/rejections.rs`. Two tests of
 `http.rs` now expect `Outcome::Doubtful` for a 307 and a 401, with the same reasons.
 
-**Limits.** 410 and 429 ask for fewer messages, so a message that always gets one still holds up its rule
-(`known_issue_plea_for_less_blocks_rule`).
+**Also.** For 410 and 429, see [plea_for_less_blocks_rule](plea_for_less_blocks_rule.md).

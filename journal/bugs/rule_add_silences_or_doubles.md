@@ -5,7 +5,9 @@
 **Cause.** The command never asked what a save does to other rules.
 
 **Fix.** It asks `POST /rule-plans` first, and names each silenced rule, and each saved rule from which a new one differs in its title alone.
-The second rule is still made. Saving it under the old ID was rejected: the file would go on stating none, so its next edit would double
-the rule, and no likeness would be left to tell by.
+It then removes that saved rule, unless another depends on it. Saving under the old ID was rejected: the file would go on stating none, so
+its next edit would double the rule, and no likeness would be left to tell by.
 
-**Test.** `end_to_end/rule_plans.rs`, where `known_issue_retitled_rule_is_a_second_rule` shows what is left.
+**Limits.** The rule's ID changes, so its open windows start afresh. A new title together with any other edit is a new rule, which nothing can tell from one that is meant.
+
+**Test.** `end_to_end/rule_plans.rs`.

@@ -32,6 +32,10 @@ pub enum Outcome {
         reason: String,
         retry_after: Option<Duration>,
     },
+    /// The receiver wants no more, which some say of one message alone.
+    Gone {
+        reason: String,
+    },
     /// A failure that may be due to what this message holds.
     Rejected {
         reason: String,
@@ -135,9 +139,10 @@ fn refusal(response: &Response, reason: Option<String>) -> Outcome {
     let reason = reason.map(|reason| format!(": {reason}")).unwrap_or_default();
     let reason = format!("the destination answered {status}{reason}{advice}");
     match status.as_u16() {
-        // It asks for fewer messages, and cutting these up would make more.
-        410 | 429 => Outcome::Failed { reason, retry_after },
-        300..=399 | 401 | 404 | 405 | 407 | 408 | 502..=504 => Outcome::Doubtful { reason, retry_after },
+        410 if asked.is_none() => Outcome::Gone { reason },
+        300..=399 | 401 | 404 | 405 | 407 | 408 | 429 | 502..=504 => {
+            Outcome::Doubtful { reason, retry_after }
+        }
         _ if asked.is_some() => Outcome::Doubtful { reason, retry_after },
         _ => Outcome::Rejected { reason },
     }
@@ -148,8 +153,6 @@ fn wait_implied(status: StatusCode) -> Option<Duration> {
     match status {
         StatusCode::TOO_MANY_REQUESTS => Some(Duration::from_secs(5)),
         StatusCode::BAD_GATEWAY | StatusCode::GATEWAY_TIMEOUT => Some(Duration::from_secs(1)),
-        // It wants no more. Its alerts are still kept for it, since a 410 may be someone's mistake.
-        StatusCode::GONE => Some(LONGEST_RETRY_AFTER),
         _ => None,
     }
 }
@@ -170,7 +173,7 @@ fn wait_asked(value: &str) -> Option<Duration> {
 }
 
 #[test]
-fn a_receiver_that_is_overloaded_or_gone_is_left_alone() {
+fn a_receiver_that_is_overloaded_is_left_alone() {
     let wait = |status: u16, headers: &[(&str, &str)]| {
         let response = axum::http::Response::builder().status(status);
         let response =
@@ -179,23 +182,21 @@ fn a_receiver_that_is_overloaded_or_gone_is_left_alone() {
             Outcome::Failed { retry_after, .. } | Outcome::Doubtful { retry_after, .. } => {
                 retry_after.map(|wait| wait.as_secs())
             }
-            Outcome::Rejected { .. } => None,
+            Outcome::Gone { .. } | Outcome::Rejected { .. } => None,
             Outcome::Accepted => panic!(),
         }
     };
-    assert_eq!(
-        [429, 502, 410, 400, 500].map(|status| wait(status, &[])),
-        [Some(5), Some(1), Some(3600), None, None]
-    );
+    assert_eq!([429, 502, 400, 500].map(|status| wait(status, &[])), [Some(5), Some(1), None, None]);
     assert_eq!(wait(429, &[("retry-after", "2")]), Some(2));
 }
 
 #[test]
-fn any_answer_but_a_plea_for_less_may_be_due_to_one_message() {
+fn any_answer_may_be_due_to_one_message() {
     for status in [302, 400, 401, 403, 404, 405, 408, 410, 429, 500, 502, 503, 504] {
         let response = axum::http::Response::builder().status(status).body("").unwrap();
         let outcome = refusal(&response.into(), None);
-        assert_eq!(matches!(outcome, Outcome::Failed { .. }), [410, 429].contains(&status), "{status}");
+        assert!(!matches!(outcome, Outcome::Failed { .. }), "{status}");
+        assert_eq!(matches!(outcome, Outcome::Gone { .. }), status == 410, "{status}");
         assert_eq!(
             matches!(outcome, Outcome::Rejected { .. }),
             [400, 403, 500].contains(&status),

@@ -58,6 +58,8 @@ pub(super) enum Blame {
     None,
     Unlikely(Tried),
     Likely(Tried),
+    /// They did, unless the receiver wants no more at all.
+    Gone(Tried),
 }
 
 #[derive(Clone, Copy)]
@@ -109,6 +111,7 @@ impl Job {
                 Outcome::Accepted => continue,
                 Outcome::Failed { reason, retry_after } => (reason, retry_after, Blame::None),
                 Outcome::Doubtful { reason, retry_after } => (reason, retry_after, Blame::Unlikely(turn)),
+                Outcome::Gone { reason } => (reason, None, Blame::Gone(turn)),
                 Outcome::Rejected { reason } => (reason, None, Blame::Likely(turn)),
             };
             let attempt = Some(Attempt { alerts: turn.stretch.alerts, messages_sent });

@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use self::job::{Blame, Job, Report, Tried};
-use self::schedule::{Next, Pace, Queue, Schedule};
+use self::schedule::{LONG_REST, Next, Pace, Queue, Rest, Schedule};
 use crate::destination::cursor::Cursor;
 use crate::destination::registers::{self, cursor_register};
 use crate::destination::{Destination, Stored, settings_register};
@@ -201,14 +201,25 @@ impl<'a> Deliverer<'a> {
                         cursor.aside.accepted(key, start);
                         (cursor.delivered, cursor.last_delivered_at) =
                             (cursor.delivered + start.alerts, Some(now));
-                        return self.schedule.failed(queue, retry_after, Instant::now());
+                        return self.schedule.failed(
+                            queue,
+                            Rest::Asked(retry_after.unwrap_or_default()),
+                            Instant::now(),
+                        );
                     }
                 }
+                let rest = match blame {
+                    Blame::Gone(_) => Rest::Gone,
+                    _ => Rest::Asked(retry_after.unwrap_or_default()),
+                };
                 let (rejected, is_hopeless) = match blame {
                     Blame::None => (None, false),
                     Blame::Likely(turn) => (Some(turn), self.schedule.is_hopeless(queue)),
+                    Blame::Gone(turn) => (Some(turn), true),
                     Blame::Unlikely(turn) => {
-                        let holds_up_others = cursor.lanes.get(&key).is_some_and(|lane| lane.pending > 1);
+                        // A rest holds up every rule.
+                        let holds_up_others = retry_after.is_some_and(|rest| rest >= LONG_REST)
+                            || cursor.lanes.get(&key).is_some_and(|lane| lane.pending > 1);
                         (Some(turn), holds_up_others && self.schedule.has_long_failed(queue, Instant::now()))
                     }
                 };
@@ -218,11 +229,11 @@ impl<'a> Deliverer<'a> {
                     && is_hopeless
                     && cursor.set_aside(key, turn.stretch, turn.last_recorded_at)
                 {
-                    return self.schedule.moved_on(queue, retry_after, Instant::now());
+                    return self.schedule.moved_on(queue, rest, Instant::now());
                 } else {
                     cursor.lanes.entry(key).and_modify(|lane| lane.attempt = attempt);
                 }
-                self.schedule.failed(queue, retry_after, Instant::now());
+                self.schedule.failed(queue, rest, Instant::now());
             }
         }
     }

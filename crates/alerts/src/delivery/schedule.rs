@@ -21,6 +21,18 @@ const REJECTIONS_TO_LEAVE_OUT_TEXT: u32 = 4;
 const REJECTIONS_TO_SET_ASIDE: u32 = 6;
 /// A message that is answered as in an outage holds up the others of its rule for so long.
 const LONGEST_HOLD_UP: Duration = Duration::from_secs(15);
+/// A message that earns such a rest is set aside, although nothing waits behind it yet.
+pub(super) const LONG_REST: Duration = Duration::from_secs(5);
+const FIRST_REST_WHEN_GONE: Duration = Duration::from_secs(1);
+const LONGEST_REST_WHEN_GONE: Duration = Duration::from_secs(3600);
+
+/// For how long a receiver is left alone after a failure.
+#[derive(Clone, Copy)]
+pub(super) enum Rest {
+    Asked(Duration),
+    /// Ever longer, until it accepts something. Its alerts are kept for it, since a 410 may be someone's mistake.
+    Gone,
+}
 
 /// A lane, or what has been set aside from it. The two take turns as if they were of different rules.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -64,6 +76,10 @@ pub(super) struct Schedule {
     /// A lane that has not failed ignores it, so that one rejected message holds up no other rule.
     retry_at: Instant,
     failures_in_a_row: u32,
+    /// How many lanes' messages in a row were answered as gone.
+    gone_in_a_row: u32,
+    /// Since the whole destination was last told to rest, it has accepted something.
+    is_accepting: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -96,6 +112,8 @@ impl Schedule {
             open_at,
             retry_at: now,
             failures_in_a_row: 0,
+            gone_in_a_row: 0,
+            is_accepting: false,
         }
     }
 
@@ -114,7 +132,15 @@ impl Schedule {
                 .into_iter()
                 .flatten()
                 .fold(self.open_at.max(now), Ord::max);
-            let order = (ready_at, queue.key.historical, turn.map(|turn| turn.last_started), Reverse(level));
+            // Right after a rest, what was refused before must not earn the next one ahead of the others.
+            let stands_back = queue.is_aside && !self.is_accepting;
+            let order = (
+                ready_at,
+                stands_back,
+                queue.key.historical,
+                turn.map(|turn| turn.last_started),
+                Reverse(level),
+            );
             turn.is_none_or(|turn| !turn.is_sending).then_some((order, queue))
         });
         match waiting.min() {
@@ -181,8 +207,8 @@ impl Schedule {
     }
 
     /// The alerts behind those that were set aside have not failed yet.
-    pub fn moved_on(&mut self, key: Queue, retry_after: Option<Duration>, now: Instant) {
-        self.open_at = self.open_at.max(now + retry_after.unwrap_or_default());
+    pub fn moved_on(&mut self, key: Queue, rest: Rest, now: Instant) {
+        self.rest(key, rest, now);
         let turn = self.end(key, now);
         (turn.failures, turn.ready_at) = (0, now + FIRST_HUSH);
     }
@@ -190,6 +216,7 @@ impl Schedule {
     /// If text had to be left out, the second rejection is believed. The first may come from one bad server of two.
     pub fn succeeded(&mut self, key: Queue, left_out_text: bool, now: Instant) {
         (self.failures_in_a_row, self.retry_at) = (0, now);
+        (self.gone_in_a_row, self.is_accepting) = (0, true);
         // What was set aside is late already, and no sign of a rule that keeps firing.
         let longest_hush = if key.is_aside { Duration::ZERO } else { self.pace.longest_hush };
         let turn = self.end(key, now);
@@ -198,13 +225,31 @@ impl Schedule {
         turn.rejections = if left_out_text { REJECTIONS_TO_LEAVE_OUT_TEXT - 1 } else { 0 };
     }
 
-    pub fn failed(&mut self, key: Queue, retry_after: Option<Duration>, now: Instant) {
+    pub fn failed(&mut self, key: Queue, rest: Rest, now: Instant) {
         self.failures_in_a_row = self.failures_in_a_row.saturating_add(1);
-        self.open_at = self.open_at.max(now + retry_after.unwrap_or_default());
+        let rest = self.rest(key, rest, now);
         let failures = self.turns[&key].failures.saturating_add(1);
-        let ready_at = now + self.backoff(failures);
+        let ready_at = now + self.backoff(failures).max(rest);
         let turn = self.end(key, now);
         (turn.failures, turn.ready_at) = (failures, ready_at);
+    }
+
+    /// How long this queue rests. The others do too, unless it was set aside and may be the only one that is refused.
+    fn rest(&mut self, key: Queue, rest: Rest, now: Instant) -> Duration {
+        let when_gone = |times| {
+            FIRST_REST_WHEN_GONE.saturating_mul(2u32.saturating_pow(times)).min(LONGEST_REST_WHEN_GONE)
+        };
+        let rest = match rest {
+            Rest::Gone if key.is_aside => return when_gone(self.turns[&key].failures),
+            Rest::Asked(rest) if rest.is_zero() || (key.is_aside && self.is_accepting) => return rest,
+            Rest::Asked(rest) => rest,
+            Rest::Gone => {
+                self.gone_in_a_row = self.gone_in_a_row.saturating_add(1);
+                when_gone(self.gone_in_a_row - 1)
+            }
+        };
+        (self.open_at, self.is_accepting) = (self.open_at.max(now + rest), false);
+        rest
     }
 
     pub fn is_failing(&self) -> bool {
@@ -214,6 +259,7 @@ impl Schedule {
     /// New settings deserve a try at once.
     pub fn forgive(&mut self, now: Instant) {
         (self.failures_in_a_row, self.retry_at, self.open_at) = (0, now, now + self.pace.gap);
+        self.gone_in_a_row = 0;
         self.turns.values_mut().filter(|turn| turn.failures > 0).for_each(|turn| turn.ready_at = now);
     }
 

@@ -90,7 +90,7 @@ async fn redirects_are_not_followed_and_retry_after_is_heard() {
     };
     assert!(matches!(post("/moved").await, Outcome::Doubtful { reason, .. } if reason.contains("307")));
     assert!(
-        matches!(post("/busy").await, Outcome::Failed { retry_after, .. } if retry_after == Some(Duration::from_secs(7)))
+        matches!(post("/busy").await, Outcome::Doubtful { retry_after, .. } if retry_after == Some(Duration::from_secs(7)))
     );
     assert_eq!([requests.recv().await.unwrap().0, requests.recv().await.unwrap().0], ["/moved", "/busy"]);
 }
@@ -103,7 +103,7 @@ async fn a_refusal_keeps_its_reason_and_no_secret() {
         ("/pager/SECRET", "400 Bad Request: Event object is invalid; no key … at /…/…\u{fffd}"),
     ] {
         let (url, body) = (format!("http://127.0.0.1:{port}{path}"), br#"{"routing_key":"KEY1"}"#.to_vec());
-        let (Outcome::Failed { reason, .. } | Outcome::Rejected { reason }) =
+        let (Outcome::Gone { reason } | Outcome::Rejected { reason }) =
             sender.send(Request { url, headers: Vec::new(), body }).await
         else {
             panic!("{path} was accepted");
@@ -147,8 +147,7 @@ async fn status_never_shows_a_secret() {
 }
 
 #[tokio::test]
-#[ignore = "known issue: a message that is always answered 410 or 429 holds up the later alerts of its rule"]
-async fn known_issue_plea_for_less_blocks_rule() {
+async fn a_message_that_always_gets_a_plea_for_less_holds_up_no_other() {
     let (port, _requests) = serve().await;
     let post = async |path| {
         let url = format!("http://127.0.0.1:{port}{path}");
@@ -168,7 +167,7 @@ async fn known_issue_plea_for_less_blocks_rule() {
         node.land("1.log", "evil unwanted").await;
         seconds(2.0).await;
         node.land("2.log", "evil").await;
-        seconds(3.0 * 3600.0).await;
+        seconds(60.0).await;
         assert_eq!(cluster.receiver.ids("hook").len(), 1);
     }
 }

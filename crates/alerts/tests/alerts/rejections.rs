@@ -283,3 +283,58 @@ async fn a_storm_that_fails_now_and_then_keeps_its_text_and_does_not_start_over(
         assert_eq!(BTreeSet::from_iter(ids).len(), 16_000);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_message_that_always_earns_a_rest_does_not_keep_the_destination_resting() {
+    let slow_down =
+        |rest| Outcome::Doubtful { reason: "429".into(), retry_after: Some(Duration::from_secs(rest)) };
+    let gone = Outcome::Gone { reason: "410".into() };
+    // With how long the first alert after it may wait, which for a rest that was asked is two of them.
+    for (refusal, patience) in [(gone, 30.0), (slow_down(5), 30.0), (slow_down(60), 140.0)] {
+        for (kind, neighbours) in [(Webhook, 1), (Webhook, 50), (Slack, 20), (Pagerduty, 1)] {
+            let (cluster, case) = (Cluster::new(7), format!("{refusal:?}, {kind:?}, {neighbours}"));
+            let node = cluster.start("a").await;
+            node.add_rules([word_rule("evil"), word_rule("other")]).await;
+            node.add_destination("soc", kind).await;
+            node.alerts.stop().await;
+            node.land("a.log", &lines("evil", neighbours)).await;
+            let poison = node.list(AlertFilter::default()).await.remove(0).id;
+            let (id, refusal) = (poison.clone(), refusal.clone());
+            cluster.receiver.answer(move |request| match request.body.to_string().contains(&id) {
+                true => refusal.clone(),
+                false => Outcome::Accepted,
+            });
+            let _duties = cluster.double(&node);
+            for (round, patience) in [patience, 10.0, 10.0].into_iter().enumerate() {
+                seconds([2.0, 300.0, 300.0][round]).await;
+                node.land(&format!("{round}.log"), "evil\nother\n").await;
+                seconds(patience).await;
+                let newest = node.list(AlertFilter::default()).await.split_off(neighbours);
+                assert!(
+                    newest.iter().all(|it| it.delivery["soc"] == DeliveryState::Delivered),
+                    "{case}: {round}"
+                );
+            }
+            assert_eq!(pending(&node, "soc").await, [poison], "{case}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_receiver_that_is_gone_is_soon_left_alone_and_keeps_its_backlog() {
+    let cluster = Cluster::new(7);
+    let node = cluster.start("a").await;
+    node.add_rules([word_rule("evil")]).await;
+    node.add_destination("soc", Webhook).await;
+    cluster.receiver.answer(|_| Outcome::Gone { reason: "410".into() });
+    let mut requests = Vec::new();
+    for minute in 0..240 {
+        node.land(&format!("{minute}.log"), "evil").await;
+        seconds(60.0).await;
+        requests.push(cluster.receiver.requests("soc").len());
+    }
+    assert!(requests[119] <= 30 && requests[239] - requests[119] <= 4, "{requests:?}");
+    cluster.receiver.fail_if(|_| false);
+    seconds(7_300.0).await;
+    assert_eq!(node.status_of("soc").await.delivered, 240);
+}

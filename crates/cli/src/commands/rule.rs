@@ -138,6 +138,7 @@ async fn add(paths: &[PathBuf], replace_lost: bool, client: &Client) -> Result<E
     ensure!(refused < outcomes.len(), "no rule was saved");
     say(&counts.iter().map(|(status, count)| format!("{count} {status}")).collect::<Vec<_>>().join(", "))?;
     note_side_effects(&plan);
+    remove_retitled(&plan, &outcomes, client).await;
     let ids: BTreeSet<_> = outcomes.iter().map(|outcome| cell(&outcome["id"])).collect();
     let rules = client.get(&["rules"]).list().await?;
     let unfed =
@@ -160,10 +161,20 @@ fn note_side_effects(plan: &Value) {
             "With its new query, {id} no longer reads a source's field map. Write the log's own field names in it."
         ));
     }
-    for pair in plan["doubled"].as_array().into_iter().flatten() {
-        let (new, old) = (cell(&pair[0]), cell(&pair[1]));
+}
+
+/// A rule that states no ID has that of its title, so under a new title it would alert beside its old self.
+async fn remove_retitled(plan: &Value, outcomes: &[Value], client: &Client) {
+    let added = outcomes.iter().filter(|it| it["status"] == "added");
+    let added = BTreeSet::from_iter(added.map(|it| cell(&it["id"])));
+    let pairs = plan["doubled"].as_array().into_iter().flatten().map(|pair| (cell(&pair[1]), cell(&pair[0])));
+    for (old, new) in BTreeMap::from_iter(pairs.filter(|(_, new)| added.contains(new))) {
+        let outcome = match client.delete(&["rules", &old]).json().await {
+            Ok(_) => "and has taken its place".to_owned(),
+            Err(error) => format!("so lines alert twice until that is removed ({error:#})"),
+        };
         note(&format!(
-            "{new} differs from the saved rule {old} in its title alone, so lines alert twice until one is removed. A rule that states an `id` stays one rule."
+            "{new} differs from the saved rule {old} in its title alone, {outcome}. A rule that states an `id` keeps it, and its open windows, under any title."
         ));
     }
 }

@@ -32,12 +32,25 @@ async fn adding_a_retitled_rule_names_the_one_that_it_doubles() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: `rule add` saves a retitled rule that states no ID beside the old one"]
-async fn known_issue_retitled_rule_is_a_second_rule() {
+async fn a_retitled_rule_takes_the_place_of_its_old_self() {
     let user = User::new().await;
     add(&user, "title: Old title\nquery: alpha\n").await;
     add(&user, "title: New title\nquery: alpha\n").await;
-    assert_eq!(user.json(&["rule", "list"]).await.len(), 1);
+    assert_eq!(ids(&user).await, ["new-title"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_retitled_rule_leaves_one_that_is_offered_too_or_that_a_correlation_names() {
+    let user = User::new().await;
+    let [first, second] = ["A", "B"].map(|title| format!("title: {title}\nquery: alpha\n---\n"));
+    add(&user, &format!("{first}title: Denied\nquery: beta\n---\n{MANY}")).await;
+    let told = add(&user, &format!("{first}{second}title: Refused\nquery: beta\n")).await;
+    assert!(told.contains("alert twice"), "{told}");
+    assert_eq!(ids(&user).await, ["a", "b", "denied", "many", "refused"]);
+}
+
+async fn ids(user: &User) -> Vec<serde_json::Value> {
+    user.json(&["rule", "list"]).await.into_iter().map(|rule| rule["id"].clone()).collect()
 }
 
 #[tokio::test(flavor = "multi_thread")]

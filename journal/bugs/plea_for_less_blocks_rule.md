@@ -1,0 +1,15 @@
+# A message that always got 410 or 429 blocked its rule
+
+**Showed.** No later alert of its rule was sent. Each retry also made the whole destination rest, for an hour after a 410.
+
+**Cause.** Both answers were taken to speak only of the receiver.
+
+**Fix.** Such a message is set aside like any other, and stays pending. That alone would have let each retry close the destination again, so:
+
+- Once the receiver has accepted something else, a rest that a set-aside message earns holds only for that queue. Until then it goes last.
+- The rest after a 410 starts at a second and doubles to an hour. Retries of what was set aside never lengthen the destination's.
+
+**Test.** `a_message_that_always_gets_a_plea_for_less_holds_up_no_other` in `alerts/tests/alerts/http.rs`, and the last two of `rejections.rs`.
+
+**Costs.** A receiver that is really gone gets up to 30 requests in the first two hours, and then two an hour. A rate limit that lasts 15 s
+cuts a digest into several. A `Retry-After` for a message that is not set aside yet is obeyed, so it delays the others twice.
