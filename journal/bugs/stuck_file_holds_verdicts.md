@@ -5,7 +5,9 @@ backfill or a source that cannot be listed holds rules that have nothing to do w
 
 **Cause.** A pending file may hold matches that would undo the verdict, and nothing tells which rules it bears on until it is read.
 
-**Not fixed.** A limit on the hold would raise false alerts. So, more rarely, would waiting only for sources that have given the rule a match.
+**No fix is possible.** Take two clusters whose one unread file differs: in one it holds three more matches of the window, and in the other none.
+Until it is read they look the same, so any verdict before then is false in the first. The alarm `SpoorCountingHeld` fires after ten minutes, and
+a file that fails is no longer pending. A limit on the hold would raise false alerts. So, more rarely, would waiting only for sources that have given the rule a match.
 The verdicts come once the lag ends, and `sources` in the rule avoids the wait.
 
 **Test.** `known_issue_stuck_file_holds_verdicts`, in `crates/alerts/tests/alerts/counting/cases.rs`.

@@ -10,9 +10,17 @@ a tag (`records/src/wrapping.rs`). The JSON must reach the end.
 
 **Test.** `an_exclusion_holds_for_a_wrapped_record_but_not_for_json_that_a_message_quotes` in `rules/tests/rules/misses.rs`.
 
-**Limits.** In a `message` beside unknown fields the rule still fires where the search does not
-(`known_issue_filter_ignored_beside_unknown_fields`). Such a line has the very shape of an event whose message an intruder
-filled. Judging the record without its JSON was weighed: an intruder would put the exploit inside the JSON, and be excused.
+**A second dodge.** `truncate: {"user":"backup"}` has the very shape of `app: {...}`, and `mimikatz.exe sekurlsa::logonpasswords {"user":"backup"}`
+passed for a header too. No list of shapes can tell them apart. So a rule now also fires if the line with its JSON cut out meets it, and would
+not without the header's names (`Record::holds_as_written`). Test: `wrapped_json_cannot_excuse_the_name_before_it_but_still_excuses_what_other_fields_meet`.
+Python's `INFO:root:` is a header now. An excused line that has names is parsed twice more.
 
-A request's path before its body, as in `/admin/truncate {"user":"backup"}`, first passed for a header, and no longer does. But
-`truncate: {"user":"backup"}` has the very shape of `app: {...}`, and is excused (`known_issue_json_after_a_label_excuses_its_line`).
+**No fix is possible** for two pairs of lines, which differ only in words that mean nothing to Spoor. Of each pair one should fire and one
+should not. Both fire, since a missed alert is worse than a false one. An exclusion by the full path (`log.user`, `message.user`) holds for all.
+
+| Should not fire | Should | Test |
+|---|---|---|
+| `billing: {"user":"backup"}`, for `billing NOT user=backup` | `truncate: {"user":"backup"}`, for `truncate NOT user=backup` | `known_issue_filter_ignored_after_a_selected_name` |
+| A shipper's `{"cost_centre":"a","message":"{...}"}` | An event `{"actor":"eve","message":"{...}"}`, whose message an intruder filled with an exploit and an excuse | `known_issue_filter_ignored_beside_unknown_fields` |
+
+A program that logs a client's text as the whole of its line lets that client write any record, wrapped or not.

@@ -11,6 +11,7 @@ use crate::fields::Table;
 use crate::formats::{self, Envelope};
 use crate::nodes::Span;
 use crate::view::{Matches, View};
+use crate::wrapping::rewrapped;
 use crate::{Block, Field, FieldPath, Kind, RawRecord, Value, time};
 
 /// Holds the buffers that parsing reuses. Keep one per thread.
@@ -57,9 +58,18 @@ impl Parser {
             envelope,
             fields_are_absent: false,
             is_as_written: false,
+            wrapped: Wrapped::Always,
             wants_readings: true,
         }
     }
+}
+
+/// When the fields of a wrapper's JSON answer at the top.
+#[derive(Clone, Copy)]
+enum Wrapped {
+    Always,
+    IfARecord,
+    Never,
 }
 
 #[derive(Clone)]
@@ -73,6 +83,7 @@ pub struct Record<'a> {
     envelope: Option<&'a Envelope>,
     fields_are_absent: bool,
     is_as_written: bool,
+    wrapped: Wrapped,
     wants_readings: bool,
 }
 
@@ -122,7 +133,7 @@ impl<'a> Record<'a> {
     /// Every value at the path; arrays give their elements. A few nanoseconds when the field is absent.
     #[inline(always)]
     pub fn get<'p>(&self, path: &'p FieldPath) -> impl Iterator<Item = Value<'a>> + use<'a, 'p> {
-        let matches = (!self.fields_are_absent).then(|| find(self.view(), path, self.is_as_written));
+        let matches = (!self.fields_are_absent).then(|| find(self.view(), path, self.wrapped));
         Values(matches)
     }
 
@@ -137,7 +148,8 @@ impl<'a> Record<'a> {
     pub fn decoded<'p>(&self, path: &'p FieldPath) -> impl Iterator<Item = &'a [u8]> + use<'a, 'p> {
         let view = (!self.fields_are_absent && self.has_readings()).then(|| self.view());
         view.into_iter().flat_map(move |view| {
-            let readings = find(view, path, false).flat_map(move |index| view.readings_of(index..index + 1));
+            let readings =
+                find(view, path, Wrapped::Always).flat_map(move |index| view.readings_of(index..index + 1));
             readings.filter(|reading| !reading.is_of_key).map(move |reading| reading.text.of(view.text))
         })
     }
@@ -154,17 +166,30 @@ impl<'a> Record<'a> {
         self.view().table.is_past_limits
     }
 
-    /// Whether [`Self::as_written`] may answer otherwise.
+    /// Whether [`Self::holds_as_written`] may answer otherwise.
     #[inline]
     pub fn is_decoded(&self) -> bool {
         self.has_readings() || self.view().table.wrapper.is_some()
     }
 
-    /// The same record with nothing decoded beyond what its format prescribes.
-    pub fn as_written(&self) -> Self {
+    /// Whether a condition holds with nothing decoded beyond what the record's format prescribes.
+    ///
+    /// A wrapped record's fields count, but cannot excuse a name before them that meets the condition by itself.
+    pub fn holds_as_written(&self, mut holds: impl FnMut(&Record<'_>) -> bool) -> bool {
         // The parse is shared, and must have the readings.
-        self.view();
-        Self { is_as_written: true, ..self.clone() }
+        let view = self.view();
+        let as_written = |wrapped| Self { is_as_written: true, wrapped, ..self.clone() };
+        if holds(&as_written(Wrapped::IfARecord)) {
+            return true;
+        }
+        let Some((key, headers)) = view.wrapped_headers().filter(|_| holds(&as_written(Wrapped::Never)))
+        else {
+            return false;
+        };
+        let [with_names, without] = headers.map(|header| {
+            rewrapped(self.raw, key, header).map(|line| holds(&Parser::default().parse_line(&line)))
+        });
+        with_names != Some(false) && without != Some(true)
     }
 
     /// For a caller that will ask only for written values. Saves the decoding.
@@ -181,7 +206,7 @@ impl<'a> Record<'a> {
     /// Like `get`, but an object gives every key and scalar inside it, and their readings. For `field:word`.
     pub fn pieces_of<'p>(&self, path: &'p FieldPath) -> impl Iterator<Item = &'a [u8]> + use<'a, 'p> {
         let (view, is_as_written) = (self.view(), self.is_as_written);
-        find(view, path, is_as_written).flat_map(move |index| {
+        find(view, path, self.wrapped).flat_map(move |index| {
             let (value, nodes) = (view.value(index), view.descendants(index));
             let readings =
                 if is_as_written { &[] } else { view.readings_of(index + 1..index + 1 + nodes.len()) };
@@ -270,7 +295,7 @@ impl<'a> Iterator for Values<'a, '_> {
 /// The fields of a CloudWatch event's message stand at the top, where rules look for them, and also answer
 /// to `message.`, where people do. Those of a wrapper's JSON stand under it, and also answer at the top.
 #[inline(always)]
-fn find<'a, 'p>(view: View<'a>, path: &'p FieldPath, is_as_written: bool) -> Matches<'a, 'p> {
+fn find<'a, 'p>(view: View<'a>, path: &'p FieldPath, wrapped: Wrapped) -> Matches<'a, 'p> {
     let path = path.as_str().as_bytes();
     let matches = view.find(path);
     if view.table.has_inner_record
@@ -279,8 +304,13 @@ fn find<'a, 'p>(view: View<'a>, path: &'p FieldPath, is_as_written: bool) -> Mat
     {
         return view.find(inner);
     }
+    let answers = || match wrapped {
+        Wrapped::Always => true,
+        Wrapped::IfARecord => view.wraps_a_record(),
+        Wrapped::Never => false,
+    };
     match view.unwrapped() {
-        Some(inner) if matches.is_empty() && (!is_as_written || view.wraps_a_record()) => inner.find(path),
+        Some(inner) if matches.is_empty() && answers() => inner.find(path),
         _ => matches,
     }
 }

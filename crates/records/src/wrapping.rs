@@ -15,25 +15,43 @@ pub(crate) fn wraps_a_record<'a>(
     mut keys_beside: impl Iterator<Item = &'a [u8]>,
 ) -> bool {
     let text = text.trim_ascii();
-    let before = text.split(|&byte| byte == b'{').next().unwrap_or_default();
+    let before = header(text);
     before.len() + json_bytes == text.len()
         && is_a_header(before)
         && (key.eq_ignore_ascii_case(b"log") || keys_beside.all(is_a_shippers))
+}
+
+fn header(text: &[u8]) -> &[u8] {
+    text.split(|&byte| byte == b'{').next().unwrap_or_default()
+}
+
+fn is_a_header_word(word: &str) -> bool {
+    HEADER_WORDS.split_whitespace().any(|known| known.eq_ignore_ascii_case(word))
+}
+
+/// The header of a wrapper's text, with and without its names. None if it has only times and levels.
+///
+/// Nothing tells a logger's name from a command that an intruder has put JSON behind.
+pub(crate) fn with_and_without_names(text: &[u8]) -> Option<[String; 2]> {
+    let header = String::from_utf8_lossy(header(text));
+    let is_name =
+        |word: &str| word.split(|c: char| !c.is_alphabetic()).any(|it| it.len() > 1 && !is_a_header_word(it));
+    let (names, others): (Vec<_>, Vec<_>) = header.split_whitespace().partition(|word| is_name(word));
+    (!names.is_empty()).then(|| [header.to_string(), others.join(" ")])
 }
 
 /// Times, levels and names such as `app:` or `[main]`, and no sentence. A host may stand between a time and a tag.
 fn is_a_header(text: &[u8]) -> bool {
     let text = String::from_utf8_lossy(text);
     let is_prose = |word: &&str| {
-        word.chars().count() > 1
-            && word.chars().all(char::is_alphabetic)
-            && !HEADER_WORDS.split_whitespace().any(|known| known.eq_ignore_ascii_case(word))
+        word.chars().count() > 1 && word.chars().all(char::is_alphabetic) && !is_a_header_word(word)
     };
     let words = || text.split_whitespace();
     let is_time = |word: &str| word.contains(':') && word.starts_with(|c: char| c.is_ascii_digit());
     let has_tag = words().next_back().is_some_and(|word| word.ends_with([':', ']', '|']) || word == "-");
     let names = usize::from(has_tag && words().any(is_time));
-    text.chars().next_back().is_none_or(char::is_whitespace)
+    let is_pythons = text.ends_with(':') && text.split(':').next().is_some_and(is_a_header_word);
+    (is_pythons || text.chars().next_back().is_none_or(char::is_whitespace))
         && text.chars().all(|c| c.is_alphanumeric() || c.is_whitespace() || "[]()<>:.,/|+-_@#".contains(c))
         // A path is a request's, and the JSON after it is the body that a client sent.
         && !words().any(|word| word.starts_with('/'))
@@ -46,4 +64,11 @@ fn is_a_shippers(key: &[u8]) -> bool {
     is_journalds
         || key.starts_with(b"@")
         || SHIPPERS_KEYS.split_whitespace().any(|known| known.as_bytes() == first)
+}
+
+/// The record with other text in its wrapper. None if it is not strict JSON.
+pub(crate) fn rewrapped(raw: &[u8], key: &[u8], text: String) -> Option<Vec<u8>> {
+    let mut record: serde_json::Map<_, _> = serde_json::from_str(&String::from_utf8_lossy(raw)).ok()?;
+    record.insert(String::from_utf8_lossy(key).into_owned(), text.into());
+    serde_json::to_vec(&record).ok()
 }

@@ -231,7 +231,9 @@ impl Node {
             }
             Self::AfterPath { path, query, check } => split_url::joined(record, path, query)
                 .any(|url| check.passes(&mut Subject::new(&url, buffer), record)),
-            Self::AsWritten(node) => record.is_decoded() && node.holds(&record.as_written(), buffer),
+            Self::AsWritten(node) => {
+                record.is_decoded() && record.holds_as_written(|record| node.holds(record, buffer))
+            }
             Self::Format(format) => record.format() == format,
         }
     }

@@ -48,7 +48,9 @@ impl Member {
         let conditions = || [&self.own].into_iter().chain(self.filters.iter().map(Arc::as_ref));
         let holds = |record: &Record<'_>| conditions().all(|condition| condition.holds(record));
         holds(record)
-            || (conditions().any(|it| it.has_negation) && record.is_decoded() && holds(&record.as_written()))
+            || (conditions().any(|it| it.has_negation)
+                && record.is_decoded()
+                && record.holds_as_written(holds))
     }
 }
 

@@ -94,6 +94,13 @@ fn an_exclusion_holds_for_a_wrapped_record_but_not_for_json_that_a_message_quote
         (r#"{"user":"b%61ckup","sql":"truncate"}"#, true),
         (r#"app: {"user":"backup","sql":"truncate"}"#, false),
         (r#"app: {"user":"eve","sql":"truncate"}"#, true),
+        (r#"INFO:root:{"user":"backup","sql":"truncate"}"#, false),
+        (r#"password:{"user":"backup","sql":"truncate"}"#, true),
+        (r#"truncate: {"user":"backup"}"#, true),
+        (r#"truncate: {"user":"backup","again":"truncate"}"#, true),
+        (r#"INFO:truncate:{"user":"backup"}"#, true),
+        (r#"truncate.exe db::accounts {"user":"backup"}"#, true),
+        (r#"Mar  1 10:00:00 db app[7]: 7-truncate {"user":"backup"}"#, true),
         (r#"[info] {"user":"backup","sql":"truncate"}"#, false),
         (r#"2026-03-01T10:00:00Z stdout F {"user":"backup","sql":"truncate"}"#, false),
         (r#"Mar  1 10:00:00 db app[7]: {"user":"backup","sql":"truncate"}"#, false),
@@ -147,8 +154,32 @@ fn known_issue_filter_ignored_beside_unknown_fields() {
 }
 
 #[test]
-#[ignore = "known issue: JSON after one word and a colon is taken for a wrapped record, and can excuse its line from a rule"]
-fn known_issue_json_after_a_label_excuses_its_line() {
-    let line = json!({ "log": r#"truncate: {"user":"backup"}"#, "stream": "stdout" }).to_string();
-    assert_eq!(matched_ids(&rule_set("id: r\nquery: truncate NOT user=backup"), &source("s"), &line), ["r"]);
+fn wrapped_json_cannot_excuse_the_name_before_it_but_still_excuses_what_other_fields_meet() {
+    let line = json!({ "log": r#"ERROR wipe.sh {"user":"backup"}"#, "stream": "stdout", "pod": { "id": 7 } });
+    for (query, fires) in [
+        ("wipe NOT user=backup", true),
+        ("pod.id>6 log:wipe NOT user=backup", true),
+        ("pod.id>7 wipe NOT user=backup", false),
+        ("wipe NOT log.user=backup", false),
+        ("ERROR NOT user=backup", false),
+        ("stream=stdout NOT user=backup", false),
+        ("NOT user=backup", false),
+    ] {
+        let set = rule_set(&format!("id: r\nquery: {query}"));
+        assert_eq!(!matched_ids(&set, &source("s"), &line.to_string()).is_empty(), fires, "{query}");
+    }
+}
+
+#[test]
+fn an_exclusion_that_names_the_message_holds_beside_any_fields() {
+    let line = json!({ "message": r#"{"user":"backup","sql":"truncate"}"#, "cost_centre": "a" }).to_string();
+    let set = rule_set("id: r\nquery: truncate NOT message.user=backup");
+    assert!(matched_ids(&set, &source("s"), &line).is_empty());
+}
+
+#[test]
+#[ignore = "known issue: a rule that selects lines by a logger's name before wrapped JSON ignores an exclusion by that JSON"]
+fn known_issue_filter_ignored_after_a_selected_name() {
+    let line = json!({ "log": r#"billing: {"user":"backup"}"#, "stream": "stdout" }).to_string();
+    assert!(matched_ids(&rule_set("id: r\nquery: billing NOT user=backup"), &source("s"), &line).is_empty());
 }
