@@ -38,7 +38,8 @@ function addressesIn(text, networks) {
     // A run may have a stray colon or a port at an end, or end in an IPv4 address of its own.
     const readings = [run, run.replace(/^:(?!:)|(?<!:):$/g, ""), run.replace(/:\d+$/, "")];
     const whole = readings.find((reading) => address(reading) !== null);
-    const member = [whole, run.match(/\d+(\.\d+){3}$/)?.[0]].find((reading) => {
+    const beforeShortPort = whole?.match(/^(.*):[1-9]\d{1,3}$/)?.[1];
+    const member = [whole, beforeShortPort, run.match(/\d+(\.\d+){3}$/)?.[0]].find((reading) => {
       const bits = address(reading ?? "");
       return bits !== null && networks.some((holds) => holds(bits));
     });

@@ -13,6 +13,9 @@ const VALUE_CHARACTERS_MAX = 2000;
 /** @typedef {Record<string, string | undefined>} State */
 /** @typedef {{state: State, outline?: import("./query-text.js").Outline}} Origin the search that a click refines */
 
+/** A number that is kept as it was written is none. @param {unknown} value */
+const isObject = (value) => typeof value === "object" && !(/** @type {any} */ (JSON).isRawJSON?.(value));
+
 /** @param {string} field @param {unknown} values one, or a list @param {Origin} origin */
 export function valueButtons(field, values, origin) {
   return inPortions([values].flat(Infinity), (value) => [valueButton(field, value, origin)]);
@@ -22,6 +25,8 @@ export function valueButtons(field, values, origin) {
 function valueButton(field, value, { state, outline }) {
   const shown = text(value);
   if (value === null) return h("span", "quiet", "null");
+  // An object has no whole value for a query to find.
+  if (isObject(value)) return h("span", "", shown);
   const condition = `${quoteField(field)}=${quote(shown)}`;
   const refine = (/** @type {string} */ added) => () =>
     go("search", { ...state, ...asQuery(narrow(outline, added)) });
@@ -46,7 +51,7 @@ export function showFields(place, lines, origin) {
     field.lines += 1;
     for (const each of [value]
       .flat(Infinity)
-      .filter((each) => each !== null)
+      .filter((each) => each !== null && !isObject(each))
       .map(text)) {
       field.values.set(each, (field.values.get(each) ?? 0) + 1);
     }

@@ -27,6 +27,7 @@ setUp(() => {
     "a.json": `{"time":"${hour(1)}","user":"ann","ip":"203.0.113.9","host":"evil.example","tool":"mimikatz","load":60.0,"2fa":"off"}
 {"time":"${hour(2)}","user":"bob","ip":"2001:0DB8:0:0:0:0:0:1","peer":"[2001:db8::2]:443","near":"110.1.2.3 10.1.2.3:80"}\n`,
     "b.log": "timeless line\n",
+    "c.log": `${hour(3)} from fd00::3:443\n`,
   });
   const ticks = Array.from({ length: 300 }, (_, at) => ({ time: hour(at), kind: "tick" }));
   addSource("paged", {
@@ -147,6 +148,7 @@ test("addresses and networks are highlighted in any spelling", async () => {
   for (const [q, expected] of [
     ["2001:db8::1", ["2001:0DB8:0:0:0:0:0:1"]],
     ["peer:2001:db8::/32", ["2001:0DB8:0:0:0:0:0:1", "2001:db8::2"]],
+    ["fd00::3", ["fd00::3"]],
     ["10.0.0.0/8", ["10.1.2.3"]],
     ["10.1.2.3 user=bob", ["bob", "10.1.2.3"]],
   ]) {

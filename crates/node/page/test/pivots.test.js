@@ -15,7 +15,7 @@ setUp(() => {
       { time: minute(3), word: "unix", script: "ping 198.51.100.1\nping 198.51.100.2" },
       { time: minute(4), word: "windows", script: "ping 198.51.100.3\r\nping 198.51.100.4" },
     ]),
-    "b.json": `{"time":"${minute(5)}","word":"price","amount":19.90}
+    "b.json": `{"time":"${minute(5)}","word":"price","amount":19.90,"card":{"kind":"debit"}}
 {"time":"${minute(6)}","word":"separator","note":"a\u2028b","serial":1234567890123456789}\n`,
   });
   const tick = (/** @type {number} */ at) => ({
@@ -80,6 +80,13 @@ test("lines of indicators that ran as one query give no all-clear", async () => 
 test("Include finds a row's number as it was logged", async () => {
   await pivot("price | count by amount", /^19\.90?$/, "Include");
   await outcome("Complete · 1 row");
+});
+
+test("an object in a row offers no pivot, since it has no value to find", async () => {
+  await open("search", { q: "price | count by card", sources: "app" });
+  await outcome("Complete · 1 row");
+  assert.deepEqual(await cells("card"), ['{"kind":"debit"}']);
+  assert.equal(await page.locator("td button").count(), 0);
 });
 
 test("a long integer is not rounded in a line with a line separator", async () => {
