@@ -5,10 +5,10 @@ use serde::{Deserialize, Serialize};
 
 use super::comments::{Comment, is_defanged};
 use super::doubts::{Doubt, DoubtKind, Doubts};
-use super::entry::{has_shape, is_verbatim};
+use super::entry::{has_shape, is_verbatim, refang};
 use super::hosts::{has_usual_ending, host, is_among, is_archive, is_file_name, is_lookalike};
 use super::layout::{Role, tidy, without_folder};
-use super::ranges::{Range, ranges_in};
+use super::ranges::{Range, each_range_in};
 use super::shorthand::abbreviated_addresses;
 use super::spot::{holds_any, spot};
 use super::stix::{stix, stix_within};
@@ -42,6 +42,9 @@ pub enum ListError {
 /// What tables put in a cell that has no value.
 const BLANKS: &str = "n/a none null unknown";
 
+/// Of ranges, repeats included. A few bytes give many, so the length of the list does not bound that work.
+const MOST_NETWORKS_MADE: usize = 30 * MAX_INDICATORS;
+
 const SHORTEST_BARE_FILE_NAME: usize = 5;
 
 /// What the dotted fields of common schemas start with.
@@ -55,6 +58,7 @@ pub(super) struct Builder {
     list: IndicatorList,
     seen: HashSet<Target>,
     doubts: Doubts,
+    networks_made: usize,
     broken_hashes: BrokenHashes,
     /// Whether the lines are rows of one width, so that a number after an address is another cell.
     pub numbers_are_cells: bool,
@@ -85,7 +89,7 @@ impl Builder {
     }
 
     fn add_abbreviated_addresses(&mut self, text: &str, is_row: bool) -> Added {
-        for (address, is_sure) in abbreviated_addresses(text, is_row) {
+        for (address, is_sure) in abbreviated_addresses(&refang(text), is_row) {
             if is_sure {
                 self.add(parse(&address))?;
             } else if !(is_row && self.numbers_are_cells) {
@@ -96,13 +100,16 @@ impl Builder {
     }
 
     pub fn add_ranges_in(&mut self, text: &str) -> Added {
-        if is_verbatim(text) { Ok(()) } else { self.add_ranges(ranges_in(text)) }
+        if is_verbatim(text) { Ok(()) } else { each_range_in(text, |range| self.add_ranges([range])) }
     }
 
     pub fn add_ranges(&mut self, ranges: impl IntoIterator<Item = Range>) -> Added {
         let reason =
             "if it is a range, write it as a network, such as 10.0.0.0/24; only its ends were searched for";
         ranges.into_iter().try_for_each(|range| match range {
+            Range::Sure(networks) | Range::Unlikely(networks) if !self.may_make(networks.len()) => {
+                Err(ListError::TooLong)
+            }
             Range::Sure(networks) => networks.iter().try_for_each(|it| self.add(parse(&it.to_string()))),
             Range::Unlikely(networks) => {
                 networks.iter().for_each(|it| self.doubt(&it.to_string(), DoubtKind::InRange));
@@ -112,8 +119,17 @@ impl Builder {
         })
     }
 
+    fn may_make(&mut self, networks: usize) -> bool {
+        self.networks_made += networks;
+        self.networks_made <= MOST_NETWORKS_MADE
+    }
+
     pub fn add_broken_hashes(&mut self, line: &str) {
-        self.broken_hashes.ending_in(line).iter().for_each(|hash| self.doubt(hash, DoubtKind::Wrapped));
+        for word in line.split_whitespace() {
+            if let Some(hash) = self.broken_hashes.ending_with(word) {
+                self.doubt(&hash, DoubtKind::Wrapped);
+            }
+        }
     }
 
     fn doubt(&mut self, text: &str, kind: DoubtKind) {

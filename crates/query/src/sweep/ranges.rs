@@ -8,7 +8,7 @@ use regex::Regex;
 
 use super::entry::refang;
 use super::hosts::{is_among, network_with_mask, regex};
-use crate::text::{Address, Found, Network, find_addresses, parse_address};
+use crate::text::{Address, Found, Network, any_address, parse_address};
 
 pub(super) static DASHED: LazyLock<Regex> =
     LazyLock::new(|| regex(r"([0-9]+\.){3}[0-9]+ ?[-–] ?([0-9]+\.){3}[0-9]+"));
@@ -62,11 +62,10 @@ impl Ends {
 }
 
 /// Those with no titles, told by their numbers and by what joins them.
-pub(super) fn ranges_in(line: &str) -> Vec<Range> {
-    let (text, mut found) = (refang(line), Vec::<Found>::new());
-    find_addresses(text.as_bytes(), |it| found.extend((!it.has_short_port).then_some(it)));
+pub(super) fn each_range_in<E>(line: &str, mut visit: impl FnMut(Range) -> Result<(), E>) -> Result<(), E> {
+    let text = refang(line);
     let entries = LazyCell::new(|| HashSet::from_iter(DASHED.find_iter(line).map(|it| it.as_str())));
-    let range = |[first, last]: &[Found; 2]| {
+    let range = |first: Found, last: &Found| {
         let joint = text.get(first.span.end..last.span.start)?.trim_matches([' ', '"', '`', '*']);
         let before = text.as_bytes()[..first.span.start].trim_ascii_end();
         let is_said = ["range", "ranges", "range:", "between"]
@@ -87,8 +86,16 @@ pub(super) fn ranges_in(line: &str) -> Vec<Range> {
             _ => None,
         }
     };
-    let with_number = found.iter().filter_map(|it| up_to_number(it.address, &text[it.span.end..]));
-    found.array_windows().filter_map(range).chain(with_number).collect()
+    let (mut previous, mut visited) = (None, Ok(()));
+    any_address(text.as_bytes(), |found| {
+        if !found.has_short_port {
+            let ending = previous.replace(found.clone()).and_then(|first| range(first, &found));
+            let starting = up_to_number(found.address, &text[found.span.end..]);
+            visited = ending.into_iter().chain(starting).try_for_each(&mut visit);
+        }
+        visited.is_err()
+    });
+    visited
 }
 
 /// `10.1.2.3 to 20`, or `10.1.2.0` with a length, a size or a mask beside it.
@@ -132,19 +139,22 @@ fn is_block(first: Address, last: Address) -> bool {
 fn between(first: Address, last: Address, is_sure: bool) -> Option<Range> {
     let (from, to) = (Network::single(first), Network::single(last));
     let has_inside = last.checked_sub(first).is_some_and(|step| step > 1) && from.is_ipv4() == to.is_ipv4();
-    let are_near = (first ^ last) >> if from.is_ipv4() { 16 } else { 80 } == 0;
+    let share = |ipv4_bits: u32, ipv6_bits: u32| {
+        (first ^ last).leading_zeros() >= if from.is_ipv4() { 96 + ipv4_bits } else { ipv6_bits }
+    };
     match () {
         _ if !has_inside => None,
-        _ if is_sure || is_block(first, last) => Some(Range::Sure(networks(first, last))),
-        _ => are_near.then(|| Range::Perhaps(format!("{from}-{to}"))),
+        // Further apart, they may be a relay and its target, or a user's first and last address.
+        _ if is_sure && share(8, 32) || is_block(first, last) => Some(Range::Sure(networks(first, last))),
+        _ => (is_sure || share(16, 48)).then(|| Range::Perhaps(format!("{from}-{to}"))),
     }
 }
 
 /// The fewest that hold just these addresses.
 fn networks(first: Address, last: Address) -> Vec<Network> {
     let widest = |start: Address| {
-        let fits = |network: &Network| network.first() == start && network.last() <= last;
-        (0..=128).map(|prefix| Network::new(start, prefix)).find(fits)
+        let room = last.checked_sub(start)?.checked_add(1).map_or(128, Address::ilog2);
+        Some(Network::new(start, (128 - start.trailing_zeros().min(room)) as u8))
     };
     std::iter::successors(widest(first), |it| widest(it.last().checked_add(1)?)).collect()
 }

@@ -60,18 +60,14 @@ pub(super) struct BrokenHashes {
 }
 
 impl BrokenHashes {
-    /// Those whose second part is in this line.
-    pub fn ending_in(&mut self, line: &str) -> Vec<String> {
-        let mut hashes = Vec::new();
-        for word in line.split_whitespace() {
-            let are_whole = [word, &self.last_word].iter().all(|it| HASH_DIGITS.contains(&it.len()));
-            let is_part = word.len() < 128 && is_hex(word);
-            let length = self.last_word.len() + word.len();
-            if is_part && !are_whole && self.last_word.len() >= 16 && HASH_DIGITS.contains(&length) {
-                hashes.push([&self.last_word, word].concat());
-            }
-            self.last_word.replace_range(.., if is_part { word } else { "" });
-        }
-        hashes
+    /// To be given each word of the list in turn.
+    pub fn ending_with(&mut self, word: &str) -> Option<String> {
+        let are_whole = [word, &self.last_word].iter().all(|it| HASH_DIGITS.contains(&it.len()));
+        let is_part = word.len() < 128 && is_hex(word);
+        let is_hash =
+            self.last_word.len() >= 16 && HASH_DIGITS.contains(&(self.last_word.len() + word.len()));
+        let hash = (is_part && is_hash && !are_whole).then(|| [&self.last_word, word].concat());
+        self.last_word.replace_range(.., if is_part { word } else { "" });
+        hash
     }
 }

@@ -247,10 +247,18 @@ fn a_range_is_searched_whole() {
 }
 
 #[test]
+fn addresses_that_are_far_apart_are_not_searched_as_a_range() {
+    for list in ["10.1.2.3 ... 203.0.113.20", "user,first_ip,last_ip\nann,10.1.2.3,203.0.113.20"] {
+        assert!(!finds(&read(list), "from 192.0.2.1") && read(list).rejected.len() == 1, "{list}");
+    }
+}
+
+#[test]
 fn what_may_be_a_range_is_reported() {
     for list in [
         "203.0.113.1 to 203.0.113.20",
         "from,to\n203.0.113.1,203.0.113.20",
+        "C2 reached 10.1.2.3 through 203.0.113.20",
         "Hosts between 203.0.113.1 and 203.0.113.20",
         "203.0.113[.]1 — 203.0.113[.]20",
         "203.0.113[.]1 - 203.0.113[.]20\na.example",
