@@ -15,6 +15,7 @@ use spoor_model::Access;
 use super::Refusal;
 use super::broker::Line;
 use super::endpoint::{Variant, is_aws, is_aws_region, is_loopback, origin_of};
+use super::overtake::Silences;
 use super::profile::Profile;
 use super::renewed::{Fetched, Renewed};
 use super::sign::{Signer, SigningClock};
@@ -41,6 +42,7 @@ pub struct Cloud {
     grants: Mutex<HashMap<Access, Renewed<Grant>>>,
     machine_role: Mutex<Option<AwsCredentialProvider>>,
     buckets: Mutex<HashMap<ServerAndName, Arc<Learnt>>>,
+    pub(super) silences: Silences,
 }
 
 type ServerAndName = (Option<String>, String);

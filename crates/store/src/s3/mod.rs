@@ -8,6 +8,7 @@ mod client;
 mod cloud;
 mod endpoint;
 mod marks;
+mod overtake;
 mod pool;
 mod profile;
 mod refusal;

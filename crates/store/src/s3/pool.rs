@@ -78,6 +78,10 @@ impl Pool {
         Ok(reply.map(|body| HttpResponseBody::new(Reply { body, has_ended: false, reusable })))
     }
 
+    pub fn close_idle_connections(&self) {
+        self.state.lock().idle.clear();
+    }
+
     async fn send_on_any(
         self: &Arc<Self>,
         mut request: HttpRequest,

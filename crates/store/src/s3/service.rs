@@ -20,6 +20,7 @@ use super::client::AGENT;
 use super::cloud::{Grants, Learnt, is_region};
 use super::endpoint::origin_of;
 use super::marks::{mark_listing, unmark_target};
+use super::overtake::Scouts;
 use super::pool::Pool;
 use super::refusal::{Complaint, Deed};
 use super::silence::{send_unmetered, until_stalled};
@@ -30,6 +31,8 @@ use crate::traffic::SentOnce;
 
 /// Only a last resort: requests are timed by their progress.
 const LONGEST_PROXIED: Duration = Duration::from_secs(86_400);
+/// A longer request may be late because the link is slow. Uploads have hedges that allow for that.
+const REPEATED_BYTES_MAX: usize = 64 << 10;
 /// The host, the agent, the payer, and four for the signature.
 const OWN_HEADERS: usize = 7;
 const CHARGED_CLASSES: [&str; 3] = ["STANDARD_IA", "ONEZONE_IA", "GLACIER_IR"];
@@ -59,11 +62,41 @@ struct Route {
     /// Of every request's path.
     prefix: String,
     way: Way,
+    scouts: Scouts,
 }
 
 enum Way {
     Direct(Arc<Pool>),
-    Proxied(HttpClient),
+    Proxied(Mutex<HttpClient>),
+}
+
+impl Route {
+    async fn send(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        if request.body().content_length() > REPEATED_BYTES_MAX {
+            return self.send_once(request).await;
+        }
+        let is_answer = |reply: &Result<HttpResponse, _>| {
+            reply.as_ref().is_ok_and(|reply| !reply.status().is_server_error())
+        };
+        self.scouts.run(|| self.send_once(request.clone()), is_answer, || self.close_idle_connections()).await
+    }
+
+    async fn send_once(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        match &self.way {
+            Way::Direct(pool) => pool.send(request).await,
+            Way::Proxied(client) => {
+                let client = client.lock().clone();
+                send_unmetered(&client, with_origin(request, &self.base)?).await
+            }
+        }
+    }
+
+    fn close_idle_connections(&self) {
+        match &self.way {
+            Way::Direct(pool) => pool.close_idle_connections(),
+            Way::Proxied(client) => *client.lock() = http_client(&self.base.to_string(), LONGEST_PROXIED),
+        }
+    }
 }
 
 impl Cloud {
@@ -287,10 +320,7 @@ impl Service {
             headers.insert("x-amz-request-payer", HeaderValue::from_static("requester"));
         }
         grant.sign(&mut request, "s3", region).await?;
-        let reply = match &route.way {
-            Way::Direct(pool) => pool.send(request).await,
-            Way::Proxied(client) => send_unmetered(client, with_origin(request, &route.base)?).await,
-        };
+        let reply = route.send(request).await;
         reply
             .map(|reply| reply.map(until_stalled))
             .map_err(|error| Refusal::unreachable(&route.base.to_string(), &error))
@@ -308,13 +338,12 @@ impl Service {
         let (origin, base) = (origin_of(&url)?, url.parse::<Uri>().map_err(Refusal::lasting)?);
         let host = origin.split_once("://").unwrap_or_default().1.try_into().map_err(Refusal::lasting)?;
         let way = match Matcher::from_env().intercept(&base) {
-            Some(_) => Way::Proxied(http_client(&url, LONGEST_PROXIED)),
+            Some(_) => Way::Proxied(http_client(&url, LONGEST_PROXIED).into()),
             None => Way::Direct(Pool::start(base.clone())),
         };
         let (endpoint, prefix) = (grant.endpoint.clone(), base.path().trim_end_matches('/').to_owned());
-        Ok(last
-            .insert(Arc::new(Route { endpoint, region: region.to_owned(), base, host, prefix, way }))
-            .clone())
+        let (region, scouts) = (region.to_owned(), Scouts::new(self.grants.cloud.silences.clone()));
+        Ok(last.insert(Arc::new(Route { endpoint, region, base, host, prefix, way, scouts })).clone())
     }
 
     fn base_url(&self, grant: &Grant, region: &str) -> Result<String, Refusal> {
