@@ -10,4 +10,4 @@ The content type is no guide, since a store may label an empty reply as HTML.
 
 **Test.** `a_page_with_an_etag_is_no_receipt_for_a_write` in `store/tests/replies.rs`.
 
-**Limits.** An empty 200 with an ETag cannot be told from the store's (`known_issue_empty_reply_loses_writes`).
+An empty 200 with an ETag cannot be told from the store's, so [writes are read back](empty_reply_loses_writes.md).

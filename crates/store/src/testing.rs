@@ -40,6 +40,8 @@ pub struct Faults {
     pub misses_reads: bool,
     /// Objects can be read, but listings are empty.
     pub lists_nothing: bool,
+    /// Writes get a receipt, and none is applied.
+    pub swallows_writes: bool,
     pub broken: Option<Broken>,
 }
 
@@ -180,6 +182,10 @@ impl ObjectStore for FaultyStore {
         mut options: PutOptions,
     ) -> Result<PutResult> {
         self.admit(Verb::Put, Some(location)).await?;
+        if self.state.lock().0.swallows_writes {
+            let (e_tag, extensions) = (Some("\"gateway\"".into()), Default::default());
+            return self.write(async { Ok(PutResult { e_tag, version: None, extensions }) }).await;
+        }
         if self.state.lock().0.ignores_conditions {
             options.mode = PutMode::Overwrite;
         }

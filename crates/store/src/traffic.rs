@@ -20,6 +20,7 @@ type Known = (Weak<dyn ObjectStore>, Arc<Traffic>);
 pub(crate) struct Traffic {
     pacers: Option<Pacers>,
     pub uploads: Hedger,
+    pub upload_checks: Hedger,
 }
 
 /// S3 limits reads and writes apart.
@@ -51,7 +52,7 @@ impl Traffic {
     pub fn of_a_bucket() -> Self {
         let [reads, background_reads, writes] =
             [Temper::NORMAL, Temper::BACKGROUND, Temper::NORMAL].map(Pacer::new);
-        Self { pacers: Some(Pacers { reads, background_reads, writes }), uploads: Hedger::default() }
+        Self { pacers: Some(Pacers { reads, background_reads, writes }), ..Self::default() }
     }
 
     pub fn of(store: &Store) -> Arc<Self> {

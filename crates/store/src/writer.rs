@@ -2,25 +2,60 @@
 
 use bytes::Bytes;
 use object_store::path::Path;
-use object_store::{Error, PutOptions};
+use object_store::{Error, GetOptions, PutOptions};
 
 use crate::s3::Sending;
 use crate::traffic::{Held, Traffic, persist};
-use crate::{Store, sent_once};
+use crate::{Refusal, Retry, Store, sent_once};
 
 /// Writes are about three times as slow as the reads that a new hedger expects, which this much
 /// extra transfer time allows for.
 const WRITE_ALLOWANCE_BYTES: u64 = 8 << 20;
 
-/// Uploads an object whose name is only ever used for these bytes, which makes it safe to send twice.
+/// Uploads an object whose name is only ever used for these bytes, which makes it safe to send twice. It counts
+/// as stored once the store shows it, since a gateway can give a receipt for a write that it drops.
 pub async fn put_immutable(store: &Store, path: &Path, bytes: Bytes) -> Result<(), Error> {
-    let (traffic, weight) = (Traffic::of(store), bytes.len() as u64 * 2 + WRITE_ALLOWANCE_BYTES);
+    let traffic = Traffic::of(store);
+    let attempt = || async {
+        upload(store, &traffic, path, &bytes).await.map_err(Failure::Refused)?;
+        match stored_size(store, &traffic, path).await {
+            Ok(size) if size == bytes.len() as u64 => Ok(()),
+            Ok(_) | Err(Error::NotFound { .. }) => Err(Failure::Dropped),
+            Err(error) => Err(Failure::Refused(error)),
+        }
+    };
+    let stored = Retry::BRIEFLY.run(attempt, |failure| matches!(failure, Failure::Dropped).into()).await;
+    stored.map_err(|failure| match failure {
+        Failure::Refused(error) => error,
+        Failure::Dropped => Refusal::passing(format!(
+            "the store acknowledged {path}, but does not hold it. Check any gateway before it"
+        ))
+        .into(),
+    })
+}
+
+enum Failure {
+    /// After all its tries.
+    Refused(Error),
+    Dropped,
+}
+
+async fn upload(store: &Store, traffic: &Traffic, path: &Path, bytes: &Bytes) -> Result<(), Error> {
+    let weight = bytes.len() as u64 * 2 + WRITE_ALLOWANCE_BYTES;
     let (sending, mut extensions) = (Sending::default(), sent_once());
     extensions.insert(sending.clone());
     let options = PutOptions { extensions, ..PutOptions::default() };
     let attempt = |_| store.put_opts(path, bytes.clone().into(), options.clone());
     let hedged = || traffic.uploads.run_unless(|| sending.is_moving(), weight, attempt);
     persist(traffic.writes(), &Held::default(), hedged).await.map(drop)
+}
+
+/// Paced with the writes, so that it does not queue behind the reads of searches.
+async fn stored_size(store: &Store, traffic: &Traffic, path: &Path) -> Result<u64, Error> {
+    let attempt =
+        |_| store.get_opts(path, GetOptions { head: true, extensions: sent_once(), ..Default::default() });
+    let hedged = || traffic.upload_checks.run(0, attempt);
+    Ok(persist(traffic.writes(), &Held::default(), hedged).await?.meta.size)
 }
 
 #[cfg(test)]

@@ -19,17 +19,23 @@ async fn store_at(url: &str, answer: impl Fn(&str) -> Answer + Send + Sync + 'st
     let (listener, answer) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Arc::new(answer));
     let endpoint = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(async move {
-        while let Ok((stream, _)) = listener.accept().await {
+        while let Ok((mut stream, _)) = listener.accept().await {
             let answer = answer.clone();
-            tokio::spawn(async move { serve(stream, &*answer).await });
+            tokio::spawn(async move { serve(&mut stream, &*answer).await });
         }
     });
-    let settings =
-        [("AWS_ENDPOINT_URL", &*endpoint), ("AWS_ACCESS_KEY_ID", "id"), ("AWS_SECRET_ACCESS_KEY", "secret")];
-    Cloud::new(settings).open(url, &Default::default()).unwrap()
+    cloud_at(&endpoint).open(url, &Default::default()).unwrap()
 }
 
-async fn serve(stream: TcpStream, answer: impl Fn(&str) -> Answer) -> Option<()> {
+fn cloud_at(endpoint: &str) -> Arc<Cloud> {
+    Cloud::new([
+        ("AWS_ENDPOINT_URL", endpoint),
+        ("AWS_ACCESS_KEY_ID", "id"),
+        ("AWS_SECRET_ACCESS_KEY", "secret"),
+    ])
+}
+
+async fn serve(stream: &mut TcpStream, answer: impl Fn(&str) -> Answer) -> Option<()> {
     let mut stream = BufReader::new(stream);
     loop {
         let mut request = String::new();
@@ -107,16 +113,21 @@ async fn a_page_with_an_etag_is_no_receipt_for_a_write() {
 }
 
 #[tokio::test]
-#[ignore = "known issue: a gateway's empty 200 with an ETag is believed as the receipt for a write"]
-async fn known_issue_empty_reply_loses_writes() {
-    let store = store_at("s3://b", |request| match request.starts_with("PUT") {
-        true => (200, OBJECT.to_owned(), ""),
-        false => (404, String::new(), NO_SUCH_KEY),
-    });
-    let (store, path) = (store.await, object_path("a"));
-    let put = spoor_store::put_immutable(&store, &path, "line".into());
-    let outcome = tokio::time::timeout(std::time::Duration::from_secs(5), put).await;
-    assert!(!matches!(outcome, Ok(Ok(()))), "nothing was stored");
+async fn an_empty_reply_with_an_etag_is_no_proof_of_a_write() {
+    let put = async |(status, headers, body): (u16, &'static str, &'static str)| {
+        let store = store_at("s3://b", move |request| match request.starts_with("PUT") {
+            true => (200, OBJECT.to_owned(), ""),
+            false => (status, headers.to_owned(), body),
+        });
+        spoor_store::put_immutable(&store.await, &object_path("a"), "line".into()).await
+    };
+    let reads =
+        [(404, "", NO_SUCH_KEY), (404, "", "no route"), (200, OBJECT, ""), (200, OBJECT, "Back soon")];
+    assert_eq!(
+        Vec::from_iter(futures::future::join_all(reads.map(put)).await.into_iter().map(may_pass)),
+        [true; 4]
+    );
+    put((200, OBJECT, "line")).await.unwrap();
 }
 
 #[tokio::test]
@@ -188,4 +199,55 @@ async fn what_is_listed_under_empty_segments_is_deleted_as_it_is_spelt() {
     let deleted: Vec<_> = store.delete_stream(listed).try_collect().await.unwrap();
     assert_eq!(deleted, ["segments/1", "segments/2"].map(object_path));
     assert_eq!(*left.lock(), [""; 0]);
+}
+
+/// The requests are sent once, so one that waited for its connection's 30 s would fail.
+#[tokio::test]
+async fn requests_get_round_connections_that_have_fallen_silent() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let cloud = cloud_at(&format!("http://{}", listener.local_addr().unwrap()));
+    let (forget, forgotten) = tokio::sync::watch::channel(());
+    let unanswered = Arc::new(Mutex::new(String::new()));
+    let log = unanswered.clone();
+    tokio::spawn(async move {
+        while let Ok((mut stream, _)) = listener.accept().await {
+            let (mut forgotten, log) = (forgotten.clone(), log.clone());
+            forgotten.mark_unchanged();
+            tokio::spawn(async move {
+                tokio::select! {
+                    biased;
+                    _ = forgotten.changed() => {}
+                    _ = serve(&mut stream, |_| (200, OBJECT.to_owned(), "")) => return,
+                }
+                let mut request = String::new();
+                let mut stream = BufReader::new(stream);
+                _ = stream.read_line(&mut request).await;
+                log.lock().push_str(&request);
+                _ = stream.read_to_string(&mut request).await;
+            });
+        }
+    });
+    let [first, second] =
+        ["s3://first", "s3://second"].map(|url| cloud.open(url, &Default::default()).unwrap());
+    let burst = async |store: &Store, count| {
+        let (path, once) = (object_path("a"), spoor_store::sent_once);
+        let read_and_write = async |_| {
+            store
+                .get_opts(&path, object_store::GetOptions { extensions: once(), ..Default::default() })
+                .await?;
+            store
+                .put_opts(
+                    &path,
+                    "line".into(),
+                    object_store::PutOptions { extensions: once(), ..Default::default() },
+                )
+                .await
+        };
+        futures::future::try_join_all((0..count).map(read_and_write)).await.unwrap();
+    };
+    tokio::join!(burst(&first, 30), burst(&second, 30));
+    forget.send_replace(());
+    burst(&first, 10).await;
+    burst(&second, 10).await;
+    assert!(unanswered.lock().contains("/first/") && !unanswered.lock().contains("/second/"));
 }

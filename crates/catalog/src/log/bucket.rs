@@ -116,7 +116,7 @@ impl Bucket {
         let size = reply.meta.size;
         let etag = reply.meta.e_tag.clone().ok_or_else(|| unavailable("the store gives no ETag"))?;
         let body = reply.bytes().await.map_err(unavailable)?;
-        if body.len() as u64 != size {
+        if body.is_empty() || body.len() as u64 != size {
             return Err(unavailable("the store's reply was cut short"));
         }
         Ok(HeadRead::Found(Box::new(StoredHead { head: codec::decode_grown(&codec::unpack(&body)?)?, etag })))
@@ -144,14 +144,12 @@ impl Bucket {
         let mode = replaces.map_or(PutMode::Create, update);
         let options = PutOptions { mode, extensions: sent_once(), ..Default::default() };
         let failure = match self.store().put_opts(&HEAD.into(), sealed.into(), options).await {
-            Ok(reply) => match reply.e_tag {
-                Some(etag) => return Ok(Swap::Won(Box::new(StoredHead { head: head.clone(), etag }))),
-                None => unavailable("the store gives no ETag"),
-            },
+            Ok(_) => unavailable("the store acknowledged a write that it does not hold"),
             Err(error) => unavailable(error),
         };
-        // Even a failed precondition may have been caused by our own earlier attempt.
-        match self.read_head_once(replaces).await? {
+        // No reply says what happened: a receipt may be a gateway's, and a failed precondition may have been caused
+        // by our own earlier attempt.
+        match self.read_head(replaces).await? {
             HeadRead::Found(stored) if stored.head.nonce == head.nonce => Ok(Swap::Won(stored)),
             HeadRead::Found(_) => Ok(Swap::Lost),
             HeadRead::Absent if replaces.is_some() => Ok(Swap::Lost),
@@ -217,20 +215,18 @@ impl Bucket {
         }
     }
 
-    /// Returns once the store has considered a write. All but the first are refused for their condition, and
-    /// so leave no version behind.
+    /// Returns once the store has refused a write for its condition, as it does all but the first. That leaves no
+    /// version behind, and unlike a receipt it shows that the write arrived.
     pub async fn prove_writable(&self) {
         let attempt = async || {
             let options = PutOptions { mode: PutMode::Create, extensions: sent_once(), ..Default::default() };
-            match self.store().put_opts(&PROBE.into(), "x".into(), options).await {
-                Ok(_) | Err(Error::AlreadyExists { .. } | Error::Precondition { .. }) => Ok(()),
-                Err(error) => Err(error),
-            }
+            let reply = self.store().put_opts(&PROBE.into(), "x".into(), options).await;
+            matches!(reply, Err(Error::AlreadyExists { .. } | Error::Precondition { .. }))
         };
         // None is given up for being slow, since the store may be as slow for every node.
         let moments = stream::iter([()]).chain(stream::repeat(()).then(|()| sleep(PROBE_PAUSE)));
         let attempts = moments.map(|()| attempt()).buffer_unordered(PROBES_IN_FLIGHT);
-        attempts.any(|outcome| std::future::ready(outcome.is_ok())).await;
+        attempts.any(std::future::ready).await;
     }
 
     pub async fn discard(&self, name: Name) {

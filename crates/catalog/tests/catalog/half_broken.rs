@@ -154,3 +154,41 @@ async fn a_store_that_is_as_slow_for_everyone_makes_no_node_unable() {
         assert!(!leader.has_changed().unwrap(), "{stall:?}");
     }
 }
+
+fn swallowing() -> Faults {
+    Faults { swallows_writes: true, ..Faults::s3() }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_whose_write_is_swallowed_is_acknowledged_only_once_it_is_stored() {
+    for size in [1, 3] {
+        let cluster = Cluster::tiny();
+        let nodes = cluster.start_all(size).await;
+        nodes.iter().for_each(|node| node.store.set_faults(swallowing()));
+        let mend = async {
+            seconds(30.0).await;
+            nodes.iter().for_each(|node| node.store.set_faults(Faults::s3()));
+        };
+        let commits = async {
+            for start in (0..100).step_by(10) {
+                nodes[size - 1].commit(publish_files(start..start + 10, 0)).await.unwrap();
+            }
+        };
+        tokio::join!(mend, commits);
+        assert_eq!(all_files(&cluster.start("fresh").await.catalog).await.len(), 100);
+        assert_eq!(all_files(&nodes[0]).await.len(), 100);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_whose_writes_are_swallowed_loses_the_lead_and_its_duties() {
+    for unable in [0, 2] {
+        let cluster = Cluster::new();
+        let nodes = cluster.start_all(3).await;
+        nodes[unable].store.set_faults(swallowing());
+        nodes[1].commit(publish_files(0..10, 0)).await.unwrap();
+        seconds(60.0).await;
+        assert_eq!(all_files(&nodes[1]).await.len(), 10);
+        assert!(nodes[1].members().iter().all(|member| member.address != nodes[unable].me().address));
+    }
+}

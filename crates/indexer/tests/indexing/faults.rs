@@ -23,6 +23,7 @@ const STALLED: Faults = Faults {
     denies_reads: false,
     misses_reads: false,
     lists_nothing: false,
+    swallows_writes: false,
     broken: None,
 };
 
