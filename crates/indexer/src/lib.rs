@@ -41,4 +41,5 @@ pub use indexer::Indexer;
 pub use pipeline::{BEFORE_EACH_BLOCK, trial_main};
 pub use preview::FilePreview;
 pub use scheduler::Scheduler;
+pub use sources::CheckedSource;
 pub use status::{Lag, Notified, PendingFile, SourceStatus, Status, Totals};

@@ -1,5 +1,6 @@
 //! Adding, changing and removing sources.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use spoor_catalog::{Command, CommitError, Refusal, RegisterUpdate, Snapshot};
@@ -15,14 +16,27 @@ use crate::{Error, Indexer, lengthening};
 
 const LENGTHENING_PATIENCE: Duration = Duration::from_secs(10);
 
+/// A source that has passed its checks, and is not added yet.
+pub struct CheckedSource {
+    name: String,
+    commands: Vec<Command>,
+    exclude: Vec<String>,
+    /// What it was checked against.
+    snapshot: Arc<Snapshot>,
+}
+
 impl Indexer {
-    /// Checks that the URL can be listed and shares no file with another source, notes which files are already there, and adds the source.
-    pub async fn add_source(
+    pub async fn add_source(&self, name: &str, url: &str, settings: SourceSettings) -> Result<Source, Error> {
+        self.add_checked_source(self.check_new_source(name, url, settings).await?).await
+    }
+
+    /// Checks that the URL can be listed and shares no file with another source, and notes which files are already there.
+    pub async fn check_new_source(
         &self,
         name: &str,
         url: &str,
         mut settings: SourceSettings,
-    ) -> Result<Source, Error> {
+    ) -> Result<CheckedSource, Error> {
         let (node, typed, url) = (&self.node, url, Location::parse(url).map_err(Error::invalid)?.to_string());
         check_settings(node, &url, &settings).await?;
         let snapshot = node.catalog.confirmed().await?;
@@ -40,7 +54,12 @@ impl Indexer {
             settings.access.region = node.config.cloud.region_found(&bucket, &settings.access);
         }
         let add = Command::AddSource { name: name.into(), url, added_at, settings };
-        node.catalog.commit(Command::Together(vec![add, baseline])).await?;
+        Ok(CheckedSource { name: name.into(), commands: vec![add, baseline], exclude, snapshot })
+    }
+
+    pub async fn add_checked_source(&self, source: CheckedSource) -> Result<Source, Error> {
+        let (node, CheckedSource { ref name, commands, exclude, snapshot }) = (&self.node, source);
+        node.catalog.commit(Command::Together(commands)).await?;
         let after = node.catalog.latest();
         let added = named(&after, name)?;
         // Of two that were added at the same moment, the later one gives way.
@@ -86,7 +105,8 @@ impl Indexer {
         }
     }
 
-    async fn check_change(
+    /// Refuses what [`Self::change_source`] would.
+    pub async fn check_change(
         &self,
         snapshot: &Snapshot,
         source: &Source,

@@ -228,12 +228,35 @@ async fn a_search_does_not_run_while_its_record_waits() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a password in a source's refused endpoint, or a secret with a slash in its URL, is recorded"]
-async fn known_issue_refused_secret_is_recorded() {
+async fn nothing_that_a_refused_source_asked_is_recorded() {
     let site = Site::new().await;
     let cluster = site.start().await;
+    cluster.add_source("web", "s3://site/web/").await.unwrap();
     let admin = create_token(&cluster, &["ada", "--role=admin"]).await;
-    let body = json!({ "name": "a", "url": "s3://site/a?x-amz-signature=hunter2" });
-    assert_eq!(request(cluster.client(0).url(), Some(&admin), "POST /api/v1/sources", body).await.0, 400);
+    let refused = async |call, body: Value| {
+        let (status, reply) = request(cluster.client(0).url(), Some(&admin), call, body.clone()).await;
+        assert_eq!(status, 400, "{call} {body}: {reply}");
+    };
+    let urls = ["s3://site/a?x-amz-signature=hunter2", "s3://key:pre/hunter2@site/a", "/no/such/hunter2"];
+    let settings = [
+        json!({ "access": { "endpoint": "http://key:hunter2@127.0.0.1:9" } }),
+        json!({ "sqs_queue_url": "http://key:hunter2@127.0.0.1:9/1/queue" }),
+        json!({ "access": { "profile": "hunter2" } }),
+    ];
+    for call in ["POST /api/v1/sources", "POST /api/v1/preview"] {
+        for url in urls {
+            refused(call, json!({ "name": "a", "url": url })).await;
+        }
+        for settings in &settings {
+            refused(call, json!({ "name": "a", "url": "s3://site/a/", "settings": settings })).await;
+        }
+    }
+    for patch in settings.into_iter().chain([json!({ "access": { "secret_key": "hunter2" } })]) {
+        refused("PATCH /api/v1/sources/web", patch).await;
+    }
+    for url in ["ftp://key:hunter2@127.0.0.1:9/", "key:hunter2@127.0.0.1:9", "http://[hunter2"] {
+        refused("POST /api/v1/destinations", json!({ "name": "a", "url": url })).await;
+    }
     assert_eq!(audited(&cluster, &admin, "hunter2").await, [""; 0]);
+    assert_eq!(audited(&cluster, &admin, "action=failed").await.len(), 19);
 }

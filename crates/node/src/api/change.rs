@@ -6,12 +6,33 @@ use spoor_catalog::Proviso;
 use super::Reply;
 use crate::access::Caller;
 use crate::audit::Entry;
+use crate::error::ApiError;
 use crate::state::Node;
 
 pub(super) struct Change<'a> {
     node: &'a Node,
     caller: &'a Caller,
     entry: Entry,
+}
+
+/// Tries a request whose text may hold a secret by mistake, before that is recorded for good. If it is refused, only
+/// `subject` is recorded: no list of the forms that secrets take is ever complete, and the reason may quote one.
+pub(super) async fn vet<T>(
+    node: &Node,
+    caller: &Caller,
+    action: &str,
+    subject: Value,
+    checks: impl Future<Output = Reply<T>>,
+) -> Reply<T> {
+    node.tokens.confirm(&caller.pass).await?;
+    let outcome = checks.await;
+    if outcome.is_err() {
+        let entry = node.audit.begin(caller, action, subject);
+        node.audit
+            .end(entry, Err(&ApiError::invalid("refused by its checks; what it asked is not kept")))
+            .await;
+    }
+    outcome
 }
 
 impl<'a> Change<'a> {
@@ -37,7 +58,7 @@ impl<'a> Change<'a> {
     }
 
     /// `outcome` is what the audit log says of the result.
-    pub async fn make<T, E: Into<crate::error::ApiError>>(
+    pub async fn make<T, E: Into<ApiError>>(
         self,
         change: impl Future<Output = Result<T, E>>,
         outcome: impl FnOnce(&T) -> Value,

@@ -12,7 +12,7 @@ use spoor_model::{Source, SourceSettings, TimeRange, Timestamp};
 use spoor_store::Location;
 
 use super::body::{self, Input, Upload};
-use super::change::Change;
+use super::change::{Change, vet};
 use super::{Reply, Shared, check_name};
 use crate::access::{AUDIT_SOURCE, Caller, Role};
 use crate::audit;
@@ -55,11 +55,14 @@ pub(super) async fn add(
 ) -> Reply<Json<Source>> {
     caller.require(Role::Admin)?;
     check_name("source", &new.name)?;
-    check_settings(&new.settings)?;
-    check_url(&new.url)?;
     let details = json!({ "name": new.name, "url": new.url, "settings": new.settings });
+    let checks = async {
+        new.check()?;
+        Ok(node.indexer.check_new_source(&new.name, &new.url, new.settings.clone()).await?)
+    };
+    let checked = vet(&node, &caller, "source.add", json!({ "name": new.name }), checks).await?;
     let change = Change::record(&node, &caller, "source.add", details).await?;
-    let add = node.indexer.add_source(&new.name, &new.url, new.settings);
+    let add = node.indexer.add_checked_source(checked);
     change.make(add, |source| json!({ "id": source.id, "url": source.url })).await.map(Json)
 }
 
@@ -71,7 +74,7 @@ pub(super) async fn update(
     Input(patch): Input<Value>,
 ) -> Reply<Json<Source>> {
     caller.require(Role::Admin)?;
-    named(&node, &name).await?;
+    let source = named(&node, &name).await?;
     let patched = |settings: &SourceSettings| {
         let mut settings = json!(settings);
         json_patch::merge(&mut settings, &patch);
@@ -81,6 +84,10 @@ pub(super) async fn update(
         }
         check_settings(&settings).map(|()| settings)
     };
+    let checks = async {
+        Ok(node.indexer.check_change(&node.catalog.latest(), &source, &patched(&source.settings)?).await?)
+    };
+    vet(&node, &caller, "source.update", json!({ "name": name }), checks).await?;
     let change =
         Change::record(&node, &caller, "source.update", json!({ "name": name, "change": patch })).await?;
     change.make(node.indexer.change_source(&name, patched), |_| json!({})).await.map(Json)
@@ -140,12 +147,14 @@ pub(super) async fn reindex(
 
 pub(super) async fn preview(State(node): Shared, caller: Caller, Input(new): Input<NewSource>) -> Reply {
     caller.require(Role::Admin)?;
-    check_settings(&new.settings)?;
-    check_url(&new.url)?;
-    node.tokens.confirm(&caller.pass).await?;
-    let entry =
-        node.audit.begin(&caller, "source.preview", json!({ "url": new.url, "access": new.settings.access }));
-    Ok(body::list(entry.before(node.indexer.preview(&new.url, &new.settings)).await?))
+    let read = async {
+        new.check()?;
+        Ok(node.indexer.preview(&new.url, &new.settings).await?)
+    };
+    let files = vet(&node, &caller, "source.preview", json!({}), read).await?;
+    let details = json!({ "url": new.url, "access": new.settings.access });
+    node.audit.begin(&caller, "source.preview", details).stored().await?;
+    Ok(body::list(files))
 }
 
 /// Any token will do: a notification only says where to look, and the store is believed, not the message.
@@ -173,7 +182,14 @@ async fn named(node: &Node, name: &str) -> Reply<Source> {
         .ok_or_else(|| ApiError::no_such("source", name))
 }
 
-/// Before it is recorded for good, since a URL of another kind may hold a password or a signature.
+impl NewSource {
+    fn check(&self) -> Reply<()> {
+        check_settings(&self.settings)?;
+        check_url(&self.url)
+    }
+}
+
+/// Names two mistakes that a listing would report less clearly.
 fn check_url(url: &str) -> Reply<()> {
     match Location::parse(url).map_err(ApiError::invalid)? {
         Location::S3 { prefix, .. } if prefix.contains("Signature=") => Err(ApiError::invalid(
