@@ -1,10 +1,15 @@
-# A leader that was cut off held one search
+# A node that was cut off from its peers held a search
 
-**Showed.** Once, under load: one search of 101 on a leader without its peers took the whole 28 s of the fault.
+**Showed.** Once, under load: one search of 101 on a leader without its peers took the whole 28 s of the fault. In a directed run on simulated time,
+a node of twelve that had just avoided itself for a failed read took 19 s.
 
-**Cause.** Not found. Nothing on a search's path waits for a peer without a hedge: neither confirming, nor pins, nor fetching a large sweep's list.
+**Cause.** A slice counts as stalled after 0.3 s and its node as silent after 0.4 s. So while the budget for hedges lasted, a silent node's slice was hedged and the
+node was never avoided. Each hedge went to the next silent peer and waited twice as long, and each later slice began anew. A node that was busy or
+avoided came last in that line. The first run's history does not show whether this was its cause.
 
-**Tried.** The simulation now fails if a page takes over 15 s while only links between nodes are at fault, and no seed has. A run of real processes with
-the same faults had searches of 27 s on such a leader, but its machine was so overloaded that those on every node were as slow, before and after.
+**Fix.** Only an attempt that has been heard since its last progress can count as stalled. After two nodes have sent nothing for a slice, the node does it
+itself. The directed run takes 2.7 s.
 
-**Test.** None fails, so there is none to mark.
+**Guessed wrongly.** That a hedge is enough. The simulation's searches are too small to leave their node, so it never showed this.
+
+**Test.** `a_node_that_is_cut_off_does_not_try_its_peers_one_by_one` in `search/tests/cluster/faults.rs`.

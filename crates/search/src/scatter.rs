@@ -21,6 +21,8 @@ const TICK: Duration = Duration::from_millis(10);
 /// Workers die for many reasons. A slice that kills this many is taken to be the cause.
 const MOST_CRASHES: u32 = 3;
 const MOST_REFUSALS: u32 = 12;
+/// After so many other nodes have sent nothing for a slice, it is likely this one that is cut off.
+const MOST_UNHEARD: usize = 2;
 const RETRIES_AT_ONCE: usize = 3;
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
@@ -58,6 +60,7 @@ struct Attempt {
     id: AttemptId,
     assignment: Assignment,
     spent: Stats,
+    was_heard: bool,
     _call: AbortOnDropHandle<()>,
 }
 
@@ -165,11 +168,15 @@ impl Scatter {
             && wave.is_none()
             && slice.task.workers == 1
             && !self.local.pool.is_full(lane);
-        let assignment = self.local.placement.assign(
-            &self.neighbours,
-            if stays { 0 } else { slice.task.workers },
-            &slice.tried,
-        );
+        let (me, placement) = (&self.local.catalog.me().address, &self.local.placement);
+        let seems_cut_off = slice.attempts.iter().filter(|it| !it.was_heard).count() >= MOST_UNHEARD
+            && slice.attempts.iter().all(|it| it.assignment.node != *me);
+        let assignment = match seems_cut_off {
+            true => placement.assign_to(me.clone(), slice.task.workers),
+            false => {
+                placement.assign(&self.neighbours, if stays { 0 } else { slice.task.workers }, &slice.tried)
+            }
+        };
         let hurry = slice.tried.len() <= RETRIES_AT_ONCE || !slice.attempts.is_empty();
         slice.tried.push(assignment.node.clone());
         let (local, node, task) = (self.local.clone(), assignment.node.clone(), slice.task.clone());
@@ -184,6 +191,7 @@ impl Scatter {
             id,
             assignment,
             spent: Stats::default(),
+            was_heard: false,
             _call: AbortOnDropHandle::new(call),
         });
         self.watch.started(slice_id, id);
@@ -218,7 +226,7 @@ impl Scatter {
         let Some(index) = slice.attempts.iter().position(|attempt| attempt.id == attempt_id) else { return };
         let cause = match news {
             News::Pulse { spent, progressed } => {
-                slice.attempts[index].spent = spent;
+                (slice.attempts[index].spent, slice.attempts[index].was_heard) = (spent, true);
                 self.watch.pulsed(slice_id, attempt_id, progressed);
                 return self.vitals.note_progress(progressed);
             }

@@ -171,9 +171,11 @@ impl Watch {
             let stalled_for = self.now - slice.progressed.max(last.started);
             // The last replies of a slow store come far apart, so an attempt may pause for as long as it has run.
             let stall = stall.max((last.progressed - last.started).min(MOST_EARNED_PAUSE));
+            // One that may be silent is not hedged as stalled a moment sooner, or its node would never be avoided.
+            let is_alive = last.heard > last.progressed;
             if self.now - last.heard > silence * backoff && stalled_for > silence {
                 actions.push(Action::Replace(id, last.id));
-            } else if stalled_for > stall * backoff * slack {
+            } else if is_alive && stalled_for > stall * backoff * slack {
                 stragglers.push((true, stalled_for, id));
             } else if let Some(&(latency, weight)) = usual.get(&slice.kind) {
                 let size = (slice.weight as f64 / weight.max(1) as f64).max(1.0);

@@ -104,7 +104,7 @@ impl Placement {
     /// that is best kept on this node, whatever its load.
     pub fn assign(&self, neighbours: &Neighbours, workers: usize, tried: &[NodeAddress]) -> Assignment {
         let now = Instant::now();
-        let mut records = self.0.lock();
+        let records = self.0.lock();
         let fault = |peer: &Peer| {
             let avoided = records.get(&peer.address).and_then(|record| record.avoided_until);
             let tries = tried.iter().filter(|node| **node == peer.address).count();
@@ -121,7 +121,12 @@ impl Placement {
         let leaves_group = workers > 1 || fault(direct) > 0;
         let relay = leaves_group.then(|| relays.min_by_key(rank)).flatten();
         let node = relay.unwrap_or(direct).address.clone();
-        records.entry(node.clone()).or_default().workers += workers;
+        drop(records);
+        self.assign_to(node, workers)
+    }
+
+    pub fn assign_to(&self, node: NodeAddress, workers: usize) -> Assignment {
+        self.0.lock().entry(node.clone()).or_default().workers += workers;
         Assignment { node, workers, placement: self.clone() }
     }
 

@@ -377,3 +377,27 @@ async fn a_node_behind_a_slow_link_still_shares_out_large_hunts_and_others_avoid
         assert!(places >= 4 && searcher.metrics().nodes_avoided <= avoided, "node {node} used {places}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_is_cut_off_does_not_try_its_peers_one_by_one() {
+    for workers in [None, Some(20), Some(150)] {
+        let mut rig = Rig::new(12).await;
+        rig.publish((0..10).map(|n| (0..20).map(|f| file(n * 20 + f, 2, 0..1000)).collect()).collect()).await;
+        sleep(Duration::from_secs(5)).await;
+        // A slice that fails on the node makes it prefer any other for a while.
+        rig.faulty.set_faults(Faults { cut_off: true, ..Faults::default() });
+        let hitch = async {
+            while rig.nodes[11].searcher.metrics().nodes_avoided == 0 {
+                sleep(Duration::from_millis(10)).await;
+            }
+            rig.faulty.set_faults(Faults::s3());
+        };
+        tokio::join!(rig.search(request("nobody7x")), hitch);
+
+        rig.network.isolate(&rig.nodes[11].address);
+        let tuning = Tuning { workers, ..Tuning::default() };
+        let answer = rig.search(SearchRequest { tuning, ..request(BUSY) }).await;
+        answer.assert_exact(&busy(&rig));
+        assert!(answer.summary.stats.elapsed_seconds < 5.0, "{:?}", answer.summary.stats);
+    }
+}
