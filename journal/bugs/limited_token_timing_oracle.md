@@ -1,10 +1,27 @@
-# A limited token can time its way to other sources' names (open)
+# A limited token could time its way to other sources' names
 
 **How it showed.** A token limited to `web` got an empty answer one round trip later for a name that `hr` holds than for one that no source does.
 
 **Cause.** Sources share segments, and a term's list is read before it is known whose blocks it names.
 
-**Fix.** None yet, and none has been built. Terms keyed by source need a new format, and a lookup for each source in every hunt. A fixed number of
-rounds would have to cover routers too, where a hit costs further rounds in each segment that is named.
+**Fix.** Beside such a search run eight reads of the catalog's head, one after another, and nothing is sent before they end (`search/src/coordinator/cover.rs`).
+A timer would have to guess the store's latency. Terms keyed by source would close the leak whole, but need a new format and a lookup for each source in every hunt.
 
-**Test.** `crates/cli/tests/operation/timing.rs`, `known_issue_limited_token_timing_oracle`, which is expected to fail.
+Medians of 41 searches in ms, on simulated time with S3's latency, 8 shared segments under a router, without the audit record's 90 ms:
+
+| The name is | Without the cover | With it |
+|---|--:|--:|
+| Nowhere | 34 | 234 |
+| In one hidden line | 93 | 240 |
+| In 3,200 hidden lines | 134 | 239 |
+| In one visible line | 121 | 228 |
+
+So with its record a limited token's hunt takes 1.5 to 2.6 times as long, and makes eight more requests. Longer searches take no longer.
+
+**Also found.** Under a limit, slices whose blocks all proved to be another source's did not count as read, so the pace never grew. A name in 40,000
+hidden lines of 200 segments took 19 s. They count now, and it takes 2.8 s.
+
+**Left.** That is still longer than the cover. One that hid it would have to be as long as the slowest search, over ten times a hunt's time here.
+
+**Test.** `the_time_of_an_answer_does_not_tell_what_other_sources_hold` in `search/tests/cluster/confined.rs`; open: `known_issue_common_name_outlasts_its_cover`.
+The earlier test counted requests as a stand-in for time. They still differ, but no caller sees them.

@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::admission::{Admission, Ticket};
-use crate::coordinator::{Events, Gather, Outlet, Question, answer};
+use crate::coordinator::{Cover, Events, Gather, Outlet, Question, answer};
 use crate::job::Goal;
 use crate::local_node::{LocalNode, SERVICE};
 use crate::metrics::Counters;
@@ -219,11 +219,12 @@ impl Searcher {
             .inspect_err(|_| self.counters.queries.lock().refused += 1)?;
         listing.set_state(QueryState::Running);
         let (local, question) = (self.local.clone(), Arc::new(question));
+        let cover = question.is_confined().then(|| Cover::start(local.catalog.clone(), started));
         let started_on =
             listing.cancelled.run_until_cancelled(self.gather(&question, ticket.claim.share())).await;
         let gather = started_on.ok_or(SearchError::Cancelled)??;
         question.check_limit(&gather.selection, local.neighbours().cores)?;
-        Outlet::open(self.counters.clone(), ticket, listing, question.is_confined(), move |outlet| {
+        Outlet::open(self.counters.clone(), ticket, listing, cover, move |outlet| {
             answer(local, question, gather, started, outlet).boxed()
         })
         .await

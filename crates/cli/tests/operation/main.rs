@@ -13,7 +13,6 @@ mod revocation;
 mod sealing;
 mod stored;
 mod subscription;
-mod timing;
 mod upgrade;
 
 use std::path::Path;

@@ -405,10 +405,15 @@ impl Gather {
         let Some(settled) = self.scatter.next().await else { return self.abandon() };
         self.flights.remove(settled.id);
         let mut outcome = settled.outcome;
+        // Blocks that all turn out to be another source's count too, or the pace would never grow past them.
+        let weight = match outcome.done.weight == 0 && outcome.next.is_empty() && outcome.unread.is_empty() {
+            true => settled.task.pieces.iter().filter(|it| !it.is_lookup()).map(|it| it.weight).sum(),
+            false => outcome.done.weight,
+        };
         std::mem::take(&mut outcome.next).into_iter().for_each(|piece| self.enqueue(piece));
 
         let lines = outcome.lines.iter().map(|block| block.len() as u64).sum();
-        self.pace.has_read(outcome.done.weight, lines, outcome.found_bytes());
+        self.pace.has_read(weight, lines, outcome.found_bytes());
         self.pace.probed(&outcome.done);
         self.done += outcome.done;
         if self.is_over_limit() {

@@ -3,6 +3,7 @@
 mod answer;
 mod backlog;
 mod cost;
+mod cover;
 mod coverage;
 mod gather;
 mod merge;
@@ -13,6 +14,7 @@ mod routes;
 mod session;
 
 pub use answer::answer;
+pub use cover::Cover;
 pub use gather::Gather;
 pub use outlet::{Events, Outlet};
 pub use question::{Question, source_named};

@@ -10,6 +10,7 @@ use tokio::sync::mpsc;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::Cover;
 use crate::admission::Ticket;
 use crate::metrics::Counters;
 use crate::protocol::Lane;
@@ -31,8 +32,8 @@ pub struct NotRead;
 pub struct Outlet {
     pub ticket: Ticket,
     listing: Listing,
-    /// See [`Stats::withheld`].
-    confined: bool,
+    /// For a confined caller, who is also not told what the query cost. See [`Stats::withheld`].
+    cover: Option<Cover>,
     sender: mpsc::Sender<Result<Vec<Event>, SearchError>>,
     /// Whether the reader has been sent anything. Until then the query can be refused.
     has_begun: bool,
@@ -51,7 +52,7 @@ impl Outlet {
         counters: Arc<Counters>,
         ticket: Ticket,
         listing: Listing,
-        confined: bool,
+        cover: Option<Cover>,
         query: impl FnOnce(&mut Self) -> BoxFuture<'_, Result<Event, SearchError>> + Send + 'static,
     ) -> Result<Events, SearchError> {
         let (sender, mut receiver) = mpsc::channel(BATCHES_AHEAD);
@@ -59,7 +60,7 @@ impl Outlet {
         let mut outlet = Self {
             ticket,
             listing,
-            confined,
+            cover,
             sender,
             has_begun: false,
             batch,
@@ -86,21 +87,39 @@ impl Outlet {
     pub fn push(&mut self, event: Event, bytes: usize) -> bool {
         self.batch_bytes += bytes;
         self.batch.push(event);
+        self.is_full()
+    }
+
+    fn is_full(&self) -> bool {
         self.batch.len() >= BATCH_EVENTS || self.batch_bytes >= BATCH_BYTES
+    }
+
+    fn is_covered(&self) -> bool {
+        self.cover.as_ref().is_some_and(|cover| !cover.is_lifted())
     }
 
     pub fn report(&mut self, mut progress: Progress, spent: Stats) {
         self.spent = spent;
-        if self.confined {
+        if self.is_covered() {
+            return;
+        }
+        if self.cover.is_some() {
             let Progress { lines, elapsed_seconds, .. } = progress;
             progress = Progress { lines, elapsed_seconds, ..Progress::default() };
         }
-        self.listing.set_progress(progress.lines, if self.confined { 0 } else { spent.scanned_bytes });
+        self.listing.set_progress(progress.lines, if self.cover.is_some() { 0 } else { spent.scanned_bytes });
         self.push(Event::Progress(progress), 0);
     }
 
     /// `uses` is the memory that the query could give up. On failure the batch is kept.
     pub async fn flush(&mut self, uses: usize) -> Result<(), NotRead> {
+        // The query goes on under its cover for as long as it has room.
+        if self.is_covered() && !self.is_full() {
+            return Ok(());
+        }
+        if let Some(cover) = &self.cover {
+            cover.until_lifted().await;
+        }
         while !self.batch.is_empty() {
             if timeout(CHECK_READER_EVERY, self.flush_patiently()).await.is_err()
                 && self.ticket.is_in_the_way(CHECK_READER_EVERY, uses)
@@ -155,14 +174,17 @@ impl Outlet {
         self.ticket.end_turn();
         _ = self.ticket.claim.hold(0);
         if let Some(last) = &mut last {
+            if let Some(cover) = &self.cover {
+                cover.until_lifted().await;
+            }
             let mut totals = self.counters.queries.lock();
             match last {
                 Event::Summary(summary) => {
                     let partial = summary.uncovered.iter().any(|gap| gap.reason != Uncovered::LIMIT);
                     *(if partial { &mut totals.partial } else { &mut totals.complete }) += 1;
                     self.spent = summary.stats;
-                    if self.confined {
-                        let elapsed_seconds = summary.stats.elapsed_seconds;
+                    if let Some(cover) = &self.cover {
+                        let elapsed_seconds = cover.started.elapsed().as_secs_f64();
                         summary.stats = Stats { elapsed_seconds, withheld: true, ..Stats::default() };
                     }
                 }

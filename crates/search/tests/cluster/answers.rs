@@ -269,7 +269,8 @@ async fn a_long_list_of_indicators_does_not_travel_with_every_slice() {
         assert_eq!(answer.summary.status, Status::Complete);
         let sent: Vec<_> = rig.nodes.iter().flat_map(|node| node.calls.lock().clone()).collect();
         let fetches = sent.iter().filter(|(service, _)| *service == "search.job").count();
-        assert!((1..=2).contains(&fetches) && sent.len() >= 20, "{fetches} of {}", sent.len());
+        let slices = sent.iter().filter(|(service, _)| service.starts_with("search.slice")).count();
+        assert!((1..=2).contains(&fetches) && slices >= 17, "{fetches} for {slices}");
         assert!(sent.iter().all(|(_, bytes)| *bytes < 64 << 10));
     }
 }

@@ -1,9 +1,13 @@
 //! What a caller is told is the same whatever the sources hold that it may not see.
 
+use std::time::Duration;
+
 use futures::StreamExt;
 use object_store::ObjectStoreExt;
 use serde_json::{Value, json};
 use spoor_search::*;
+use spoor_store::testing::Faults;
+use tokio::time::Instant;
 
 use crate::logs::{BUSY, Entry, at, file};
 use crate::rig::{Rig, index_path, request};
@@ -59,4 +63,69 @@ async fn answers_do_not_depend_on_other_sources() {
     let busy = all_that_auth_is_told(vec![secrets.collect(), file(3, 50, 0..10)]).await;
     let quiet = all_that_auth_is_told(vec![file(1, 2, 550..551)]).await;
     busy.iter().zip(&quiet).for_each(|(busy, quiet)| assert_eq!(busy, quiet));
+}
+
+/// `auth` shares its segments with `web`, in which `rarename` is in one line and `commonname` in `common_lines` of
+/// each file. Nothing is kept from one search to the next.
+async fn beside_a_hidden_source(segments: u64, common_lines: u64, is_routed: bool) -> Rig {
+    let mut rig = Rig::new(1).await;
+    let hidden = |n: u64| {
+        let named = |entry: Entry| match entry.record {
+            1 if n == 3 => Entry { user: "rarename".into(), ..entry },
+            1 => entry,
+            _ => Entry { user: "commonname".into(), ..entry },
+        };
+        file(2 * n + 1, common_lines + 1, 0..2000).into_iter().map(named).collect()
+    };
+    let own = |n: u64| {
+        let mut own = file(2 * n, 400, 0..2000);
+        own[0].user = format!("own{n}name");
+        own
+    };
+    let metas = rig.publish((0..segments).map(|n| vec![own(n), hidden(n)]).collect()).await;
+    if is_routed {
+        rig.route(&metas).await;
+    }
+    rig
+}
+
+/// When each event came, and the time that the summary states. Each read takes 100 ms.
+async fn times_of(rig: &Rig, query: &str, limit: Option<u64>) -> Vec<u128> {
+    let steady = Faults { stall_rate: 1.0, stall: Duration::from_millis(100), ..Faults::default() };
+    rig.faulty.set_faults(steady);
+    rig.nodes[0].catalog_store.set_faults(steady);
+    let asked = SearchRequest { limit, default_sources: Some(["auth".to_owned()].into()), ..request(query) };
+    let began = Instant::now();
+    let events = rig.nodes[0].searcher.search(asked).await.unwrap();
+    let times = events.flat_map(|event| {
+        let stated = match event {
+            Event::Summary(summary) => Some(Duration::from_secs_f64(summary.stats.elapsed_seconds)),
+            _ => None,
+        };
+        futures::stream::iter(stated.into_iter().chain([began.elapsed()]))
+    });
+    // Timers round to milliseconds.
+    times.map(|time| time.as_millis() / 50).collect().await
+}
+
+async fn assert_times_hide(rig: &Rig, name: &str) {
+    for (query, limit) in [("{}", None), ("{}", Some(10)), ("{} | count", None), ("{} OR own2name", None)] {
+        let held = times_of(rig, &query.replace("{}", name), limit).await;
+        assert_eq!(held, times_of(rig, &query.replace("{}", "absentname"), limit).await, "{name} in {query}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_time_of_an_answer_does_not_tell_what_other_sources_hold() {
+    for is_routed in [false, true] {
+        let rig = beside_a_hidden_source(8, 400, is_routed).await;
+        assert_times_hide(&rig, "rarename").await;
+        assert_times_hide(&rig, "commonname").await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known issue: a name in thousands of a hidden source's blocks can outlast the reads that cover a search"]
+async fn known_issue_common_name_outlasts_its_cover() {
+    assert_times_hide(&beside_a_hidden_source(100, 200, true).await, "commonname").await;
 }
