@@ -5,6 +5,10 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use crate::world::PIN_LEASE;
+
+/// A node was last heard up to this long before it fell silent.
+const HEARTBEAT: Duration = Duration::from_millis(500);
 pub const COLLECTED: &str = "part of the index is gone";
 /// Requests that were sent, and member lists that were given, during a fault outlast it by up to this.
 const AFTERMATH: Duration = Duration::from_secs(2);
@@ -12,38 +16,84 @@ const AFTERMATH: Duration = Duration::from_secs(2);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Outage {
     Store,
-    /// The store says that objects do not exist.
-    Lies,
+    /// The store says that objects of this kind do not exist.
+    Lies(Objects),
     /// A node is dead or cut off, or messages are lost.
     Peers,
     Pause,
+    /// The store shows a head that is not the cluster's newest.
+    Displaced,
 }
 
-/// When each was last mended. `None` while it lasts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Objects {
+    Logs,
+    Segments,
+    /// Routers among them.
+    Blobs,
+    Catalog,
+}
+
+impl Objects {
+    /// Those that a lie about the keys with this text touches.
+    pub fn within(area: &str) -> impl Iterator<Item = Self> {
+        let folders = [
+            (Self::Logs, "source"),
+            (Self::Segments, "segments/"),
+            (Self::Blobs, "blobs/"),
+            (Self::Catalog, "catalog/objects"),
+        ];
+        folders.into_iter().filter(move |(_, folder)| folder.starts_with(area)).map(|(objects, _)| objects)
+    }
+}
+
 #[derive(Default)]
-pub struct Outages(BTreeMap<Outage, Option<Instant>>);
+pub struct Outages {
+    /// When each was last mended. `None` while it lasts.
+    mended: BTreeMap<Outage, Option<Instant>>,
+    /// Since when each node has been paused or cut off from its peers.
+    unheard: BTreeMap<String, Instant>,
+    /// When each was heard again after its pins had lapsed.
+    lapsed: BTreeMap<String, Instant>,
+}
 
 impl Outages {
     pub fn begin(&mut self, outage: Outage) {
-        self.0.insert(outage, None);
+        self.mended.insert(outage, None);
+    }
+
+    pub fn silence(&mut self, node: &str) {
+        self.unheard.entry(node.into()).or_insert_with(Instant::now);
     }
 
     pub fn end_all(&mut self) {
-        self.0.values_mut().for_each(|mended| _ = mended.get_or_insert_with(Instant::now));
+        self.mended.values_mut().for_each(|mended| _ = mended.get_or_insert_with(Instant::now));
+        let lapsed = std::mem::take(&mut self.unheard).into_iter().filter(|(_, since)| has_lapsed(*since));
+        self.lapsed.extend(lapsed.map(|(node, _)| (node, Instant::now())));
     }
 
-    /// Whether a search that began then may have this reason for a gap.
-    pub fn excuse(&self, reason: &str, began: Instant) -> bool {
+    /// Whether a search that began then, on that node, may have this reason for a gap.
+    pub fn excuse(&self, reason: &str, node: &str, began: Instant) -> bool {
         causes_of(reason).iter().any(|outage| self.was_at_work(*outage, began))
+            || reason == COLLECTED && self.has_lost_pins(node, began)
+    }
+
+    fn has_lost_pins(&self, node: &str, since: Instant) -> bool {
+        self.unheard.get(node).is_some_and(|from| has_lapsed(*from))
+            || self.lapsed.get(node).is_some_and(|until| since <= *until)
     }
 
     pub fn has_been(&self, outage: Outage) -> bool {
-        self.0.contains_key(&outage)
+        self.mended.contains_key(&outage)
     }
 
     pub fn was_at_work(&self, outage: Outage, since: Instant) -> bool {
-        self.0.get(&outage).is_some_and(|mended| mended.is_none_or(|at| since <= at + AFTERMATH))
+        self.mended.get(&outage).is_some_and(|mended| mended.is_none_or(|at| since <= at + AFTERMATH))
     }
+}
+
+fn has_lapsed(unheard_since: Instant) -> bool {
+    unheard_since.elapsed() + HEARTBEAT >= PIN_LEASE
 }
 
 fn causes_of(reason: &str) -> &'static [Outage] {
@@ -56,8 +106,10 @@ fn causes_of(reason: &str) -> &'static [Outage] {
         }
         ("connection lost", _)
         | (_, Some(": connection refused" | ": connection reset" | " sent no reply")) => &[Outage::Peers],
-        (COLLECTED, _) => &[Outage::Lies],
-        _ if reason.starts_with("log file ") && reason.ends_with(": deleted") => &[Outage::Lies],
+        (COLLECTED, _) => &[Outage::Lies(Objects::Segments)],
+        _ if reason.starts_with("log file ") && reason.ends_with(": deleted") => {
+            &[Outage::Lies(Objects::Logs)]
+        }
         _ => &[],
     }
 }
@@ -65,11 +117,25 @@ fn causes_of(reason: &str) -> &'static [Outage] {
 #[tokio::test(start_paused = true)]
 async fn a_gap_needs_a_fault_of_its_own_kind_at_its_own_time() {
     let (mut outages, refused) = (Outages::default(), "node3: connection refused");
-    assert!(!outages.excuse(refused, Instant::now()));
+    assert!(!outages.excuse(refused, "node0", Instant::now()));
     outages.begin(Outage::Peers);
-    assert!(outages.excuse(refused, Instant::now()));
-    assert!(!outages.excuse("node3: cannot decode", Instant::now()));
-    assert!(!outages.excuse("the store is unavailable", Instant::now()));
+    assert!(outages.excuse(refused, "node0", Instant::now()));
+    assert!(!outages.excuse("node3: cannot decode", "node0", Instant::now()));
+    assert!(!outages.excuse("the store is unavailable", "node0", Instant::now()));
     outages.end_all();
-    assert!(!outages.excuse(refused, Instant::now() + AFTERMATH * 2));
+    assert!(!outages.excuse(refused, "node0", Instant::now() + AFTERMATH * 2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_missing_segment_needs_a_lie_about_segments_or_lapsed_pins_on_its_own_node() {
+    let (mut outages, began) = (Outages::default(), Instant::now());
+    Objects::within("source")
+        .chain(Objects::within("catalog/"))
+        .for_each(|it| outages.begin(Outage::Lies(it)));
+    outages.silence("node0");
+    assert!(!outages.excuse(COLLECTED, "node0", began));
+    tokio::time::sleep(PIN_LEASE).await;
+    outages.end_all();
+    assert!(outages.excuse(COLLECTED, "node0", began) && !outages.excuse(COLLECTED, "node1", began));
+    assert!(!outages.excuse(COLLECTED, "node0", Instant::now() + HEARTBEAT));
 }

@@ -6,6 +6,7 @@
 mod copies;
 mod crews;
 mod determinism;
+mod displacing;
 mod excuses;
 mod half_broken;
 mod history;

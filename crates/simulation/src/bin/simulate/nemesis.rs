@@ -9,7 +9,8 @@ use spoor_simulation::Status;
 use spoor_store::testing::Faults;
 use tokio::time::{Instant, sleep};
 
-use crate::excuses::Outage;
+use crate::displacing::Heads;
+use crate::excuses::{Objects, Outage};
 use crate::logs::AREAS;
 use crate::world::{Machine, PIN_LEASE, World};
 use crate::{copies, half_broken};
@@ -20,17 +21,18 @@ const REST: Duration = Duration::from_secs(3);
 const LIE_MAX: Duration = Duration::from_secs(30);
 const STEPS_MAX: u64 = 60;
 
-pub async fn episode(world: &Arc<World>, size: usize) {
+pub async fn episode(world: &Arc<World>, size: usize, heads: &mut Heads) {
     let is_long = world.one_in(8);
     let span = if is_long { PIN_LEASE + world.up_to(20.0) } else { world.up_to(8.0) };
     if is_long {
         *world.pins_excused_until.lock() = Some(Instant::now() + span + REST);
     }
     for _ in 0..=world.below(3) {
-        strike(world);
+        strike(world, heads);
         sleep(span / 6).await;
     }
     sleep(span / 2).await;
+    world.judge(heads.restore(&world.bucket));
     mend(world, size).await;
     sleep(REST).await;
 }
@@ -43,17 +45,25 @@ pub fn victim(world: &World) -> Option<Arc<Machine>> {
     alive.iter().find(leads).filter(|_| world.one_in(2)).cloned().or_else(|| world.pick(&alive))
 }
 
-fn strike(world: &Arc<World>) {
+fn strike(world: &Arc<World>, heads: &mut Heads) {
     let (Some(victim), alive) = (victim(world), world.alive()) else { return };
     let (usual, address) = (world.usual_faults(), &victim.address);
     let for_all = |faults| alive.iter().for_each(|machine| machine.link.set_faults(faults));
-    let fault = world.below(21);
+    let fault = world.below(25);
+    // A node that starts takes whatever head it finds for its own.
+    let is_starting = alive.iter().any(|machine| machine.node.borrow().is_none());
+    if heads.is_displaced() && matches!(fault, 18 | 23 | 24) || is_starting && matches!(fault, 23 | 24) {
+        return;
+    }
     match fault {
-        6..=9 | 13 | 15 | 16 => world.outages.lock().begin(Outage::Store),
-        19 => world.outages.lock().begin(Outage::Lies),
+        6..=9 | 13 | 15 | 16 | 21 | 22 => world.outages.lock().begin(Outage::Store),
+        23 | 24 => world.outages.lock().begin(Outage::Displaced),
         2 | 3 => world.outages.lock().begin(Outage::Pause),
         0 | 1 | 4 | 5 | 10 | 12 | 20 => world.outages.lock().begin(Outage::Peers),
         _ => {}
+    }
+    if let 2..=4 = fault {
+        world.outages.lock().silence(address);
     }
     let fault = match fault {
         0 | 1 => {
@@ -135,12 +145,31 @@ fn strike(world: &Arc<World>) {
         19 => {
             let (liars, area) =
                 (if world.one_in(2) { alive } else { vec![victim.clone()] }, world.pick(&AREAS));
+            area.into_iter()
+                .flat_map(Objects::within)
+                .for_each(|it| world.outages.lock().begin(Outage::Lies(it)));
             liars.iter().for_each(|machine| machine.link.deny_existence(area));
             tokio::spawn(async move {
                 sleep(LIE_MAX).await;
                 liars.iter().for_each(|machine| machine.link.deny_existence(None));
             });
             "and perhaps the others are told that objects do not exist"
+        }
+        21 => {
+            victim.link.set_faults(Faults { swallows_writes: true, ..usual });
+            "gets receipts for writes that are dropped"
+        }
+        22 => {
+            for_all(Faults { swallows_writes: true, ..usual });
+            "and the others get receipts for writes that are dropped"
+        }
+        23 => {
+            heads.show(&world.bucket, heads.early.clone());
+            "and the others find the catalog rolled back"
+        }
+        24 => {
+            heads.show(&world.bucket, heads.foreign.clone());
+            "and the others find another catalog"
         }
         _ => {
             alive

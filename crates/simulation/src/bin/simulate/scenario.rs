@@ -9,10 +9,11 @@ use anyhow::{Context, Result, anyhow, ensure};
 use futures::TryStreamExt;
 use spoor_alerts::{NewDestination, RuleFile, SaveOutcome};
 use spoor_catalog::Command;
-use spoor_model::{ObjectId, ObjectKind, SourceId};
+use spoor_model::{Environment, ObjectId, ObjectKind, SourceId};
 use spoor_simulation::Status;
 use tokio::time::{sleep, timeout};
 
+use crate::displacing::Heads;
 use crate::logs::{FileName, RULES, START, Version, source_name, source_url};
 use crate::workload::{every_file, every_line};
 use crate::world::{Machine, Node, World};
@@ -41,13 +42,18 @@ async fn play(world: &Arc<World>) -> Result<()> {
     let size = 1 + world.below(5) as usize;
     world.network.set_delay(world.up_to(0.02));
     let machines: Vec<_> = (0..size).map(|number| world.boot(format!("node{number}"))).collect();
-    set_up(&started(&machines[0]).await?).await?;
+    let first = started(&machines[0]).await?;
+    let mut heads =
+        Heads::collect(&world.bucket, Environment::seeded(world.below(u64::MAX), machines[0].clock.clone()))
+            .await?;
+    set_up(&first).await?;
+    drop(first);
     // So that no replica is still without the rules.
     sleep(Duration::from_secs(3)).await;
 
     let faults = async {
         for episode in 0..EPISODES {
-            nemesis::episode(world, size).await;
+            nemesis::episode(world, size, &mut heads).await;
             if episode == EPISODES / 2 {
                 remove_last_source(world);
             }

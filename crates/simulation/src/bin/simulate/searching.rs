@@ -17,7 +17,7 @@ use spoor_store::Store;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::excuses::{COLLECTED, Outage};
+use crate::excuses::{COLLECTED, Objects, Outage};
 use crate::history::Versions;
 use crate::logs::{COMMON_WORD, FileName, INDEX_URL, Version, open, source_name};
 use crate::world::{Node, World};
@@ -87,7 +87,7 @@ pub async fn search(world: &World, node: &Node) -> Result<()> {
     // A source that is removed between two pages is missing from the second.
     answer.lines.retain(|line| latest.source_named(&line.source).is_some());
     answer.gaps.retain(|gap| latest.source_named(&gap.source).is_some());
-    judge(world, &saved, &answer, began)?;
+    judge(world, node, &saved, &answer, began)?;
     let kind = if answer.gaps.is_empty() { "complete answers" } else { "partial answers" };
     world.note(kind, format_args!("{} lines, {:?}", answer.lines.len(), answer.gaps.first()));
     Ok(())
@@ -99,7 +99,7 @@ pub async fn check_finds_exactly(world: &World, node: &Node, landed: &Versions) 
         ask(world, node, COMMON_WORD.into(), None).await?.context("the last search got no answer")?;
     ensure!(answer.gaps.is_empty(), "the last search left out {:?}", answer.gaps);
     ensure!(
-        judge(world, landed, &answer, Instant::now())? == *landed,
+        judge(world, node, landed, &answer, Instant::now())? == *landed,
         "the last search found other files than landed"
     );
     Ok(())
@@ -123,13 +123,15 @@ async fn ask(world: &World, node: &Node, query: String, limit: Option<u64>) -> R
             }
         };
         let was_at_work = |outage| world.outages.lock().was_at_work(outage, began);
-        let is_collected =
-            summary.uncovered.iter().any(|gap| gap.reason == COLLECTED) && !was_at_work(Outage::Lies);
+        let is_collected = summary.uncovered.iter().any(|gap| gap.reason == COLLECTED)
+            && !was_at_work(Outage::Lies(Objects::Segments));
         ensure!(request.cursor.is_none() || !is_collected, "a page of a collected snapshot was not refused");
         let took = began.elapsed();
         ensure!(
             took <= PAGE_TIME_MAX
-                || [Outage::Store, Outage::Lies, Outage::Pause].into_iter().any(was_at_work),
+                || [Outage::Store, Outage::Lies(Objects::Catalog), Outage::Pause]
+                    .into_iter()
+                    .any(was_at_work),
             "a search on {} waited {took:?} for its peers",
             node.catalog.me().address
         );
@@ -143,7 +145,7 @@ async fn ask(world: &World, node: &Node, query: String, limit: Option<u64>) -> R
 
 /// No line is false or given twice, and each file is one whole published version, no older than `saved`, unless
 /// its time lies in a gap that a fault explains. Gives the whole files.
-fn judge(world: &World, saved: &Versions, answer: &Answer, began: Instant) -> Result<Versions> {
+fn judge(world: &World, node: &Node, saved: &Versions, answer: &Answer, began: Instant) -> Result<Versions> {
     let history = world.history.lock();
     let mut files = BTreeMap::<FileName, (u32, BTreeSet<u64>)>::new();
     for line in &answer.lines {
@@ -164,7 +166,7 @@ fn judge(world: &World, saved: &Versions, answer: &Answer, began: Instant) -> Re
             source_name(name.source) == gap.source && (gap.from..gap.to).contains(&name.time())
         };
         let mut named = history.landed.iter().filter(|(name, _)| is_named(name));
-        if world.outages.lock().excuse(&gap.reason, began) {
+        if world.outages.lock().excuse(&gap.reason, &node.catalog.me().address, began) {
             excused.extend(named.map(|(name, _)| name));
             continue;
         }

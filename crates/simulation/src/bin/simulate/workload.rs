@@ -15,7 +15,7 @@ use spoor_store::{ReadError, Reader};
 use tokio::time::{Instant, sleep};
 
 use crate::Plant;
-use crate::excuses::Outage;
+use crate::excuses::{Objects, Outage};
 use crate::logs::COMMON_WORD;
 use crate::routed::check_routers;
 use crate::searching::search;
@@ -39,10 +39,12 @@ async fn repeat<F: Future<Output = Result<()>>>(world: &World, pause_max: f64, s
         sleep(world.up_to(pause_max)).await;
         let began = Instant::now();
         let outcome = step().await.or_else(tolerate);
-        let was_lied_to = world.outages.lock().was_at_work(Outage::Lies, began);
-        world.judge(
-            outcome.or_else(|error| if was_lied_to && is_absence(&error) { Ok(()) } else { Err(error) }),
-        );
+        let was_at_work = |outage| world.outages.lock().was_at_work(outage, began);
+        let is_excused = |error: &anyhow::Error| match error.downcast_ref() {
+            Some(CatalogError::Displaced) => was_at_work(Outage::Displaced),
+            _ => is_absence(error) && was_at_work(Outage::Lies(Objects::Catalog)),
+        };
+        world.judge(outcome.or_else(|error| if is_excused(&error) { Ok(()) } else { Err(error) }));
     }
 }
 
@@ -90,9 +92,10 @@ async fn audit(world: &World, node: &Node) -> Result<()> {
         _ => node.catalog.confirmed().await?,
     };
     let _pin = (world.plant != Some(Plant::NoPin)).then(|| node.catalog.pin(&snapshot));
-    let collected = || {
+    let collected = |read: &[Objects]| {
         world.note("partial", &node.catalog.me().address);
-        if world.may_have_lost_pins(began) || world.outages.lock().was_at_work(Outage::Lies, began) {
+        let was_denied = |objects: &Objects| world.outages.lock().was_at_work(Outage::Lies(*objects), began);
+        if world.may_have_lost_pins(began) || read.iter().any(was_denied) {
             Ok(())
         } else {
             bail!("a pinned snapshot was collected")
@@ -101,9 +104,9 @@ async fn audit(world: &World, node: &Node) -> Result<()> {
     if world.one_in(3) {
         sleep(world.up_to(PIN_LEASE.as_secs_f64() / 2.0)).await;
         // As the next page of a cursor would.
-        let Some(again) = node.catalog.at(snapshot.seq()).await? else { return collected() };
+        let Some(again) = node.catalog.at(snapshot.seq()).await? else { return collected(&[]) };
         // A mark of damage is as of now, and only a lie of the store makes one.
-        let may_be_marked = world.outages.lock().has_been(Outage::Lies);
+        let may_be_marked = world.outages.lock().has_been(Outage::Lies(Objects::Segments));
         let unmarked = |segment: &Segment| {
             let mut segment = segment.clone();
             segment.damaged.take_if(|_| may_be_marked);
@@ -113,14 +116,16 @@ async fn audit(world: &World, node: &Node) -> Result<()> {
         ensure!(is_same, "commit {} looks different later", again.seq());
     }
     let blocks = match every_line(node, &snapshot).await {
-        Err(SegmentError::Read(ReadError::Missing)) => return collected(),
+        Err(SegmentError::Read(ReadError::Missing)) => return collected(&[Objects::Segments]),
         blocks => blocks?,
     };
     let found = world.history.lock().check_answer(&saved, &snapshot, &blocks)?;
     blocks.iter().for_each(|block| world.history.lock().acknowledge(block.file.id));
     world.note("audits", format_args!("{} files at {}", found.len(), snapshot.seq()));
     match check_routers(world, node, &snapshot).await {
-        Err(error) if error.downcast_ref() == Some(&SegmentError::Read(ReadError::Missing)) => collected(),
+        Err(error) if error.downcast_ref() == Some(&SegmentError::Read(ReadError::Missing)) => {
+            collected(&[Objects::Segments, Objects::Blobs])
+        }
         checked => checked,
     }
 }
