@@ -4,6 +4,10 @@
 
 **Cause.** A moved file's past is looked up in the other source's ledger, which goes with that source. To the outer source the file is new, since it landed after that was added.
 
-**Open.** No fix was tried. Taking every file that stops being excluded for historical would silence files that no rule has seen.
+**Fix.** `source remove` first leaves the other source a memory of each shared file, like that of a deleted one: how much of its text
+was judged, and where its alerts are. Only lines that are added later page. Taking every file that stops being excluded for historical
+would have silenced files that no rule has seen.
 
-**Test.** `known_issue_file_of_removed_source_pages_again` in `crates/indexer/tests/indexing/sources.rs`.
+**Cost.** Removing one of two nested sources reads its ledger twice, and makes a commit for each 1,000 shared files. The memories stay in the ledger.
+
+**Test.** `the_files_of_a_removed_source_alert_only_for_new_lines_in_the_source_around_it` in `crates/indexer/tests/indexing/sources.rs`.

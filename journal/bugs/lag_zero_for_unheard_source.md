@@ -7,3 +7,7 @@
 **Fix.** If confirming brings a searched source, the lag is not known. Status confirms first if the leader names a source that it lacks, and what a former leader said of unknown sources is forgotten.
 
 **Test.** `a_node_that_wakes_gives_no_low_lag_for_a_source_that_it_had_not_heard_of` in `cli/tests/operation/nodes.rs`.
+
+**Later.** On a node that was cut off from its peers, that lag stayed unknown, or was above the source's age. Such a node still reads the
+catalog from the store, so it now counts from the last time that it asked and the source was not there.
+`a_node_without_peers_gives_a_new_source_the_lag_of_its_age` in `indexer/tests/indexing/half_broken.rs` shows it.

@@ -10,6 +10,6 @@ matches in an unchanged file is historical.
 **Test.** `a_file_that_moves_to_another_source_has_no_match_recorded_again` and
 `a_log_that_has_grown_on_its_way_to_another_source_alerts_for_its_new_lines_alone` in `indexer/tests/indexing/sources.rs`.
 
-**Open.** The new entry does not inherit those alerts, since they are stored under the other source's name. If the file has
-changed or alerted since it moved, `source reindex` records them again as historical ones (`known_issue_moved_file_alerts_twice`),
-and a rewrite of the file alerts for them. A lineage would have to name several sources.
+**Later.** The new entry did not inherit those alerts, so a rewrite or `source reindex` raised them again. Now it lists their batches,
+and the names that it alerted under say in which source that was.
+`a_file_that_has_alerted_in_two_sources_has_no_match_recorded_again` shows it.

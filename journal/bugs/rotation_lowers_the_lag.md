@@ -16,3 +16,7 @@ has under this name or an earlier one, or from the file's birth. That overstates
 
 **Left.** Nothing dates the lines of a log that began, was compressed and was deleted while every node was down
 (`known_issue_lag_of_log_compressed_unseen`). A copy under an unrelated name counts as a new file, as does a rotated log in a range that polls leave out.
+
+**Later.** The lag fell from 4 s to 0.2 s while lines still waited. They had been rotated onto a name that had an earlier file on offer, and
+when that one was done, the name's age started afresh. The age that a rotation brings is now kept apart.
+`lines_that_are_rotated_onto_a_waiting_name_keep_their_age_when_its_earlier_file_is_done` in `indexer/src/discovery/pending.rs` shows it.

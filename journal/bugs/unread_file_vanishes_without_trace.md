@@ -8,6 +8,10 @@
 
 **Test.** `a_denied_file_that_is_deleted_unread_stays_a_gap_until_it_is_dismissed` in `indexer/tests/indexing/finding.rs`.
 
-**Note.** A file that is deleted while it only waits still leaves no trace
-(`known_issue_unread_file_vanishes_while_pending`). Nothing tells it from a temporary object, each of which would become a
-lasting gap.
+**Later.** A file that was deleted while it only waited left no trace either. It is now failed in the same way. A temporary file must not
+become a lasting gap, so one is passed over if it is empty, has a draft's name, or has an *heir*: a file found since with its inode, its
+ETag, or a name that rotation would give it. A local file waits one more listing for that. Any other temporary file would also have been
+a gap had it been indexed in time. `an_object_that_is_deleted_while_it_waits_is_a_gap_until_it_comes_back` and
+`a_local_file_that_is_deleted_while_it_waits_is_a_gap_and_one_that_is_moved_or_packed_is_not` show it.
+
+**Limit.** What waits is held in memory. A local file that goes while discovery restarts, or an object while the leader does too, is like one that came and went between two listings.

@@ -73,6 +73,11 @@ impl Catalog {
         timeout(CUT_OFF_READ_LIMIT, confirming).await.map_err(cut_off)?
     }
 
+    /// The source is no older than this. `None` if this node has never confirmed a snapshot from before it.
+    pub fn added_within(&self, source: spoor_model::SourceId) -> Option<Duration> {
+        self.node.replica.added_after(source).map(|asked| asked.elapsed())
+    }
+
     /// Follows [`Self::latest`].
     pub fn changes(&self) -> watch::Receiver<Arc<Snapshot>> {
         self.node.replica.snapshots.subscribe()

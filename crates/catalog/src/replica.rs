@@ -1,5 +1,6 @@
 //! A node's copy of the catalog, and how it catches up.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -7,9 +8,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use spoor_model::Environment;
+use spoor_model::{Environment, SourceId};
 use spoor_net::NodeAddress;
 use tokio::sync::{Semaphore, watch};
+use tokio::time::Instant;
 
 use crate::log::{Bucket, Group, Head, StoredHead, Swap};
 use crate::runs::{Cache, Run};
@@ -47,6 +49,8 @@ pub struct Replica {
     /// A read of the head that has not been sent yet, and so is fresh for anyone who joins it.
     unsent: Mutex<Option<Confirmation>>,
     confirmations: Semaphore,
+    /// By the number of sources that had been added: when the store was last asked, and showed no more.
+    without_later_sources: Mutex<BTreeMap<u32, Instant>>,
 }
 
 impl Replica {
@@ -87,6 +91,7 @@ impl Replica {
             advancing: Default::default(),
             unsent: Mutex::default(),
             confirmations: Semaphore::new(CONFIRMATIONS_IN_FLIGHT),
+            without_later_sources: Mutex::default(),
         };
         replica.absorb(stored).await?;
         Ok(Arc::new(replica))
@@ -106,6 +111,10 @@ impl Replica {
         self.next_confirmation().await.map(|()| self.view())
     }
 
+    pub fn added_after(&self, source: SourceId) -> Option<Instant> {
+        self.without_later_sources.lock().range(..source.0).map(|(_, asked)| *asked).max()
+    }
+
     pub fn confirm_in_background(self: &Arc<Self>) {
         drop(self.next_confirmation());
     }
@@ -118,11 +127,17 @@ impl Replica {
         let task = tokio::spawn(async move {
             let _permit = self.confirmations.acquire().await;
             self.unsent.lock().take();
+            let asked = Instant::now();
             // One stale reply from a gateway must not cost the node its duties.
             let outcome = match self.catch_up().await {
                 Err(CatalogError::Displaced) => self.catch_up().await,
                 outcome => outcome,
             };
+            if outcome.is_ok() {
+                let mut known = self.without_later_sources.lock();
+                let last = known.entry(self.view().state.snapshot.sources_added()).or_insert(asked);
+                *last = asked.max(*last);
+            }
             if let Ok(()) | Err(CatalogError::Displaced) = outcome {
                 let displaced = outcome.is_err();
                 self.displaced.send_if_modified(|was| std::mem::replace(was, displaced) != displaced);

@@ -99,7 +99,7 @@ impl Indexer {
     }
 
     fn sources(&self) -> Vec<SourceStatus> {
-        self.node.lag.sources(&self.node.catalog.latest())
+        self.node.lag.sources(&self.node.catalog)
     }
 
     pub async fn status(&self) -> Status {

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use spoor_catalog::{Snapshot, SourceState};
+use spoor_catalog::{Catalog, SourceState};
 use spoor_model::SourceId;
 use tokio::time::Instant;
 
@@ -34,10 +34,13 @@ impl Known {
         health
     }
 
-    fn health(&self, source: SourceId, now: Instant) -> Health {
+    fn health(&self, catalog: &Catalog, source: SourceId, now: Instant) -> Health {
         match self.sources.get(&source) {
             Some((health, heard)) => health.after(now - *heard),
-            None => Health::of_source_added(self.others_added_within.map(|age| age.at(now))),
+            None => {
+                let by_leader = self.others_added_within.map(|age| age.at(now));
+                Health::of_source_added(by_leader.into_iter().chain(catalog.added_within(source)).min())
+            }
         }
     }
 }
@@ -71,9 +74,12 @@ impl LagView {
         }
     }
 
-    pub fn sources(&self, snapshot: &Snapshot) -> Vec<SourceStatus> {
-        let (known, now) = (self.0.lock(), Instant::now());
-        snapshot.sources().map(|state| source_status(state, known.health(state.source.id, now))).collect()
+    pub fn sources(&self, catalog: &Catalog) -> Vec<SourceStatus> {
+        let (snapshot, known, now) = (catalog.latest(), self.0.lock(), Instant::now());
+        snapshot
+            .sources()
+            .map(|state| source_status(state, known.health(catalog, state.source.id, now)))
+            .collect()
     }
 }
 

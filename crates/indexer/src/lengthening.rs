@@ -1,11 +1,13 @@
 //! Moves a source's retention bound back once its retention is longer, so that files which land later are
 //! searchable as far back as it says. Files that had expired stay so.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use spoor_catalog::{Amend, Command, CommitError, FileEntry, Ledger, Refusal, Segment, SourceState};
+use spoor_catalog::{
+    Amend, Command, CommitError, FileEntry, FileOutcome, Ledger, PublishedFile, Refusal, Segment, SourceState,
+};
 use spoor_model::{FileId, FileRef, Seq, SourceId};
 use spoor_segment::SegmentReader;
 use spoor_store::Reader;
@@ -14,6 +16,21 @@ use crate::Error;
 use crate::node::Node;
 
 const LOOKUPS_AT_ONCE: usize = 64;
+
+/// To be called before the files are published. Those of a source whose bound had to move are then refused, and read anew.
+pub(crate) async fn allow_for_guesses(node: &Node, files: &[PublishedFile]) -> Result<(), Error> {
+    let (snapshot, mut sources) = (node.catalog.latest(), BTreeSet::new());
+    for PublishedFile { file, outcome, .. } in files.iter().filter(|new| new.facts.guessed_times > 0) {
+        if let (FileOutcome::Indexed { time, .. }, Some(state)) = (outcome, snapshot.source(file.source)) {
+            sources.extend(state.may_hide_guesses(*time).then_some(file.source));
+        }
+    }
+    for source in sources {
+        node.catalog.commit(Command::AllowForGuesses { source }).await?;
+        finish(node, source).await?;
+    }
+    Ok(())
+}
 
 /// Does nothing unless the source's retention has been lengthened.
 pub(crate) async fn finish(node: &Node, source: SourceId) -> Result<(), Error> {

@@ -9,6 +9,7 @@
 //! die, pause or run twice.
 
 mod age;
+mod bequest;
 mod config;
 mod discovery;
 mod dismiss;

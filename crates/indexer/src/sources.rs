@@ -12,7 +12,7 @@ use crate::discovery::{Lister, baseline_register, note_baseline};
 use crate::node::Place;
 use crate::pipeline::OldLogs;
 use crate::placement::{check_is_apart, check_is_folder, check_settings};
-use crate::{Error, Indexer, lengthening};
+use crate::{Error, Indexer, bequest, lengthening};
 
 const LENGTHENING_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -132,8 +132,11 @@ impl Indexer {
     pub async fn remove_source(&self, name: &str) -> Result<(), Error> {
         let catalog = &self.node.catalog;
         let snapshot = catalog.confirmed().await?;
-        let id = named(&snapshot, name)?.id;
-        catalog.commit(Command::RemoveSource { id }).await?;
+        let source = named(&snapshot, name)?;
+        // The first round may be long, and files are indexed meanwhile.
+        let through = bequest::leave(&self.node, &source, 0).await?;
+        bequest::leave(&self.node, &source, through).await?;
+        catalog.commit(Command::RemoveSource { id: source.id }).await?;
         let delete =
             |name: String| snapshot.register(&name).map(|it| RegisterUpdate::delete(name, it.version));
         let names = [baseline_register(name), OldLogs::register_name(name)];

@@ -77,11 +77,19 @@ pub struct Lag {
 }
 
 pub(crate) fn largest_lag<'a>(sources: impl IntoIterator<Item = &'a SourceStatus>) -> Lag {
-    let larger = |a: Option<f64>, b: Option<f64>| Some(a?.max(b?));
-    sources.into_iter().fold(Lag { seconds: Some(0.0), late_seconds: Some(0.0) }, |largest, source| Lag {
-        seconds: larger(largest.seconds, source.lag.seconds),
-        late_seconds: larger(largest.late_seconds, source.lag.late_seconds),
-    })
+    let none = Lag { seconds: Some(0.0), late_seconds: Some(0.0) };
+    sources.into_iter().fold(none, |largest, source| largest.max(source.lag))
+}
+
+impl Lag {
+    /// It is not known unless both are.
+    pub fn max(self, other: Self) -> Self {
+        let larger = |a: Option<f64>, b: Option<f64>| Some(a?.max(b?));
+        Self {
+            seconds: larger(self.seconds, other.seconds),
+            late_seconds: larger(self.late_seconds, other.late_seconds),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -16,8 +16,6 @@ use crate::retention_clock::RetentionClock;
 const INTERVAL: Duration = Duration::from_secs(5);
 const STEP: Duration = Duration::from_secs(3600);
 const DAY: Duration = Duration::from_secs(24 * 3600);
-/// A time whose zone was guessed may be this much too early. Other guesses err late.
-const GUESS_MARGIN: Duration = Duration::from_hours(14);
 /// Holds the [`RetentionClock`] in JSON, while any source has a retention.
 const REGISTER: &str = "retention/clock";
 /// At most this much running time is lost when the duty moves.
@@ -113,7 +111,8 @@ fn stored(snapshot: &Snapshot) -> RetentionClock {
 }
 
 fn due(state: &SourceState, now: Timestamp) -> Option<Timestamp> {
-    let margin = if state.totals.guessed_times > 0 { GUESS_MARGIN } else { Duration::ZERO };
+    let has_guesses = state.totals.guessed_times > 0 || state.allows_for_guesses;
+    let margin = if has_guesses { SourceState::GUESS_MARGIN } else { Duration::ZERO };
     let from = now.minus(DAY * state.source.settings.retention_days? + margin);
     (state.lengthening.is_none() && from.since(state.retained_from) >= STEP).then_some(from)
 }

@@ -22,12 +22,21 @@ pub type FormerNames = fn(&str) -> Vec<String>;
 pub struct Lineage {
     pub source: String,
     /// Of the batches' matches, those count that were in a key which has or had one of these names.
+    /// Those in another source come from [`Self::name_in`].
     pub names: BTreeSet<String>,
     pub batches: BTreeSet<ObjectId>,
     /// The records were last read another way, which may have cut or joined them otherwise.
     pub is_reframed: bool,
     /// Counting rules that are newer than a match are to have it too.
     pub recounts: bool,
+}
+
+impl Lineage {
+    /// The name of one of this source's files, for a lineage of any source.
+    pub fn name_in(source: &str, name: &str) -> String {
+        // Neither can hold this character.
+        if name.contains('\0') { name.to_owned() } else { format!("{source}\0{name}") }
+    }
 }
 
 /// A rule and a text that it matched, wherever that stood.
@@ -93,19 +102,20 @@ impl Recorded {
         let mut objects = stream::iter(readers).map(read).buffer_unordered(READ_AHEAD);
         let mut all: Vec<Self> = lineages.iter().map(|_| Self::default()).collect();
         while let Some((object, readers)) = objects.next().await {
-            let mut by_name = HashMap::<&str, Vec<_>>::default();
+            let mut by_name = HashMap::<String, Vec<_>>::default();
             for &at in &readers {
-                lineages[at].names.iter().for_each(|name| by_name.entry(name).or_default().push(at));
+                let names =
+                    lineages[at].names.iter().map(|name| Lineage::name_in(&lineages[at].source, name));
+                names.for_each(|name| by_name.entry(name).or_default().push(at));
             }
-            let concerned = |file: &String| {
+            let concerned = |source: &str, file: &String| {
                 let names = former_names(file).into_iter().chain([file.clone()]);
-                BTreeSet::from_iter(names.filter_map(|name| by_name.get(name.as_str())).flatten().copied())
+                let found = names.filter_map(|name| by_name.get(&Lineage::name_in(source, &name)));
+                BTreeSet::from_iter(found.flatten().copied())
             };
             let add = |Section { rule, source, entries }| {
                 for of_file in entries.chunk_by(|a, b| a.file == b.file) {
-                    for at in
-                        concerned(&of_file[0].file).into_iter().filter(|&at| lineages[at].source == source)
-                    {
+                    for at in concerned(&source, &of_file[0].file) {
                         of_file.iter().for_each(|entry| all[at].add(&rule.id, entry, &lineages[at]));
                     }
                 }

@@ -23,7 +23,7 @@ pub struct Commit {
 /// Stored by position, so add variants only at the end.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Change {
-    PutSource(SourceState),
+    PutSource(Box<SourceState>),
     /// Only format 1 has these.
     PutFirstTotals(SourceId, FirstTotals),
     RemoveSource(SourceId),
@@ -106,7 +106,7 @@ impl Snapshot {
         match change {
             Change::PutSource(state) => {
                 self.sources_added = self.sources_added.max(state.source.id.0);
-                self.sources.insert_mut(state.source.id, state);
+                self.sources.insert_mut(state.source.id, *state);
             }
             Change::PutFirstTotals(id, totals) => self.sources.get_mut(&id)?.totals = totals.into(),
             Change::PutTotals(id, totals) => {

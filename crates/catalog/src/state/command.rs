@@ -128,6 +128,10 @@ pub enum Command {
         #[serde(with = "as_json")]
         settings: SourceSettings,
     },
+    /// Begins a lengthening that makes room for guessed times just before the source's bound, once.
+    AllowForGuesses {
+        source: SourceId,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

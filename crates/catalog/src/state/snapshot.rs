@@ -65,6 +65,10 @@ pub struct Register {
 }
 
 impl Snapshot {
+    pub(crate) fn sources_added(&self) -> u32 {
+        self.sources_added
+    }
+
     pub fn seq(&self) -> Seq {
         self.seq
     }

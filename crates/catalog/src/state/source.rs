@@ -24,6 +24,8 @@ pub struct SourceState {
     pub once_retained_from: Option<Timestamp>,
     /// The former bounds that the present one has yet to pass.
     pub floors: Vec<Floor>,
+    /// Guessed times have come near its bound, so it keeps [`Self::GUESS_MARGIN`] whatever its totals say.
+    pub allows_for_guesses: bool,
 }
 
 /// A longer retention was set, and the bound has yet to move back. Nothing more expires meanwhile.
@@ -86,6 +88,23 @@ pub struct SourceTotals {
 }
 
 impl SourceState {
+    /// A time whose zone was guessed may be this much too early. Other guesses err late.
+    pub const GUESS_MARGIN: Duration = Duration::from_hours(14);
+
+    /// Whether the bound may hide guessed times in this range that are in truth within the retention.
+    pub fn may_hide_guesses(&self, time: TimeRange) -> bool {
+        let margin = TimeRange { from: self.retained_from.minus(Self::GUESS_MARGIN), to: self.retained_from };
+        !self.allows_for_guesses && self.retained_from > Timestamp::MIN && margin.overlaps(time)
+    }
+
+    /// The bound goes back as if the retention had grown by a day, and then moves up to the margin.
+    pub(super) fn allow_for_guesses(&mut self, since: Seq) {
+        if let Some(days) = self.source.settings.retention_days.filter(|_| !self.allows_for_guesses) {
+            self.begin_lengthening(self.retained_from, days.saturating_sub(1), since);
+        }
+        self.allows_for_guesses = true;
+    }
+
     /// What answers lack for files that failed or were cut short, if anything, and why.
     pub fn gap(&self) -> Option<(TimeRange, String)> {
         let files = |count| if count == 1 { "1 file".to_owned() } else { format!("{count} files") };
@@ -229,6 +248,8 @@ struct Described {
     once_retained_from: Option<Timestamp>,
     #[serde(default)]
     floors: Vec<Floor>,
+    #[serde(default)]
+    allows_for_guesses: bool,
 }
 
 impl From<StoredSource> for SourceState {
@@ -242,6 +263,7 @@ impl From<StoredSource> for SourceState {
             lengthening,
             once_retained_from,
             floors,
+            allows_for_guesses,
         } = described;
         Self {
             source,
@@ -253,6 +275,7 @@ impl From<StoredSource> for SourceState {
             lengthening,
             once_retained_from,
             floors,
+            allows_for_guesses,
         }
     }
 }
@@ -269,6 +292,7 @@ impl From<SourceState> for StoredSource {
             lengthening,
             once_retained_from,
             floors,
+            allows_for_guesses,
         } = state;
         Self(
             Described {
@@ -280,6 +304,7 @@ impl From<SourceState> for StoredSource {
                 lengthening,
                 once_retained_from,
                 floors,
+                allows_for_guesses,
             },
             FirstTotals::default(),
             retained_from,

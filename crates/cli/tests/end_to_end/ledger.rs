@@ -231,13 +231,17 @@ async fn retention_waits_for_the_latest_that_a_guessed_zone_may_mean() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a source's first guessed times are hidden if they land within hours of its retention's bound"]
-async fn known_issue_guessed_zone_lands_at_the_bound() {
-    let site = Site::new().await;
+async fn a_first_guessed_zone_just_behind_the_bound_is_found_and_no_expired_line_with_it() {
+    let (site, now) = (Site::new().await, SystemClock.now());
+    site.put("across.log", line(now.minus(DAY * 30 + DAY / 8), "expired") + &line(now, "kept")).await;
     retain_30_days(&site).await;
     site.put("irish.log", line_in_ambiguous_zone()).await;
-    site.user.settled().await;
-    assert_eq!(site.user.run(&["search", "doubtful"]).await.code, 0);
+    for _ in 0..2 {
+        site.user.settled().await;
+        assert_eq!(site.user.search(&["doubtful OR kept"]).await.len(), 2);
+        assert_eq!(site.user.run(&["search", "expired"]).await.code, 1);
+        site.user.ok(&["source", "reindex", "logs"]).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -37,6 +37,7 @@ enum Event {
     Opened(Result<Reconciler, String>),
     Scanned(Scan, Result<Scanned, String>),
     Inspected { keys: Vec<String>, missing: Result<Missing, String>, asker: Option<(Reply, bool)> },
+    RecordedLost(Vec<Task>),
 }
 
 /// Somebody who waits for files to be committed.
@@ -253,6 +254,23 @@ impl Discoverer {
         });
     }
 
+    /// A local file may only have been renamed, which a later listing shows. An object that is moved is a new file.
+    fn record_lost(&mut self, listed_at: Option<Instant>, now: Instant) {
+        let Some((reconciler, _)) = &self.listing else { return };
+        let is_local = kind_of(&self.source) == Kind::Directory;
+        let (reconciler, lost) =
+            (reconciler.clone(), self.pending.take_lost(if is_local { listed_at } else { Some(now + POLL) }));
+        if !lost.is_empty() {
+            self.work.spawn(async move {
+                while let Err(cause) = reconciler.record_lost(&lost).await {
+                    tracing::warn!(cause, "cannot record yet that files were deleted unread");
+                    sleep(POLL).await;
+                }
+                Event::RecordedLost(lost)
+            });
+        }
+    }
+
     fn start_scans(&mut self) {
         let Some((reconciler, ranges)) = &mut self.listing else { return };
         while let Some(scan) = ranges.next_scan() {
@@ -288,6 +306,7 @@ impl Discoverer {
             Event::Inspected { keys, missing: Ok(missing), asker } => {
                 self.on_inspected(keys, missing, asker, now)
             }
+            Event::RecordedLost(lost) => lost.iter().for_each(|task| self.pending.recorded(&task.key)),
             Event::Inspected { keys, missing: Err(_), asker: None } => self.inspect(keys, POLL, None),
             Event::Inspected { missing: Err(cause), asker: Some((reply, _)), .. } => {
                 drop(reply.send(Err(cause)))
@@ -410,6 +429,7 @@ impl Discoverer {
         self.all_listed_at = self.all_listed_at.max(everything.filter(|_| !unqueued.fresh));
         self.release_waiters(all_queued_at, now);
         self.pending.hand_on_ages(summary.and_then(|it| it.latest), now);
+        self.record_lost(summary.and_then(|it| it.latest), now);
         let stall = self.listing.as_ref().is_some_and(|(it, _)| it.is_stalled()).then_some(STALLED);
         let stall = stall.or(self.stalls.any().then_some(REQUEST_STALLED));
         if let Some(cause) = stall {

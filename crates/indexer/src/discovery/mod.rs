@@ -5,6 +5,7 @@ mod baseline;
 mod directory;
 mod discoverer;
 mod first_line;
+mod heirs;
 mod lister;
 mod pace;
 mod page;

@@ -36,6 +36,8 @@ const INTERNAL_POLL: Duration = Duration::from_secs(10);
 const SWEEP_BUDGET: f64 = 18.0;
 const QUIET_EXTRA_POLL_BUDGET: f64 = 4.0;
 const SWEEP_PAGES_PER_SECOND_MAX: f64 = 2.0;
+/// A sweep goes faster than that if its share of the budget lets it end in this time, so that a late file alerts in two minutes.
+const TIMELY_SWEEP_SECONDS: f64 = 100.0;
 const NOTIFIED_SWEEP_SECONDS_PER_PAGE: f64 = 60.0;
 /// These hold whatever they cost. The shorter is for a source that has had a file within the hour.
 const LIVE_SWEEP_SECONDS_MAX: f64 = 6.0 * 3600.0;
@@ -181,7 +183,9 @@ impl Arrivals {
         };
         let is_live = !expects_nothing && self.last_landing.is_some() && silence < LIVE_FOR;
         let slowest = pages / if is_live { LIVE_SWEEP_SECONDS_MAX } else { SWEEP_SECONDS_MAX };
-        let fastest = SWEEP_PAGES_PER_SECOND_MAX.min(pages / poll.as_secs_f64());
+        let timely =
+            Some(pages / TIMELY_SWEEP_SECONDS).filter(|timely| *timely <= affordable.min(SWEEP_BUDGET));
+        let fastest = SWEEP_PAGES_PER_SECOND_MAX.max(timely.unwrap_or(0.0)).min(pages / poll.as_secs_f64());
         Pace { poll, extra_polls, sweep_pages_per_second: affordable.min(fastest).max(slowest) }
     }
 }
@@ -196,12 +200,23 @@ mod tests {
         arrivals.pace(Kind::Bucket, 1.0, BucketSources::of([1.0; 200].into_iter()), now).poll.as_secs()
     }
 
+    fn sweep_seconds(kind: Kind, pages: f64) -> f64 {
+        let now = Instant::now();
+        let pace = Arrivals::new(now).pace(kind, pages, BucketSources::of([pages].into_iter()), now);
+        pages / pace.sweep_pages_per_second
+    }
+
+    #[test]
+    fn a_late_file_is_found_in_time_wherever_the_budget_for_sweeps_allows() {
+        for (kind, pages) in [(Kind::Bucket, 600.0), (Kind::Bucket, 1_790.0), (Kind::Directory, 600.0)] {
+            assert!(sweep_seconds(kind, pages) < 101.0, "{kind:?}, {pages}");
+        }
+    }
+
     #[test]
     #[ignore = "known issue: without notifications, a late file in a large source can miss its two minutes"]
     fn known_issue_late_file_misses_two_minutes() {
-        let (now, pages) = (Instant::now(), 600.0);
-        let pace = Arrivals::new(now).pace(Kind::Bucket, pages, BucketSources::of([pages].into_iter()), now);
-        assert!(pages / pace.sweep_pages_per_second < 120.0, "{pace:?}");
+        assert!(sweep_seconds(Kind::Bucket, 810_000.0) < 120.0);
     }
 
     #[test]

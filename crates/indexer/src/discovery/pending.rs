@@ -7,6 +7,7 @@ use std::time::Duration;
 use spoor_store::{has_grown, inode_of};
 use tokio::time::Instant;
 
+use super::heirs::Heirs;
 use super::ranges::Room;
 use crate::age::Age;
 use crate::pipeline::earlier_keys;
@@ -18,6 +19,8 @@ const REMEMBER_FINISHED_FOR: Duration = Duration::from_secs(30);
 struct Entry {
     task: Task,
     age: Age,
+    /// Of the lines that a rotation brought under this name. No earlier file of the name has them.
+    rotated_in: Option<Age>,
     /// Those who began to wait before this do not wait for the file.
     entered: Instant,
     /// When a newer version took the place of the one that the dispatcher has.
@@ -30,9 +33,23 @@ struct Entry {
     inherited: bool,
     added: Instant,
     troubled: bool,
+    /// A file was found that may have its lines under another name.
+    has_heir: bool,
+}
+
+/// A file that went before it was read. Unless an heir turns up, its lines are lost, and the ledger must say so.
+struct Vanished {
+    entry: Entry,
+    noticed: Instant,
+    is_being_recorded: bool,
 }
 
 impl Entry {
+    fn take_on(&mut self, age: Age, now: Instant) {
+        self.age = self.age.or_older(age, now);
+        self.rotated_in = Some(self.rotated_in.map_or(age, |own| own.or_older(age, now)));
+    }
+
     fn has_new_lines(&self) -> bool {
         !self.committed && self.task.reason.redoes().is_none()
     }
@@ -50,6 +67,8 @@ pub(super) struct Pending {
     entries: BTreeMap<Arc<str>, Entry>,
     /// In the order in which they were noticed.
     departed: VecDeque<Departed>,
+    vanished: HashMap<Arc<str>, Vanished>,
+    heirs: Heirs,
     unoffered: BTreeSet<Arc<str>>,
     fresh: u64,
     /// Files that are searchable already. They take no room from others, and are no lag.
@@ -87,6 +106,7 @@ impl Pending {
         let mut entry = Entry {
             task,
             age: Age::new(age, now),
+            rotated_in: None,
             entered: now,
             superseded: None,
             stale: false,
@@ -94,6 +114,7 @@ impl Pending {
             inherited: false,
             added: now,
             troubled: false,
+            has_heir: false,
         };
         if let Some(before) = self.entries.get(&key)
             && !before.task.version.same_content(&entry.task.version)
@@ -113,7 +134,8 @@ impl Pending {
             Some(before) if before.stale && !before.task.same_work(&entry.task) => entry.age = before.age,
             Some(before) => {
                 let superseded = before.superseded.or(Some(now)).filter(|_| !before.stale);
-                entry = Entry { age: before.age, entered: before.entered, superseded, ..entry };
+                let Entry { age, entered, rotated_in, .. } = before;
+                entry = Entry { age, entered, rotated_in, superseded, ..entry };
             }
             None => {}
         }
@@ -121,14 +143,50 @@ impl Pending {
         if inode_of(&entry.task.version.etag).is_some() {
             for log in earlier_keys(&key).iter().filter_map(|name| self.entries.get(name.as_str())) {
                 if log.has_new_lines() {
-                    entry.age = entry.age.or_older(log.age, now);
+                    entry.take_on(log.age, now);
                 }
             }
+        }
+        if entry.has_new_lines() {
+            self.note_heir(&entry.task);
         }
         self.fresh += u64::from(entry.task.reason == Reason::Fresh);
         self.redone += u64::from(entry.task.reason.redoes().is_some());
         self.unoffered.insert(key.clone());
         self.entries.insert(key, entry);
+    }
+
+    fn note_heir(&mut self, task: &Task) {
+        for key in self.heirs.add(task) {
+            if let Some(entry) = self.entries.get_mut(&key) {
+                entry.has_heir = true;
+            }
+            self.forget_vanished(&key);
+        }
+        self.forget_vanished(&task.key);
+    }
+
+    fn forget_vanished(&mut self, key: &str) {
+        if let Some(vanished) = self.vanished.remove(key) {
+            self.heirs.remove(&vanished.entry.task);
+        }
+    }
+
+    /// The files for which a listing since their loss has found no heir. Call `recorded` for each.
+    pub fn take_lost(&mut self, listed_at: Option<Instant>) -> Vec<Task> {
+        let due =
+            self.vanished.values_mut().filter(|it| !it.is_being_recorded && Some(it.noticed) < listed_at);
+        let take = |vanished: &mut Vanished| {
+            vanished.is_being_recorded = true;
+            vanished.entry.task.clone()
+        };
+        due.map(take).collect()
+    }
+
+    pub fn recorded(&mut self, key: &str) {
+        if self.vanished.get(key).is_some_and(|it| it.is_being_recorded) {
+            self.forget_vanished(key);
+        }
     }
 
     pub fn note_departure(&mut self, key: &str, now: Instant) {
@@ -154,16 +212,26 @@ impl Pending {
             by_name.entry(&*task.key).and_modify(keep_older).or_insert(*age);
             by_inode.entry(inode_of(&task.version.etag)).and_modify(keep_older).or_insert(*age);
         }
-        let waiting = self.entries.values_mut().map(|it| (&it.task, &mut it.age));
-        for (task, age) in waiting.chain(self.departed.iter_mut().map(|it| (&it.task, &mut it.age))) {
+        let left_to = |task: &Task| {
             let named = earlier_keys(&task.key).into_iter().filter_map(|name| by_name.get(name.as_str()));
-            let left = named.chain(by_inode.get(&inode_of(&task.version.etag)));
-            *age = left.fold(*age, |age, left| age.or_older(*left, now));
+            named
+                .chain(by_inode.get(&inode_of(&task.version.etag)))
+                .copied()
+                .reduce(|a, b| a.or_older(b, now))
+        };
+        for entry in self.entries.values_mut() {
+            if let Some(age) = left_to(&entry.task) {
+                entry.take_on(age, now);
+            }
+        }
+        for Departed { task, age, .. } in &mut self.departed {
+            *age = left_to(task).map_or(*age, |left| age.or_older(left, now));
         }
     }
 
     fn remove(&mut self, key: &str) -> Option<Entry> {
         let entry = self.entries.remove(key)?;
+        self.heirs.remove(&entry.task);
         self.fresh -= u64::from(entry.task.reason == Reason::Fresh);
         self.redone -= u64::from(entry.task.reason.redoes().is_some());
         Some(entry)
@@ -171,7 +239,11 @@ impl Pending {
 
     /// True if the key must be looked at again.
     pub fn hear(&mut self, task: Task, outcome: Outcome, now: Instant) -> bool {
-        // An earlier discoverer may have offered it.
+        // An earlier discoverer may have offered it. Only that one could tell whether a local file was moved.
+        let is_news = task.reason.redoes().is_none() && inode_of(&task.version.etag).is_none();
+        if outcome == Outcome::Stale && is_news && !self.entries.contains_key(&task.key) {
+            self.add(task.clone(), Duration::ZERO, now);
+        }
         let Some(entry) = self.entries.get_mut(&task.key) else {
             return task.overwrites && outcome == Outcome::Done;
         };
@@ -181,6 +253,10 @@ impl Pending {
             Outcome::Done | Outcome::Stale if !entry.task.same_work(&task) => {
                 if let (Outcome::Done, Some(superseded)) = (outcome, entry.superseded.take()) {
                     (entry.entered, entry.age) = (superseded, Age::new(Duration::ZERO, superseded));
+                    let is_another = inode_of(&task.version.etag) != inode_of(&entry.task.version.etag);
+                    if let Some(age) = entry.rotated_in.take().filter(|_| is_another) {
+                        entry.take_on(age, now);
+                    }
                 }
                 self.unoffered.insert(task.key);
             }
@@ -208,7 +284,13 @@ impl Pending {
         if is_stale {
             self.note_departure(key, now);
         }
-        is_stale && self.remove(key).is_some_and(|entry| !entry.committed)
+        let Some(entry) = is_stale.then(|| self.remove(key)).flatten() else { return false };
+        let was_unindexed = !entry.committed;
+        if entry.has_new_lines() && !entry.has_heir {
+            self.heirs.add(&entry.task);
+            self.vanished.insert(key.into(), Vanished { entry, noticed: now, is_being_recorded: false });
+        }
+        was_unindexed
     }
 
     pub fn forget_old_finishes(&mut self, now: Instant) {
@@ -236,15 +318,17 @@ impl Pending {
     }
 
     pub fn keys(&self) -> Vec<Arc<str>> {
-        self.entries.keys().cloned().collect()
+        self.entries.keys().chain(self.vanished.keys()).cloned().collect()
     }
 
     pub fn waits_since(&self, key: &str, since: Instant) -> bool {
-        self.entries.get(key).is_some_and(|entry| entry.entered <= since)
+        let entry = self.entries.get(key).or(self.vanished.get(key).map(|it| &it.entry));
+        entry.is_some_and(|entry| entry.entered <= since)
     }
 
     pub fn totals(&self, now: Instant) -> Totals {
-        let mut oldest = self.departed.iter().map(|it| it.age.at(now)).max();
+        let left = self.departed.iter().map(|it| it.age).chain(self.vanished.values().map(|it| it.entry.age));
+        let mut oldest = left.map(|age| age.at(now)).max();
         let (mut bytes, mut troubled) = (0, false);
         for entry in self.entries.values() {
             if entry.task.reason.redoes().is_none() {
@@ -254,7 +338,12 @@ impl Pending {
             troubled |= entry.troubled;
         }
         let trouble = self.last_trouble.clone().filter(|_| troubled);
-        Totals { files: self.entries.len() as u64 - self.redone, bytes, oldest, trouble }
+        Totals {
+            files: (self.entries.len() + self.vanished.len()) as u64 - self.redone,
+            bytes,
+            oldest,
+            trouble,
+        }
     }
 }
 
@@ -308,6 +397,24 @@ mod tests {
             pending.hand_on_ages(Some(now + SECOND), now + SECOND);
             assert_eq!(pending.totals(now + SECOND * 2).oldest, Some(SECOND * seconds), "{key}");
         }
+    }
+
+    #[test]
+    fn lines_that_are_rotated_onto_a_waiting_name_keep_their_age_when_its_earlier_file_is_done() {
+        let local = |key, inode| {
+            let mut task = example(1, key, 1, Reason::Fresh);
+            task.version.etag = format!("{inode}-1-1");
+            task
+        };
+        let (mut pending, now) = (Pending::default(), Instant::now());
+        pending.add(local("log.1", 1), SECOND, now);
+        pending.add(local("log", 2), SECOND * 60, now);
+        pending.add(local("log", 3), Duration::ZERO, now);
+        pending.add(local("log.1", 2), Duration::ZERO, now);
+        pending.hand_on_ages(Some(now + SECOND), now + SECOND);
+        pending.hear(local("log", 2), Outcome::Done, now + SECOND);
+        pending.hear(local("log.1", 1), Outcome::Done, now + SECOND);
+        assert_eq!(pending.totals(now + SECOND).oldest, Some(SECOND * 61));
     }
 
     #[test]

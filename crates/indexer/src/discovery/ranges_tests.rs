@@ -200,8 +200,8 @@ fn a_flat_folder_that_grows_quickly_at_several_places_is_kept_up_with() {
 }
 
 #[test]
-fn a_busy_source_costs_a_few_requests_a_second_whatever_its_size() {
-    for (files_a_day, most) in [(1, 1), (3_000, 5)] {
+fn a_busy_source_costs_a_few_requests_a_second_unless_more_find_its_late_files_in_time() {
+    for (files_a_day, most) in [(1, 1), (3_000, 15), (5_500, 5)] {
         let mut world = World::new(year(1, files_a_day));
         world.list();
         (0..5).for_each(|_| world.round());

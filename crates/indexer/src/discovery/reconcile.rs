@@ -9,10 +9,11 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use spoor_catalog::{
-    Amend, Amendment, CatalogError, Command, CommitError, FileEntry, FileOutcome, Ledger, PublishedFile,
+    Amend, Amendment, CatalogError, Command, CommitError, FileEntry, FileOutcome, Former, Ledger,
+    PublishedFile, Succession,
 };
-use spoor_model::{FileId, FileRef, Source, Timestamp};
-use spoor_store::{ReadError, Reader, has_grown, is_addressable};
+use spoor_model::{FileId, FileRef, FileVersion, Source, Timestamp};
+use spoor_store::{ReadError, Reader, has_grown, is_addressable, is_draft};
 use tokio::time::Instant;
 
 use super::absences::Absences;
@@ -339,23 +340,77 @@ impl Reconciler {
             if entry.as_ref().is_some_and(|entry| entry.outcome != FileOutcome::Forgotten) {
                 return None;
             }
-            let file =
-                FileRef { id: FileId(self.node.environment.random()), source: self.source.id, key, version };
-            let outcome = Failure::Unreadable(obstacle?).into_outcome(&self.source.settings.read);
-            Some(PublishedFile {
-                file,
-                replaces: entry.map(|entry| entry.file.id),
-                outcome,
-                facts: facts_under(&self.source.settings.read),
-                alerts: Vec::new(),
-                log: None,
-            })
+            Some(self.unread(key, version, obstacle?, entry))
         };
         let files: Vec<_> = blocked.into_iter().filter_map(fail).collect();
         if files.is_empty() {
             return Ok(());
         }
         self.commit(Command::Publish { files, segments: Vec::new(), alerts: Vec::new() }).await
+    }
+
+    fn unread(
+        &self,
+        key: String,
+        version: FileVersion,
+        cause: String,
+        entry: Option<FileEntry>,
+    ) -> PublishedFile {
+        PublishedFile {
+            file: FileRef {
+                id: FileId(self.node.environment.random()),
+                source: self.source.id,
+                key,
+                version,
+            },
+            replaces: entry.map(|entry| entry.file.id),
+            outcome: Failure::Unreadable(cause).into_outcome(&self.source.settings.read),
+            facts: facts_under(&self.source.settings.read),
+            alerts: Vec::new(),
+            log: None,
+        }
+    }
+
+    /// A file that was deleted while it waited is a failed one, like one that was denied until it went.
+    pub async fn record_lost(&self, tasks: &[Task]) -> Result<(), String> {
+        for tasks in tasks.chunks(AMENDMENTS_PER_COMMIT).filter(|_| !self.source.is_internal()) {
+            let ledger = self.ledger().await?;
+            let lost = stream::iter(tasks.to_vec()).map(|task| self.as_lost(&ledger, task));
+            let lost: Vec<_> = lost.buffered(REQUESTS_AT_ONCE).try_collect().await?;
+            let files = Vec::from_iter(lost.into_iter().flatten());
+            if !files.is_empty() {
+                let publish = Command::Publish { files, segments: Vec::new(), alerts: Vec::new() };
+                self.stalls.watch(self.node.catalog.commit(publish)).await.map_err(text)?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn as_lost(&self, ledger: &Ledger, task: Task) -> Result<Option<PublishedFile>, String> {
+        let Task { key, version, rechecks, .. } = task;
+        let entry = self.stalls.watch(ledger.file(self.source.id, &key)).await.map_err(text)?;
+        let is_accounted_for = |entry: &FileEntry| match entry.outcome {
+            FileOutcome::Forgotten => false,
+            FileOutcome::Failed { .. } if entry.is_unread() => true,
+            // A local file of the same size has most likely been touched.
+            _ if self.is_local() => entry.file.version.size == version.size && !entry.facts.unfinished,
+            _ => entry.file.version.same_content(&version),
+        };
+        let is_no_log = version.size == 0 || key.split('/').any(is_draft) || self.lister.excludes(&key);
+        if is_no_log
+            || rechecks.is_some()
+            || entry.as_ref().is_some_and(is_accounted_for)
+            || self.current_version(key.to_string()).await?.is_some()
+        {
+            return Ok(None);
+        }
+        let generation = entry.as_ref().map_or(0, |entry| entry.facts.generation + 1);
+        let mut file =
+            self.unread(key.to_string(), version, "it was deleted before it was read".into(), entry);
+        // What was indexed of an earlier version stays, as a deleted file's lines do.
+        file.log = Some(Succession { former: Former::Stays { has_moved: false }, ..Succession::default() });
+        file.facts.generation = generation;
+        Ok(Some(file))
     }
 
     /// A refusal means that somebody else was quicker, and the next sweep looks again.

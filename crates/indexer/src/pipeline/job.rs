@@ -29,6 +29,7 @@ use super::trace::{self, Untraced};
 use super::trial::{Setup, Trial, Verdict};
 use super::uploaded_rotation;
 use crate::failure::{Failure, damage_is_dismissed, facts_under};
+use crate::lengthening;
 use crate::node::Node;
 use crate::protocol::LeasedFile;
 use crate::task::{Outcome, Reason};
@@ -349,6 +350,7 @@ impl Job {
             false => Outcome::Done,
         };
         let outcomes = Vec::from_iter(files.iter().map(done));
+        lengthening::allow_for_guesses(&self.node, &files).await.map_err(trouble)?;
         let command = Command::Publish { files, segments, alerts };
         match (self.node.config.publish)(self.node.catalog.clone(), command).await {
             Ok(_) => {
@@ -446,7 +448,10 @@ fn indexed(
     } = result;
     let (records, log_bytes, warning) = (summary.records, summary.bytes, doubts.warning(&summary));
     let text = Text { mark, cut, asides, stated, ends, near_end, matched, has_alerts: !alerts.is_empty() };
-    let (succession, stream) = admitted.descent().conclude(text);
+    let (mut succession, mut stream) = admitted.descent().conclude(text);
+    if let Some((elsewhere, stream)) = admitted.moves_from.as_ref().zip(stream.as_mut()) {
+        elsewhere.bequeath(&mut succession, stream);
+    }
     let file = published(admitted, FileOutcome::Indexed { records, log_bytes, time, warning }, succession);
     // The bytes of a copy are not its file's.
     let is_itself = !matches!(admitted.origin, Origin::Copy(_));

@@ -1,8 +1,10 @@
 //! Files that move between two nested sources as their exclusions change. What they have matched is not news.
 
 use spoor_alerts::Lineage;
-use spoor_catalog::{CatalogError, FileEntry, FileOutcome, Ledger, Overlap};
-use spoor_model::FileRef;
+use spoor_catalog::{
+    CatalogError, FileEntry, FileFacts, FileOutcome, Ledger, Overlap, PublishedFile, Stream, Succession,
+};
+use spoor_model::{FileRef, Reading};
 use spoor_store::has_grown;
 
 use super::lineage::Descent;
@@ -36,14 +38,49 @@ pub(super) async fn find(
     Ok(None)
 }
 
+/// The keys that the entry's alerts were raised under, as another source must name them.
+fn names_from_outside(source: &str, entry: &FileEntry) -> Vec<String> {
+    Descent::names_of(entry).iter().map(|name| Lineage::name_in(source, name)).collect()
+}
+
 impl Elsewhere {
-    /// Compares its matches with those that the other source has recorded, unless it has a past of its own here.
+    /// Has its matches compared with those that the other source has recorded.
     pub fn lend(&self, past: &mut Past, lineage: &mut Lineage) {
         if lineage.batches.is_empty() {
             past.repeats = Repeats::Any;
-            lineage.source.clone_from(&self.source);
-            lineage.names = Descent::names_of(&self.entry).into_iter().collect();
-            lineage.batches = self.entry.alerts.iter().copied().collect();
+        }
+        lineage.names.extend(names_from_outside(&self.source, &self.entry));
+        lineage.batches.extend(&self.entry.alerts);
+    }
+
+    /// Lets its new entry lead to those matches, for when it is rewritten or indexed again.
+    pub fn bequeath(&self, succession: &mut Succession, stream: &mut Stream) {
+        if !self.entry.alerts.is_empty() {
+            unite(&mut succession.alerts, self.entry.alerts.clone());
+            unite(&mut stream.alerted_as, names_from_outside(&self.source, &self.entry));
+            unite(&mut stream.matched, self.entry.facts.stream.iter().flat_map(|it| it.matched.clone()));
         }
     }
+}
+
+fn unite<T: Ord>(sorted: &mut Vec<T>, more: impl IntoIterator<Item = T>) {
+    sorted.extend(more);
+    sorted.sort_unstable();
+    sorted.dedup();
+}
+
+/// The memory of a removed source's file, for the source that may take it over.
+pub(crate) fn keepsake(source: &str, entry: FileEntry, heir: FileRef) -> Option<PublishedFile> {
+    let alerted_as = names_from_outside(source, &entry);
+    let stream = Stream { id: heir.id.0, alerted_as, logs: Vec::new(), ..entry.facts.stream? };
+    // That of no settings, so rules that only read the heir judge the old lines, as history.
+    let reading = Reading { settings: 0, ..entry.facts.reading };
+    Some(PublishedFile {
+        file: heir,
+        replaces: None,
+        outcome: FileOutcome::Forgotten,
+        facts: FileFacts { reading, stream: Some(stream), ..FileFacts::default() },
+        alerts: Vec::new(),
+        log: Some(Succession { alerts: entry.alerts, ..Succession::default() }),
+    })
 }

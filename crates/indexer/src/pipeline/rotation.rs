@@ -20,7 +20,7 @@ pub(super) fn former_names(key: &str) -> Vec<String> {
 }
 
 /// What a numbered file was called before the last rotation, if it was not compressed then.
-pub(super) fn previous_generation(key: &str) -> Option<String> {
+pub(crate) fn previous_generation(key: &str) -> Option<String> {
     let (log, number) = uncompressed(key).rsplit_once('.')?;
     Some(format!("{log}.{}", number.parse::<u32>().ok()?.checked_sub(1)?))
 }

@@ -262,18 +262,67 @@ async fn an_empty_listing_alone_dismisses_nothing_and_makes_no_expired_file_new(
     assert_eq!((dismissed, cluster.alerts().await), (0, Vec::new()));
 }
 
+/// One node that indexes nothing. It will keep the discovery of the next source when a second node comes, as duties
+/// are given out by a hash of names.
+async fn with_idle_discoverer() -> Cluster {
+    let mut cluster = Cluster::of(0).await;
+    cluster.add_node(|config| config.threads = 0).await;
+    for number in 0..3 {
+        let (name, url) = (format!("unused{number}"), format!("s3://bucket/unused{number}/"));
+        cluster.node().indexer.add_source(&name, &url, Default::default()).await.unwrap();
+    }
+    cluster
+}
+
+async fn failed_files(cluster: &Cluster) -> Vec<String> {
+    cluster.ledger().await.into_iter().filter_map(|(key, outcome)| outcome.err().map(|_| key)).collect()
+}
+
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a file that is deleted while it waits to be indexed leaves no trace"]
-async fn known_issue_unread_file_vanishes_while_pending() {
+async fn an_object_that_is_deleted_while_it_waits_is_a_gap_until_it_comes_back() {
+    // Its discovery moves to the second node, which hears of the file only from the dispatcher.
     let mut cluster = Cluster::of(0).await;
     cluster.add_node(|config| config.threads = 0).await;
     let source = cluster.add_source().await.id;
+    let files = [("a", "x\n"), ("empty", ""), ("upload.tmp", "y\n")];
+    for (key, text) in files {
+        cluster.put(key, text).await;
+    }
+    eventually(async || cluster.node().indexer.status().await.files_pending() == 3).await;
+    for (key, _) in files {
+        cluster.bucket.delete(&format!("logs/{key}").into()).await.unwrap();
+    }
+    cluster.add_node(|_| {}).await;
+    eventually(async || !failed_files(&cluster).await.is_empty()).await;
+    cluster.settle().await;
+    assert_eq!(failed_files(&cluster).await, ["a"]);
     cluster.put("a", "x\n").await;
-    eventually(async || cluster.node().indexer.status().await.files_pending() == 1).await;
-    cluster.bucket.delete(&"logs/a".into()).await.unwrap();
+    cluster.settle().await;
+    assert_eq!(cluster.node().catalog.confirmed().await.unwrap().source(source).unwrap().gap(), None);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_local_file_that_is_deleted_while_it_waits_is_a_gap_and_one_that_is_moved_or_packed_is_not() {
+    let (mut cluster, folder) = (with_idle_discoverer().await, tempfile::tempdir().unwrap());
+    let path = |name: &str| folder.path().join(name);
+    add_folder(&cluster, folder.path()).await;
+    for name in ["deleted.log", "moved.log", "packed.log", "older.log.1"] {
+        fs::write(path(name), format!("{name}\n")).unwrap();
+    }
+    eventually(async || cluster.node().indexer.status().await.files_pending() == 4).await;
+    fs::create_dir(path("done")).unwrap();
+    fs::rename(path("moved.log"), path("done/other")).unwrap();
+    for (name, packed) in [("packed.log", "packed.log.1.gz"), ("older.log.1", "older.log.2.gz")] {
+        fs::write(path(packed), crate::cluster::gzip(&format!("{name}\n"))).unwrap();
+    }
+    for name in ["deleted.log", "packed.log", "older.log.1"] {
+        fs::remove_file(path(name)).unwrap();
+    }
+    // Its inode is free for it.
+    fs::write(path("unrelated.log"), "x\n").unwrap();
     cluster.add_node(|_| {}).await;
     cluster.settle().await;
-    assert!(cluster.node().catalog.latest().source(source).unwrap().gap().is_some());
+    assert_eq!(failed_files(&cluster).await, ["deleted.log"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -143,3 +143,21 @@ async fn an_unannounced_file_behind_a_hung_listing_is_found_within_two_minutes()
         land_and_find(&cluster, "unannounced").await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_without_peers_gives_a_new_source_the_lag_of_its_age() {
+    let cluster = only_discovering(2).await;
+    sleep(Duration::from_secs(10)).await;
+    let leader = cluster.node().catalog.leader().unwrap();
+    let (leading, cut_off): (Vec<_>, Vec<_>) = cluster.nodes.iter().partition(|node| node.address == leader);
+    cluster.network.isolate(&cut_off[0].address);
+    sleep(Duration::from_secs(3)).await;
+    cut_off[0].catalog.confirmed().await.unwrap();
+    let before = Instant::now();
+    leading[0].indexer.add_source("logs", crate::cluster::LOGS, Default::default()).await.unwrap();
+    let added = Instant::now();
+    sleep(Duration::from_secs(1)).await;
+    cut_off[0].catalog.confirmed().await.unwrap();
+    let lag = cut_off[0].indexer.lag(|_| true).seconds.unwrap();
+    assert!((added.elapsed().as_secs_f64()..before.elapsed().as_secs_f64() + 0.1).contains(&lag), "{lag}");
+}

@@ -192,8 +192,7 @@ async fn a_file_that_has_moved_has_no_match_recorded_again_when_it_is_indexed_ag
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: indexing again repeats old matches of a file that has alerted in two nested sources"]
-async fn known_issue_moved_file_alerts_twice() {
+async fn a_file_that_has_alerted_in_two_sources_has_no_match_recorded_again() {
     assert_eq!(alerts_after_move_and_reindex(&["odd"]).await, 2);
 }
 
@@ -217,18 +216,29 @@ async fn a_log_that_has_grown_on_its_way_to_another_source_alerts_for_its_new_li
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: files page again when their inner source is removed and the outer one stops excluding them"]
-async fn known_issue_file_of_removed_source_pages_again() {
+async fn the_files_of_a_removed_source_alert_only_for_new_lines_in_the_source_around_it() {
     let cluster = Cluster::of(1).await;
     let indexer = &cluster.node().indexer;
     cluster.add_rule("evil").await;
     indexer.add_source("logs", LOGS, excluding("web/*")).await.unwrap();
     indexer.add_source("web", &format!("{LOGS}/web"), Default::default()).await.unwrap();
-    cluster.put("web/a.log", "evil\n").await;
+    for key in ["grows", "rewritten", "same"] {
+        cluster.put(&format!("web/{key}"), "evil\nodd\n").await;
+    }
     cluster.settle().await;
     indexer.remove_source("web").await.unwrap();
-    indexer.update_source("logs", Default::default()).await.unwrap();
-    cluster.settle().await;
-    let paged = cluster.alerts().await.into_iter().filter(|(.., historical)| !historical);
-    assert_eq!(Vec::from_iter(paged), [("a.log".to_owned(), 1, false)]);
+    cluster.add_rule("odd").await;
+    cluster.put("web/grows", "evil\nodd\nevil\n").await;
+    cluster.put("web/rewritten", "fine\nevil\n").await;
+    cluster.put("web/unseen", "evil\n").await;
+    let outer = indexer.update_source("logs", Default::default()).await.unwrap();
+    let paged = [("grows", 1), ("rewritten", 1), ("same", 1), ("web/grows", 3), ("web/unseen", 1)];
+    let mut expected = Vec::from(paged.map(|(file, record)| (file.to_owned(), record, false)));
+    expected.extend(["web/grows", "web/same"].map(|file| (file.to_owned(), 2, true)));
+    expected.sort();
+    for _ in 0..2 {
+        cluster.settle().await;
+        assert_eq!(cluster.alerts().await, expected);
+        indexer.reindex(outer.id, TimeRange::ALL).await.unwrap();
+    }
 }

@@ -96,7 +96,12 @@ pub(super) fn lag_of<'a>(
     let known = searched();
     let lag = node.indexer.lag(|id| known.contains(&id));
     // Confirming the snapshot may bring sources of which the node had not heard.
-    move || if searched().is_subset(&known) { lag } else { Lag { seconds: None, late_seconds: None } }
+    move || {
+        searched().difference(&known).fold(lag, |lag, source| {
+            let age = node.catalog.added_within(*source).map(|age| age.as_secs_f64());
+            lag.max(Lag { seconds: age, late_seconds: age })
+        })
+    }
 }
 
 /// Streams the events of a query that has its snapshot, with the lag in the summary.

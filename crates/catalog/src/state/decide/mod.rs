@@ -215,6 +215,9 @@ impl<'a> Draft<'a> {
                 return self
                     .change_retention(source, |state, seq| state.begin_lengthening(bound, from_days, seq));
             }
+            &Command::AllowForGuesses { source } => {
+                return self.change_retention(source, SourceState::allow_for_guesses);
+            }
             Command::Lengthen { source, since, expired } => {
                 if self.source(*source)?.lengthening.is_none_or(|it| it.since != *since) {
                     return Err(Refusal::SourceChanged(*source).into());
@@ -268,7 +271,7 @@ impl<'a> Draft<'a> {
         }
         let id = SourceId(self.snapshot.sources_added + 1);
         let source = Source { id, name: name.into(), url: url.into(), added_at, settings: settings.clone() };
-        Ok(Change::PutSource(SourceState {
+        Ok(Change::PutSource(Box::new(SourceState {
             source: source.into(),
             totals: SourceTotals::default(),
             retained_from: Timestamp::MIN,
@@ -278,7 +281,8 @@ impl<'a> Draft<'a> {
             lengthening: None,
             once_retained_from: None,
             floors: Vec::new(),
-        }))
+            allows_for_guesses: false,
+        })))
     }
 
     fn change_source(
@@ -292,7 +296,7 @@ impl<'a> Draft<'a> {
         change(&mut state, self.seq);
         self.sources.insert(id, state.clone());
         if state != (SourceState { totals: state.totals, ..before.clone() }) {
-            self.changes.push(Change::PutSource(state));
+            self.changes.push(Change::PutSource(state.into()));
         } else if state.totals != before.totals {
             self.changes.push(Change::PutTotals(id, codec::encode(&state.totals)));
         }

@@ -1,0 +1,72 @@
+//! A source's ledger goes with it. A source around or within it may take its files over, and must know which lines
+//! have met the rules.
+
+use std::ops::Bound::Unbounded;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use spoor_catalog::{Command, CommitError, FileEntry, Ledger, Overlap, PublishedFile, Refusal};
+use spoor_model::{FileId, FileRef, Seq, Source};
+
+use crate::Error;
+use crate::node::Node;
+use crate::pipeline::keepsake;
+
+const FILES_PER_COMMIT: usize = 1_000;
+const LOOKUPS_AT_ONCE: usize = 64;
+
+/// Leaves those sources a memory of each file that was indexed after commit `after`. Gives the commit that it got to.
+pub(crate) async fn leave(node: &Node, source: &Source, after: Seq) -> Result<Seq, Error> {
+    let ledger = node.catalog.confirmed_ledger().await?;
+    let shares = |pair: &Overlap| [pair.outer, pair.inner].iter().any(|state| state.source.id == source.id);
+    for pair in ledger.snapshot().overlaps().into_iter().filter(|pair| pair.is_division() && shares(pair)) {
+        let mut groups = ledger.files(source.id, (Unbounded, Unbounded)).try_chunks(FILES_PER_COMMIT);
+        while let Some(mut entries) = groups.try_next().await.map_err(|failed| failed.1)? {
+            entries.retain(|entry| entry.seq > after && !entry.is_displaced() && !entry.facts.gone);
+            commit(node, source, pair, entries).await?;
+        }
+    }
+    Ok(ledger.snapshot().seq())
+}
+
+async fn commit(
+    node: &Node,
+    source: &Source,
+    pair: Overlap<'_>,
+    entries: Vec<FileEntry>,
+) -> Result<(), Error> {
+    loop {
+        let ledger = node.catalog.confirmed_ledger().await?;
+        let memories = stream::iter(entries.clone()).map(|entry| memory(node, &ledger, source, pair, entry));
+        let memories: Vec<_> = memories.buffered(LOOKUPS_AT_ONCE).try_collect().await?;
+        let files = Vec::from_iter(memories.into_iter().flatten());
+        if files.is_empty() {
+            return Ok(());
+        }
+        match node.catalog.commit(Command::Publish { files, segments: Vec::new(), alerts: Vec::new() }).await
+        {
+            Ok(_) | Err(CommitError::Refused(Refusal::UnknownSource(_))) => return Ok(()),
+            Err(CommitError::Refused(Refusal::FilesChanged(_))) => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
+}
+
+/// `None` if the other source does not have the file's place, or has indexed it itself.
+async fn memory(
+    node: &Node,
+    ledger: &Ledger,
+    source: &Source,
+    pair: Overlap<'_>,
+    entry: FileEntry,
+) -> Result<Option<PublishedFile>, Error> {
+    let Some((heir, key)) = pair.counterpart(source.id, &entry.file.key) else { return Ok(None) };
+    let held = ledger.file(heir, &key).await?;
+    if held.as_ref().is_some_and(FileEntry::is_listed) {
+        return Ok(None);
+    }
+    let (id, version) = (FileId(node.environment.random()), entry.file.version.clone());
+    Ok(keepsake(&source.name, entry, FileRef { id, source: heir, key, version }).map(|mut file| {
+        (file.replaces, file.facts.read_as_of) = (held.map(|it| it.file.id), Some(ledger.snapshot().seq()));
+        file
+    }))
+}
