@@ -4,6 +4,7 @@
 
 **Cause.** Only a header makes a file a table.
 
-**Fix.** None. Every line is searchable as text.
+**Fix.** A file whose first rows are equally wide is framed by CSV's quotes, and lines are joined only into a row of that width.
+The rows are still read as text, and the file's warning says so where it looks like a table.
 
-**Test.** Open: `known_issue_headerless_table_is_read_by_line`.
+**Test.** `a_quoted_line_end_stays_in_its_row_in_a_table_with_no_header` in `records/tests/reading/look_alikes.rs`.

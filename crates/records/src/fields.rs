@@ -5,6 +5,7 @@ use fearless_simd::{Level, dispatch};
 
 use crate::decode::{self, Reading};
 use crate::edition::Edition;
+use crate::formats::LineHabits;
 use crate::formats::Strings;
 use crate::nodes::{KeyHome, Kind, Node, Nodes, Span, signature_of};
 use crate::time::Written;
@@ -25,6 +26,7 @@ pub(crate) struct Table {
     pub names: Vec<u8>,
     pub format: &'static str,
     pub edition: Edition,
+    pub habits: LineHabits,
     /// How many of the nodes come from the record being JSON, and not from JSON inside it.
     pub json_nodes: Option<usize>,
     /// How many of the nodes the format gave. Those of JSON that decoding found follow them.
@@ -62,6 +64,7 @@ impl Default for Table {
             names: Vec::new(),
             format: "",
             edition: Edition::default(),
+            habits: LineHabits::default(),
             json_nodes: None,
             own_nodes: 0,
             inner_json_at: None,
@@ -116,11 +119,21 @@ pub(crate) struct Fields<'a> {
     pub may_have_rare_bytes: bool,
     /// The source's settings say that every line is of the format that is being tried.
     pub is_format_chosen: bool,
+    /// What follows may yet be a client's text, so it replaces no time that is set.
+    pub keeps_time: bool,
 }
 
 impl<'a> Fields<'a> {
     pub fn new(table: &'a mut Table, raw: &'a [u8], line: &'a [u8], line_start: usize) -> Self {
-        Self { table, raw, line, line_start, may_have_rare_bytes: true, is_format_chosen: false }
+        Self {
+            table,
+            raw,
+            line,
+            line_start,
+            may_have_rare_bytes: true,
+            is_format_chosen: false,
+            keeps_time: false,
+        }
     }
 
     #[inline]
@@ -201,7 +214,7 @@ impl<'a> Fields<'a> {
 
     #[inline]
     pub fn set_time(&mut self, time: Option<Written>) {
-        if time.is_some() {
+        if time.is_some() && !(self.keeps_time && self.table.time.is_some()) {
             self.table.time = time;
         }
     }
@@ -214,6 +227,7 @@ impl<'a> Fields<'a> {
         let outcome = parse(self);
         if outcome.is_none() {
             self.table.nodes.set_count(nodes);
+            self.keeps_time = false;
             self.table.text.truncate(text);
             while self.table.written_values.pop_if(|(node, _)| *node >= nodes).is_some() {}
             if !had_time {

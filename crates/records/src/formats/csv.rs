@@ -53,8 +53,11 @@ impl Header {
     #[cold]
     pub fn is_joined_wrongly(&self, line: &[u8], joined: &[u8], line_end: u8) -> bool {
         self.are_whole_rows(joined, line_end)
-            || self.escapes_with_backslashes(line)
-                && cells(joined, self.delimiter, Quoting::Spaced).count() != self.columns.len()
+            || self.escapes_with_backslashes(line) && !self.is_as_wide_as(joined)
+    }
+
+    pub fn is_as_wide_as(&self, row: &[u8]) -> bool {
+        cells(row, self.delimiter, Quoting::Spaced).count() == self.columns.len()
     }
 
     /// Whether nearly every line is as wide as the table and starts like the first, so that the quotes are stray.

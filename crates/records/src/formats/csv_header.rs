@@ -129,6 +129,33 @@ pub(crate) fn looks_like_table(head: &Head<'_>) -> bool {
         && crate::Parser::default().parse_line(middle).format() == super::TEXT
 }
 
+/// The delimiter and the width of a table with no header, whose quoted cells may hold line ends.
+pub(crate) fn unnamed_table(head: &Head<'_>, looks_like_one: bool) -> Option<Header> {
+    let (mut rows, mut start, mut is_quoted) = (Vec::new(), None, false);
+    for line in head.lines {
+        let row_start = *start.get_or_insert(line.start as usize);
+        is_quoted ^= memchr::memchr_iter(b'"', line.of(head.bytes)).count() % 2 == 1;
+        if !is_quoted {
+            rows.push(&head.bytes[row_start..line.end as usize]);
+            start = None;
+        }
+        if rows.len() == SAMPLE_ROWS {
+            break;
+        }
+    }
+    let middle = *rows.get(rows.len() / 2)?;
+    let delimiter = delimiter_of(middle);
+    let shown = row(middle, delimiter);
+    let as_wide = rows.iter().filter(|it| cells(it, delimiter).count() == shown.len()).count();
+    let has_quoted_cell = || rows.iter().any(|it| it.windows(2).any(|pair| pair == [delimiter, b'"']));
+    let is_table = shown.len() >= 3
+        && as_wide * 4 >= rows.len() * 3
+        && (rows.len() > 1 || is_time_or_address(shown[0]))
+        && (looks_like_one
+            || has_quoted_cell() && crate::Parser::default().parse_line(middle).format() == super::TEXT);
+    is_table.then(|| Header::new(delimiter, shown.iter().map(|_| &b""[..])))
+}
+
 fn header_at(head: &Head<'_>, index: usize) -> (Header, usize) {
     let line = head.lines[index];
     let names = line.of(head.bytes);

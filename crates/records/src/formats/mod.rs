@@ -9,10 +9,12 @@ mod cloudwatch;
 mod csv;
 mod csv_header;
 mod escapes;
+mod habits;
 mod header;
 mod iis;
 mod json;
 mod key_value;
+mod labels;
 mod leef;
 mod load_balancer;
 mod logger;
@@ -24,6 +26,7 @@ mod syslog;
 mod vpc_flow;
 mod w3c;
 mod web_access;
+mod web_client;
 mod web_error;
 mod windows_xml;
 mod zeek;
@@ -44,8 +47,9 @@ use crate::vector::{CHUNK, Chunk};
 use header::HeaderFormat;
 
 pub(crate) use cloudwatch::{Envelope, Envelopes, SharedMembers};
-pub(crate) use csv_header::{looks_like_table, next_table};
+pub(crate) use csv_header::{looks_like_table, next_table, unnamed_table};
 pub(crate) use escapes::hex;
+pub(crate) use habits::{LineHabits, learn_line_habits};
 pub(crate) use header::{Head, Header, HeaderLine};
 pub(crate) use json::broken::add_fields as add_broken_json;
 pub(crate) use json::{Strings, decode_escape, parse_inner, starts_record as starts_json};
@@ -106,6 +110,8 @@ pub(crate) enum Layout {
     Asides,
     /// JSON, and the members of the page that was entered last.
     Batch(SharedMembers),
+    /// A table with no header. Its rows are read as lines are, but a quoted cell may hold line ends.
+    Rows(Header),
 }
 
 impl Default for Layout {
@@ -185,7 +191,7 @@ pub(crate) fn parse(
     table: &mut Table,
     scratch: &Cell<Vec<u8>>,
 ) {
-    table.edition = context.edition;
+    (table.edition, table.habits) = (context.edition, context.time.habits.lines);
     let mut fields = Fields::new(table, raw, raw, 0);
     table.format = match &context.layout {
         Layout::Columns(header) => header.parse(raw, &mut fields).unwrap_or(TEXT),

@@ -4,7 +4,7 @@ use fearless_simd::prelude::*;
 
 use super::escapes::add_unescaped;
 use super::split::{find_near, find_where, is_escaped, is_number, split_once};
-use super::{LineFormat, auditd, json, key_value, logger, windows_xml};
+use super::{LineFormat, auditd, json, key_value, labels, logger, windows_xml};
 use crate::edition::Edition;
 use crate::fields::Fields;
 use crate::time::{self, Written};
@@ -27,13 +27,27 @@ fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
 /// so that the rest is only text in it, which a client may have sent.
 pub(super) fn add_prefix(prefix: &[u8], fields: &mut Fields<'_>) -> Option<()> {
     let takes_any = !fields.table.edition.since_third() || fields.is_format_chosen;
-    (takes_any || is_only_header(prefix) || logger::is_header(prefix)).then_some(())?;
-    fields.attempt(|fields| header(prefix, fields, true).map(drop));
+    let is_header = |text| is_only_header(text, false) || logger::is_header(text);
+    let add_header =
+        |text, fields: &mut Fields<'_>| fields.attempt(|fields| header(text, fields, true).map(drop));
+    if takes_any || is_header(prefix) {
+        add_header(prefix, fields);
+        return Some(());
+    }
+    let sure = Some(labels::split(prefix, false)).filter(|(start, _)| is_header(start));
+    let habitual = || {
+        let (start, pairs) = fields.table.habits.has_long_prefix.then(|| labels::split(prefix, true))?;
+        (is_header(start) || is_only_header(start, true)).then_some((start, pairs))
+    };
+    let (start, pairs) = sure.or_else(habitual)?;
+    add_header(start, fields);
+    key_value::add_pairs(pairs, fields);
+    fields.keeps_time = sure.is_none();
     Some(())
 }
 
 /// Devices and relays bend the RFCs, so this asks only for their parts: times, each with a host and a program at most.
-fn is_only_header(mut rest: &[u8]) -> bool {
+fn is_only_header(mut rest: &[u8], takes_any_words: bool) -> bool {
     /// A host, and a product's name of two words.
     const WORDS_AFTER_TIME: usize = 3;
     /// RFC 5424 adds a process, a message's ID and structured data.
@@ -47,6 +61,7 @@ fn is_only_header(mut rest: &[u8]) -> bool {
             rest.strip_prefix(b"<").and_then(|it| split_once(it, b'>')).filter(|it| is_number(it.0));
         // After a time that any program may write, two plain words are more likely a message's first.
         let is_prose = !is_syslog
+            && !takes_any_words
             && words.len() > 1
             && words.iter().all(|word| word.iter().all(u8::is_ascii_alphabetic))
             && !matches!(words[..], [b"stdout" | b"stderr", [_]]);
@@ -74,7 +89,13 @@ fn is_only_header(mut rest: &[u8]) -> bool {
             let word = &rest[..memchr::memchr2(b' ', b'\t', rest).unwrap_or(rest.len())];
             let is_name =
                 !word.iter().any(|byte| b"\"='{".contains(byte)) && word[0] != b'[' && !time::is_level(word);
-            if words.len() >= most || words.last().is_some_and(|tag| tag.ends_with(b":")) || !is_name {
+            // A product's name may be longer, but a message's words are not all capitalised.
+            let is_product = || {
+                let mut name = words.iter().skip(1).chain([&word]);
+                takes_any_words || is_syslog && name.all(|word| word[0].is_ascii_uppercase())
+            };
+            let is_too_many = words.len() >= most && !(most == WORDS_AFTER_TIME && is_product());
+            if is_too_many || words.last().is_some_and(|tag| tag.ends_with(b":")) || !is_name {
                 return false;
             }
             words.push(word);

@@ -2,7 +2,8 @@
 
 use super::escapes::{add_unescaped, byte_escape};
 use super::split::{Request, Words, find_near, is_number, request_parts, split_once, with_name};
-use super::{LineFormat, logger};
+use super::web_client::{Parts, is_address, split_last_word};
+use super::{LineFormat, key_value, labels, logger};
 use crate::edition::Edition;
 use crate::fields::Fields;
 use crate::time::{self, Civil, Written};
@@ -96,33 +97,34 @@ fn split_at_time(line: &[u8]) -> Option<(&[u8], &[u8])> {
     Some((&line[..bracket], &line[bracket + 1..]))
 }
 
-/// The user may also hold spaces, and look like a client. So that is the first address, or else word, before a lone dash.
-#[inline]
-fn add_client_from_left(text: &[u8], line: &[u8], time: Civil, fields: &mut Fields<'_>) -> Option<()> {
-    let clients = || {
-        let dashes = memchr::memchr_iter(b'-', text)
-            .filter(|&at| at > 1 && text[at - 1] == b' ' && text.get(at + 1) == Some(&b' '));
-        dashes.map(|at| (split_last_word(&text[..at - 1]).unwrap_or((&[], &text[..at - 1])), at))
-    };
-    let found =
-        clients().find(|((_, it), _)| is_address(it)).or_else(|| clients().find(|((_, it), _)| *it != b"-"));
-    let Some(((before, client), dash)) = found else {
-        return is_no_message(text, time).then(|| add_client(text, line, fields))?;
-    };
-    (is_no_message(before, time) || is_address(client) && is_one_value(before)).then_some(())?;
-    fields.add("client_ip", client);
-    fields.add("ident", &text[dash..=dash]);
-    fields.add("user", &text[dash + 2..]);
-    add_before_client(before, fields);
-    Some(())
+/// None unless the line has a time in brackets before a quote.
+pub(super) fn before_time(line: &[u8]) -> Option<&[u8]> {
+    let (before, rest) = split_at_time(line)?;
+    time::scan(rest, Edition::Third).and(before.strip_suffix(b" "))
 }
 
+/// The user may also hold spaces, and look like a client.
 #[inline]
-fn is_address(word: &[u8]) -> bool {
-    let is_clock = matches!(word, [_, _, b':', _, _, b':', _, _] | [_, _, b':', _, _, b':', _, _, b'.', ..]);
-    !is_clock
-        && word.iter().any(|byte| b".:".contains(byte))
-        && word.iter().all(|byte| byte.is_ascii_hexdigit() || b".:".contains(byte))
+fn add_client_from_left(text: &[u8], line: &[u8], time: Civil, fields: &mut Fields<'_>) -> Option<()> {
+    let (habits, alone) = (fields.table.habits, Parts::at_dash(text));
+    let placed = habits.client.and_then(|place| place.parts(text, alone));
+    let Some((Parts { mut before, client, ident, user }, earlier)) = placed.or(alone.map(|it| (it, None)))
+    else {
+        return is_no_message(text, time).then(|| add_client(text, line, fields))?;
+    };
+    if !(is_no_message(before, time) || is_address(client) && is_one_value(before)) {
+        let (header, pairs) = labels::split(before, habits.has_long_prefix);
+        (is_address(client) && is_no_message(header, time)).then_some(())?;
+        key_value::add_pairs(pairs, fields);
+        before = header;
+    }
+    for client in earlier.into_iter().chain([client]) {
+        fields.add("client_ip", client);
+    }
+    fields.add("ident", ident);
+    fields.add("user", user);
+    add_before_client(before, fields);
+    Some(())
 }
 
 /// False if the line is another log's, whose message only quotes a request.
@@ -171,9 +173,4 @@ fn add_before_client(before: &[u8], fields: &mut Fields<'_>) {
         let bare = word.split(|byte| b"\",".contains(byte)).find(|part| !part.is_empty()).unwrap_or(word);
         fields.add(if is_first && !is_listed { "vhost" } else { "forwarded_for" }, bare);
     }
-}
-
-#[inline]
-fn split_last_word(text: &[u8]) -> Option<(&[u8], &[u8])> {
-    text.iter().rposition(|&byte| byte == b' ').map(|space| (&text[..space], &text[space + 1..]))
 }

@@ -230,6 +230,8 @@ impl Framer {
             .take_while(|line| line.end as usize <= preamble)
             .for_each(|line| asides.add(&[line.of(bytes)]));
         let is_unnamed_table = layout == Layout::default() && formats::looks_like_table(&head);
+        let rows = (layout == Layout::default()).then(|| formats::unnamed_table(&head, is_unnamed_table));
+        let layout = rows.flatten().map_or(layout, Layout::Rows);
         let first = lines.iter().find(|line| line.start as usize >= preamble);
         let body = first.map_or(&[][..], |line| &bytes[line.start as usize..]).trim_ascii();
         let json = json::State::at_start_of(body);
@@ -359,6 +361,7 @@ impl Framer {
         }
         let header = match &self.layout {
             Layout::Lines { .. } | Layout::Asides => return window.line(start),
+            Layout::Rows(table) => return quoted::unnamed_row(window, start, table),
             Layout::WindowsXml => return xml::step(window, start),
             Layout::Counted => return counted::step(window, start),
             Layout::Json | Layout::Batch(_) | Layout::CloudWatch(_) | Layout::CloudWatchWithoutEnvelope => {

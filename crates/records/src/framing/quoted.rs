@@ -26,6 +26,15 @@ pub(super) fn next_table(
     }))
 }
 
+/// With no header to vouch for the table, lines are joined only into a row of its width.
+pub(super) fn unnamed_row(window: Window<'_>, start: usize, table: &Header) -> Result<Advance, NeedMore> {
+    let line = window.line(start)?;
+    let Some(span) = line.record else { return Ok(line) };
+    let row = extend(window, line, span, table)?;
+    let fits = row.record.is_some_and(|row| row == span || table.is_as_wide_as(row.of(window.bytes)));
+    if fits { Ok(row) } else { window.line(start) }
+}
+
 /// Extends `line` to the whole row. A quote that is not closed properly joins nothing, so that one stray
 /// quote cannot swallow the rows after it.
 #[inline]

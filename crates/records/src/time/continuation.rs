@@ -78,7 +78,7 @@ pub(crate) struct Heirs(RefCell<Vec<Option<InForce>>>);
 pub(super) fn may_continue(context: &Context, record: &[u8]) -> bool {
     !context.edition.is_first()
         && match context.layout {
-            Layout::Lines { .. } => true,
+            Layout::Lines { .. } | Layout::Rows(_) => true,
             Layout::Json | Layout::Batch(_) => !starts_json(record),
             _ => false,
         }

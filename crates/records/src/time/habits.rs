@@ -1,4 +1,4 @@
-//! What a file's name and its first records say about how to read its times.
+//! What a file's name and its first records say about how to read its times and lines.
 
 use serde::{Deserialize, Serialize};
 use spoor_model::Timestamp;
@@ -8,6 +8,7 @@ use super::zones::Zone;
 use super::{Civil, DAY, Written, in_text, usual};
 use crate::Parser;
 use crate::block::Context;
+use crate::formats::{LineHabits, learn_line_habits};
 use crate::nodes::Span;
 
 /// How many of the first records are looked at.
@@ -16,6 +17,7 @@ const SAMPLE: usize = 12;
 /// Stored with each block.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Habits {
+    pub lines: LineHabits,
     pub(super) zones: ZoneHabit,
     /// The date in the file's key, if it is so long before the file's time that they may disagree about a year.
     pub(super) named_date: Option<Timestamp>,
@@ -36,6 +38,7 @@ pub(super) enum ZoneHabit {
 
 /// `spans` are the records in the head of the file, which is the same whatever the size of a block.
 pub(crate) fn learn_habits(context: &mut Context, key: &str, bytes: &[u8], spans: &[Span]) {
+    learn_line_habits(context, bytes, spans);
     let long_before = context.time.file_time.minus(300 * DAY);
     let named_date = date_in(key.as_bytes()).filter(|&date| date < long_before);
     // Only the file's start is sure to be no client's text, and an entry's second line shows the rest of its form.
@@ -44,7 +47,8 @@ pub(crate) fn learn_habits(context: &mut Context, key: &str, bytes: &[u8], spans
         && in_text::of_audit_entry(second.of(bytes), context.edition).is_some());
     let (zones, year_written_last) =
         (zone_habit(context, bytes, spans), year_written_last(context, bytes, spans));
-    context.time.habits = Habits { zones, named_date, is_audit_log, year_written_last };
+    context.time.habits =
+        Habits { zones, named_date, is_audit_log, year_written_last, ..context.time.habits };
     learn_date_order(context, bytes, spans);
     // The first block may yet settle it.
     context.time.ambiguous = Default::default();

@@ -141,37 +141,112 @@ fn a_length_of_time_is_no_time_of_day() {
 }
 
 #[test]
-#[ignore = "known issue: CEF, LEEF or a request after text that may be a message's start is not recognised"]
-fn known_issue_format_lost_after_unusual_prefix() {
+fn a_format_is_kept_after_labels_or_a_products_name() {
     let formats = [
         format!("Mar  1 10:07:00 gw fw: site=paris {LEEF}"),
         format!("Mar  1 10:07:00 gw Acme Vault Server {LEEF}"),
         format!("site=paris pod=web 203.0.113.9 - - {REQUEST}"),
     ];
     assert_eq!(formats.map(|line| one(line).format), ["leef", "leef", "web-access"]);
+    let record = one("env=prod Region=\"eu\" CEF:0|a|b|c|d|e|1|rt=1772359620000 msg=two words");
+    assert_eq!([values(&record, "Region"), values(&record, "msg")], [["eu"], ["two words"]]);
+    assert_eq!(record.time, time("2026-03-01T10:07"));
 }
 
 #[test]
-#[ignore = "known issue: of two addresses with a lone dash between them, the first is taken for the client"]
-fn known_issue_first_of_two_addresses_is_the_client() {
-    let record = one(format!("192.0.2.1 - 203.0.113.9 - - {REQUEST}"));
-    assert!(values(&record, "client_ip").contains(&"203.0.113.9"));
-}
-
-#[test]
-#[ignore = "known issue: a user's name can plant client_ip where the client is logged by name, or ident is on"]
-fn known_issue_user_name_plants_client() {
-    for (client, ident) in [("pc.example", "-"), ("203.0.113.9", "dana")] {
-        let record = one(format!("{client} {ident} 192.0.2.200 - dana {REQUEST}"));
-        assert_eq!(values(&record, "client_ip"), [client]);
+fn any_pairs_or_words_are_a_prefix_in_a_file_whose_lines_have_them() {
+    let event = "CEF:0|a|b|c|d|e|1|rt=1772359620000 msg=two words";
+    for prefix in
+        ["Mar  1 10:07:00 gw fw: rack=7 by=a", "2026-03-01T10:07:00Z gw acme vault audit server", "a=1 b=2"]
+    {
+        for record in read(format!("{prefix} {event}\n").repeat(3)).records {
+            assert_eq!((values(&record, "msg"), record.time), (vec!["two words"], time("2026-03-01T10:07")));
+        }
+    }
+    for record in read(format!("rack=7 by=a 203.0.113.9 - - {REQUEST}\n").repeat(3)).records {
+        assert_eq!([values(&record, "rack"), values(&record, "client_ip")], [["7"], ["203.0.113.9"]]);
     }
 }
 
 #[test]
-#[ignore = "known issue: a table with no header, as PostgreSQL's csvlog, is read by line"]
-fn known_issue_headerless_table_is_read_by_line() {
+fn a_client_that_fills_a_files_start_still_hides_no_line() {
+    let sent = "CEF:0|a|b|c|d|e|1|rt=1000000000000";
+    for start in
+        ["Mar  1 10:07:00 gw app: result=failed user=a", "time=2026-03-01T10:07:00Z result=failed user=a"]
+    {
+        for record in read(format!("{start} {sent}\n").repeat(20)).records {
+            assert_eq!((values(&record, "result"), record.time), (vec!["failed"], time("2026-03-01T10:07")));
+        }
+    }
+    let file = format!("Mar  1 10:07:00 gw sshd[7]: Invalid user {sent}\n").repeat(20);
+    assert!(read(file).records.iter().all(|record| record.format == "syslog"));
+}
+
+/// Of each line, which is a request after these words.
+fn clients(starts: &[&str]) -> Vec<String> {
+    let file = String::from_iter(starts.iter().map(|start| format!("{start} {REQUEST}\n")));
+    read(file).records.iter().map(|record| values(record, "client_ip").join(" ")).collect()
+}
+
+#[test]
+fn both_addresses_are_clients_in_a_file_whose_lines_have_two() {
+    let starts = ["192.0.2.1 - 203.0.113.9 - -", "192.0.2.1 - 203.0.113.9 - dana"];
+    assert_eq!(clients(&starts[..1]), ["192.0.2.1 203.0.113.9"]);
+    assert_eq!(clients(&starts), ["192.0.2.1 203.0.113.9"; 2]);
+    // Here the second can only be a user's name.
+    assert_eq!(clients(&[starts[0], starts[1], "192.0.2.1 - -"]), ["192.0.2.1"; 3]);
+    assert_eq!(clients(&[starts[1]; 3]), ["192.0.2.1"; 3]);
+}
+
+#[test]
+fn a_users_name_plants_no_client_where_that_is_named_or_has_an_ident() {
+    for (client, ident) in [("pc.example", "-"), ("203.0.113.9", "dana")] {
+        assert_eq!(clients(&[&format!("{client} {ident} 192.0.2.200 - dana")]), [client]);
+    }
+    for (client, ident) in
+        [("pc.example", "-"), ("localhost", "-"), ("203.0.113.9", "dana"), ("pc.example", "dana")]
+    {
+        for user in [
+            "192.0.2.200 - dana",
+            "192.0.2.200 - -",
+            "192.0.2.200 a b",
+            "a=b 192.0.2.200 - -",
+            "- a",
+            "Dana Doe",
+        ] {
+            for before in ["", "a.example:443 ", "2026-03-01 10:07:01,120 INFO "] {
+                let [planted, usual] = [user, "-"].map(|user| format!("{before}{client} {ident} {user}"));
+                assert_eq!(clients(&[&planted, &usual]), [client; 2], "{planted}");
+            }
+        }
+    }
+    // Its file shows no ident, so this may be a line of another layout.
+    assert_eq!(clients(&["192.0.2.1 - -", "203.0.113.9 dana 192.0.2.200 - -"])[1], "203.0.113.9 192.0.2.200");
+}
+
+#[test]
+fn a_host_before_the_client_is_not_the_client() {
+    let (plain, after_host) = ("203.0.113.9 - -", "a.example - 203.0.113.9 - dana");
+    for starts in [
+        &["a.example - 203.0.113.9 - -"][..],
+        &[after_host; 2],
+        &[plain, after_host, "a.example 203.0.113.9 - -", "192.0.2.1 192.0.2.2 203.0.113.9 - -"],
+        &["192.0.2.1, 192.0.2.2 203.0.113.9 - -", "- 203.0.113.9 - a, b", "192.0.2.1 203.0.113.9 - -"],
+    ] {
+        assert_eq!(clients(starts), vec!["203.0.113.9"; starts.len()], "{starts:?}");
+    }
+}
+
+#[test]
+fn a_quoted_line_end_stays_in_its_row_in_a_table_with_no_header() {
     let row = |query| {
         format!("2026-03-01 10:07:00.123 UTC,\"bob\",\"db\",12,LOG,\"statement: {query}\",,,\"psql\"\n")
     };
     assert_eq!(read(row("select\n1") + &row("select 2")).records.len(), 2);
+    assert_eq!(read(row("select a,\r\n\n \"\"b\"\"")).records.len(), 1);
+    let late = row("select a, b").repeat(900) + &row("select\n2019-01-01 00:00:00");
+    assert_eq!(times(&late), [Some(time("2026-03-01T10:07:00.123")); 901]);
+    let stray =
+        format!("{}192.0.2.1,\"a,1\n192.0.2.2,b\",2\n192.0.2.3,\"a\n\",3,4\n", "192.0.2.1,a,1\n".repeat(40));
+    assert_eq!(read(stray).records.len(), 44);
 }

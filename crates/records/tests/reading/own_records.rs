@@ -210,6 +210,7 @@ fn table_part(random: &mut StdRng) -> String {
         "2026-03-01 10:07,ann,1",
         "1,\"a",
         "2,b\",3",
+        "2026-03-01 10:07,\"a\nb\",1",
         r#"1,"a\"",2"#,
     ];
     format!("{}\n", pick(random, &rows))

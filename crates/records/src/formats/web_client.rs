@@ -1,0 +1,138 @@
+//! Which of the words before a request's time is its client.
+//!
+//! The user's name is the client's own text, and may look like a further client. But it can only add words, so the
+//! shortest of a file's first lines shows the layout.
+
+use serde::{Deserialize, Serialize};
+
+/// `[vhost] [forwarded, ...] client ident user`
+#[derive(Clone, Copy)]
+pub(super) struct Parts<'a> {
+    pub before: &'a [u8],
+    pub client: &'a [u8],
+    pub ident: &'a [u8],
+    pub user: &'a [u8],
+}
+
+impl<'a> Parts<'a> {
+    /// For a line on its own: the first address, or else word, before a lone dash.
+    #[inline]
+    pub fn at_dash(text: &'a [u8]) -> Option<Self> {
+        let all = || {
+            let dashes = memchr::memchr_iter(b'-', text)
+                .filter(|&at| at > 1 && text[at - 1] == b' ' && text.get(at + 1) == Some(&b' '));
+            dashes.map(|at| {
+                let (before, client) = split_last_word(&text[..at - 1]).unwrap_or((&[], &text[..at - 1]));
+                Self { before, client, ident: &text[at..=at], user: &text[at + 2..] }
+            })
+        };
+        all().find(|it| is_address(it.client)).or_else(|| all().find(|it| it.client != b"-"))
+    }
+
+    fn after(words_before: usize, text: &'a [u8]) -> Option<Self> {
+        let (client, ident) = (words(text).nth(words_before)?, words(text).nth(words_before + 1)?);
+        let start = |word: &[u8]| word.as_ptr().addr() - text.as_ptr().addr();
+        let user = text.get(start(ident) + ident.len() + 1..)?;
+        Some(Self { before: text[..start(client)].trim_ascii_end(), client, ident, user })
+    }
+
+    fn words_before(self) -> usize {
+        words(self.before).filter(|word| !word.ends_with(b",")).count()
+    }
+
+    fn is_usual(self) -> bool {
+        self.ident == b"-" && is_address(self.client)
+    }
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct ClientPlace {
+    words_before: usize,
+    shown: Shown,
+}
+
+/// What the shortest lines have there.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+enum Shown {
+    OnlyAddresses,
+    NamesOrIdents,
+    /// The file has one request, and its user may be any number of words.
+    Nothing,
+}
+
+impl ClientPlace {
+    /// From what stands before the time in each request.
+    pub fn learn<'a>(texts: impl Iterator<Item = &'a [u8]>) -> Option<Self> {
+        let texts = Vec::from_iter(texts.filter(|text| words(text).count() >= 3));
+        let most = |text: &&[u8]| words(text).count() - 3;
+        let has_anonymous = texts.iter().any(|text| text.ends_with(b" -"));
+        if texts.len() == 1 && !has_anonymous {
+            return Some(Self { words_before: 0, shown: Shown::Nothing });
+        }
+        let likely = |text: &&[u8]| {
+            let by_dash = Parts::at_dash(text).filter(|_| !has_anonymous);
+            by_dash.map_or(most(text), |parts| parts.words_before().min(most(text)))
+        };
+        let words_before = texts.iter().map(likely).min()?;
+        let mut shortest = texts.iter().filter(|text| likely(text) == words_before);
+        let is_usual = shortest.all(|text| Parts::after(words_before, text).is_some_and(Parts::is_usual));
+        Some(Self { words_before, shown: if is_usual { Shown::OnlyAddresses } else { Shown::NamesOrIdents } })
+    }
+
+    /// None if the line is to be read on its own, which gives `alone`. Where the file cannot tell two readings apart,
+    /// it also gives the earlier one's client, so that neither address is hidden.
+    #[inline]
+    pub fn parts<'a>(
+        self,
+        text: &'a [u8],
+        alone: Option<Parts<'a>>,
+    ) -> Option<(Parts<'a>, Option<&'a [u8]>)> {
+        let found_after = alone.map(Parts::words_before);
+        (found_after != Some(self.words_before)).then_some(())?;
+        let placed = Parts::after(self.words_before, text)?;
+        if let Some(alone) = alone.filter(|_| found_after < Some(self.words_before)) {
+            let follows_dash = placed.before.len() == text.len() - alone.user.len() - 1;
+            return (alone.is_usual() && placed.is_usual() && follows_dash)
+                .then_some((Parts { before: alone.before, ..placed }, Some(alone.client)));
+        }
+        let is_by_address = is_address(placed.client);
+        (!is_address(placed.ident) && !crate::time::is_level(placed.ident)).then_some(())?;
+        match self.shown {
+            Shown::NamesOrIdents => (is_by_address || is_host_name(placed.client)).then_some((placed, None)),
+            Shown::Nothing => {
+                let is_by_name =
+                    placed.ident == b"-" && placed.client.contains(&b'.') && is_host_name(placed.client);
+                (is_by_address || is_by_name).then_some((placed, None))
+            }
+            Shown::OnlyAddresses => is_by_address.then(|| match alone.filter(|it| it.is_usual()) {
+                Some(alone) => (alone, Some(placed.client)),
+                None => (placed, None),
+            }),
+        }
+    }
+}
+
+/// A list of forwarded addresses counts as its last.
+fn words(text: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let is_last = move |word: &[u8]| word.as_ptr_range().end == text.as_ptr_range().end;
+    text.split(|&byte| byte == b' ')
+        .filter(move |word| !word.is_empty() && (!word.ends_with(b",") || is_last(word)))
+}
+
+#[inline]
+pub(super) fn is_address(word: &[u8]) -> bool {
+    let is_clock = matches!(word, [_, _, b':', _, _, b':', _, _] | [_, _, b':', _, _, b':', _, _, b'.', ..]);
+    !is_clock
+        && word.iter().any(|byte| b".:".contains(byte))
+        && word.iter().all(|byte| byte.is_ascii_hexdigit() || b".:".contains(byte))
+}
+
+fn is_host_name(word: &[u8]) -> bool {
+    word.iter().any(u8::is_ascii_alphabetic)
+        && word.iter().all(|byte| byte.is_ascii_alphanumeric() || b".-_".contains(byte))
+}
+
+#[inline]
+pub(super) fn split_last_word(text: &[u8]) -> Option<(&[u8], &[u8])> {
+    text.iter().rposition(|&byte| byte == b' ').map(|space| (&text[..space], &text[space + 1..]))
+}
