@@ -15,3 +15,4 @@ between are no readings. Mail's encoded words and URL Defense nested over eight 
 **Test.** `one_value_cannot_use_up_anothers_decoding`, `a_record_says_when_decoding_met_a_limit` and
 `text_is_found_under_any_number_of_layers` in `records/tests/reading/own_fields.rs`, and
 `any_number_of_layers_is_read_in_linear_time` in `client_text.rs`.
+Open: `known_issue_decoding_limits_are_silent`.

@@ -19,3 +19,5 @@ Gurmukhi and the lines of boxes.
 **Left.** zstd after text, other code pages, and text after a file's last gzip member are reported but not read.
 
 **Test.** `records/tests/reading/appended.rs`, and `a_byte_that_is_no_utf8_is_also_read_as_windows_1252` in `own_fields.rs`.
+Open: `known_issue_encoding_changes_in_file`. No rule tells one code page from another, and a message that held a small zstd frame
+could expand until its whole file is refused.

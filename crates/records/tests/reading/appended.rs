@@ -6,7 +6,7 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 use spoor_records::text_of;
 
-use crate::harness::{Reading, gzip, read};
+use crate::harness::{Reading, gzip, read, zstd};
 use crate::properties::{compress, for_seeds, pick, reading};
 
 const EARLY: &str = "2026-03-01 09:00:00 backup step done\r\n";
@@ -124,4 +124,12 @@ fn a_mixed_log_has_one_text_however_it_is_read_and_however_it_grows() {
         let file = if random.random_bool(0.3) { compress(random, &file) } else { file };
         assert_eq!(reading(random).run(&file).unwrap().raws(), read(text).raws());
     });
+}
+
+#[test]
+#[ignore = "known issue: zstd after plain text, and a code page other than Windows-1252, are reported but not read"]
+fn known_issue_encoding_changes_in_file() {
+    let (early, russian) = (EARLY.repeat(60), encoding_rs::WINDOWS_1251.encode("user=Иван\n").0);
+    assert_reads_as(&[early.as_bytes(), &zstd(EARLY.repeat(9).as_bytes())].concat(), &EARLY.repeat(69));
+    assert_reads_as(&russian, "user=Иван\n");
 }

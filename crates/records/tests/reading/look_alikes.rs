@@ -250,3 +250,9 @@ fn a_quoted_line_end_stays_in_its_row_in_a_table_with_no_header() {
         format!("{}192.0.2.1,\"a,1\n192.0.2.2,b\",2\n192.0.2.3,\"a\n\",3,4\n", "192.0.2.1,a,1\n".repeat(40));
     assert_eq!(read(stray).records.len(), 44);
 }
+
+#[test]
+#[ignore = "known issue: a client that writes all of a file's first requests can still plant client_ip"]
+fn known_issue_user_name_plants_client() {
+    assert_eq!(clients(&["pc.example - 192.0.2.200 - -"]), ["pc.example"]);
+}

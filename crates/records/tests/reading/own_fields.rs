@@ -223,3 +223,12 @@ fn text_is_found_under_any_number_of_layers() {
     }
     assert!(says(&format!("go=evil{}u002eexample", r"\".repeat(1 << 11)), "go", "evil.example"));
 }
+
+#[test]
+#[ignore = "known issue: mail's encoded words nested nine deep are reported, but their text is not found"]
+fn known_issue_decoding_limits_are_silent() {
+    let wrap = |text: String, _| format!("=?utf-8?Q?{}?=", text.replace('=', "=3D").replace('?', "=3F"));
+    let nested =
+        |layers| format!(r#"{{"subject":"{}"}}"#, (1..layers).fold("=?utf-8?Q?a=2Eb?=".into(), wrap));
+    assert_eq!([8, 9].map(|layers| says(&nested(layers), "subject", "a.b")), [true; 2]);
+}
