@@ -120,14 +120,16 @@ impl Correlator {
         self.oldest_batch = self.oldest_batch.into_iter().chain(event.line.in_batch()).min();
         let state = self.rules.entry(rule).or_default();
         state.shape = shape;
-        let bare_bytes = weight::bare_bytes(&group);
+        let (bare_bytes, mut grown) = (weight::bare_bytes(&group), 0);
         let group = state.groups.entry(group).or_insert_with(|| {
-            self.grown += bare_bytes;
+            grown += bare_bytes;
             group::Group::default()
         });
         let room = group.events.capacity();
         group.push(Event { input, value, exact, is_time_guessed, ..event });
-        self.grown += (group.events.capacity() - room) * size_of::<Event>();
+        grown += (group.events.capacity() - room) * size_of::<Event>();
+        state.unjudged_bytes += grown;
+        self.grown += grown;
     }
 
     /// What the windows take in memory. It takes a pass over them.
@@ -253,6 +255,7 @@ impl Correlator {
         let mut verdicts = Vec::new();
         let mut inputs = BTreeMap::<&str, Inputs>::new();
         let links: usize = rules.counting_in_order().map(|(_, _, output)| output.feeds.len()).sum();
+        let room = PASSED_ON_BYTES.div_ceil(links.max(1));
         (self.grown, self.is_unfinished) = (0, false);
         for (rule, counting, output) in rules.counting_in_order() {
             let info = rule.info();
@@ -273,10 +276,14 @@ impl Correlator {
                     is_enabled: rule.is_enabled(),
                     sources: self.sources.as_ref(),
                     input_spans: &rules.input_spans(rule),
-                    room: PASSED_ON_BYTES.div_ceil(links.max(1)),
+                    room,
                 })
             };
-            let found = self.rules.get_mut(&info.id).map(judge).unwrap_or_default();
+            // On part of its inputs it might raise a historical alert that the rest would have made live.
+            // So it waits for them all while it has room, since only what is judged can be freed or spilled.
+            let waits =
+                |state: &RuleState| is_unfinished && state.unjudged_bytes < 2 * room * counting.inputs.len();
+            let found = self.rules.get_mut(&info.id).filter(|it| !waits(it)).map(judge).unwrap_or_default();
             self.is_unfinished |= found.is_unfinished;
             let evicted = self.rules.get(&info.id).filter(|it| it.overflow > 0);
             let lacks = missing.iter().chain(evicted.iter().flat_map(|it| &it.forgotten.summary));

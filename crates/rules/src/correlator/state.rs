@@ -27,6 +27,9 @@ pub struct RuleState {
     pub overflow: u64,
     /// Verdicts that were not given, since matches may have been missing.
     pub doubted: u64,
+    /// What its groups have grown by since it was last judged.
+    #[serde(skip)]
+    pub unjudged_bytes: usize,
 }
 
 /// How one rule is judged in one round.
@@ -64,6 +67,7 @@ impl RuleState {
         let &Session { rule, output, complete_at: now, missing, mut room, .. } = session;
         let most_fields = output.feeds.iter().map(|feed| feed.group_by.len()).max();
         let mut findings = Findings::default();
+        self.unjudged_bytes = 0;
         self.spilled.want_due(now);
         self.due = self.spilled.due();
         for (key, group) in &mut self.groups {

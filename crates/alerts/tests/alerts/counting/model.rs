@@ -277,20 +277,25 @@ fn seeds() -> Range<u64> {
     from.parse().unwrap()..to.parse().unwrap()
 }
 
-fn try_seeds(spills: bool) {
+fn try_seeds(seeds: Range<u64>, spills: bool) {
     let run = |seed| {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
         runtime.unwrap().block_on(try_seed(seed, spills))
     };
-    assert!(seeds().map(run).sum::<usize>() >= seeds().count());
+    assert!(seeds.clone().map(run).sum::<usize>() >= seeds.count());
 }
 
 #[test]
 fn every_alert_is_true_and_every_window_that_is_met_has_one() {
-    try_seeds(false);
+    try_seeds(seeds(), false);
 }
 
 #[test]
 fn the_same_holds_for_groups_that_are_spilled() {
-    try_seeds(true);
+    try_seeds(seeds(), true);
+}
+
+#[test]
+fn a_sequence_is_not_judged_while_its_inner_rule_waits_for_a_page() {
+    try_seeds(70_098..70_099, true);
 }

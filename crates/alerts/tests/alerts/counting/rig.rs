@@ -21,6 +21,7 @@ pub struct Rig {
     pub node: Node,
     duties: Alerts,
     files: usize,
+    lost_pages: Vec<ObjectId>,
 }
 
 impl Rig {
@@ -32,7 +33,7 @@ impl Rig {
         let mut cluster = Cluster::new(seed);
         configure(&mut cluster.config);
         let node = cluster.start("a").await;
-        let rig = Self { duties: node.alerts.clone(), cluster, node, files: 0 };
+        let rig = Self { duties: node.alerts.clone(), cluster, node, files: 0, lost_pages: Vec::new() };
         assert!(rig.save(rules).await, "{rules}");
         rig
     }
@@ -80,8 +81,9 @@ impl Rig {
         snapshot.register("counting-pages").map(|register| register.blobs.to_vec()).unwrap_or_default()
     }
 
-    pub async fn lose_a_page(&self) {
-        if let Some(page) = self.pages().await.first() {
+    pub async fn lose_a_page(&mut self) {
+        if let Some(page) = self.pages().await.into_iter().find(|page| !self.lost_pages.contains(page)) {
+            self.lost_pages.push(page);
             self.cluster.damage(&page.key(ObjectKind::Blob), |_| None).await;
         }
     }
