@@ -227,8 +227,10 @@ impl Scatter {
         let cause = match news {
             News::Pulse { spent, progressed } => {
                 (slice.attempts[index].spent, slice.attempts[index].was_heard) = (spent, true);
-                self.watch.pulsed(slice_id, attempt_id, progressed);
-                return self.vitals.note_progress(progressed);
+                if spent.store_requests > 0 {
+                    self.watch.reached(slice_id, attempt_id, spent.index_bytes + spent.raw_bytes);
+                }
+                return self.vitals.note_progress(self.watch.pulsed(slice_id, attempt_id, progressed));
             }
             News::Done { outcome, spent, workers } => {
                 slice.attempts[index].spent = spent;

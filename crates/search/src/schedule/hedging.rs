@@ -3,6 +3,7 @@
 //! Time is counted in the caller's ticks, not read from a clock. A parent that was itself paused, starved or
 //! held up by a slow reader therefore never blames its children for the time it did not watch them.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -10,6 +11,8 @@ use std::time::Duration;
 pub const PULSE: Duration = Duration::from_millis(100);
 const LEAST_SILENCE: Duration = PULSE.saturating_mul(4);
 const LEAST_STALL: Duration = PULSE.saturating_mul(3);
+/// An attempt that has not been heard for this long may be dead, so another may need to repeat all its work.
+const TAKEN_FOR_ALIVE: Duration = Duration::from_secs(2);
 const MOST_EARNED_PAUSE: Duration = Duration::from_millis(1500);
 /// Below this a hedge cannot win, since it has to make the same store requests.
 const LEAST_AGE: Duration = Duration::from_millis(80);
@@ -77,6 +80,9 @@ struct Slice {
     /// The work of each of its workers, in any unit.
     weight: u64,
     progressed: Duration,
+    /// From when the patience counts. Unlike `progressed`, a hedge that only repeats a stalled attempt's first steps
+    /// does not renew it.
+    advanced: Duration,
     attempts: Vec<Attempt>,
 }
 
@@ -85,6 +91,8 @@ struct Attempt {
     started: Duration,
     heard: Duration,
     progressed: Duration,
+    /// The bytes that it has read, once it has begun.
+    reach: Option<u64>,
 }
 
 impl Watch {
@@ -107,26 +115,48 @@ impl Watch {
     pub fn add(&mut self, slice: SliceId, kind: Kind, weight: u64) {
         self.total.launched += 1;
         self.by_kind.entry(kind).or_default().launched += 1;
-        self.slices.insert(slice, Slice { kind, weight, progressed: self.now, attempts: Vec::new() });
+        self.slices.insert(
+            slice,
+            Slice { kind, weight, progressed: self.now, advanced: self.now, attempts: Vec::new() },
+        );
     }
 
     pub fn started(&mut self, slice: SliceId, id: AttemptId) {
         let now = self.now;
         if let Some(slice) = self.slices.get_mut(&slice) {
-            slice.attempts.push(Attempt { id, started: now, heard: now, progressed: now });
+            slice.attempts.push(Attempt { id, started: now, heard: now, progressed: now, reach: None });
         }
     }
 
-    pub fn pulsed(&mut self, slice: SliceId, attempt: AttemptId, progressed: bool) {
-        let Some(slice) = self.slices.get_mut(&slice) else { return };
-        let Some(attempt) = slice.attempts.iter_mut().find(|known| known.id == attempt) else { return };
+    /// Notes how many bytes an attempt that has begun has read.
+    pub fn reached(&mut self, slice: SliceId, attempt: AttemptId, bytes: u64) {
+        let attempts = self.slices.get_mut(&slice).into_iter().flat_map(|slice| &mut slice.attempts);
+        attempts.filter(|known| known.id == attempt).for_each(|known| known.reach = Some(bytes));
+    }
+
+    /// Whether this is progress that puts off giving the slice up.
+    pub fn pulsed(&mut self, slice: SliceId, attempt: AttemptId, progressed: bool) -> bool {
+        let Some(slice) = self.slices.get_mut(&slice) else { return false };
+        let alive =
+            slice.attempts.iter().filter(|it| it.id == attempt || self.now - it.heard < TAKEN_FOR_ALIVE);
+        let furthest = alive.max_by_key(|it| (it.reach, Reverse(it.id)));
+        let leads = furthest.is_some_and(|it| it.id == attempt || it.reach.is_none());
+        let Some(attempt) = slice.attempts.iter_mut().find(|known| known.id == attempt) else { return false };
         self.pulse_gaps.push(self.now - attempt.heard);
         attempt.heard = self.now;
-        if progressed {
-            self.progress_gaps.push(self.now - attempt.progressed);
-            attempt.progressed = self.now;
-            slice.progressed = self.now;
+        if !progressed {
+            return false;
         }
+        let gap = self.now - std::mem::replace(&mut attempt.progressed, self.now);
+        self.progress_gaps.push(gap);
+        slice.progressed = self.now;
+        if leads {
+            slice.advanced = self.now;
+        } else if attempt.reach.is_some() {
+            // It may get past the other, so the time that it spends catching up does not count.
+            slice.advanced = self.now.min(slice.advanced + gap.min(MOST_EARNED_PAUSE));
+        }
+        leads
     }
 
     pub fn failed(&mut self, slice: SliceId, attempt: AttemptId) {
@@ -160,7 +190,7 @@ impl Watch {
         let mut actions = Vec::new();
         let mut stragglers = Vec::new();
         for (&id, slice) in &self.slices {
-            if self.now - slice.progressed >= self.patience {
+            if self.now - slice.advanced >= self.patience {
                 actions.push(Action::GiveUp(id));
                 continue;
             }

@@ -6,7 +6,7 @@ use object_store::ObjectStoreExt;
 use serde_json::json;
 use spoor_catalog::Command;
 use spoor_search::*;
-use spoor_store::testing::Faults;
+use spoor_store::testing::{Broken, Faults, Verb};
 use tokio::time::sleep;
 
 use crate::answers::mixed;
@@ -399,5 +399,23 @@ async fn a_node_that_is_cut_off_does_not_try_its_peers_one_by_one() {
         let answer = rig.search(SearchRequest { tuning, ..request(BUSY) }).await;
         answer.assert_exact(&busy(&rig));
         assert!(answer.summary.stats.elapsed_seconds < 5.0, "{:?}", answer.summary.stats);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn hedges_that_only_repeat_the_first_reads_do_not_renew_the_patience() {
+    for rig in [Rig::new(4).await, Rig::with_own_reads(4).await, Rig::with_own_reads(1).await].iter_mut() {
+        rig.publish(vec![vec![file(0, 4, 0..1000)]]).await;
+        sleep(Duration::from_secs(1)).await;
+        let logs_hang = Broken { verb: Verb::Get, keys: "auth/", after: Duration::from_secs(3_600) };
+        // Slow enough that reading the index shows as progress.
+        let stall = Duration::from_millis(60);
+        rig.faulty.set_faults(Faults { broken: Some(logs_hang), stall_rate: 1.0, stall, ..Faults::s3() });
+        for at_once in [1, 40] {
+            for answer in futures::future::join_all((0..at_once).map(|_| rig.search(request(BUSY)))).await {
+                answer.assert_honestly_partial(&busy(rig));
+                assert!(answer.summary.stats.elapsed_seconds < 36.0, "{at_once}: {:?}", answer.summary.stats);
+            }
+        }
     }
 }

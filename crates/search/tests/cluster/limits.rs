@@ -110,3 +110,11 @@ async fn a_query_is_listed_and_cancelled_from_another_node_by_its_owner() {
     assert!(states(&rig).await.is_empty() && rig.nodes[2].searcher.metrics().queries_running == 0);
     assert!(matches!(events.collect::<Vec<_>>().await.pop(), Some(Event::Error { .. })));
 }
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known issue: slices that are under way read past the scan limit"]
+async fn known_issue_slice_reads_past_the_scan_limit() {
+    let rig = cluster(1, Config::default()).await;
+    let answer = rig.search(SearchRequest { max_scan_bytes: Some(1_000), ..request("10.0.1.7") }).await;
+    assert!(answer.summary.stats.scanned_bytes <= 1_000, "{:?}", answer.summary.stats);
+}
