@@ -253,3 +253,14 @@ async fn notifications_and_alerts_tell_a_limited_token_of_nothing_else() {
     let alerts = ask(&limited, "GET /api/v1/alerts", Value::Null).await;
     assert!(alerts.contains("evil") && !alerts.contains("hr-oncall"), "{alerts}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_name_that_is_not_text_is_refused_in_json() {
+    let site = crate::stored::Site::new().await;
+    let cluster = site.start().await;
+    for call in ["GET /api/v1/rules/%FF", "DELETE /api/v1/tokens/%FF", "POST /api/v1/sources/a%C3/reindex"] {
+        let (status, reply) = request(cluster.client(0).url(), None, call, json!({})).await;
+        let reply: Value = serde_json::from_str(&reply).unwrap();
+        assert!(status == 400 && reply["error"].is_string(), "{call}: {status} {reply}");
+    }
+}

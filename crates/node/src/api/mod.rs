@@ -19,9 +19,10 @@ mod tokens;
 use std::sync::Arc;
 
 use axum::Router;
-use axum::extract::State;
+use axum::extract::rejection::RawPathParamsRejection;
+use axum::extract::{RawPathParams, Request, State};
 use axum::http::{HeaderValue, StatusCode, header};
-use axum::middleware::{from_fn_with_state, map_response};
+use axum::middleware::{from_fn_with_state, map_request, map_response};
 use axum::response::Response;
 use axum::routing::{delete, get, post};
 
@@ -82,7 +83,7 @@ pub(crate) fn router(node: Arc<Node>) -> Router {
             get(async || ([(header::CONTENT_TYPE, "application/json")], include_str!("openapi.json"))),
         );
     Router::new()
-        .nest("/api/v1", api)
+        .nest("/api/v1", api.route_layer(map_request(refuse_unreadable_names)))
         .route("/metrics", get(metrics::metrics).route_layer(reads))
         .route("/healthz", get(async || "ok\n"))
         .route("/readyz", get(status::ready))
@@ -93,6 +94,14 @@ pub(crate) fn router(node: Arc<Node>) -> Router {
         })
         .layer(map_response(keep_inert))
         .with_state(node)
+}
+
+/// The framework's own refusal is not JSON.
+async fn refuse_unreadable_names(
+    names: Result<RawPathParams, RawPathParamsRejection>,
+    request: Request,
+) -> Result<Request, ApiError> {
+    names.map(|_| request).map_err(|refusal| ApiError::invalid(refusal.body_text()))
 }
 
 /// Responses hold log text, which no browser may run, guess a type for, frame or cache.
