@@ -53,6 +53,9 @@ pub struct Outages {
     mended: BTreeMap<Outage, Option<Instant>>,
     /// Since when each node has been paused or cut off from its peers.
     unheard: BTreeMap<String, Instant>,
+    /// Since when each node has not known of the leader, as one that cannot read the store may not.
+    unaware: BTreeMap<String, Instant>,
+    leader: Option<String>,
     /// When each was heard again after its pins had lapsed.
     lapsed: BTreeMap<String, Instant>,
 }
@@ -64,6 +67,17 @@ impl Outages {
 
     pub fn silence(&mut self, node: &str) {
         self.unheard.entry(node.into()).or_insert_with(Instant::now);
+    }
+
+    pub fn took_over(&mut self, leader: &str, nodes: impl Iterator<Item = String>) {
+        self.leader = Some(leader.into());
+        nodes.for_each(|node| _ = self.unaware.entry(node).or_insert_with(Instant::now));
+    }
+
+    pub fn follows(&mut self, node: &str, leader: Option<String>) {
+        if leader == self.leader && self.unaware.remove(node).is_some_and(has_lapsed) {
+            self.lapsed.insert(node.into(), Instant::now());
+        }
     }
 
     pub fn end_all(&mut self) {
@@ -79,7 +93,7 @@ impl Outages {
     }
 
     fn has_lost_pins(&self, node: &str, since: Instant) -> bool {
-        self.unheard.get(node).is_some_and(|from| has_lapsed(*from))
+        [&self.unheard, &self.unaware].iter().any(|since| since.get(node).is_some_and(|it| has_lapsed(*it)))
             || self.lapsed.get(node).is_some_and(|until| since <= *until)
     }
 

@@ -73,11 +73,20 @@ async fn follow(world: &World, node: &Node) {
                 let verdict = world.history.lock().check_agreement(&node.catalog.latest());
                 world.judge(verdict);
             }
-            _ = leaders.changed() => if node.catalog.is_leader() {
-                world.note("takeovers", &node.catalog.me().address);
-            }
+            _ = leaders.changed() => note_leader(world, node),
         }
     }
+}
+
+fn note_leader(world: &World, node: &Node) {
+    let me = &node.catalog.me().address;
+    if node.catalog.is_leader() {
+        world.note("takeovers", me);
+        let others = world.alive().into_iter().filter_map(|machine| machine.node.borrow().clone());
+        let unaware = others.filter(|other| other.catalog.leader().as_ref() != Some(me));
+        world.outages.lock().took_over(me, unaware.map(|other| other.catalog.me().address.clone()));
+    }
+    world.outages.lock().follows(me, node.catalog.leader());
 }
 
 /// Reads the index as a slow search would, and sees what no answer shows: the commits behind the lines.
