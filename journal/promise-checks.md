@@ -384,3 +384,49 @@ It now allows a cut at the end of any upload, and none before one that is known 
 
 Not run: `storm`, `outage`, `sleep`, `aging`, large merges and 36 nodes. The search that a cut-off leader once held did not recur in the last two checks.
 The judge accepts refusals while faults last. Among those, a node whose open connections fell silent refused searches for up to 22 s after the fault, probably until the store client's 30 s ran out.
+
+## The sets that had been left out, at 076700a
+
+The same checker and patch, run by a model that had written none of the product. Four clusters ran at once beside other builds, at a load of 40 to 170 on 32 cores.
+
+| Run | Seed | Checks | Violations | What they were |
+|---|--:|--:|--:|---|
+| `storm --scale-down 500 --directories` | 910100 | 193,316 | 0 | |
+| `outage` | 910101 | 220,691 | 1 | The judge wants half of the requests answered, and the store was out for 530 of 580 s. Its waits showed finding 2 |
+| `sleep` | 910102 | 477,592 | 0 | |
+| `aging` | 910103 | 7 | 0 | |
+| `store --directories --wide 12000` | 910104 | 261,264 | 0 | The judge caught all 43 changes to this history. A first recording was lost to a full disk |
+| `--bulk 48` | 910105 | 82,843 | 0 | |
+| `stops --directory-index --directories` | 910106 | 175,999 | 1 | An answer took 30 s on a busy machine, see below |
+| `--nodes 36` | 910107 | 148,965 | 0 | It had time for four faults |
+| The 13 usual runs | 910130 on | 1,396,183 | 10 | 1 from finding 1, 6 from finding 3, and 3 from a denied file, see below |
+
+1. **Indexing again counted a line twice** (P36, P40). A log that ends in half a line for 30 s has it judged and counted. Ending the line does not count it again, but a later
+   `source reindex` does, so three lines raised a live alert at a threshold of four. The run met it under a wrong clock. It also happens with right clocks, and after 1800ce1.
+2. **A search did not end after 30 s without progress** (P60). With every read of logs hanging, a hunt for one line took 69 s on an idle cluster. Under load 574 answers took 45 to 320 s.
+   Each hedge reads the index again, and that counted as its slice's progress. The judge does not time answers while all nodes have a fault.
+3. **A node that was cut off gave no lag for a new source** (P51), or one that was 11 s above the source's age. A right number exists: the source was added after the node
+   last confirmed a snapshot without it. So the judge was right to refuse `null`. A directed case passes with 0ac773f.
+4. **A status that said `current` left out a source** that had been added 9 s before, just after a change of leader (P49). We saw it once, in reading a history; the judge did not object.
+5. **A query read past its scan limit** (P88): `ADDRESS | sort f | limit 3` read 29 MB under limits of 1 byte to 10 MB.
+6. **Two lapses of the API** (P102). A path with `%FF` was refused in plain text, and `openapi.json` lacked `files_duplicate`.
+
+**The slow answer is put down to the machine.** During that pause of the leader, queries that are mostly scans, which run at niceness 15, took 15 s at the median and used under 2 s of CPU. The 390 others took
+at most 3.7 s. Scans were as slow outside the fault, and processes waited for a core 85 to 92% of the time.
+
+**The judge does not know that a file can be lost before it is read.** In `refusals` a new file was denied and then deleted, so it stayed failed, as the manual says. Since 0ac773f that also holds for
+a file that is deleted while pending. In one `kills` run of that code, one such file gave 492 violations of "no sound file is blamed" and "/files tells the truth", and there were no others.
+These gaps are true. The judge was not changed.
+
+Directed scripts with real processes covered rows that the checker leaves out, in about 15,000 checks. They found 5 and 6, and nothing else.
+
+| Rows | How |
+|---|---|
+| P7, P14, P80, P82, P84, P92 to P94 | A queue, eight ways to compress, `sort`, encoded text, copies and dismissals, with 3,752 rules and 24 kills or pauses. Landing to webhook took at most 5.1 s |
+| P2, P3, P34, P36, P92, P93 | 90 sources with random rotations, deletions, dismissals and orders to index again, held to a model across kills |
+| P20, P42, P66 | Segments, rules, windows, alerts and catalog objects flipped, cut, zeroed or deleted |
+| P77, P79 | Upgrades from 0.2.0, from 698e884 and through both, with files in flight and kills. Then a changed key, and a lost one |
+| P4, P83, P85 | 200 real log files, plain and in zstd, against their record counts. 449 queries against a forced scan |
+| P15, P16, P33, P69, P72 to P74, P86 to P91, P95 to P100, P102 | A few cases each, on three nodes. Replies were held to `openapi.json` |
+
+Not checked: P70, P78, a year's logs for P81, a role's renewal in P96, and of P101 all but the page's content policy.
