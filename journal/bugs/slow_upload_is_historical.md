@@ -8,3 +8,7 @@
 wider margins page for more old files.
 
 **Test.** `known_issue_slow_upload_is_historical` in `indexer/src/discovery/baseline.rs`.
+
+**Why it stands.** An object that landed just after `source add` returned and one that landed just before can have the same key, date and ETag.
+Only a listing of that key before the return tells them apart, and a source of 730 million keys takes 810,000 requests to list. S3 lists
+uploads in parts that are under way, but not single ones.

@@ -98,7 +98,8 @@ impl Indexer {
         largest_lag(self.sources().iter().filter(|status| chosen(status.source)))
     }
 
-    fn sources(&self) -> Vec<SourceStatus> {
+    /// As this node last heard of them. It makes no request.
+    pub fn sources(&self) -> Vec<SourceStatus> {
         self.node.lag.sources(&self.node.catalog)
     }
 

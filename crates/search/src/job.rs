@@ -30,11 +30,19 @@ pub struct JobSource {
     pub time: TimeRange,
     /// Where it starts later, since a shorter retention once gave up more.
     pub floors: BTreeMap<SegmentId, Timestamp>,
+    /// Key prefixes and times whose lines another of the job's sources gives.
+    pub ceded: Vec<(String, TimeRange)>,
     /// Which of the job's filters applies.
     pub filter: usize,
 }
 
 impl JobSource {
+    /// Whether all that a file has of this time in a segment belongs to the answer.
+    pub fn gives(&self, segment: SegmentId, key: &str, time: TimeRange) -> bool {
+        self.time_in(segment).covers(time)
+            && !self.ceded.iter().any(|(prefix, ceded)| ceded.overlaps(time) && key.starts_with(prefix))
+    }
+
     pub fn time_in(&self, segment: SegmentId) -> TimeRange {
         let from = self.floors.get(&segment).copied().unwrap_or(Timestamp::MIN);
         self.time.intersect(TimeRange { from, to: Timestamp::MAX })
@@ -85,6 +93,11 @@ impl Goal {
 }
 
 impl Job {
+    /// Whether addresses may be. The index counts by source and time, and knows no keys.
+    pub fn is_counted_by_index(&self) -> bool {
+        self.sources.values().all(|source| source.ceded.is_empty())
+    }
+
     /// False only if no line of the block can be part of the answer.
     pub fn wants(&self, segment: SegmentId, block: &BlockInfo) -> bool {
         let in_range = self

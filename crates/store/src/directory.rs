@@ -11,8 +11,8 @@ use futures::stream::BoxStream;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{
-    CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
-    ObjectStoreExt, PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+    CopyOptions, Error, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload, ObjectMeta,
+    ObjectStore, ObjectStoreExt, PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
 
 use crate::OpenError;
@@ -50,6 +50,39 @@ impl Directory {
             }
             tokio::time::sleep(Duration::from_micros(rand::random_range(0..4000))).await;
         }
+    }
+
+    /// A log may be named like a staged file, which `LocalFileSystem` refuses to open.
+    async fn get_any(&self, location: &Path, options: GetOptions) -> Result<GetResult> {
+        let Some(name) = location.filename().filter(|name| is_staged(name)) else {
+            return self.0.get_opts(location, options).await;
+        };
+        let path = self.0.path_to_filesystem(&Path::parse(format!("{location}_"))?)?.with_file_name(name);
+        let location = location.clone();
+        let open = move || {
+            let explain = |cause: io::Error| match (cause.kind(), path.display().to_string()) {
+                (io::ErrorKind::NotFound, path) => Error::NotFound { path, source: cause.into() },
+                (io::ErrorKind::PermissionDenied, path) => {
+                    Error::PermissionDenied { path, source: cause.into() }
+                }
+                _ => Error::Generic { store: "directory", source: cause.into() },
+            };
+            let file = File::open(&path).map_err(explain)?;
+            let metadata = file.metadata().map_err(explain)?;
+            let meta = ObjectMeta {
+                location,
+                last_modified: metadata.modified().map_err(explain)?.into(),
+                size: metadata.len(),
+                e_tag: Some(directory_e_tag(&metadata).map_err(explain)?),
+                version: None,
+            };
+            options.check_preconditions(&meta)?;
+            let range = options.range.map_or(Ok(0..meta.size), |range| range.as_range(meta.size));
+            let range = range.map_err(|cause| explain(io::Error::other(cause)))?;
+            let (attributes, extensions) = Default::default();
+            Ok(GetResult { payload: GetResultPayload::File(file, path), meta, range, attributes, extensions })
+        };
+        tokio::task::spawn_blocking(open).await?
     }
 
     async fn check_version(&self, location: &Path, expected: &str) -> Result<()> {
@@ -175,9 +208,15 @@ pub fn is_staged(name: &str) -> bool {
 
 /// Programs write under such names and then rename, so reading them would show the same lines twice.
 pub fn is_draft(name: &str) -> bool {
-    name.starts_with('.')
-        || is_staged(name)
-        || [".tmp", ".part", ".partial", ".crdownload"].iter().any(|end| name.ends_with(end))
+    name.starts_with('.') || without_draft_suffix(name).is_some()
+}
+
+/// The name that such a file would be given.
+pub fn without_draft_suffix(name: &str) -> Option<&str> {
+    let staged = name.rsplit_once('#').filter(|_| is_staged(name)).map(|(stem, _)| stem);
+    staged.or_else(|| {
+        [".tmp", ".part", ".partial", ".crdownload"].iter().find_map(|end| name.strip_suffix(end))
+    })
 }
 
 impl fmt::Display for Directory {
@@ -209,15 +248,15 @@ impl ObjectStore for Directory {
     /// be searched. Whoever reads it verifies the block's checksum.
     async fn get_opts(&self, location: &Path, mut options: GetOptions) -> Result<GetResult> {
         let Some(expected) = options.if_match.take_if(|_| options.range.is_some()) else {
-            return self.0.get_opts(location, options).await;
+            return self.get_any(location, options).await;
         };
         let accepts = |meta: &ObjectMeta| {
             meta.e_tag.as_ref().is_some_and(|e_tag| *e_tag == expected || has_grown(&expected, e_tag))
         };
-        match self.0.get_opts(location, options).await {
+        match self.get_any(location, options).await {
             Ok(reply) if accepts(&reply.meta) => Ok(reply),
             // The range may lie past the end of another version.
-            Err(error) if accepts(&self.0.head(location).await?) => Err(error),
+            Err(error) if accepts(&self.get_any(location, GetOptions::default()).await?.meta) => Err(error),
             _ => Err(another_version(location)),
         }
     }

@@ -1,19 +1,21 @@
 //! An index in which an earlier release let the same files be added as several sources.
 
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
+use serde_json::{Value, json};
 use spoor_catalog::{Catalog, Command, Member};
-use spoor_lab::harness::Cluster;
-use spoor_model::{Environment, Timestamp};
+use spoor_lab::harness::{Cluster, wait_for};
+use spoor_model::{Clock, Environment, SystemClock, Timestamp};
 use spoor_net::Services;
 use spoor_net::memory::Network;
 
 use crate::{add_rules, setup};
 
-#[tokio::test(flavor = "multi_thread")]
-async fn each_line_is_found_and_alerts_once_and_each_source_still_answers_alone() {
-    let scratch = tempfile::tempdir().unwrap();
-    let (setup, logs) = (setup(scratch.path()), scratch.path().canonicalize().unwrap().join("logs"));
+/// `web` lies within `all`, which `again` repeats. Also gives their folder.
+async fn with_nested_sources(scratch: &Path) -> (Cluster, PathBuf) {
+    let (setup, logs) = (setup(scratch), scratch.canonicalize().unwrap().join("logs"));
     std::fs::create_dir_all(logs.join("web")).unwrap();
     std::fs::create_dir(&setup.index).unwrap();
     let (store, services) = (spoor_store::open(&setup.index).unwrap(), Services::default());
@@ -27,8 +29,13 @@ async fn each_line_is_found_and_alerts_once_and_each_source_still_answers_alone(
         catalog.commit(add).await.unwrap();
     }
     catalog.shut_down().await;
+    (Cluster::start(setup, 1).await.unwrap(), logs)
+}
 
-    let cluster = Cluster::start(setup, 1).await.unwrap();
+#[tokio::test(flavor = "multi_thread")]
+async fn each_line_is_found_and_alerts_once_and_each_source_still_answers_alone() {
+    let scratch = tempfile::tempdir().unwrap();
+    let (cluster, logs) = with_nested_sources(scratch.path()).await;
     add_rules(
         &cluster,
         "id: any\ntitle: t\nquery: evil\n---\nid: web\ntitle: t\nsources: [web]\nquery: evil\n",
@@ -49,4 +56,37 @@ async fn each_line_is_found_and_alerts_once_and_each_source_still_answers_alone(
 
     let refusal = cluster.run(&["token", "create", "t", "--role=reader", "--source=wbe"]).await.unwrap_err();
     assert!(refusal.to_string().contains("no source named `wbe`"), "{refusal}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_longer_retention_of_the_outer_source_hides_and_doubles_no_line_of_the_inner_one() {
+    let scratch = tempfile::tempdir().unwrap();
+    let (cluster, logs) = with_nested_sources(scratch.path()).await;
+    let run = async |args: &[&str]| cluster.run(args).await.unwrap();
+    let land = async |key: &str, ages: &[u32]| {
+        let time = |days| SystemClock.now().minus(Duration::from_hours(24) * days);
+        let line = |days: &u32| format!("{}\n", json!({ "time": time(*days), "ip": "10.0.0.1", "in": key }));
+        std::fs::write(logs.join(key), String::from_iter(ages.iter().map(line))).unwrap();
+        cluster.wait_until_indexed().await.unwrap();
+    };
+    let count = async |query: &str| cluster.client(0).search(query).await.unwrap().count().unwrap();
+    run(&["source", "remove", "again"]).await;
+    land("web/early.log", &[200, 50, 1]).await;
+    land("early.log", &[200, 50, 1]).await;
+    run(&["source", "set", "all", "--retention=30d"]).await;
+    run(&["source", "set", "web", "--retention=90d"]).await;
+    let has_expired = || async { Ok((count("* | count").await == 3).then_some(())) };
+    wait_for("the expiry", Duration::from_secs(120), has_expired).await.unwrap();
+
+    run(&["source", "set", "all", "--retention=365d"]).await;
+    land("web/late.log", &[200, 50, 1]).await;
+    land("late.log", &[200, 50, 1]).await;
+    assert_eq!(run(&["search", "10.0.0.1"]).await.lines().count(), 9);
+    assert_eq!(run(&["search", "in=web/early.log"]).await.lines().count(), 2);
+    assert_eq!([count("* | count").await, count("10.0.0.1 | count").await], [9, 9]);
+    let list = scratch.path().join("list");
+    std::fs::write(&list, "10.0.0.1\n").unwrap();
+    let swept = run(&["sweep", list.to_str().unwrap(), "-ojsonl"]).await;
+    let mut events = swept.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    assert!(events.any(|event| event["count"] == 9), "{swept}");
 }

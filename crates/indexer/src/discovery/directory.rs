@@ -13,6 +13,7 @@ use spoor_store::{directory_e_tag, is_draft, object_path};
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::drafts::is_log_all_the_same;
 use super::page::{ListedFile, Page};
 
 /// Whether a listing finds the file or folder at this path, which has no link in it, under its own name, or it is the index's.
@@ -52,6 +53,12 @@ struct Walk<'a> {
 impl Walker {
     pub fn new(root: PathBuf, index_area: Option<String>, is_listed: IsListed) -> Self {
         Self { root, index_area, is_listed, large_folders: Mutex::default() }
+    }
+
+    /// Whether a listing passes over the key for its name.
+    pub fn skips(&self, key: &str) -> bool {
+        let (folders, name) = key.rsplit_once('/').unwrap_or(("", key));
+        folders.split('/').any(is_draft) || is_skipped(&self.root.join(folders), name)
     }
 
     /// Whether the key leads through a link to what is indexed anyway.
@@ -135,7 +142,7 @@ impl Walker {
             let moved = link.and_then(Result::ok).map_or(moved, |link| moved.max(changed(&link)));
             let visited = if Some(&key) == self.index_area.as_ref() {
                 Ok(())
-            } else if is_draft(name.trim_end_matches('/')) || (is_linked && self.is_alias(&key)) {
+            } else if is_skipped(&folder, name) || (is_linked && self.is_alias(&key)) {
                 walk.skip(&key);
                 Ok(())
             } else if names.unusable.contains(name) {
@@ -222,6 +229,11 @@ impl Folders {
         self.unknown_from.as_deref().is_none_or(|unknown| prefix < unknown)
             && !fs::metadata(root.join(prefix)).is_ok_and(is_known)
     }
+}
+
+fn is_skipped(folder: &Path, name: &str) -> bool {
+    let name = name.trim_end_matches('/');
+    is_draft(name) && !is_log_all_the_same(&folder.join(name))
 }
 
 /// Baselines store these, so it must not change.

@@ -288,6 +288,11 @@ impl Discoverer {
             Event::Opened(Ok(reconciler)) => {
                 let ranges = Ranges::new(reconciler.page_files(), now);
                 self.listing = Some((Arc::new(reconciler), ranges));
+                // Those that an earlier discoverer offered, and were found stale before they could be looked at.
+                let stale = Vec::from_iter(self.pending.keys().iter().map(ToString::to_string));
+                if !stale.is_empty() {
+                    self.inspect(stale, Duration::ZERO, None);
+                }
                 for (order, reply) in std::mem::take(&mut self.early_orders) {
                     self.on_order(order, reply, now);
                 }

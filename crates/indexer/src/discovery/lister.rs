@@ -213,8 +213,7 @@ impl Lister {
     /// The file as it is now. `None` if there is none, or if listings leave it out.
     pub async fn file(&self, key: &str) -> Result<Option<ListedFile>, ReadError> {
         let path = object_path(key);
-        let left_out =
-            self.walker.as_ref().is_some_and(|walker| key.split('/').any(is_draft) || walker.is_alias(key));
+        let left_out = self.walker.as_ref().is_some_and(|walker| walker.skips(key) || walker.is_alias(key));
         let left_out = left_out || self.excluded.contain(key);
         if key.is_empty() || !is_addressable(key) || left_out || self.in_index_area(key) {
             return Ok(None);

@@ -4,6 +4,7 @@ mod absences;
 mod baseline;
 mod directory;
 mod discoverer;
+mod drafts;
 mod first_line;
 mod heirs;
 mod lister;

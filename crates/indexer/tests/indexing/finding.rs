@@ -325,13 +325,41 @@ async fn a_local_file_that_is_deleted_while_it_waits_is_a_gap_and_one_that_is_mo
     assert_eq!(failed_files(&cluster).await, ["deleted.log"]);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a finished log whose name looks like a draft is named in status, but never read"]
-async fn known_issue_skipped_names_are_not_read() {
-    let (cluster, folder) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
-    let mut log = fs::File::create(folder.path().join("switch#2")).unwrap();
-    writeln!(log, "x").unwrap();
+fn write_long_ago(path: &std::path::Path, text: &str) {
+    fs::write(path, text).unwrap();
+    let log = fs::File::options().write(true).open(path).unwrap();
     log.set_modified(SystemTime::now() - Duration::from_hours(1_000)).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_is_only_named_like_a_draft_is_read_and_alerts_once() {
+    let (cluster, folder) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
+    let path = |name: &str| folder.path().join(name);
+    cluster.add_rule("evil").await;
+    add_folder(&cluster, folder.path()).await;
+    let logs = [".audit.log", ".audit.log.1", "app.tmp", "stalled.log.part", "switch", "switch#2", "web.log"];
+    for name in logs.iter().chain(&[".env", ".web.log.swp", ".web.log.Xy12ab", "._web.log"]) {
+        write_long_ago(&path(name), &format!("evil in {name}\n"));
+    }
+    write_long_ago(&path("web.log.tmp"), "evil in web.log\nand more\n");
+    cluster.settle().await;
+    assert!(cluster.ledger().await.into_iter().eq(logs.map(|name| (name.to_owned(), Ok(1)))));
+    fs::rename(path("stalled.log.part"), path("stalled.log")).unwrap();
+    cluster.settle().await;
+    assert_eq!(cluster.alerts().await, logs.map(|name| (name.to_owned(), 1, false)));
+    assert_eq!(cluster.ledger().await.into_values().flatten().sum::<u64>(), 7);
+
+    let reader = spoor_store::Reader::from(spoor_store::open(folder.path().to_str().unwrap()).unwrap());
+    let etag = spoor_store::directory_e_tag(&fs::metadata(path("switch#2")).unwrap()).unwrap();
+    assert_eq!(reader.range(&spoor_store::object_path("switch#2"), 5..7, Some(&etag)).await.unwrap(), "in");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a folder whose name starts with a dot is named in status, but never entered"]
+async fn known_issue_hidden_folder_is_not_read() {
+    let (cluster, folder) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
+    fs::create_dir(folder.path().join(".pm2")).unwrap();
+    write_long_ago(&folder.path().join(".pm2/out.log"), "x\n");
     add_folder(&cluster, folder.path()).await;
     cluster.settle().await;
     assert_eq!(cluster.files_indexed().await, 1);

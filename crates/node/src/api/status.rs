@@ -139,6 +139,9 @@ pub(super) async fn gather(node: &Node, caller: &Caller) -> Status {
 
     let visible: BTreeMap<_, _> =
         caller.default_sources(&snapshot).map(|state| (state.source.id, state)).collect();
+    // Confirming may have brought sources that were added later than those, and so have higher IDs.
+    let newest = backlog.sources.iter().map(|discovery| discovery.source).max();
+    backlog.sources.extend(node.indexer.sources().into_iter().filter(|it| Some(it.source) > newest));
     backlog.sources.retain(|discovery| visible.contains_key(&discovery.source));
     let health = |discovery: &SourceStatus| {
         let state = visible[&discovery.source];

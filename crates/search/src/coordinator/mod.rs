@@ -10,6 +10,7 @@ mod merge;
 mod outlet;
 mod question;
 mod recall;
+mod repeats;
 mod routes;
 mod session;
 

@@ -5,13 +5,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use spoor_catalog::{Overlap, Snapshot, SourceState};
+use spoor_catalog::{Snapshot, SourceState};
 use spoor_model::{FileId, SegmentMeta, SourceId, TimeRange, Timestamp};
 use spoor_query::{
     Aggregate, Expr, Function, Indicator, Input, Key, MAX_REGEX_BYTES, Matcher, Pipeline, Query,
 };
 use spoor_segment::Plan;
 
+use super::repeats;
 use crate::api::Scope;
 use crate::job::{Fields, Goal, Job, JobSource, LineGoal, single_address, takes_unread};
 use crate::local_node::LocalNode;
@@ -284,17 +285,13 @@ impl Question {
                     access: source.settings.access.clone(),
                     time,
                     floors: floored.filter_map(|&id| Some((id, state.floor_of(id)?))).collect(),
+                    ceded: Vec::new(),
                     filter,
                 },
             ))
         };
         let mut sources: BTreeMap<_, _> = states.into_iter().filter_map(job_source).collect();
-        for Overlap { outer, inner } in snapshot.overlaps().into_iter().filter(Overlap::is_repeat) {
-            if sources.contains_key(&outer.source.id) {
-                let given_up = TimeRange { from: Timestamp::MIN, to: outer.retained_from };
-                sources.entry(inner.source.id).and_modify(|job| job.time = job.time.intersect(given_up));
-            }
-        }
+        repeats::divide(&snapshot, &mut sources);
 
         let mut segments = Vec::new();
         for segment in snapshot.segments().filter(|segment| segment.meta.time.overlaps(self.scope.time)) {
@@ -307,12 +304,15 @@ impl Question {
                 segments.push(meta.clone());
             }
         }
-        let job = Job {
+        let mut job = Job {
             index_url: self.index_url.clone(),
             filters: self.filters.clone(),
             sources,
             goal: self.goal.clone(),
         };
+        if let (false, Goal::Aggregate { counted_address, .. }) = (job.is_counted_by_index(), &mut job.goal) {
+            *counted_address = None;
+        }
         let encoded = postcard::to_stdvec(&job).expect("a job always encodes").into();
         Ok(Selection { snapshot, sources: job.sources, segments, job: encoded, confined: self.is_confined() })
     }

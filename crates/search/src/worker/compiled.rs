@@ -54,7 +54,7 @@ impl Compiled {
         let all = 0..if indicators.is_none() { self.indicators().len() as u32 } else { 0 };
         for number in all.chain(indicators.into_iter().flatten().copied()) {
             let filter = self.indicators()[number as usize].to_index_expr();
-            match single_address(&filter) {
+            match single_address(&filter).filter(|_| self.job.is_counted_by_index()) {
                 Some(address) => {
                     plans.addresses.push(address);
                     plans.address_indicators.push(number);
@@ -84,6 +84,7 @@ impl Compiled {
 
     pub fn is_address(&self, indicator: u32) -> bool {
         matches!(self.indicators()[indicator as usize].target, Target::Network(network) if network.is_single())
+            && self.job.is_counted_by_index()
     }
 
     /// The address that the index counts: a sweep's indicator, or else the whole query.

@@ -47,7 +47,8 @@ impl<'a> Sifter<'a> {
         let job = &self.compiled.job;
         match (&job.goal, job.sources.get(&info.file.source)) {
             (Goal::Aggregate { pipeline, .. }, Some(source))
-                if job.filters[source.filter] == Expr::TRUE && source.time_in(segment).covers(info.time) =>
+                if job.filters[source.filter] == Expr::TRUE
+                    && source.gives(segment, &info.file.key, info.time) =>
             {
                 // `*` passes over asides.
                 if is_asides(info) {
@@ -84,7 +85,7 @@ impl<'a> Sifter<'a> {
                 })
             }
             Goal::Sweep(_) => {
-                self.sweep(block, read, source.time_in(segment), outcome);
+                self.sweep(block, read, giving(source, segment, info), outcome);
                 Ok(())
             }
         }
@@ -104,10 +105,9 @@ impl<'a> Sifter<'a> {
         source: &JobSource,
         mut visit: impl FnMut(&Record<'_>) -> Result<(), String>,
     ) -> Result<(), String> {
-        let time = source.time_in(segment);
-        let all_in_range = time.covers(info.time);
+        let gives = giving(source, segment, info);
         self.compiled.scans()?[source.filter].each_match(block, &mut self.buffers.scan, |record| {
-            if all_in_range || time.contains(record.time()) { visit(record) } else { Ok(()) }
+            if gives(record) { visit(record) } else { Ok(()) }
         })
     }
 
@@ -152,7 +152,13 @@ impl<'a> Sifter<'a> {
         Ok(())
     }
 
-    fn sweep(&mut self, block: &Block<'_>, read: &BlockRead, time: TimeRange, outcome: &mut Outcome) {
+    fn sweep(
+        &mut self,
+        block: &Block<'_>,
+        read: &BlockRead,
+        gives: impl Fn(&Record<'_>) -> bool,
+        outcome: &mut Outcome,
+    ) {
         let matcher = self.compiled.indicator_matcher();
         let is_wanted = |indicator: &u32| {
             read.addresses.binary_search(indicator).is_ok()
@@ -162,7 +168,7 @@ impl<'a> Sifter<'a> {
         for raw in block.records() {
             let record = self.buffers.parser.parse(block, raw);
             for &indicator in matcher.find(&record, &mut self.buffers.sweep) {
-                if is_wanted(&indicator) && time.contains(record.time()) {
+                if is_wanted(&indicator) && gives(&record) {
                     outcome.see(
                         indicator,
                         lines,
@@ -173,6 +179,13 @@ impl<'a> Sifter<'a> {
             }
         }
     }
+}
+
+/// Tells whether a record of the block may be part of the answer.
+fn giving(source: &JobSource, segment: SegmentId, info: &BlockInfo) -> impl Fn(&Record<'_>) -> bool {
+    let gives = move |time| source.gives(segment, &info.file.key, time);
+    let gives_all = gives(info.time);
+    move |record| gives_all || gives(TimeRange::at(record.time()))
 }
 
 fn origin<'a>(source: &'a JobSource, info: &'a BlockInfo) -> Origin<'a> {
