@@ -36,6 +36,17 @@ def planted(root: pathlib.Path, name: str) -> dict[pathlib.Path, str]:
     return changed
 
 
+def verify(name: str) -> None:
+    planted(ROOT, name)
+    if not FAULTS[name]["noticed_by"]:
+        sys.exit(f"{name}: nothing is expected to notice it")
+    if "test" in FAULTS[name]:
+        crate, test_name = FAULTS[name]["test"]
+        paths = (ROOT / "crates" / crate / "src").rglob("*.rs")
+        if not any(f"fn {test_name}(" in path.read_text() for path in paths):
+            sys.exit(f"{name}: crates/{crate} has no test {test_name}; bring faults.toml up to date")
+
+
 def commands(judge: str, name: str) -> tuple[list[str], list[str]]:
     """One to build, which must succeed, and one to run."""
     if judge == "checker":
@@ -43,6 +54,10 @@ def commands(judge: str, name: str) -> tuple[list[str], list[str]]:
         return ["cargo", "build", "-q", "-p", "spoor", "-p", "spoor-lab"], run
     if judge == "simulation":
         return ["cargo", "build", "-q", "-p", "spoor-simulation"], ["target/debug/simulate", "--count=24"]
+    if "test" in FAULTS[name]:
+        crate, test_name = FAULTS[name]["test"]
+        test = ["cargo", "test", "--lib", "-p", f"spoor-{crate}"]
+        return [*test, "-q", "--no-run"], [*test, test_name]
     test = ["cargo", "test", "--no-fail-fast", "-p", "spoor-segment", "-p", "spoor-search"]
     return [*test, "-q", "--no-run"], [*test, "rout"]
 
@@ -83,7 +98,7 @@ def main() -> None:
     args, more = parser.parse_known_args()
     if args.judge == "verify":
         for name in FAULTS:
-            planted(ROOT, name)
+            verify(name)
         return
     if args.scratch is None:
         parser.error("give a scratch directory")
