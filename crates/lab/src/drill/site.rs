@@ -44,7 +44,8 @@ impl Site {
             spoor,
             index: format!("s3://{SITE}/index"),
             s3_endpoint: Some(endpoint.clone()),
-            node_args: vec!["--cores=2".into()],
+            // Faults outlast both, so objects are deleted while a node is troubled.
+            node_args: ["--cores=2", "--retired-grace=5s", "--orphan-age=15s"].map(String::from).into(),
             logs: folder.into(),
         };
         Ok(Site {

@@ -74,7 +74,10 @@ async fn strike(stage: &Stage, node: usize, trouble: Trouble) -> anyhow::Result<
 
 /// For a trouble that leaves a node unfit for every duty, the lead included.
 async fn disable(stage: &Stage, node: usize, trouble: Trouble) -> anyhow::Result<()> {
-    let meanwhile = async { tokio::try_join!(outlast(stage, node), stage.demand_exclusion(node)).map(drop) };
+    let meanwhile = async {
+        let (progress, exclusion) = tokio::join!(outlast(stage, node), stage.demand_exclusion(node));
+        progress.and(exclusion)
+    };
     stage.trouble(&[node], trouble, meanwhile).await
 }
 
