@@ -9,6 +9,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use http_body_util::Full;
 use hyper::StatusCode;
+use hyper::header::ETAG;
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use parking_lot::Mutex;
@@ -30,6 +31,8 @@ pub enum Effect {
     Hang,
     /// In the store's place.
     Reply(StatusCode, &'static str),
+    /// Just what the store answers to a write, though nothing is stored.
+    FalseReceipt,
 }
 
 /// Which duties the node's requests show it to have.
@@ -86,8 +89,10 @@ impl Shared {
         self.note_duty(&target);
         let mut troubles = self.trouble.subscribe();
         let effect = troubles.borrow_and_update().filter(|it| (it.strikes)(&target)).map(|it| it.effect);
-        if let Some(Effect::Reply(status, text)) = effect {
-            return Ok((status, text).into_response());
+        match effect {
+            Some(Effect::Reply(status, text)) => return Ok((status, text).into_response()),
+            Some(Effect::FalseReceipt) => return Ok([(ETAG, "\"0\"")].into_response()),
+            Some(Effect::Hang) | None => {}
         }
         parts.uri = format!("{}{}", self.store, parts.uri).parse()?;
         let forward = async move {

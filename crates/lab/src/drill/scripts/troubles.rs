@@ -173,6 +173,7 @@ pub async fn false_404(stage: &Stage) -> anyhow::Result<()> {
 }
 
 pub async fn false_200(stage: &Stage) -> anyhow::Result<()> {
+    let of_uploads = |target: &Target| writes(target) && !target.name.contains("/catalog/");
     let lies = [
         Trouble { name: "a page for listings", strikes: listings_of_logs, effect: PAGE },
         Trouble { name: "a page for reads", strikes: reads, effect: PAGE },
@@ -182,6 +183,8 @@ pub async fn false_200(stage: &Stage) -> anyhow::Result<()> {
             effect: Effect::Reply(StatusCode::OK, ""),
         },
         Trouble { name: "a page for everything", strikes: anything, effect: PAGE },
+        Trouble { name: "receipts for lost uploads", strikes: of_uploads, effect: Effect::FalseReceipt },
+        Trouble { name: "receipts for all lost writes", strikes: writes, effect: Effect::FalseReceipt },
     ];
     lie(stage, &lies).await
 }
