@@ -14,9 +14,11 @@ has under this name or an earlier one, or from the file's birth. That overstates
 
 **Guessed wrongly.** That an earlier date was enough: the last listing caps it. Lifting the cap would have shown hours of lag at each rotation of an idle log.
 
-**Left.** Nothing dates the lines of a log that began, was compressed and was deleted while every node was down
-(`known_issue_lag_of_log_compressed_unseen`). A copy under an unrelated name counts as a new file, as does a rotated log in a range that polls leave out.
-
 **Later.** The lag fell from 4 s to 0.2 s while lines still waited. They had been rotated onto a name that had an earlier file on offer, and
 when that one was done, the name's age started afresh. The age that a rotation brings is now kept apart.
 `lines_that_are_rotated_onto_a_waiting_name_keep_their_age_when_its_earlier_file_is_done` in `indexer/src/discovery/pending.rs` shows it.
+
+Nothing dates the lines of a log that began, was compressed and was deleted while every node was down. So a compressed generation with no earlier
+version counts from when its source was added, until it is indexed (`a_log_that_began_and_was_compressed_while_every_node_was_down_is_not_taken_for_young`).
+
+**Left.** A copy under an unrelated name counts as a new file, as does a rotated log in a range that polls leave out.

@@ -11,7 +11,7 @@ use std::time::UNIX_EPOCH;
 use spoor_model::{FileVersion, Timestamp};
 use spoor_store::inode_of;
 
-use crate::pipeline::earlier_keys;
+use crate::pipeline::{earlier_keys, previous_generation, uncompressed};
 use crate::task::Task;
 
 /// By name, the versions that the ledger has of the files that have had it.
@@ -32,7 +32,17 @@ pub(super) fn date(task: &Task, root: &Path, indexed: &Indexed) -> Timestamp {
         let dates = versions(name).map(|it| it.modified).filter(|date| *date <= task.version.modified);
         dates.max().or_else(|| birth(&root.join(name)).filter(|_| **name != *task.key))
     };
-    names.iter().filter_map(before_copy).chain(start).fold(task.waits_from, Timestamp::min)
+    let earliest = names.iter().filter_map(before_copy).min();
+    // The file in which its lines were written is gone, and nothing shows when that began.
+    if earliest.is_none_or(|date| date > task.version.modified) && is_compressed_generation(&task.key, root) {
+        return Timestamp(0);
+    }
+    earliest.into_iter().chain(start).fold(task.waits_from, Timestamp::min)
+}
+
+fn is_compressed_generation(key: &str, root: &Path) -> bool {
+    let has_log = || earlier_keys(key).iter().any(|name| root.join(name).exists());
+    uncompressed(key) != key && (previous_generation(key).is_some() || has_log())
 }
 
 /// Not every file system keeps it.

@@ -27,6 +27,7 @@ use super::series::Series;
 use super::stalls::Stalls;
 use crate::failure::{Failure, Need, facts_under, failed_in_earlier_release, need, was_unreadable};
 use crate::node::{Node, Place};
+use crate::pipeline::equal_generations;
 use crate::readable::can_be_read;
 use crate::task::{Reason, Task};
 
@@ -327,11 +328,28 @@ impl Reconciler {
             (!needs_proof || matches!(self.file(&amendment.key).await, Ok(None))).then_some(amendment)
         };
         let confirmed = stream::iter(amendments).map(confirm).buffered(REQUESTS_AT_ONCE);
-        let files: Vec<_> = confirmed.filter_map(std::future::ready).collect().await;
+        let files = confirmed.filter_map(std::future::ready).map(|it| self.forget_if_rotated(it));
+        let files: Vec<_> = files.buffered(REQUESTS_AT_ONCE).try_collect().await?;
         if files.is_empty() {
             return Ok(());
         }
         self.commit(Command::Amend { source: self.source.id, files }).await
+    }
+
+    /// A deleted object must not be counted beside the one that has its lines now.
+    async fn forget_if_rotated(&self, mut amendment: Amendment) -> Result<Amendment, String> {
+        if amendment.change == Amend::Gone(true) && !self.is_local() {
+            let ledger = self.node.catalog.ledger();
+            let equal = equal_generations(&ledger, self.source.id, &amendment.key);
+            for other in self.stalls.watch(equal).await.map_err(text)? {
+                // If both were deleted, each would be forgotten for the other.
+                if matches!(self.file(&other.key).await, Ok(Some(it)) if it.version.same_content(&other.version))
+                {
+                    amendment.change = Amend::Forget;
+                }
+            }
+        }
+        Ok(amendment)
     }
 
     /// What cannot be read is a failed file, so that answers say that they lack it.

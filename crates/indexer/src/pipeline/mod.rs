@@ -43,6 +43,7 @@ pub(crate) use moves::keepsake;
 pub(crate) use old_logs::OldLogs;
 pub(crate) use origin::Origin;
 pub use pass::BEFORE_EACH_BLOCK;
-pub(crate) use rotation::{earlier_keys, previous_generation};
+pub(crate) use rotation::{earlier_keys, previous_generation, uncompressed};
 pub use trial::trial_main;
+pub(crate) use uploaded_rotation::equal_generations;
 pub(crate) use worker::Worker;

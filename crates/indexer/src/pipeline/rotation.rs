@@ -3,7 +3,7 @@
 const COMPRESSIONS: [&str; 4] = [".gz", ".gzip", ".zst", ".zstd"];
 const DIGITS_OF_A_DATE: usize = 8;
 
-pub(super) fn uncompressed(key: &str) -> &str {
+pub(crate) fn uncompressed(key: &str) -> &str {
     COMPRESSIONS.iter().find_map(|suffix| key.strip_suffix(suffix)).unwrap_or(key)
 }
 

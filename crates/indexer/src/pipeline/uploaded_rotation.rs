@@ -84,6 +84,27 @@ pub(super) async fn hide_repeats(
     Ok(())
 }
 
+/// The other generations of its log that the ledger has with just the text of this object.
+pub(crate) async fn equal_generations(
+    ledger: &Ledger,
+    source: SourceId,
+    key: &str,
+) -> Result<Vec<FileRef>, CatalogError> {
+    let mut equal = Vec::new();
+    let Some(text) = ledger.file(source, key).await?.and_then(|it| it.facts.stream) else { return Ok(equal) };
+    for log in rotated_from(key).chain([key.to_owned()]) {
+        let has_text = |entry: &FileEntry| {
+            let is_shown =
+                entry.is_listed() && !entry.facts.gone && entry.name() != key && entry.name() != log;
+            is_shown && entry.facts.stream.as_ref().is_some_and(|it| it.mark == text.mark)
+        };
+        for lead in ledger.leads(source, clue_of(&log, &text)).await? {
+            equal.extend(ledger.follow(source, &lead).await?.filter(has_text).map(|it| it.file));
+        }
+    }
+    Ok(equal)
+}
+
 impl Batch<'_> {
     /// The logs of which its objects may displace a version, or be a generation, with those objects' positions.
     fn logs(&self) -> BTreeMap<Log, Vec<usize>> {

@@ -24,6 +24,7 @@ enum Rotation {
     Numbered,
     AnyName,
     Compressed,
+    DatedAndCompressed,
     Copied,
 }
 
@@ -38,17 +39,18 @@ impl Rotation {
             Self::Numbered | Self::Copied => "app.log.1",
             Self::AnyName => "yesterday",
             Self::Compressed => "app.log.1.gz",
+            Self::DatedAndCompressed => "app.log-20260301.gz",
         };
         let (live, rotated) = (folder.join("app.log"), folder.join(name));
         match self {
             Self::Dated | Self::Numbered | Self::AnyName => fs::rename(&live, rotated).unwrap(),
-            Self::Compressed => {
+            Self::Compressed | Self::DatedAndCompressed => {
                 fs::write(rotated, gzip(&fs::read_to_string(&live).unwrap())).unwrap();
                 fs::remove_file(&live).unwrap();
             }
             Self::Copied => drop(fs::copy(&live, rotated).unwrap()),
         }
-        if matches!(self, Self::Numbered | Self::Copied) {
+        if matches!(self, Self::Numbered | Self::DatedAndCompressed | Self::Copied) {
             fs::write(live, "").unwrap();
         }
         name
@@ -121,9 +123,9 @@ async fn a_log_that_began_while_every_node_was_down_counts_from_its_birth() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a log that began, was compressed and was deleted while every node was down counts from its compression"]
-async fn known_issue_lag_of_log_compressed_unseen() {
-    rotate_while_stopped(Rotation::Compressed, false).await;
+async fn a_log_that_began_and_was_compressed_while_every_node_was_down_is_not_taken_for_young() {
+    join_all([Rotation::Compressed, Rotation::DatedAndCompressed].map(|it| rotate_while_stopped(it, false)))
+        .await;
 }
 
 /// With the number of commits that have been asked for, and of those that may go ahead.

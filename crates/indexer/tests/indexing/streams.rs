@@ -891,6 +891,23 @@ async fn equal_lines_out_of_order_do_not_make_the_next_log_a_trimmed_one() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_object_that_is_deleted_after_its_compressed_form_was_indexed_is_not_counted_beside_it() {
+    let cluster = Cluster::of(1).await;
+    cluster.add_source().await;
+    cluster.put("app.log", dated(9, "next")).await;
+    cluster.put("app.log-20260301", dated(1, "rotated")).await;
+    cluster.put("app.log-20260302", dated(1, "rotated") + &dated(2, "and lost")).await;
+    cluster.settle().await;
+    cluster.put("app.log-20260301.gz", gzip(&dated(1, "rotated"))).await;
+    cluster.settle().await;
+    for key in ["logs/app.log-20260301", "logs/app.log-20260302"] {
+        cluster.bucket.delete(&key.into()).await.unwrap();
+    }
+    let totals = totals(&cluster).await;
+    assert_eq!((totals.records, totals.files_gone), (4, 1));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn two_generations_with_one_text_that_are_deleted_together_are_not_forgotten_for_each_other() {
     let mut cluster = Cluster::of(1).await;
     cluster.add_source().await;
