@@ -32,12 +32,12 @@ pub(super) fn date(task: &Task, root: &Path, indexed: &Indexed) -> Timestamp {
         let dates = versions(name).map(|it| it.modified).filter(|date| *date <= task.version.modified);
         dates.max().or_else(|| birth(&root.join(name)).filter(|_| **name != *task.key))
     };
-    let earliest = names.iter().filter_map(before_copy).min();
-    // The file in which its lines were written is gone, and nothing shows when that began.
-    if earliest.is_none_or(|date| date > task.version.modified) && is_compressed_generation(&task.key, root) {
+    // The file in which its lines were written may be gone, and then nothing shows when that began.
+    let was_seen = names.iter().flat_map(versions).any(|it| it.modified <= task.version.modified);
+    if !was_seen && is_compressed_generation(&task.key, root) {
         return Timestamp(0);
     }
-    earliest.into_iter().chain(start).fold(task.waits_from, Timestamp::min)
+    names.iter().filter_map(before_copy).chain(start).fold(task.waits_from, Timestamp::min)
 }
 
 fn is_compressed_generation(key: &str, root: &Path) -> bool {

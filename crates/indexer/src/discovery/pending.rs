@@ -15,6 +15,8 @@ use crate::task::{Outcome, Reason, Task};
 
 /// Longer than a listing takes from reading the ledger to being applied.
 const REMEMBER_FINISHED_FOR: Duration = Duration::from_secs(30);
+/// A busy log can be caught between a write's new date and its bytes, so one failed read does not end a wait.
+const STALE_READS_AWAITED: u8 = 3;
 
 struct Entry {
     task: Task,
@@ -27,6 +29,8 @@ struct Entry {
     superseded: Option<Instant>,
     /// The version on offer was not there, so the key is being looked at again.
     stale: bool,
+    /// How many versions before it in a row had changed before they were read.
+    stale_reads: u8,
     /// It is committed, and the key is being looked at again in case the old bytes were put back meanwhile.
     committed: bool,
     /// It was found in that way, and holds up those who waited for the version before it.
@@ -110,6 +114,7 @@ impl Pending {
             entered: now,
             superseded: None,
             stale: false,
+            stale_reads: 0,
             committed: false,
             inherited: false,
             added: now,
@@ -131,11 +136,17 @@ impl Pending {
                 }
             }
             // A file that keeps changing keeps its age, but holds nobody up for ever.
-            Some(before) if before.stale && !before.task.same_work(&entry.task) => entry.age = before.age,
+            Some(before) if before.stale && !before.task.same_work(&entry.task) => {
+                entry.age = before.age;
+                entry.stale_reads = (before.stale_reads + 1) % STALE_READS_AWAITED;
+                if entry.stale_reads > 0 {
+                    entry.entered = before.entered;
+                }
+            }
             Some(before) => {
                 let superseded = before.superseded.or(Some(now)).filter(|_| !before.stale);
-                let Entry { age, entered, rotated_in, .. } = before;
-                entry = Entry { age, entered, rotated_in, superseded, ..entry };
+                let Entry { age, entered, rotated_in, stale_reads, .. } = before;
+                entry = Entry { age, entered, rotated_in, stale_reads, superseded, ..entry };
             }
             None => {}
         }
@@ -421,10 +432,12 @@ mod tests {
     fn a_file_that_keeps_changing_shows_in_the_lag_but_holds_no_waiter() {
         let (mut pending, now) = (Pending::default(), Instant::now());
         pending.add(example(1, "a", 1, Reason::Fresh), Duration::ZERO, now);
-        assert!(pending.hear(example(1, "a", 1, Reason::Fresh), Outcome::Stale, now + SECOND));
-        assert!(pending.waits_since("a", now));
-        pending.add(example(1, "a", 2, Reason::Fresh), Duration::ZERO, now + SECOND);
-        pending.drop_if_stale("a", now + SECOND);
+        for size in 1..=3 {
+            assert!(pending.hear(example(1, "a", size, Reason::Fresh), Outcome::Stale, now + SECOND));
+            assert!(pending.waits_since("a", now));
+            pending.add(example(1, "a", size + 1, Reason::Fresh), Duration::ZERO, now + SECOND);
+            pending.drop_if_stale("a", now + SECOND);
+        }
         assert!(!pending.waits_since("a", now));
         assert_eq!(pending.totals(now + SECOND * 5).oldest, Some(SECOND * 5));
     }
