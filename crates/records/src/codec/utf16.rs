@@ -57,12 +57,14 @@ impl Order {
 pub(super) struct Utf16Lines {
     /// That of the last line, unless it was of single bytes.
     order: Option<Order>,
+    /// That of a line with no mark after single bytes. ASCII looks the same in the other order, one byte on.
+    usual: Order,
     is_at_start: bool,
 }
 
 impl Utf16Lines {
     pub fn starting_in(order: Option<Order>) -> Self {
-        Self { order, is_at_start: true }
+        Self { order, usual: order.unwrap_or(Order::Little), is_at_start: true }
     }
 
     fn among_bytes(&mut self, ahead: &mut Ahead<'_, '_>, text: &mut Vec<u8>) -> Result<Stretch, ReadError> {
@@ -85,10 +87,10 @@ impl Utf16Lines {
             return Ok(Stretch::AsItIs(length));
         }
         let line = ahead.first(feed.map_or(length, |feed| feed + REACH_BYTES))?;
-        if line.starts_with(&[0, 0]) {
+        if line.starts_with(if self.usual == Order::Little { &[0] } else { &[0, 0] }) {
             return Ok(Stretch::AsItIs(line.iter().take_while(|&&byte| byte == 0).count()));
         }
-        let Some((start, order, end)) = utf16_in(line, feed.is_some()) else {
+        let Some((start, order, end)) = utf16_in(line, feed.is_some(), self.usual) else {
             return Ok(Stretch::AsItIs(length));
         };
         self.order = Some(order);
@@ -124,7 +126,7 @@ fn decode(bytes: &[u8], order: Order, text: &mut Vec<u8>) -> usize {
 
 /// Where UTF-16 starts and ends in a line that follows single bytes. It must end the line, so that a binary message cannot
 /// change how the rest of its line is read.
-fn utf16_in(line: &[u8], has_feed: bool) -> Option<(usize, Order, usize)> {
+fn utf16_in(line: &[u8], has_feed: bool, usual: Order) -> Option<(usize, Order, usize)> {
     let zero = memchr(0, line)?;
     // The line before it may have had no end.
     let glued = zero.saturating_sub(1);
@@ -132,7 +134,9 @@ fn utf16_in(line: &[u8], has_feed: bool) -> Option<(usize, Order, usize)> {
     let (start, order) = match Order::marked_in(line) {
         Some(order) => (0, order),
         None if is_of_single_bytes(&line[..glued], Order::Little) => (glued, Order::Little),
-        None => (0, if zero % 2 == 1 { Order::Little } else { Order::Big }),
+        None if zero % 2 == 1 => (0, Order::Little),
+        None if usual == Order::Big => (0, Order::Big),
+        None => (glued, Order::Little),
     };
     let rest = &line[start..];
     if !has_feed {
@@ -192,9 +196,9 @@ fn is_unlike_any_script(line: &[u8], order: Order) -> bool {
         && (str::from_utf8(line).is_ok() || line.len() >= 32 && beyond_ascii() * 16 <= line.len())
 }
 
-/// Indian scripts, punctuation, the lines of boxes and kana do have only bytes that text has.
+/// Indian scripts, punctuation, symbols and kana do have only bytes that text has.
 fn is_in_look_alike_script(line: &[u8], order: Order) -> bool {
-    let is_in_one = |unit: &u16| matches!(unit >> 8, 0x09 | 0x0a | 0x0d | 0x20 | 0x25 | 0x30);
+    let is_in_one = |unit: &u16| matches!(unit >> 8, 0x09 | 0x0a | 0x0d | 0x20..=0x27 | 0x30);
     order.units(line).filter(is_in_one).count() * 4 >= line.len() / 2 * 3
 }
 

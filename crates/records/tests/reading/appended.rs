@@ -62,6 +62,19 @@ fn a_line_may_change_its_encoding_where_its_end_is_missing() {
 }
 
 #[test]
+fn a_line_that_is_misjudged_costs_no_other() {
+    let early = EARLY.repeat(40);
+    // Its bytes are those of `a=1 b=2 c=3 d=4 ` and a line feed.
+    let odd = "㵡‱㵢′㵣″㵤‴上\r\n";
+    for file in [
+        little(&format!("{early}{odd}{LATE}{LATE}")),
+        [early.as_bytes(), &little(&format!("Иван\n{LATE}{LATE}"))].concat(),
+    ] {
+        assert!(read(file).raws().ends_with(&[LATE.trim_end(); 2]));
+    }
+}
+
+#[test]
 fn only_the_blocks_from_the_change_on_are_copied() {
     let file = [EARLY.repeat(9000).as_bytes(), &little(LATE)].concat();
     for file in [gzip(&file), file] {
@@ -82,6 +95,7 @@ fn utf16_of_any_script_is_not_taken_for_bytes() {
         "\u{3000}\u{3000}\u{3000}\u{3000}一一上",
         "╔═════════┊",
         "…………上",
+        "→≠■☀✔→≠■☀✔⌊",
         "Привет Њ",
     ] {
         let text = format!("{words}\n1 {words} 2\r\n{words}{words}\n{words}");
