@@ -11,3 +11,6 @@
 **Later.** On a node that was cut off from its peers, that lag stayed unknown, or was above the source's age. Such a node still reads the
 catalog from the store, so it now counts from the last time that it asked and the source was not there.
 `a_node_without_peers_gives_a_new_source_the_lag_of_its_age` in `indexer/tests/indexing/half_broken.rs` shows it.
+
+Status could also say that it was current and leave out a source that only its own confirmation had brought. It now adds such sources.
+That race was seen once under faults, and has no test.

@@ -463,6 +463,13 @@ impl Reconciler {
             let reason = match entry_now {
                 Some(entry) if entry.facts.kept.is_some() => Reason::reindex(entry),
                 Some(entry) if has_expired || failed_in_earlier_release(entry) => Reason::Historical,
+                // No list of old files has those that were skipped when it was made.
+                None if self.is_local()
+                    && file.key.split('/').any(is_draft)
+                    && file.landed_by < self.source.added_at =>
+                {
+                    Reason::Historical
+                }
                 None if only_new_files && !self.baseline.names(&file) => Reason::Fresh,
                 _ => self.baseline.reason_for(&file),
             };

@@ -355,6 +355,18 @@ async fn a_log_that_is_only_named_like_a_draft_is_read_and_alerts_once() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_old_log_that_an_earlier_release_skipped_for_its_name_pages_nobody() {
+    let (cluster, folder) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
+    cluster.add_rule("evil").await;
+    write_long_ago(&folder.path().join(".audit.log"), "evil\n");
+    let (url, added_at) = (folder.path().display().to_string(), spoor_model::Environment::system().now());
+    let add = Command::AddSource { name: "logs".into(), url, added_at, settings: Default::default() };
+    cluster.node().catalog.commit(add).await.unwrap();
+    cluster.settle().await;
+    assert_eq!(cluster.alerts().await, [(".audit.log".to_owned(), 1, true)]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 #[ignore = "known issue: a folder whose name starts with a dot is named in status, but never entered"]
 async fn known_issue_hidden_folder_is_not_read() {
     let (cluster, folder) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
