@@ -15,3 +15,4 @@ a gap had it been indexed in time. `an_object_that_is_deleted_while_it_waits_is_
 `a_local_file_that_is_deleted_while_it_waits_is_a_gap_and_one_that_is_moved_or_packed_is_not` show it.
 
 **Limit.** What waits is held in memory. A local file that goes while discovery restarts, or an object while the leader does too, is like one that came and went between two listings.
+A local log with a generation's number is passed over too: the rotation model, at seed 7330296, had one that was only renamed taken for lost.

@@ -28,6 +28,7 @@ use super::stalls::Stalls;
 use crate::failure::{Failure, Need, facts_under, failed_in_earlier_release, need, was_unreadable};
 use crate::node::{Node, Place};
 use crate::pipeline::equal_generations;
+use crate::pipeline::previous_generation;
 use crate::readable::can_be_read;
 use crate::task::{Reason, Task};
 
@@ -415,7 +416,10 @@ impl Reconciler {
             _ => entry.file.version.same_content(&version),
         };
         let is_no_log = version.size == 0 || key.split('/').any(is_draft) || self.lister.excludes(&key);
+        // Numbered logs shift one by one, so a listing can find a file's next name before its last.
+        let may_have_shifted = self.is_local() && previous_generation(&key).is_some();
         if is_no_log
+            || may_have_shifted
             || rechecks.is_some()
             || entry.as_ref().is_some_and(is_accounted_for)
             || self.current_version(key.to_string()).await?.is_some()
