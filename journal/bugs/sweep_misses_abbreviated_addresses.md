@@ -12,3 +12,7 @@ The first attempt left out the first address of a run with slashes, which a swee
 
 **Test.** `addresses_that_share_their_first_three_numbers_are_each_searched_for`, `a_number_that_may_end_an_address_is_reported_if_a_line_holds_that` and `ports_counts_and_paths_after_an_address_are_no_addresses`
 in `crates/query/tests/query/published.rs`.
+
+**Found after the fix.** Only commas made a table, so the ports of `10.0.0.5;22` rows were reported as addresses. And three rows such as `192.0.2.30,31` were a
+table, though each number followed its address. The tests are `the_ports_of_a_table_with_semicolons_are_no_addresses` and
+`rows_whose_numbers_all_follow_their_address_are_no_table`.

@@ -9,6 +9,7 @@ use super::entry::{has_shape, is_verbatim, refang};
 use super::hosts::{has_usual_ending, host, is_among, is_archive, is_file_name, is_lookalike};
 use super::layout::{Role, tidy, without_folder};
 use super::ranges::{Range, each_range_in};
+use super::respellings::{each_respelled, numbered_address};
 use super::shorthand::abbreviated_addresses;
 use super::spot::{holds_any, spot};
 use super::stix::{stix, stix_within};
@@ -99,8 +100,25 @@ impl Builder {
         Ok(())
     }
 
-    pub fn add_ranges_in(&mut self, text: &str) -> Added {
-        if is_verbatim(text) { Ok(()) } else { each_range_in(text, |range| self.add_ranges([range])) }
+    /// The ranges and the odd spellings of a line or a value, wherever in it they stand.
+    pub fn add_implied(&mut self, text: &str) -> Added {
+        if is_verbatim(text) {
+            return Ok(());
+        }
+        self.add_respelled(text);
+        each_range_in(text, |range| self.add_ranges([range]))
+    }
+
+    fn add_respelled(&mut self, text: &str) {
+        each_respelled(text, |usual| self.doubt(&usual, DoubtKind::Respelled));
+    }
+
+    /// A number of JSON, where a string would be an entry.
+    pub fn add_number(&mut self, number: u64) {
+        if let Some(address) = numbered_address(&number.to_string()) {
+            self.line = self.line.max(1);
+            self.doubt(&address, DoubtKind::Respelled);
+        }
     }
 
     pub fn add_ranges(&mut self, ranges: impl IntoIterator<Item = Range>) -> Added {
@@ -133,12 +151,16 @@ impl Builder {
     }
 
     fn doubt(&mut self, text: &str, kind: DoubtKind) {
-        if let Ok(indicator) = parse(text) {
+        // A guess that has no shape, such as `a.exe` or `1.2`, would be looked for as text.
+        if let Ok(indicator) = parse(text)
+            && (kind != DoubtKind::Respelled || indicator.target.kind() != "text")
+        {
             self.doubts.add(indicator, Doubt { line: self.line, kind });
         }
     }
 
     fn add_citations(&mut self, text: &str) {
+        self.add_respelled(text);
         spot(text, |found| {
             if !is_lookalike(found) {
                 self.doubt(found, DoubtKind::Cited);
@@ -202,6 +224,7 @@ impl Builder {
 
     /// A title or a key. Those of fields are often dotted.
     pub fn add_title(&mut self, title: &str) -> Added {
+        self.add_respelled(title);
         if is_file_name(title) && !is_field_name(title) {
             return self.add_item(title);
         }

@@ -24,6 +24,7 @@ pub(super) enum DoubtKind {
     BeforePort,
     InRange,
     Wrapped,
+    Respelled,
 }
 
 impl Doubt {
@@ -35,6 +36,7 @@ impl Doubt {
             DoubtKind::BeforePort => "the list has it only if the last group of an address is a port",
             DoubtKind::InRange => "the list has it only if a number after an address gives a range",
             DoubtKind::Wrapped => "the list has it only within or across other text",
+            DoubtKind::Respelled => "the list has it only in a spelling that may mean something else",
         };
         let held = if lines == 1 { "1 line holds".to_owned() } else { format!("{lines} lines hold") };
         Rejected::new(self.line, text, format!("{why}, but {held} it; list it by itself to see where"))

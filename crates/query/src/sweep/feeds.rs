@@ -45,7 +45,7 @@ impl Feed<'_> {
         if self.added.is_ok() {
             self.builder.line += usize::from(role <= Role::File || self.builder.line == 0);
             self.added =
-                self.builder.add_cell(role, text.trim()).and_then(|()| self.builder.add_ranges_in(text));
+                self.builder.add_cell(role, text.trim()).and_then(|()| self.builder.add_implied(text));
         }
     }
 }
@@ -115,7 +115,7 @@ impl<'de> Visitor<'de> for Under<'_, '_> {
         }
         for (length, (_, text)) in length.iter().cycle().zip(&strings) {
             if feed.added.is_ok() && text.len() < 64 {
-                feed.added = feed.builder.add_ranges_in(&format!("{text},{length}"));
+                feed.added = feed.builder.add_implied(&format!("{text},{length}"));
             }
         }
         strings.into_iter().for_each(|(role, text)| feed.add(role.max(least), &text));
@@ -136,6 +136,9 @@ impl<'de> Visitor<'de> for Under<'_, '_> {
 
     fn visit_u64<E>(self, number: u64) -> Result<Self::Value, E> {
         self.feed.number = Some(number);
+        if self.role == Role::Listed {
+            self.feed.builder.add_number(number);
+        }
         Ok(None)
     }
 

@@ -117,10 +117,9 @@ pub(super) fn common_separator<'a>(lines: impl Iterator<Item = &'a str> + Clone)
     SEPARATORS.into_iter().find(|&separator| rows_with(separator) >= enough)
 }
 
-/// Whether there are several lines with commas, and all have as many.
-pub(super) fn has_even_rows<'a>(lines: impl Iterator<Item = &'a str>) -> bool {
-    let mut widths =
-        lines.filter(|line| !is_comment(line)).map(|line| cells(line, ',').count()).filter(|&it| it > 1);
+/// Whether there are several rows with the separator, and all have as many.
+pub(super) fn has_even_rows<'a>(rows: impl Iterator<Item = &'a str>, separator: char) -> bool {
+    let mut widths = rows.map(|row| cells(row, separator).count()).filter(|&it| it > 1);
     let first = widths.next();
     widths.try_fold(1, |rows, width| (Some(width) == first).then_some(rows + 1)).is_some_and(|rows| rows >= 3)
 }

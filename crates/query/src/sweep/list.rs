@@ -9,6 +9,7 @@ use super::layout::{
     json_member, tidy,
 };
 use super::ranges::{End, Ends};
+use super::shorthand::are_all_neighbours;
 use super::spot::holds_any;
 
 impl IndicatorList {
@@ -39,7 +40,7 @@ impl IndicatorList {
             builder.line += 1;
             let item = item.as_ref().trim();
             builder.add_item(item)?;
-            builder.add_ranges_in(item)?;
+            builder.add_implied(item)?;
         }
         builder.finish()
     }
@@ -54,7 +55,10 @@ fn read_lines(text: &str, builder: &mut Builder) -> Added {
     let mut separator = common_separator(lines.clone().map(|(_, it)| it.trim()).filter(|it| !it.is_empty()));
     let opening = lines.clone().map(|(_, it)| it.trim()).take_while(|it| it.is_empty() || is_comment(it));
     let has_banner = is_banner(opening);
-    builder.numbers_are_cells = separator == Some(',') && has_even_rows(lines.clone().map(|(_, it)| it));
+    builder.numbers_are_cells = separator.is_some_and(|separator| {
+        let rows = lines.clone().map(|(_, it)| it).filter(|it| it.contains(separator) && !is_comment(it));
+        has_even_rows(rows.clone(), separator) && !are_all_neighbours(rows)
+    });
     let (mut range_columns, mut member_ends) = (None, Ends::default());
     let (mut table, mut follows_gap, mut is_first) = (None::<Table>, true, true);
     while let Some((number, line)) = lines.next() {
@@ -70,7 +74,7 @@ fn read_lines(text: &str, builder: &mut Builder) -> Added {
         if let Some((key, text)) = json_member(trimmed) {
             builder.add_title(key)?;
             builder.add_cell(Role::of(key), text.trim())?;
-            builder.add_ranges_in(&text)?;
+            builder.add_implied(&text)?;
             builder.add_ranges(End::of(key).and_then(|end| member_ends.with(end, &text)))?;
             continue;
         }
@@ -78,8 +82,11 @@ fn read_lines(text: &str, builder: &mut Builder) -> Added {
         let heads_ranges = new_range_columns.is_some();
         range_columns = new_range_columns.or(range_columns);
         if !is_comment(trimmed) {
-            builder.add_ranges_in(trimmed)?;
+            builder.add_implied(trimmed)?;
             builder.add_broken_hashes(trimmed);
+            if let Some((key, value)) = trimmed.split_once([':', '=']).filter(|(_, value)| value.len() < 64) {
+                builder.add_ranges(End::of(key).and_then(|end| member_ends.with(end, value)))?;
+            }
             if let Some(RangeColumns { separator, ends: titles }) = &range_columns {
                 let (mut ends, row) = (Ends::default(), titles.iter().zip(cells(line, *separator)));
                 builder.add_ranges(row.filter_map(|(&end, cell)| ends.with(end?, cell)))?;

@@ -13,6 +13,7 @@ mod list;
 mod matcher;
 mod ranges;
 mod remarks;
+mod respellings;
 mod shorthand;
 mod spot;
 mod stix;

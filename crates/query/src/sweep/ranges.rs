@@ -71,7 +71,15 @@ pub(super) fn each_range_in<E>(line: &str, mut visit: impl FnMut(Range) -> Resul
         let is_said = ["range", "ranges", "range:", "between"]
             .iter()
             .any(|it| before[before.len().saturating_sub(it.len())..].eq_ignore_ascii_case(it.as_bytes()));
+        // With no word before it, such as `from`, a pair is hardly a connection.
+        let stands_alone = before.len() < 8 && !before.iter().any(u8::is_ascii_alphabetic);
+        let perhaps = || {
+            let has_inside = between(first.address, last.address, true).is_some();
+            has_inside.then(|| Range::Perhaps(text[first.span.start..last.span.end].to_owned()))
+        };
         match &*joint.to_ascii_lowercase() {
+            // In a sentence it may name a relay.
+            "through" if !stands_alone && !is_said && first.address ^ last.address > 255 => perhaps(),
             "through" | "thru" | "until" | ".." | "..." | "~" | "～" => {
                 between(first.address, last.address, true)
             }
@@ -79,6 +87,7 @@ pub(super) fn each_range_in<E>(line: &str, mut visit: impl FnMut(Range) -> Resul
             "-" | "–" if entries.contains(&text[first.span.start..last.span.end]) => None,
             "-" | "–" | "—" | "−" | "--" | "to" | "up to" | "and" if joint != "and" || is_said => {
                 between(first.address, last.address, is_said && joint != "and")
+                    .or_else(|| stands_alone.then(perhaps)?)
             }
             "," | ";" | "\t" | "" if is_block(first.address, last.address) => {
                 between(first.address, last.address, true)
@@ -102,7 +111,7 @@ pub(super) fn each_range_in<E>(line: &str, mut visit: impl FnMut(Range) -> Resul
 fn up_to_number(first: Address, after: &str) -> Option<Range> {
     static NUMBER: LazyLock<Regex> = LazyLock::new(|| {
         regex(concat!(
-            r#"^(?:(?: [-–] | ?[~～] ?|\.\.| (?:to|through) )\.?(?<last>[0-9]{1,3})|"?(?<joint>[,;|\t] ?| +)"?"#,
+            r#"^(?:(?: [-–—−] ?|[-–—−] | ?[~～—] ?|\.\.| (?:to|up to|through|thru|until) )\.?(?<last>[0-9]{1,3})|"?(?<joint>[,;|\t] ?| +)"?"#,
             r#"(?:(?<mask>[0-9]{1,3}(?:\.[0-9]{1,3}){3})|/?(?<number>[0-9]{1,8})))(?:$|[\s,;|")]|\.(?:\s|$))"#,
         ))
     });

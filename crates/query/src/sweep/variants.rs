@@ -9,6 +9,7 @@ use super::Indicator;
 use super::doubts::DoubtKind;
 use super::entry::{is_hex, is_verbatim, refang};
 use super::hosts::regex;
+use super::respellings::respelled_entry;
 use super::spot::HASH_DIGITS;
 use crate::text::find_addresses;
 
@@ -17,7 +18,10 @@ pub(super) fn variants(entry: &Indicator) -> Vec<(String, DoubtKind)> {
     let parts = match entry.target.kind() {
         "address" if entry.text.contains(':') => return before_port(&text()),
         "url" => parts_of_url(&text()),
-        "text" if !is_verbatim(&entry.text) => Vec::from_iter(without_colons(&entry.text)),
+        "text" if !is_verbatim(&entry.text) => match respelled_entry(&entry.text) {
+            Some(usual) => return vec![(usual, DoubtKind::Respelled)],
+            None => Vec::from_iter(without_colons(&entry.text)),
+        },
         _ => Vec::new(),
     };
     parts.into_iter().map(|part| (part, DoubtKind::Wrapped)).collect()

@@ -24,9 +24,13 @@ fn matches(query: &str, line: &str) -> bool {
     found
 }
 
-fn is_no_all_clear(list: &str, line: &str) -> bool {
+fn is_entry_or_refused(list: &str, line: &str) -> bool {
     let list = read(list);
-    finds(&list, line) || doubts(&list, line) || !list.rejected.is_empty()
+    finds(&list, line) || !list.rejected.is_empty()
+}
+
+fn is_no_all_clear(list: &str, line: &str) -> bool {
+    is_entry_or_refused(list, line) || doubts(&read(list), line)
 }
 
 /// Whether the line makes the sweep report something that is no entry.
@@ -67,7 +71,7 @@ fn only_a_citation_is_passed_over_in_comments_and_references() {
         r#"{"previous": ["evil.example"], "current": ["10.1.2.3"]}"#,
         r#"[{"type": "link", "value": "hxxp://evil[.]example/a"}, {"value": "10.1.2.3"}]"#,
     ] {
-        assert!(is_no_all_clear(list, "GET http://evil.example/a"), "{list}");
+        assert!(is_entry_or_refused(list, "GET http://evil.example/a"), "{list}");
     }
 }
 
@@ -87,7 +91,7 @@ fn an_indicator_is_read_through_escapes_spaces_and_wide_letters() {
         assert!(finds(&read(list), "203.0.113.9 GET http://evil.example/a"), "{list}: {:?}", read(list));
     }
     for list in ["203.0.113.[1-20]", "203.0.113.{8,9}"] {
-        assert!(is_no_all_clear(&format!("a.example\n{list}"), "from 203.0.113.9"), "{list}");
+        assert!(is_entry_or_refused(&format!("a.example\n{list}"), "from 203.0.113.9"), "{list}");
     }
     assert_eq!(read(r"C:\test.com").indicators.len(), 1);
 }
@@ -119,7 +123,7 @@ fn a_block_given_by_its_first_and_last_address_is_searched_whole() {
     for list in ["Start\tEnd\temail\n203.0.113.0\t203.0.113.255\t", "203.0.112.0 to 203.0.113.255"] {
         assert!(finds(&read(list), "from 203.0.113.9") && !finds(&read(list), "from 203.0.114.9"), "{list}");
     }
-    assert!(is_no_all_clear("\"203.0.112.0\",\"203.0.114.255\"", "from 203.0.113.9"));
+    assert!(is_entry_or_refused("\"203.0.112.0\",\"203.0.114.255\"", "from 203.0.113.9"));
 }
 
 #[test]
@@ -363,5 +367,129 @@ fn an_indicator_inside_a_link_or_a_pattern_or_broken_in_two_is_no_all_clear() {
     }
     for list in ["HASH\nHASH", "http://a.example/?next=http://evil.example/", r"\\.\pipe\a", "/tmp/.x/"] {
         assert!(read(list).doubtful.is_empty() && read(list).rejected.is_empty(), "{list}");
+    }
+}
+
+#[test]
+fn an_indicator_in_an_odd_spelling_is_no_all_clear() {
+    let reverse = format!("9.{}8.b.d.0.1.0.0.2.ip6.arpa", "0.".repeat(23));
+    let spellings: [(&str, &[&str]); 6] = [
+        (
+            "203.0.113.9",
+            &[
+                "0xCB007109",
+                "http://0xcb007109/a",
+                "0xCB.0x00.0x71.0x09",
+                "0313.0.0161.011",
+                "203_0_113_9",
+                "203-0-113-9",
+                "ip-203-0-113-9",
+                "9.113.0.203.in-addr.arpa",
+                "9.113.0.203[.]in-addr[.]arpa.",
+                "113.0.203.IN-ADDR.ARPA",
+                "203%2E0%2E113%2E9",
+            ],
+        ),
+        ("2001:db8::9", &[&reverse, "8.b.d.0.1.0.0.2.ip6.arpa"]),
+        (
+            "www.evil.example",
+            &[
+                "evil%2Eexample",
+                "www.evil%252eexample",
+                "evil&#x2e;example",
+                r"evil\x2eexample",
+                "evil. example",
+                "evil .example",
+                "evil..example",
+                "evil·example",
+                "evil(.example",
+                "(3)www(4)evil(7)example(0)",
+                "content:|04|evil|07|example|00|",
+                "www. evil. example",
+                "www.evil. example. then",
+            ],
+        ),
+        ("bob@mail.example", &["bob%40mail.example", "bob%40mail%2Eexample"]),
+        (HASH, &["d41d8cd9 8f00b204 e9800998 ecf8427e", "D4-1D-8C-D9-8F-00-B2-04-E9-80-09-98-EC-F8-42-7E"]),
+        (HASH, &["MD5HASH", "md-5HASH", "sampleHASH", "HASHdropper", "hash.HASH", "HASH.sample"]),
+    ];
+    for (line, spelled) in spellings.iter().flat_map(|(line, all)| all.iter().map(move |it| (line, it))) {
+        for list in [
+            format!("a.example\n{spelled}"),
+            format!("a.example (also {spelled})"),
+            format!("a.example\n# {spelled}"),
+            format!("domain,note\na.example,seen with {spelled}"),
+            serde_json::json!({"ioc": "a.example", "peer": spelled}).to_string(),
+            serde_json::json!({"a.example": 1, *spelled: 2}).to_string(),
+        ] {
+            assert!(is_no_all_clear(&list, line), "{list}: {:?}", read(&list));
+        }
+    }
+    for list in ["3405803785", "ip,note\n3405803785,x", r#"[{"ip": 3405803785}]"#, "CB007109", "203 0 113 9"]
+    {
+        let list =
+            if list.starts_with('[') { list.replace(']', r#", "a.example"]"#) } else { list.to_owned() };
+        assert!(is_no_all_clear(&list, "from 203.0.113.9"), "{list}");
+    }
+}
+
+#[test]
+fn times_versions_and_real_names_are_no_odd_spellings() {
+    for list in [
+        "ip,first_seen,id\n10.1.2.3,1767225600,3405803785",
+        r#"{"ip": "10.1.2.3", "timestamp": 1767225600, "value": 443}"#,
+        "ip,note\n10.1.2.3,seen 2026-01-05-10 in 10.0.19041.1. It ran a. exe",
+        "010.001.002.003",
+        "pub-HASH.r2.dev\nHASH.evil.example",
+        "ec2-203-0-113-9.compute.example",
+        "http://a.example/203_0_113_9/x?to=bob%40corp%2Eexample&site=corp%2Eexample",
+        "text:0xCB007109\ntext:3405803785\ntext:evil. example",
+    ] {
+        assert!(read(list).doubtful.is_empty(), "{list}: {:?}", read(list));
+    }
+}
+
+#[test]
+fn two_addresses_alone_on_a_line_may_be_a_range_however_wide() {
+    for list in ["203.0.112.5 to 203.1.0.9", "- 198.51.100[.]7 - 203.1.0[.]9", "2001:db8::1 to 2001:db8:7::1"]
+    {
+        assert!(is_no_all_clear(list, "from 203.0.113.9 or 2001:db8:3::1"), "{list}: {:?}", read(list));
+    }
+}
+
+#[test]
+fn rows_whose_numbers_all_follow_their_address_are_no_table() {
+    assert!(is_no_all_clear("192.0.2.30,31\n198.51.100.7,9\n203.0.113.4,5", "from 198.51.100.9"));
+}
+
+#[test]
+fn a_range_may_be_on_two_lines_or_end_in_a_number_after_any_dash() {
+    for list in [
+        "start: 203.0.113.1\nend: 203.0.113.20",
+        "StartAddress = 203.0.113.1\nowner = x\nEndAddress = 203.0.113.20",
+        "203.0.113.1 — 20",
+        "203.0.113.1 -20",
+        "203.0.113.1- 20",
+        "203.0.113.1 thru 20",
+    ] {
+        assert!(is_no_all_clear(list, "from 203.0.113.9"), "{list}: {:?}", read(list));
+    }
+}
+
+#[test]
+fn a_relay_in_a_sentence_gives_no_hits_for_the_addresses_between() {
+    let read = read("The actor reached 10.0.0.1 through 10.200.0.200");
+    assert!(!finds(&read, "from 10.1.2.3") && read.rejected.len() == 1, "{read:?}");
+}
+
+#[test]
+fn the_ports_of_a_table_with_semicolons_are_no_addresses() {
+    assert!(!is_no_all_clear("10.0.0.5;22\n198.51.100.5;80\n192.0.2.1;22", "from 10.0.0.22"));
+}
+
+#[test]
+fn an_entry_may_be_a_hash_in_base64_or_a_name_with_underscores() {
+    for list in ["1B2M2Y8AsgTpgAmY7PhCfg==", "md5-1B2M2Y8AsgTpgAmY7PhCfg==", "www_evil_example"] {
+        assert!(is_no_all_clear(list, &format!("www.evil.example {HASH}")), "{list}: {:?}", read(list));
     }
 }
