@@ -54,6 +54,9 @@ pub struct Recorded {
     counts: HashMap<MatchedText, u32>,
     /// With each counting rule that it was counted for.
     counted: HashSet<(MatchedText, RuleKey)>,
+    /// Those that were counted for none, as a line is whose beginning had been.
+    uncounted: HashSet<MatchedText>,
+    counted_lengths: BTreeSet<usize>,
     /// By rule, if records may have been reframed.
     texts: HashMap<String, MatchedTexts>,
     /// Some of the matches have expired, or are damaged.
@@ -69,8 +72,14 @@ impl Recorded {
         self.counts.get(&matched).copied().unwrap_or_default()
     }
 
-    pub fn has_counted(&self, matched: MatchedText, tally: &Tally) -> bool {
-        self.counted.contains(&(matched, RuleKey::of(tally.rule())))
+    /// Whether the text was, whole or when it was half written.
+    pub fn has_counted(&self, rule: &str, text: &str, tally: &Tally) -> bool {
+        let (whole, counter) = (MatchedText::of(rule, text), RuleKey::of(tally.rule()));
+        let is_counted = |text: MatchedText| self.counted.contains(&(text, counter));
+        let mut beginnings =
+            self.counted_lengths.range(..text.len()).filter_map(|&length| text.get(..length));
+        is_counted(whole)
+            || (self.uncounted.contains(&whole) && beginnings.any(|it| is_counted(MatchedText::of(rule, it))))
     }
 
     /// Whether the rule matched this text, perhaps within other bounds.
@@ -132,7 +141,10 @@ impl Recorded {
     fn add(&mut self, rule: &str, Entry { raw: text, tallies, .. }: &Entry, lineage: &Lineage) {
         let matched = MatchedText::of(rule, text);
         *self.counts.entry(matched).or_default() += 1;
-        if lineage.recounts {
+        if lineage.recounts && tallies.is_empty() {
+            self.uncounted.insert(matched);
+        } else if lineage.recounts {
+            self.counted_lengths.insert(text.len());
             self.counted.extend(tallies.iter().map(|tally| (matched, RuleKey::of(tally.rule()))));
         }
         if lineage.is_reframed {

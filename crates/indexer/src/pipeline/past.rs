@@ -124,8 +124,9 @@ impl Past {
             None
         } else if line.is_old && count > 0 {
             let mut tallies = matched.tallies;
-            tallies
-                .retain(|tally| self.review == Review::Historical && !self.recorded.has_counted(key, tally));
+            tallies.retain(|tally| {
+                self.review == Review::Historical && !self.recorded.has_counted(rule, &text, tally)
+            });
             (!tallies.is_empty()).then_some(Match { alerts: false, tallies, ..matched })
         } else if count == 0 && is_reframed && self.recorded.has_reframed(rule, &text) {
             // It is recorded, since later versions know a match only by its new text.

@@ -950,6 +950,28 @@ async fn known_issue_old_file_of_many_pages_when_rotated() {
     assert_eq!(site.alerts().await, ["old: evil"]);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_line_that_was_counted_when_half_written_is_not_counted_again_by_indexing_again() {
+    let site = Site::new().await;
+    save_rule(&site.cluster, "id: failed\ntitle: f\ndetection: {s: {result: failure}, condition: s}\n").await;
+    let count = "type: event_count, rules: [failed], group-by: [user], timespan: 5m, condition: {gte: 2}";
+    save_rule(&site.cluster, &format!("id: twice\ntitle: t\ncorrelation: {{{count}}}\n")).await;
+    site.append("app.log", dated(1, "result=failure user=eve end=y").trim_end());
+    site.cluster.settle().await;
+    site.append("app.log", "es\n");
+    site.cluster.settle().await;
+    let source = site.cluster.node().catalog.latest().source_named("logs").unwrap().source.id;
+    site.cluster.node().indexer.reindex(source, TimeRange::ALL).await.unwrap();
+    site.cluster.settle().await;
+    // Matches are counted in the order of their commits.
+    site.append(
+        "later.log",
+        dated(1, "result=failure user=bob n=1") + &dated(1, "result=failure user=bob n=2"),
+    );
+    eventually(async || alerts(&site.cluster).await.iter().any(|it| it.contains("bob"))).await;
+    assert_eq!(alerts(&site.cluster).await.len(), 1);
+}
+
 fn set_date(path: PathBuf, date: SystemTime) {
     fs::File::options().append(true).open(path).unwrap().set_modified(date).unwrap();
 }
