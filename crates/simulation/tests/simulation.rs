@@ -10,7 +10,8 @@ fn simulate(arguments: &[&str]) -> (bool, String) {
 
 #[test]
 fn every_promise_holds_through_faults() {
-    let count = std::env::var("SPOOR_SIMULATION_SEEDS").unwrap_or("24".into());
+    // Three for every two kinds of fault, so that a new kind does not thin out the others.
+    let count = std::env::var("SPOOR_SIMULATION_SEEDS").unwrap_or("38".into());
     let (passed, report) = simulate(&["--count", &count]);
     assert!(
         passed,

@@ -69,9 +69,14 @@ async fn counting_starts_afresh_if_its_windows_are_damaged() {
 
         let duties = cluster.double(&node);
         node.land("b.log", &failure("bob", 1).repeat(3)).await;
-        seconds(30.0 + 45.0).await;
+        seconds(30.0).await;
         assert_eq!(alerting_users(&node).await, ["bob"]);
         assert!(duties.status().await.unwrap().counting.last_loss.unwrap().message.contains("open windows"));
+
+        // Her first match was in the lost windows.
+        node.land("c.log", &failure("ann", 2).repeat(2)).await;
+        seconds(5.0).await;
+        assert_eq!(alerting_users(&node).await, ["bob", "ann"]);
     }
 }
 

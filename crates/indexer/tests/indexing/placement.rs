@@ -3,7 +3,9 @@
 use std::fs;
 use std::os::unix::fs::symlink;
 
+use object_store::ObjectStoreExt;
 use spoor_model::SourceSettings;
+use spoor_store::object_path;
 
 use crate::cluster::{Cluster, LOGS};
 
@@ -35,6 +37,21 @@ async fn a_url_that_can_match_nothing_is_refused() {
     for (name, end) in [("a", "web/"), ("b", "star*"), ("c", "empty"), ("d", "web-1")] {
         add(&cluster, name, format!("{LOGS}/{end}"), &[]).await.unwrap();
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_url_with_a_doubled_slash_names_a_folder_of_its_own() {
+    let cluster = Cluster::of(1).await;
+    cluster.put("a/x.log", "x\n").await;
+    cluster.put("a/y.log", "y\n").await;
+    cluster.bucket.put(&object_path("/logs/a/z.log"), "z\n".into()).await.unwrap();
+    for (name, url) in [("a", "s3://bucket/logs/a"), ("doubled", "s3://bucket//logs/a")] {
+        add(&cluster, name, url, &[]).await.unwrap();
+        assert!(add(&cluster, "again", url, &[]).await.unwrap_err().contains(&format!("source `{name}`")));
+    }
+    cluster.settle().await;
+    let latest = cluster.node().catalog.latest();
+    assert_eq!(Vec::from_iter(latest.sources().map(|it| it.totals.files_indexed)), [2, 1]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

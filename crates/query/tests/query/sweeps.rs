@@ -112,6 +112,14 @@ fn a_list_is_read_however_it_was_saved() {
 }
 
 #[test]
+fn a_name_in_a_bundle_is_searched_for_and_its_citation_has_no_row() {
+    let bundle = br#"{"type": "bundle", "objects": [{"pattern": "[ipv4-addr:value = '10.1.2.3']", "name": "a.example",
+        "external_references": [{"url": "https://blog.example/x"}]}, {"type": "domain-name", "value": "evil.com"}]}"#;
+    assert_eq!(searches(bundle), ["10.1.2.3", "domain(a.example)", "domain(evil.com)"]);
+    assert_eq!(IndicatorList::read(bundle).unwrap().rejected, []);
+}
+
+#[test]
 fn plain_words_between_commas_are_entries() {
     assert_eq!(searches(b"psexec, rclone"), ["\"psexec\"", "\"rclone\""]);
     assert_eq!(searches(b"10.1.2.3, rclone, evil.com"), ["10.1.2.3", "\"rclone\"", "domain(evil.com)"]);

@@ -116,6 +116,15 @@ async fn check_overload(rig: Rig) {
 }
 
 #[tokio::test(start_paused = true)]
+async fn what_does_not_fit_in_a_full_line_is_refused_at_once() {
+    let mut rig = Rig::new(3).await;
+    rig.publish(vec![vec![file(0, 2, 0..1)]]).await;
+    // At each of three nodes, a principal has three quarters of 96 turns, and 256 places in line.
+    let burst = offer(&rig, 3 * (72 + 256 + 10), 0, |_| "one".into()).await;
+    assert_eq!(burst.refused, [0.0; 3 * 10]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_modest_principal_hardly_notices_one_that_floods_the_cluster() {
     let rig = cluster().await;
     let (greedy, modest) =
