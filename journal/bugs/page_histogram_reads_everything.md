@@ -11,3 +11,6 @@ now reads them all. A larger count is hatched at the times of the source's gone 
 only reading shows it, and a larger count is that of the index.
 
 **Test.** `counts.test.js`.
+
+**Found after the fix.** With over 10,000 deleted files the whole range was hatched, also for a source that keeps copies and has lost nothing. If none of those listed
+is unreadable, only the label now says that some lines may be in deleted files. The test is "deleted files that the index has copies of are not hatched, however many".

@@ -179,3 +179,14 @@ async fn check(site: &Site, token: &str) {
     wait_for("the counting rule", PATIENCE, counted).await.unwrap();
     assert_eq!(lines(&["alerts", "-ojsonl"]).await, 2);
 }
+
+/// Until it is, a hunt misses in it whatever only today's reading finds, and is called complete.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a deleted file is not indexed again from a copy that a build after 0.2.0 kept"]
+async fn known_issue_copy_keeps_its_old_reading() {
+    let folder = fixtures().join("0.3.0-dev");
+    let (site, token) = (Site::load(&folder).await, std::fs::read_to_string(folder.join("token")).unwrap());
+    let cluster = site.start().await;
+    let told = cluster.run(&["status", "--wait", "--token", &token]).await.unwrap();
+    assert!(!told.contains("could not be indexed again"), "{told}");
+}

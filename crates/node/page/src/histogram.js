@@ -31,7 +31,7 @@ export function histogram(zoom) {
    * @param {import("./timeline.js").Timeline} timeline
    * @param {import("./api.js").Uncovered[]} unreadable where lines could not be read, though the index may count them
    */
-  function draw({ points, range: [from, to], uncovered, lost = [] }, unreadable = []) {
+  function draw({ points, range: [from, to], uncovered, lost = [], mayHoldLost }, unreadable = []) {
     const step = stepFor(to - from);
     const floor = (/** @type {number} */ at) => Math.floor(at / step) * step;
     [start, end] = [floor(from), floor(to - 1) + step];
@@ -75,7 +75,7 @@ export function histogram(zoom) {
         ? "in what was covered"
         : unreadable.length
           ? "indexed, of which some cannot be read"
-          : lost.length
+          : lost.length || mayHoldLost
             ? "indexed, of which some may be in deleted files"
             : "in all";
     fill(

@@ -13,7 +13,7 @@ const GONE_FILES_MAX = 10_000;
 /**
  * @typedef {import("./query-text.js").Outline} Outline
  * @typedef {{points: [number, number][], range: [number, number], uncovered: import("./api.js").Uncovered[],
- *   lost?: import("./api.js").Uncovered[]}} Timeline `lost` is where the count may hold lines of deleted files
+ *   lost?: import("./api.js").Uncovered[], mayHoldLost?: boolean}} Timeline `lost` is where the count may hold lines of deleted files
  */
 
 /** The search's range, or where it has none, the matches'. @param {Outline} outline @param {[number, number][]} points @param {number} step */
@@ -70,20 +70,23 @@ export async function countTimeline(request, outline, ofLines, scans, signal) {
   const lost = await Promise.all(
     withLosses.map((/** @type {any} */ { name }) => lostTimes(name, counted.range, signal)),
   );
-  return { ...counted, lost: lost.flat() };
+  return { ...counted, lost: lost.flatMap((it) => it ?? []), mayHoldLost: lost.includes(null) };
 }
 
 /**
  * Where in the range the source has deleted files, with neighbours joined.
  * @param {string} source @param {[number, number]} range @param {AbortSignal} signal
- * @returns {Promise<import("./api.js").Uncovered[]>}
+ * @returns {Promise<import("./api.js").Uncovered[] | null>} null if there are too many to list, and the index has copies of all that were
  */
 async function lostTimes(source, [start, end], signal) {
   const asked = new URLSearchParams({ state: "gone", source, limit: String(GONE_FILES_MAX) });
   const files = await list(`files?${asked}`, { signal });
   const times = files.flatMap(({ unreadable: it }) => (it ? [[it.from, it.to].map(Date.parse)] : []));
-  // Those that were not listed may be anywhere.
-  if (files.length === GONE_FILES_MAX) times.push([start, end]);
+  if (files.length === GONE_FILES_MAX) {
+    const [from, to] = [start, end].map((at) => new Date(at).toISOString());
+    const reason = "too many log files were deleted to tell of which times";
+    return times.length ? [{ source, from, to, reason }] : null;
+  }
   /** @type {number[][]} */
   const joined = [];
   for (const [from, to] of times.sort(([a], [b]) => a - b)) {

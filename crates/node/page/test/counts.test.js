@@ -67,3 +67,12 @@ test("a count that is too large to read is hatched where files were deleted", as
   await page.locator(".peak", { hasText: /^100,001 in all/ }).waitFor();
   assert.equal(await hatched.count(), 0);
 });
+
+test("deleted files that the index has copies of are not hatched, however many", async () => {
+  const copied = `${JSON.stringify({ source: "large", file: "a.log", state: "indexed" })}\n`;
+  await page.route("**/files?*", (route) => route.fulfill({ body: copied.repeat(10_000) }));
+  await open("search", { q: "*", sources: "large" });
+  await page.locator(".peak", { hasText: /^100,00\d indexed, of which some may be/ }).waitFor();
+  assert.equal(await page.locator(".histogram .uncovered").count(), 0);
+  await page.unroute("**/files?*");
+});

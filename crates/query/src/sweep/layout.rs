@@ -1,6 +1,7 @@
 //! Where in a line of a list its indicators stand.
 
 use std::borrow::Cow;
+use std::net::Ipv4Addr;
 use std::sync::LazyLock;
 
 use regex::{Captures, Regex};
@@ -62,11 +63,12 @@ pub(super) struct Table {
 }
 
 /// Closes the spaces of `evil [.] com` and `10.1.2.0 255.255.255.0`, and gives the rows of a Markdown table tabs for bars.
+/// Snort's `|04|evil|03|com|00|` is no row.
 pub(super) fn tidy(text: &str) -> Cow<'_, str> {
     static UNTIDY: LazyLock<Regex> = LazyLock::new(|| {
         regex(concat!(
-            r"(?imR)(?<verbatim>^[^A-Za-z\n]{0,8}text:.*)| ?[\[({] ?(?:\.|dot|at|@) ?[\])}] ?|^ *\|(?<row>.*[^|\n].*)\| *$",
-            r"|(?<end>[.\]][0-9]{1,3})(?: +(?:(?:net)?mask )?(?<mask>255(?:\.[0-9]+){3})| +/ ?(?<length>3[0-2]|[12][0-9]|[89])(?-u:\b))",
+            r"(?imR)(?<verbatim>^[^A-Za-z\n]{0,8}text:.*|^ *\|[0-9a-f]{2}\|\S*\|00\| *$)| ?[\[({] ?(?:\.|dot|at|@) ?[\])}] ?|^ *\|(?<row>.*[^|\n].*)\| *$",
+            r"|(?<end>[.\]][0-9]{1,3})(?: +(?:net)?mask 0x(?<bits>[0-9a-f]{8})(?-u:\b)| +(?:(?:net)?mask )?(?<mask>255(?:\.[0-9]+){3})| +/ ?(?<length>3[0-2]|[12][0-9]|[89])(?-u:\b))",
         ))
     });
     UNTIDY.replace_all(text, |found: &Captures<'_>| {
@@ -74,7 +76,10 @@ pub(super) fn tidy(text: &str) -> Cow<'_, str> {
             _ if found.name("verbatim").is_some() => found[0].to_owned(),
             (Some(row), _) => tidy(&row.as_str().replace('|', "\t")).into_owned(),
             (_, Some(mask)) => format!("{}/{}", &found["end"], mask.as_str()),
-            _ => found[0].replace(' ', ""),
+            _ => match found.name("bits").and_then(|it| u32::from_str_radix(it.as_str(), 16).ok()) {
+                Some(bits) => format!("{}/{}", &found["end"], Ipv4Addr::from_bits(bits)),
+                None => found[0].replace(' ', ""),
+            },
         }
     })
 }

@@ -93,6 +93,14 @@ fn read_lines(text: &str, builder: &mut Builder) -> Added {
             }
         }
         let next = lines.clone().map(|(_, it)| it).find(|it| !it.trim().is_empty()).unwrap_or_default();
+        if let Some(start) = trimmed.strip_suffix(['-', '–']).and_then(|it| it.split_whitespace().last())
+            && let Some(end) = next.split_whitespace().next().filter(|_| !is_comment(trimmed))
+            && !trimmed.contains('\t')
+            && !next.trim_end().ends_with(['-', '–'])
+        {
+            // A narrow column has broken a range.
+            builder.add_implied(&format!("{start} to {end}"))?;
+        }
         if let Some(names) = numbered_names(trimmed, next.trim()) {
             names.into_iter().try_for_each(|name| builder.add_item(name))?;
         }

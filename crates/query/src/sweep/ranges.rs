@@ -85,7 +85,9 @@ pub(super) fn each_range_in<E>(line: &str, mut visit: impl FnMut(Range) -> Resul
             }
             // It is an entry, and is reported as such.
             "-" | "–" if entries.contains(&text[first.span.start..last.span.end]) => None,
-            "-" | "–" | "—" | "−" | "--" | "to" | "up to" | "and" if joint != "and" || is_said => {
+            "-" | "–" | "—" | "−" | "--" | "to" | "up to" | "bis" | "à" | "hasta" | "até" | "до" | "and"
+                if joint != "and" || is_said =>
+            {
                 between(first.address, last.address, is_said && joint != "and")
                     .or_else(|| stands_alone.then(perhaps)?)
             }

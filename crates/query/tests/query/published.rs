@@ -274,6 +274,9 @@ fn what_may_be_a_range_is_reported() {
     for list in [
         "from 10.1.2.3 to 203.0.113.20",
         "203.0.113.1,203.0.113.20",
+        "203.0.113.1\t-\n203.0.113.20\t-",
+        "203.0.113.1,-\n203.0.113.20,-",
+        "203.0.113.1 -\n203.0.113.20 -\n203.0.113.40 -",
         "203.0.113.1 and 203.0.113.20",
         "src_ip,dst_ip\n203.0.113.1,203.0.113.20",
         "ip,first_seen,last_seen\n203.0.113.1,2026-01-01,2026-01-02",
@@ -404,7 +407,7 @@ fn an_indicator_in_an_odd_spelling_is_no_all_clear() {
                 "evil·example",
                 "evil(.example",
                 "(3)www(4)evil(7)example(0)",
-                "content:|04|evil|07|example|00|",
+                "|04|evil|07|example|00|",
                 "www. evil. example",
                 "www.evil. example. then",
             ],
@@ -471,6 +474,9 @@ fn a_range_may_be_on_two_lines_or_end_in_a_number_after_any_dash() {
         "203.0.113.1 -20",
         "203.0.113.1- 20",
         "203.0.113.1 thru 20",
+        "203.0.113.1 -\n203.0.113.20",
+        "203.0.113.1 bis 203.0.113.20",
+        "inet 203.0.113.0 netmask 0xffffff00",
     ] {
         assert!(is_no_all_clear(list, "from 203.0.113.9"), "{list}: {:?}", read(list));
     }
