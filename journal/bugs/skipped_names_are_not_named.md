@@ -13,5 +13,11 @@ that rsync writes anew. So a file is read if it has lasted 30 s, does not start 
 dot file, ends like a log. If it is renamed after all, its lines are followed as in a rotation.
 `a_log_that_is_only_named_like_a_draft_is_read_and_alerts_once` shows it.
 
+**Partly undone.** That also read what failed transfers leave. A stalled `a.log.part` and its retry showed 13 lines for 8, and alerted for
+each. Half an `a.log.gz.tmp` doubled lines, and it or a binary `x.tmp` made every answer partial. Those are far commoner than logs with such
+names, so of the suffixes only `#2` and a lone `app.tmp` are read now, if they are text. A rotated dot file was also missing for 30 s.
+Tests: `what_a_failed_transfer_or_compression_left_doubles_no_line_and_is_no_gap`, `a_hidden_log_stays_searchable_when_it_is_rotated`,
+and `known_issue_log_named_like_a_transfer_is_not_read`. A stalled `app.tmp` whose retry lands as `app` still shows its lines twice.
+
 **Open.** Folders with such names are not entered (`known_issue_hidden_folder_is_not_read`), and that was not tried. `.snapshot` and `.zfs` hold
 copies of every log, and an index may have a hidden folder as a source of its own inside another, whose lines would then show twice.

@@ -10,7 +10,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use super::pace::{Arrivals, BucketSources, Kind, POLL};
-use super::pending::Pending;
+use super::pending::{Lost, Pending};
 use super::ranges::{Listed, Ranges, Scan, Unqueued};
 use super::reconcile::{Missing, Reconciler, Scanned};
 use super::remote::{Answer, Order, duty};
@@ -37,7 +37,7 @@ enum Event {
     Opened(Result<Reconciler, String>),
     Scanned(Scan, Result<Scanned, String>),
     Inspected { keys: Vec<String>, missing: Result<Missing, String>, asker: Option<(Reply, bool)> },
-    RecordedLost(Vec<Task>),
+    RecordedLost(Vec<Lost>),
 }
 
 /// Somebody who waits for files to be committed.
@@ -254,7 +254,8 @@ impl Discoverer {
         });
     }
 
-    /// A local file may only have been renamed, which a later listing shows. An object that is moved is a new file.
+    /// A local file may only have been renamed, which shows once all has been listed and queued again. An object that is
+    /// moved is a new file.
     fn record_lost(&mut self, listed_at: Option<Instant>, now: Instant) {
         let Some((reconciler, _)) = &self.listing else { return };
         let is_local = kind_of(&self.source) == Kind::Directory;
@@ -311,7 +312,7 @@ impl Discoverer {
             Event::Inspected { keys, missing: Ok(missing), asker } => {
                 self.on_inspected(keys, missing, asker, now)
             }
-            Event::RecordedLost(lost) => lost.iter().for_each(|task| self.pending.recorded(&task.key)),
+            Event::RecordedLost(lost) => lost.iter().for_each(|it| self.pending.recorded(&it.task.key)),
             Event::Inspected { keys, missing: Err(_), asker: None } => self.inspect(keys, POLL, None),
             Event::Inspected { missing: Err(cause), asker: Some((reply, _)), .. } => {
                 drop(reply.send(Err(cause)))
@@ -434,7 +435,7 @@ impl Discoverer {
         self.all_listed_at = self.all_listed_at.max(everything.filter(|_| !unqueued.fresh));
         self.release_waiters(all_queued_at, now);
         self.pending.hand_on_ages(summary.and_then(|it| it.latest), now);
-        self.record_lost(summary.and_then(|it| it.latest), now);
+        self.record_lost(all_queued_at, now);
         let stall = self.listing.as_ref().is_some_and(|(it, _)| it.is_stalled()).then_some(STALLED);
         let stall = stall.or(self.stalls.any().then_some(REQUEST_STALLED));
         if let Some(cause) = stall {

@@ -2,11 +2,10 @@
 
 use std::fs::{self, File, Metadata};
 use std::io::Read;
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::Duration;
 
-use spoor_store::without_draft_suffix;
+use spoor_store::{is_staged, without_draft_suffix};
 
 use crate::pipeline::earlier_keys;
 
@@ -21,38 +20,49 @@ pub(super) fn is_log_all_the_same(path: &Path) -> bool {
     let (Some(name), Ok(metadata)) = (path.file_name().and_then(|it| it.to_str()), fs::metadata(path)) else {
         return false;
     };
-    let (final_name, may_be_live) = match (name.strip_prefix('.'), without_draft_suffix(name)) {
-        (Some(shown), _) if is_named_as_log(shown) => (shown, true),
-        (None, Some(stem)) => (stem, !stem.contains('.')),
-        _ => return false,
+    let (final_name, is_log) = match (name.strip_prefix('.'), without_draft_suffix(name)) {
+        // `._app.log` is macOS's metadata, and `.#app.log` a lock of Emacs.
+        (Some(shown), _) if shown.starts_with(['_', '#']) => return false,
+        (Some(shown), _) if ends_like_log(shown) => (shown, has_lasted(&metadata)),
+        // A rotated log does not wait, or its lines would be missing meanwhile.
+        (Some(shown), _) => (shown, earlier_keys(shown).iter().any(|it| ends_like_log(it))),
+        (None, Some(stem)) => {
+            // `app.log.tmp` and `app.part` are unfinished, and another file has their lines or will have.
+            let stands_alone =
+                name.ends_with(".tmp") && !stem.contains('.') && !path.with_file_name(stem).exists();
+            (stem, (stands_alone || is_staged(name)) && has_lasted(&metadata) && starts_with_text(path))
+        }
+        (None, None) => return false,
     };
-    metadata.is_file()
-        && has_lasted(&metadata, may_be_live)
-        && !starts_alike(path, &path.with_file_name(final_name))
+    metadata.is_file() && is_log && !starts_alike(path, &path.with_file_name(final_name))
 }
 
-fn is_named_as_log(name: &str) -> bool {
-    // `._app.log` is macOS's metadata, and `.#app.log` a lock of Emacs.
-    let has_ending = |name: &str| LOG_ENDINGS.iter().any(|ending| name.ends_with(ending));
-    !name.starts_with(['_', '#']) && (has_ending(name) || earlier_keys(name).iter().any(|it| has_ending(it)))
+fn ends_like_log(name: &str) -> bool {
+    LOG_ENDINGS.iter().any(|ending| name.ends_with(ending))
 }
 
-/// A live log is never still, so it counts from when it was made, unless it has been renamed since its last line.
-fn has_lasted(metadata: &Metadata, may_be_live: bool) -> bool {
-    let was_last_written =
-        (metadata.ctime(), metadata.ctime_nsec()) == (metadata.mtime(), metadata.mtime_nsec());
-    let made = metadata.created().ok().filter(|_| may_be_live && was_last_written);
-    made.into_iter().chain(metadata.modified()).any(|time| time.elapsed().is_ok_and(|age| age >= LASTS_FOR))
+/// A live log is never still, so it counts from when it was made.
+fn has_lasted(metadata: &Metadata) -> bool {
+    let mut times = metadata.created().into_iter().chain(metadata.modified());
+    times.any(|time| time.elapsed().is_ok_and(|age| age >= LASTS_FOR))
+}
+
+/// `None` if it is empty or cannot be read.
+fn head(path: &Path) -> Option<Vec<u8>> {
+    let mut head = Vec::new();
+    // Opening a pipe might never end.
+    path.is_file().then(|| File::open(path)?.take(HEAD_BYTES).read_to_end(&mut head))?.ok()?;
+    Some(head).filter(|head| !head.is_empty())
+}
+
+/// Anything else would fail, and make every answer partial.
+fn starts_with_text(path: &Path) -> bool {
+    let is_invalid = |head: &[u8]| str::from_utf8(head).is_err_and(|error| error.error_len().is_some());
+    head(path).is_some_and(|head| !head.contains(&0) && !is_invalid(&head))
 }
 
 /// Whether the draft may be another version of that file.
 fn starts_alike(draft: &Path, other: &Path) -> bool {
-    let head = |path: &Path| {
-        let mut head = Vec::new();
-        // Opening a pipe might never end.
-        path.is_file().then(|| File::open(path)?.take(HEAD_BYTES).read_to_end(&mut head))?.ok()?;
-        Some(head).filter(|head| !head.is_empty())
-    };
     head(other).is_some_and(|other| {
         head(draft).is_some_and(|own| own.starts_with(&other) || other.starts_with(&own))
     })

@@ -33,6 +33,10 @@ impl Heirs {
         alike.chain(named.map(Into::into)).filter(|key| *key != task.key).collect()
     }
 
+    pub fn twin_of(&self, task: &Task) -> Option<Arc<str>> {
+        traits(task).iter().find_map(|it| self.0.get(it)).map(|(key, _)| key.clone())
+    }
+
     pub fn remove(&mut self, task: &Task) {
         for hash in traits(task) {
             if self.0.get(&hash).is_some_and(|(key, _)| *key == task.key) {

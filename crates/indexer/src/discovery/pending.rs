@@ -39,6 +39,15 @@ struct Entry {
     troubled: bool,
     /// A file was found that may have its lines under another name.
     has_heir: bool,
+    /// A file that was found before it, and may be a link to it or a copy.
+    twin: Option<Arc<str>>,
+}
+
+#[derive(Clone)]
+pub(super) struct Lost {
+    pub task: Task,
+    /// It is not lost if this key still has the same content.
+    pub twin: Option<Arc<str>>,
 }
 
 /// A file that went before it was read. Unless an heir turns up, its lines are lost, and the ledger must say so.
@@ -120,6 +129,7 @@ impl Pending {
             added: now,
             troubled: false,
             has_heir: false,
+            twin: None,
         };
         if let Some(before) = self.entries.get(&key)
             && !before.task.version.same_content(&entry.task.version)
@@ -159,6 +169,7 @@ impl Pending {
             }
         }
         if entry.has_new_lines() {
+            entry.twin = self.heirs.twin_of(&entry.task);
             self.note_heir(&entry.task);
         }
         self.fresh += u64::from(entry.task.reason == Reason::Fresh);
@@ -184,12 +195,12 @@ impl Pending {
     }
 
     /// The files for which a listing since their loss has found no heir. Call `recorded` for each.
-    pub fn take_lost(&mut self, listed_at: Option<Instant>) -> Vec<Task> {
+    pub fn take_lost(&mut self, listed_at: Option<Instant>) -> Vec<Lost> {
         let due =
             self.vanished.values_mut().filter(|it| !it.is_being_recorded && Some(it.noticed) < listed_at);
         let take = |vanished: &mut Vanished| {
             vanished.is_being_recorded = true;
-            vanished.entry.task.clone()
+            Lost { task: vanished.entry.task.clone(), twin: vanished.entry.twin.clone() }
         };
         due.map(take).collect()
     }

@@ -21,6 +21,7 @@ use super::baseline::Baseline;
 use super::first_line;
 use super::lister::Lister;
 use super::page::ListedFile;
+use super::pending::Lost;
 use super::ranges::Scan;
 use super::review::Review;
 use super::series::Series;
@@ -391,10 +392,10 @@ impl Reconciler {
     }
 
     /// A file that was deleted while it waited is a failed one, like one that was denied until it went.
-    pub async fn record_lost(&self, tasks: &[Task]) -> Result<(), String> {
-        for tasks in tasks.chunks(AMENDMENTS_PER_COMMIT).filter(|_| !self.source.is_internal()) {
+    pub async fn record_lost(&self, lost: &[Lost]) -> Result<(), String> {
+        for lost in lost.chunks(AMENDMENTS_PER_COMMIT).filter(|_| !self.source.is_internal()) {
             let ledger = self.ledger().await?;
-            let lost = stream::iter(tasks.to_vec()).map(|task| self.as_lost(&ledger, task));
+            let lost = stream::iter(lost.to_vec()).map(|lost| self.as_lost(&ledger, lost));
             let lost: Vec<_> = lost.buffered(REQUESTS_AT_ONCE).try_collect().await?;
             let files = Vec::from_iter(lost.into_iter().flatten());
             if !files.is_empty() {
@@ -405,8 +406,8 @@ impl Reconciler {
         Ok(())
     }
 
-    async fn as_lost(&self, ledger: &Ledger, task: Task) -> Result<Option<PublishedFile>, String> {
-        let Task { key, version, rechecks, .. } = task;
+    async fn as_lost(&self, ledger: &Ledger, lost: Lost) -> Result<Option<PublishedFile>, String> {
+        let Lost { task: Task { key, version, rechecks, .. }, twin } = lost;
         let entry = self.stalls.watch(ledger.file(self.source.id, &key)).await.map_err(text)?;
         let is_accounted_for = |entry: &FileEntry| match entry.outcome {
             FileOutcome::Forgotten => false,
@@ -423,6 +424,14 @@ impl Reconciler {
             || rechecks.is_some()
             || entry.as_ref().is_some_and(is_accounted_for)
             || self.current_version(key.to_string()).await?.is_some()
+        {
+            return Ok(None);
+        }
+        if let Some(twin) = twin
+            && self
+                .current_version(twin.to_string())
+                .await?
+                .is_some_and(|it| it.version.same_content(&version))
         {
             return Ok(None);
         }

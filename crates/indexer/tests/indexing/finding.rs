@@ -16,7 +16,7 @@ use spoor_store::testing::{Faults, FaultyStore};
 use crate::cluster::{Cluster, eventually};
 use crate::sources::with_held_commits;
 
-async fn add_folder(cluster: &Cluster, folder: &std::path::Path) {
+pub async fn add_folder(cluster: &Cluster, folder: &std::path::Path) {
     cluster.node().indexer.add_source("logs", folder.to_str().unwrap(), Default::default()).await.unwrap();
 }
 
@@ -264,9 +264,14 @@ async fn an_empty_listing_alone_dismisses_nothing_and_makes_no_expired_file_new(
 
 /// One node that indexes nothing. It will keep the discovery of the next source when a second node comes, as duties
 /// are given out by a hash of names.
-async fn with_idle_discoverer() -> Cluster {
+pub async fn with_idle_discoverer(configure: impl FnOnce(&mut spoor_indexer::Config)) -> Cluster {
     let mut cluster = Cluster::of(0).await;
-    cluster.add_node(|config| config.threads = 0).await;
+    cluster
+        .add_node(|config| {
+            config.threads = 0;
+            configure(config)
+        })
+        .await;
     for number in 0..3 {
         let (name, url) = (format!("unused{number}"), format!("s3://bucket/unused{number}/"));
         cluster.node().indexer.add_source(&name, &url, Default::default()).await.unwrap();
@@ -274,7 +279,7 @@ async fn with_idle_discoverer() -> Cluster {
     cluster
 }
 
-async fn failed_files(cluster: &Cluster) -> Vec<String> {
+pub async fn failed_files(cluster: &Cluster) -> Vec<String> {
     cluster.ledger().await.into_iter().filter_map(|(key, outcome)| outcome.err().map(|_| key)).collect()
 }
 
@@ -303,7 +308,7 @@ async fn an_object_that_is_deleted_while_it_waits_is_a_gap_until_it_comes_back()
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_local_file_that_is_deleted_while_it_waits_is_a_gap_and_one_that_is_moved_or_packed_is_not() {
-    let (mut cluster, folder) = (with_idle_discoverer().await, tempfile::tempdir().unwrap());
+    let (mut cluster, folder) = (with_idle_discoverer(|_| {}).await, tempfile::tempdir().unwrap());
     let path = |name: &str| folder.path().join(name);
     add_folder(&cluster, folder.path()).await;
     for name in ["deleted.log", "moved.log", "packed.log", "older.log.1"] {
@@ -325,7 +330,7 @@ async fn a_local_file_that_is_deleted_while_it_waits_is_a_gap_and_one_that_is_mo
     assert_eq!(failed_files(&cluster).await, ["deleted.log"]);
 }
 
-fn write_long_ago(path: &std::path::Path, text: &str) {
+fn write_long_ago(path: &std::path::Path, text: impl AsRef<[u8]>) {
     fs::write(path, text).unwrap();
     let log = fs::File::options().write(true).open(path).unwrap();
     log.set_modified(SystemTime::now() - Duration::from_hours(1_000)).unwrap();
@@ -337,14 +342,14 @@ async fn a_log_that_is_only_named_like_a_draft_is_read_and_alerts_once() {
     let path = |name: &str| folder.path().join(name);
     cluster.add_rule("evil").await;
     add_folder(&cluster, folder.path()).await;
-    let logs = [".audit.log", ".audit.log.1", "app.tmp", "stalled.log.part", "switch", "switch#2", "web.log"];
+    let logs = [".audit.log", ".audit.log.1", "app.tmp", "stalled.tmp", "switch", "switch#2", "web.log"];
     for name in logs.iter().chain(&[".env", ".web.log.swp", ".web.log.Xy12ab", "._web.log"]) {
-        write_long_ago(&path(name), &format!("evil in {name}\n"));
+        write_long_ago(&path(name), format!("evil in {name}\n"));
     }
     write_long_ago(&path("web.log.tmp"), "evil in web.log\nand more\n");
     cluster.settle().await;
     assert!(cluster.ledger().await.into_iter().eq(logs.map(|name| (name.to_owned(), Ok(1)))));
-    fs::rename(path("stalled.log.part"), path("stalled.log")).unwrap();
+    fs::rename(path("stalled.tmp"), path("stalled.log")).unwrap();
     cluster.settle().await;
     assert_eq!(cluster.alerts().await, logs.map(|name| (name.to_owned(), 1, false)));
     assert_eq!(cluster.ledger().await.into_values().flatten().sum::<u64>(), 7);
@@ -372,6 +377,49 @@ async fn known_issue_hidden_folder_is_not_read() {
     let (cluster, folder) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
     fs::create_dir(folder.path().join(".pm2")).unwrap();
     write_long_ago(&folder.path().join(".pm2/out.log"), "x\n");
+    add_folder(&cluster, folder.path()).await;
+    cluster.settle().await;
+    assert_eq!(cluster.files_indexed().await, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_a_failed_transfer_or_compression_left_doubles_no_line_and_is_no_gap() {
+    let (cluster, folder) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
+    let path = |name: &str| folder.path().join(name);
+    add_folder(&cluster, folder.path()).await;
+    let (text, start) = (crate::cluster::lines(100), crate::cluster::lines(50));
+    let packed = crate::cluster::gzip(&text);
+    write_long_ago(&path("app.log.1"), &text);
+    write_long_ago(&path("messages"), "rotated since\n");
+    for name in ["app.log.1.gz.tmp", "x.tmp"] {
+        write_long_ago(&path(name), &packed[..packed.len() / 2]);
+    }
+    for name in ["app.log.part", "app.log.tmp", "app.crdownload", "messages.tmp"] {
+        write_long_ago(&path(name), &start);
+    }
+    cluster.settle().await;
+    let expected = [("app.log.1".into(), Ok(100)), ("messages".into(), Ok(1))];
+    assert_eq!(Vec::from_iter(cluster.ledger().await), expected);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hidden_log_stays_searchable_when_it_is_rotated() {
+    let (cluster, folder) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
+    let path = |name: &str| folder.path().join(name);
+    add_folder(&cluster, folder.path()).await;
+    write_long_ago(&path(".audit.log"), "one\n");
+    cluster.settle().await;
+    fs::write(path(".audit.log.1.gz"), crate::cluster::gzip("one\ntwo\n")).unwrap();
+    fs::remove_file(path(".audit.log")).unwrap();
+    cluster.settle().await;
+    assert_eq!(Vec::from_iter(cluster.ledger().await), [(".audit.log.1.gz".into(), Ok(2))]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a log that is named like an unfinished transfer is named in status, but never read"]
+async fn known_issue_log_named_like_a_transfer_is_not_read() {
+    let (cluster, folder) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
+    write_long_ago(&folder.path().join("app.log.part"), "x\n");
     add_folder(&cluster, folder.path()).await;
     cluster.settle().await;
     assert_eq!(cluster.files_indexed().await, 1);

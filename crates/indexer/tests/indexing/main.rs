@@ -17,3 +17,4 @@ mod rotations;
 mod shown;
 mod sources;
 mod streams;
+mod vanishing;

@@ -1,0 +1,112 @@
+//! Files that leave their names while they wait. Only those whose lines are lost are gaps.
+
+use std::fs;
+
+use object_store::ObjectStoreExt;
+
+use crate::cluster::{Cluster, eventually};
+use crate::finding::{add_folder, failed_files, with_idle_discoverer};
+
+async fn until_pending(cluster: &Cluster, files: u64) {
+    eventually(async || cluster.node().indexer.status().await.files_pending() == files).await;
+}
+
+async fn failed_once_indexed(cluster: &mut Cluster) -> Vec<String> {
+    cluster.add_node(|_| {}).await;
+    cluster.settle().await;
+    failed_files(cluster).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_folder_that_is_renamed_with_more_files_than_the_queue_holds_leaves_no_gap() {
+    let mut cluster = with_idle_discoverer(|config| config.queued_files_max = 4).await;
+    let folder = tempfile::tempdir().unwrap();
+    let path = |name: &str| folder.path().join(name);
+    add_folder(&cluster, folder.path()).await;
+    let fill = |name: &str, files: usize| {
+        fs::create_dir(path(".next")).unwrap();
+        (0..files)
+            .for_each(|n| fs::write(path(&format!(".next/{name}{n}")), format!("{name} {n}\n")).unwrap());
+        fs::rename(path(".next"), path(name)).unwrap();
+    };
+    fill("x", 4);
+    until_pending(&cluster, 4).await;
+    fill("a", 3_000);
+    fs::rename(path("x"), path("y")).unwrap();
+    assert_eq!(failed_once_indexed(&mut cluster).await, [""; 0]);
+    assert_eq!(cluster.files_indexed().await, 3_004);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_temporary_link_is_no_gap_while_its_twin_is_there_whichever_was_found_first() {
+    let mut cluster = with_idle_discoverer(|_| {}).await;
+    let folder = tempfile::tempdir().unwrap();
+    let path = |name: &str| folder.path().join(name);
+    add_folder(&cluster, folder.path()).await;
+    for (first, second) in [("a-kept", "a-temporary"), ("b-temporary", "b-wanted"), ("c-lost", "c-lost-too")]
+    {
+        fs::write(path(first), format!("{first}\n")).unwrap();
+        fs::hard_link(path(first), path(second)).unwrap();
+    }
+    until_pending(&cluster, 6).await;
+    for name in ["a-temporary", "b-temporary", "c-lost", "c-lost-too"] {
+        fs::remove_file(path(name)).unwrap();
+    }
+    assert_eq!(failed_once_indexed(&mut cluster).await, ["c-lost-too"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_grown_log_that_was_taken_for_lost_and_comes_back_shows_and_alerts_each_line_once() {
+    let (old, new) = ("2026-03-01T10:00:00Z evil one\n", "2026-03-01T10:00:01Z evil two\n");
+    for is_local in [false, true] {
+        let (mut cluster, folder) = (with_idle_discoverer(|_| {}).await, tempfile::tempdir().unwrap());
+        let (log, away) = (folder.path().join("logs/log"), folder.path().join("away"));
+        fs::create_dir(folder.path().join("logs")).unwrap();
+        cluster.add_rule("evil").await;
+        match is_local {
+            true => add_folder(&cluster, &folder.path().join("logs")).await,
+            false => drop(cluster.add_source().await),
+        }
+        let write = async |cluster: &Cluster, text: &str| {
+            fs::write(&log, text).unwrap();
+            cluster.put("log", text).await;
+        };
+        write(&cluster, old).await;
+        assert_eq!(failed_once_indexed(&mut cluster).await, [""; 0]);
+        cluster.kill(1);
+        write(&cluster, &[old, new].concat()).await;
+        cluster.add_node(|config| config.threads = 0).await;
+        until_pending(&cluster, 1).await;
+        fs::rename(&log, &away).unwrap();
+        cluster.bucket.delete(&"logs/log".into()).await.unwrap();
+        assert_eq!(failed_once_indexed(&mut cluster).await, ["log"]);
+        fs::rename(&away, &log).unwrap();
+        cluster.put("log", [old, new].concat()).await;
+        cluster.settle().await;
+        assert_eq!(Vec::from_iter(cluster.ledger().await), [("log".into(), Ok(2))], "local: {is_local}");
+        assert_eq!(cluster.alerts().await.len(), 2, "local: {is_local}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a local log with a generation's number that is deleted while it waits leaves no trace"]
+async fn known_issue_numbered_log_vanishes_while_pending() {
+    let (mut cluster, folder) = (with_idle_discoverer(|_| {}).await, tempfile::tempdir().unwrap());
+    add_folder(&cluster, folder.path()).await;
+    fs::write(folder.path().join("app.log.4"), "x\n").unwrap();
+    until_pending(&cluster, 1).await;
+    fs::remove_file(folder.path().join("app.log.4")).unwrap();
+    assert_eq!(failed_once_indexed(&mut cluster).await, ["app.log.4"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a file that is deleted while it waits leaves no trace if its discovery restarts meanwhile"]
+async fn known_issue_pending_file_vanishes_during_restart() {
+    let (mut cluster, folder) = (with_idle_discoverer(|_| {}).await, tempfile::tempdir().unwrap());
+    add_folder(&cluster, folder.path()).await;
+    fs::write(folder.path().join("app.log"), "x\n").unwrap();
+    until_pending(&cluster, 1).await;
+    cluster.kill(0);
+    fs::remove_file(folder.path().join("app.log")).unwrap();
+    assert_eq!(failed_once_indexed(&mut cluster).await, ["app.log"]);
+}
