@@ -45,7 +45,7 @@ pub enum Event {
     Deleted {
         file: String,
     },
-    /// A damaged file had this date in the store.
+    /// A file that is damaged, or may be deleted unread, had landed by this date of the store's.
     DamageLanded {
         source: String,
         at: Timestamp,

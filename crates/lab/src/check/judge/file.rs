@@ -17,6 +17,13 @@ impl File {
         &self.versions[self.versions.len() - 1]
     }
 
+    /// Whether it was deleted before `moment`, and no client can tell that its last upload had been read.
+    pub fn may_be_lost_unread(&self, moment: Seconds) -> bool {
+        let last = self.last();
+        self.deleted.is_some_and(|deleted| deleted < moment)
+            && (last.known_saved.is_infinite() || last.uploads.len() > 1)
+    }
+
     pub fn first_holding(&self, record: u32, digest: u32) -> Option<usize> {
         self.versions.iter().position(|version| version.holds(record, digest))
     }

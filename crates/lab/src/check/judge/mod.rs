@@ -139,7 +139,7 @@ fn check_bookkeeping(world: &World, entry: &Entry, verdict: &mut Verdict) {
             accuse(Promise::Converges, node, format!("{status:?}"));
         }
         Event::Files { node, rows } => {
-            for row in rows.iter().filter(|row| !describes_a_version(world, row)) {
+            for row in rows.iter().filter(|row| !describes_a_version(world, row, entry.end)) {
                 let file = world.file(&row.file).map(describe);
                 accuse(Promise::WellFormed, node, format!("{row:?} fits no version of {file:?}"));
             }
@@ -161,9 +161,11 @@ fn check_bookkeeping(world: &World, entry: &Entry, verdict: &mut Verdict) {
     }
 }
 
-fn describes_a_version(world: &World, row: &FileRow) -> bool {
+fn describes_a_version(world: &World, row: &FileRow, listed: Seconds) -> bool {
     world.file(&row.file).is_some_and(|file| {
-        row.state == "pending" || file.versions.iter().any(|version| describes(row, version))
+        row.state == "pending"
+            || ((row.state.as_str(), row.records) == ("failed", 0) && file.may_be_lost_unread(listed))
+            || file.versions.iter().any(|version| describes(row, version))
     })
 }
 

@@ -5,7 +5,7 @@ use crate::check::history::{
     Alert, Around, Count, Entry, Event, Failure, FileRow, HISTOGRAM_SPAN_MS, Page, Question, Seconds,
     SeenLine, Shape, Status, Summary, Twin, Uncovered,
 };
-use crate::check::logs::{Content, EXPIRING, Format, SOURCES, Term, digest, tag_name, timestamp};
+use crate::check::logs::{Content, EXPIRING, Format, SOURCES, Term, VANISHING, digest, tag_name, timestamp};
 use crate::check::wide::Spelling;
 
 const SHORT: Content = Content {
@@ -134,6 +134,30 @@ fn damage_to_the_index_is_an_excuse_only_until_it_could_be_mended() {
 fn a_failed_file_is_no_excuse_in_a_source_that_had_none() {
     let excuse = partial(0, 1_000_000, "1 files could not be indexed");
     assert_eq!(broken([answer(15.0, vec![], excuse)]), [Promise::WellFormed]);
+}
+
+#[test]
+fn a_file_that_was_deleted_unread_is_failed_and_excuses_no_other() {
+    let lands = |file: &str| Event::Uploaded { source: VANISHING.into(), file: file.into(), content: SHORT };
+    let row = |file: &str, state: &str, records| Event::Files {
+        node: 0,
+        rows: vec![FileRow { file: file.into(), state: state.into(), records }],
+    };
+    let gap = || {
+        answer(15.0, lines_of(SHORT), |summary| {
+            partial(0, 1_000_000, "1 files could not be indexed")(summary);
+            summary.uncovered[0].source = VANISHING.into();
+        })
+    };
+    let after = |more: Vec<Entry>| {
+        let lost = [at(2.0, lands("lost")), at(12.0, Event::Deleted { file: "lost".into() })];
+        broken(lost.into_iter().chain(more))
+    };
+    assert_eq!(after(vec![at(14.0, row("lost", "failed", 0)), gap()]), []);
+    assert_eq!(after(vec![at(5.0, row("lost", "failed", 0))]), [Promise::WellFormed]);
+    let saved = |file| at(5.0, row(file, "indexed", SHORT.records));
+    assert_eq!(after(vec![saved("lost"), at(14.0, row("lost", "failed", 0))]), [Promise::WellFormed]);
+    assert_eq!(after(vec![at(2.0, lands("kept")), saved("kept"), gap()]), [Promise::SavedIsVisible]);
 }
 
 #[test]

@@ -204,13 +204,17 @@ impl Session {
         let written = tokio::task::block_in_place(|| content.bytes(&name));
         let bytes = bytes::Bytes::from(written.expect("it is written to memory"));
         // The same bytes then get another ETag, which 0.2.0 takes for a change.
-        if !content.damaged && !self.args.has_upgrade() && random.random_ratio(1, 3) {
+        let in_parts = !content.damaged && !self.args.has_upgrade() && random.random_ratio(1, 3);
+        if in_parts {
             until_done(|| self.put_in_parts(&path, bytes.clone())).await;
         } else {
             until_done(|| self.logs.put(&path, bytes.clone().into())).await;
         }
-        if content.damaged {
-            let dated = until_done(|| self.logs.head(&path)).await.last_modified.timestamp_millis();
+        if content.damaged || source == logs::VANISHING {
+            // An upload in parts is dated when it began, and Spoor allows it a day.
+            let allowed_ms = if in_parts { 86_400_000 } else { 0 };
+            let dated =
+                until_done(|| self.logs.head(&path)).await.last_modified.timestamp_millis() + allowed_ms;
             self.recorder
                 .record(start, Event::DamageLanded { source: source.into(), at: logs::timestamp(dated) });
         }

@@ -5,11 +5,11 @@ mod counts;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 
-use super::file::File;
+use super::file::{File, Version};
 use super::world::World;
 use super::{Promise, Violation};
 use crate::check::history::{Page, Question, Seconds, SeenLine, Shape, Uncovered};
-use crate::check::logs::{EXPIRING, SOURCES, Term, timestamp};
+use crate::check::logs::{EXPIRING, SOURCES, Term, VANISHING, timestamp};
 
 /// Proof that a file's versions from `version` on were not yet indexed when a query began.
 pub struct Unsaved<'a> {
@@ -142,8 +142,11 @@ impl<'a> Answer<'a> {
                     Promise::WellFormed
                 };
                 self.accuse(broken, format!("a gap is wider than its cause: {gap:?}"));
-            } else if gap.reason.contains("could not be indexed") && !self.had_a_damaged_file(gap, page) {
-                self.accuse(Promise::WellFormed, format!("no file of this source was damaged: {gap:?}"));
+            } else if gap.reason.contains("could not be indexed") && !self.had_a_failed_file(gap, page) {
+                self.accuse(
+                    Promise::WellFormed,
+                    format!("no file of this source was damaged or lost: {gap:?}"),
+                );
             } else if gap.reason.contains("could not be indexed") && self.outlasts_the_damage(gap, page) {
                 self.accuse(Promise::WellFormed, format!("a gap goes on after its files landed: {gap:?}"));
             }
@@ -172,10 +175,18 @@ impl<'a> Answer<'a> {
     }
 
     /// That reason excuses a whole source, so it is not taken on trust.
-    fn had_a_damaged_file(&self, gap: &Uncovered, page: &Page) -> bool {
-        let files = self.world.files.iter().filter(|file| file.source == gap.source);
-        let mut versions = files.flat_map(|file| &file.versions);
-        versions.any(|version| version.content.damaged && version.uploads[0].start < page.end)
+    fn had_a_failed_file(&self, gap: &Uncovered, page: &Page) -> bool {
+        let is_damaged = |version: &Version| version.content.damaged && version.uploads[0].start < page.end;
+        let mut files = self.world.files.iter().filter(|file| file.source == gap.source);
+        files.any(|file| file.versions.iter().any(is_damaged) || file.may_be_lost_unread(page.end))
+    }
+
+    /// The gap for a file that was deleted unread has no start, but it is no reason to lack another file's lines.
+    fn excuses(&self, gap: &Uncovered, file: &File, time_ms: i64) -> bool {
+        let is_for_lost_files = gap.source == VANISHING && gap.reason.contains("could not be indexed");
+        gap.source == file.source
+            && (gap.from..gap.to).contains(&timestamp(time_ms))
+            && (!is_for_lost_files || file.may_be_lost_unread(self.pages[self.pages.len() - 1].end))
     }
 
     fn blamed_file(&self, gap: &Uncovered) -> Option<&File> {
@@ -216,9 +227,7 @@ impl<'a> Answer<'a> {
             let is_near = around.is_none_or(|around| around.record.abs_diff(record) <= around.reach);
             if in_range && is_near && line.meanings().any(|own| own == meaning) {
                 expected.all.insert(record, line.time_ms);
-                let time = timestamp(line.time_ms);
-                let excuses =
-                    |gap: &&Uncovered| gap.source == file.source && (gap.from..gap.to).contains(&time);
+                let excuses = |gap: &&Uncovered| self.excuses(gap, file, line.time_ms);
                 if line.time_ms >= bound.end
                     && self.uncovered.as_ref().is_some_and(|gaps| !gaps.iter().any(excuses))
                 {
