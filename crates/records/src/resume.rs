@@ -15,9 +15,10 @@ use crate::{ReadError, Sections};
 /// Formats 1 and 2 are the first edition's. Format 1 has only the head, and so one section.
 const SECOND_FORMAT: u8 = 3;
 const SECOND_PART_FORMAT: u8 = 4;
-const FORMAT: u8 = 5;
+/// Formats 5 and 6 were never released, and would be misread as these.
+const FORMAT: u8 = 7;
 /// The same with `owned`, so that counting need not decode the others.
-const PART_FORMAT: u8 = 6;
+const PART_FORMAT: u8 = 8;
 
 /// The contents of `BlockInfo::resume`.
 pub(crate) struct Resume {

@@ -131,8 +131,12 @@ impl<'a> Layer<'a> {
     fn into_text(self, order: Option<Order>) -> Result<Self, ReadError> {
         let Self { output, has_recoded, file_bytes, map, .. } = self;
         let damage = output.decoder.damage.clone();
-        let inflated = Stretches::new(Box::new(output), AppendedGzip::default(), has_recoded.clone());
-        let text = Stretches::new(Box::new(inflated), Utf16Lines::starting_in(order), has_recoded.clone());
+        let inflated: Box<dyn Decode> = match order {
+            // Characters of UTF-16 may have any bytes, and so those of a member.
+            Some(_) => Box::new(output),
+            None => Box::new(Stretches::new(Box::new(output), AppendedGzip::default(), has_recoded.clone())),
+        };
+        let text = Stretches::new(inflated, Utf16Lines::starting_in(order), has_recoded.clone());
         let decoder = UntilDamage { decoder: Some(Box::new(text)), damage };
         Ok(Self { has_recoded, ..Self::new(decoder, file_bytes, map)? })
     }

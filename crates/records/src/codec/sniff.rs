@@ -60,7 +60,13 @@ pub(super) fn sniff(head: &[u8]) -> Sniffed {
     if let Some((name, ..)) = BINARY_FORMATS.iter().find(|(_, offset, magic)| is_at(*offset, magic)) {
         return Sniffed::Binary(name);
     }
-    let unmarked = || [Order::Little, Order::Big].into_iter().find(|order| order.is_mostly_ascii(head));
+    // The rest of a first line may be a client's, with zeros in it, so its start must agree.
+    let orders: &[Order] = match head {
+        [0xef, 0xbb, 0xbf, ..] | [b' '..=b'~', b' '..=b'~', b' '..=b'~', b' '..=b'~', ..] => &[],
+        [1..=0xff, 0, ..] => &[Order::Little],
+        _ => &[Order::Little, Order::Big],
+    };
+    let unmarked = || orders.iter().copied().find(|order| order.is_mostly_ascii(head));
     if let Some(order) = Order::marked_in(head).or_else(unmarked) {
         Sniffed::Utf16(order)
     } else if is_binary(head) {
