@@ -9,6 +9,10 @@ with a member after its list, because a block that ends inside the page could no
 An object with `Records` is an event only if it has a time, something else to say, a short list and no key that only pages have.
 The same bytes can be meant either way, and then a page is the safer reading: its elements keep the object's fields.
 
+**Wrong guesses.** `errors` beside any named list made a page of a request's log, whose `data` then gave it an old time
+(`an_event_with_errors_or_a_next_step_keeps_its_list_and_its_time`). Sharing members in their order let a long one push out the rest
+(`a_long_member_of_a_page_pushes_out_no_other`).
+
 **Cost.** A block may be up to 256 KiB longer.
 
 **Test.** `a_page_gives_its_records_whatever_stands_beside_its_list`, `a_page_of_any_length_gives_its_records` and

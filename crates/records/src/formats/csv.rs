@@ -2,7 +2,7 @@
 
 use super::csv_header::{detect, is_blank, renamed, shape};
 use super::header::{CSV, Header, HeaderFormat, HeaderLine};
-use super::split::{Quoting, cells, first_cell, with_name};
+use super::split::{Quoting, cells, first_cell, split_once, with_name};
 use crate::edition::Edition;
 use crate::fields::Fields;
 
@@ -56,7 +56,19 @@ impl Header {
             || self.escapes_with_backslashes(line) && !self.is_as_wide_as(joined)
     }
 
-    pub fn is_as_wide_as(&self, row: &[u8]) -> bool {
+    /// Whether `joined` is one row, none of whose later lines may be a row itself.
+    #[cold]
+    pub fn is_surely_one_row(&self, joined: &[u8], line_end: u8) -> bool {
+        let first_cell = |line| split_once(line, self.delimiter).map(|it| it.0).filter(|it| !it.is_empty());
+        let start = first_cell(joined);
+        let starts_alike = |line| first_cell(line).zip(start).is_some_and(|(a, b)| shape(a).eq(shape(b)));
+        let later = Vec::from_iter(joined.split(|&byte| byte == line_end).skip(1));
+        self.is_as_wide_as(joined)
+            && !later.iter().copied().any(starts_alike)
+            && !later.iter().rev().skip(1).any(|line| self.is_as_wide_as(line))
+    }
+
+    fn is_as_wide_as(&self, row: &[u8]) -> bool {
         cells(row, self.delimiter, Quoting::Spaced).count() == self.columns.len()
     }
 

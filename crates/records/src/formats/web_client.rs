@@ -54,8 +54,10 @@ pub(super) struct ClientPlace {
 /// What the shortest lines have there.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 enum Shown {
-    OnlyAddresses,
-    NamesOrIdents,
+    Clients {
+        has_names: bool,
+        has_idents: bool,
+    },
     /// The file has one request, and its user may be any number of words.
     Nothing,
 }
@@ -74,9 +76,11 @@ impl ClientPlace {
             by_dash.map_or(most(text), |parts| parts.words_before().min(most(text)))
         };
         let words_before = texts.iter().map(likely).min()?;
-        let mut shortest = texts.iter().filter(|text| likely(text) == words_before);
-        let is_usual = shortest.all(|text| Parts::after(words_before, text).is_some_and(Parts::is_usual));
-        Some(Self { words_before, shown: if is_usual { Shown::OnlyAddresses } else { Shown::NamesOrIdents } })
+        let shortest = texts.iter().filter(|text| likely(text) == words_before);
+        let mut parts = shortest.filter_map(|text| Parts::after(words_before, text));
+        let has_names = parts.clone().any(|it| !is_address(it.client));
+        let has_idents = parts.any(|it| it.ident != b"-");
+        Some(Self { words_before, shown: Shown::Clients { has_names, has_idents } })
     }
 
     /// None if the line is to be read on its own, which gives `alone`. Where the file cannot tell two readings apart,
@@ -98,13 +102,19 @@ impl ClientPlace {
         let is_by_address = is_address(placed.client);
         (!is_address(placed.ident) && !crate::time::is_level(placed.ident)).then_some(())?;
         match self.shown {
-            Shown::NamesOrIdents => (is_by_address || is_host_name(placed.client)).then_some((placed, None)),
+            Shown::Clients { has_names, has_idents }
+                if (has_names || has_idents)
+                    && (is_by_address || has_names && is_host_name(placed.client))
+                    && (has_idents || placed.ident == b"-") =>
+            {
+                Some((placed, None))
+            }
             Shown::Nothing => {
                 let is_by_name =
                     placed.ident == b"-" && placed.client.contains(&b'.') && is_host_name(placed.client);
                 (is_by_address || is_by_name).then_some((placed, None))
             }
-            Shown::OnlyAddresses => is_by_address.then(|| match alone.filter(|it| it.is_usual()) {
+            Shown::Clients { .. } => is_by_address.then(|| match alone.filter(|it| it.is_usual()) {
                 Some(alone) => (alone, Some(placed.client)),
                 None => (placed, None),
             }),

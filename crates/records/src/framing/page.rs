@@ -88,9 +88,7 @@ const PAGING: [&str; 27] = [
 ];
 
 /// Events have keys such as `status` too, but seldom these.
-const ONLY_OF_PAGES: [&str; 11] = [
-    "errors",
-    "next",
+const ONLY_OF_PAGES: [&str; 9] = [
     "nexttoken",
     "nextlink",
     "nextcursor",
@@ -101,6 +99,8 @@ const ONLY_OF_PAGES: [&str; 11] = [
     "hasmore",
     "pagination",
 ];
+/// A request's log may have these too.
+const MOSTLY_OF_PAGES: [&str; 2] = ["errors", "next"];
 /// An event's own list, such as the answers to a DNS query, is shorter than this,
 const LONG_LIST: usize = 50;
 /// and than this if its elements have times.
@@ -156,6 +156,7 @@ struct Evidence<'a> {
     has_empty_list: bool,
     has_paging_key: bool,
     has_key_only_of_pages: bool,
+    has_key_mostly_of_pages: bool,
     /// The members that are neither lists nor about paging.
     others: Vec<&'a [u8]>,
 }
@@ -234,7 +235,11 @@ const SHARED_BYTES_MAX: usize = 4 << 10;
 
 /// The page's time is shared only with records that lack one, since it would pass for theirs.
 fn sharing(others: &[&[u8]], is_timed: bool) -> Layout {
-    let shared = Vec::from_iter(others.iter().copied().filter(|member| !(is_timed && is_time(member))));
+    let mut shared = Vec::from_iter(others.iter().copied().filter(|member| !(is_timed && is_time(member))));
+    // A long member, which may be a client's text, must not push out the others.
+    if shared.iter().map(|member| member.len()).sum::<usize>() > SHARED_BYTES_MAX {
+        shared.sort_by_key(|member| member.len());
+    }
     let (object, mut parser, mut left) = (object_of(&shared), Parser::default(), SHARED_BYTES_MAX);
     let record = parser.parse_line(&object);
     let members = record.fields().filter(|field| field.value.kind != crate::Kind::Null).filter_map(|field| {
@@ -294,19 +299,23 @@ impl<'a> Evidence<'a> {
         place: Place,
     ) -> Result<bool, NeedMore> {
         let has_own_time = || has_time(&object_of(&self.others), Edition::Third);
-        if !list.is_envelope {
-            let is_paged = list.is_named && self.has_key_only_of_pages;
-            return Ok(is_timed && (is_paged || place == Place::Alone && !has_own_time()));
-        }
         let says_only_when = || self.others.iter().all(|member| is_time(member));
+        if !list.is_envelope {
+            let is_paged = || {
+                self.has_key_only_of_pages
+                    || self.has_key_mostly_of_pages && (!has_own_time() || says_only_when())
+            };
+            return Ok(is_timed && (list.is_named && is_paged() || place == Place::Alone && !has_own_time()));
+        }
+        let has_key_of_pages = self.has_key_only_of_pages || self.has_key_mostly_of_pages;
         if list.first_record.is_empty() {
-            let is_last_page = place == Place::AmongPages && (self.has_key_only_of_pages || !has_own_time());
+            let is_last_page = place == Place::AmongPages && (has_key_of_pages || !has_own_time());
             return Ok(is_last_page || list.is_capitalised && says_only_when());
         }
         // An envelope too long to be seen whole is no single event, whatever it says of itself.
         Ok((is_timed || list.is_capitalised)
             && (self.end.is_none()
-                || self.has_key_only_of_pages
+                || has_key_of_pages
                 || is_timed && place == Place::AmongPages
                 || !has_own_time()
                 || says_only_when()
@@ -348,6 +357,7 @@ impl<'a> Evidence<'a> {
                 _ if is_about_paging(&key) => {
                     self.has_paging_key = true;
                     self.has_key_only_of_pages |= ONLY_OF_PAGES.contains(&key.as_str());
+                    self.has_key_mostly_of_pages |= MOSTLY_OF_PAGES.contains(&key.as_str());
                 }
                 (_, b"]") => self.has_empty_list |= LISTS.contains(&key.as_str()),
                 _ => self.others.push(&window.bytes[member.key.start..end]),

@@ -26,12 +26,14 @@ pub(super) fn next_table(
     }))
 }
 
-/// With no header to vouch for the table, lines are joined only into a row of its width.
+/// With no header to vouch for the table, its writer may escape no quotes, and a client's must swallow no other row.
 pub(super) fn unnamed_row(window: Window<'_>, start: usize, table: &Header) -> Result<Advance, NeedMore> {
     let line = window.line(start)?;
     let Some(span) = line.record else { return Ok(line) };
     let row = extend(window, line, span, table)?;
-    let fits = row.record.is_some_and(|row| row == span || table.is_as_wide_as(row.of(window.bytes)));
+    let fits = row
+        .record
+        .is_some_and(|row| row == span || table.is_surely_one_row(row.of(window.bytes), window.line_end));
     if fits { Ok(row) } else { window.line(start) }
 }
 
@@ -49,6 +51,7 @@ pub(super) fn extend(
     let longest = if since_third { limits::RECORD_BYTES } else { limits::SECOND_EDITION_ROW_BYTES };
     let limit = bytes.len().min(start + longest);
     let (mut position, mut end, mut next) = (start, span.end as usize, line.next);
+    let mut cells_with_line_ends = 0;
     while let Some(offset) = memchr(b'"', &bytes[position..end]) {
         let opening = position + offset;
         position = opening + 1;
@@ -72,6 +75,11 @@ pub(super) fn extend(
             }
         }
         if position > end {
+            // Lines that each close a quote and open one would else be scanned again from each of them.
+            cells_with_line_ends += 1;
+            if since_third && cells_with_line_ends > header.columns.len() {
+                return Ok(line);
+            }
             let last_line = window.line(position - 1)?;
             (end, next) = (last_line.record.map_or(position, |span| span.end as usize), last_line.next);
         }

@@ -1,11 +1,13 @@
 //! Text that a client can put in a line changes nothing else of it, and takes only linear time to read.
 
+use std::ops::ControlFlow;
 use std::time::Duration;
 
 use rand::RngExt;
-use spoor_records::{Parser, PreviewRecord};
+use spoor_model::ReadSettings;
+use spoor_records::{Block, Parser, PreviewRecord, ReadOptions, loose_file, read_file};
 
-use crate::harness::{one, values};
+use crate::harness::{one, time, values};
 use crate::properties::{for_seeds, pick};
 
 const PARTS: &[&str] = &[
@@ -137,6 +139,21 @@ fn any_number_of_layers_is_read_in_linear_time() {
         [("%", "25"), ("&", "amp;"), (r"\", "x5c"), ("%", "%25"), ("%", "3"), ("%252525252525252525", "&a")]
     {
         assert_linear(&format!("go={start}{}41", layer.repeat(400_000 / layer.len())));
+    }
+}
+
+#[test]
+fn rows_that_each_close_and_open_a_quote_are_read_in_linear_time() {
+    for header in ["", "time,user,n\n"] {
+        let rows = "2026-03-01 10:07:00,a,1\n".repeat(50) + &"2026-03-01 10:07:00,a\",\"b\n".repeat(40_000);
+        let (file, settings) = (loose_file("log", time("2026-03-02")), ReadSettings::default());
+        let (text, mut records) = (format!("{header}{rows}"), 0);
+        let spent = time_on_cpu(|| {
+            let go_on = |_: &Block<'_>| ControlFlow::Continue(());
+            records =
+                read_file(text.as_bytes(), file, &settings, ReadOptions::default(), go_on).unwrap().records;
+        });
+        assert!(spent < Duration::from_secs(4) && records == 40_050, "{spent:?} for {records}");
     }
 }
 

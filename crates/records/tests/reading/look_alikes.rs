@@ -252,6 +252,33 @@ fn a_quoted_line_end_stays_in_its_row_in_a_table_with_no_header() {
 }
 
 #[test]
+fn an_open_quote_swallows_no_row_of_a_table_with_no_header() {
+    for start in ["2026-03-01 10:07:00|INFO|", "192.0.2.1,login,", "2026-03-01T10:07:00Z\tgw\t"] {
+        for cells in [&["\"a", "bob", "c\""][..], &["\"a", "bob|,\t", "c\""], &["\"a", "c\""]] {
+            let file = String::from_iter(["ann"; 40].iter().chain(cells).map(|it| format!("{start}{it}\n")));
+            assert_eq!(read(&file).raws(), Vec::from_iter(file.lines()));
+        }
+    }
+    let file = format!("{}192.0.2.1,a,\"b\npc.example,a,b\n::1,a,b,c\"\n", "192.0.2.1,a,b\n".repeat(40));
+    assert_eq!(read(&file).raws(), Vec::from_iter(file.lines()));
+}
+
+#[test]
+fn a_client_with_a_name_makes_no_other_layouts_words_a_client() {
+    for start in ["web1 nginx 203.0.113.9 - -", "I0301 web 203.0.113.9 - dana"] {
+        assert_eq!(clients(&["localhost - -", start]), ["localhost", "203.0.113.9"]);
+    }
+    assert_eq!(clients(&["192.0.2.1 dana -", "a.example - 203.0.113.9 - -"])[1], "203.0.113.9");
+}
+
+#[test]
+#[ignore = "known issue: a host and a dash before the client look like a client whose user's name plants an address"]
+fn known_issue_host_taken_for_client() {
+    assert_eq!(clients(&["a.example - 203.0.113.9 - bob"]), ["203.0.113.9"]);
+    assert_eq!(clients(&["localhost - -", "a.example - 203.0.113.9 - -"])[1], "203.0.113.9");
+}
+
+#[test]
 #[ignore = "known issue: a client that writes all of a file's first requests can still plant client_ip"]
 fn known_issue_user_name_plants_client() {
     assert_eq!(clients(&["pc.example - 192.0.2.200 - -"]), ["pc.example"]);

@@ -140,6 +140,31 @@ fn a_page_of_any_length_gives_its_records() {
 }
 
 #[test]
+fn an_event_with_errors_or_a_next_step_keeps_its_list_and_its_time() {
+    for member in [r#""errors":[]"#, r#""errors":[{"a":1}]"#, r#""next":"/home""#] {
+        let old = r#"[{"created_at":"2019-03-01T09:00:00Z"}]"#;
+        let event = format!(r#"{{"time":"2026-03-01T10:07:00Z","user":"ann",{member},"data":{old}}}"#);
+        for count in [1, 3] {
+            let records = read(format!("{event}\n").repeat(count)).records;
+            assert_eq!(
+                Vec::from_iter(records.iter().map(|it| it.time)),
+                vec![time("2026-03-01T10:07"); count]
+            );
+        }
+    }
+    assert_parted(r#"{"items":L,"errors":[],"ts":1772400000}"#, TIMED, &[2, 1], "2026-03-01T10:07");
+    assert_parted(r#"{"items":L,"errors":[],"host":"a"}"#, TIMED, &[2, 1], "2026-03-01T10:07");
+}
+
+#[test]
+fn a_long_member_of_a_page_pushes_out_no_other() {
+    for length in (4070..4100).step_by(3) {
+        let page = format!(r#"{{"Records":L,"agent":"{}","host":"a"}}"#, "a".repeat(length));
+        assert_parted(&page, TIMED, &[2, 2], "2026-03-01T10:07");
+    }
+}
+
+#[test]
 fn an_elements_own_time_beats_its_pages() {
     let records = read(format!(r#"{{"Records":[{{"id":1}},{TIMED}],"ts":1772400000}}"#)).records;
     assert_eq!([records[0].time, records[1].time], [time("2026-03-01T21:20"), time("2026-03-01T10:07")]);

@@ -1,0 +1,15 @@
+# A word before the client was taken for the client
+
+**Showed.** After one request from `localhost`, `web1 nginx 203.0.113.9 - -` in the same file had the client `web1`.
+
+**Cause.** To stop a user's name from planting a client, a file's shortest request shows the layout. One with a name or an ident
+allowed both in every line.
+
+**Fix.** A name counts only in a file that shows names, and an ident only in one that shows idents.
+
+**Left.** `a.example - 203.0.113.9 - bob` is the same bytes whether `a.example` is a host, or a client whose user is
+`203.0.113.9 - bob`. It is read as the second if it is the file's only request, or if a shorter request has a named client.
+Reading it as the first lets any client of such a log plant an address, and so does giving both.
+
+**Test.** `a_client_with_a_name_makes_no_other_layouts_words_a_client` in `records/tests/reading/look_alikes.rs`;
+open: `known_issue_host_taken_for_client`.
