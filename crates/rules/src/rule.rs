@@ -192,6 +192,15 @@ impl Rule {
         Some(document.text("query").ok()??.to_owned())
     }
 
+    /// A hash of all that it says but its title.
+    pub fn without_title(&self) -> Option<u64> {
+        let Node::Map(mut entries) = yaml::parse(self.text(), 0, &Allowance::default()).ok()? else {
+            return None;
+        };
+        entries.retain(|(key, _)| key != "title");
+        Some(counting::stable_hash(&entries))
+    }
+
     pub fn kind(&self) -> RuleKind {
         self.body.kind
     }

@@ -13,7 +13,7 @@ const MAX_WEIGHT: usize = 32 << 20;
 const MAX_NODES: usize = 1_000_000;
 const NODE_WEIGHT: usize = size_of::<Node>();
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, serde::Serialize)]
 pub enum Node {
     Null,
     /// `plain` is true when unquoted, so that it may be a number or a boolean.

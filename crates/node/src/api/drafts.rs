@@ -89,20 +89,22 @@ impl RulePlan {
             let did = saved.get(&rule.info().id).is_none_or(|old| saved.alerts_by_itself(old));
             could_alert && did && !next.alerts_by_itself(rule)
         };
-        let is_unmapped = |rule: &&Rule| {
-            saved.get(&rule.info().id).is_some_and(Rule::is_inherited)
-                && rule.is_a_search()
-                && rule.query().is_some()
-                && mapped_sources.iter().any(|source| rule.reads(source))
+        let loses_map = |old: &Rule, new: &Rule| {
+            old.is_inherited()
+                && new.is_a_search()
+                && new.query().is_some()
+                && mapped_sources.iter().any(|source| new.reads(source))
         };
+        let is_unmapped = |rule: &&Rule| saved.get(&rule.info().id).is_some_and(|old| loses_map(old, rule));
         let id = |rule: &Rule| rule.info().id.clone();
         let ids = Vec::from_iter(drafts.iter().map(id));
         let offered = HashSet::<_>::from_iter(&ids);
         let others = saved.rules().iter().filter(|old| !offered.contains(&old.info().id));
-        let others = HashMap::<_, _>::from_iter(others.map(|old| (without_title(old), old)));
+        let others = HashMap::<_, _>::from_iter(others.filter_map(|old| Some((old.without_title()?, old))));
         let new = drafts.iter().filter(|rule| saved.get(&rule.info().id).is_none());
+        let twin = |new: &Rule| others.get(&new.without_title()?).filter(|old| !loses_map(old, new));
         Self {
-            doubled: new.filter_map(|rule| Some((id(rule), id(others.get(&without_title(rule))?)))).collect(),
+            doubled: new.filter_map(|rule| Some((id(rule), id(twin(rule)?)))).collect(),
             ids,
             unmapped: next.rules().iter().filter(is_unmapped).map(id).collect(),
             silenced: next.rules().iter().filter(is_silenced).map(id).collect(),
@@ -110,9 +112,22 @@ impl RulePlan {
     }
 }
 
-fn without_title(rule: &Rule) -> Vec<&str> {
-    let says_something = |line: &&str| !["", "---"].contains(&line.trim_end());
-    rule.text().lines().filter(says_something).filter(|line| !line.starts_with("title:")).collect()
+#[test]
+fn a_plan_takes_no_rule_for_doubled_that_finds_other_lines() {
+    let rule = |text: &str| Rule::restore(text, 1).unwrap();
+    let is_doubled = |saved, draft, mapped: &[String]| {
+        !RulePlan::of(&RuleSet::compile([saved]), &[rule(draft)], mapped).doubled.is_empty()
+    };
+    for (old, new, expected) in [
+        ("{\ntitle: A, query: alpha\n}", "{\ntitle: B, query: beta\n}", false),
+        ("title: A\nquery: >\n  \"a\n  b\"", "title: B\nquery: >\n  \"a\n\n  b\"", false),
+        ("{title: A, query: alpha}", "{title: B, query: alpha}", true),
+        ("title: A\nquery: alpha", "title: >\n  B\nquery: alpha # as before", true),
+    ] {
+        assert_eq!(is_doubled(rule(old), new, &[]), expected, "{new}");
+    }
+    let (inherited, new) = (|| rule("title: A\nquery: user=ann").inherited(), "title: B\nquery: user=ann");
+    assert!(is_doubled(inherited(), new, &[]) && !is_doubled(inherited(), new, &["app".to_owned()]));
 }
 
 #[test]
