@@ -23,6 +23,8 @@ const REJECTIONS_TO_SET_ASIDE: u32 = 6;
 const LONGEST_HOLD_UP: Duration = Duration::from_secs(15);
 /// A message that earns such a rest is set aside, although nothing waits behind it yet.
 pub(super) const LONG_REST: Duration = Duration::from_secs(5);
+/// What was set aside goes last only after so many, or it would never get a turn under a rate limit.
+const RESTS_TO_STAND_BACK: u32 = 2;
 const FIRST_REST_WHEN_GONE: Duration = Duration::from_secs(1);
 const LONGEST_REST_WHEN_GONE: Duration = Duration::from_secs(3600);
 
@@ -78,8 +80,8 @@ pub(super) struct Schedule {
     failures_in_a_row: u32,
     /// How many lanes' messages in a row were answered as gone.
     gone_in_a_row: u32,
-    /// Since the whole destination was last told to rest, it has accepted something.
-    is_accepting: bool,
+    /// How often the whole destination has rested since it last accepted something. It starts as if it had.
+    rests_in_a_row: u32,
 }
 
 #[derive(Clone, Copy)]
@@ -113,7 +115,7 @@ impl Schedule {
             retry_at: now,
             failures_in_a_row: 0,
             gone_in_a_row: 0,
-            is_accepting: false,
+            rests_in_a_row: RESTS_TO_STAND_BACK,
         }
     }
 
@@ -132,8 +134,8 @@ impl Schedule {
                 .into_iter()
                 .flatten()
                 .fold(self.open_at.max(now), Ord::max);
-            // Right after a rest, what was refused before must not earn the next one ahead of the others.
-            let stands_back = queue.is_aside && !self.is_accepting;
+            // What was refused before must not earn one rest after another ahead of the others.
+            let stands_back = queue.is_aside && self.rests_in_a_row >= RESTS_TO_STAND_BACK;
             let order = (
                 ready_at,
                 stands_back,
@@ -216,7 +218,7 @@ impl Schedule {
     /// If text had to be left out, the second rejection is believed. The first may come from one bad server of two.
     pub fn succeeded(&mut self, key: Queue, left_out_text: bool, now: Instant) {
         (self.failures_in_a_row, self.retry_at) = (0, now);
-        (self.gone_in_a_row, self.is_accepting) = (0, true);
+        (self.gone_in_a_row, self.rests_in_a_row) = (0, 0);
         // What was set aside is late already, and no sign of a rule that keeps firing.
         let longest_hush = if key.is_aside { Duration::ZERO } else { self.pace.longest_hush };
         let turn = self.end(key, now);
@@ -241,14 +243,15 @@ impl Schedule {
         };
         let rest = match rest {
             Rest::Gone if key.is_aside => return when_gone(self.turns[&key].failures),
-            Rest::Asked(rest) if rest.is_zero() || (key.is_aside && self.is_accepting) => return rest,
+            Rest::Asked(rest) if rest.is_zero() || (key.is_aside && self.rests_in_a_row == 0) => return rest,
             Rest::Asked(rest) => rest,
             Rest::Gone => {
                 self.gone_in_a_row = self.gone_in_a_row.saturating_add(1);
                 when_gone(self.gone_in_a_row - 1)
             }
         };
-        (self.open_at, self.is_accepting) = (self.open_at.max(now + rest), false);
+        self.open_at = self.open_at.max(now + rest);
+        self.rests_in_a_row = self.rests_in_a_row.saturating_add(1);
         rest
     }
 

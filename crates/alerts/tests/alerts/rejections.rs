@@ -338,3 +338,32 @@ async fn a_receiver_that_is_gone_is_soon_left_alone_and_keeps_its_backlog() {
     seconds(7_300.0).await;
     assert_eq!(node.status_of("soc").await.delivered, 240);
 }
+
+#[tokio::test(start_paused = true)]
+async fn what_a_rate_limit_set_aside_is_delivered_while_other_alerts_keep_coming() {
+    for kind in [Webhook, Slack, Pagerduty] {
+        for (every, told) in [(60, 60), (30, 5), (20, 20)] {
+            let cluster = Cluster::new(7);
+            let node = cluster.start("a").await;
+            node.add_rules(["rare", "evil", "other"].map(word_rule)).await;
+            node.add_destination("soc", kind).await;
+            let [every, told] = [every, told].map(Duration::from_secs);
+            let open_at = Cell::new(tokio::time::Instant::now() + Duration::from_secs(100));
+            cluster.receiver.answer(move |request| {
+                if request.at < open_at.get() {
+                    return Outcome::Doubtful { reason: "429".into(), retry_after: Some(told) };
+                }
+                open_at.set(request.at + every);
+                Outcome::Accepted
+            });
+            node.land("first.log", "rare").await;
+            seconds(70.0).await;
+            for file in 0..120 {
+                node.land(&format!("{file}.log"), "evil\nother\n").await;
+                seconds(10.0).await;
+            }
+            let first = node.list(AlertFilter::default()).await.remove(0);
+            assert_eq!(first.delivery["soc"], DeliveryState::Delivered, "{kind:?}, {every:?}");
+        }
+    }
+}
