@@ -182,10 +182,10 @@ impl<'a> Record<'a> {
         if holds(&as_written(Wrapped::IfARecord)) {
             return true;
         }
-        let Some((key, headers)) = view.wrapped_headers().filter(|_| holds(&as_written(Wrapped::Never)))
-        else {
+        if view.table.wrapper.is_none() || !holds(&as_written(Wrapped::Never)) {
             return false;
-        };
+        }
+        let Some((key, headers)) = view.wrapped_headers() else { return false };
         let [with_names, without] = headers.map(|header| {
             rewrapped(self.raw, key, header).map(|line| holds(&Parser::default().parse_line(&line)))
         });

@@ -171,6 +171,25 @@ fn wrapped_json_cannot_excuse_the_name_before_it_but_still_excuses_what_other_fi
 }
 
 #[test]
+fn an_exclusion_holds_for_a_wrapped_syslog_line_that_is_selected_by_its_host_or_program() {
+    let set = rule_set("id: r\nquery: billing NOT user=backup");
+    for (header, is_excused) in [
+        ("Mar  1 10:00:00 db billing[7]:", true),
+        ("Mar  1 10:00:00 billing app:", true),
+        ("<13>Mar  1 10:00:00 db billing: INFO [main]", true),
+        ("2026-03-01T10:00:00.123+00:00 db billing[7]:", true),
+        ("Mar  1 10:00:00 db sh[7]: billing.exe", false),
+        ("Mar  1 10:00:00 billing.exe", false),
+        ("2026-03-01 10:00:00 billing.exe a:", false),
+    ] {
+        for (user, fires) in [("backup", !is_excused), ("eve", true)] {
+            let line = json!({ "log": format!("{header} {}\n", json!({ "user": user })) }).to_string();
+            assert_eq!(!matched_ids(&set, &source("s"), &line).is_empty(), fires, "{line}");
+        }
+    }
+}
+
+#[test]
 fn an_exclusion_that_names_the_message_holds_beside_any_fields() {
     let line = json!({ "message": r#"{"user":"backup","sql":"truncate"}"#, "cost_centre": "a" }).to_string();
     let set = rule_set("id: r\nquery: truncate NOT message.user=backup");
