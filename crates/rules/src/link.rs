@@ -19,6 +19,8 @@ pub struct Links {
     pub filters: Vec<usize>,
     /// A counting rule's inputs (a native one is its own), or a filter's targets.
     pub inputs: Vec<usize>,
+    /// By input: a hash of what `aliases` make of a correlation's `group-by`, if they change it.
+    renamings: Vec<Option<u64>>,
     /// Of the records that match the rule's expression.
     pub matches: Output,
     /// Of a counting rule's windows.
@@ -239,6 +241,9 @@ impl Linked {
                 own.map(|field| self.passed_on_by(input, field)).collect()
             };
             let (group_by, fields) = (own_names(&counting.group_by)?, own_names(&counting.fields)?);
+            let renaming =
+                (group_by != counting.group_by).then(|| stable_hash(&(&counting.group_by, &group_by)));
+            self.links[index].renamings.push(renaming);
             let is_enabled = self.rules[index].is_enabled();
             let generates = counting.generate && (is_enabled || self.rules[index].is_inherited());
             let output = self.output(input);
@@ -264,17 +269,23 @@ impl Linked {
 
     /// Nesting must not make one line more work for a rule than naming the most inputs does.
     fn refuse_multiplying(&self) -> Vec<Refusal> {
-        // In how many of a rule's groups one line can be. Only aliases put it in several.
-        let mut groups = vec![1; self.rules.len()];
+        // One line can be in as many of a rule's groups as there are series of renamings on the ways to it.
+        let mut groups = vec![vec![0]; self.rules.len()];
         let (mut reach, mut refusals) = (0, Vec::new());
         for &index in &self.counting_order {
             let (rule, inputs) = (&self.rules[index], &self.links[index].inputs);
             let Some(counting) = rule.body.counting.as_ref().filter(|it| !it.inputs.is_empty()) else {
                 continue;
             };
-            let copies: usize = inputs.iter().map(|&input| groups[input]).sum();
-            if !counting.group_by.is_empty() && (copies > inputs.len() || !counting.aliases.is_empty()) {
-                groups[index] = copies.min(MAX_INPUTS);
+            let copies: usize = inputs.iter().map(|&input| groups[input].len()).sum();
+            if !counting.group_by.is_empty() && copies <= MAX_INPUTS {
+                let series =
+                    inputs.iter().zip(&self.links[index].renamings).flat_map(|(&input, renaming)| {
+                        groups[input]
+                            .iter()
+                            .map(move |&before| renaming.map_or(before, |it| stable_hash(&(before, it))))
+                    });
+                groups[index] = Vec::from_iter(BTreeSet::from_iter(series));
             }
             if reach <= MAX_REACH {
                 reach += self.below(index).into_iter().map(|at| self.links[at].inputs.len()).sum::<usize>();

@@ -93,11 +93,13 @@ fn a_backtest_counts_only_what_its_rule_reads_and_its_gaps_do_not_multiply() {
 
 #[test]
 fn rules_that_would_multiply_a_line_or_their_own_text_are_refused() {
+    // Each input has the first of ten fields swapped with another, so a line comes in ever more orders.
     let swapped = |level: usize, _| {
-        let first = format!("l{}r0", level - 1);
-        format!(
-            "type: temporal, timespan: 1h, group-by: [a, b], aliases: {{a: {{{first}: b}}, b: {{{first}: a}}}}"
-        )
+        let input = |at| format!("l{}r{at}", level - 1);
+        let first = Vec::from_iter((1..10).map(|at| format!("{}: f{at}", input(at)))).join(", ");
+        let others = String::from_iter((1..10).map(|at| format!(", f{at}: {{{}: f0}}", input(at))));
+        let fields = Vec::from_iter((0..10).map(|at| format!("f{at}"))).join(", ");
+        format!("type: temporal, timespan: 1h, group-by: [{fields}], aliases: {{f0: {{{first}}}{others}}}")
     };
     rule_set(&tower(&[10, 10, 10, 1], swapped));
     assert!(refusal(&tower(&[10, 10, 10, 10, 1], swapped)).contains("one line could reach it"));
@@ -106,4 +108,16 @@ fn rules_that_would_multiply_a_line_or_their_own_text_are_refused() {
     let grouped = |fields: String| move |_, _| format!("type: temporal, timespan: 1h, group-by: [{fields}]");
     assert!(refusal(&tower(&[2, 1], grouped(["a"; 101].join(",")))).contains("100 fields"));
     assert!(refusal(&tower(&[1000, 1], grouped("a".repeat(200_000)))).contains("too large"));
+}
+
+#[test]
+fn aliases_at_one_level_limit_neither_the_depth_nor_the_width_above_them() {
+    let section = |level: usize, _| {
+        let aliases = if level == 1 { ", aliases: {user: {l0r0: what}}" } else { "" };
+        format!("type: temporal, timespan: 1h, group-by: [user]{aliases}")
+    };
+    for widths in [&[3, 3, 3, 3, 3, 3, 3, 3, 1][..], &[40, 40, 1]] {
+        let found = tried(&rule_set(&tower(widths, section)), &lines(5, |_| "evil".into()), 32 << 20);
+        assert_eq!(found.unwrap().len(), 1);
+    }
 }
