@@ -83,6 +83,18 @@ impl RuleSet {
         self.position(rule).is_some_and(|index| self.base_rules(index).into_iter().any(is_fed))
     }
 
+    /// Whether any record that the source could hold would be matched against the rule.
+    pub(crate) fn may_reach(&self, rule: &Rule, source: &Source) -> bool {
+        let is_routed = || {
+            let tables = self.tables(source);
+            tables.families.iter().flat_map(|family| &family.routes).any(|it| it.serves(rule.logsource()))
+        };
+        rule.reads(&source.name)
+            && (source.settings.logsource.is_none()
+                || *rule.logsource() == LogSource::default()
+                || is_routed())
+    }
+
     /// Whether no record is ever recognised as a kind that the rule reads, so that a source must be told.
     pub fn needs_logsource(&self, rule: &Rule) -> bool {
         let bases = self.bases_of(rule);

@@ -198,7 +198,7 @@ impl Counter {
             self.windows.next_due().into_iter().chain(self.windows.next_sweep()).any(|due| due <= at);
         let lags = snapshot.sources().map(|state| {
             let [usual, longest] = if matters { (config.indexing_lag)(state.source.id) } else { [None; 2] };
-            SourceLag { name: state.source.name.clone(), usual, longest }
+            SourceLag { source: state.source.clone(), usual, longest }
         });
         Horizon { lags: lags.collect(), ..Horizon::at(at) }
     }

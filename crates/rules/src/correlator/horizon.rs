@@ -1,15 +1,16 @@
 //! How far the matches that were observed are known to be all that there are.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use spoor_model::{TimeRange, Timestamp};
+use spoor_model::{Source, TimeRange, Timestamp};
 
 use crate::{Rule, RuleSet};
 
 /// How long a file of a source may have waited to be indexed. `None` if that is not known.
 #[derive(Clone, Debug)]
 pub struct SourceLag {
-    pub name: String,
+    pub source: Arc<Source>,
     /// A file that is known, or that landed where files have been landing.
     pub usual: Option<Duration>,
     /// Any file.
@@ -40,7 +41,7 @@ impl Horizon {
         lag: fn(&SourceLag) -> Option<Duration>,
     ) -> Timestamp {
         let bases = rules.bases_of(rule);
-        let read = self.lags.iter().filter(|it| bases.iter().any(|base| base.reads(&it.name)));
+        let read = self.lags.iter().filter(|it| bases.iter().any(|base| rules.may_reach(base, &it.source)));
         read.map(|it| lag(it).map_or(Timestamp::MIN, |lag| self.at.minus(lag))).fold(self.at, Timestamp::min)
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use spoor_alerts::AlertFilter;
 use spoor_catalog::Command;
-use spoor_model::{ObjectKind, Timestamp};
+use spoor_model::{LogSource, ObjectKind, SourceSettings, Timestamp};
 
 use super::rig::{BASES, Rig, line};
 use crate::fixture::seconds;
@@ -356,6 +356,29 @@ async fn a_ceiling_waits_for_a_file_that_is_pending_and_says_so() {
     lag.store(0, Relaxed);
     assert_eq!(rig.outcome().await, ["quiet 1"]);
     assert!(rig.status().await.held_seconds.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_ceiling_does_not_wait_for_a_source_that_is_declared_to_be_of_another_kind() {
+    for (stuck_kind, expected) in [("okta", &["quiet 1"][..]), ("shop", &[])] {
+        let stuck = Arc::new(std::sync::OnceLock::new());
+        let read = stuck.clone();
+        let lag = move |id| [(read.get() != Some(&id)).then_some(Duration::ZERO); 2];
+        let rule = count("< 3") + "logsource: {product: shop}\n";
+        let mut rig = Rig::with(1, &rule, |config| config.indexing_lag = Arc::new(lag)).await;
+        for state in rig.node.catalog.confirmed().await.unwrap().sources() {
+            let product = if state.source.name == "logs" { "shop" } else { stuck_kind };
+            let logsource = Some(LogSource { product: Some(product.into()), ..Default::default() });
+            let settings = SourceSettings { logsource, ..Default::default() };
+            let (id, replaces) = (state.source.id, Default::default());
+            rig.node.catalog.commit(Command::UpdateSource { id, replaces, settings }).await.unwrap();
+            if state.source.name != "logs" {
+                stuck.get_or_init(|| id);
+            }
+        }
+        rig.land(&a("quiet", [0])).await;
+        assert_eq!(rig.outcome().await, expected);
+    }
 }
 
 #[tokio::test(start_paused = true)]
