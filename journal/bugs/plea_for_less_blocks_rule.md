@@ -6,7 +6,8 @@
 
 **Fix.** Such a message is set aside like any other, and stays pending. That alone would have let each retry close the destination again, so:
 
-- Once the receiver has accepted something else, a rest that a set-aside message earns holds only for that queue. Until then it goes last.
+- Once the receiver has accepted something else, a rest that a set-aside message earns holds only for that queue. After two rests in a row it goes last.
+  Going last after each rest starved it under a real rate limit (`what_a_rate_limit_set_aside_is_delivered_while_other_alerts_keep_coming`).
 - The rest after a 410 starts at a second and doubles to an hour. Retries of what was set aside never lengthen the destination's.
 
 **Test.** `a_message_that_always_gets_a_plea_for_less_holds_up_no_other` in `alerts/tests/alerts/http.rs`, and the last two of `rejections.rs`.

@@ -8,6 +8,10 @@
 It then removes that saved rule, unless another depends on it. Saving under the old ID was rejected: the file would go on stating none, so
 its next edit would double the rule, and no likeness would be left to tell by.
 
+**It removed other rules.** The texts were compared without their `title:` lines and empty lines, so `{\ntitle: B, query: beta\n}` removed the rule for `alpha`.
+The parsed documents are compared now. An earlier release's rule that reads a field map stays too, since its copy would not read it.
+Test: `a_plan_takes_no_rule_for_doubled_that_finds_other_lines`.
+
 **Limits.** The rule's ID changes, so its open windows start afresh. A new title together with any other edit is a new rule, which nothing can tell from one that is meant.
 
 **Test.** `end_to_end/rule_plans.rs`.

@@ -15,6 +15,9 @@ passed for a header too. No list of shapes can tell them apart. So a rule now al
 not without the header's names (`Record::holds_as_written`). Test: `wrapped_json_cannot_excuse_the_name_before_it_but_still_excuses_what_other_fields_meet`.
 Python's `INFO:root:` is a header now. An excused line that has names is parsed twice more.
 
+That made a rule which selects a wrapped syslog line by its program ignore its exclusion. The syslog reader now says where the message
+starts, as it does for a bare line, and only names in the message count. Test: `an_exclusion_holds_for_a_wrapped_syslog_line_that_is_selected_by_its_host_or_program`.
+
 **No fix is possible** for two pairs of lines, which differ only in words that mean nothing to Spoor. Of each pair one should fire and one
 should not. Both fire, since a missed alert is worse than a false one. An exclusion by the full path (`log.user`, `message.user`) holds for all.
 
