@@ -23,8 +23,6 @@ const REJECTIONS_TO_SET_ASIDE: u32 = 6;
 const LONGEST_HOLD_UP: Duration = Duration::from_secs(15);
 /// A message that earns such a rest is set aside, although nothing waits behind it yet.
 pub(super) const LONG_REST: Duration = Duration::from_secs(5);
-/// What was set aside goes last only after so many, or it would never get a turn under a rate limit.
-const RESTS_TO_STAND_BACK: u32 = 2;
 const FIRST_REST_WHEN_GONE: Duration = Duration::from_secs(1);
 const LONGEST_REST_WHEN_GONE: Duration = Duration::from_secs(3600);
 
@@ -80,8 +78,10 @@ pub(super) struct Schedule {
     failures_in_a_row: u32,
     /// How many lanes' messages in a row were answered as gone.
     gone_in_a_row: u32,
-    /// How often the whole destination has rested since it last accepted something. It starts as if it had.
-    rests_in_a_row: u32,
+    /// Since the whole destination was last told to rest, it has accepted something.
+    is_accepting: bool,
+    /// It has run into a limit, so what has failed for longest goes next. In plain turns, one lane may get every slot.
+    is_eldest_next: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -115,7 +115,8 @@ impl Schedule {
             retry_at: now,
             failures_in_a_row: 0,
             gone_in_a_row: 0,
-            rests_in_a_row: RESTS_TO_STAND_BACK,
+            is_accepting: false,
+            is_eldest_next: false,
         }
     }
 
@@ -127,6 +128,7 @@ impl Schedule {
         let lanes = cursor.lanes.iter().filter(|(_, lane)| lane.pending > 0);
         let lanes = lanes.map(|(&key, lane)| (Queue { key, is_aside: false }, lane.level));
         let aside = cursor.aside.lanes().map(|(key, level)| (Queue { key, is_aside: true }, level));
+        let are_lanes_failing = self.turns.iter().any(|(queue, turn)| !queue.is_aside && turn.failures > 0);
         let waiting = lanes.chain(aside).filter_map(|(queue, level)| {
             let turn = self.turns.get(&queue);
             let retry_at = turn.filter(|turn| turn.failures > 0).map(|_| self.retry_at);
@@ -134,15 +136,14 @@ impl Schedule {
                 .into_iter()
                 .flatten()
                 .fold(self.open_at.max(now), Ord::max);
-            // What was refused before must not earn one rest after another ahead of the others.
-            let stands_back = queue.is_aside && self.rests_in_a_row >= RESTS_TO_STAND_BACK;
-            let order = (
-                ready_at,
-                stands_back,
-                queue.key.historical,
-                turn.map(|turn| turn.last_started),
-                Reverse(level),
-            );
+            // Right after a rest, what was refused before must not earn the next one ahead of the others.
+            // If those are refused too, the receiver has a limit, and whatever stood back would never be sent.
+            let stands_back = queue.is_aside && !self.is_accepting && !are_lanes_failing;
+            let waits_since = |turn: &Turn| match self.is_eldest_next && turn.failures > 0 {
+                true => turn.first_started,
+                false => turn.last_started,
+            };
+            let order = (ready_at, stands_back, queue.key.historical, turn.map(waits_since), Reverse(level));
             turn.is_none_or(|turn| !turn.is_sending).then_some((order, queue))
         });
         match waiting.min() {
@@ -175,6 +176,7 @@ impl Schedule {
             ..*turn
         };
         self.in_flight += 1;
+        self.is_eldest_next = false;
         if turn.failures > 0 {
             self.retry_at = now + self.backoff(self.failures_in_a_row);
         }
@@ -218,7 +220,7 @@ impl Schedule {
     /// If text had to be left out, the second rejection is believed. The first may come from one bad server of two.
     pub fn succeeded(&mut self, key: Queue, left_out_text: bool, now: Instant) {
         (self.failures_in_a_row, self.retry_at) = (0, now);
-        (self.gone_in_a_row, self.rests_in_a_row) = (0, 0);
+        (self.gone_in_a_row, self.is_accepting) = (0, true);
         // What was set aside is late already, and no sign of a rule that keeps firing.
         let longest_hush = if key.is_aside { Duration::ZERO } else { self.pace.longest_hush };
         let turn = self.end(key, now);
@@ -243,15 +245,15 @@ impl Schedule {
         };
         let rest = match rest {
             Rest::Gone if key.is_aside => return when_gone(self.turns[&key].failures),
-            Rest::Asked(rest) if rest.is_zero() || (key.is_aside && self.rests_in_a_row == 0) => return rest,
+            Rest::Asked(rest) if rest.is_zero() || (key.is_aside && self.is_accepting) => return rest,
             Rest::Asked(rest) => rest,
             Rest::Gone => {
                 self.gone_in_a_row = self.gone_in_a_row.saturating_add(1);
                 when_gone(self.gone_in_a_row - 1)
             }
         };
-        self.open_at = self.open_at.max(now + rest);
-        self.rests_in_a_row = self.rests_in_a_row.saturating_add(1);
+        self.is_eldest_next |= self.is_accepting;
+        (self.open_at, self.is_accepting) = (self.open_at.max(now + rest), false);
         rest
     }
 
