@@ -7,6 +7,9 @@ use crate::stored::{Backend, decode, encode};
 
 pub(crate) const REGISTER: &str = "alert-retention";
 
+// Off by default, because an upgrade must delete nothing. It frees all but a few dozen bytes of each expired batch;
+// the total was not measured. Set it when alerts take too much room, or may not be kept. See
+// journal/alert-delivery.md.
 pub(crate) fn retention_days(snapshot: &Snapshot) -> Result<Option<u32>> {
     snapshot.register(REGISTER).map_or(Ok(None), |register| decode(&register.value))
 }

@@ -38,12 +38,16 @@ pub struct Config {
     pub queued_files_max: u64,
     /// Adding a source notes exactly which files are there, if it can list them in this time.
     pub baseline_listing_limit: Duration,
+    // Off in the library's default, which knows no program to run; every node sets it. A file that aborts the reader
+    // then fails alone, which was not measured. See journal/indexing-batches.md.
     /// A program and its arguments that run [`crate::trial_main`]. Without one, only panics are isolated.
     pub trial_command: Option<Vec<OsString>>,
     /// A thread that works for this long without asking for more of its file is taken to hang.
     pub stall_limit: Duration,
     /// A local file's last line counts without a line end once the file has been still for this long.
     pub writer_patience: Duration,
+    // Off in the library's default, which knows no lasting folder; every node sets it. A lone node then learns which
+    // file killed it, which was not measured. See journal/indexing-batches.md.
     /// A local directory, the same after a restart, that names the files being read when the node died.
     pub breadcrumbs: Option<PathBuf>,
     /// An object that is listed, or that the catalog names, is missing only once the store has said so for this long.

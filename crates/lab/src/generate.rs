@@ -51,6 +51,8 @@ pub struct CorpusArgs {
     /// Generate only these sources [default: all eleven]
     #[arg(long = "source", value_name = "NAME")]
     sources: Vec<Source>,
+    // Off by default, because it leaves out three kinds of log. It gains only a corpus like that of older figures,
+    // so turn it on to compare with 0.2.0. journal/generator.md covers the corpus, but not this switch.
     /// Generate only the eight sources of 0.2.0, which gives the corpus that it generates
     #[arg(long, conflicts_with = "sources")]
     first_eight: bool,

@@ -30,11 +30,17 @@ impl Source {
 #[serde(default, deny_unknown_fields)]
 pub struct SourceSettings {
     pub read: ReadSettings,
+    // Off by default, because what expires is gone for good. It frees the index of older lines; the saving was not
+    // measured. Set it to how long the bucket keeps its files. See journal/merge-policy.md and
+    // journal/reindexing.md.
     pub retention_days: Option<u32>,
     /// Routes rules to this source, in place of what is recognised from each record.
     pub logsource: Option<LogSource>,
     /// From the name that rules use to the name in the records.
     pub field_map: BTreeMap<String, String>,
+    // Off by default, because the bucket's owner must set up the queue. For a source with a file a second, it cut
+    // listings from $13 a month to $0.14, and the median wait for an alert from 0.9 s to 0.3 s. Set it for large or
+    // quiet sources, whose late or rare files listings find slowly. See journal/listing-cost.md.
     pub sqs_queue_url: Option<String>,
     /// Globs of keys that are not logs. `*` also matches `/`.
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -53,6 +59,9 @@ pub struct Access {
     pub external_id: Option<String>,
     /// In the AWS configuration files of every node.
     pub profile: Option<String>,
+    // Off by default, because it moves the bill to us. It gains only access, so nothing was measured. Turn it on
+    // when a bucket refuses reads without it. journal/accounts.md covers a source's access, but does not weigh this
+    // switch.
     /// Agrees to pay for requests to a bucket that asks for it.
     pub requester_pays: bool,
 }
@@ -91,6 +100,10 @@ pub enum CopyPolicy {
     /// Only for files that cannot be read well in place.
     #[default]
     Auto,
+    // Off by default, because a copy of ordinary gzip takes 13.1% of the logs' size against 0.23%, and halves
+    // decompression and framing (972 to 493 MB/s). Lines then outlive their files, and scans decode 2,433 MB/s
+    // against 1,938; the requests saved on tiny files were not measured. Turn it on if files are deleted, archived
+    // or overwritten within the retention. See journal/copies.md.
     /// For buckets whose files expire.
     Always,
 }

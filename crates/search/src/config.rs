@@ -31,6 +31,8 @@ pub struct Config {
     pub merge_memory_bytes: usize,
     /// For the pages that the node reads itself. The default holds the block tables of about two terabytes of logs.
     pub index_cache_bytes: u64,
+    // Off in the library's default, which has no store to read from; every node sets it. A first hunt over HTTPS
+    // then took 135 ms and 81 ms of CPU, against 190 and 177 in workers. See journal/small-hunts.md.
     /// Without it every slice goes to a worker, and no hunt is remembered.
     pub own_reads: Option<OwnReads>,
 }

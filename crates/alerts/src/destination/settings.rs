@@ -41,6 +41,8 @@ pub struct NewDestination {
     pub secret: Option<String>,
     /// Alerts below it are not sent here.
     pub min_level: Option<Level>,
+    // Off by default, so that a reused name does not redirect alerts. It keeps the backlog, which was not measured.
+    // Give it when a URL or secret changes. journal/alert-delivery.md covers backlogs, but not this switch.
     /// Changes the URL or secret of the destination of this name. Its backlog is kept.
     pub replace: bool,
 }

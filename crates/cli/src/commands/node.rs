@@ -49,11 +49,16 @@ pub struct Args {
     /// Its PEM key
     #[arg(long, env = "SPOOR_TLS_KEY", requires = "tls_cert", value_name = "FILE")]
     tls_key: Option<PathBuf>,
+    // Off by default, because tokens and log lines would cross the network in clear. It lets a proxy end TLS; the
+    // CPU that this saves was not measured. Turn it on only if nothing but that proxy can reach the node. The safe
+    // defaults are in journal/access.md; no entry weighs this one.
     /// Take plain HTTP from other machines too, as behind a proxy that ends TLS
     #[arg(long, env = "SPOOR_ALLOW_PLAIN_HTTP")]
     allow_plain_http: bool,
     #[command(flatten)]
     tuning: Tuning,
+    // Off by default, because a service's standard input is closed from the start. It leaves no orphan when a parent
+    // is killed, which was not measured. For programs that start nodes themselves. It has no journal entry.
     /// Stop when standard input closes, so that a node never outlives `spoor up`
     #[arg(long, hide = true)]
     stop_with_stdin: bool,
@@ -74,6 +79,9 @@ struct Tuning {
     /// Segments with this many bytes of logs are not merged further [default: 2.8 TiB]
     #[arg(long, value_name = "N")]
     segment_bytes: Option<u64>,
+    // Off (1) by default, because real traffic would then make far too many segments: a thousand a second for fifty,
+    // at 55000. It lets 16 GB stand for a year's 3,472 segments. Turn it on only in tests and measurements. See
+    // journal/router.md and journal/twelve-machines.md.
     /// Divide by this every size at which segments are cut, merged or routed, and the cache of the index, so that
     /// fewer logs take the shape of many
     #[arg(long, default_value = "1", value_name = "F")]

@@ -31,6 +31,8 @@ pub struct Args {
     /// Save the rules in this file or folder before indexing
     #[arg(long, value_name = "PATH")]
     rules: Option<String>,
+    // Off by default, as in the earlier figures that runs are compared with. It shows a cost that every user of S3
+    // pays: one first hunt went from 115 to 190 ms. Turn it on when timing hunts. See journal/small-hunts.md.
     /// Reach the store over TLS
     #[arg(long)]
     tls: bool,

@@ -55,9 +55,13 @@ pub struct Args {
     /// Besides those that follow new files, and a few hunts that keep coming back
     #[arg(long, default_value_t = 10.0, value_name = "N")]
     pub queries_per_second: f64,
+    // Off by default, because CI's short run is for faults, not overload. It checks refusals: 801 showed no fault.
+    // Turn it on after changing admission. See journal/promise-checks.md.
     /// Every 30 s or so, ask one node so many questions at once; 600 make it refuse some
     #[arg(long, default_value_t = 0, value_name = "N")]
     pub stampede: usize,
+    // Off by default, because it rules out damage to log files. It checks rebuilding, and found one bug. Turn it on
+    // after changing how segments are read or mended. See journal/promise-checks.md.
     /// Corrupt or delete an object of a segment about so many times. No log file is then deleted or damaged
     #[arg(long, default_value_t = 0, value_name = "N", conflicts_with = "beside")]
     pub damage_index: u32,
@@ -79,15 +83,22 @@ pub struct Args {
     /// Once scaled down, segments with so many bytes of logs are not merged further
     #[arg(long, default_value_t = 600_000, value_name = "N", help_heading = LOCAL)]
     pub segment_bytes: u64,
+    // Off by default, because it needs a library. It checks wrong clocks on one machine, which was not measured.
+    // Turn it on after changing anything that reads a clock. See journal/promise-checks.md.
     /// Set nodes' clocks wrong now and then, by up to two days, with this copy of libfaketimeMT.so.1
     #[arg(long, value_name = "LIBRARY", help_heading = LOCAL)]
     pub faketime: Option<PathBuf>,
+    // Off by default, because it needs an old program. It checks an upgrade under load, which was not measured. Turn
+    // it on before a release. See journal/promise-checks.md.
     /// Start with this program of release 0.2.0, and a third of the way in replace it with --spoor
     #[arg(long, value_name = "PROGRAM", help_heading = LOCAL)]
     pub upgrade_from: Option<PathBuf>,
     /// Set the store's clock so far ahead of the nodes'; behind, if negative
     #[arg(long, default_value_t = 300, allow_negative_numbers = true, value_name = "SECONDS", help_heading = LOCAL)]
     pub store_clock_ahead: i64,
+    // Off by default, because faults are the point. It tells a bug of plain use from one of a fault, which was not
+    // measured. Turn it on as the control of a failed run. journal/promise-checks.md covers the check, but not this
+    // switch.
     /// Inject no faults into nodes, network or store
     #[arg(long, help_heading = LOCAL)]
     pub calm: bool,
@@ -101,9 +112,13 @@ pub struct Args {
     /// An administrator's token
     #[arg(long, requires = "servers", help_heading = EXISTING)]
     pub token: Option<String>,
+    // Off by default, because it leaves out damaged files, deletion and routers. It lets the check share a cluster,
+    // which was not measured. Turn it on under `spoor-lab load`. See journal/promise-checks.md.
     /// It has other sources, rules and load. The check keeps to its own, named after --seed, and removes them
     #[arg(long, requires = "servers", help_heading = EXISTING)]
     pub beside: bool,
+    // Off by default, because it sets apart the known faults of 0.2.0. It is --upgrade-from for a cluster of your
+    // own, and its gain was not measured either. See journal/promise-checks.md.
     /// It runs release 0.2.0, and you will upgrade it during the load
     #[arg(long, requires = "servers", conflicts_with = "beside", help_heading = EXISTING)]
     pub upgrading: bool,

@@ -21,6 +21,8 @@ pub struct Args {
     /// Spread each hunt over this many workers
     #[arg(long, value_name = "N")]
     workers: Option<usize>,
+    // Off by default, because users hedge. It is only a control: with 2% of workers paused, answers were partial
+    // after 30 s, against exact in 0.7 s. Turn it on to measure what hedging gains. See journal/search-hedging.md.
     #[arg(long)]
     no_hedging: bool,
 }

@@ -40,6 +40,9 @@ pub(super) async fn outline(
 #[serde(deny_unknown_fields)]
 pub(super) struct Draft {
     texts: Vec<String>,
+    // Off by default, so that an editor hears of a broken rule. It gives a plan for the sound rules of a batch,
+    // which was not measured. Set it if the broken ones are reported anyway, as by `rule add`. See
+    // journal/bugs/rule_add_silences_or_doubles.md.
     #[serde(default)]
     skip_unreadable: bool,
 }

@@ -34,6 +34,9 @@ pub(super) struct NewRules {
     replace: Option<Vec<String>>,
     #[serde(default)]
     versions: BTreeMap<String, u32>,
+    // Off by default, because it gives up every saved rule, and a store that fails for a moment looks alike. It lets
+    // rules be saved again, which was not measured. Give it only once they are lost for good and no backup has them.
+    // See journal/bugs/slow_node_says_rules_are_lost.md.
     #[serde(default)]
     replace_lost: bool,
 }

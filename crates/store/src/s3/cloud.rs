@@ -23,7 +23,11 @@ use super::sts::{Keys, Proof, Sts};
 use crate::clock::BucketClock;
 use crate::traffic::Traffic;
 
+// Off by default, so that a node never asks a metadata address unbidden. It spares long-lived keys, which was not
+// measured. Turn it on where the machine, task or pod has a role. See journal/accounts.md.
 const INSTANCE_CREDENTIALS: &str = "SPOOR_INSTANCE_CREDENTIALS";
+// Empty by default, because whoever adds a source could have signed requests sent to any host. It gains only reach,
+// so nothing was measured. Name in it each further S3 or SQS server that sources use. See journal/accounts.md.
 const SOURCE_ENDPOINTS: &str = "SPOOR_SOURCE_ENDPOINTS";
 const DEFAULT_REGION: &str = "us-east-1";
 /// For keys that name no end. Files are read again in half this time, and a machine's role has five minutes left.
@@ -245,6 +249,9 @@ impl Cloud {
                 "`{region}` is not one of AWS's regions, such as eu-west-1"
             )));
         }
+        // Both are off by default, as in AWS's tools, and not every region has such hosts. They gain validated
+        // cryptography and IPv6; neither was measured. Turn them on where rules or the network demand it. See
+        // journal/accounts.md.
         let (fips, dual_stack) =
             (self.is_on("AWS_USE_FIPS_ENDPOINT"), self.is_on("AWS_USE_DUALSTACK_ENDPOINT"));
         Ok(Variant { fips, dual_stack }.host(service, region))
@@ -323,6 +330,9 @@ impl Cloud {
     }
 
     async fn own_identity(&self) -> Result<Identity, Refusal> {
+        // Off by default, because most buckets refuse unsigned requests. It needs no credentials; any saving was not
+        // measured. Turn it on for servers that take none. journal/accounts.md covers credentials, but not this
+        // switch.
         let keys = if self.is_on("AWS_SKIP_SIGNATURE") {
             None
         } else if let Some(keys) = keys_in(|name| self.variable(&name.to_uppercase())) {

@@ -113,6 +113,7 @@ impl Cloud {
             grants: self.grants(access),
             learnt: self.learnt(name, access),
             retries,
+            // The variable is `Access::requester_pays` for every bucket, and off by default for the same reason.
             requester_pays: access.requester_pays || self.is_on("AWS_REQUEST_PAYER"),
             region: access.region.clone(),
             route: Arc::default(),
@@ -348,6 +349,9 @@ impl Service {
 
     fn base_url(&self, grant: &Grant, region: &str) -> Result<String, Refusal> {
         let (Grants { cloud, access, .. }, bucket) = (&self.grants, &self.bucket);
+        // Off by default, because a bucket's name in the host needs DNS and a certificate for it. It gains only
+        // access, so nothing was measured. Turn it on for a server that takes no bucket in the path.
+        // journal/accounts.md covers addressing, but not this switch.
         let host_names_bucket = cloud.is_on("AWS_VIRTUAL_HOSTED_STYLE_REQUEST");
         Ok(match &grant.endpoint {
             Some(endpoint) if host_names_bucket && access.endpoint.is_none() => endpoint.clone(),
