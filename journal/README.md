@@ -43,6 +43,7 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [catalog](catalog.md) | A commit log of our own in the bucket, or SlateDB |
 | [declining](declining.md) | Moving duties off a node that is alive but unable |
 | [histories](histories.md) | Keeping a node to its own index, through copies and rollbacks |
+| [reading-back](reading-back.md) | Believing a write only once it has been read |
 | [failover](failover.md) | Who replaces the leader, and when |
 | [large-clusters](large-clusters.md) | What 1,000 nodes cost their leader |
 | [directory-store](directory-store.md) | Compare-and-swap on a directory |
@@ -78,6 +79,7 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [rule-matching](rule-matching.md) | Thousands of rules on every record |
 | [counting-rules](counting-rules.md) | Windows when files come in any order, and with no clock to trust |
 | [counting-keeps-its-inputs](counting-keeps-its-inputs.md) | Late matches, memory, and rebuilding lost windows |
+| [counting-spills](counting-spills.md) | Keeping idle groups in the store when memory runs out |
 | [alert-delivery](alert-delivery.md) | Delivery when one rule matches a million lines |
 
 | Checking and measuring | |
@@ -87,6 +89,7 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [stand-in-store](stand-in-store.md) | A stand-in for S3, and where it is kinder |
 | [simulation](simulation.md) | The deterministic simulation, and the planted faults that it catches |
 | [promise-checks](promise-checks.md) | Checking the promises from outside, on ten machines |
+| [drills](drills.md) | A check in CI for each kind of fault behind the known bugs |
 | [changed-promises](changed-promises.md) | The promises whose wording a fix changed, and why |
 | [twelve-machines](twelve-machines.md) | The peak with routers, beside 0.2.0, and why its targets are missed |
 | [scale](scale.md) | 5 TB and a year's load on up to 1,000 machines, and where it broke |
