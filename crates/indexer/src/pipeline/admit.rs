@@ -80,6 +80,10 @@ impl Admitted {
         Descent { kin: &self.kin, file: &self.item.file, own: self.replaces.as_ref(), reading }
     }
 
+    pub fn is_lost_end(&self) -> bool {
+        self.kin.lost_records.is_some()
+    }
+
     pub fn input(&self) -> (Origin, Arc<FileRef>) {
         let mut file = self.item.file.clone();
         if let Origin::Copy(copy) = &self.origin {

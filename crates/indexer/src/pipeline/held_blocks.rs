@@ -66,6 +66,10 @@ impl HeldBlocks {
             || self.unseen.get(&entry.file.id).is_some_and(is_unknown)
     }
 
+    pub fn leave_out_asides(&mut self) {
+        self.found.values_mut().for_each(|blocks| blocks.retain(|it| it.info.first_record < FIRST_ASIDE));
+    }
+
     /// In order. `None` if any are damaged, or past retention.
     pub fn take_whole(&mut self, entry: &FileEntry) -> Option<Vec<Candidate>> {
         let mut blocks = self.found.remove(&entry.file.id)?;

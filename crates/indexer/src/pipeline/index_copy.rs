@@ -11,19 +11,26 @@ use spoor_store::{ReadError, Reader};
 pub(crate) struct IndexCopy {
     pub index: Reader,
     pub preamble: String,
+    /// This much of the first block is left out.
+    pub skipped: usize,
     /// In order.
     pub blocks: Vec<Candidate>,
 }
 
 impl IndexCopy {
     pub fn bytes(&self) -> u64 {
-        self.blocks.iter().map(|block| u64::from(block.info.bytes)).sum::<u64>() + self.preamble.len() as u64
+        let in_blocks: u64 = self.blocks.iter().map(|block| u64::from(block.info.bytes)).sum();
+        in_blocks + self.preamble.len() as u64 - self.skipped as u64
     }
 
     /// The text of one block, with what goes before it.
     pub async fn read(self: Arc<Self>, at: usize) -> Result<Bytes, ReadError> {
         let text = open(&self.index, &self.blocks[at], Bytes::new()).await?.ok_or(ReadError::Missing)?;
-        Ok(if at == 0 { [self.preamble.as_bytes(), &text].concat().into() } else { text.into() })
+        Ok(if at == 0 {
+            [self.preamble.as_bytes(), &text[self.skipped..]].concat().into()
+        } else {
+            text.into()
+        })
     }
 }
 

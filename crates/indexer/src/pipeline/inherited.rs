@@ -144,6 +144,7 @@ fn read_from_copy(file: &mut Admitted, index: &Reader, blocks: Vec<Candidate>) {
     file.origin = Origin::Copy(Arc::new(IndexCopy {
         index: index.clone(),
         preamble: preamble_of(&blocks[0].info),
+        skipped: 0,
         blocks,
     }));
 }

@@ -21,6 +21,7 @@ use super::crew::{self, Fault, FileResult, Plan, Product, ReadResults};
 use super::inherited;
 use super::input::FileInput;
 use super::lineage::Text;
+use super::lost_end::{self, LostEnd};
 use super::origin::Origin;
 use super::pass::Findings;
 use super::stall_detector::StallDetector;
@@ -282,6 +283,15 @@ impl Job {
     /// Publishes what was read, unless a file that failed midway has spoilt it.
     async fn conclude(&mut self, results: ReadResults, mut uploaded: Uploaded) -> Result<(), Outcome> {
         assert_eq!(results.files.len(), self.to_read.len(), "each file that was read has a result");
+        // A lost end that is cut into other records than its log was would double or lack a line, so its log stays failed.
+        let is_miscut = |(admitted, result): (&Admitted, &FileResult)| {
+            let read = result.read.as_ref().ok().filter(|_| !results.spoiled);
+            admitted.kin.lost_records.zip(read).is_some_and(|(lost, read)| lost != read.records)
+        };
+        if let Some(at) = self.to_read.iter().zip(&results.files).position(is_miscut) {
+            self.to_read.remove(at);
+            return Ok(());
+        }
         let mut misjudged = Vec::new();
         for (admitted, result) in self.to_read.iter_mut().zip(&results.files) {
             if !results.spoiled && note_misjudgement(admitted, result) {
@@ -350,17 +360,22 @@ impl Job {
             false => Outcome::Done,
         };
         let outcomes = Vec::from_iter(files.iter().map(done));
+        let lost_end = |(admitted, file)| LostEnd::of(admitted, file);
+        let lost_ends = Vec::from_iter(self.to_read.iter().zip(&files).filter_map(lost_end));
         lengthening::allow_for_guesses(&self.node, &files).await.map_err(trouble)?;
         let command = Command::Publish { files, segments, alerts };
         match (self.node.config.publish)(self.node.catalog.clone(), command).await {
             Ok(_) => {
-                positions
-                    .into_iter()
-                    .zip(outcomes)
-                    .for_each(|(at, outcome)| self.outcomes[at] = Some(outcome));
+                for (at, outcome) in positions.into_iter().zip(outcomes) {
+                    // A lost end has the position of its rotated file, which is decided.
+                    self.outcomes[at].get_or_insert(outcome);
+                }
                 self.to_read.clear();
                 self.failed.clear();
                 self.node.totals.lock().add(totals);
+                for end in lost_ends {
+                    self.to_read.extend(end.admit(&self.node).await?);
+                }
                 Ok(())
             }
             // The next lease of those finds out whether the ledger now has their version.
@@ -376,6 +391,9 @@ impl Job {
     }
 
     fn give_up(&mut self, mut admitted: Admitted, fault: Fault) {
+        if admitted.is_lost_end() {
+            return;
+        }
         admitted.kin.continues = None;
         let LeasedFile { task, troubles, .. } = &admitted.leased;
         let gone = matches!(fault, Fault::Store(ReadError::Missing));
@@ -468,7 +486,11 @@ fn indexed(
         stream: stream.filter(|_| is_itself),
         ..file.facts
     };
-    PublishedFile { alerts, facts, ..file }
+    let file = PublishedFile { alerts, facts, ..file };
+    match admitted.replaces.as_ref().filter(|_| admitted.is_lost_end()) {
+        Some(failed) => lost_end::in_place_of(failed, file),
+        None => file,
+    }
 }
 
 fn published(admitted: &Admitted, outcome: FileOutcome, succession: Succession) -> PublishedFile {

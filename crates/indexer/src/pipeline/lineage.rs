@@ -39,6 +39,8 @@ pub(super) struct Kin {
     /// Files without times that had its key, and whose text it says again. Its lines alert anew, and theirs would be
     /// read from it a second time.
     pub repeated: Vec<FileEntry>,
+    /// It is the end of a log that was truncated, and must have so many records.
+    pub lost_records: Option<u64>,
     pub unmarked: Unmarked,
     /// This much of it was there when its source was added.
     pub historical_bytes: u64,

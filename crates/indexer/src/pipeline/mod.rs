@@ -17,6 +17,7 @@ mod input;
 mod job;
 mod lineage;
 mod local;
+mod lost_end;
 mod marks;
 mod moves;
 mod neighbours;

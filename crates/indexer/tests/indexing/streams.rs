@@ -924,22 +924,49 @@ async fn two_generations_with_one_text_that_are_deleted_together_are_not_forgott
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: lines that copytruncate loses leave the index, even if it has a copy of them"]
-async fn known_issue_truncation_drops_copied_lines() {
-    let (site, mut settings) = (Site::without_source(|_| {}).await, SourceSettings::default());
-    settings.read.copy = CopyPolicy::Always;
-    site.add_source(settings).await;
-    let copied = dated(1, "first") + &dated(2, "second");
-    site.append("app.log", copied.clone() + &dated(3, "lost"));
-    site.cluster.settle().await;
-    site.append("app.log.1", copied);
-    fs::write(site.path("app.log"), "").unwrap();
-    assert_eq!(totals(&site.cluster).await.records, 3);
+async fn lines_that_copytruncate_loses_stay_if_the_index_has_a_copy() {
+    let truncate = async |header: &str, kept: usize, lost: usize| {
+        let site = Site::without_source(|config| config.block_bytes = 256).await;
+        let mut settings = SourceSettings::default();
+        settings.read.copy = CopyPolicy::Always;
+        let source = site.add_source(settings).await;
+        let gap = if header.is_empty() { ' ' } else { ',' };
+        let line = |n: usize| format!("2026-03-01T10:00:{:02}Z{gap}evil {n}\n", n.min(kept));
+        let text = |lines: std::ops::Range<usize>| header.to_owned() + &String::from_iter(lines.map(line));
+        site.append("app.log", text(0..kept + lost));
+        site.cluster.settle().await;
+        let assert_each_once = async |lines: usize| {
+            assert_eq!(site.alerts().await.len(), lines);
+            let shown = shown(&site.cluster, site.folder.path()).await;
+            let mut found = Vec::from_iter(shown.lines.into_iter().map(|(_, text)| text + "\n"));
+            let mut written = Vec::from_iter((0..lines).map(line));
+            found.sort();
+            written.sort();
+            assert_eq!(
+                (found, shown.unreadable, shown.has_gap),
+                (written, 0, false),
+                "{header} {kept} {lost}"
+            );
+        };
+        site.append("app.log.1", text(0..kept));
+        fs::write(site.path("app.log"), "").unwrap();
+        assert_each_once(kept + lost).await;
+        // The next log begins in the second of the lost lines.
+        site.append("app.log", text(kept + lost..kept + lost + 2));
+        assert_each_once(kept + lost + 2).await;
+        site.rename("app.log.1", "app.log.2");
+        site.compress("app.log.2");
+        site.rename("app.log", "app.log.1");
+        site.cluster.settle().await;
+        site.cluster.node().indexer.reindex(source.id, TimeRange::ALL).await.unwrap();
+        assert_eq!(site.cluster.node().indexer.dismiss_lost_files(&source).await.unwrap(), 0);
+        assert_each_once(kept + lost + 2).await;
+    };
+    tokio::join!(truncate("", 2, 1), truncate("", 25, 30), truncate("", 8, 3), truncate("ts,msg\n", 25, 30));
 }
 
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a file that is not among the 1,000 newest pages if it is rotated before its backfill reads it"]
-async fn known_issue_old_file_of_many_pages_when_rotated() {
+/// The alerts of a log that is not among the 1,000 newest, and is rotated before its backfill reads it.
+async fn alerts_of_an_old_file_of_many(rotate: impl FnOnce(&Site)) -> Vec<String> {
     let mut site = Site::without_source(|config| config.threads = 0).await;
     site.append("app.log.1", "evil\n");
     set_date(site.path("app.log.1"), SystemTime::now() - Duration::from_hours(1));
