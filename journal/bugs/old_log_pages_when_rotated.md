@@ -12,5 +12,10 @@ may say the same again, and that must page.
 **Tests.** In `crates/indexer/tests/indexing/streams.rs`: `the_old_lines_of_logs_that_are_rotated_before_they_are_first_read_page_nobody`,
 `a_log_that_says_again_what_it_said_before_its_source_was_added_pages` and `an_old_last_line_with_no_line_end_pages_nobody_after_a_rotation`.
 
-**Open.** Only the 1,000 files written last are noted, as every node holds the notes and each costs a read (`known_issue_old_file_of_many_pages_when_rotated`).
+**Older files.** Only the 1,000 files written last are noted, as every node holds the notes and each costs a read. The others paged even if they were only
+renamed, as each numbered generation is. The list of old files now has a fingerprint of their inode, date and size too, at 8 bytes a file
+(`an_old_file_of_many_that_is_renamed_before_it_is_read_pages_nobody`).
+
+**Open.** Such a file still pages if it grows, or is copied or compressed, before its turn (`known_issue_old_file_of_many_pages_when_compressed`). Knowing its text would
+take a read of every file within `source add`. Going by name and date would take a new generation with a copied date for an old one, and a missed page is worse than one too many.
 A log in UTF-16 is known when it is copied or renamed, but not when it is compressed, since only decoding all of it would give its text's length.

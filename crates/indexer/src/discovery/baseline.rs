@@ -81,7 +81,9 @@ impl Baseline {
 
     /// Whether it is known to have been there, whatever later listings have said.
     pub fn names(&self, file: &ListedFile) -> bool {
-        matches!(self, Self::Listed(fingerprints) if fingerprints.binary_search(&file.fingerprint()).is_ok())
+        let Self::Listed(fingerprints) = self else { return false };
+        let mut own = [file.fingerprint()].into_iter().chain(file.fingerprint_under_any_name());
+        own.any(|print| fingerprints.binary_search(&print).is_ok())
     }
 
     /// A list that is missing or damaged is an error, unless it has been so for long enough to `give_up`.
@@ -161,8 +163,8 @@ pub(crate) async fn note_baseline(
     Ok(Command::Transact { registers: old_logs.into_iter().chain([baseline]).collect(), alerts: Vec::new() })
 }
 
-/// Keys, by when their files were written.
-type Newest = BTreeSet<(Timestamp, String)>;
+/// Keys, by when their files were written, each with its fingerprint under any name.
+type Newest = BTreeSet<(Timestamp, String, Option<u64>)>;
 
 async fn note_old_logs(
     snapshot: &Snapshot,
@@ -171,7 +173,7 @@ async fn note_old_logs(
     newest: Newest,
 ) -> Result<Option<RegisterUpdate>, Error> {
     let Ok(Location::Directory(root)) = Location::parse(url) else { return Ok(None) };
-    let note = move || OldLogs::note(&root, newest.into_iter().map(|(_, key)| key));
+    let note = move || OldLogs::note(&root, newest.into_iter().map(|(_, key, _)| key));
     let logs = tokio::task::spawn_blocking(note).await.map_err(Error::unavailable)?;
     let (name, value) =
         (OldLogs::register_name(name), postcard::to_stdvec(&logs).map_err(Error::unavailable)?);
@@ -182,6 +184,8 @@ async fn note_old_logs(
 /// `None` if the source is too large.
 async fn list_all(lister: &Lister, limit: Duration, newest: &mut Newest) -> Result<Option<Vec<u64>>, String> {
     let (started, mut fingerprints, mut next) = (Instant::now(), Vec::new(), Some(String::new()));
+    // The local files that are too old to be noted one by one must still be known after a rename.
+    let mut older = Vec::new();
     while let Some(after) = next {
         if started.elapsed() >= limit || fingerprints.len() > FINGERPRINTS_MAX {
             return Ok(None);
@@ -189,13 +193,15 @@ async fn list_all(lister: &Lister, limit: Duration, newest: &mut Newest) -> Resu
         let page = lister.page(&after, None, started).await?;
         fingerprints.extend(page.files.iter().map(ListedFile::fingerprint));
         for file in page.files {
-            newest.insert((file.version.modified, file.key));
+            let print = file.fingerprint_under_any_name();
+            newest.insert((file.version.modified, file.key, print));
             if newest.len() > OldLogs::MOST {
-                newest.pop_first();
+                older.extend(newest.pop_first().and_then(|(.., print)| print));
             }
         }
         next = page.rest_after;
     }
+    fingerprints.append(&mut older);
     fingerprints.sort_unstable();
     Ok(Some(fingerprints))
 }

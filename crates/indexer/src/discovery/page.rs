@@ -37,6 +37,11 @@ impl ListedFile {
         let content = xxh3_64_with_seed(self.version.etag.as_bytes(), self.version.size);
         xxh3_64_with_seed(self.key.as_bytes(), xxh3_64(&content.to_le_bytes()))
     }
+
+    /// Of a local file's inode, date and size. Baselines store these too.
+    pub fn fingerprint_under_any_name(&self) -> Option<u64> {
+        spoor_store::inode_of(&self.version.etag).map(|_| xxh3_64(self.version.etag.as_bytes()))
+    }
 }
 
 impl From<ObjectMeta> for ListedFile {

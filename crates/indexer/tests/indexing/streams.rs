@@ -972,9 +972,24 @@ async fn alerts_of_an_old_file_of_many(rotate: impl FnOnce(&Site)) -> Vec<String
     set_date(site.path("app.log.1"), SystemTime::now() - Duration::from_hours(1));
     (0..1_000).for_each(|number| site.append(&format!("other-{number}"), format!("fine {number}\n")));
     site.add_source(Default::default()).await;
-    site.rename("app.log.1", "app.log.2");
+    rotate(&site);
     site.cluster.add_node(|_| {}).await;
-    assert_eq!(site.alerts().await, ["old: evil"]);
+    site.alerts().await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_file_of_many_that_is_renamed_before_it_is_read_pages_nobody() {
+    let rotate = |site: &Site| {
+        site.rename("app.log.1", "old/app.log.2");
+        site.append("app.log.1", "evil anew\n");
+    };
+    assert_eq!(alerts_of_an_old_file_of_many(rotate).await, ["evil anew", "old: evil"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a file that is not among the 1,000 newest pages if it is compressed before its backfill reads it"]
+async fn known_issue_old_file_of_many_pages_when_compressed() {
+    assert_eq!(alerts_of_an_old_file_of_many(|site| site.compress("app.log.1")).await, ["old: evil"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
