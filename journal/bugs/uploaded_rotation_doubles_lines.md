@@ -16,5 +16,8 @@ later is refused. It costs a row for each, and one more read of the start of a g
 **What failed.** The first fix took a second commit. Lines were counted twice in between, and until the log's next upload if the node died there, if the
 generation lay in a folder below, or if the old object was deleted later.
 
-**Note.** The lines still alert again under each new key, as they always have in a bucket. Until the old key's next version is indexed, the two are
-two files.
+**Alerts.** The lines still alerted again under each new key. An object that starts with the text of another generation of its log now has its matches compared
+with those of that generation. It costs a look at the log's entries, and one more read of the object if any has alerted. Logs without times are left out, since they say
+the same again. Tests: `a_log_that_is_rotated_and_uploaded_alerts_once_for_each_line` and `an_uploaded_generation_without_times_that_says_the_same_again_alerts`.
+
+**Note.** Until the old key's next version is indexed, the two are two files.

@@ -10,7 +10,7 @@ use spoor_store::has_grown;
 use super::lineage::Descent;
 use super::past::{Past, Repeats};
 
-/// The file as the other source has it, or remembers it.
+/// The file as the other source has it, or remembers it. Or an object as it was before its log was rotated.
 pub(super) struct Elsewhere {
     source: String,
     entry: FileEntry,
@@ -44,6 +44,10 @@ fn names_from_outside(source: &str, entry: &FileEntry) -> Vec<String> {
 }
 
 impl Elsewhere {
+    pub fn under_another_key(source: &str, entry: FileEntry) -> Self {
+        Self { source: source.to_owned(), entry, is_judged: false }
+    }
+
     /// Has its matches compared with those that the other source has recorded.
     pub fn lend(&self, past: &mut Past, lineage: &mut Lineage) {
         if lineage.batches.is_empty() {

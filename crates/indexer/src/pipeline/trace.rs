@@ -12,11 +12,13 @@ use super::admit::{Admitted, trouble};
 use super::folder::Folder;
 use super::lineage::{Kin, is_unmarked};
 use super::marks::Marker;
+use super::moves::Elsewhere;
 use super::old_logs::OldLogs;
 use super::origin::Origin;
 use super::rotation::{former_names, uncompressed};
 use super::sample::Sample;
 use super::tools::Tools;
+use super::uploaded_rotation::alerted_generations;
 use crate::node::Node;
 use crate::task::Outcome;
 
@@ -65,14 +67,18 @@ async fn latest_displaced(ledger: &Ledger, file: &Admitted) -> Result<Vec<FileEn
     Ok(displaced)
 }
 
-/// An object can only have the text of one that had its key.
+/// An object can only continue one that had its key. Another generation of its log may have raised its alerts.
 async fn trace_object(ledger: &Ledger, tools: &Tools, file: &mut Admitted) -> Result<(), Untraced> {
     if file.item.is_redone {
         file.kin.continues = file.replaces.clone().filter(|own| own.facts.stream.is_some());
         return Ok(());
     }
     file.kin.displaced = latest_displaced(ledger, file).await?;
-    let entries = file.replaces.iter().chain(&file.kin.displaced);
+    let generations = match file.item.historical || file.moves_from.is_some() {
+        true => Vec::new(),
+        false => alerted_generations(ledger, &file.item.file).await?,
+    };
+    let entries = file.replaces.iter().chain(&file.kin.displaced).chain(&generations);
     let marked = Vec::from_iter(entries.filter_map(|entry| Some((entry, entry.facts.stream.as_ref()?.mark))));
     if marked.is_empty() {
         return Ok(());
@@ -80,8 +86,16 @@ async fn trace_object(ledger: &Ledger, tools: &Tools, file: &mut Admitted) -> Re
     let marker = Marker::stopping_at(marked.iter().map(|(_, mark)| mark.bytes));
     // If decoding panics, it will again when the file is indexed, which blames the file.
     let Some(text) = tools.read_marks(file.input(), marker).await.map_err(Untraced)? else { return Ok(()) };
-    let extended = marked.into_iter().filter(|(_, mark)| text.has_passed(*mark));
-    file.kin.continues = extended.min_by_key(|(_, mark)| u64::MAX - mark.bytes).map(|(it, _)| it.clone());
+    let longest = |is_own: bool| {
+        let named = marked.iter().filter(|(entry, _)| is_own == (entry.name() == file.item.file.key));
+        let extended = named.filter(|(_, mark)| text.has_passed(*mark));
+        extended.min_by_key(|(_, mark)| u64::MAX - mark.bytes).map(|(it, _)| FileEntry::clone(it))
+    };
+    let (continues, generation) = (longest(true), longest(false));
+    if let Some(entry) = generation.filter(|_| continues.is_none()) {
+        file.moves_from = Some(Elsewhere::under_another_key(&file.item.source.name, entry));
+    }
+    file.kin.continues = continues;
     Ok(())
 }
 

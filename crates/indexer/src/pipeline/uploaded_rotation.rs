@@ -15,6 +15,7 @@ use spoor_store::ReadError;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::admit::{Admitted, trouble};
+use super::lineage::is_dated;
 use super::marks::Marker;
 use super::origin::Origin;
 use super::rotation::{earlier_keys, uncompressed};
@@ -82,6 +83,22 @@ pub(super) async fn hide_repeats(
         }
     }
     Ok(())
+}
+
+/// The other generations of its log, by any name that they have had, whose matches an object with this key may repeat.
+/// Logs without times say the same again, so they are not among them.
+pub(super) async fn alerted_generations(
+    ledger: &Ledger,
+    FileRef { source, key, .. }: &FileRef,
+) -> Result<Vec<FileEntry>, CatalogError> {
+    let mut entries = Vec::new();
+    for log in rotated_from(key).map(|key| Log { source: *source, key }) {
+        if ledger.file(log.source, &log.key).await?.is_some() {
+            entries.extend(generations(ledger, &log, [split(key).0].into_iter()).await?);
+        }
+    }
+    entries.retain(|entry| entry.name() != key && !entry.alerts.is_empty() && is_dated(entry));
+    Ok(entries)
 }
 
 /// The other generations of its log that the ledger has with just the text of this object.

@@ -1139,3 +1139,48 @@ async fn an_old_last_line_with_no_line_end_pages_nobody_after_a_rotation() {
     site.cluster.add_node(|_| {}).await;
     assert_eq!(site.alerts().await, ["old: evil first", "old: evil last"]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_is_rotated_and_uploaded_alerts_once_for_each_line() {
+    let synchronise = async |is_oldest_first: bool| {
+        let cluster = Cluster::of(1).await;
+        cluster.add_rule("evil").await;
+        let source = cluster.add_source().await;
+        let (mut texts, mut written) = (Vec::new(), Vec::new());
+        for minute in 0..4 {
+            // The last gets a line before it is rotated, which is equal to the one that has alerted.
+            if let Some(last) = texts.first_mut() {
+                written.push(String::clone(last));
+                *last = last.repeat(2);
+            }
+            texts.insert(0, dated(minute, "evil"));
+            written.push(texts[0].clone());
+            let mut uploads =
+                Vec::from_iter(["app.log", "app.log.1", "app.log.2.gz", "app.log.3.gz"].iter().zip(&texts));
+            if is_oldest_first {
+                uploads.reverse();
+            }
+            for (key, text) in uploads {
+                cluster.put(key, if key.ends_with(".gz") { gzip(text) } else { text.clone().into() }).await;
+                cluster.settle().await;
+            }
+        }
+        cluster.node().indexer.reindex(source.id, TimeRange::ALL).await.unwrap();
+        assert_eq!(totals(&cluster).await.records, 7);
+        written.sort();
+        assert_eq!(alerts(&cluster).await, Vec::from_iter(written.iter().map(|it| it.trim_end())));
+    };
+    tokio::join!(synchronise(true), synchronise(false));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_uploaded_generation_without_times_that_says_the_same_again_alerts() {
+    let cluster = Cluster::of(1).await;
+    cluster.add_rule("evil").await;
+    cluster.add_source().await;
+    for key in ["job.log", "job.log.1"] {
+        cluster.put(key, "evil\n").await;
+        cluster.settle().await;
+    }
+    assert_eq!(alerts(&cluster).await.len(), 2);
+}
