@@ -196,4 +196,6 @@ pub(crate) struct LeasedFile {
     pub troubles: u8,
     /// The task's version was seen at least this long ago.
     pub known_for: Duration,
+    /// The last commit before the dispatcher began.
+    pub watched_after: spoor_model::Seq,
 }

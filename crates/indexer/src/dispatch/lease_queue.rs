@@ -8,7 +8,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
-use spoor_model::SourceId;
+use spoor_model::{Seq, SourceId};
 use tokio::time::Instant;
 
 use crate::protocol::{Lane, Lease, LeaseId, LeasedFile};
@@ -121,9 +121,14 @@ pub(crate) struct LeaseQueue {
     next_backfill: u32,
     gathering_until: Option<Instant>,
     ticks: u64,
+    began_after: Seq,
 }
 
 impl LeaseQueue {
+    pub fn after(commit: Seq) -> Self {
+        Self { began_after: commit, ..Self::default() }
+    }
+
     /// A file that is already here stays as it is: its discoverer sees which version was finished. But new lines
     /// do not wait in a backfill.
     pub fn offer(&mut self, task: Task) {
@@ -148,7 +153,13 @@ impl LeaseQueue {
         } else {
             (Lane::Bulk, Rank::Backfill { source: task.source, newest_first: -task.day() })
         };
-        let file = LeasedFile { task, suspect: false, troubles: 0, known_for: Duration::ZERO };
+        let file = LeasedFile {
+            task,
+            suspect: false,
+            troubles: 0,
+            known_for: Duration::ZERO,
+            watched_after: self.began_after,
+        };
         let entry =
             Entry { file, first_tick: self.ticks + 1, losses: 0, batch_work_max: u64::MAX, lane, rank };
         self.entries.insert(key.clone(), entry);

@@ -146,7 +146,7 @@ impl Dispatcher {
         Self {
             environment: node.environment.clone(),
             queued_files_max: node.config.queued_files_max,
-            lease_queue: LeaseQueue::default(),
+            lease_queue: LeaseQueue::after(snapshot.seq()),
             deadlines: Deadlines::default(),
             discoverers: HashMap::new(),
             health: snapshot.sources().map(|state| (state.source.id, (Health::default(), now))).collect(),

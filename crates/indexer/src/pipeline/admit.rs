@@ -206,23 +206,49 @@ async fn check_version(
         }
     }
     let folder_time = || node.time_at(Place::of(&item.source)).from;
-    item.is_open = !is_still(leased, &now, folder_time, node.config.writer_patience);
+    let has_waited = is_held(item) && entry.is_some_and(|it| it.seq <= leased.watched_after);
+    item.is_open = !is_still(leased, &now, has_waited, folder_time, node.config.writer_patience);
     if item.is_open && is_held(item) { Err(Outcome::Unfinished) } else { Ok(()) }
 }
 
 /// A file's date may come from any clock, so it must be seen to stand still. Only a backfill's old files are believed,
-/// or each that lacks a last line end would be read twice.
+/// or each that lacks a last line end would be read twice. So, after a shorter watch, is one that `has_waited` under an
+/// earlier leader, or leaders that come and go would hold its last line back for ever.
 fn is_still(
     LeasedFile { task, known_for, .. }: &LeasedFile,
     file: &Stat,
+    has_waited: bool,
     folder_time: impl Fn() -> Timestamp,
     patience: Duration,
 ) -> bool {
     let is_old =
         || task.reason != Reason::Fresh && folder_time().since(file.version.modified) > CLOCK_ERROR_MAX;
-    file.version.same_content(&task.version) && (*known_for >= patience || is_old())
+    let is_overdue =
+        || has_waited && *known_for >= patience / 3 && folder_time().since(file.changed) >= patience;
+    file.version.same_content(&task.version) && (*known_for >= patience || is_old() || is_overdue())
 }
 
 pub(super) fn trouble(cause: impl ToString) -> Outcome {
     Outcome::Trouble(cause.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::task::example;
+
+    #[test]
+    fn a_new_leader_does_not_begin_the_wait_for_a_last_line_anew() {
+        let (task, changed) = (example(1, "log", 9, Reason::Fresh), Timestamp::from_seconds(1_000));
+        let version = task.version.clone();
+        let file = Stat { version, identity: 1, device: 1, born: None, changed, has_links: false };
+        let cases =
+            [(true, 10, 30, true), (true, 9, 99, false), (true, 29, 29, false), (false, 29, 99, false)];
+        for (has_waited, watched, age, expected) in cases {
+            let (task, known_for) = (task.clone(), Duration::from_secs(watched));
+            let leased = LeasedFile { task, suspect: false, troubles: 0, known_for, watched_after: 0 };
+            let now = || changed.plus(Duration::from_secs(age));
+            assert_eq!(is_still(&leased, &file, has_waited, now, Duration::from_secs(30)), expected);
+        }
+    }
 }
