@@ -203,6 +203,8 @@ async fn after_two_lost_leases_a_trial_finds_the_file_that_crashes_and_clears_th
     for _ in 0..2 {
         let victim = add_struggler(&mut cluster, STALLED, None).await;
         cluster.kill(victim);
+        // A lease that is passed on for being late, before its holder is missed, is no loss.
+        eventually(async || cluster.nodes[0].catalog.members().len() == 1).await;
     }
     only_the_poison_fails(cluster, None).await;
 }
