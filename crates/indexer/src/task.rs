@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use spoor_catalog::FileEntry;
+use spoor_catalog::{FileEntry, Mark};
 use spoor_model::{FileId, FileRef, FileVersion, SourceId, Timestamp};
 
 const USUAL_COMPRESSION_RATIO: u64 = 8;
@@ -23,6 +23,8 @@ pub(crate) struct Task {
     pub overwrites: bool,
     /// This entry calls it a duplicate, but its original has changed since.
     pub rechecks: Option<FileId>,
+    /// How a new local file began when it was found. Should it vanish, this shows whether another has its lines.
+    pub start: Option<Mark>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,6 +86,7 @@ impl Task {
             reason,
             overwrites: false,
             rechecks: None,
+            start: None,
         }
     }
 

@@ -1,6 +1,6 @@
 //! Compares what the store has with what the ledger has.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::ops::Bound;
 use std::path::Path;
 use std::sync::Arc;
@@ -26,10 +26,10 @@ use super::ranges::Scan;
 use super::review::Review;
 use super::series::Series;
 use super::stalls::Stalls;
+use crate::exclusions::Exclusions;
 use crate::failure::{Failure, Need, facts_under, failed_in_earlier_release, need, was_unreadable};
 use crate::node::{Node, Place};
-use crate::pipeline::equal_generations;
-use crate::pipeline::previous_generation;
+use crate::pipeline::{equal_generations, start_of, without_heirs};
 use crate::readable::can_be_read;
 use crate::task::{Reason, Task};
 
@@ -395,9 +395,12 @@ impl Reconciler {
     pub async fn record_lost(&self, lost: &[Lost]) -> Result<(), String> {
         for lost in lost.chunks(AMENDMENTS_PER_COMMIT).filter(|_| !self.source.is_internal()) {
             let ledger = self.ledger().await?;
-            let lost = stream::iter(lost.to_vec()).map(|lost| self.as_lost(&ledger, lost));
+            let lost = stream::iter(lost.to_vec()).map(|lost| self.if_unaccounted_for(&ledger, lost));
             let lost: Vec<_> = lost.buffered(REQUESTS_AT_ONCE).try_collect().await?;
-            let files = Vec::from_iter(lost.into_iter().flatten());
+            let (tasks, mut entries): (Vec<_>, HashMap<_, _>) =
+                lost.into_iter().flatten().map(|(task, entry)| (task.clone(), (task.key, entry))).unzip();
+            let as_lost = |task: Task| self.as_lost(entries.remove(&task.key).flatten(), task);
+            let files = Vec::from_iter(self.without_heirs(&ledger, tasks).await?.into_iter().map(as_lost));
             if !files.is_empty() {
                 let publish = Command::Publish { files, segments: Vec::new(), alerts: Vec::new() };
                 self.stalls.watch(self.node.catalog.commit(publish)).await.map_err(text)?;
@@ -406,21 +409,34 @@ impl Reconciler {
         Ok(())
     }
 
-    async fn as_lost(&self, ledger: &Ledger, lost: Lost) -> Result<Option<PublishedFile>, String> {
-        let Lost { task: Task { key, version, rechecks, .. }, twin } = lost;
-        let entry = self.stalls.watch(ledger.file(self.source.id, &key)).await.map_err(text)?;
+    async fn without_heirs(&self, ledger: &Ledger, tasks: Vec<Task>) -> Result<Vec<Task>, String> {
+        if !self.is_local() {
+            return Ok(tasks);
+        }
+        let exclusions = Exclusions::of(ledger.snapshot(), &self.source).map_err(text)?;
+        let (source, all) = (self.source.clone(), tasks.clone());
+        let sift = move || without_heirs(Path::new(&source.url), exclusions, tasks);
+        // Trying again would only meet the same file whose decoding panics.
+        Ok(self.stalls.watch(tokio::task::spawn_blocking(sift)).await.unwrap_or(all))
+    }
+
+    /// Gives it with its key's entry.
+    async fn if_unaccounted_for(
+        &self,
+        ledger: &Ledger,
+        Lost { task, twin }: Lost,
+    ) -> Result<Option<(Task, Option<FileEntry>)>, String> {
+        let Task { key, version, rechecks, .. } = &task;
+        let entry = self.stalls.watch(ledger.file(self.source.id, key)).await.map_err(text)?;
         let is_accounted_for = |entry: &FileEntry| match entry.outcome {
             FileOutcome::Forgotten => false,
             FileOutcome::Failed { .. } if entry.is_unread() => true,
             // A local file of the same size has most likely been touched.
             _ if self.is_local() => entry.file.version.size == version.size && !entry.facts.unfinished,
-            _ => entry.file.version.same_content(&version),
+            _ => entry.file.version.same_content(version),
         };
-        let is_no_log = version.size == 0 || key.split('/').any(is_draft) || self.lister.excludes(&key);
-        // Numbered logs shift one by one, so a listing can find a file's next name before its last.
-        let may_have_shifted = self.is_local() && previous_generation(&key).is_some();
+        let is_no_log = version.size == 0 || key.split('/').any(is_draft) || self.lister.excludes(key);
         if is_no_log
-            || may_have_shifted
             || rechecks.is_some()
             || entry.as_ref().is_some_and(is_accounted_for)
             || self.current_version(key.to_string()).await?.is_some()
@@ -431,17 +447,21 @@ impl Reconciler {
             && self
                 .current_version(twin.to_string())
                 .await?
-                .is_some_and(|it| it.version.same_content(&version))
+                .is_some_and(|it| it.version.same_content(version))
         {
             return Ok(None);
         }
+        Ok(Some((task, entry)))
+    }
+
+    fn as_lost(&self, entry: Option<FileEntry>, Task { key, version, .. }: Task) -> PublishedFile {
         let generation = entry.as_ref().map_or(0, |entry| entry.facts.generation + 1);
         let mut file =
             self.unread(key.to_string(), version, "it was deleted before it was read".into(), entry);
         // What was indexed of an earlier version stays, as a deleted file's lines do.
         file.log = Some(Succession { former: Former::Stays { has_moved: false }, ..Succession::default() });
         file.facts.generation = generation;
-        Ok(Some(file))
+        file
     }
 
     /// A refusal means that somebody else was quicker, and the next sweep looks again.
@@ -494,6 +514,7 @@ impl Reconciler {
                 waits_from,
                 overwrites,
                 rechecks: None,
+                start: None,
             });
         }
         unreadable.sort_by_cached_key(|_| self.node.environment.random());
@@ -502,6 +523,20 @@ impl Reconciler {
         if !sample.is_empty() {
             tasks.extend(sample.into_iter().chain(self.readable(others).await));
         }
+        self.note_starts(tasks).await
+    }
+
+    async fn note_starts(&self, mut tasks: Vec<Task>) -> Vec<Task> {
+        let is_new = |task: &Task| task.reason == Reason::Fresh;
+        if !self.is_local() || !tasks.iter().any(is_new) {
+            return tasks;
+        }
+        let (source, new) =
+            (self.source.clone(), Vec::from_iter(tasks.iter().filter(|it| is_new(it)).cloned()));
+        let read = move || Vec::from_iter(new.iter().map(|task| start_of(Path::new(&source.url), task)));
+        // If decoding panics, it will again when the file is indexed, which blames the file.
+        let starts = self.stalls.watch(tokio::task::spawn_blocking(read)).await.unwrap_or_default();
+        tasks.iter_mut().filter(|it| is_new(it)).zip(starts).for_each(|(task, start)| task.start = start);
         tasks
     }
 

@@ -105,10 +105,18 @@ impl Folder {
         self.read_to(key, mark).has_passed(mark)
     }
 
-    /// The source's names are read once for a batch. `inode` is as an ETag has it.
+    /// The source's names are read once for a batch.
+    fn by_inode(&self) -> &HashMap<u64, Vec<String>> {
+        self.by_inode.get_or_init(|| keys_by_inode(&self.root))
+    }
+
+    pub fn keys(&self) -> impl Iterator<Item = &String> {
+        self.by_inode().values().flatten()
+    }
+
+    /// `inode` is as an ETag has it.
     pub fn keys_of(&self, inode: &str) -> &[String] {
-        let keys = self.by_inode.get_or_init(|| keys_by_inode(&self.root));
-        u64::from_str_radix(inode, 16).ok().and_then(|inode| keys.get(&inode)).map_or(&[], Vec::as_slice)
+        u64::from_str_radix(inode, 16).ok().and_then(|it| self.by_inode().get(&it)).map_or(&[], Vec::as_slice)
     }
 
     pub fn neighbours(&self, key: &str) -> Arc<Neighbours> {

@@ -15,6 +15,7 @@ pub(super) struct Marker {
     bytes: u64,
     /// The longest first.
     stops: Vec<u64>,
+    /// The shortest first.
     passed: Vec<Mark>,
 }
 
@@ -54,7 +55,7 @@ impl Marker {
     }
 
     pub fn has_passed(&self, mark: Mark) -> bool {
-        self.passed.contains(&mark)
+        self.passed.binary_search_by_key(&mark.bytes, |it| it.bytes).is_ok_and(|at| self.passed[at] == mark)
     }
 }
 

@@ -35,6 +35,7 @@ mod tools;
 mod trace;
 mod trial;
 mod uploaded_rotation;
+mod whereabouts;
 mod worker;
 
 pub(crate) use fetch::Fetcher;
@@ -47,4 +48,5 @@ pub use pass::BEFORE_EACH_BLOCK;
 pub(crate) use rotation::{earlier_keys, previous_generation, uncompressed};
 pub use trial::trial_main;
 pub(crate) use uploaded_rotation::equal_generations;
+pub(crate) use whereabouts::{start_of, without_heirs};
 pub(crate) use worker::Worker;

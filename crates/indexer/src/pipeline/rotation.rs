@@ -19,10 +19,16 @@ pub(super) fn former_names(key: &str) -> Vec<String> {
     stamp_last.chain(stamp_before_extension).chain(only_compressed).collect()
 }
 
+/// The log and the number of a numbered file.
+pub(super) fn generation(key: &str) -> Option<(&str, u32)> {
+    let (log, number) = uncompressed(key).rsplit_once('.')?;
+    Some((log, number.parse().ok()?))
+}
+
 /// What a numbered file was called before the last rotation, if it was not compressed then.
 pub(crate) fn previous_generation(key: &str) -> Option<String> {
-    let (log, number) = uncompressed(key).rsplit_once('.')?;
-    Some(format!("{log}.{}", number.parse::<u32>().ok()?.checked_sub(1)?))
+    let (log, number) = generation(key)?;
+    Some(format!("{log}.{}", number.checked_sub(1)?))
 }
 
 /// Each of those also in the folder above, from which logrotate's `olddir` takes it.

@@ -1,10 +1,11 @@
 //! Files that leave their names while they wait. Only those whose lines are lost are gaps.
 
 use std::fs;
+use std::time::{Duration, SystemTime};
 
 use object_store::ObjectStoreExt;
 
-use crate::cluster::{Cluster, eventually};
+use crate::cluster::{Cluster, eventually, gzip};
 use crate::finding::{add_folder, failed_files, with_idle_discoverer};
 
 async fn until_pending(cluster: &Cluster, files: u64) {
@@ -89,14 +90,54 @@ async fn a_grown_log_that_was_taken_for_lost_and_comes_back_shows_and_alerts_eac
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a local log with a generation's number that is deleted while it waits leaves no trace"]
-async fn known_issue_numbered_log_vanishes_while_pending() {
+async fn a_numbered_log_that_is_deleted_while_it_waits_is_a_gap() {
     let (mut cluster, folder) = (with_idle_discoverer(|_| {}).await, tempfile::tempdir().unwrap());
     add_folder(&cluster, folder.path()).await;
     fs::write(folder.path().join("app.log.4"), "x\n").unwrap();
     until_pending(&cluster, 1).await;
     fs::remove_file(folder.path().join("app.log.4")).unwrap();
     assert_eq!(failed_once_indexed(&mut cluster).await, ["app.log.4"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_waiting_log_is_lost_only_if_no_file_has_its_lines_whichever_name_was_found_first() {
+    let (mut cluster, folder) = (with_idle_discoverer(|_| {}).await, tempfile::tempdir().unwrap());
+    let (path, now) = (|name: &str| folder.path().join(name), SystemTime::now());
+    let write = |name: &str, bytes: &[u8], hours_ago: u64| {
+        fs::write(path("next.tmp"), bytes).unwrap();
+        fs::File::open(path("next.tmp"))
+            .unwrap()
+            .set_modified(now - Duration::from_hours(hours_ago))
+            .unwrap();
+        fs::rename(path("next.tmp"), path(name)).unwrap();
+    };
+    add_folder(&cluster, folder.path()).await;
+    // The last is an earlier generation that says the same.
+    let logs =
+        [("a-20260301", "a-20260301.gz", 1), ("b.log.1", "b.log.3.gz", 1), ("c.log.4", "c.log.5.gz", 2)];
+    logs.iter().for_each(|(log, packed, hours_ago)| write(packed, &gzip(&format!("{log}\n")), *hours_ago));
+    until_pending(&cluster, 3).await;
+    logs.iter().for_each(|(log, ..)| write(log, format!("{log}\n").as_bytes(), 1));
+    until_pending(&cluster, 6).await;
+    logs.iter().for_each(|(log, ..)| fs::remove_file(path(log)).unwrap());
+    assert_eq!(failed_once_indexed(&mut cluster).await, ["c.log.4"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_waiting_log_that_grows_and_is_compressed_and_moved_between_two_listings_is_no_gap() {
+    let (mut cluster, folder) = (with_idle_discoverer(|_| {}).await, tempfile::tempdir().unwrap());
+    let path = |name: &str| folder.path().join(name);
+    add_folder(&cluster, folder.path()).await;
+    for name in ["kept-20260301", "lost-20260301"] {
+        fs::write(path("next.tmp"), format!("a header\n{name}\n")).unwrap();
+        fs::rename(path("next.tmp"), path(name)).unwrap();
+    }
+    until_pending(&cluster, 2).await;
+    fs::create_dir_all(path("far/away")).unwrap();
+    fs::write(path("far/away/file"), gzip("a header\nkept-20260301\none more\n")).unwrap();
+    fs::remove_file(path("kept-20260301")).unwrap();
+    fs::remove_file(path("lost-20260301")).unwrap();
+    assert_eq!(failed_once_indexed(&mut cluster).await, ["lost-20260301"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,0 +1,95 @@
+//! Whether the lines of a local file that has left its name are still in its source. Listings cannot always tell: they may
+//! find its next name before its last, or only once it is compressed and moved again. So the folders are asked. Every call blocks.
+
+use std::io::ErrorKind;
+use std::path::Path;
+use std::sync::Arc;
+
+use spoor_catalog::Mark;
+use spoor_store::inode_of;
+
+use super::folder::{Folder, Stat};
+use super::local::open;
+use super::marks::{Marker, head};
+use super::rotation::{earlier_keys, generation};
+use crate::exclusions::Exclusions;
+use crate::task::Task;
+
+/// A file that is renamed while the folders are read can be missed.
+const LOOKS: usize = 3;
+
+/// Of the first few kilobytes of its text. Empty if it has left its name already, and `None` if it cannot be opened.
+pub(crate) fn start_of(root: &Path, Task { key, version, .. }: &Task) -> Option<Mark> {
+    let mut marker = Marker::stopping_at([]);
+    match open(&root.join(&**key)) {
+        Ok(mut file) => {
+            let now = Stat::of(&file.metadata().ok()?).ok()?;
+            if inode_of(&now.version.etag) == inode_of(&version.etag) {
+                marker.add(&head(&mut file));
+            }
+        }
+        Err(error) if error.kind() == ErrorKind::NotFound => {}
+        Err(_) => return None,
+    }
+    Some(marker.mark())
+}
+
+/// Those whose lines are in no file of the source.
+pub(crate) fn without_heirs(root: &Path, exclusions: Exclusions, mut tasks: Vec<Task>) -> Vec<Task> {
+    let exclusions = Arc::new(exclusions);
+    tasks.retain(|task| task.start.is_none_or(|start| start.bytes > 0));
+    for _ in 0..LOOKS {
+        let folder = Folder::new(root.into(), exclusions.clone());
+        tasks.retain(|task| !is_renamed(&folder, task) && !is_rotated(&folder, task));
+        leave_out_copied(&folder, &mut tasks);
+    }
+    tasks
+}
+
+fn is_heir(folder: &Folder, key: &str, fits: impl Fn(&Stat) -> bool) -> bool {
+    match folder.stat(key) {
+        Ok(stat) => fits(&stat) && folder.find(key).is_some(),
+        // It is on the move.
+        Err(error) => error.kind() == ErrorKind::NotFound,
+    }
+}
+
+/// Earlier generations are older. Some tools cut dates to the second.
+fn is_as_new(file: &Stat, task: &Task) -> bool {
+    file.version.modified.seconds() >= task.version.modified.seconds()
+}
+
+fn is_renamed(folder: &Folder, Task { version, .. }: &Task) -> bool {
+    // A file that is shorter, or was born later, has only been given a deleted one's inode.
+    let is_itself = |it: &Stat| {
+        let is_as_old = it.born.is_none_or(|born| born <= version.modified);
+        it.version.same_content(version) || (it.version.size >= version.size && is_as_old)
+    };
+    inode_of(&version.etag)
+        .is_some_and(|inode| folder.keys_of(inode).iter().any(|key| is_heir(folder, key, is_itself)))
+}
+
+fn is_rotated(folder: &Folder, task: &Task) -> bool {
+    let (neighbours, own) = (folder.neighbours(&task.key), generation(&task.key));
+    let is_later =
+        |key: &&String| own.zip(generation(key)).is_some_and(|(own, it)| own.0 == it.0 && own.1 <= it.1);
+    let logs = earlier_keys(&task.key);
+    let shifted = logs.iter().flat_map(|log| neighbours.rotated_from(log)).filter(is_later);
+    let mut rotated = neighbours.rotated_from(&task.key).iter().chain(shifted);
+    rotated.any(|key| is_heir(folder, key, |it| is_as_new(it, task)))
+}
+
+/// A copy, compressed or not, may have any name. It starts with the same text.
+fn leave_out_copied(folder: &Folder, tasks: &mut Vec<Task>) {
+    let Some(oldest) = tasks.iter().filter(|it| it.start.is_some()).min_by_key(|it| it.version.modified)
+    else {
+        return;
+    };
+    let newer = folder.keys().filter(|key| folder.find(key).is_some_and(|it| is_as_new(&it, oldest)));
+    for key in Vec::from_iter(newer) {
+        let Ok((mut file, stat)) = folder.open(key) else { continue };
+        let mut text = Marker::stopping_at(tasks.iter().filter_map(|it| Some(it.start?.bytes)));
+        text.add(&head(&mut file));
+        tasks.retain(|task| !(is_as_new(&stat, task) && task.start.is_some_and(|it| text.has_passed(it))));
+    }
+}
