@@ -11,7 +11,7 @@ use crate::fields::Table;
 use crate::formats::{self, Envelope};
 use crate::nodes::Span;
 use crate::view::{Matches, View};
-use crate::wrapping::rewrapped;
+use crate::wrapping::{rewrapped, with_and_without_names};
 use crate::{Block, Field, FieldPath, Kind, RawRecord, Value, time};
 
 /// Holds the buffers that parsing reuses. Keep one per thread.
@@ -62,6 +62,15 @@ impl Parser {
             wants_readings: true,
         }
     }
+}
+
+/// Where the message starts, if this is a syslog line that names its program.
+fn syslog_message_at(line: &str) -> Option<usize> {
+    let mut parser = Parser::default();
+    let record = parser.parse_line(line.as_bytes());
+    let length = |name| Some(record.get(&FieldPath::new(name)).next()?.bytes.len());
+    length("program").filter(|_| record.format() == "syslog")?;
+    line.len().checked_sub(length("message").unwrap_or(0))
 }
 
 /// When the fields of a wrapper's JSON answer at the top.
@@ -185,7 +194,8 @@ impl<'a> Record<'a> {
         if view.table.wrapper.is_none() || !holds(&as_written(Wrapped::Never)) {
             return false;
         }
-        let Some((key, headers)) = view.wrapped_headers() else { return false };
+        let Some((key, text)) = view.wrapper() else { return false };
+        let Some(headers) = with_and_without_names(text, syslog_message_at) else { return false };
         let [with_names, without] = headers.map(|header| {
             rewrapped(self.raw, key, header).map(|line| holds(&Parser::default().parse_line(&line)))
         });

@@ -7,7 +7,7 @@ use crate::decode::Reading;
 use crate::fields::{Table, Value};
 use crate::nodes::{KeyHome, Kind, LANES, Node, Span, signature, signature_of};
 use crate::vector::ones;
-use crate::wrapping::{with_and_without_names, wraps_a_record};
+use crate::wrapping::wraps_a_record;
 
 /// A scalar and its place in the record.
 #[derive(Clone, Copy)]
@@ -60,10 +60,10 @@ impl<'a> View<'a> {
         wraps_a_record(field, self.table.wrapped_bytes, beside.map(|(_, node)| self.key(node)))
     }
 
-    /// The wrapper's key, and what [`with_and_without_names`] makes of its text.
-    pub fn wrapped_headers(self) -> Option<(&'a [u8], [String; 2])> {
+    /// The wrapper's key and text.
+    pub fn wrapper(self) -> Option<(&'a [u8], &'a [u8])> {
         let wrapper = self.table.wrapper?;
-        Some((self.key(&self.table.nodes.all()[wrapper]), with_and_without_names(self.value(wrapper).bytes)?))
+        Some((self.key(&self.table.nodes.all()[wrapper]), self.value(wrapper).bytes))
     }
 
     /// A view whose paths start where [`FieldPath::IN_USER_DATA`] ends.

@@ -1,7 +1,5 @@
 //! Tells a shipper's wrapping of a record from an event whose message happens to hold JSON, which may be an intruder's.
 
-use crate::{FieldPath, Parser};
-
 /// What Beats, Logstash, Vector and their like put beside a `message`.
 const SHIPPERS_KEYS: &str = "time timestamp date ts level host hostname agent elastic_agent ecs input log event data_stream \
     stream container container_id container_name docker kubernetes orchestrator cloud tag tags fields file source source_type";
@@ -34,7 +32,10 @@ fn is_a_header_word(word: &str) -> bool {
 /// The header of a wrapper's text, with and without its names. None if it has only times and levels.
 ///
 /// Nothing tells a logger's name from a command that an intruder has put JSON behind, except in syslog's header.
-pub(crate) fn with_and_without_names(text: &[u8]) -> Option<[String; 2]> {
+pub(crate) fn with_and_without_names(
+    text: &[u8],
+    syslog_message_at: impl Fn(&str) -> Option<usize>,
+) -> Option<[String; 2]> {
     let header = String::from_utf8_lossy(header(text));
     let words = header.trim();
     let (syslogs, message) = words.split_at_checked(syslog_message_at(words).unwrap_or(0))?;
@@ -42,15 +43,6 @@ pub(crate) fn with_and_without_names(text: &[u8]) -> Option<[String; 2]> {
         |word: &str| word.split(|c: char| !c.is_alphabetic()).any(|it| it.len() > 1 && !is_a_header_word(it));
     let (names, others): (Vec<_>, Vec<_>) = message.split_whitespace().partition(|word| is_name(word));
     (!names.is_empty()).then(|| [header.to_string(), format!("{syslogs}{}", others.join(" "))])
-}
-
-/// Where the message starts, if this is a syslog line that names its program.
-fn syslog_message_at(line: &str) -> Option<usize> {
-    let mut parser = Parser::default();
-    let record = parser.parse_line(line.as_bytes());
-    let length = |name| Some(record.get(&FieldPath::new(name)).next()?.bytes.len());
-    length("program").filter(|_| record.format() == "syslog")?;
-    line.len().checked_sub(length("message").unwrap_or(0))
 }
 
 /// Times, levels and names such as `app:` or `[main]`, and no sentence. A host may stand between a time and a tag.
