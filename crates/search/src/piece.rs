@@ -13,6 +13,8 @@ pub const LEAST_BLOCK_WEIGHT: u64 = 384 << 10;
 const GIANT_BLOCK_BYTES: u32 = 4 << 20;
 /// A record of nothing but short values takes so many times its size once parsed.
 const PARSED_GROWTH: usize = 24;
+/// A probe looks up so many itself. More are left to later pieces, which run side by side or are never needed.
+pub const FEW_BLOCKS: usize = 32;
 /// A lookup is two or three requests.
 pub const LOOKUP_WEIGHT: u64 = 384 << 10;
 
@@ -130,6 +132,17 @@ impl Piece {
             Work::List(blocks) | Work::Scan(blocks) => blocks.len() as u64,
             Work::Read(_) => 1,
         }
+    }
+
+    /// The most that it can add to the bytes scanned. Giant blocks are read only as pieces of their own.
+    pub fn most_scanned_bytes(&self, reads_what_it_finds: bool) -> u64 {
+        let found = match &self.work {
+            Work::Read(read) => return read.block.info.bytes.into(),
+            Work::Scan(blocks) => blocks.len(),
+            Work::Route(_) => 0,
+            _ => FEW_BLOCKS,
+        };
+        if reads_what_it_finds { found as u64 * u64::from(GIANT_BLOCK_BYTES) } else { 0 }
     }
 
     pub fn block(&self) -> Option<&Candidate> {

@@ -61,6 +61,8 @@ pub struct Terms {
     pub wave: Option<u64>,
     /// A probe leaves older blocks unread, since lookups that have yet to start may find newer ones.
     pub read_down_to: Option<Timestamp>,
+    /// Blocks that a piece finds are handed back unread, for the coordinator to weigh against the scan limit.
+    pub is_near_scan_limit: bool,
 }
 
 /// One slice. An attempt at it gives a whole outcome or nothing.

@@ -68,6 +68,7 @@ pub struct Flight {
     bound: Option<Position>,
     workers: usize,
     output_bytes: usize,
+    most_scanned_bytes: u64,
     load: Load,
 }
 
@@ -80,6 +81,7 @@ pub struct Occupancy {
     pub direct: usize,
     /// The most that they may send back.
     pub output_bytes: usize,
+    pub most_scanned_bytes: u64,
     pub load: Load,
 }
 
@@ -89,6 +91,11 @@ impl Flight {
             bound: task.pieces.iter().filter(|_| ordered).map(Piece::bound).max(),
             workers: task.workers,
             output_bytes: task.output_bytes,
+            most_scanned_bytes: task
+                .pieces
+                .iter()
+                .map(|it| it.most_scanned_bytes(!task.terms.is_near_scan_limit))
+                .sum(),
             load: task.pieces.iter().fold(Load::default(), |load, piece| load + piece.load()),
         }
     }
@@ -113,6 +120,7 @@ impl Flights {
             workers: sum.workers + flight.workers,
             direct: sum.direct + usize::from(flight.workers == 1),
             output_bytes: sum.output_bytes + flight.output_bytes,
+            most_scanned_bytes: sum.most_scanned_bytes + flight.most_scanned_bytes,
             load: sum.load + flight.load,
         })
     }

@@ -157,6 +157,7 @@ impl Gather {
                 hedging: question.tuning.hedging,
                 wave: None,
                 read_down_to: None,
+                is_near_scan_limit: false,
             },
             selection,
             scatter,
@@ -281,7 +282,7 @@ impl Gather {
         }
         let within_limit = self.question.scan_limit.saturating_sub(self.done.scanned_bytes);
         let window = self.pace.read_window(demand).min(within_limit).max(1);
-        let (lookups, reads) = self.take_due(window);
+        let (lookups, reads) = self.take_due(window, within_limit);
         let weight: u64 = lookups.iter().chain(&reads).map(|piece| piece.weight).sum();
         // What is sure to follow counts too, so that a large hunt leaves the quick lane before it has used it.
         let waiting =
@@ -293,14 +294,16 @@ impl Gather {
         }
         self.weight += weight;
         self.terms.read_down_to = self.lookups.bound().map(|bound| bound.time);
+        let at_most: u64 = lookups.iter().chain(&reads).map(|piece| piece.most_scanned_bytes(true)).sum();
+        self.terms.is_near_scan_limit = self.flights.occupancy().most_scanned_bytes + at_most > within_limit;
         self.launch(lookups, true);
         self.launch(reads, false);
         Ok(())
     }
 
     /// Lookups and reads, the newest of either first, until the reading that they are expected to bring fills
-    /// the window.
-    fn take_due(&mut self, window: u64) -> (Vec<Piece>, Vec<Piece>) {
+    /// the window. No block is taken that might not fit in the bytes that are still `within_limit`.
+    fn take_due(&mut self, window: u64, within_limit: u64) -> (Vec<Piece>, Vec<Piece>) {
         let taken = self.flights.occupancy();
         let (mut load, mut workers) = (taken.load, self.free_workers(taken) as f64);
         let sampled = self.blocks_in_windows.saturating_sub(load.probed_blocks);
@@ -312,6 +315,7 @@ impl Gather {
         let fair_share = self.reads.load.read_weight.min(self.pace.share(false)).min(window / 2);
         let may_read = !gathers && load.read_weight + fair_share <= window;
         let (mut lookups, mut reads) = (Vec::new(), Vec::new());
+        let mut promised_bytes = taken.most_scanned_bytes;
         while workers > 0.0 {
             let has_room = load.read_weight + self.pace.weight_expected(load) < window;
             let next_lookup = self.lookups.peek().filter(|_| self.reads.len() < most_reads);
@@ -330,6 +334,14 @@ impl Gather {
                 }
                 _ => break,
             };
+            let bytes = queue.peek().map_or(0, |piece| piece.most_scanned_bytes(false));
+            if bytes > 0 && promised_bytes + bytes > within_limit {
+                if bytes > within_limit {
+                    self.hopeless = Some(Cause::OverLimit);
+                }
+                break;
+            }
+            promised_bytes += bytes;
             let piece = queue.pop().expect("it is not empty");
             load = load + piece.load();
             workers -= piece.weight as f64 / self.pace.share(piece.is_lookup()).max(1) as f64;

@@ -13,11 +13,11 @@ use spoor_segment::SegmentError;
 
 use super::compiled::Compiled;
 use super::fetch::{Batch, Fetched, batches};
-use super::lookup::{FEW_BLOCKS, Lookup};
+use super::lookup::Lookup;
 use super::sift::{Buffers, Sifter};
 use super::stores::Reads;
 use crate::outcome::{Cause, Outcome, USUAL_TABLE_BYTES};
-use crate::piece::{Piece, Work};
+use crate::piece::{FEW_BLOCKS, Piece, Work};
 use crate::protocol::{Lane, Task};
 use crate::schedule::fair::Slot;
 use crate::schedule::pace::SLICE_OUTPUT_BYTES;
@@ -133,7 +133,8 @@ impl<'a> Execution<'a> {
 
     async fn run_errands(&mut self) -> Result<(), String> {
         let Self { compiled, reads, task, .. } = *self;
-        self.read_soon(task.pieces.iter().filter(|piece| piece.block().is_some()).cloned().collect())?;
+        let given = self.left_to_read(task.pieces.iter().filter(|piece| piece.block().is_some()).cloned())?;
+        self.read_soon(given);
         let allowance = &AtomicUsize::new(self.allowance());
         let (mut running, mut under_way) = (FuturesUnordered::new(), BTreeMap::new());
         let (mut numbers, at_once) = (0u32.., errands_at_once(task));
@@ -185,10 +186,16 @@ impl<'a> Execution<'a> {
     fn take_in(&mut self, (found, mut blocks): (Outcome, Vec<Piece>)) -> Result<(), String> {
         self.outcome.absorb(found);
         self.outcome.next.extend(blocks.extract_if(.., |block| block.needs_process()));
-        self.read_soon(blocks)
+        let blocks = self.left_to_read(blocks)?;
+        match self.task.terms.is_near_scan_limit {
+            true => self.outcome.next.extend(blocks),
+            false => self.read_soon(blocks),
+        }
+        Ok(())
     }
 
-    fn read_soon(&mut self, blocks: Vec<Piece>) -> Result<(), String> {
+    /// Counts those that need no reading, and gives the others.
+    fn left_to_read(&mut self, blocks: impl IntoIterator<Item = Piece>) -> Result<Vec<Piece>, String> {
         let mut to_read = Vec::new();
         for piece in blocks {
             match piece.block() {
@@ -198,11 +205,14 @@ impl<'a> Execution<'a> {
                 _ => to_read.push(piece),
             }
         }
-        batches(to_read)
+        Ok(to_read)
+    }
+
+    fn read_soon(&mut self, blocks: Vec<Piece>) {
+        batches(blocks)
             .into_iter()
             .rev()
             .for_each(|batch| self.waiting.push_front(Errand::Fetch(batch.into())));
-        Ok(())
     }
 
     async fn sift(&mut self, batch: &Batch, fetched: Vec<Fetched>) -> Result<(), String> {

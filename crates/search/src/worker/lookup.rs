@@ -14,11 +14,9 @@ use super::compiled::{Compiled, SweepPlans};
 use super::sighting_reads::SightingReads;
 use crate::job::{Goal, JobSource, takes_unread};
 use crate::outcome::Outcome;
-use crate::piece::{LOOKUP_WEIGHT, Piece, Witness, Work};
+use crate::piece::{FEW_BLOCKS, LOOKUP_WEIGHT, Piece, Witness, Work};
 use crate::protocol::{SegmentView, Task, Terms};
 
-/// A probe looks up so many itself. More are left to later pieces, which run side by side or are never needed.
-pub const FEW_BLOCKS: usize = 32;
 /// Lines of so many scattered blocks can wait for each other, so their times need not be known before they are read.
 const MOST_BLOCKS_IN_ANY_ORDER: usize = 2048;
 const BLOCKS_PER_SCAN: usize = 24;

@@ -85,7 +85,7 @@ async fn the_scan_limit_refuses_or_stops_a_query_unless_it_is_raised() {
         let stopped = rig.search(asked).await;
         stopped.assert_honestly_partial(expected);
         assert!(stopped.summary.uncovered.iter().all(|gap| gap.reason == Uncovered::SCAN_LIMIT));
-        assert!(stopped.summary.stats.scanned_bytes < 55_000);
+        assert!(stopped.summary.stats.scanned_bytes <= 50_000);
     }
     for query in ["* | count".to_owned(), format!("{BUSY} | count")] {
         assert_eq!(rig.search(request(&query)).await.summary.status, Status::Complete);
@@ -112,9 +112,35 @@ async fn a_query_is_listed_and_cancelled_from_another_node_by_its_owner() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known issue: slices that are under way read past the scan limit"]
-async fn known_issue_slice_reads_past_the_scan_limit() {
-    let rig = cluster(1, Config::default()).await;
-    let answer = rig.search(SearchRequest { max_scan_bytes: Some(1_000), ..request("10.0.1.7") }).await;
-    assert!(answer.summary.stats.scanned_bytes <= 1_000, "{:?}", answer.summary.stats);
+async fn no_query_reads_past_its_scan_limit_and_one_that_just_fits_is_complete() {
+    for nodes in [1, 3] {
+        let rig = cluster(nodes, Config::default()).await;
+        for (query, limit) in [
+            ("10.0.1.7", None),
+            ("10.0.1.7", Some(5)),
+            (BUSY, None),
+            (BUSY, Some(100_000)),
+            ("/./", Some(100_000)),
+            ("10.0.1.7 | count by user", None),
+        ] {
+            let within = async |max_scan_bytes| {
+                let tuning = Tuning { hedging: false, ..Tuning::default() };
+                rig.search(SearchRequest { max_scan_bytes, limit, tuning, ..request(query) }).await
+            };
+            let whole = within(None).await;
+            let needed = whole.summary.stats.scanned_bytes;
+            for most in [1, 1_000, needed / 2, needed - 1] {
+                let cut = within(Some(most)).await;
+                assert!(cut.summary.stats.scanned_bytes <= most, "{query} in {most}: {:?}", cut.summary);
+                let is_stopped = cut.summary.uncovered.iter().any(|gap| gap.reason == Uncovered::SCAN_LIMIT);
+                assert!(
+                    is_stopped || cut.lines == whole.lines && cut.rows == whole.rows,
+                    "{query} in {most}"
+                );
+            }
+            let fitting = within(Some(needed)).await;
+            assert!(fitting.lines == whole.lines && fitting.rows == whole.rows, "{query}");
+            assert_eq!(fitting.summary.status, whole.summary.status, "{query}");
+        }
+    }
 }
