@@ -118,7 +118,7 @@ impl From<SearchError> for ApiError {
             }
             SearchError::Cancelled => StatusCode::CONFLICT,
             SearchError::Overloaded => StatusCode::TOO_MANY_REQUESTS,
-            SearchError::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,
+            SearchError::Unavailable(_) | SearchError::SnapshotCollected => StatusCode::SERVICE_UNAVAILABLE,
         };
         Self::new(status, error)
     }

@@ -175,6 +175,9 @@ pub enum SearchError {
     #[error("too many searches are waiting; try again shortly")]
     Overloaded,
     /// 503.
+    #[error("the search outlasted its snapshot of the index; run it again")]
+    SnapshotCollected,
+    /// 503.
     #[error("{0}")]
     Unavailable(String),
 }

@@ -29,7 +29,7 @@ pub enum Halt {
     /// A segment was collected under the query, and nothing has been sent yet.
     StartAgain,
     NotRead,
-    /// It has outgrown its lane, and the next has no room.
+    /// Asking again may do: the next lane has no room, or the snapshot is gone.
     Refused(SearchError),
     Failed(String),
 }
@@ -173,7 +173,9 @@ impl<'a> Session<'a> {
         let is_page = self.question.cursor.is_some();
         let snapshot = match self.local.catalog.confirmed().await {
             Ok(snapshot) => snapshot,
-            Err(error) if is_page => return Err(Halt::Refused(error.into())),
+            Err(error) if is_page || unreadable.iter().any(|it| it.cause == Cause::IndexMissing) => {
+                return Err(Halt::Refused(error.into()));
+            }
             Err(_) => return Ok(()),
         };
         for &&Unread { segment, ref cause, .. } in &unreadable {
@@ -191,6 +193,10 @@ impl<'a> Session<'a> {
                 return Err(Halt::Refused(SearchError::CursorExpired));
             } else if self.sent == 0 && self.tries < MOST_TRIES {
                 return Err(Halt::StartAgain);
+            } else {
+                // Its lines can be read, so they are no gap. But a newer snapshot may have other versions of the
+                // files whose first lines were sent.
+                return Err(Halt::Refused(SearchError::SnapshotCollected));
             }
         }
         Ok(())

@@ -1,11 +1,12 @@
 //! An answer is that of one confirmed snapshot, whatever the node knew when it began.
 
+use futures::StreamExt;
 use spoor_catalog::Command;
 use spoor_search::*;
 use spoor_store::testing::Faults;
 
 use crate::answers::mixed;
-use crate::logs::{BUSY, Entry, at, file, scan};
+use crate::logs::{BUSY, Entry, at, file, in_time_order, scan};
 use crate::rig::{Answer, Rig, request};
 
 fn page(limit: u64, cursor: Option<String>) -> SearchRequest {
@@ -116,9 +117,35 @@ async fn a_page_whose_segments_are_collected_under_it_is_refused() {
         ..Faults::s3()
     });
     let events = rig.nodes[1].searcher.search(page(100, cursor)).await.unwrap();
-    let last = futures::StreamExt::collect::<Vec<_>>(events).await.pop();
+    let last = events.collect::<Vec<_>>().await.pop();
     assert!(
         matches!(&last, Some(Event::Error { error }) if *error == SearchError::CursorExpired.to_string()),
         "{last:?}"
     );
+}
+
+/// As on a node that was paused until its pins lapsed. The lines can be read, so no gap may stand for them.
+#[tokio::test(start_paused = true)]
+async fn an_answer_whose_segments_are_collected_after_its_first_lines_fails_and_the_next_is_whole() {
+    let mut rig = Rig::new(1).await;
+    // In segments this large, the older blocks are looked up only once the newer ones have been sent.
+    let files = |half: u64| {
+        (half * 40..half * 40 + 40).map(|n| in_time_order(file(n, 400, n as i64 * 50..n as i64 * 50 + 50)))
+    };
+    let inputs = rig.publish(vec![files(0).collect(), files(1).collect()]).await;
+    let tuning = Tuning { workers: Some(1), ..Tuning::default() };
+    let asked = SearchRequest { limit: Some(100_000), tuning, ..request("*") };
+    let mut events = rig.nodes[0].searcher.search(asked.clone()).await.unwrap();
+    while !matches!(events.next().await.unwrap(), Event::Line(_)) {}
+    rig.merge(&inputs).await;
+    for object in inputs.iter().flat_map(|meta| &meta.objects) {
+        let key = format!("index/{}", object.key(spoor_model::ObjectKind::Segment));
+        object_store::ObjectStoreExt::delete(&rig.bucket, &key.into()).await.unwrap();
+    }
+    let last = events.collect::<Vec<_>>().await.pop();
+    assert!(
+        matches!(&last, Some(Event::Error { error }) if *error == SearchError::SnapshotCollected.to_string()),
+        "{last:?}"
+    );
+    rig.search(asked).await.assert_exact(&scan(&rig.entries, |_| true));
 }

@@ -86,10 +86,14 @@ impl Outages {
         self.lapsed.extend(lapsed.map(|(node, _)| (node, Instant::now())));
     }
 
-    /// Whether a search that began then, on that node, may have this reason for a gap.
-    pub fn excuse(&self, reason: &str, node: &str, began: Instant) -> bool {
+    /// Whether a search that began then may have this reason for a gap.
+    pub fn excuse(&self, reason: &str, began: Instant) -> bool {
         causes_of(reason).iter().any(|outage| self.was_at_work(*outage, began))
-            || reason == COLLECTED && self.has_lost_pins(node, began)
+    }
+
+    /// Whether a search that began then, on that node, may fail for want of its snapshot. It may never be partial.
+    pub fn excuse_lost_snapshot(&self, node: &str, began: Instant) -> bool {
+        self.was_at_work(Outage::Lies(Objects::Segments), began) || self.has_lost_pins(node, began)
     }
 
     fn has_lost_pins(&self, node: &str, since: Instant) -> bool {
@@ -131,25 +135,26 @@ fn causes_of(reason: &str) -> &'static [Outage] {
 #[tokio::test(start_paused = true)]
 async fn a_gap_needs_a_fault_of_its_own_kind_at_its_own_time() {
     let (mut outages, refused) = (Outages::default(), "node3: connection refused");
-    assert!(!outages.excuse(refused, "node0", Instant::now()));
+    assert!(!outages.excuse(refused, Instant::now()));
     outages.begin(Outage::Peers);
-    assert!(outages.excuse(refused, "node0", Instant::now()));
-    assert!(!outages.excuse("node3: cannot decode", "node0", Instant::now()));
-    assert!(!outages.excuse("the store is unavailable", "node0", Instant::now()));
+    assert!(outages.excuse(refused, Instant::now()));
+    assert!(!outages.excuse("node3: cannot decode", Instant::now()));
+    assert!(!outages.excuse("the store is unavailable", Instant::now()));
     outages.end_all();
-    assert!(!outages.excuse(refused, "node0", Instant::now() + AFTERMATH * 2));
+    assert!(!outages.excuse(refused, Instant::now() + AFTERMATH * 2));
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_missing_segment_needs_a_lie_about_segments_or_lapsed_pins_on_its_own_node() {
+async fn lapsed_pins_excuse_a_failure_on_their_own_node_and_never_a_gap() {
     let (mut outages, began) = (Outages::default(), Instant::now());
     Objects::within("source")
         .chain(Objects::within("catalog/"))
         .for_each(|it| outages.begin(Outage::Lies(it)));
     outages.silence("node0");
-    assert!(!outages.excuse(COLLECTED, "node0", began));
+    assert!(!outages.excuse_lost_snapshot("node0", began));
     tokio::time::sleep(PIN_LEASE).await;
     outages.end_all();
-    assert!(outages.excuse(COLLECTED, "node0", began) && !outages.excuse(COLLECTED, "node1", began));
-    assert!(!outages.excuse(COLLECTED, "node0", Instant::now() + HEARTBEAT));
+    assert!(!outages.excuse(COLLECTED, began));
+    assert!(outages.excuse_lost_snapshot("node0", began) && !outages.excuse_lost_snapshot("node1", began));
+    assert!(!outages.excuse_lost_snapshot("node0", Instant::now() + HEARTBEAT));
 }

@@ -87,7 +87,7 @@ pub async fn search(world: &World, node: &Node) -> Result<()> {
     // A source that is removed between two pages is missing from the second.
     answer.lines.retain(|line| latest.source_named(&line.source).is_some());
     answer.gaps.retain(|gap| latest.source_named(&gap.source).is_some());
-    judge(world, node, &saved, &answer, began)?;
+    judge(world, &saved, &answer, began)?;
     let kind = if answer.gaps.is_empty() { "complete answers" } else { "partial answers" };
     world.note(kind, format_args!("{} lines, {:?}", answer.lines.len(), answer.gaps.first()));
     Ok(())
@@ -99,7 +99,7 @@ pub async fn check_finds_exactly(world: &World, node: &Node, landed: &Versions) 
         ask(world, node, COMMON_WORD.into(), None).await?.context("the last search got no answer")?;
     ensure!(answer.gaps.is_empty(), "the last search left out {:?}", answer.gaps);
     ensure!(
-        judge(world, node, landed, &answer, Instant::now())? == *landed,
+        judge(world, landed, &answer, Instant::now())? == *landed,
         "the last search found other files than landed"
     );
     Ok(())
@@ -110,7 +110,15 @@ async fn ask(world: &World, node: &Node, query: String, limit: Option<u64>) -> R
     let (mut answer, mut request) = (Answer::default(), SearchRequest { query, limit, ..Default::default() });
     loop {
         let began = Instant::now();
+        let lost_snapshot = || {
+            let address = &node.catalog.me().address;
+            let is_excused = world.outages.lock().excuse_lost_snapshot(address, began);
+            ensure!(is_excused, "a search on {address} lost a snapshot that it had pinned");
+            world.note("lost snapshots", address);
+            Ok(None)
+        };
         let mut events = match node.searcher.search(request.clone()).await {
+            Err(SearchError::SnapshotCollected) => return lost_snapshot(),
             Err(SearchError::Unavailable(_) | SearchError::CursorExpired) => return Ok(None),
             events => events?,
         };
@@ -118,6 +126,9 @@ async fn ask(world: &World, node: &Node, query: String, limit: Option<u64>) -> R
             match events.next().await.context("an answer ended without a summary")? {
                 Event::Line(line) => answer.lines.push(line),
                 Event::Summary(summary) => break summary,
+                Event::Error { error } if error == SearchError::SnapshotCollected.to_string() => {
+                    return lost_snapshot();
+                }
                 Event::Error { .. } => return Ok(None),
                 _ => {}
             }
@@ -145,7 +156,7 @@ async fn ask(world: &World, node: &Node, query: String, limit: Option<u64>) -> R
 
 /// No line is false or given twice, and each file is one whole published version, no older than `saved`, unless
 /// its time lies in a gap that a fault explains. Gives the whole files.
-fn judge(world: &World, node: &Node, saved: &Versions, answer: &Answer, began: Instant) -> Result<Versions> {
+fn judge(world: &World, saved: &Versions, answer: &Answer, began: Instant) -> Result<Versions> {
     let history = world.history.lock();
     let mut files = BTreeMap::<FileName, (u32, BTreeSet<u64>)>::new();
     for line in &answer.lines {
@@ -166,7 +177,7 @@ fn judge(world: &World, node: &Node, saved: &Versions, answer: &Answer, began: I
             source_name(name.source) == gap.source && (gap.from..gap.to).contains(&name.time())
         };
         let mut named = history.landed.iter().filter(|(name, _)| is_named(name));
-        if world.outages.lock().excuse(&gap.reason, &node.catalog.me().address, began) {
+        if world.outages.lock().excuse(&gap.reason, began) {
             excused.extend(named.map(|(name, _)| name));
             continue;
         }
