@@ -204,7 +204,7 @@ impl Catalog {
     }
 
     /// Runs a loop until it returns. One that panics is started again, and declined if it is a duty.
-    pub async fn keep_running<F: Future<Output = ()>>(&self, name: &str, run: impl FnMut() -> F) {
+    pub async fn keep_running<F: Future<Output = ()> + Send>(&self, name: &str, run: impl FnMut() -> F) {
         self.node.keep_running(name, run).await;
     }
 

@@ -19,6 +19,8 @@ pub struct Config {
     /// Uncompressed size of a ledger block.
     pub ledger_block_bytes: usize,
     pub ledger_cache_bytes: usize,
+    /// Given the node's address and a loop's name whenever the loop wakes. Tests set it to make one panic.
+    pub before_step: fn(&str, &str),
 }
 
 impl Default for Config {
@@ -32,6 +34,7 @@ impl Default for Config {
             chunks_per_checkpoint: 64,
             ledger_block_bytes: 32 << 10,
             ledger_cache_bytes: 256 << 20,
+            before_step: |_, _| {},
         }
     }
 }

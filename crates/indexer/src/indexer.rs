@@ -52,7 +52,7 @@ impl Loops {
     /// The first run is made at once, since that registers its services.
     fn supervised<F, R>(&self, name: &'static str, run: R) -> impl Future<Output = Option<()>> + use<F, R>
     where
-        F: Future<Output = ()>,
+        F: Future<Output = ()> + Send,
         R: Fn(Arc<Node>, &Services) -> F,
     {
         let (node, services) = (self.node.clone(), self.services.clone());

@@ -1,12 +1,14 @@
 //! Whoever holds a duty does it or gives it up. A node declines one that keeps failing, and hashing passes over it.
 
 use std::any::Any;
+use std::future::poll_fn;
 use std::panic::AssertUnwindSafe;
 use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::BoxFuture;
 use spoor_net::NodeAddress;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -84,15 +86,24 @@ impl Node {
         }
     }
 
-    pub async fn keep_running<F: Future<Output = ()>>(&self, name: &str, mut run: impl FnMut() -> F) {
+    pub async fn keep_running<F: Future<Output = ()> + Send>(&self, name: &str, mut run: impl FnMut() -> F) {
         let mut pause = RESTART_PAUSE_FIRST;
-        while let Err(panic) = AssertUnwindSafe(run()).catch_unwind().await {
+        let before_step = || (self.config.before_step)(&self.me.address, name);
+        while let Err(panic) = catch_panic(run().boxed(), before_step).await {
             let cause = format!("it panicked: {}", message_of(&*panic));
             self.failures.lock().decline(name, &cause, Instant::now());
             sleep(pause).await;
             pause = (pause * 2).min(RESTART_PAUSE_MAX);
         }
     }
+}
+
+async fn catch_panic(mut run: BoxFuture<'_, ()>, before_step: impl Fn()) -> std::thread::Result<()> {
+    let steps = poll_fn(|context| {
+        before_step();
+        run.poll_unpin(context)
+    });
+    AssertUnwindSafe(steps).catch_unwind().await
 }
 
 fn message_of(panic: &(dyn Any + Send)) -> &str {

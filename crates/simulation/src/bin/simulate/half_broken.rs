@@ -11,9 +11,12 @@ use tokio::time::{sleep, timeout};
 
 use crate::excuses::Outage;
 use crate::logs::{AREAS, FileName, Version, describe_alert};
+use crate::panics;
 use crate::world::{Machine, Node, World};
 
 const ALERT_LIMIT: Duration = Duration::from_secs(120);
+/// For every node to hear what one declines, through a change of leader.
+const NEWS_LIMIT: Duration = Duration::from_secs(10);
 /// When the store's client gives up on a request.
 const HANGS_FOR: Duration = Duration::from_secs(30);
 
@@ -28,8 +31,12 @@ pub fn disable(world: &World, machine: &Machine) -> Broken {
 }
 
 pub async fn check_others_carry_on(world: &World, victim: &Machine, sources: &[SourceId]) -> Result<()> {
-    let broken = disable(world, victim);
-    world.note("breakages", format_args!("{} {broken:?}", victim.address));
+    let doomed = world.one_in(2).then(|| panics::doom(world, &victim.address)).flatten();
+    let broken = match &doomed {
+        Some(name) => format!("its loop {name:?} panics"),
+        None => format!("{:?}", disable(world, victim)),
+    };
+    world.note("breakages", format_args!("{} {broken}", victim.address));
     sleep(world.up_to(20.0)).await;
 
     // Even numbers, so that the counting rule alerts too.
@@ -55,7 +62,20 @@ pub async fn check_others_carry_on(world: &World, victim: &Machine, sources: &[S
         }
     };
     let outcome = timeout(ALERT_LIMIT, alerted).await.map_err(|_| unmet);
-    outcome.with_context(|| format!("two minutes passed with {} broken, {broken:?}", victim.address))
+    outcome.with_context(|| format!("two minutes passed with {} broken, {broken}", victim.address))?;
+
+    if let Some(name) = doomed.filter(|name| panics::has_panicked(&victim.address, name)) {
+        sleep(NEWS_LIMIT).await;
+        let is_shown = sound_node().is_none_or(|node| shows_panic(&node, &victim.address, &name));
+        ensure!(is_shown, "the status does not show that on {} {broken}", victim.address);
+    }
+    Ok(())
+}
+
+/// A node that sends no heartbeats can tell nobody why, and passes for dead.
+fn shows_panic(node: &Node, victim: &str, name: &str) -> bool {
+    node.catalog.declined().iter().any(|it| it.node == victim && it.duty == name)
+        || node.catalog.members().iter().all(|member| member.address != victim)
 }
 
 async fn check_delivered(world: &World, node: &Node, files: &[FileName]) -> Result<()> {

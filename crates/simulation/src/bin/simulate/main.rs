@@ -14,6 +14,7 @@ mod indexing;
 mod lockstep;
 mod logs;
 mod nemesis;
+mod panics;
 mod routed;
 mod scenario;
 mod searching;

@@ -13,7 +13,7 @@ use crate::displacing::Heads;
 use crate::excuses::{Objects, Outage};
 use crate::logs::AREAS;
 use crate::world::{Machine, PIN_LEASE, World};
-use crate::{copies, half_broken};
+use crate::{copies, half_broken, panics};
 
 /// Lets every node be heard between episodes, so that only a long one can make a pin lapse.
 const REST: Duration = Duration::from_secs(3);
@@ -49,7 +49,7 @@ fn strike(world: &Arc<World>, heads: &mut Heads) {
     let (Some(victim), alive) = (victim(world), world.alive()) else { return };
     let (usual, address) = (world.usual_faults(), &victim.address);
     let for_all = |faults| alive.iter().for_each(|machine| machine.link.set_faults(faults));
-    let fault = world.below(25);
+    let fault = world.below(27);
     // A node that starts takes whatever head it finds for its own.
     let is_starting = alive.iter().any(|machine| machine.node.borrow().is_none());
     if heads.is_displaced() && matches!(fault, 18 | 23 | 24) || is_starting && matches!(fault, 23 | 24) {
@@ -171,6 +171,10 @@ fn strike(world: &Arc<World>, heads: &mut Heads) {
             heads.show(&world.bucket, heads.foreign.clone());
             "and the others find another catalog"
         }
+        25 | 26 => {
+            world.note("doomed loops", format_args!("{:?}", panics::doom(world, address)));
+            "has a loop that keeps panicking"
+        }
         _ => {
             alive
                 .iter()
@@ -195,6 +199,7 @@ async fn mend(world: &Arc<World>, size: usize) {
     world.note("mends", "everything");
     world.outages.lock().end_all();
     world.network.heal();
+    panics::mend();
     for machine in world.alive() {
         machine.process.set(Status::Running);
         machine.process.set_message_fault_rate(0.0);

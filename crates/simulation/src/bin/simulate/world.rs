@@ -31,7 +31,7 @@ use xxhash_rust::xxh3::Xxh3;
 use crate::excuses::Outages;
 use crate::history::History;
 use crate::logs::{BUCKET, FileName, START, Version};
-use crate::{Plant, indexing, searching, workload};
+use crate::{Plant, indexing, panics, searching, workload};
 
 pub const PIN_LEASE: Duration = Duration::from_secs(20);
 pub const ORPHAN_AGE: Duration = Duration::from_secs(6);
@@ -250,6 +250,7 @@ fn catalog_config() -> spoor_catalog::Config {
         chunks_per_checkpoint: 3,
         ledger_block_bytes: 200,
         ledger_cache_bytes: 20_000,
+        before_step: panics::before_step,
         ..Default::default()
     }
 }
