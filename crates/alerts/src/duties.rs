@@ -28,11 +28,21 @@ impl Duty {
     }
 }
 
-pub(crate) async fn supervise(
-    backend: Backend,
-    rules: RuleBook,
-    config: Config,
-    stopping: CancellationToken,
+/// Each kind has a loop of its own name, so that a node where that panics declines the kind.
+pub(crate) async fn run(backend: Backend, rules: RuleBook, config: Config, stopping: CancellationToken) {
+    let kinds = [destination::PREFIX.trim_end_matches('/'), counting::REGISTER];
+    let (backend, rules, config, stopping) = (&backend, &rules, &config, &stopping);
+    let keep =
+        |kind| backend.catalog.keep_running(kind, move || supervise(kind, backend, rules, config, stopping));
+    futures::future::join_all(kinds.map(keep)).await;
+}
+
+async fn supervise(
+    kind: &str,
+    backend: &Backend,
+    rules: &RuleBook,
+    config: &Config,
+    stopping: &CancellationToken,
 ) {
     let catalog = backend.catalog.clone();
     let (mut changes, mut members) = (catalog.changes(), catalog.member_changes());
@@ -41,12 +51,12 @@ pub(crate) async fn supervise(
     loop {
         let snapshot = changes.borrow_and_update().clone();
         let duties = destinations(&snapshot).chain([counting::REGISTER]);
-        let ours: Vec<&str> = duties.filter(|duty| catalog.owns(duty)).collect();
+        let ours: Vec<&str> = duties.filter(|duty| duty.starts_with(kind) && catalog.owns(duty)).collect();
         for (_, duty) in running.extract_if(.., |name, _| !ours.contains(&name.as_str())) {
             leaving.spawn(duty.finish());
         }
         for name in ours {
-            running.entry(name.to_owned()).or_insert_with(|| start(name, &backend, &rules, &config));
+            running.entry(name.to_owned()).or_insert_with(|| start(name, backend, rules, config));
         }
         // Most commits change no destination, and finding owners among a thousand members is not free.
         let other_destinations = changes.wait_for(|now| !destinations(now).eq(destinations(&snapshot)));

@@ -108,7 +108,7 @@ impl Alerts {
             tasks: TaskTracker::new(),
         };
         let duties =
-            duties::supervise(alerts.backend.clone(), alerts.rules.clone(), config, alerts.stopping.clone());
+            duties::run(alerts.backend.clone(), alerts.rules.clone(), config, alerts.stopping.clone());
         alerts.tasks.spawn(alerts.aborting.clone().run_until_cancelled_owned(duties));
         let this = alerts.clone();
         let chores = async move {

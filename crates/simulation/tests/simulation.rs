@@ -11,7 +11,7 @@ fn simulate(arguments: &[&str]) -> (bool, String) {
 #[test]
 fn every_promise_holds_through_faults() {
     // Three for every two kinds of fault, so that a new kind does not thin out the others.
-    let count = std::env::var("SPOOR_SIMULATION_SEEDS").unwrap_or("38".into());
+    let count = std::env::var("SPOOR_SIMULATION_SEEDS").unwrap_or("41".into());
     let (passed, report) = simulate(&["--count", &count]);
     assert!(
         passed,

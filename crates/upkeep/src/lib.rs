@@ -124,7 +124,11 @@ impl Upkeep {
 }
 
 impl Context {
-    async fn keep_running<F: Future<Output = ()> + Send>(self: Arc<Self>, name: &str, run: fn(Arc<Self>) -> F) {
+    async fn keep_running<F: Future<Output = ()> + Send>(
+        self: Arc<Self>,
+        name: &str,
+        run: fn(Arc<Self>) -> F,
+    ) {
         self.catalog.keep_running(name, || run(self.clone())).await;
     }
 

@@ -12,8 +12,8 @@ use futures::future::BoxFuture;
 use spoor_net::NodeAddress;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::failures::Declined;
-use super::members::owner;
+use super::failures::{Declined, PANICKED};
+use super::members::{followers, owner};
 use super::node::Node;
 use super::store_watch::newest_write;
 
@@ -32,7 +32,7 @@ impl Node {
             return None;
         }
         let declined = self.declined.lock().clone();
-        let declines = |node: &NodeAddress| declined.iter().any(|it| it.duty == duty && it.node == *node);
+        let declines = |node: &NodeAddress| declined.iter().any(|it| it.covers(duty) && it.node == *node);
         owner(&self.members(), duty, declines).cloned()
     }
 
@@ -90,11 +90,29 @@ impl Node {
         let mut pause = RESTART_PAUSE_FIRST;
         let before_step = || (self.config.before_step)(&self.me.address, name);
         while let Err(panic) = catch_panic(run().boxed(), before_step).await {
-            let cause = format!("it panicked: {}", message_of(&*panic));
+            let cause = format!("{PANICKED}: {}", message_of(&*panic));
             self.failures.lock().decline(name, &cause, Instant::now());
+            if pause > RESTART_PAUSE_FIRST {
+                self.hand_on_leadership(name);
+            }
             sleep(pause).await;
             pause = (pause * 2).min(RESTART_PAUSE_MAX);
         }
+    }
+
+    /// Some loops work for all while their node leads. One that panics everywhere must not keep the lead moving.
+    fn hand_on_leadership(&self, name: &str) {
+        let Some(leader) = self.leader() else { return };
+        let declined = self.declined.lock().clone();
+        let is_sound = |node: &NodeAddress| !declined.iter().any(|it| it.node == *node && it.has_panicked());
+        if followers(&self.members(), Some(&self.me.address)).any(is_sound) {
+            tracing::warn!(name, "a loop keeps panicking, so this node hands on the leadership");
+            leader.resign();
+        }
+    }
+
+    pub fn has_panicked_lately(&self) -> bool {
+        self.own_declines().iter().any(Declined::has_panicked)
     }
 }
 

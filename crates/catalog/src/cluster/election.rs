@@ -145,7 +145,8 @@ fn wave(place: u32) -> u32 {
 
 fn wave_delay(node: &Node, leader: Option<&LeaderInfo>) -> Duration {
     let wave = wave(place(node, leader));
-    let reluctance = if node.is_leaving() || node.inability().is_some() { PATIENCE } else { Duration::ZERO };
+    let is_unfit = node.is_leaving() || node.inability().is_some() || node.has_panicked_lately();
+    let reluctance = if is_unfit { PATIENCE } else { Duration::ZERO };
     WAVE_GAP * wave + node.jitter(WAVE_GAP * wave.min(1)) + reluctance
 }
 

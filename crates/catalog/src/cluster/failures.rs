@@ -14,12 +14,25 @@ const DECLINED_FOR: Duration = Duration::from_secs(300);
 /// Every node is told of it.
 const CAUSE_CHARACTERS_MAX: usize = 300;
 
+pub const PANICKED: &str = "it panicked";
+
 /// Work that has kept failing on a node in the last minutes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Declined {
     pub node: NodeAddress,
     pub duty: String,
     pub cause: String,
+}
+
+impl Declined {
+    /// A loop such as `discovery` starts the duties `discovery/1` and so on, which nobody does without it.
+    pub(super) fn covers(&self, duty: &str) -> bool {
+        duty.strip_prefix(&self.duty).is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
+    }
+
+    pub(super) fn has_panicked(&self) -> bool {
+        self.cause.starts_with(PANICKED)
+    }
 }
 
 /// This node's own, by duty.

@@ -13,7 +13,11 @@ static LOOPS: Mutex<BTreeMap<String, BTreeMap<String, Fate>>> = Mutex::new(BTree
 enum Fate {
     Sound,
     /// After each start, it takes this many steps and panics at the next.
-    Doomed { steps: u64, taken: u64, has_panicked: bool },
+    Doomed {
+        steps: u64,
+        taken: u64,
+        has_panicked: bool,
+    },
 }
 
 /// For [`spoor_catalog::Config::before_step`].
