@@ -21,6 +21,14 @@ fn every_promise_holds_through_faults() {
 }
 
 #[test]
+fn the_others_carry_on_while_a_loop_of_the_leader_keeps_panicking() {
+    for name in ["dispatch", "discovery", "indexing", "counting", "destinations", "heartbeats", "elections"] {
+        let (passed, report) = simulate(&["--count", "5", "--doom", name]);
+        assert!(passed && report.contains("breakages=1"), "{name}: {report}");
+    }
+}
+
+#[test]
 fn a_seed_gives_the_same_events_every_time() {
     let traces = ["1", "1", "2", "2"].map(|seed| simulate(&["--trace", "--seed", seed]).1);
     assert!(traces[0].lines().count() > 100);

@@ -30,8 +30,15 @@ pub fn disable(world: &World, machine: &Machine) -> Broken {
     broken
 }
 
-pub async fn check_others_carry_on(world: &World, victim: &Machine, sources: &[SourceId]) -> Result<()> {
-    let doomed = world.one_in(2).then(|| panics::doom(world, &victim.address)).flatten();
+pub async fn check_others_carry_on(
+    world: &World,
+    victim: &Machine,
+    doom: Option<String>,
+    sources: &[SourceId],
+) -> Result<()> {
+    let doomed = doom.inspect(|name| panics::doom(&victim.address, name, 0));
+    let doomed =
+        doomed.or_else(|| world.one_in(2).then(|| panics::doom_any(world, &victim.address)).flatten());
     let broken = match &doomed {
         Some(name) => format!("its loop {name:?} panics"),
         None => format!("{:?}", disable(world, victim)),

@@ -48,19 +48,25 @@ struct Options {
     count: u64,
     #[arg(long)]
     plant: Option<Plant>,
+    /// Ends with this loop panicking for good on the leader, which few seeds do by themselves.
+    #[arg(long, value_name = "LOOP")]
+    doom: Option<String>,
     /// Prints every event.
     #[arg(long)]
     trace: bool,
 }
 
 fn main() -> anyhow::Result<ExitCode> {
-    let Options { seed, count, plant, trace } = Options::parse();
-    let failures =
-        if count == 1 { run_one(seed, plant, trace)? } else { run_many(seed..seed + count, plant)? };
+    let Options { seed, count, plant, doom, trace } = Options::parse();
+    let failures = if count == 1 {
+        run_one(seed, plant, doom, trace)?
+    } else {
+        run_many(seed..seed + count, plant, doom)?
+    };
     Ok(if failures == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-fn run_one(seed: u64, plant: Option<Plant>, trace: bool) -> anyhow::Result<usize> {
+fn run_one(seed: u64, plant: Option<Plant>, doom: Option<String>, trace: bool) -> anyhow::Result<usize> {
     // Tokio would otherwise swallow a panic in a background task.
     std::panic::set_hook(Box::new(move |panic| {
         println!("seed {seed}: FAILED: {panic}");
@@ -68,7 +74,7 @@ fn run_one(seed: u64, plant: Option<Plant>, trace: bool) -> anyhow::Result<usize
     }));
     // Never dropped, because that would wait for a blocking thread whose turn no longer comes.
     let runtime = std::mem::ManuallyDrop::new(determinism::runtime()?);
-    let outcome = runtime.block_on(scenario::run(seed, plant, trace));
+    let outcome = runtime.block_on(scenario::run(seed, plant, doom, trace));
     match &outcome {
         Ok(summary) => println!("seed {seed}: {summary}"),
         Err(violation) => println!("seed {seed}: FAILED: {violation:#}"),
@@ -76,11 +82,16 @@ fn run_one(seed: u64, plant: Option<Plant>, trace: bool) -> anyhow::Result<usize
     Ok(outcome.is_err().into())
 }
 
-fn run_many(seeds: std::ops::Range<u64>, plant: Option<Plant>) -> anyhow::Result<usize> {
+fn run_many(
+    seeds: std::ops::Range<u64>,
+    plant: Option<Plant>,
+    doom: Option<String>,
+) -> anyhow::Result<usize> {
     let (program, count) = (std::env::current_exe()?, seeds.end - seeds.start);
     let plant =
         plant.and_then(|plant| plant.to_possible_value()).map(|name| format!("--plant={}", name.get_name()));
-    let run = |seed| Command::new(&program).arg(format!("--seed={seed}")).args(&plant).status();
+    let doom = doom.map(|name| format!("--doom={name}"));
+    let run = |seed| Command::new(&program).arg(format!("--seed={seed}")).args(&plant).args(&doom).status();
     let statuses: Vec<_> = seeds.into_par_iter().map(run).collect::<Result<_, _>>()?;
     let failures = statuses.iter().filter(|status| !status.success()).count();
     println!("{failures} of {count} seeds failed");

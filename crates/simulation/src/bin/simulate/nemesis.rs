@@ -37,12 +37,15 @@ pub async fn episode(world: &Arc<World>, size: usize, heads: &mut Heads) {
     sleep(REST).await;
 }
 
-/// Half of the time, a node that believes it leads.
-pub fn victim(world: &World) -> Option<Arc<Machine>> {
-    let alive = world.alive();
+/// A node that believes it leads.
+pub fn leader(world: &World) -> Option<Arc<Machine>> {
     let leads =
-        |machine: &&Arc<Machine>| machine.node.borrow().as_ref().is_some_and(|node| node.catalog.is_leader());
-    alive.iter().find(leads).filter(|_| world.one_in(2)).cloned().or_else(|| world.pick(&alive))
+        |machine: &Arc<Machine>| machine.node.borrow().as_ref().is_some_and(|node| node.catalog.is_leader());
+    world.alive().into_iter().find(leads)
+}
+
+pub fn victim(world: &World) -> Option<Arc<Machine>> {
+    leader(world).filter(|_| world.one_in(2)).or_else(|| world.pick(&world.alive()))
 }
 
 fn strike(world: &Arc<World>, heads: &mut Heads) {
@@ -172,7 +175,7 @@ fn strike(world: &Arc<World>, heads: &mut Heads) {
             "and the others find another catalog"
         }
         25 | 26 => {
-            world.note("doomed loops", format_args!("{:?}", panics::doom(world, address)));
+            world.note("doomed loops", format_args!("{:?}", panics::doom_any(world, address)));
             "has a loop that keeps panicking"
         }
         _ => {

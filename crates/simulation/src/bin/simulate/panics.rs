@@ -9,7 +9,7 @@ use crate::world::World;
 /// By node and name. A process runs one seed.
 static LOOPS: Mutex<BTreeMap<String, BTreeMap<String, Fate>>> = Mutex::new(BTreeMap::new());
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy)]
 enum Fate {
     Sound,
     /// After each start, it takes this many steps and panics at the next.
@@ -34,13 +34,17 @@ pub fn before_step(node: &str, name: &str) {
     }
 }
 
-/// Chooses among the loops that the node has run, and gives the name.
-pub fn doom(world: &World, node: &str) -> Option<String> {
+pub fn doom(node: &str, name: &str, steps: u64) {
     let mut loops = LOOPS.lock();
-    let loops = loops.get_mut(node)?;
-    let name = world.pick(&Vec::from_iter(loops.keys().cloned()))?;
-    let steps = if world.one_in(2) { 0 } else { world.below(20) };
-    loops.insert(name.clone(), Fate::Doomed { steps, taken: 0, has_panicked: false });
+    let fate =
+        loops.get_mut(node).and_then(|loops| loops.get_mut(name)).expect("the node has run such a loop");
+    *fate = Fate::Doomed { steps, taken: 0, has_panicked: false };
+}
+
+/// Chooses among the loops that the node has run, and gives the name.
+pub fn doom_any(world: &World, node: &str) -> Option<String> {
+    let name = world.pick(&Vec::from_iter(LOOPS.lock().get(node)?.keys().cloned()))?;
+    doom(node, &name, if world.one_in(2) { 0 } else { world.below(20) });
     Some(name)
 }
 

@@ -28,18 +28,18 @@ const CLOCK_AT_THE_END: i64 = 3 * 86_400;
 /// The span of `census`, and the grace after it.
 const WINDOW_WAIT: Duration = Duration::from_secs(240);
 
-pub async fn run(seed: u64, plant: Option<Plant>, trace: bool) -> Result<String> {
+pub async fn run(seed: u64, plant: Option<Plant>, doom: Option<String>, trace: bool) -> Result<String> {
     let world = World::new(seed, plant, trace);
     let mut violation = world.violation.subscribe();
     tokio::select! {
         biased;
         first = violation.wait_for(Option::is_some) => Err(anyhow!(first?.clone().unwrap_or_default())),
-        outcome = play(&world) => outcome.map(|()| world.summary()),
+        outcome = play(&world, doom) => outcome.map(|()| world.summary()),
     }
 }
 
-async fn play(world: &Arc<World>) -> Result<()> {
-    let size = 1 + world.below(5) as usize;
+async fn play(world: &Arc<World>, doom: Option<String>) -> Result<()> {
+    let size = (1 + world.below(5) as usize).max(if doom.is_some() { 2 } else { 1 });
     world.network.set_delay(world.up_to(0.02));
     let machines: Vec<_> = (0..size).map(|number| world.boot(format!("node{number}"))).collect();
     let first = started(&machines[0]).await?;
@@ -65,9 +65,13 @@ async fn play(world: &Arc<World>) -> Result<()> {
         () = land_files(world) => {}
     }
 
-    if let Some(victim) = nemesis::victim(world).filter(|_| size > 1 && world.one_in(2)) {
+    let victim = match doom {
+        Some(_) => nemesis::leader(world),
+        None => nemesis::victim(world).filter(|_| size > 1 && world.one_in(2)),
+    };
+    if let Some(victim) = victim {
         let kept = Vec::from_iter((1..SOURCES).map(SourceId));
-        half_broken::check_others_carry_on(world, &victim, &kept).await?;
+        half_broken::check_others_carry_on(world, &victim, doom, &kept).await?;
     }
 
     world.alive().iter().for_each(|machine| machine.process.set(Status::Crashed));
