@@ -13,14 +13,15 @@ use crate::{Cloud, Location, Store, object_path};
 
 const HTTP_DATE_STEP: Duration = Duration::from_secs(1);
 
-/// The date of a bucket's last reply to a listing or a HEAD, and when that arrived.
+/// The date of a bucket's last reply to a listing or a HEAD, when that was asked for, and when it was read. The
+/// store dated it somewhere between, and a busy node may read it seconds later.
 #[derive(Default)]
-pub(crate) struct BucketClock(Mutex<Option<(Timestamp, Instant)>>);
+pub(crate) struct BucketClock(Mutex<Option<(Timestamp, Instant, Instant)>>);
 
 impl BucketClock {
-    pub fn note(&self, header: &http::HeaderValue) {
+    pub fn note(&self, header: &http::HeaderValue, asked: Instant) {
         if let Ok(date) = jiff::fmt::rfc2822::DateTimeParser::new().parse_timestamp(header) {
-            *self.0.lock() = Some((date.into(), Instant::now()));
+            *self.0.lock() = Some((date.into(), asked, Instant::now()));
         }
     }
 }
@@ -31,9 +32,11 @@ impl Cloud {
     pub fn time_at(&self, location: &Location, access: &Access) -> Option<TimeRange> {
         match location {
             Location::S3 { bucket, .. } => {
-                let (date, arrived) = (*self.learnt(bucket, access).clock.0.lock())?;
-                let from = date.plus(arrived.elapsed());
-                Some(TimeRange { from, to: from.plus(HTTP_DATE_STEP) })
+                let (date, asked, arrived) = (*self.learnt(bucket, access).clock.0.lock())?;
+                Some(TimeRange {
+                    from: date.plus(arrived.elapsed()),
+                    to: date.plus(asked.elapsed() + HTTP_DATE_STEP),
+                })
             }
             // The kernel dates a new pipe as it does a file, and this needs no place to write to.
             Location::Directory(_) => {
@@ -68,7 +71,18 @@ mod tests {
         cloud
             .learnt("dated", &access)
             .clock
-            .note(&http::HeaderValue::from_static("Thu, 01 Jan 1970 01:00:00 GMT"));
+            .note(&http::HeaderValue::from_static("Thu, 01 Jan 1970 01:00:00 GMT"), Instant::now());
         assert!((3_600..3_660).contains(&time_at(&bucket).unwrap().from.seconds()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_reply_that_is_read_late_may_have_been_dated_at_once() {
+        let (cloud, access, asked) = (Cloud::default(), Access::default(), Instant::now());
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        let date = http::HeaderValue::from_static("Thu, 01 Jan 1970 01:00:00 GMT");
+        cloud.learnt("dated", &access).clock.note(&date, asked);
+        let time =
+            cloud.time_at(&Location::S3 { bucket: "dated".into(), prefix: String::new() }, &access).unwrap();
+        assert_eq!((time.from.seconds(), time.to.seconds()), (3_600, 3_606));
     }
 }

@@ -399,12 +399,17 @@ impl Discoverer {
     /// Queues as many as there is room for, and gives what is left.
     fn admit(&mut self, missing: Missing, landed_since: Option<Instant>, now: Instant) -> Unqueued {
         let (store_time, mut unqueued) = (self.node.time_at(Place::of(&self.source)).to, Unqueued::default());
+        let source_age = self.node.catalog.added_within(self.source.id);
         for task in missing.tasks {
             if !self.pending.lacks(&task, missing.as_of) {
                 continue;
             }
             let (fresh, room) = (task.reason == Reason::Fresh, self.pending.room(self.allowance));
             let mut age = age_by_dates(&task, self.source.added_at, store_time);
+            // After a slow reply, the store's time is known only roughly.
+            if let Some(most) = source_age.filter(|_| age != UNKNOWN) {
+                age = age.min(most);
+            }
             if let Some(listed) = landed_since.max(self.all_listed_at.filter(|_| fresh)) {
                 age = age.min(now - listed);
             }

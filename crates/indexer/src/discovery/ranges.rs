@@ -65,7 +65,7 @@ struct Range {
     grows_at_end: bool,
     /// Dropped once a file is seen to land here, since its dates then say nothing.
     series: Option<Series>,
-    /// Since when it has been among those that every poll lists.
+    /// It is among those that every poll lists. Until its first such listing, it stands for one as old as the others'.
     watched_since: Option<Instant>,
     unqueued: Unqueued,
     failing: bool,
@@ -124,6 +124,7 @@ pub(crate) struct Ranges {
     sweep_after: String,
     sweep_credit: f64,
     poll_credit: f64,
+    opened: Instant,
     relist_since: Instant,
 }
 
@@ -137,6 +138,7 @@ impl Ranges {
             sweep_after: String::new(),
             sweep_credit: 0.0,
             poll_credit: 0.0,
+            opened: now,
             relist_since: now,
         };
         ranges.relist(now);
@@ -210,6 +212,8 @@ impl Ranges {
 
     fn due_for_poll(&mut self, pace: Pace, now: Instant) -> Vec<String> {
         let (idleness, count) = (self.idleness(now).into_iter(), self.ranges.len());
+        // Choosing a range lists nothing, so it must not lower the lag.
+        let vouched_for = self.summary(now).latest.unwrap_or(self.opened);
         let ranges = self.ranges.iter_mut().enumerate();
         let mut by_idleness: Vec<_> = idleness
             .zip(ranges)
@@ -222,7 +226,7 @@ impl Ranges {
         for (rank, (idle, is_last, after, range)) in by_idleness.into_iter().enumerate() {
             let waited = range.listed.map_or(Duration::MAX, |listed| now - listed);
             let always = count <= SMALL_SOURCE_RANGES || rank < NEWEST_ALWAYS_POLLED || is_last;
-            range.watched_since = range.watched_since.or(Some(now)).filter(|_| always);
+            range.watched_since = range.watched_since.or(Some(vouched_for)).filter(|_| always);
             let interval = match idle {
                 _ if range.failing => POLL,
                 idle if always || idle < ACTIVE_FOR => pace.poll,

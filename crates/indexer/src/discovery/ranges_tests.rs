@@ -241,6 +241,22 @@ fn two_hundred_quiet_sources_cost_under_500_dollars_a_month_and_lag_covers_what_
 }
 
 #[test]
+fn a_round_that_comes_late_does_not_pass_for_a_listing() {
+    for is_listed_first in [false, true] {
+        let mut world = World::new(year(1, 1));
+        if is_listed_first {
+            world.list();
+        }
+        let scan = world.ranges.next_scan();
+        world.second += 5;
+        let pace = world.arrivals.pace(Kind::Bucket, 1.0, BucketSources::of([1.0].into_iter()), world.now());
+        world.ranges.plan(pace, ROOM, world.now());
+        scan.inspect(|scan| world.scan(scan));
+        assert_eq!(world.ranges.summary(world.now()).latest, Some(world.start));
+    }
+}
+
+#[test]
 fn a_listing_that_began_before_a_wait_does_not_count_for_it() {
     let mut world = World::new(year(1, 1));
     let scan = world.ranges.next_scan().unwrap();

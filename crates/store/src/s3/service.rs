@@ -210,6 +210,7 @@ impl Service {
 
     /// A body that breaks off is then a failed try like any other.
     async fn send_and_read(&self, request: &HttpRequest) -> Result<HttpResponse, Refusal> {
+        let asked = tokio::time::Instant::now();
         let (mut head, body) = self.send(request).await?.into_parts();
         let body = body.bytes().await.map_err(|error| Refusal::unreachable(&format!("{self:?}"), &error))?;
         let is_foreign = || match *request.method() {
@@ -220,7 +221,7 @@ impl Service {
             return Err(self.not_from_the_store(head.status));
         }
         if head.status.is_success() && (is_listing(request) || request.method() == Method::HEAD) {
-            head.headers.get(DATE).inspect(|date| self.learnt.clock.note(date));
+            head.headers.get(DATE).inspect(|date| self.learnt.clock.note(date, asked));
         }
         if head.status.is_success() && is_listing(request) {
             crate::listing::note_page();
