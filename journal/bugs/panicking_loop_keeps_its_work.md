@@ -1,0 +1,15 @@
+# A node kept the work of a loop that panicked again and again
+
+**How it showed.** In the simulation, once it could make a loop panic for good. With `dispatch` panicking on the leader, nothing was indexed in 5 of 5 seeds.
+With `discovery`, or the loop that starts deliveries, the node's sources or destinations were never served.
+
+**Cause.** A loop that panics was started again and declined under its own name. But no duty is called `dispatch`, and those of `discovery` are called `discovery/1` and so on.
+The loop that starts counting and delivery was not started again at all.
+
+**Fix.** Declining a name declines the duties under it. A leader whose loop panics a second time hands over, if some member has had no panic, and stands 2 s later in elections for five minutes.
+
+**Not chosen.** Taking such a node off the member list. An input that makes one loop panic everywhere would then stop all the others too.
+
+**Left.** A node whose heartbeats panic cannot tell why, and passes for dead.
+
+**Test.** `the_others_carry_on_while_a_loop_of_the_leader_keeps_panicking` in `simulation/tests/simulation.rs`.
