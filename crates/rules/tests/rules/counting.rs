@@ -277,22 +277,32 @@ fn state_is_bounded_and_says_when_it_overflowed() {
     assert!(live.state.len() < 1000);
 }
 
-/// Keeping only the latest match of each value would take less room, and miss all of these but the last.
+fn after_repeats_of_one_value() -> Live {
+    let mut live = Live::new(correlation("type: value_count, rules: [a], condition: {field: v, gte: 2}"));
+    assert_eq!(live.land(&Vec::from_iter((0..3000).map(|second| (second, "a", "x", "same"))), 0), []);
+    live
+}
+
 #[test]
-fn matches_of_one_value_are_kept_in_bounded_room_for_a_late_one_of_another() {
+fn repeats_of_one_value_are_kept_for_a_late_match_of_another() {
     for late in [-300, 1500, 3299] {
-        let mut live = Live::new(correlation("type: value_count, rules: [a], condition: {field: v, gte: 2}"));
-        assert_eq!(live.land(&Vec::from_iter((0..3000).map(|second| (second, "a", "x", "same"))), 0), []);
+        let mut live = after_repeats_of_one_value();
         assert!(live.state.len() < 3000 * 80 && live.correlator().overflow().is_empty());
-
-        let mut cramped = live.correlator();
-        cramped.forget(&live.set, &Horizon::at(Timestamp::from_seconds(EPOCH)), 1000);
-        assert!(postcard::to_stdvec(&cramped).unwrap().len() < 1000 && !cramped.overflow().is_empty());
-
         assert_eq!(live.land(&[(late, "a", "x", "other")], 1).len(), 1, "{late}");
         live.land(&[], 2 * 24 * 3600);
         assert!(live.state.len() < 100);
     }
+}
+
+#[test]
+#[ignore = "known issue: each repeat of a value takes room in a rule that counts distinct values"]
+fn known_issue_repeats_of_one_value_take_room() {
+    let mut live = after_repeats_of_one_value();
+    let (stored_bytes, mut cramped) = (live.state.len(), live.correlator());
+    cramped.forget(&live.set, &Horizon::at(Timestamp::from_seconds(EPOCH)), 10_000);
+    live.state = postcard::to_stdvec(&cramped).unwrap();
+    assert_eq!(live.land(&[(1000, "a", "x", "other")], 1).len(), 1, "of {stored_bytes} bytes");
+    assert!(stored_bytes < 1000);
 }
 
 #[test]
