@@ -187,7 +187,7 @@ fn a_receiver_that_is_overloaded_is_left_alone() {
         }
     };
     assert_eq!([429, 502, 400, 500].map(|status| wait(status, &[])), [Some(5), Some(1), None, None]);
-    assert_eq!(wait(429, &[("retry-after", "2")]), Some(2));
+    assert_eq!([429, 410].map(|status| wait(status, &[("retry-after", "2")])), [Some(2); 2]);
 }
 
 #[test]

@@ -224,7 +224,10 @@ impl<'a> Deliverer<'a> {
                     }
                 };
                 if queue.is_aside {
-                    rejected.inspect(|turn| cursor.aside.rejected(key, turn.stretch, cursor.delivered));
+                    let is_limited = retry_after.is_some() && self.schedule.blames_the_limit(queue);
+                    rejected
+                        .filter(|_| !is_limited)
+                        .inspect(|turn| cursor.aside.rejected(key, turn.stretch, cursor.delivered));
                 } else if let Some(turn) = rejected
                     && is_hopeless
                     && cursor.set_aside(key, turn.stretch, turn.last_recorded_at)

@@ -92,6 +92,8 @@ struct Turn {
     failures: u32,
     /// When the first of those failures was sent.
     first_started: Instant,
+    /// The last of them earned a long rest.
+    is_rested: bool,
     rejections: u32,
     hush: Duration,
 }
@@ -128,7 +130,7 @@ impl Schedule {
         let lanes = cursor.lanes.iter().filter(|(_, lane)| lane.pending > 0);
         let lanes = lanes.map(|(&key, lane)| (Queue { key, is_aside: false }, lane.level));
         let aside = cursor.aside.lanes().map(|(key, level)| (Queue { key, is_aside: true }, level));
-        let are_lanes_failing = self.turns.iter().any(|(queue, turn)| !queue.is_aside && turn.failures > 0);
+        let is_at_its_limit = self.is_at_its_limit();
         let waiting = lanes.chain(aside).filter_map(|(queue, level)| {
             let turn = self.turns.get(&queue);
             let retry_at = turn.filter(|turn| turn.failures > 0).map(|_| self.retry_at);
@@ -138,7 +140,7 @@ impl Schedule {
                 .fold(self.open_at.max(now), Ord::max);
             // Right after a rest, what was refused before must not earn the next one ahead of the others.
             // If those are refused too, the receiver has a limit, and whatever stood back would never be sent.
-            let stands_back = queue.is_aside && !self.is_accepting && !are_lanes_failing;
+            let stands_back = queue.is_aside && !self.is_accepting && !is_at_its_limit;
             let waits_since = |turn: &Turn| match self.is_eldest_next && turn.failures > 0 {
                 true => turn.first_started,
                 false => turn.last_started,
@@ -163,6 +165,7 @@ impl Schedule {
             ready_at: now,
             failures: 0,
             first_started: now,
+            is_rested: false,
             rejections: 0,
             hush: Duration::ZERO,
         };
@@ -235,7 +238,7 @@ impl Schedule {
         let failures = self.turns[&key].failures.saturating_add(1);
         let ready_at = now + self.backoff(failures).max(rest);
         let turn = self.end(key, now);
-        (turn.failures, turn.ready_at) = (failures, ready_at);
+        (turn.failures, turn.ready_at, turn.is_rested) = (failures, ready_at, rest >= LONG_REST);
     }
 
     /// How long this queue rests. The others do too, unless it was set aside and may be the only one that is refused.
@@ -255,6 +258,16 @@ impl Schedule {
         self.is_eldest_next |= self.is_accepting;
         (self.open_at, self.is_accepting) = (self.open_at.max(now + rest), false);
         rest
+    }
+
+    /// Whether being told to wait says nothing of this message. Not always, as the others may be refused for themselves.
+    pub fn blames_the_limit(&self, key: Queue) -> bool {
+        self.is_at_its_limit() && !(self.turns[&key].failures + 1).is_multiple_of(REJECTIONS_TO_SET_ASIDE)
+    }
+
+    /// Whether messages that were never set aside are told to wait.
+    fn is_at_its_limit(&self) -> bool {
+        self.turns.iter().any(|(queue, turn)| !queue.is_aside && turn.failures > 0 && turn.is_rested)
     }
 
     pub fn is_failing(&self) -> bool {

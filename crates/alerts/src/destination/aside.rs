@@ -68,14 +68,16 @@ impl Aside {
 
     /// False if there is no room for it.
     pub fn add(&mut self, key: LaneKey, stretch: Stretch, delivered: u64) -> bool {
+        // It joins the round at its end, or a stream of new ones would keep the old from their turn.
+        let round = self.0.get(&key).into_iter().flatten().map(|it| it.tries).max().unwrap_or(0);
         let crowded = self.0.get_mut(&key).filter(|all| all.len() >= STRETCHES_BLINDLY);
         let newest = crowded.and_then(|all| all.last_mut()).filter(|it| it.borders_its_lane);
-        if let Some(Rejected { stretch: joined, tries, .. }) = newest {
-            (joined.last, joined.alerts, *tries) = (stretch.last, joined.alerts + stretch.alerts, 0);
+        if let Some(Rejected { stretch: joined, .. }) = newest {
+            (joined.last, joined.alerts) = (stretch.last, joined.alerts + stretch.alerts);
         } else if self.has_room() {
             self.0.entry(key).or_default().push(Rejected {
                 stretch,
-                tries: 0,
+                tries: round,
                 delivered_before: delivered,
                 borders_its_lane: true,
                 is_tried_whole: false,

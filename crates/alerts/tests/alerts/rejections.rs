@@ -370,14 +370,38 @@ async fn assert_no_rule_starves(kind: spoor_alerts::DestinationKind, every: u64,
 #[tokio::test(start_paused = true)]
 async fn what_a_rate_limit_set_aside_is_delivered_while_other_alerts_keep_coming() {
     for kind in [Slack, Pagerduty, Webhook] {
-        for (every, told) in [(60, 60), (30, 5)] {
+        for (every, told) in [(60, 60), (30, 5), (20, 20)] {
             assert_no_rule_starves(kind, every, told).await;
         }
     }
 }
 
+/// The other rule's refusals look like a limit, under which a refusal says nothing of a digest.
 #[tokio::test(start_paused = true)]
-#[ignore = "known issue: while a rate limit stays reached, digests that were set aside are cut up, and old alerts wait behind new ones"]
-async fn known_issue_rate_limit_cuts_digests_up() {
-    assert_no_rule_starves(Slack, 20, 20).await;
+async fn a_digest_is_cut_although_another_rule_is_always_told_to_wait() {
+    for kind in [Slack, Pagerduty, Webhook] {
+        let cluster = Cluster::new(7);
+        let node = cluster.start("a").await;
+        node.add_rules([word_rule("evil"), word_rule("noisy")]).await;
+        node.add_destination("soc", kind).await;
+        node.alerts.stop().await;
+        node.land("a.log", &lines("evil", 8)).await;
+        let poison = node.list(AlertFilter::default()).await.remove(0).id;
+        let id = poison.clone();
+        cluster.receiver.answer(move |request| {
+            let body = request.body.to_string();
+            match body.contains(&id) || body.contains("noisy") {
+                true => Outcome::Doubtful { reason: "429".into(), retry_after: Some(Duration::from_secs(5)) },
+                false => Outcome::Accepted,
+            }
+        });
+        let _duties = cluster.double(&node);
+        for file in 0..360 {
+            node.land(&format!("{file}.log"), "noisy").await;
+            seconds(10.0).await;
+        }
+        let mut left = node.list(AlertFilter { rule: Some("evil".into()), ..Default::default() }).await;
+        left.retain(|alert| alert.delivery["soc"] != DeliveryState::Delivered);
+        assert_eq!(Vec::from_iter(left.into_iter().map(|alert| alert.id)), [poison], "{kind:?}");
+    }
 }
