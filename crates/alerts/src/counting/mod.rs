@@ -17,7 +17,8 @@ use spoor_rules::{Correlator, Horizon, RuleSet, SettledCorrelator, SourceLag, Ve
 
 pub use self::progress::CountingStatus;
 use self::progress::{
-    DETAILS_REGISTER, Details, LOSS_REGISTER, PAGES_REGISTER, Progress, STOPWATCH_REGISTER, progress,
+    DETAILS_REGISTER, Details, LOSS_REGISTER, PAGES_REGISTER, Progress, RULES_SEEN_REGISTER,
+    STOPWATCH_REGISTER, progress,
 };
 pub(crate) use self::progress::{REGISTER, needed_after, status};
 use self::reading::Reading;
@@ -153,7 +154,7 @@ impl Counter {
         let mut counter = Self {
             version: register.map(|register| register.version),
             rules: RuleSet::default(),
-            rules_version: None,
+            rules_version: progress::read(snapshot, RULES_SEEN_REGISTER)?.flatten(),
             windows: Correlator::default(),
             whole: None,
             stopwatch: Stopwatch::resume(saved_at),
@@ -313,6 +314,7 @@ impl Counter {
         let updates = [
             update,
             set(STOPWATCH_REGISTER, encode(&saved_at)),
+            set(RULES_SEEN_REGISTER, encode(&self.rules_version)),
             set(DETAILS_REGISTER, encode(&self.details())),
         ];
         let alerts = batch.into_iter().map(|batch| batch.meta).collect();

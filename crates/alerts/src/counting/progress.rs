@@ -21,6 +21,8 @@ pub(super) const STOPWATCH_REGISTER: &str = "counting-stopwatch";
 pub(super) const DETAILS_REGISTER: &str = "counting-details";
 /// Its blobs are the pages of groups that do not fit in memory.
 pub(super) const PAGES_REGISTER: &str = "counting-pages";
+/// The version of the rules in the last round. Else each new owner would commit a round, and two would only oust each other.
+pub(super) const RULES_SEEN_REGISTER: &str = "counting-rules-seen";
 pub(super) const LOSS_REGISTER: &str = "counting-loss";
 const LOSS_SHOWN_FOR: Duration = Duration::from_secs(7 * 86_400);
 /// The status must stay quick, however far behind counting is.
