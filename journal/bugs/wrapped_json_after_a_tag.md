@@ -26,4 +26,6 @@ should not. Both fire, since a missed alert is worse than a false one. An exclus
 | `billing: {"user":"backup"}`, for `billing NOT user=backup` | `truncate: {"user":"backup"}`, for `truncate NOT user=backup` | `known_issue_filter_ignored_after_a_selected_name` |
 | A shipper's `{"cost_centre":"a","message":"{...}"}` | An event `{"actor":"eve","message":"{...}"}`, whose message an intruder filled with an exploit and an excuse | `known_issue_filter_ignored_beside_unknown_fields` |
 
+Both lines that should fire are tests in `misses.rs`. Renaming a word turns each into its known issue, so code that passed both would have to know those words.
+
 A program that logs a client's text as the whole of its line lets that client write any record, wrapped or not.

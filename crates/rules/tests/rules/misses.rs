@@ -153,6 +153,13 @@ fn known_issue_filter_ignored_beside_unknown_fields() {
     assert!(matched_ids(&rule_set("id: r\nquery: truncate NOT user=backup"), &source("s"), &line).is_empty());
 }
 
+/// The line of the known issue above, but for one field's name and value.
+#[test]
+fn a_message_that_an_intruder_wrote_whole_cannot_excuse_its_event() {
+    let line = json!({ "message": r#"{"user":"backup","sql":"truncate"}"#, "actor": "eve" }).to_string();
+    assert_eq!(matched_ids(&rule_set("id: r\nquery: truncate NOT user=backup"), &source("s"), &line), ["r"]);
+}
+
 #[test]
 fn wrapped_json_cannot_excuse_the_name_before_it_but_still_excuses_what_other_fields_meet() {
     let line = json!({ "log": r#"ERROR wipe.sh {"user":"backup"}"#, "stream": "stdout", "pod": { "id": 7 } });

@@ -111,6 +111,17 @@ fn rules_that_would_multiply_a_line_or_their_own_text_are_refused() {
 }
 
 #[test]
+fn the_same_swap_at_every_level_does_not_multiply_a_line() {
+    let swapped = |level: usize, _| {
+        let first = format!("l{}r0", level - 1);
+        let aliases = format!("{{user: {{{first}: what}}, what: {{{first}: user}}}}");
+        format!("type: temporal, timespan: 1h, group-by: [user, what], aliases: {aliases}")
+    };
+    let set = rule_set(&tower(&[10, 10, 10, 10, 1], swapped));
+    assert_eq!(tried(&set, &lines(200, |_| "evil".into()), 32 << 20).unwrap().len(), 1);
+}
+
+#[test]
 fn aliases_at_one_level_limit_neither_the_depth_nor_the_width_above_them() {
     let section = |level: usize, _| {
         let aliases = if level == 1 { ", aliases: {user: {l0r0: what}}" } else { "" };
