@@ -5,7 +5,7 @@ A test that a fix changes must stay as strict. These changes, from 698e884 to 07
 | Test | The change | Verdict | Now |
 |---|---|---|---|
 | alerts, `damage.rs` | 75 s to recover from lost windows, where it was 30 | Looser, and needless: windows are rebuilt without the 45 s of doubt | 30 s again. A match that was in the lost windows must also still count |
-| rules, `state_is_bounded...` | 3,000 matches of one value no longer have to fit in 1,000 bytes | Looser, and it hid [a bug](bugs/repeats_of_a_value_take_room.md) | The old demand is a known issue's test. Meanwhile they must take under 80 bytes each, alert with a late match at either end or in the middle, and be freed |
+| rules, `state_is_bounded...` | 3,000 matches of one value no longer have to fit in 1,000 bytes | Looser, and it hid [a bug](bugs/repeats_of_a_value_take_room.md) | The old demand is a test again. They must also alert with a late match at either end or in the middle, and be freed |
 | search, `overload.rs` | "Refused at once" had become a median, under another limit than the default | Mended by 076700a: the default limit runs, and every refusal is bounded in simulated time. A growing line cannot be refused at once, since it looks like a burst for a second | The one case that the manual does refuse at once, a full line, is held to a wait of exactly zero with the default limits |
 | query, `sweeps.rs` | A bundle's `name` was changed to an indicator that it already had | The old demand, to drop `a.example` in silence, was wrong. But the new input could not tell | The old input must give that name as well, and nothing for its citation |
 | indexer, `placement.rs` | `s3://bucket//logs/a` was taken out of the URLs that overlap `logs/a` | The old demand was wrong, since keys with `//` are now read as they are spelt. But nothing took its place | Both are sources, each with only its own files, and neither can be added twice |

@@ -4,7 +4,7 @@
 
 **Cause.** Repeated values were dropped between rounds, so a window seemed to start later and muted for longer.
 
-**Fix.** Repeats are kept.
+**Fix.** The times of repeats are [kept](repeats_of_a_value_take_room.md).
 
 **Test.** `repeated_values_still_say_where_a_window_starts`, in `crates/alerts/tests/alerts/counting/cases.rs`.
 

@@ -52,7 +52,8 @@ pub struct Batch {
 impl BatchWriter {
     pub fn push(&mut self, matched: Match<'_>, line: MatchedLine<'_>) {
         let MatchedLine { source, file, generation, record, time, historical, raw } = line;
-        let Match { rule, alerts, tallies } = matched;
+        let Match { rule, alerts, mut tallies } = matched;
+        tallies.iter_mut().for_each(|tally| tally.mark_generation(generation));
         let id = in_generation(alert_id(&rule.id, source.id, &file.key, record, raw), generation);
         let raw = String::from_utf8_lossy(raw).into_owned();
         self.files.insert(file.id);

@@ -182,8 +182,18 @@ impl Node {
         self.land_in("logs", key, text, false).await;
     }
 
-    /// Does an indexer's part.
     pub async fn land_in(&self, source: &str, key: &str, text: &str, historical: bool) {
+        self.land_generation(source, (key, 0), text, historical).await;
+    }
+
+    /// Does an indexer's part.
+    pub async fn land_generation(
+        &self,
+        source: &str,
+        (key, generation): (&str, u32),
+        text: &str,
+        historical: bool,
+    ) {
         let ledger = self.catalog.confirmed_ledger().await.unwrap();
         let (snapshot, book) = (ledger.snapshot(), self.alerts.rules());
         let source = &snapshot.source_named(source).unwrap().source;
@@ -212,7 +222,7 @@ impl Node {
                     let line = MatchedLine {
                         source,
                         file: &file,
-                        generation: 0,
+                        generation,
                         record: raw.number,
                         time: record.time(),
                         historical,

@@ -32,7 +32,7 @@ pub enum Progress {
 }
 
 /// Ordered by how much an alert is worth: a live one stands for a historical one, but never the reverse.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Kind {
     Historical,
     Live,
@@ -57,7 +57,7 @@ pub struct Event {
     /// The number, if a double would round it.
     pub exact: Option<Box<Number>>,
     pub line: LinePlace,
-    /// A hash of the source and key. For a finding that is counted, of its rule and group.
+    /// A hash of the source, key and generation. For a finding that is counted, of its rule and group.
     pub file: u32,
     /// For a finding that is counted, the start of its window.
     pub record: u64,
@@ -107,6 +107,15 @@ impl Event {
 
     pub fn is_fresh(&self) -> bool {
         self.progress == Progress::Fresh
+    }
+
+    /// Makes it last as long as a repeat that is dropped would have.
+    pub fn stand_for(&mut self, repeat: &Self) {
+        // Under a clock that stands still, it would else hold on to its batch for ever.
+        if self.time == repeat.time && self.arrived < repeat.arrived {
+            *self = repeat.clone();
+        }
+        self.arrived = self.arrived.max(repeat.arrived);
     }
 
     /// Whether both are one line, which two of the rule's inputs matched.

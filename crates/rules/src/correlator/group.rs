@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use spoor_model::{SourceId, Timestamp};
 
 use super::event::{Event, Kind, Progress};
+use super::repeats::RepeatTimes;
 use crate::counting::Counting;
 
 /// One span of event time that has had an alert, from the first match of its window.
@@ -38,6 +39,8 @@ pub struct Finding {
 pub struct Group {
     /// In time order, unless `changed`.
     pub events: Vec<Event>,
+    /// Few groups have any.
+    pub repeats: Option<Box<RepeatTimes>>,
     pub alerted: Stretches,
     /// It has more to be judged.
     pub changed: bool,
@@ -143,6 +146,58 @@ impl Group {
         self.alerted = alerted;
     }
 
+    /// For a threshold of distinct values: a window that holds a value also holds one of its neighbours in
+    /// time, if those are at most a span apart. They must be alike in all that an alert says of its matches.
+    pub fn drop_repeats(&mut self, rule: &Counting) {
+        // Such a finding may yet be superseded, and then stands for no other.
+        let is_lasting = |event: &Event| !event.is_derived || rule.measure.is_temporal();
+        let (mut stays, mut last_two) = (vec![true; self.events.len()], HashMap::new());
+        for at in 0..self.events.len() {
+            let event @ &Event { value, kind, source, is_time_guessed, time, .. } = &self.events[at];
+            if !is_lasting(event) {
+                continue;
+            }
+            let [before, middle] = last_two.entry((value, kind, source, is_time_guessed)).or_insert([at; 2]);
+            if before != middle && time <= self.events[*before].time.plus(rule.span) {
+                stays[*middle] = false;
+                let repeat = self.events[*middle].clone();
+                [*before, at].into_iter().for_each(|heir| self.events[heir].stand_for(&repeat));
+            } else {
+                *before = *middle;
+            }
+            *middle = at;
+        }
+        let times = Vec::from_iter(self.events.iter().zip(&stays).filter(|it| !it.1).map(|it| it.0.time));
+        if !times.is_empty() {
+            self.repeats.get_or_insert_default().add(times);
+        }
+        let mut stays = stays.into_iter();
+        self.retain(|_| stays.next().unwrap_or(true));
+        self.drop_lone_repeats(rule);
+    }
+
+    /// A repeat starts no window unless a match that stands for it follows within a span.
+    pub fn drop_lone_repeats(&mut self, rule: &Counting) {
+        let Some(repeats) = &mut self.repeats else { return };
+        repeats.retain(|first, last| {
+            let next = self.events.get(self.events.partition_point(|event| event.time < first));
+            next.is_some_and(|event| event.time <= last.plus(rule.span))
+        });
+    }
+
+    pub fn bytes_of_repeats(&self) -> usize {
+        self.repeats.as_deref().map_or(0, RepeatTimes::bytes)
+    }
+
+    /// The first repeat from that time on that no alert of this kind covers.
+    pub fn first_open_repeat(&self, mut from: Timestamp, kind: Kind) -> Option<Timestamp> {
+        loop {
+            let time = self.repeats.as_ref()?.first_from(from)?;
+            let Some(cover) = self.alerted.muting(time, Duration::ZERO, kind) else { return Some(time) };
+            from = Timestamp(cover.last.0.checked_add(1)?);
+        }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.events.is_empty() && self.alerted.0.is_empty()
     }
@@ -174,8 +229,12 @@ impl Stretches {
 
     /// Whether an alert that mutes this kind shares an instant with the span that starts at `first`.
     pub fn mutes(&self, first: Timestamp, span: Duration, kind: Kind) -> bool {
+        self.muting(first, span, kind).is_some()
+    }
+
+    fn muting(&self, first: Timestamp, span: Duration, kind: Kind) -> Option<&Stretch> {
         let begun = &self.0[..self.0.partition_point(|it| it.first <= first.plus(span))];
-        begun.iter().rev().take_while(|it| it.last >= first).any(|it| it.kind >= kind)
+        begun.iter().rev().take_while(|it| it.last >= first).find(|it| it.kind >= kind)
     }
 
     pub fn covers(&self, time: Timestamp, kind: Kind) -> bool {

@@ -6,6 +6,7 @@ use spoor_model::{TimeRange, Timestamp};
 
 use super::event::{Event, Kind};
 use super::group::Stretch;
+use super::spill::Groups;
 use super::state::RuleState;
 use super::waiting::windows;
 use super::weight::{bare_bytes, group_bytes};
@@ -41,7 +42,11 @@ impl Worth {
 
 /// What is forgotten together: a window that waits goes whole, so that the next still opens where it did.
 fn units<'a>(events: &'a mut [Event], rule: &Counting) -> impl Iterator<Item = &'a mut [Event]> + use<'a> {
-    windows(events, if rule.is_threshold() { Duration::ZERO } else { rule.span })
+    windows(events, unit_span(rule))
+}
+
+fn unit_span(rule: &Counting) -> Duration {
+    if rule.is_threshold() { Duration::ZERO } else { rule.span }
 }
 
 impl RuleState {
@@ -55,6 +60,13 @@ impl RuleState {
         self.forget(rule, false, is_old, |stretch| stretch.at <= limit) > 0
     }
 
+    /// Forgets groups that were spilled.
+    pub fn give_up(&mut self, rule: &Counting, groups: Groups) {
+        let kept = std::mem::replace(&mut self.groups, groups);
+        self.overflow += self.forget(rule, true, |_| true, |_| true);
+        self.groups = kept;
+    }
+
     /// Forgets what is worth least, until the rest takes no more than `room`.
     pub fn shrink_to(&mut self, rule: &Counting, mut room: usize) {
         let worth = |unit: &[Event]| unit.iter().map(Worth::of).max();
@@ -64,7 +76,8 @@ impl RuleState {
             group.events.shrink_to_fit();
             group.alerted.0.shrink_to_fit();
             let start = kept.len();
-            kept.extend(units(&mut group.events, rule).map(|unit| (worth(unit), size_of_val(unit))));
+            let each = size_of::<Event>() + group.bytes_of_repeats().div_ceil(group.events.len().max(1));
+            kept.extend(units(&mut group.events, rule).map(|unit| (worth(unit), unit.len() * each)));
             kept.extend(
                 group.alerted.0.iter().map(|it| (Some(Worth::Alert { at: it.at }), size_of::<Stretch>())),
             );
@@ -108,7 +121,9 @@ impl RuleState {
             for unit in units(&mut group.events, rule) {
                 let goes = unit_goes(unit);
                 stays.resize(stays.len() + unit.len(), !goes);
-                let time = TimeRange::at(unit[0].time).hull(TimeRange::at(unit[unit.len() - 1].time));
+                // A late match anywhere in a forgotten window belongs with the matches that it had.
+                let time =
+                    TimeRange::at(unit[0].time).hull(TimeRange::at(unit[0].time.plus(unit_span(rule))));
                 if goes && unit.iter().any(matters) {
                     self.forgotten.add(key, time, rule.span);
                 } else if goes && is_early {
@@ -117,6 +132,7 @@ impl RuleState {
             }
             let mut stays = stays.into_iter();
             group.retain(|_| stays.next().unwrap_or(true));
+            group.drop_lone_repeats(rule);
             // While a match that it mutes is kept, a late one would raise the same alert again.
             let mutes_a_match = |stretch: &Stretch| {
                 let next = group.events.partition_point(|event| event.time < stretch.first);

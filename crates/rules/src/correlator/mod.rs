@@ -9,6 +9,7 @@ mod group;
 mod horizon;
 mod lookup;
 mod memory;
+mod repeats;
 mod sequence;
 mod sliding;
 mod spill;
@@ -27,8 +28,8 @@ use event::{Event, Kind, short_hash};
 use group::{Finding, Stretch};
 pub use horizon::{Horizon, SourceLag};
 use serde::{Deserialize, Serialize};
-use spill::SpillRoom;
 pub use spill::SpilledPage;
+use spill::{SpillRoom, Standing};
 use spoor_model::{ObjectId, RuleInfo, SourceId, TimeRange, Timestamp};
 use state::{RuleState, Session};
 pub use stored::{Omissions, SettledCorrelator, WallClockCorrelator};
@@ -97,15 +98,12 @@ impl Correlator {
     /// Takes one recorded match, once, in any order of event time. `now` is no earlier than it was recorded.
     pub fn observe(&mut self, rules: &RuleSet, matched: Observed<'_>, tallies: Vec<Tally>, now: Timestamp) {
         let Observed { line, source, file, record, time, historical } = matched;
-        let event = Event {
-            source: Some(source),
-            line,
-            file: short_hash(&(source, file)),
-            record,
-            kind: Kind::of(historical),
-            ..Event::new(time, now)
-        };
-        tallies.into_iter().for_each(|tally| self.add(rules, tally, event.clone()));
+        let event =
+            Event { source: Some(source), line, record, kind: Kind::of(historical), ..Event::new(time, now) };
+        for mut tally in tallies {
+            let file = short_hash(&(source, file, tally.take_generation()));
+            self.add(rules, tally, Event { file, ..event.clone() });
+        }
     }
 
     fn add(&mut self, rules: &RuleSet, mut tally: Tally, event: Event) {
@@ -158,6 +156,7 @@ impl Correlator {
             bytes: limit.saturating_sub(self.rules.values().map(|state| state.spilled.bytes()).sum()),
             pages: MAX_PAGES.saturating_sub(self.pages().count()),
             largest_group: limit / 16,
+            refused: Default::default(),
         };
         let weights = Vec::from_iter(self.rules.values_mut().map(|state| (state.bytes(), state)));
         let mut pages = Vec::new();
@@ -172,7 +171,22 @@ impl Correlator {
             }
         }
         self.has_only_grown &= pages.is_empty();
+        if room.refused.0 > 0 && self.bytes() > budget {
+            self.make_room_in_pages(room.refused);
+        }
         pages
+    }
+
+    /// Or one flood would fill the pages for a day, and leave all later groups nothing but the memory.
+    fn make_room_in_pages(&mut self, (mut needed, standing): (usize, Standing)) {
+        let mut all = Vec::from_iter(self.rules.values_mut().map(|it| (it.spilled.bytes(), &mut it.spilled)));
+        while needed > 0
+            && let Some((bytes, largest)) = all.iter_mut().max_by_key(|(bytes, _)| *bytes)
+            && let Some(freed) = largest.give_up_below(standing)
+        {
+            (*bytes, needed) = (*bytes - freed, needed.saturating_sub(freed));
+            self.is_unfinished = true;
+        }
     }
 
     /// Keep these stored with the windows.
@@ -286,7 +300,7 @@ impl Correlator {
             let found = self.rules.get_mut(&info.id).filter(|it| !waits(it)).map(judge).unwrap_or_default();
             self.is_unfinished |= found.is_unfinished;
             let evicted = self.rules.get(&info.id).filter(|it| it.overflow > 0);
-            let lacks = missing.iter().chain(evicted.iter().flat_map(|it| &it.forgotten.summary));
+            let lacks = missing.iter().chain(evicted.iter().flat_map(|it| &it.forgotten.summary.times));
             let span = counting.span;
             let lacks = joined(
                 lacks.map(|it| TimeRange { from: it.from.minus(span), to: it.to.plus(span) }).collect(),
@@ -366,7 +380,10 @@ impl Correlator {
             for (key, group) in &state.groups {
                 self.has_only_grown &= !state.forgotten.add_waiting(key, group, counting.span);
             }
-            self.has_only_grown &= !state.spilled.doubt_waiting();
+            for time in state.spilled.doubt_waiting() {
+                state.forgotten.add_for_a_rebuild(time, counting.span);
+                self.has_only_grown = false;
+            }
         }
     }
 

@@ -33,9 +33,15 @@ impl Slider<'_> {
             }
             let mut rest = &open[..];
             loop {
-                let unmuted = |met: Met| match group.alerted.mutes(met.oldest, span, kind) {
-                    true => ControlFlow::Continue(()),
-                    false => ControlFlow::Break(self.finding(rest, &met)),
+                let unmuted = |mut met: Met| {
+                    let repeat = group.first_open_repeat(rest[met.end].time.minus(span), kind);
+                    if let Some(repeat) = repeat.filter(|it| *it < met.oldest) {
+                        (met.oldest, met.first) = (repeat, repeat);
+                    }
+                    match group.alerted.mutes(met.oldest, span, kind) {
+                        true => ControlFlow::Continue(()),
+                        false => ControlFlow::Break(self.finding(rest, &met)),
+                    }
                 };
                 let ControlFlow::Break(finding) = self.slide(rest, kind, unmuted) else { break };
                 group.alerted.add_finding(&finding, span);

@@ -5,8 +5,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use spoor_model::{ObjectId, Timestamp};
+use spoor_model::{ObjectId, TimeRange, Timestamp};
 
+use super::event::Kind;
 use super::group::Group;
 use super::weight::group_bytes;
 use crate::counting::stable_hash;
@@ -26,6 +27,29 @@ pub struct SpillRoom {
     pub pages: usize,
     /// A group comes back whole, so a larger one stays.
     pub largest_group: usize,
+    /// The weight of the live groups for which there was no room, and the standing of the best.
+    pub refused: (usize, Standing),
+}
+
+/// What stands lowest is the first to be spilled, and to be given up.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Standing {
+    is_live: bool,
+    /// By the stopwatch.
+    last_used: Option<Timestamp>,
+}
+
+impl Standing {
+    fn of(group: &Group) -> Self {
+        let events = group.events.iter().map(|it| (it.kind, it.arrived));
+        let all = events.chain(group.alerted.0.iter().map(|it| (it.kind, it.at)));
+        all.map(|(kind, at)| Self { is_live: kind == Kind::Live, last_used: Some(at) })
+            .fold(Self::default(), Self::with)
+    }
+
+    fn with(self, other: Self) -> Self {
+        Self { is_live: self.is_live || other.is_live, last_used: self.last_used.max(other.last_used) }
+    }
 }
 
 /// One rule's.
@@ -53,6 +77,8 @@ struct Wanted {
     due_by: Option<Timestamp>,
     /// Everything in it had arrived by then, and may be forgotten.
     old_by: Option<Timestamp>,
+    /// Its room is needed, so the groups that are not wanted for themselves are forgotten.
+    is_given_up: bool,
 }
 
 /// Of the groups that a page still stands for.
@@ -60,7 +86,9 @@ struct Wanted {
 struct Summary {
     bytes: usize,
     due: Option<Timestamp>,
-    last_used: Option<Timestamp>,
+    /// The times of the matches in windows that wait.
+    waiting: Option<TimeRange>,
+    standing: Standing,
     oldest_batch: Option<u64>,
 }
 
@@ -68,19 +96,17 @@ impl Summary {
     fn add(&mut self, key: &[String], group: &Group) {
         self.bytes += group_bytes(key, group);
         self.due = self.due.into_iter().chain(group.due).min();
-        self.last_used = self.last_used.max(last_used(group));
+        let waiting = group.events.iter().filter(|it| it.is_fresh()).map(|it| TimeRange::at(it.time));
+        self.waiting = waiting.chain(self.waiting).reduce(TimeRange::hull);
+        self.standing = self.standing.with(Standing::of(group));
         self.oldest_batch = self.oldest_batch.into_iter().chain(group.batches()).min();
     }
-}
-
-/// By the stopwatch.
-fn last_used(group: &Group) -> Option<Timestamp> {
-    group.events.iter().map(|it| it.arrived).chain(group.alerted.0.iter().map(|it| it.at)).max()
 }
 
 /// What a page gave back.
 pub struct Restored {
     pub groups: Vec<(Vec<String>, Group)>,
+    pub given_up: Groups,
     pub is_doubted: bool,
     pub old_by: Option<Timestamp>,
 }
@@ -123,19 +149,28 @@ impl Spilled {
     }
 
     pub fn want_old(&mut self, limit: Timestamp) {
-        let is_old = |it: &Summary| it.due.is_none() && it.last_used <= Some(limit);
+        let is_old = |it: &Summary| it.due.is_none() && it.standing.last_used <= Some(limit);
         for page in self.pages.values_mut().filter(|page| is_old(&page.summary)) {
             page.wanted.get_or_insert_default().old_by = Some(limit);
         }
     }
 
-    /// Whether that is news.
-    pub fn doubt_waiting(&mut self) -> bool {
-        let waiting = self.pages.values_mut().filter(|page| page.summary.due.is_some() && !page.is_doubted);
-        waiting.map(|page| page.is_doubted = true).count() > 0
+    /// The times of the windows for which that is news.
+    pub fn doubt_waiting(&mut self) -> Vec<TimeRange> {
+        let trusted = self.pages.values_mut().filter(|page| !page.is_doubted);
+        trusted.filter_map(|page| page.summary.waiting.inspect(|_| page.is_doubted = true)).collect()
     }
 
-    /// Moves out the groups that have been left alone the longest, until so many bytes are free.
+    /// Wants the lowest page, if it stands below `standing`, in order to forget it. Gives its weight.
+    pub fn give_up_below(&mut self, standing: Standing) -> Option<usize> {
+        let below =
+            self.pages.values_mut().filter(|it| it.wanted.is_none() && it.summary.standing < standing);
+        let page = below.min_by_key(|page| page.summary.standing)?;
+        page.wanted = Some(Wanted { is_given_up: true, ..Wanted::default() });
+        Some(page.summary.bytes)
+    }
+
+    /// Moves out the groups that stand lowest, until so many bytes are free.
     pub fn take_in(
         &mut self,
         groups: &mut Groups,
@@ -151,16 +186,23 @@ impl Spilled {
         };
         let candidates = groups.iter().enumerate().filter(|(_, (key, group))| may_go(key, group));
         let mut candidates =
-            Vec::from_iter(candidates.map(|(at, (key, group))| (last_used(group), at, key, group)));
-        candidates.sort_unstable_by_key(|&(used, at, ..)| (used, at));
+            Vec::from_iter(candidates.map(|(at, (key, group))| (Standing::of(group), at, key, group)));
+        candidates.sort_unstable_by_key(|&(standing, at, ..)| (standing, at));
         let (first_number, mut pages) = (self.next_number, Vec::new());
         let mut page_of = vec![None; groups.len()];
-        for (_, at, key, group) in candidates {
+        for (standing, at, key, group) in candidates {
             let (bytes, hash) = (group_bytes(key, group), stable_hash(key));
             let last = self.pages.range(first_number..).next_back();
             let needs_page = last.is_none_or(|(_, page)| page.summary.bytes >= PAGE_BYTES);
-            if excess == 0 || bytes > room.bytes || (needs_page && room.pages == 0) {
+            if excess == 0 {
                 break;
+            }
+            if bytes > room.bytes || (needs_page && room.pages == 0) {
+                excess = excess.saturating_sub(bytes);
+                if standing.is_live {
+                    room.refused = (room.refused.0 + bytes, room.refused.1.max(standing));
+                }
+                continue;
             }
             if self.directory.contains_key(&hash) {
                 continue;
@@ -190,13 +232,14 @@ impl Spilled {
     /// The groups that were wanted. All, if few would be left, or pages would pile up that stand for next to nothing.
     pub fn give_back(&mut self, object: ObjectId, SpilledPage(stored): SpilledPage) -> Option<Restored> {
         let (&number, page) = self.pages.iter_mut().find(|(_, page)| page.object == object)?;
-        let (Wanted { hashes, due_by, old_by }, size) = (page.wanted.take()?, stored.len());
+        let (Wanted { hashes, due_by, old_by, is_given_up }, size) = (page.wanted.take()?, stored.len());
         let hashed = stored.into_iter().map(|(key, group)| (stable_hash(&key), key, group));
         let (mut taken, mut left): (Vec<_>, Vec<_>) =
             hashed.filter(|(hash, ..)| self.directory.get(hash) == Some(&number)).partition(
                 |(hash, _, group)| hashes.contains(hash) || group.due.is_some_and(|due| Some(due) <= due_by),
             );
         let is_doubted = page.is_doubted;
+        let given_up = if is_given_up { std::mem::take(&mut left) } else { Vec::new() };
         if old_by.is_some() || left.len() <= size / 2 {
             taken.append(&mut left);
             self.pages.remove(&number);
@@ -204,10 +247,11 @@ impl Spilled {
             page.summary = Summary::default();
             left.iter().for_each(|(_, key, group)| page.summary.add(key, group));
         }
-        let groups = taken.into_iter().map(|(hash, key, group)| {
+        let mut strike = |(hash, key, group)| {
             self.directory.remove(&hash);
             (key, group)
-        });
-        Some(Restored { groups: groups.collect(), is_doubted, old_by })
+        };
+        let groups = taken.into_iter().map(&mut strike).collect();
+        Some(Restored { groups, given_up: given_up.into_iter().map(strike).collect(), is_doubted, old_by })
     }
 }

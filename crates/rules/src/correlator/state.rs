@@ -12,7 +12,7 @@ use super::spill::{Restored, Spilled};
 use super::unknown::{Forgotten, Unknown};
 use super::waiting::Closer;
 use super::weight::passed_on_bytes;
-use crate::counting::Counting;
+use crate::counting::{Counting, Measure};
 use crate::link::Output;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -94,7 +94,8 @@ impl RuleState {
     }
 
     /// Joins groups that were spilled with what has been observed for them since.
-    pub fn restore(&mut self, rule: &Counting, Restored { groups, is_doubted, old_by }: Restored) {
+    pub fn restore(&mut self, rule: &Counting, Restored { groups, given_up, is_doubted, old_by }: Restored) {
+        self.give_up(rule, given_up);
         for (key, mut group) in groups {
             if is_doubted {
                 self.forgotten.add_waiting(&key, &group, rule.span);
@@ -145,6 +146,9 @@ impl Session<'_> {
         if !group.changed {
             if !feeds_temporal {
                 group.drop_alerted(rule);
+                if matches!(rule.measure, Measure::Distinct | Measure::Inputs) {
+                    group.drop_repeats(rule);
+                }
             }
             group.mark_judged();
         }

@@ -3,23 +3,24 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use spoor_model::{AlertId, SourceId, TimeRange, Timestamp};
+use spoor_model::{AlertId, SourceId, Timestamp};
 
 use super::event::{Event, Kind, LinePlace, Progress};
 use super::group::{Group, Stretch, Stretches};
 use super::state::RuleState;
-use super::unknown::Forgotten;
+use super::unknown::{Forgotten, Summary};
 use super::{Correlator, Line};
 use crate::RuleSet;
 
 /// What the recorded matches cannot tell of lost windows: that others had been forgotten. By rule, with its shape.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Omissions(Vec<(String, u64, u64, Vec<TimeRange>)>);
+pub struct Omissions(Vec<(String, u64, u64, Summary)>);
 
 impl Correlator {
     /// Small enough to be stored apart from the windows.
     pub fn omissions(&self) -> Omissions {
-        let lacking = self.rules.iter().filter(|(_, it)| it.overflow > 0 || !it.forgotten.summary.is_empty());
+        let lacking =
+            self.rules.iter().filter(|(_, it)| it.overflow > 0 || !it.forgotten.summary.times.is_empty());
         let brief = |(id, it): (&String, &RuleState)| {
             (id.clone(), it.shape, it.overflow, it.forgotten.summary.clone())
         };

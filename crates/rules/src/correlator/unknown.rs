@@ -19,18 +19,41 @@ const RANGES_IN_SUMMARY: usize = 3;
 pub struct Forgotten {
     buckets: BTreeMap<u32, Vec<TimeRange>>,
     /// Covers everything else. It is stored apart from the windows too, in case they are lost.
-    pub summary: Vec<TimeRange>,
-    /// The summary of windows that were lost, which holds for every group.
-    anywhere: Vec<TimeRange>,
+    pub summary: Summary,
+    /// That of windows that were lost.
+    inherited: Summary,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Summary {
+    pub times: Vec<TimeRange>,
+    /// A bit for each sixty-fourth of the buckets, set if one of them has any of those times.
+    groups: u64,
+}
+
+fn bucket_of(group: &[String]) -> u32 {
+    short_hash(&group) % BUCKETS
+}
+
+fn bit_of(bucket: u32) -> u64 {
+    1 << (bucket % u64::BITS)
 }
 
 impl Forgotten {
-    pub fn of_summary(summary: Vec<TimeRange>) -> Self {
-        Self { buckets: BTreeMap::new(), anywhere: summary.clone(), summary }
+    pub fn of_summary(summary: Summary) -> Self {
+        Self { buckets: BTreeMap::new(), inherited: summary.clone(), summary }
     }
 
     pub fn add(&mut self, group: &[String], time: TimeRange, span: Duration) {
-        insert(self.buckets.entry(short_hash(&group) % BUCKETS).or_default(), time, span, RANGES_PER_BUCKET);
+        let bucket = bucket_of(group);
+        insert(self.buckets.entry(bucket).or_default(), time, span, RANGES_PER_BUCKET);
+        self.summary.groups |= bit_of(bucket);
+        self.add_to_summary(time, span);
+    }
+
+    /// For spilled groups. They learn of it from their page, unless the windows are lost first.
+    pub fn add_for_a_rebuild(&mut self, time: TimeRange, span: Duration) {
+        self.summary.groups = u64::MAX;
         self.add_to_summary(time, span);
     }
 
@@ -42,13 +65,16 @@ impl Forgotten {
 
     /// For matches whose lack only the rules that read this one must know of.
     pub fn add_to_summary(&mut self, time: TimeRange, span: Duration) {
-        insert(&mut self.summary, time, span, RANGES_IN_SUMMARY);
+        insert(&mut self.summary.times, time, span, RANGES_IN_SUMMARY);
     }
 
     pub fn of(&self, group: &[String]) -> [&[TimeRange]; 2] {
-        let bucket = || self.buckets.get(&(short_hash(&group) % BUCKETS));
-        let own = (!self.buckets.is_empty()).then(bucket).flatten();
-        [own.map_or(&[], Vec::as_slice), &self.anywhere]
+        if self.summary.groups == 0 {
+            return Default::default();
+        }
+        let bucket = bucket_of(group);
+        let inherited = (self.inherited.groups & bit_of(bucket) != 0).then_some(&self.inherited.times);
+        [self.buckets.get(&bucket), inherited].map(|times| times.map_or(&[][..], Vec::as_slice))
     }
 }
 

@@ -16,6 +16,7 @@ pub fn group_bytes(key: &[String], group: &Group) -> usize {
     bare_bytes(key)
         + group.events.capacity() * size_of::<Event>()
         + group.alerted.0.capacity() * size_of::<Stretch>()
+        + group.bytes_of_repeats()
 }
 
 /// The most that a finding of this group takes in a rule that groups by so many of its fields.

@@ -123,7 +123,7 @@ impl Counting {
 pub struct Tally {
     pub(crate) rule: String,
     pub(crate) shape: u64,
-    /// With [`GUESSED_TIME`].
+    /// With [`GUESSED_TIME`] and [`GENERATION`].
     pub(crate) input: u16,
     /// The `group-by` values, and then the number's digits if a double would round it.
     pub(crate) group: Vec<String>,
@@ -133,13 +133,26 @@ pub struct Tally {
 
 /// A bit of a stored tally's `input`, which has no room for another field.
 const GUESSED_TIME: u16 = 1 << 15;
+/// Those that tell a file from the last 31 of its name, which is enough for the lines of one instant.
+const GENERATION: u16 = 0b11111 << 10;
+const _: () = assert!(MAX_INPUTS <= 1 << GENERATION.trailing_zeros());
 
 impl Tally {
+    /// How often other text has taken the key of the match's file.
+    pub fn mark_generation(&mut self, generation: u32) {
+        self.input |= (generation as u16) << GENERATION.trailing_zeros() & GENERATION;
+    }
+
+    pub(crate) fn take_generation(&mut self) -> u16 {
+        let generation = self.input & GENERATION;
+        self.input &= !GENERATION;
+        generation
+    }
+
     pub(crate) fn mark_time_guessed(&mut self) {
         self.input |= GUESSED_TIME;
     }
 
-    /// Leaves only the input's position in `input`.
     pub(crate) fn take_time_guessed(&mut self) -> bool {
         let marked = self.input;
         self.input &= !GUESSED_TIME;

@@ -295,14 +295,24 @@ fn repeats_of_one_value_are_kept_for_a_late_match_of_another() {
 }
 
 #[test]
-#[ignore = "known issue: each repeat of a value takes room in a rule that counts distinct values"]
-fn known_issue_repeats_of_one_value_take_room() {
+fn repeats_of_one_value_take_next_to_no_room() {
     let mut live = after_repeats_of_one_value();
     let (stored_bytes, mut cramped) = (live.state.len(), live.correlator());
     cramped.forget(&live.set, &Horizon::at(Timestamp::from_seconds(EPOCH)), 10_000);
     live.state = postcard::to_stdvec(&cramped).unwrap();
     assert_eq!(live.land(&[(1000, "a", "x", "other")], 1).len(), 1, "of {stored_bytes} bytes");
     assert!(stored_bytes < 1000);
+}
+
+#[test]
+fn a_repeat_that_arrived_late_is_remembered_from_then_on() {
+    for times in [[0, 100, 50], [7, 7, 7]] {
+        let mut live = Live::new(correlation("type: value_count, rules: [a], condition: {field: v, gte: 2}"));
+        live.land(&at(&times[..2], "x"), 0);
+        live.land(&at(&times[2..], "x"), 20 * 3600);
+        live.land(&[], 30 * 3600);
+        assert_eq!(live.land(&[(60, "a", "x", "other")], 30 * 3600).len(), 1, "{times:?}");
+    }
 }
 
 #[test]

@@ -152,6 +152,32 @@ async fn lines_of_one_second_keep_the_order_of_their_file() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_log_that_takes_the_name_of_another_is_another_file() {
+    for kind in ["temporal_ordered", "event_count, condition: {gte: 2}"] {
+        for first in [0, 1, 31, u32::MAX - 1] {
+            let rig = Rig::new(&correlation(&format!("type: {kind}, rules: [a, b]"))).await;
+            let old = [b("wrong", 0), a("wrong", [0]), a("same place", [0]), a("across", [0])].concat();
+            let new = [b("across", 0), b("other", 0), b("same place", 0)].concat();
+            for (generation, text) in [(first, old), (first + 1, new)] {
+                rig.node.land_generation("logs", ("app.log", generation), &text, false).await;
+            }
+            let expected =
+                &["across 2", "same place 2", "wrong 2"][..2 + usize::from(kind.contains("count"))];
+            assert_eq!(rig.outcome().await, expected, "{kind}, {first}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_match_of_a_window_that_is_forgotten_is_not_taken_to_be_alone() {
+    let mut rig = Rig::new(&count("< 2")).await;
+    rig.land(&(a("busy", [0, 1]) + &a("quiet", [0, 1]))).await;
+    seconds(25.0 * 3600.0).await;
+    rig.land(&(a("busy", [30]) + &a("quiet", [61]))).await;
+    assert_eq!((rig.outcome().await, rig.status().await.not_judged["r"]), (vec!["quiet 1".to_owned()], 1));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_line_that_two_inputs_match_counts_once() {
     let mut rig = Rig::new(&correlation("type: event_count, rules: [a, b], condition: {gte: 3}")).await;
     let both = |user| line(0, user, r#""a":true,"b":true"#);

@@ -208,7 +208,27 @@ fn files(random: &mut StdRng, windows: Windows) -> Vec<Vec<Row>> {
 
 /// How many alerts there were. If it `spills`, next to nothing fits in memory, and yet nothing may be forgotten.
 async fn try_seed(seed: u64, spills: bool) -> usize {
-    let (rule, windows, holds) = RULES[seed as usize % RULES.len()];
+    try_rule(seed, spills, RULES[seed as usize % RULES.len()], files).await
+}
+
+/// Nearly all rows are alike, so that the few others meet repeats that have been thinned out.
+fn repeats(random: &mut StdRng, windows: Windows) -> Vec<Vec<Row>> {
+    let mut files = files(random, windows);
+    for row in files.iter_mut().flatten() {
+        *row = Row { user: 0, time: row.time * 2 / 3, ..*row };
+        if random.random_bool(0.85) {
+            *row = Row { a: true, b: false, tenths: 1, ..*row };
+        }
+    }
+    files
+}
+
+async fn try_rule(
+    seed: u64,
+    spills: bool,
+    (rule, windows, holds): (&str, Windows, Holds),
+    files: fn(&mut StdRng, Windows) -> Vec<Vec<Row>>,
+) -> usize {
     let mut random = StdRng::seed_from_u64(seed);
     let (is_cramped, is_faulty) = (random.random_bool(0.2), random.random_bool(0.5));
     let budget = if is_cramped { random.random_range(500..3_000) } else { 1 << 20 };
@@ -272,15 +292,23 @@ async fn try_seed(seed: u64, spills: bool) -> usize {
 }
 
 fn seeds() -> Range<u64> {
-    let Ok(text) = std::env::var("SPOOR_COUNTING_SEEDS") else { return 0..10 * RULES.len() as u64 };
+    seeds_or(0..10 * RULES.len() as u64)
+}
+
+pub fn seeds_or(usual: Range<u64>) -> Range<u64> {
+    let Ok(text) = std::env::var("SPOOR_COUNTING_SEEDS") else { return usual };
     let (from, to) = text.split_once("..").expect("a range such as 1000..2000");
     from.parse().unwrap()..to.parse().unwrap()
 }
 
 fn try_seeds(seeds: Range<u64>, spills: bool) {
+    try_each(seeds, |seed| try_seed(seed, spills));
+}
+
+fn try_each<F: Future<Output = usize>>(seeds: Range<u64>, try_one: impl Fn(u64) -> F) {
     let run = |seed| {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
-        runtime.unwrap().block_on(try_seed(seed, spills))
+        runtime.unwrap().block_on(try_one(seed))
     };
     assert!(seeds.clone().map(run).sum::<usize>() >= seeds.count());
 }
@@ -293,6 +321,13 @@ fn every_alert_is_true_and_every_window_that_is_met_has_one() {
 #[test]
 fn the_same_holds_for_groups_that_are_spilled() {
     try_seeds(seeds(), true);
+}
+
+#[test]
+fn the_same_holds_for_values_that_are_mostly_repeats() {
+    let two: Holds = |rows| values(rows).len() >= 2;
+    let rules = [RULES[1], RULES[4], ("value_count, condition: {field: v, gte: 2}", Windows::Slide, two)];
+    try_each(seeds(), |seed| try_rule(seed, seed % 2 == 0, rules[seed as usize % rules.len()], repeats));
 }
 
 #[test]
