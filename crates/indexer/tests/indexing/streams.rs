@@ -1184,3 +1184,28 @@ async fn an_uploaded_generation_without_times_that_says_the_same_again_alerts() 
     }
     assert_eq!(alerts(&cluster).await.len(), 2);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_version_whose_commit_is_overtaken_by_its_rotation_doubles_nothing() {
+    let rotate = async |is_copied: bool| {
+        let (is_held, held) = (Arc::new(AtomicBool::new(false)), Arc::new(AtomicUsize::new(0)));
+        let site = Site::with(|config| hold_back(config, "app.log", is_held.clone(), held.clone())).await;
+        site.append("app.log", dated(1, "evil"));
+        site.cluster.settle().await;
+        let (before, indexed) = (held.load(SeqCst), site.cluster.node().indexer.totals().files);
+        is_held.store(true, SeqCst);
+        site.append("app.log", dated(2, "evil"));
+        eventually(async || held.load(SeqCst) > before).await;
+        match is_copied {
+            true => site.append("next.tmp", fs::read(site.path("app.log")).unwrap()),
+            false => site.rename("app.log", "next.tmp"),
+        }
+        fs::write(site.path("app.log"), "").unwrap();
+        site.rename("next.tmp", "app.log.1");
+        eventually(async || site.cluster.node().indexer.totals().files > indexed).await;
+        is_held.store(false, SeqCst);
+        site.assert_shown(&["app.log.1"; 2], 0).await;
+        assert_eq!(site.alerts().await.len(), 2);
+    };
+    tokio::join!(rotate(false), rotate(true));
+}

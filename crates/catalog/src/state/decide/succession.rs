@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use spoor_model::{FileId, SourceId, TimeRange};
+use spoor_model::{FileId, FileRef, SourceId, TimeRange};
 
 use super::files::{Replacement, memory};
 use super::{Draft, Stop};
@@ -96,6 +96,8 @@ fn vacated(old: &FileEntry, original: &str) -> FileEntry {
     let original = Original { key: original.to_owned(), etag: String::new() };
     let is_there = old.is_listed() && !old.facts.gone;
     FileEntry {
+        // Whatever is under way for the old entry, such as its next version, must be refused.
+        file: FileRef { id: FileId(!old.file.id.0), ..old.file.clone() },
         outcome: match is_there {
             true => FileOutcome::Indexed { records: 0, log_bytes: 0, time: TimeRange::EMPTY, warning: None },
             false => FileOutcome::Forgotten,
