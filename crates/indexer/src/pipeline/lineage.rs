@@ -65,6 +65,8 @@ pub(super) struct Unmarked {
     pub unpacked: Option<FileEntry>,
     /// The index has a copy of its key's entry, and no file was seen to have that text.
     pub is_only_in_index: bool,
+    /// No file has the inode of its key's entry, or was rotated from it.
+    pub has_no_heir: bool,
 }
 
 /// What reading a version has shown.
@@ -101,6 +103,12 @@ pub(super) fn is_dated(entry: &FileEntry) -> bool {
 pub(super) fn is_unmarked(entry: &FileEntry) -> bool {
     let has_lines = matches!(entry.outcome, FileOutcome::Indexed { records: 1.., .. });
     entry.facts.stream.is_none() && (has_lines || !entry.alerts.is_empty())
+}
+
+/// Whether any line of an entry without a mark had a time that was not its file's.
+fn had_own_times(entry: &FileEntry) -> bool {
+    matches!(entry.outcome, FileOutcome::Indexed { records, time, .. }
+        if entry.facts.guessed_times < records && time.from.seconds() < entry.file.version.modified.seconds())
 }
 
 /// A version with all that is known of where it comes from.
@@ -258,17 +266,31 @@ impl Descent<'_> {
         is_unmarked(own) && spoor_store::has_grown(&own.file.version.etag, &self.file.version.etag)
     }
 
+    /// Whether the entry had times that the new text lacks. Another reading may date the same lines otherwise, so then
+    /// the first or the last of them shows a rewrite.
+    fn has_other_times(&self, own: &FileEntry, text: &Text) -> bool {
+        if !is_dated(own) {
+            return is_unmarked(own) && had_own_times(own) && !own.time().overlaps(text.stated);
+        }
+        let ends = own.facts.stream.as_ref().and_then(|it| it.ends).zip(text.ends);
+        let shares_an_end = self.kin.has_old_end || ends.is_some_and(|(old, new)| old.first == new.first);
+        !self.times_meet(own, text.stated) && (own.facts.reading == self.reading || !shares_an_end)
+    }
+
+    /// Whether its key's entry has no mark, and may have been rotated. Nothing could ever show which name has its lines.
+    fn has_unknown_heir(&self, own: &FileEntry) -> bool {
+        self.is_local() && is_unmarked(own) && !self.kin.unmarked.has_no_heir
+    }
+
     /// Whether the text under its key was another file's, whose lines must not vanish in silence.
     fn is_another_file(&self, own: &FileEntry, text: &Text) -> bool {
         let has_come_from_elsewhere = self.kin.duplicate_of.is_some()
             || self.kin.continues.as_ref().is_some_and(|entry| entry.name() != self.file.key);
-        let has_other_times =
-            is_dated(own) && own.facts.reading == self.reading && !self.times_meet(own, text.stated);
         let was_deleted = self.is_local() && own.facts.gone && !self.times_meet(own, text.stated);
         self.kin.has_moved
             || has_come_from_elsewhere
             || text.mark.bytes == 0
-            || has_other_times
+            || self.has_other_times(own, text)
             || was_deleted
     }
 
@@ -280,7 +302,8 @@ impl Descent<'_> {
     /// Whether its key's entry has a copy of lines that it does not correct, by whichever reading they are dated.
     fn spares_copy(&self, own: &FileEntry, text: &Text) -> bool {
         let is_new = own.facts.gone && own.file.version.size != self.file.version.size;
-        self.has_copy(own) && !own.time().overlaps(text.stated) && (is_new || !text.stated.is_empty())
+        let has_times = !text.stated.is_empty() || (is_unmarked(own) && had_own_times(own));
+        self.has_copy(own) && !own.time().overlaps(text.stated) && (is_new || has_times)
     }
 
     /// For a version that has no lines of its own. `hides` is for one whose failure stands for the old lines too.
@@ -289,8 +312,7 @@ impl Descent<'_> {
         let former = match self.own {
             _ if is_shown_elsewhere => Former::Replaced,
             Some(own) if self.has_copy(own) => Former::Stays { has_moved: self.kin.has_moved },
-            // Nothing could ever show that another name has its lines.
-            Some(own) if self.is_local() && is_unmarked(own) => Former::Remembered,
+            Some(own) if self.has_unknown_heir(own) => Former::Remembered,
             _ if hides && !self.kin.has_moved => Former::Remembered,
             _ => Former::Stays { has_moved: self.kin.has_moved },
         };
@@ -306,7 +328,7 @@ impl Descent<'_> {
             _ if kin.continues.as_ref().is_some_and(|entry| self.is_own(entry)) => Former::Replaced,
             Some(own) if own.facts.generation == self.generation() => Former::Replaced,
             Some(own) if self.spares_copy(own, &text) => Former::Stays { has_moved: kin.has_moved },
-            Some(own) if self.is_local() && is_unmarked(own) => Former::Remembered,
+            Some(own) if self.has_unknown_heir(own) => Former::Remembered,
             Some(own) if self.is_another_file(own, &text) => Former::Stays { has_moved: kin.has_moved },
             _ if self.is_local() => Former::Remembered,
             _ => Former::Replaced,

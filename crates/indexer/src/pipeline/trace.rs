@@ -19,8 +19,9 @@ use super::rotation::{former_names, uncompressed};
 use super::sample::Sample;
 use super::tools::Tools;
 use super::uploaded_rotation::alerted_generations;
+use super::whereabouts::has_heir;
 use crate::node::Node;
-use crate::task::Outcome;
+use crate::task::{Outcome, Reason, Task};
 
 /// Each local one keeps a file open.
 const FILES_AT_ONCE: usize = 16;
@@ -139,7 +140,16 @@ async fn trace_local(
         file.kin.unmarked.unpacked = deleted_unpacked(ledger, file).await?;
         note_unmarked(ledger, file).await?;
     }
+    file.kin.unmarked.has_no_heir = has_no_heir(file).await?;
     Ok(())
+}
+
+async fn has_no_heir(Admitted { replaces, folder, item, .. }: &Admitted) -> Result<bool, Untraced> {
+    // Of a copied one, its copy has shown that.
+    let own = replaces.as_ref().filter(|it| is_unmarked(it) && !it.facts.copied);
+    let own = own.filter(|it| !it.file.version.same_content(&item.file.version));
+    let Some((own, folder)) = own.map(|it| it.file.clone()).zip(folder.clone()) else { return Ok(false) };
+    blocking(move || Ok(!has_heir(&folder, &Task::of(own, Reason::Fresh)))).await
 }
 
 /// Finds how much of its text was there when the source was added. Only one stream may have each such text, since a log

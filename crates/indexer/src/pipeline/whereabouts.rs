@@ -40,10 +40,15 @@ pub(crate) fn without_heirs(root: &Path, exclusions: Exclusions, mut tasks: Vec<
     tasks.retain(|task| task.start.is_none_or(|start| start.bytes > 0));
     for _ in 0..LOOKS {
         let folder = Folder::new(root.into(), exclusions.clone());
-        tasks.retain(|task| !is_renamed(&folder, task) && !is_rotated(&folder, task));
+        tasks.retain(|task| !has_heir(&folder, task));
         leave_out_copied(&folder, &mut tasks);
     }
     tasks
+}
+
+/// Whether another name has its inode, or is that of a later generation.
+pub(super) fn has_heir(folder: &Folder, task: &Task) -> bool {
+    is_rotated(folder, task) || is_renamed(folder, task)
 }
 
 fn is_heir(folder: &Folder, key: &str, fits: impl Fn(&Stat) -> bool) -> bool {
@@ -59,14 +64,14 @@ fn is_as_new(file: &Stat, task: &Task) -> bool {
     file.version.modified.seconds() >= task.version.modified.seconds()
 }
 
-fn is_renamed(folder: &Folder, Task { version, .. }: &Task) -> bool {
+fn is_renamed(folder: &Folder, Task { key, version, .. }: &Task) -> bool {
     // A file that is shorter, or was born later, has only been given a deleted one's inode.
     let is_itself = |it: &Stat| {
         let is_as_old = it.born.is_none_or(|born| born <= version.modified);
         it.version.same_content(version) || (it.version.size >= version.size && is_as_old)
     };
-    inode_of(&version.etag)
-        .is_some_and(|inode| folder.keys_of(inode).iter().any(|key| is_heir(folder, key, is_itself)))
+    let names = inode_of(&version.etag).map_or(&[][..], |inode| folder.keys_of(inode));
+    names.iter().any(|name| *name != **key && is_heir(folder, name, is_itself))
 }
 
 fn is_rotated(folder: &Folder, task: &Task) -> bool {
@@ -76,7 +81,7 @@ fn is_rotated(folder: &Folder, task: &Task) -> bool {
     let logs = earlier_keys(&task.key);
     let shifted = logs.iter().flat_map(|log| neighbours.rotated_from(log)).filter(is_later);
     let mut rotated = neighbours.rotated_from(&task.key).iter().chain(shifted);
-    rotated.any(|key| is_heir(folder, key, |it| is_as_new(it, task)))
+    rotated.any(|key| *key != *task.key && is_heir(folder, key, |it| is_as_new(it, task)))
 }
 
 /// A copy, compressed or not, may have any name. It starts with the same text.

@@ -129,6 +129,36 @@ async fn a_copy_stays_when_its_file_is_overwritten_by_another_whatever_release_o
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_overwritten_file_stays_as_a_deleted_one_whatever_release_or_settings_read_it() {
+    let (timeless, march) = ("starting up\n", MARCH.as_bytes());
+    let cases: [(&[u8], &str, u64); 4] =
+        [(march, APRIL, 3), (march, timeless, 3), (march, "", 2), (&utf16(MARCH), timeless, 3)];
+    let overwrite = async |is_local: bool, is_upgraded: bool, (old, new, expected): (&[u8], &str, u64)| {
+        let (cluster, is_old) = of_old_release().await;
+        is_old.store(is_upgraded, SeqCst);
+        let (folder, indexer) = (tempfile::tempdir().unwrap(), &cluster.node().indexer);
+        let write = async |bytes: &[u8]| {
+            cluster.put("log", bytes).await;
+            fs::write(folder.path().join("next.tmp"), bytes).unwrap();
+            fs::rename(folder.path().join("next.tmp"), folder.path().join("log")).unwrap();
+            cluster.settle().await;
+        };
+        let url = if is_local { folder.path().to_str().unwrap() } else { LOGS };
+        indexer.add_source("logs", url, Default::default()).await.unwrap();
+        write(old).await;
+        is_old.store(false, SeqCst);
+        let mut settings = SourceSettings::default();
+        settings.read.copy = CopyPolicy::Always;
+        indexer.update_source("logs", settings).await.unwrap();
+        write(new.as_bytes()).await;
+        assert_eq!(records(&cluster).await, expected, "local: {is_local}, upgraded: {is_upgraded}, {new}");
+    };
+    for (is_local, is_upgraded) in [(false, false), (false, true), (true, false), (true, true)] {
+        futures::future::join_all(cases.map(|case| overwrite(is_local, is_upgraded, case))).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_copied_log_of_an_old_release_that_is_rotated_or_grows_shows_its_lines_once() {
     let (cluster, is_old) = of_old_release().await;
     let folder = tempfile::tempdir().unwrap();

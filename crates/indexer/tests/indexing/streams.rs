@@ -1209,3 +1209,16 @@ async fn a_version_whose_commit_is_overtaken_by_its_rotation_doubles_nothing() {
     };
     tokio::join!(rotate(false), rotate(true));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_that_is_read_in_another_zone_and_then_corrected_is_replaced() {
+    let cluster = Cluster::of(1).await;
+    cluster.add_source().await;
+    cluster.put("a.log", "2026-03-01 10:00:00 one\n2026-03-01 10:00:01 two\n").await;
+    cluster.settle().await;
+    let mut settings = SourceSettings::default();
+    settings.read.timezone = Some("Asia/Tokyo".into());
+    cluster.node().indexer.update_source("logs", settings).await.unwrap();
+    cluster.put("a.log", "2026-03-01 10:00:00 one\n2026-03-01 10:00:01 mended\n").await;
+    assert_eq!(totals(&cluster).await.records, 2);
+}
