@@ -55,12 +55,12 @@ pub fn unpack(sealed: &[u8]) -> Result<Bytes, CatalogError> {
     if sealed.len() < HEADER_BYTES || sealed[..3] != MAGIC {
         return Err(corrupt("an object is not in the catalog's format"));
     }
-    if !(1..=VERSION).contains(&sealed[3]) {
-        return Err(corrupt(format!("an object has format {}; this Spoor reads up to {VERSION}", sealed[3])));
-    }
     let word = |at: usize| u32::from_le_bytes([sealed[at], sealed[at + 1], sealed[at + 2], sealed[at + 3]]);
-    if word(4) != checksum(sealed[3], &[&sealed[8..]]) {
+    if sealed[3] == 0 || word(4) != checksum(sealed[3], &[&sealed[8..]]) {
         return Err(corrupt("an object fails its checksum"));
+    }
+    if sealed[3] > VERSION {
+        return Err(CatalogError::OfLaterRelease { format: sealed[3], known: VERSION });
     }
     zstd::bulk::decompress(&sealed[HEADER_BYTES..], word(8) as usize).map(Bytes::from).map_err(corrupt)
 }
@@ -74,6 +74,16 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_later_format_is_not_taken_for_damage() {
+        let mut sealed = seal(&"some text").to_vec();
+        sealed[3] = VERSION + 1;
+        let sum = checksum(sealed[3], &[&sealed[8..]]);
+        sealed[4..8].copy_from_slice(&sum.to_le_bytes());
+        let refusal = unseal::<String>(&sealed).unwrap_err().to_string();
+        assert!(refusal.contains("a later release") && !refusal.contains("damaged"), "{refusal}");
+    }
+
+    #[test]
     fn any_flipped_bit_or_cut_is_an_error() {
         let value = vec!["some text".to_owned(); 9];
         let sealed = seal(&value);
@@ -81,7 +91,7 @@ mod tests {
         for bit in 0..sealed.len() * 8 {
             let mut damaged = sealed.to_vec();
             damaged[bit / 8] ^= 1 << (bit % 8);
-            assert!(unseal::<Vec<String>>(&damaged).is_err(), "bit {bit}");
+            assert!(matches!(unseal::<Vec<String>>(&damaged), Err(CatalogError::Corrupt(_))), "bit {bit}");
             assert!(unseal::<Vec<String>>(&sealed[..bit / 8]).is_err());
         }
     }

@@ -20,6 +20,10 @@ pub enum CatalogError {
          format; export it with that release, or upgrade it first by starting a node"
     )]
     OfEarlierRelease,
+    #[error(
+        "a later release wrote the catalog, in format {format}; this Spoor reads up to {known}, so run that release"
+    )]
+    OfLaterRelease { format: u8, known: u8 },
     #[error("the index already has a catalog")]
     AlreadyExists,
 }
