@@ -1,6 +1,6 @@
 //! Rules tried on logs with nothing recorded: `rule test` and `rule backtest`.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::io::Read;
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -232,8 +232,9 @@ pub struct CountingBacktest {
     rules: RuleSet,
     id: String,
     searches: Vec<BacktestSearch>,
-    /// A record may be found by several searches for one rule.
-    counted: HashSet<AlertId>,
+    /// A record may be found by several searches for one rule, and counts in the first. Within one search, lines with
+    /// the same ID are of different versions of a file.
+    counted: HashMap<AlertId, usize>,
     count: Count,
 }
 
@@ -264,7 +265,7 @@ impl CountingBacktest {
             }
         }
         let id = rule.info().id.clone();
-        Some(Self { rules, id, searches, counted: HashSet::new(), count: Count::default() })
+        Some(Self { rules, id, searches, counted: HashMap::new(), count: Count::default() })
     }
 
     pub fn limit_memory(&mut self, may_hold: MayHold) {
@@ -283,11 +284,11 @@ impl CountingBacktest {
         line: FoundLine<'_>,
         value: impl Fn(&FieldPath) -> Value,
     ) -> Result<(), TooLarge> {
-        let search = &self.searches[search];
+        let (number, search) = (search, &self.searches[search]);
         let read = |name: &str| field_text(&search.names.places(name), &value);
         let Some(matched) = self.rules.match_of(search.base_rule, read) else { return Ok(()) };
         let alert = alert(&matched, search.source, line);
-        if self.counted.insert(alert.id) {
+        if *self.counted.entry(alert.id).or_insert(number) == number {
             self.count.observe(&self.rules, &alert, matched.tallies)?;
         }
         Ok(())

@@ -11,7 +11,7 @@ use spoor_model::{FileRef, SegmentId, Timestamp};
 use spoor_records::{Kind, Record};
 
 use crate::Line;
-use crate::position::Position;
+use crate::position::{Position, version_of};
 
 const PATH_BYTES_PER_BYTE: usize = 8;
 const SPARE_PATH_BYTES: usize = 16 << 10;
@@ -93,7 +93,13 @@ impl BlockLines {
             let fields_start = head.start + head.raw_bytes;
             let (source, file) = (self.file.source, key.clone());
             Hit {
-                position: Position { time: head.time, source, file, record: head.record },
+                position: Position {
+                    time: head.time,
+                    source,
+                    file,
+                    version: version_of(&self.file),
+                    record: head.record,
+                },
                 time_guessed: head.time_guessed,
                 fields_cut: head.fields_cut,
                 raw: self.text.slice(head.start..fields_start),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use spoor_model::{BlockInfo, Seq, SourceId, TimeRange, Timestamp};
+use spoor_model::{BlockInfo, FileId, FileRef, Seq, SourceId, TimeRange, Timestamp};
 
 use crate::SearchError;
 use crate::seal::{seal, unseal};
@@ -14,13 +14,21 @@ pub struct Position {
     pub time: Timestamp,
     pub source: SourceId,
     pub file: Arc<str>,
+    /// A version that was overwritten may stay searchable beside the next.
+    pub version: (Timestamp, FileId),
     pub record: u64,
 }
 
 impl Position {
     /// No line in the range is greater.
     pub fn above(time: TimeRange) -> Self {
-        Self { time: last_instant(time), source: SourceId(u32::MAX), file: Arc::default(), record: u64::MAX }
+        Self {
+            time: last_instant(time),
+            source: SourceId(u32::MAX),
+            file: Arc::default(),
+            version: (Timestamp::MAX, FileId(u64::MAX)),
+            record: u64::MAX,
+        }
     }
 
     /// No line of the block is greater. Naming the file and record lets a long file whose lines all share
@@ -33,8 +41,19 @@ impl Position {
     /// No line of the block is less.
     pub fn below_block(block: &BlockInfo) -> Self {
         let (source, file) = (block.file.source, block.file.key.as_str().into());
-        Self { time: block.time.from, source, file, record: block.first_record }
+        Self {
+            time: block.time.from,
+            source,
+            file,
+            version: version_of(&block.file),
+            record: block.first_record,
+        }
     }
+}
+
+/// The date comes first, since a file that is indexed again gets another ID.
+pub fn version_of(file: &FileRef) -> (Timestamp, FileId) {
+    (file.version.modified, file.id)
 }
 
 fn last_instant(time: TimeRange) -> Timestamp {

@@ -14,6 +14,7 @@ mod sealing;
 mod stored;
 mod subscription;
 mod upgrade;
+mod versions;
 
 use std::path::Path;
 

@@ -68,7 +68,9 @@ impl SortedLines {
 
     fn keep_first(&mut self) {
         let mut table = Table { columns: Vec::new(), rows: std::mem::take(&mut self.rows) };
-        table.sort(self.order.iter().map(|key| key.descending).enumerate());
+        // Two versions of a file can have lines that tie on every key, and then only what is shown can order them.
+        let columns = 0..self.order.len() + self.fields.len();
+        table.sort(columns.map(|at| (at, self.order.get(at).is_some_and(|key| key.descending))));
         self.rows = table.rows;
         self.rows.truncate(self.limit);
         self.is_full = self.rows.len() == self.limit;

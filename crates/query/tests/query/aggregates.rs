@@ -197,3 +197,15 @@ fn times_stay_times_in_later_stages() {
     );
     check(&format!("{first} | where f=\"{}\" | count", times[1]), &lines, json!([{ "count": 1 }]));
 }
+
+#[test]
+fn lines_that_tie_on_every_key_are_ordered_by_what_is_shown() {
+    for users in [["ann", "bob"], ["bob", "ann"]] {
+        let mut table = empty("* | sort n | head 1 | fields user");
+        for user in users {
+            let version = json!({ "time": "2026-03-01T10:00:00Z", "n": 1, "user": user }).to_string();
+            for_each_record(version.as_bytes(), |record| table.add(record, ORIGIN).unwrap());
+        }
+        assert_eq!(Value::from_iter(table.finish().unwrap()), json!([{ "user": "ann" }]));
+    }
+}

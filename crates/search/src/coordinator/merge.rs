@@ -12,7 +12,7 @@ use crate::lines::Hit;
 use crate::position::Position;
 
 /// What a hit costs besides its text.
-const HIT_OVERHEAD_BYTES: usize = 96;
+const HIT_OVERHEAD_BYTES: usize = 112;
 const FILE_BUFFER_BYTES: usize = 128 << 10;
 
 #[derive(Default)]

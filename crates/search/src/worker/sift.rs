@@ -11,6 +11,7 @@ use crate::job::{Fields, Goal, JobSource, LineGoal};
 use crate::lines::{BlockLinesBuilder, all_fields};
 use crate::outcome::Outcome;
 use crate::piece::BlockRead;
+use crate::position::version_of;
 
 #[derive(Default)]
 pub struct Buffers {
@@ -122,12 +123,16 @@ impl<'a> Sifter<'a> {
     ) -> Result<(), String> {
         let mut lines = BlockLinesBuilder::default();
         self.each_match(segment, block, info, source, |record| {
-            let position = (record.time(), info.file.source, info.file.key.as_str(), record.number());
-            if goal
-                .below
-                .as_ref()
-                .is_none_or(|below| position < (below.time, below.source, &below.file, below.record))
-                && goal.within.as_ref().is_none_or(|(_, records)| records.contains(&record.number()))
+            let position = (
+                record.time(),
+                info.file.source,
+                info.file.key.as_str(),
+                version_of(&info.file),
+                record.number(),
+            );
+            if goal.below.as_ref().is_none_or(|below| {
+                position < (below.time, below.source, &below.file, below.version, below.record)
+            }) && goal.within.as_ref().is_none_or(|(_, records)| records.contains(&record.number()))
             {
                 let (fields, are_cut) = match &goal.fields {
                     Fields::None => None,

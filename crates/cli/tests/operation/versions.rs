@@ -1,0 +1,39 @@
+//! A key whose overwritten version stays searchable beside the next.
+
+use serde_json::{Value, json};
+
+use crate::add_rules;
+use crate::stored::Site;
+
+fn log(lines: &[(u32, &str)]) -> String {
+    let line =
+        |(minute, id): &(u32, &str)| json!({ "time": format!("2026-03-01T00:0{minute}:00Z"), "id": id });
+    lines.iter().map(|it| format!("{}\n", line(it))).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lines_of_two_versions_in_one_second_are_all_paged_and_counted() {
+    let site = Site::new().await;
+    let cluster = site.start().await;
+    cluster.run(&["source", "add", "app", "s3://site/app", "--copy=always"]).await.unwrap();
+    for lines in [[(0, "a"), (1, "b"), (1, "same"), (1, "c")], [(1, "d"), (1, "e"), (1, "same"), (2, "f")]] {
+        site.put("app/latest.json", log(&lines)).await;
+        cluster.wait_until_indexed().await.unwrap();
+    }
+    let ask = async |request: Value| cluster.client(0).search_with(&request).await.unwrap();
+    let whole = Vec::from_iter(ask(json!({ "query": "*" })).await.lines.into_iter().map(|line| line.raw));
+    assert_eq!(whole.len(), 8);
+    for limit in 1..=4 {
+        let (mut paged, mut cursor) = (Vec::new(), None);
+        while paged.is_empty() || cursor.is_some() {
+            let page = ask(json!({ "query": "*", "limit": limit, "cursor": cursor })).await;
+            paged.extend(page.lines.into_iter().map(|line| line.raw));
+            cursor = page.summary.cursor;
+        }
+        assert_eq!(paged, whole, "in pages of {limit}");
+    }
+
+    add_rules(&cluster, "id: twice\nquery: 'id=same | count by id | where count >= 2'\nwindow: 5m\n").await;
+    let found = cluster.run(&["rule", "backtest", "twice", "--from=2026-03-01", "-ojsonl"]).await.unwrap();
+    assert!(found.contains("latest.json"), "{found}");
+}
