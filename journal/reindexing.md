@@ -71,8 +71,8 @@ of 0.2.0 have no digest, so there the blocks' checksums are tried on the new ver
 ## Copies
 
 A reopened block is parsed as its own release parsed it, so indexing old blocks one by one would gain little. Their text is instead
-joined and read as a file. Only a CSV's header lies in no block, and it is written again from the column names. Copies that this
-release made are not read so, since stray times and asides give a block several rows.
+joined and read as a file. Only a CSV's header lies in no block, and it is written again from the column names. The copies of 698e884
+[need more](bugs/copy_keeps_its_old_reading.md), since stray times and asides give a block several rows. Those of today's reading are not read so.
 
 ## Dismissing, and retention
 

@@ -1,11 +1,14 @@
-# A deleted file keeps the reading of the build that copied it
+# A deleted file kept the reading of the build that copied it
 
-**How it showed.** 698e884 indexed `from 2001:db8::1:443` with `--copy always`, and the file was deleted. After the upgrade a hunt for `2001:db8::1` is complete
-and misses the line, for good. `status` counts the file as one that could not be indexed again, and an empty answer has a hint.
+**How it showed.** 698e884 indexed `from 2001:db8::1:443` with `--copy always`, and the file was deleted. After the upgrade a hunt for `2001:db8::1` was complete
+and missed the line, for good.
 
-**Cause.** Only the copies of 0.1.0 and 0.2.0 are [read as a file](../reindexing.md#copies). Later ones may give a block several rows, and keep asides apart.
+**Cause.** Only the copies of 0.1.0 and 0.2.0 were [read as a file](../reindexing.md#copies). Later ones may give a block several rows, and keep asides apart.
 
-**Open.** No fix was tried in code. `needs_its_blocks` in `pipeline/inherited.rs` could also take copies of an older reading that have one row a block and no asides.
-The new entry would replace the only copy, and must keep the old one's digest and marks, so it needs tests of rotation and of compressed files first.
+**Fix.** `pipeline/whole_copy.rs` joins the rows, less the sections that they share. Asides that the new reading does not meet are carried over, as are the file's digest and the word that it was cut short.
 
-**Test.** `known_issue_copy_keeps_its_old_reading` in `crates/cli/tests/operation/stored.rs`.
+**Guessed wrongly.** That a header's line end is in the first block, as it was in 0.2.0. A comparison of 17 kinds of file, deleted and not, showed each table's first row joined to its header.
+
+**Left.** A file stays as it was, and is counted as kept, if some of its rows have expired or it has over 64 MiB of asides.
+
+**Test.** `a_deleted_file_is_indexed_again_from_its_copy_and_loses_nothing` in `crates/cli/tests/operation/stored.rs`.

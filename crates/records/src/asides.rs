@@ -24,9 +24,26 @@ pub(crate) struct Asides {
     /// Files that were joined repeat their header, and once is enough to find it.
     seen: HashSet<Vec<u8>>,
     given: u64,
+    /// Of an earlier reading, and not met in this one so far.
+    unmet: HashSet<Vec<u8>>,
+}
+
+/// The asides in the text of one of their blocks.
+pub fn split_asides(text: &[u8]) -> impl Iterator<Item = &[u8]> {
+    text.split(|byte| *byte == Framer::ASIDE_END).filter(|aside| !aside.is_empty())
 }
 
 impl Asides {
+    pub fn expecting(earlier: &[Vec<u8>]) -> Self {
+        Self { unmet: earlier.iter().cloned().collect(), ..Self::default() }
+    }
+
+    pub fn add_if_unmet(&mut self, aside: &[u8]) {
+        if self.unmet.contains(aside) {
+            self.add(&[aside]);
+        }
+    }
+
     /// Adds the parts as one aside, unless they are only punctuation.
     pub fn add(&mut self, parts: &[&[u8]]) {
         let mut aside = parts.concat();
@@ -35,6 +52,7 @@ impl Asides {
             && !self.seen.contains(&aside)
         {
             self.text.extend(aside.iter().chain(&[Framer::ASIDE_END]));
+            self.unmet.remove(&aside);
             self.seen.insert(aside);
         }
     }

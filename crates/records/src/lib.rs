@@ -36,6 +36,7 @@ pub mod vector;
 mod view;
 mod wrapping;
 
+pub use asides::split_asides;
 pub use block::{Block, OwnedBlock, RawRecord};
 pub use codec::text_of;
 pub use decode::{Hidden, composed, find_hidden};

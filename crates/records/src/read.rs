@@ -64,6 +64,8 @@ pub struct Following<'a> {
     pub is_open: bool,
     /// Is given all the text in order, up to a record that is left out. A block's text comes after the block.
     pub on_text: &'a mut dyn FnMut(&[u8]),
+    /// Those of the file that the input is a copy of. Any that the copy lacks are given too.
+    pub earlier_asides: &'a [Vec<u8>],
 }
 
 /// Refuses an unknown format, time zone or time layout. Call it when a source is saved.
@@ -89,7 +91,7 @@ pub fn read_file(
     options: ReadOptions,
     mut sink: impl FnMut(&Block<'_>) -> ControlFlow<()>,
 ) -> Result<FileSummary, ReadError> {
-    let following = Following { is_open: false, on_text: &mut |_| {} };
+    let following = Following { is_open: false, on_text: &mut |_| {}, earlier_asides: &[] };
     follow_file(&mut input, file, settings, options, following, &mut sink)
 }
 
@@ -99,7 +101,7 @@ pub fn follow_file(
     file: Arc<FileRef>,
     settings: &ReadSettings,
     options: ReadOptions,
-    Following { is_open, on_text }: Following<'_>,
+    Following { is_open, on_text, earlier_asides }: Following<'_>,
     sink: &mut dyn FnMut(&Block<'_>) -> ControlFlow<()>,
 ) -> Result<FileSummary, ReadError> {
     formats::check_name(settings.format.as_deref())?;
@@ -109,7 +111,7 @@ pub fn follow_file(
     let mut summary = FileSummary { encodings: content.encodings(), ..FileSummary::default() };
 
     skip_zeros(&mut content, on_text)?;
-    let mut asides = Asides::default();
+    let mut asides = Asides::expecting(earlier_asides);
     let head = read_head(&mut content)?;
     let Detected { mut framer, preamble, is_unnamed_table } =
         Framer::detect(head, &file.key, settings.format.as_deref(), &mut asides);
@@ -180,6 +182,12 @@ pub fn follow_file(
         if flow.is_continue() && asides.is_full() {
             flow = asides.take(&file, &context, first_time).map_or(flow, |block| sink(&block.as_block()));
         }
+    }
+    for aside in earlier_asides {
+        if flow.is_continue() && asides.is_full() {
+            flow = asides.take(&file, &context, first_time).map_or(flow, |block| sink(&block.as_block()));
+        }
+        asides.add_if_unmet(aside);
     }
     let too_long = first_oversized.map(|number| {
         let mebibytes = limits::RECORD_BYTES >> 20;

@@ -173,20 +173,35 @@ async fn check(site: &Site, token: &str) {
 
     // The third denial completes a window that the earlier release left open.
     site.put("app/new.json", event(3, "bob", "denied", "203.0.113.9")).await;
-    run(&["status", "--wait"]).await;
+    let told = run(&["status", "--wait"]).await;
+    assert!(!told.contains("could not be indexed again"), "{told}");
     assert_eq!(lines(&["search", "*"]).await, 1505);
     let counted = || async { Ok((lines(&["alerts", "-ojsonl", "--rule=burst"]).await == 1).then_some(())) };
     wait_for("the counting rule", PATIENCE, counted).await.unwrap();
     assert_eq!(lines(&["alerts", "-ojsonl"]).await, 2);
 }
 
-/// Until it is, a hunt misses in it whatever only today's reading finds, and is called complete.
+/// 698e884 indexed `copies/` with `--copy always` and `--block-bytes 40000`, and the logs are gone. Every record
+/// has `2001:db8::1:443`, in which that release did not find the address.
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a deleted file is not indexed again from a copy that a build after 0.2.0 kept"]
-async fn known_issue_copy_keeps_its_old_reading() {
-    let folder = fixtures().join("0.3.0-dev");
-    let (site, token) = (Site::load(&folder).await, std::fs::read_to_string(folder.join("token")).unwrap());
+async fn a_deleted_file_is_indexed_again_from_its_copy_and_loses_nothing() {
+    let site = Site::load(&fixtures().with_file_name("copies")).await;
     let cluster = site.start().await;
-    let told = cluster.run(&["status", "--wait", "--token", &token]).await.unwrap();
+    let told = cluster.run(&["status", "--wait"]).await.unwrap();
     assert!(!told.contains("could not be indexed again"), "{told}");
+    let hunts = [
+        ("2001:db8::1", 1209),
+        ("*", 1209),
+        ("host=h0", 2),
+        ("host=h2", 2),
+        // A title; and a key after the last record, which its three records have too.
+        ("quarterlyexport", 1),
+        ("lastkey", 4),
+        // The headers, each once.
+        ("host", 2),
+    ];
+    for (query, expected) in hunts {
+        assert_eq!(cluster.client(0).search(query).await.unwrap().lines.len(), expected, "{query}");
+    }
+    assert_eq!(cluster.run(&["alerts", "-ojsonl"]).await.unwrap().lines().count(), 2);
 }

@@ -42,12 +42,14 @@ pub(super) struct Item {
     pub is_open: bool,
     pub runs_rules: bool,
     pub past: Arc<Past>,
+    /// Those that the index has of a file that is read from its copy.
+    pub earlier_asides: Vec<Vec<u8>>,
 }
 
 impl Item {
     /// A new, finished file with no past.
     pub fn alone(file: Arc<FileRef>, source: Arc<Source>) -> Self {
-        let (also_in, past) = Default::default();
+        let (also_in, past, earlier_asides) = Default::default();
         Self {
             file,
             source,
@@ -57,6 +59,7 @@ impl Item {
             is_open: false,
             runs_rules: true,
             past,
+            earlier_asides,
         }
     }
 }

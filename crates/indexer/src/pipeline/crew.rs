@@ -194,8 +194,10 @@ impl Crew {
             text.add(bytes);
             offset.update(|offset| offset + bytes.len() as u64);
         };
-        let (settings, following) =
-            (&item.source.settings.read, Following { is_open: item.is_open, on_text });
+        let (settings, following) = (
+            &item.source.settings.read,
+            Following { is_open: item.is_open, on_text, earlier_asides: &item.earlier_asides },
+        );
         let read = contain(|| {
             follow_file(&mut input, item.file.clone(), settings, self.plan.options, following, &mut sink)
         });

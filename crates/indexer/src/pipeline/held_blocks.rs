@@ -70,6 +70,10 @@ impl HeldBlocks {
         self.found.values_mut().for_each(|blocks| blocks.retain(|it| it.info.first_record < FIRST_ASIDE));
     }
 
+    pub fn take_rows(&mut self, entry: &FileEntry) -> Vec<Candidate> {
+        self.found.remove(&entry.file.id).unwrap_or_default()
+    }
+
     /// In order. `None` if any are damaged, or past retention.
     pub fn take_whole(&mut self, entry: &FileEntry) -> Option<Vec<Candidate>> {
         let mut blocks = self.found.remove(&entry.file.id)?;

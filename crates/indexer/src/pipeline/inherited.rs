@@ -1,5 +1,6 @@
 //! Files that 0.1.0 or 0.2.0 indexed. Their entries have no digest and do not note copies, so their blocks are asked.
-//! So are those of a log that has no mark, and grows before its turn to be indexed again.
+//! So are those of a log that has no mark, and grows before its turn to be indexed again, and those of a file that any
+//! earlier reading copied, and that cannot be fetched.
 
 use std::sync::Arc;
 
@@ -12,11 +13,12 @@ use spoor_store::{ReadError, Reader, has_grown, object_path};
 
 use super::admit::{Admitted, trouble};
 use super::held_blocks::HeldBlocks;
-use super::index_copy::{IndexCopy, open};
+use super::index_copy::open;
 use super::lineage::is_unmarked;
 use super::marks::Marker;
 use super::origin::Origin;
 use super::rotation::earlier_keys;
+use super::whole_copy;
 use crate::node::{Node, Place};
 use crate::readable::can_be_read;
 use crate::task::{Outcome, Reason};
@@ -38,14 +40,18 @@ pub(super) async fn consult(
     let with_blocks = |(file, needs): (Admitted, bool)| {
         let entry = file.replaces.as_ref().filter(|_| needs);
         let copy = entry.filter(|it| !file.item.is_redone && held.may_have_copy(it)).map(|it| held.first(it));
-        (entry.and_then(|entry| held.take_whole(entry)), copy, file)
+        let blocks = entry
+            .and_then(|it| if file.item.is_redone { Some(held.take_rows(it)) } else { held.take_whole(it) });
+        (blocks, copy, file)
     };
     let consult_one = |(blocks, copy, mut file): (Option<Vec<_>>, Option<_>, Admitted)| async move {
         if let Some(first) = copy {
             file.kin.unmarked.is_only_in_index = !is_still_in_a_file(index, &file, first).await?;
         }
         match blocks {
-            Some(blocks) if file.item.is_redone => read_from_copy(&mut file, index, blocks),
+            Some(blocks) if file.item.is_redone => {
+                read_from_copy(&mut file, index, blocks).await.map_err(trouble)?
+            }
             Some(blocks) if has_been_added_to(&file) => {
                 note_old_part(node, index, &mut file, &blocks).await?
             }
@@ -94,8 +100,10 @@ async fn needs_its_blocks(node: &Node, admitted: &Admitted) -> Result<bool, Read
         return Ok(false);
     };
     let is_inherited = entry.facts.reading == Reading::default() && entry.is_listed();
+    let has_older_copy =
+        entry.facts.reading.version < Reading::VERSION && entry.facts.copied && is_unmarked(entry);
     Ok(match (leased.task.reason, node.reader(Place::of(&item.source))) {
-        (Reason::Reindex { .. }, Ok(logs)) if is_inherited => {
+        (Reason::Reindex { .. }, Ok(logs)) if is_inherited || (has_older_copy && entry.is_listed()) => {
             !can_be_read(&logs, &file.key, &file.version).await?
         }
         _ if file.version.same_content(&item.file.version) => false,
@@ -132,21 +140,15 @@ async fn is_still_in_a_file(
     tokio::task::spawn_blocking(look).await.map_err(trouble)
 }
 
-fn read_from_copy(file: &mut Admitted, index: &Reader, blocks: Vec<Candidate>) {
-    let Some(item) =
-        Arc::get_mut(&mut file.item).filter(|_| blocks.iter().all(|block| block.info.raw.is_empty()))
-    else {
-        return;
-    };
+async fn read_from_copy(file: &mut Admitted, index: &Reader, rows: Vec<Candidate>) -> Result<(), ReadError> {
+    let Some(entry) = &file.replaces else { return Ok(()) };
+    let whole = whole_copy::assemble(index, entry, rows).await?;
+    let Some(((copy, asides), item)) = whole.zip(Arc::get_mut(&mut file.item)) else { return Ok(()) };
     let mut source = Source::clone(&item.source);
     source.settings.read.copy = CopyPolicy::Always;
-    item.source = Arc::new(source);
-    file.origin = Origin::Copy(Arc::new(IndexCopy {
-        index: index.clone(),
-        preamble: preamble_of(&blocks[0].info),
-        skipped: 0,
-        blocks,
-    }));
+    (item.source, item.earlier_asides) = (Arc::new(source), asides);
+    file.origin = Origin::Copy(Arc::new(copy));
+    Ok(())
 }
 
 /// Whether every block's checksum holds in the version that is to be indexed.

@@ -473,6 +473,8 @@ fn indexed(
     let file = published(admitted, FileOutcome::Indexed { records, log_bytes, time, warning }, succession);
     // The bytes of a copy are not its file's.
     let is_itself = !matches!(admitted.origin, Origin::Copy(_));
+    let of_original =
+        admitted.replaces.as_ref().filter(|_| !is_itself && admitted.item.is_redone).map(|it| &it.facts);
     let within_text = |part: &ExpiredPart| ExpiredPart { bytes: part.bytes.min(mark.bytes), ..*part };
     let facts = FileFacts {
         expired: admitted.item.past.expired.iter().map(within_text).collect(),
@@ -480,8 +482,11 @@ fn indexed(
         records_without_fields: doubts.without_fields,
         records_read_in_part: doubts.read_in_part(&summary),
         unfinished: summary.is_unfinished && summary.unreadable.is_none(),
-        cut_short: summary.unreadable,
-        digest: result.digest.filter(|_| is_itself && !summary.is_unfinished),
+        cut_short: summary.unreadable.or(of_original.and_then(|it| it.cut_short.clone())),
+        digest: result
+            .digest
+            .filter(|_| is_itself && !summary.is_unfinished)
+            .or(of_original.and_then(|it| it.digest)),
         copied: !result.in_place,
         stream: stream.filter(|_| is_itself),
         ..file.facts

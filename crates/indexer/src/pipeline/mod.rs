@@ -36,6 +36,7 @@ mod trace;
 mod trial;
 mod uploaded_rotation;
 mod whereabouts;
+mod whole_copy;
 mod worker;
 
 pub(crate) use fetch::Fetcher;

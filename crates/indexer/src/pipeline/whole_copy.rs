@@ -1,0 +1,73 @@
+//! Puts a file's text together from the rows that an earlier release made of its copy.
+
+use bytes::Bytes;
+use spoor_catalog::{FileEntry, FileOutcome};
+use spoor_model::BlockInfo;
+use spoor_records::{Sections, is_asides, narrow, own_records, preamble_of, split_asides};
+use spoor_segment::Candidate;
+use spoor_store::{ReadError, Reader};
+
+use super::index_copy::{IndexCopy, open};
+
+/// They are held in memory while the file is read.
+const ASIDE_BYTES_MAX: u64 = 64 << 20;
+
+/// With its asides, some of which lie in no block of records. `None` unless all of the file is there.
+pub(super) async fn assemble(
+    index: &Reader,
+    entry: &FileEntry,
+    rows: Vec<Candidate>,
+) -> Result<Option<(IndexCopy, Vec<Vec<u8>>)>, ReadError> {
+    let (mut of_asides, rows): (Vec<_>, Vec<_>) = rows.into_iter().partition(|row| is_asides(&row.info));
+    // A row that has expired leaves its text in the others, and must not come back.
+    let held: Option<u64> = rows.iter().map(|row| own_records(&row.info)).sum();
+    let is_whole = matches!(entry.outcome, FileOutcome::Indexed { records, .. } if Some(records) == held)
+        && rows.iter().all(|row| row.info.raw.is_empty())
+        && of_asides.iter().map(|row| u64::from(row.info.bytes)).sum::<u64>() <= ASIDE_BYTES_MAX;
+    let Some(blocks) = without_overlaps(rows).filter(|blocks| is_whole && !blocks.is_empty()) else {
+        return Ok(None);
+    };
+    of_asides.sort_by_key(|row| row.info.first_record);
+    let mut asides = Vec::new();
+    for row in &of_asides {
+        let Some(text) = open(index, row, Bytes::new()).await? else { return Ok(None) };
+        asides.extend(split_asides(&text).map(<[u8]>::to_vec));
+    }
+    let mut preamble = preamble_of(&blocks[0].info);
+    if !preamble.is_empty() {
+        let Some(body) = open(index, &blocks[0], Bytes::new()).await? else { return Ok(None) };
+        let line_end = if body.contains(&b'\r') && !body.contains(&b'\n') { b'\r' } else { b'\n' };
+        preamble = as_written(preamble, &asides, line_end);
+        // Only 0.1.0 and 0.2.0 put the header's line end in the first block.
+        preamble.extend((!matches!(body[..], [b'\r' | b'\n', ..])).then_some(char::from(line_end)));
+    }
+    Ok(Some((IndexCopy { index: index.clone(), preamble, skipped: 0, blocks }, asides)))
+}
+
+/// Records with stray times have rows of their own, which share sections with the block's other rows.
+fn without_overlaps(mut rows: Vec<Candidate>) -> Option<Vec<Candidate>> {
+    let end = |info: &BlockInfo| info.first_record + u64::from(info.records);
+    rows.sort_by_key(|row| row.info.first_record);
+    let (mut blocks, mut next) = (Vec::new(), 1);
+    for mut row in rows {
+        if end(&row.info) <= next {
+            continue;
+        }
+        if row.info.first_record != next {
+            let last = Sections::MOST as u8 - 1;
+            let mut ends = (1..=last).filter_map(|first| narrow(&row.info, Sections::between(first, last)));
+            row.info = ends.find(|info| info.first_record == next)?;
+        }
+        next = end(&row.info);
+        blocks.push(row);
+    }
+    Some(blocks)
+}
+
+/// A table's first asides are its title and its row of names.
+fn as_written(names: String, asides: &[Vec<u8>], line_end: u8) -> String {
+    let letters = |text: &[u8]| Vec::from_iter(text.iter().copied().filter(u8::is_ascii_alphanumeric));
+    let wanted = letters(names.as_bytes());
+    let row = asides.iter().position(|aside| !wanted.is_empty() && letters(aside) == wanted);
+    row.and_then(|row| String::from_utf8(asides[..=row].join(&line_end)).ok()).unwrap_or(names)
+}
