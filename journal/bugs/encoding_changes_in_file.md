@@ -20,7 +20,7 @@ Gurmukhi and the lines of boxes.
 **Cost.** Reading copies the text twice more. A mixed log that an earlier release judged has another text now, so its lines may alert once more if it grows.
 
 **Left.** These are reported but not read: zstd after text, other code pages, text after a file's last gzip member, a change inside
-a line, appended big-endian UTF-16, gzip after UTF-16, and a member with over 32 MiB of text.
+a line, big-endian UTF-16 after UTF-8, gzip after UTF-16, and a member with over 32 MiB of text.
 
 **Test.** `records/tests/reading/appended.rs`, and `a_byte_that_is_no_utf8_is_also_read_as_windows_1252` in `own_fields.rs`.
 Open: `known_issue_encoding_changes_in_file` and `known_issue_encoding_changes_in_line`. No rule tells one code page from another, and a message that held a small zstd frame

@@ -1,6 +1,6 @@
 //! Turns lines of UTF-16 into UTF-8. A log may have lines of both, since Windows PowerShell's `>>` appends UTF-16 to any file.
 //!
-//! The encoding changes only by how a line starts, so nothing that a client puts further on in it has a say.
+//! The encoding changes only by how a line starts, or once no line ends any more, so a client's text in a line has no say.
 
 use encoding_rs::{UTF_16BE, UTF_16LE};
 use memchr::{memchr, memchr_iter, memrchr};
@@ -41,10 +41,24 @@ impl Order {
         let start = feed - feed % 2;
         (self.units(&bytes[start..]).next() == Some(b'\n'.into())).then_some(start + 2)
     }
+
+    /// Where a write broke off inside a character, in bytes whose lines end only if they are read one byte on.
+    fn stray_byte_in(self, bytes: &[u8]) -> Option<usize> {
+        let shifted = &bytes[1..];
+        let end = memchr_iter(b'\n', shifted).find_map(|feed| self.line_end(shifted, feed))?;
+        let is_ascii = |unit| isize::from(matches!(unit, 0x09..=0x7e));
+        // Each place is rated by how much more ASCII the part before it has as it stands than shifted.
+        let leads = self.units(bytes).zip(self.units(&shifted[..end - 2])).scan(0, |lead, (own, other)| {
+            *lead += is_ascii(own) - is_ascii(other);
+            Some(*lead)
+        });
+        let best = [0].into_iter().chain(leads).enumerate().min_by_key(|&(_, lead)| -lead);
+        best.map(|(units, _)| 2 * units)
+    }
 }
 
 pub(super) struct Utf16Lines {
-    /// That of the file's start.
+    /// That of the file's start, or of the last mark.
     order: Option<Order>,
     /// What came last was UTF-16.
     was_utf16: bool,
@@ -89,11 +103,20 @@ impl Recode for Utf16Lines {
         if is_at_start && Order::marked_in(bytes).is_some() {
             return Ok(Stretch::Recoded(2));
         }
+        if !self.is_in_line && Order::marked_in(bytes).is_some_and(|marked| marked != order) {
+            self.order = Order::marked_in(bytes);
+            return Ok(Stretch::Recoded(2));
+        }
         if order == Order::Little && !self.is_in_line && starts_with_utf8(bytes) {
             self.was_utf16 = false;
             return self.among_bytes(ahead, text);
         }
         let end = memchr_iter(b'\n', bytes).find_map(|feed| order.line_end(bytes, feed));
+        if let Some(stray) = end.is_none().then(|| order.stray_byte_in(bytes)).flatten() {
+            // With its stray byte, the part before ends in U+FFFD, and so is reported.
+            self.is_in_line = true;
+            return Ok(Stretch::Recoded(decode(&bytes[..=stray], order, text)));
+        }
         self.is_in_line = end.is_none();
         Ok(Stretch::Recoded(decode(&bytes[..end.unwrap_or(bytes.len())], order, text)))
     }
@@ -125,7 +148,12 @@ fn appended_line(bytes: &[u8]) -> Option<&[u8]> {
 fn starts_with_utf8(bytes: &[u8]) -> bool {
     const START_BYTES: usize = 16;
     let start = &bytes[..bytes.len().min(START_BYTES)];
-    let short_line = memchr(b'\n', start).map(|feed| &start[..=feed]).filter(|it| it.ends_with(b"\r\n"));
+    let mut lines = memchr_iter(b'\n', start).map(|feed| &start[..=feed]);
+    let is_before_utf16 = |line: &&[u8]| {
+        Order::Little.is_mostly_ascii(&bytes[line.len()..bytes.len().min(line.len() + START_BYTES)])
+    };
+    let short_line =
+        lines.clone().next().filter(|it| it.ends_with(b"\r\n")).or_else(|| lines.find(is_before_utf16));
     let start = short_line.unwrap_or(start);
     let is_text = start.iter().all(|&byte| byte >= b' ' || b"\t\r\n\x1b".contains(&byte))
         && !str::from_utf8(start).is_err_and(|error| error.error_len().is_some());

@@ -58,6 +58,7 @@ fn a_log_may_go_on_in_any_other_encoding() {
 #[test]
 #[ignore = "known issue: a change of encoding inside a line is reported but not read"]
 fn known_issue_encoding_changes_in_line() {
+    assert_eq!(read(broken_off_twice()).raws().len(), 9);
     for early in [EARLY.trim_end(), &EARLY.trim_end()[1..]] {
         let text = format!("{}{early}", EARLY.repeat(40));
         let whole = format!("{text}{LATE}{}", LATE.trim_end());
@@ -77,6 +78,49 @@ fn a_line_that_is_misjudged_costs_no_other() {
     ] {
         assert!(read(file).raws().ends_with(&[LATE.trim_end(); 2]));
     }
+}
+
+#[test]
+fn a_short_line_of_utf8_in_a_log_of_utf16_is_read() {
+    let (early, late) = (EARLY.repeat(5), LATE.repeat(45));
+    for short in ["ok\n", "1\n", "done!\n", "job finished\n", "ok\nok\n", "ok\n\n"] {
+        for mark in ["", "\u{feff}"] {
+            let file = [little(&format!("\u{feff}{early}")), short.into(), little(&format!("{mark}{late}"))];
+            assert_reads_as(&file.concat(), &format!("{early}{}\n{late}", short.trim_end()));
+        }
+    }
+}
+
+#[test]
+fn a_write_that_broke_off_inside_a_character_costs_no_later_line() {
+    for write in [little, big] {
+        for (cut, lines) in [(1, 2), (3, 45), (7, 45), (41, 3000)] {
+            let early = write(&format!("\u{feff}{}", EARLY.repeat(5)));
+            let outcome = read([&early[..early.len() - cut], &write(&LATE.repeat(lines))].concat());
+            let whole = outcome.raws().iter().filter(|raw| raw.ends_with(LATE.trim_end())).count();
+            assert_eq!((whole, outcome.summary.garbled_records), (lines, 1), "{cut}");
+        }
+    }
+}
+
+/// The second break puts the characters' bounds right again.
+fn broken_off_twice() -> Vec<u8> {
+    let cut = |lines| little(&EARLY.repeat(lines)).split_last_chunk::<7>().unwrap().0.to_vec();
+    [cut(5), cut(5), little(LATE)].concat()
+}
+
+#[test]
+fn lines_between_two_such_breaks_are_reported() {
+    assert_eq!(read(broken_off_twice()).summary.garbled_records, 1);
+}
+
+#[test]
+fn a_mark_changes_the_order_of_utf16_and_gzip_after_it_is_reported() {
+    let (early, late) = (format!("\u{feff}{EARLY}"), format!("\u{feff}{LATE}{LATE}"));
+    let text = format!("{EARLY}{LATE}{LATE}");
+    assert_reads_as(&[little(&early), big(&late)].concat(), &text);
+    assert_reads_as(&[big(&early), little(&late)].concat(), &text);
+    assert_ne!(read([little(&early), gzip(LATE.as_bytes())].concat()).summary.garbled_records, 0);
 }
 
 #[test]
