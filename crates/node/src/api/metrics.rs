@@ -162,7 +162,6 @@ impl Page {
         let _ = writeln!(self.0, "spoor_{name} {value}");
     }
 
-    /// Label values are names that the API has checked to be plain.
     fn family<'a>(
         &mut self,
         name: &str,
@@ -173,6 +172,7 @@ impl Page {
         self.describe(name, help);
         for (which, value) in series {
             let value = if value == f64::INFINITY { "+Inf".to_owned() } else { value.to_string() };
+            let which = which.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n");
             let _ = writeln!(self.0, "spoor_{name}{{{label}=\"{which}\"}} {value}");
         }
     }
@@ -180,5 +180,17 @@ impl Page {
     fn describe(&mut self, name: &str, help: &str) {
         let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
         let _ = writeln!(self.0, "# HELP spoor_{name} {help}\n# TYPE spoor_{name} {kind}");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_label_stays_text() {
+        let mut page = Page::default();
+        page.family("held", "Held", "rule", [("few \"a\" of CORP\\admin\n", 1.0)]);
+        assert_eq!(page.0.lines().last(), Some(r#"spoor_held{rule="few \"a\" of CORP\\admin\n"} 1"#));
     }
 }
