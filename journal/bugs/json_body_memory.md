@@ -8,5 +8,4 @@
 
 **Test.** `reading_stays_within_bounds` in `crates/query/tests/memory.rs`.
 
-**Also.** A request's own `indicators` and `sources` are refused at a million items, while they are parsed
-(`a_request_of_millions_of_items_is_refused_while_it_is_parsed`).
+**Also.** A request's own lists are [bounded](request_lists_memory.md).

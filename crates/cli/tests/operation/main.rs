@@ -3,6 +3,7 @@
 mod access;
 mod accounts;
 mod audit;
+mod bodies;
 mod credentials;
 mod in_use;
 mod lag;

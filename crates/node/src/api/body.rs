@@ -16,6 +16,7 @@ use serde::de::DeserializeOwned;
 use spoor_search::SearchError;
 use tokio::time::timeout;
 
+use super::values;
 use crate::access::Caller;
 use crate::error::ApiError;
 use crate::state::Node;
@@ -65,7 +66,8 @@ impl<T: DeserializeOwned> FromRequest<Arc<Node>> for Input<T> {
 
     async fn from_request(request: Request, node: &Arc<Node>) -> Result<Self, ApiError> {
         let Upload(body) = Upload::from_request(request, node).await?;
-        serde_json::from_slice(&body)
+        values::check_count(&body)
+            .and_then(|()| serde_json::from_slice(&body))
             .map(Self)
             .map_err(|error| ApiError::invalid(format!("cannot read the request: {error}")))
     }

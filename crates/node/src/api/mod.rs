@@ -15,6 +15,7 @@ mod sources;
 mod status;
 mod sweep;
 mod tokens;
+mod values;
 
 use std::sync::Arc;
 

@@ -1,7 +1,6 @@
 //! What callers send and get back. The JSON forms are the HTTP API's.
 
 mod event;
-mod items;
 mod request;
 
 pub use event::{

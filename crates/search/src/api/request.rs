@@ -8,7 +8,6 @@ use spoor_model::{SourceId, TimeRange, Timestamp, size_text};
 use spoor_query::{Expr, ParseError};
 
 use super::Cost;
-use super::items::{bounded, bounded_or_none};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -17,7 +16,6 @@ pub struct SearchRequest {
     pub from: Option<Timestamp>,
     pub to: Option<Timestamp>,
     /// Names. None means the default sources, and an empty list means no source.
-    #[serde(deserialize_with = "bounded_or_none")]
     pub sources: Option<Vec<String>>,
     /// Names, of which unknown ones are ignored. None means every source. One that starts with `_` must be named.
     /// They are all that the caller may see, so the answer tells nothing of any other.
@@ -47,13 +45,11 @@ pub struct SearchRequest {
 #[serde(default, deny_unknown_fields)]
 pub struct SweepRequest {
     /// Addresses, networks, domains, hashes or other words. Defanged ones are restored.
-    #[serde(deserialize_with = "bounded")]
     pub indicators: Vec<String>,
     /// In place of `indicators`, a list as it was pasted or saved.
     pub list: Option<String>,
     pub from: Option<Timestamp>,
     pub to: Option<Timestamp>,
-    #[serde(deserialize_with = "bounded_or_none")]
     pub sources: Option<Vec<String>>,
     /// As in a search.
     #[serde(skip)]

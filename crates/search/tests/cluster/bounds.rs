@@ -144,13 +144,3 @@ async fn a_sweep_holds_as_much_of_the_budget_as_its_urls_take() {
     // Each has its text and four spellings of its path, in the question and again in the job.
     assert!(searcher.metrics().memory_held_bytes > 9 * listed);
 }
-
-#[test]
-fn a_request_of_millions_of_items_is_refused_while_it_is_parsed() {
-    let request = |key: &str, items| format!(r#"{{"{key}":[{}"a"]}}"#, r#""a","#.repeat(items));
-    assert!(serde_json::from_str::<SweepRequest>(&request("indicators", 200_000)).is_ok());
-    assert!(serde_json::from_str::<SweepRequest>(&request("indicators", 1_000_000)).is_err());
-    assert!(serde_json::from_str::<SweepRequest>(&request("sources", 1_000_000)).is_err());
-    assert!(serde_json::from_str::<SearchRequest>(&request("sources", 1_000_000)).is_err());
-    assert!(serde_json::from_str::<SearchRequest>(r#"{"sources": null}"#).is_ok());
-}

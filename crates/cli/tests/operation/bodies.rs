@@ -1,0 +1,26 @@
+use serde_json::json;
+use spoor_lab::harness::Cluster;
+
+use crate::{add_log, request, setup};
+
+#[tokio::test]
+async fn a_request_of_millions_of_items_is_refused_before_it_is_parsed() {
+    let scratch = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(setup(scratch.path()), 1).await.unwrap();
+    add_log(&cluster, "web", "2026-03-01T00:00:00Z 10.1.2.3\n").await;
+    let (server, many) = (cluster.client(0).url(), json!(vec!["web"; 1_000_001]));
+    for (call, body) in [
+        ("POST /api/v1/search", json!({ "query": "x", "sources": many })),
+        ("POST /api/v1/sweep", json!({ "indicators": many })),
+        ("POST /api/v1/sweep", json!({ "indicators": ["10.1.2.3"], "sources": many })),
+        ("POST /api/v1/backtests", json!({ "text": "id: a\nquery: x", "sources": many })),
+        ("POST /api/v1/rules", json!({ "files": [], "replace": many })),
+        ("POST /api/v1/sources/web/dismissals", json!({ "files": many })),
+        ("PATCH /api/v1/sources/web", json!({ "exclude": vec![json!({ "a": [0] }); 400_000] })),
+    ] {
+        let (status, text) = request(server, None, call, body).await;
+        assert!(status == 400 && text.contains("at most 1000000 values"), "{call}: {status} {text:.200}");
+    }
+    let repeats = json!({ "indicators": vec!["10.1.2.3"; 200_000] });
+    assert_eq!(request(server, None, "POST /api/v1/sweep", repeats).await.0, 200);
+}
