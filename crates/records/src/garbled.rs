@@ -2,16 +2,17 @@
 
 use crate::nodes::Span;
 
+/// What UTF-16 has for one if it is read a byte off. It is no character.
+const SHIFTED_LINE_FEED: &str = "\u{a00}";
+
 pub(crate) fn count(bytes: &[u8], spans: &[Span], is_utf16: bool) -> u64 {
     let is_garbled = |text: &[u8]| match str::from_utf8(text) {
+        Ok(text) if memchr::memmem::find(text.as_bytes(), SHIFTED_LINE_FEED.as_bytes()).is_some() => true,
         // UTF-16 has a zero beside each letter of ASCII.
         Ok(text) if !is_utf16 => memchr::memchr_iter(0, text.as_bytes())
             .any(|at| matches!(text.as_bytes()[at..], [0, 1..=255, 0, 1..=255, 0, ..])),
         Ok(text) => {
-            text.contains(char::REPLACEMENT_CHARACTER)
-                || has_gzip_start(text)
-                || has_shifted_ascii(text)
-                || has_ascii_in_pairs(text)
+            text.contains(char::REPLACEMENT_CHARACTER) || has_gzip_start(text) || has_ascii_in_pairs(text)
         }
         Err(_) => true,
     };
@@ -21,14 +22,6 @@ pub(crate) fn count(bytes: &[u8], spans: &[Span], is_utf16: bool) -> u64 {
 /// Its first bytes, read as little-endian UTF-16.
 fn has_gzip_start(text: &str) -> bool {
     text.contains("\u{8b1f}\u{8}") || text.contains("\u{8b1f}\u{808}")
-}
-
-/// UTF-16 that is read one byte off has each letter in the wrong half of a character.
-fn has_shifted_ascii(text: &str) -> bool {
-    const RUN: usize = 8;
-    let is_shifted = |c: char| matches!(u32::from(c).to_le_bytes(), [0, b' '..=b'z', 0, 0]);
-    // Spaces and rules of boxes come in runs, but of one character.
-    text.split(|c| !is_shifted(c)).any(|run| run.len() >= 3 * RUN && run.chars().any(|c| !run.starts_with(c)))
 }
 
 /// ASCII that is read as UTF-16 gives a character for every two. Chinese has such characters, but no long runs of them.

@@ -331,7 +331,8 @@ fn frame_next(
 ) -> Result<Framed, ReadError> {
     let mut oversized = None;
     spans.clear();
-    let (mut progress, mut starts) = (Progress::default(), Vec::<SectionStart>::new());
+    let mut progress = Progress { may_grow: is_open, ..Progress::default() };
+    let mut starts = Vec::<SectionStart>::new();
     'cuts: for cut in content.next_cuts()? {
         // No section is left without a record.
         if starts.last().is_none_or(|last| last.records_before < spans.len()) {
@@ -352,7 +353,7 @@ fn frame_next(
             break;
         }
     }
-    progress.kept = progress.position;
+    progress.kept = progress.held_from.unwrap_or(progress.position);
     // Half a line could match what the whole one does not.
     let is_cut_off = |last: &Span| {
         let rest = &content.bytes()[last.start as usize..];

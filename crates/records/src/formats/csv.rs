@@ -59,12 +59,16 @@ impl Header {
     /// Whether `joined` is one row, none of whose later lines may be a row itself.
     #[cold]
     pub fn is_surely_one_row(&self, joined: &[u8], line_end: u8) -> bool {
+        self.is_as_wide_as(joined) && self.has_no_later_row(joined, line_end)
+    }
+
+    #[cold]
+    pub fn has_no_later_row(&self, joined: &[u8], line_end: u8) -> bool {
         let first_cell = |line| split_once(line, self.delimiter).map(|it| it.0).filter(|it| !it.is_empty());
         let start = first_cell(joined);
         let starts_alike = |line| first_cell(line).zip(start).is_some_and(|(a, b)| shape(a).eq(shape(b)));
         let later = Vec::from_iter(joined.split(|&byte| byte == line_end).skip(1));
-        self.is_as_wide_as(joined)
-            && !later.iter().copied().any(starts_alike)
+        !later.iter().copied().any(starts_alike)
             && !later.iter().rev().skip(1).any(|line| self.is_as_wide_as(line))
     }
 

@@ -52,6 +52,10 @@ pub(crate) struct Progress {
     pub ends_in_broken_list: bool,
     /// The bytes up to here decided how records are framed, so nothing may end before it.
     pub seen_to: usize,
+    /// The bytes at hand may be all there is only for now.
+    pub may_grow: bool,
+    /// Where a record starts that such bytes end in, after a line end. Its lines were not given out as records.
+    pub held_from: Option<usize>,
 }
 
 /// Text that is no record.
@@ -88,6 +92,8 @@ impl Default for Progress {
             asides: Vec::new(),
             ends_in_broken_list: false,
             seen_to: 0,
+            may_grow: false,
+            held_from: None,
         }
     }
 }
@@ -272,6 +278,14 @@ impl Framer {
             }
             let mut json = self.json;
             let Ok(step) = self.step(window, progress.position, &mut json) else { return false };
+            let may_be_cut =
+                |record: &Span| progress.may_grow && is_whole && record.start as usize >= progress.seen_to;
+            if let Some(record) = step.record.filter(may_be_cut)
+                && self.runs_past_end(window, progress.position, record)
+            {
+                (progress.held_from, progress.position) = (Some(record.start as usize), bytes.len());
+                return true;
+            }
             if let Some(layout) = step.layout {
                 if !spans.is_empty() && !layout.parses_like(&self.layout) {
                     break;
@@ -300,6 +314,23 @@ impl Framer {
             progress.plain_lines &= step.is_plain_line;
         }
         true
+    }
+
+    /// Whether `record` was cut to its line only because the bytes end before its bracket or its quote closes.
+    fn runs_past_end(&self, window: Window<'_>, position: usize, record: Span) -> bool {
+        let (rest, text) = (&window.bytes[record.start as usize..], record.of(window.bytes));
+        let is_unsettled =
+            || self.step(Window { is_whole: false, ..window }, position, &mut self.json.clone()).is_err();
+        match &self.layout {
+            Layout::Lines { .. } | Layout::Asides | Layout::WindowsXml | Layout::Counted => false,
+            // A stray quote may never close, and must not hold up the rows after it.
+            Layout::Columns(table) | Layout::Rows(table) => {
+                is_unsettled() && table.has_no_later_row(rest, self.line_end)
+            }
+            Layout::Json | Layout::Batch(_) | Layout::CloudWatch(_) | Layout::CloudWatchWithoutEnvelope => {
+                !json::is_closed(text) && is_unsettled()
+            }
+        }
     }
 
     pub fn is_in_list(&self) -> bool {

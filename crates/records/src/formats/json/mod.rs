@@ -23,7 +23,9 @@ pub(crate) use self::strings::Strings;
 /// Whether a file's JSON starts at this line.
 pub(super) fn starts_at(head: &Head<'_>, index: usize) -> bool {
     let Some(line) = head.lines.get(index) else { return false };
-    match head.bytes[line.start as usize..].trim_ascii_start() {
+    match head.bytes[line.start as usize..].trim_ascii() {
+        // The writer has got no further.
+        b"{" | b"[" => index == 0,
         [b'{', rest @ ..] => matches!(rest.trim_ascii_start().first(), Some(b'"' | b'}')),
         [b'[', rest @ ..] => match rest.trim_ascii_start() {
             [b'{', ..] => true,

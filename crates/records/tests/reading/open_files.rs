@@ -1,0 +1,93 @@
+//! A file that is still being written gives only records that it will go on having.
+
+use std::ops::ControlFlow;
+
+use serde_json::{Value, json};
+use spoor_model::{ReadSettings, TimeRange, Timestamp};
+use spoor_records::{Block, Following, ReadOptions, follow_file, is_asides, loose_file};
+
+use crate::harness::Reading;
+
+const KEY: &str = "a.csv";
+
+/// Its records, and whether any was left out.
+fn read_open(mut text: &[u8], block_bytes: usize) -> (Vec<String>, bool) {
+    let mut records = Vec::new();
+    let mut sink = |block: &Block<'_>| {
+        let own = block.records().filter(|_| !is_asides(&block.info(TimeRange::ALL)));
+        records.extend(own.map(|record| String::from_utf8_lossy(record.bytes).into_owned()));
+        ControlFlow::Continue(())
+    };
+    let (file, following) = (
+        loose_file(KEY, Timestamp::default()),
+        Following { is_open: true, on_text: &mut |_| {}, earlier_asides: &[] },
+    );
+    let options = ReadOptions { block_bytes };
+    let summary = follow_file(&mut text, file, &ReadSettings::default(), options, following, &mut sink);
+    (records, summary.unwrap().is_unfinished)
+}
+
+fn time(second: usize) -> String {
+    format!("2026-03-01T04:00:{second:02}Z")
+}
+
+fn events() -> Vec<Value> {
+    let event = |n| json!({ "cmd": "run", "ids": [1, { "n": n }], "ts": time(n), "user": { "name": "ann" } });
+    (0..6).map(event).collect()
+}
+
+#[track_caller]
+fn assert_no_cut_gives_half_a_record(text: &str, first_cut: usize) {
+    let whole = Reading { key: KEY, ..Reading::default() }.run(text.as_bytes()).unwrap();
+    let whole = whole.raws();
+    assert_eq!(whole.len(), 6);
+    for block_bytes in [40, 1 << 20] {
+        for cut in first_cut..text.len() {
+            let (records, _) = read_open(&text.as_bytes()[..cut], block_bytes);
+            assert!(
+                records == whole[..records.len().min(6)],
+                "{:?} {:?}",
+                records.last(),
+                &text[cut.saturating_sub(60)..cut]
+            );
+        }
+        let (records, is_unfinished) = read_open(text.as_bytes(), block_bytes);
+        assert!(records == whole && !is_unfinished);
+    }
+}
+
+#[test]
+fn half_an_indented_document_waits() {
+    assert_no_cut_gives_half_a_record(&String::from_iter(events().iter().map(|it| format!("{it:#}\n"))), 1);
+}
+
+#[test]
+fn half_an_element_of_an_indented_list_waits() {
+    assert_no_cut_gives_half_a_record(&format!("{:#}\n", json!(events())), 1);
+}
+
+#[test]
+fn half_an_element_of_a_page_waits() {
+    for page in [json!({ "Records": events() }), json!({ "items": events(), "meta": { "a": 1, "b": 2 } })] {
+        assert_no_cut_gives_half_a_record(&format!("{page:#}\n"), 1);
+        assert_no_cut_gives_half_a_record(&format!("{page}\n"), 1);
+    }
+}
+
+#[test]
+fn half_a_row_of_several_lines_waits() {
+    let rows =
+        String::from_iter((0..6).map(|n| format!("{},ann,\"run it\nthen this\nand more\"\n", time(n))));
+    let text = format!("ts,user,cmd\n{rows}");
+    assert_no_cut_gives_half_a_record(&text, text.find("run").unwrap());
+}
+
+#[test]
+fn a_stray_quote_or_a_broken_document_holds_up_no_later_record() {
+    let row = |n, cell| format!("{},ann,{cell}\n", time(n));
+    let table = format!("ts,user,cmd\n{}{}{}{}", row(0, "a"), row(1, "b"), row(2, "\"c"), row(3, "d"));
+    for text in [&table, "{\"a\":1}\n{\"a\":\n{\"a\":3}\n{\"a\":4}\n"] {
+        let (records, is_unfinished) = read_open(text.as_bytes(), 1 << 20);
+        assert_eq!((records.len(), is_unfinished), (4, false), "{text}");
+    }
+}
