@@ -11,3 +11,6 @@ line of that time, which did not alert.
 
 **Open.** If the first has left the source, the folder is just as it is after a correction (`known_issue_generation_of_one_second_leaves_its_source`).
 Taking each such file for a new one would double, and page for, all rows of a daily table with a date column whenever it is written anew.
+
+**Why no fix is possible.** That test and the correction at the end of the one above differ only in a link outside the source. Names, inodes, dates and texts in the source
+are alike, yet one must alert and the other must not. Holding each log open would show that link, but not after a restart, nor for a log that is deleted or compressed away.

@@ -434,6 +434,10 @@ fn note_misjudgement(admitted: &mut Admitted, FileResult { read, mark, findings,
     }
     let past = &admitted.item.past;
     admitted.kin.has_old_end = findings.has_old_end;
+    if read.is_ok() && admitted.descent().catches_up(findings.stated) {
+        admitted.kin.has_caught_up = true;
+        return true;
+    }
     if read.is_err() || !admitted.item.runs_rules {
         return false;
     }

@@ -34,6 +34,11 @@ pub(super) struct Kin {
     pub has_moved: bool,
     /// The latest files that had its key before that entry's. It may be a rewrite of one.
     pub displaced: Vec<FileEntry>,
+    /// If it continues a text of its key, the other files that stay under that name. A rewrite can be seen half done, so
+    /// they are compared with each version.
+    pub predecessors: Vec<FileEntry>,
+    /// Reading it has shown that it has grown into a rewrite of one of those.
+    pub has_caught_up: bool,
     /// A log that was truncated, of which it may be a copy that lacks the end.
     pub longer: Option<FileEntry>,
     /// Files without times that had its key, and whose text it says again. Its lines alert anew, and theirs would be
@@ -184,7 +189,17 @@ impl Descent<'_> {
         let displaced = displaced.filter(|entry| entry.facts.stream.as_ref().is_none_or(|it| !it.has_moved));
         let may_repeat = |entry: &&FileEntry| !self.is_local() || is_dated(entry) || is_unmarked(entry);
         let all = own.into_iter().chain(displaced).chain(&self.kin.longer);
-        all.filter(|_| self.kin.continues.is_none() && !self.kin.is_successor).filter(may_repeat)
+        let all = all.filter(|_| self.kin.continues.is_none() && !self.kin.is_successor);
+        all.chain(self.kin.predecessors.iter().filter(|_| self.kin.has_caught_up)).filter(may_repeat)
+    }
+
+    /// Whether its growth has only now shown it to be a rewrite. Times alone show that only when they first appear, or
+    /// one stray line could hide an earlier log.
+    pub fn catches_up(&self, times: TimeRange) -> bool {
+        let has_first_times = self.kin.continues.as_ref().is_some_and(|entry| !is_dated(entry));
+        !self.kin.has_caught_up
+            && (has_first_times || self.kin.has_old_end)
+            && self.kin.predecessors.iter().any(|entry| self.times_meet(entry, times))
     }
 
     /// Whether it starts in the instant in which an earlier file ended, so that equal lines there are different events.
@@ -227,7 +242,7 @@ impl Descent<'_> {
             review,
             historical_bytes: self.kin.historical_bytes,
             repeats: match stream {
-                Some(stream) if stream.is_rewrite => repeats,
+                Some(stream) if stream.is_rewrite || self.kin.has_caught_up => repeats,
                 _ if old_bytes.is_some() => Repeats::None,
                 // Without a mark, nothing but its matches shows that a text has grown or been rotated.
                 _ if is_rotated && !batches.is_empty() => Repeats::Any,
@@ -246,6 +261,7 @@ impl Descent<'_> {
             recorded: Default::default(),
             old_ends: self
                 .rewritten()
+                .chain(&self.kin.predecessors)
                 .flat_map(|entry| &entry.facts.stream)
                 .flat_map(|it| it.near_end.iter().copied().chain(it.ends.map(|ends| ends.last)))
                 .collect(),
@@ -376,10 +392,8 @@ impl Descent<'_> {
             near_end: if self.is_local() { text.near_end } else { Vec::new() },
             matched: matched.into_iter().collect(),
             alerted_as: alerted_as.into_iter().collect(),
-            is_rewrite: continued.map_or_else(
+            is_rewrite: continued.is_some_and(|it| it.is_rewrite)
                 || superseded.iter().any(|entry| !is_unmarked(entry) && !entry.alerts.is_empty()),
-                |it| it.is_rewrite,
-            ),
             has_moved: false,
             local: kin.local,
             logs: kin.logs.clone(),

@@ -75,6 +75,15 @@ impl Sample {
         }
     }
 
+    /// Those of these that were this very file, had no times, and whose text it has again.
+    pub fn says_again(&self, mut entries: Vec<FileEntry>) -> Result<Vec<FileEntry>, ReadError> {
+        let was_this_file = |it: &Stream| it.local.is_some() && it.local == self.local;
+        entries.retain(|entry| !is_dated(entry) && entry.facts.stream.as_ref().is_some_and(was_this_file));
+        let text = self.read(Marker::stopping_at(entries.iter().map(|entry| stream(entry).mark.bytes)))?;
+        entries.retain(|entry| text.has_passed(stream(entry).mark));
+        Ok(entries)
+    }
+
     /// How much of its text is the old log's, if it is that file or has taken its place.
     pub fn old_bytes(&self, log: &OldLog) -> Option<u64> {
         log.text_bytes_in(&self.file).filter(|_| log.is_file(&self.stat) || !log.is_in(&self.folder))

@@ -68,6 +68,18 @@ async fn latest_displaced(ledger: &Ledger, file: &Admitted) -> Result<Vec<FileEn
     Ok(displaced)
 }
 
+async fn predecessors(ledger: &Ledger, file: &Admitted) -> Result<Vec<FileEntry>, CatalogError> {
+    let FileRef { source, key, .. } = &*file.item.file;
+    let has_any = ledger.snapshot().source(*source).is_some_and(|it| it.totals.files_gone > 0);
+    let Some(continued) = file.kin.continues.as_ref().filter(|it| has_any && it.name() == key) else {
+        return Ok(Vec::new());
+    };
+    let mut entries = latest_displaced(ledger, file).await?;
+    let has_moved = |entry: &FileEntry| entry.facts.stream.as_ref().is_some_and(|it| it.has_moved);
+    entries.retain(|it| it.is_listed() && !has_moved(it) && it.stream_id() != continued.stream_id());
+    Ok(entries)
+}
+
 /// An object can only continue one that had its key. Another generation of its log may have raised its alerts.
 async fn trace_object(ledger: &Ledger, tools: &Tools, file: &mut Admitted) -> Result<(), Untraced> {
     if file.item.is_redone {
@@ -97,6 +109,7 @@ async fn trace_object(ledger: &Ledger, tools: &Tools, file: &mut Admitted) -> Re
         file.moves_from = Some(Elsewhere::under_another_key(&file.item.source.name, entry));
     }
     file.kin.continues = continues;
+    file.kin.predecessors = predecessors(ledger, file).await?;
     Ok(())
 }
 
@@ -126,6 +139,7 @@ async fn trace_local(
     if has_grown {
         let logs = own.iter().flat_map(|own| &own.facts.stream).flat_map(|it| it.logs.clone()).collect();
         file.kin = Kin { continues: own, logs, ..kin };
+        let sample = note_predecessors(ledger, sample, file).await?;
         return note_old_log(ledger, sample, &old_logs, false, file).await;
     }
     let mut candidates = sample.candidates(ledger, source, &kin.log, kin.is_old).await?;
@@ -134,6 +148,7 @@ async fn trace_local(
     let (sample, kin) =
         blocking(move || sample.trace(&mut kin, own.as_ref(), candidates).map(|()| (sample, kin))).await?;
     file.kin = kin;
+    let sample = note_predecessors(ledger, sample, file).await?;
     note_old_log(ledger, sample, &old_logs, is_inode_new, file).await?;
     if file.kin.continues.is_none() && file.kin.duplicate_of.is_none() {
         file.kin.displaced = latest_displaced(ledger, file).await?;
@@ -142,6 +157,17 @@ async fn trace_local(
     }
     file.kin.unmarked.has_no_heir = has_no_heir(file).await?;
     Ok(())
+}
+
+async fn note_predecessors(ledger: &Ledger, sample: Sample, file: &mut Admitted) -> Result<Sample, Untraced> {
+    file.kin.predecessors = predecessors(ledger, file).await?;
+    if file.kin.predecessors.is_empty() {
+        return Ok(sample);
+    }
+    let entries = file.kin.predecessors.clone();
+    let (repeated, sample) = blocking(move || Ok((sample.says_again(entries)?, sample))).await?;
+    file.kin.repeated = repeated;
+    Ok(sample)
 }
 
 async fn has_no_heir(Admitted { replaces, folder, item, .. }: &Admitted) -> Result<bool, Untraced> {

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, SystemTime};
 
+use futures::future::join_all;
 use futures::{FutureExt, TryStreamExt};
 use object_store::ObjectStoreExt;
 use spoor_alerts::RuleFile;
@@ -1221,4 +1222,63 @@ async fn a_file_that_is_read_in_another_zone_and_then_corrected_is_replaced() {
     cluster.node().indexer.update_source("logs", settings).await.unwrap();
     cluster.put("a.log", "2026-03-01 10:00:00 one\n2026-03-01 10:00:01 mended\n").await;
     assert_eq!(totals(&cluster).await.records, 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_is_copied_in_again_shows_each_line_once_whatever_is_seen_on_the_way() {
+    let copy_in = async |is_dated: bool, states: &[u32]| {
+        let site = Site::new().await;
+        let line = |n| if is_dated { dated(n, "evil") } else { format!("evil {n}\n") };
+        let mut before = 0;
+        for &lines in states {
+            if lines < before {
+                (before, _) = (0, fs::File::create(site.path("a.log")).unwrap());
+            }
+            site.append("a.log", String::from_iter((before..lines).map(line)));
+            site.cluster.settle().await;
+            before = lines;
+        }
+        assert_eq!(site.shown().await, (vec!["a.log".to_owned(); 11], 0), "{is_dated} {states:?}");
+        assert!(!is_dated || site.alerts().await.len() == 11, "{states:?}");
+    };
+    let sequences: [&[u32]; 4] =
+        [&[10, 0, 5, 11], &[10, 5, 0, 11], &[8, 0, 1, 5, 9, 0, 5, 11], &[10, 0, 3, 0, 2, 11]];
+    join_all(sequences.iter().flat_map(|states| [copy_in(false, states), copy_in(true, states)])).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_export_that_is_seen_before_its_old_rows_are_written_again_shows_and_alerts_each_once() {
+    let rows =
+        |minutes: &[usize]| String::from_iter(minutes.iter().map(|&it| table(it).replace("ts,msg\n", "")));
+    let record = |minute| format!("{{\"ts\":\"2026-03-01T10:0{minute}:00Z\",\"msg\":\"evil\"}}");
+    let list = |records: u32| Vec::from_iter((0..records).map(record)).join(",\n") + "\n]\n";
+    let header = || "ts,msg\n".to_owned();
+    let cases = [
+        (header() + &rows(&[1, 2]), header(), rows(&[1, 2, 3])),
+        (header() + &rows(&[1, 3]), header(), rows(&[0, 1, 3])),
+        (header() + &rows(&[2, 1]), header() + &rows(&[30]), rows(&[2, 1])),
+        ("[\n".to_owned() + &list(2), "[\n".into(), list(3)),
+    ];
+    let export = async |(old, start, rest): (String, String, String)| {
+        let site = Site::new().await;
+        for text in [&old, &start] {
+            fs::write(site.path("report"), text).unwrap();
+            site.cluster.settle().await;
+        }
+        site.append("report", &rest);
+        assert_eq!(site.alerts().await.len(), 3, "{start}{rest}");
+        site.assert_shown(&["report"; 3], 0).await;
+    };
+    join_all(cases.map(export)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stray_time_in_a_growing_log_does_not_hide_the_one_before_it() {
+    let site = Site::new().await;
+    for text in [dated(1, "one") + &dated(3, "two"), dated(30, "next")] {
+        fs::write(site.path("app.log"), text).unwrap();
+        site.cluster.settle().await;
+    }
+    site.append("app.log", dated(2, "late"));
+    site.assert_shown(&["app.log"; 2], 2).await;
 }
