@@ -89,7 +89,7 @@ impl Job {
         // Confirmed after the files were seen, so it has every rule that was saved before they landed.
         let ledger = self.node.catalog.confirmed_ledger().await.map_err(trouble)?;
         self.as_of = Some(ledger.snapshot().seq());
-        let rules = self.node.rules.for_snapshot(ledger.snapshot()).await.map_err(trouble)?;
+        let mut rules = self.node.rules.for_snapshot(ledger.snapshot()).await.map_err(trouble)?;
         for (position, admitted) in admit(&self.node, &ledger, files).await.into_iter().enumerate() {
             match admitted {
                 Ok(admitted) if admitted.replaces.as_ref().is_some_and(|entry| entry.is_displaced()) => {
@@ -99,6 +99,12 @@ impl Job {
                 Ok(admitted) => self.to_read.push(admitted),
                 Err(outcome) => self.outcomes[position] = Some(outcome),
             }
+        }
+        // A local log is read as it is by now, and its last lines may have landed after another rule was saved.
+        if self.to_read.iter().any(|it| it.folder.is_some() && it.item.file.version != it.leased.task.version)
+        {
+            let snapshot = self.node.catalog.confirmed().await.map_err(trouble)?;
+            rules = self.node.rules.for_snapshot(&snapshot).await.map_err(trouble)?;
         }
         for repeat in inherited::consult(&self.node, &ledger, &mut self.to_read).await? {
             self.retag(&repeat);

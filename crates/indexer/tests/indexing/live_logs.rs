@@ -3,9 +3,13 @@
 use std::fs;
 use std::io::Write;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
 
+use object_store::memory::InMemory;
 use spoor_alerts::RuleFile;
 use spoor_model::SourceSettings;
+use spoor_store::testing::{Broken, Faults, FaultyStore, Verb};
 
 use crate::cluster::{Cluster, eventually, gzip};
 
@@ -146,4 +150,31 @@ async fn in_a_log_that_grows_before_it_is_read_anew_only_added_lines_page() {
         logs.cluster.alerts().await,
         expected.map(|(file, record, is_old)| (file.into(), record, is_old))
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rule_judges_lines_that_are_added_while_a_job_waits_for_older_rules() {
+    let mut cluster = Cluster::empty(Arc::new(InMemory::new()));
+    let index = cluster.index.clone();
+    let workers_index = FaultyStore::new(index.clone(), 0, Faults::default());
+    cluster.index = Arc::new(workers_index.clone());
+    cluster.add_node(|_| {}).await;
+    cluster.index = index;
+    cluster.add_node(|config| config.threads = 0).await;
+    let logs = Logs { cluster, folder: tempfile::tempdir().unwrap() };
+    let (url, indexer) = (logs.folder.path().to_str().unwrap(), &logs.cluster.node().indexer);
+    indexer.add_source("logs", url, Default::default()).await.unwrap();
+    logs.cluster.settle().await;
+
+    let broken = Broken { verb: Verb::Get, keys: "blobs/", after: Duration::from_secs(3) };
+    workers_index.set_faults(Faults { broken: Some(broken), ..Faults::default() });
+    logs.cluster.add_rule("evil").await;
+    logs.append("app.log", b"evil\n");
+    eventually(async || indexer.status().await.files_pending() > 0).await;
+    // Nothing shows that the job has begun. If it has not, this tests less, and still passes.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    logs.cluster.add_rule("wicked").await;
+    logs.append("app.log", b"wicked\n");
+    workers_index.set_faults(Faults::default());
+    assert_eq!(logs.alerted().await, [1, 2]);
 }
