@@ -10,6 +10,6 @@ The loop that starts counting and delivery was not started again at all.
 
 **Not chosen.** Taking such a node off the member list. An input that makes one loop panic everywhere would then stop all the others too.
 
-**Left.** A node whose heartbeats panic cannot tell why, and passes for dead.
+**Also found.** In seeds 13200929 and 13204666 the heartbeats panicked, so the node's pins lapsed and nothing said why it had left. While that loop is down, another now reports both every few seconds.
 
 **Test.** `the_others_carry_on_while_a_loop_of_the_leader_keeps_panicking` in `simulation/tests/simulation.rs`.

@@ -9,12 +9,13 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use spoor_model::Seq;
 use spoor_net::NodeAddress;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::members::{Member, is_large};
 use super::node::{Contact, HEARTBEAT_INTERVAL, Node, Question};
 use super::roster::{MemberChanges, Report};
 
+pub const LOOP: &str = "heartbeats";
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 const TIME_LIMIT: Duration = Duration::from_secs(2);
 /// A node that reaches its relay but not the leader can commit nothing, and must leave the member list.
@@ -189,6 +190,23 @@ pub async fn run(node: Arc<Node>) {
             biased;
             () = node.beat_now.notified() => {}
             () = node.pause(epoch, pause - node.jitter(pause / 10)) => {}
+        }
+    }
+}
+
+/// While [`run`] is down after a panic, keeps the node's pins and tells why it takes no duties.
+pub async fn stand_in(node: Arc<Node>) {
+    loop {
+        let floor = node.replica.view().head.seq;
+        sleep(TIME_LIMIT).await;
+        let is_unheard = node.contact.borrow().is_none_or(|contact| contact.at.elapsed() >= TIME_LIMIT);
+        if is_unheard && node.own_declines().iter().any(|declined| declined.duty == LOOP) {
+            let mut heartbeat = node.heartbeat(floor);
+            heartbeat.reports.last_mut().expect("its own is the last").listed = false;
+            let epoch = heartbeat.epoch;
+            if let Some(reply) = node.ask_leader(heartbeat, TIME_LIMIT).await {
+                node.hear(reply, epoch, true);
+            }
         }
     }
 }

@@ -37,7 +37,8 @@ pub fn join(node: &Arc<Node>, services: &Services) {
     node.offer::<feed::Announcement>(services);
     feed::offer(node, services);
     node.run_loop("admission", admission::run);
-    node.run_loop("heartbeats", heartbeat::run);
+    node.run_loop(heartbeat::LOOP, heartbeat::run);
+    node.run_loop("standing in for heartbeats", heartbeat::stand_in);
     node.run_loop("watching the store", store_watch::run);
     node.run_loop("watching the history", store_watch::follow_displacement);
     node.run_loop("following the catalog", feed::follow);

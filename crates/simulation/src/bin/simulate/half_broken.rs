@@ -79,10 +79,8 @@ pub async fn check_others_carry_on(
     Ok(())
 }
 
-/// A node that sends no heartbeats can tell nobody why, and passes for dead.
 fn shows_panic(node: &Node, victim: &str, name: &str) -> bool {
     node.catalog.declined().iter().any(|it| it.node == victim && it.duty == name)
-        || node.catalog.members().iter().all(|member| member.address != victim)
 }
 
 async fn check_delivered(world: &World, node: &Node, files: &[FileName]) -> Result<()> {
