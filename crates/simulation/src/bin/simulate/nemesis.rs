@@ -85,6 +85,11 @@ fn strike(world: &Arc<World>, heads: &mut Heads) {
             for (from, to) in alive.iter().flat_map(|from| alive.iter().map(move |to| (from, to))) {
                 if world.one_in(3) {
                     world.network.cut(&from.address, &to.address);
+                    let leader = from.node.borrow().as_ref().and_then(|node| node.catalog.leader());
+                    if leader.as_ref() == Some(&to.address) && from.address != to.address {
+                        world.note("unheard", &from.address);
+                        world.outages.lock().silence(&from.address);
+                    }
                 }
             }
             "and the others lose links at random, one way"
