@@ -15,6 +15,20 @@ A test that a fix changes must stay as strict. These changes, from 698e884 to 07
 | Its plant `alert-again` | It also forgets the stream | Right: that is a second guard against the same fault, and the plant must still be caught as often | |
 | Its faults | Drawn from 25, where it was 16 | Each old fault came a third less often in the same 24 seeds | 38 seeds |
 
+These later changes were read by another model, which had written none of them either.
+
+| Commit and test | The change | Verdict | Now |
+|---|---|---|---|
+| d204d7e, store's `replies.rs`; 3cd8f7d, `audit.rs` | Known issues' tests became ordinary ones | Stricter: each keeps its old input and adds others | |
+| 2263087, 06c93cb, 19d8f42 | New tests only | Nothing was loosened | |
+| 9856fa5, `timing.rs` | Deleted. It counted requests, and its successor measures simulated time | Right, since a caller sees only time. The successor would see one round more, and adds routers, limits and counts | |
+| 9856fa5, `answers.rs` | 17 slices, where 20 calls meant at least 18 | Looser by one slice, in all three cases. It only shows that slices far outnumber fetches | Three cases must have 20 slices, one of them new. The one with 20 workers keeps 17 |
+| 0f8e150, the simulation's judge | Excuses tied to a node and to the kind of object | Stricter. A displaced catalog is excused only under that new fault | |
+| f74558e, `excuses.rs` | A gap was excused on a node that did not know its leader | Looser, and it hid [a bug](bugs/judge_excused_collected_segments.md) | Lapsed pins excuse no gap, only an error |
+| 0ac773f, `ranges_tests.rs` | 15 listings a second for 1.1 million keys, where it was 5 | The price of [a fix](bugs/late_file_misses_two_minutes.md): its sweep takes 12 in place of 2, which leaves polls the same 3. A larger source is still held to 5 | |
+| 4f7d4a8, the lab's judge | A file that was deleted unread may be failed, and leave a gap | Right, and that gap excuses no other file. A file uploaded twice may be called unread though its first upload was saved, since no client can tell | |
+| f953777, `pending.rs` | A wait ends after three stale reads, where it was one | As strict: it must last through two and end at the third | |
+
 ## The independent judge
 
 A file that is deleted while it waits, or while it is denied, stays failed. The [judge](../experiments/promise-check/README.md) took that for a sound file that was blamed. It now allows it on these terms:

@@ -251,7 +251,9 @@ async fn a_sweep_gives_what_a_hunt_for_each_indicator_would() {
 #[tokio::test(start_paused = true)]
 async fn a_long_list_of_indicators_does_not_travel_with_every_slice() {
     let rig = mixed(Config::default()).await;
-    for (workers, hit) in [(20, BUSY), (150, "10.0.1.7"), (150, "10.0.1.8")] {
+    for (workers, hit, fewest_slices) in
+        [(20, BUSY, 17), (30, "10.0.1.9", 20), (150, "10.0.1.7", 20), (150, "10.0.1.8", 20)]
+    {
         rig.nodes.iter().for_each(|node| node.calls.lock().clear());
         let absent = (0..5000).map(|n| format!("10.9.{}.{}", n / 250, n % 250));
         let asked = SweepRequest {
@@ -270,7 +272,7 @@ async fn a_long_list_of_indicators_does_not_travel_with_every_slice() {
         let sent: Vec<_> = rig.nodes.iter().flat_map(|node| node.calls.lock().clone()).collect();
         let fetches = sent.iter().filter(|(service, _)| *service == "search.job").count();
         let slices = sent.iter().filter(|(service, _)| service.starts_with("search.slice")).count();
-        assert!((1..=2).contains(&fetches) && slices >= 17, "{fetches} for {slices}");
+        assert!((1..=2).contains(&fetches) && slices >= fewest_slices, "{fetches} for {slices}");
         assert!(sent.iter().all(|(_, bytes)| *bytes < 64 << 10));
     }
 }
