@@ -113,7 +113,7 @@ impl Section {
                     recorded_at: at.recorded_at,
                     historical: at.label.historical,
                     raw,
-                    window,
+                    window: window.map(Window::shown),
                     counted_sources,
                     times_guessed,
                     delivery: BTreeMap::new(),

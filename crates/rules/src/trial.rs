@@ -28,7 +28,7 @@ pub struct Finding {
 
 impl From<CountedAlert> for Finding {
     fn from(CountedAlert { alert, window, .. }: CountedAlert) -> Self {
-        Self { alert, window: Some(window) }
+        Self { alert, window: Some(window.shown()) }
     }
 }
 

@@ -346,7 +346,7 @@ impl Correlator {
     /// Makes a finding of `inner` a match of the rule that reads it.
     fn pass_on(&mut self, rules: &RuleSet, inner: &Counting, key: &[String], finding: &Finding, feed: &Feed) {
         let read = |field: &str| Some(key[inner.group_by.iter().position(|name| name == field)?].clone());
-        let Some(tally) = feed.tally(read) else { return };
+        let Some(tally) = feed.tally_of_key(read, |field| read(field).unwrap_or_default()) else { return };
         let Finding { shown, sources, .. } = finding;
         let mut event = Event {
             source: sources.as_ref().filter(|all| all.len() == 1).and_then(|all| all.first().copied()),

@@ -1,4 +1,4 @@
-//! Thresholds: windows that end at each match, and alert as soon as they are met.
+//! Thresholds: windows that end at each match or start just after a refund, and alert as soon as they are met.
 
 use std::collections::{BTreeSet, HashMap};
 use std::ops::{ControlFlow, Range};
@@ -97,23 +97,37 @@ impl Slider<'_> {
         mut visit: impl FnMut(Met) -> ControlFlow<T>,
     ) -> ControlFlow<T> {
         let mut running = Running::new(self.rule);
-        let mut left = 0;
+        let (mut left, mut right, mut refund_has_left) = (0, 0, false);
         // The latest match that is each of these.
         let [mut fresh, mut live, mut guessed, mut of_kind, mut fresh_of_kind] = [None; 5];
         // Where each source was last seen, so that a window's sources cost no pass over it.
         let mut sources = HashMap::new();
-        for (end, event) in events.iter().enumerate() {
-            while events[left].time.plus(self.rule.span) < event.time {
-                running.remove(events[left]);
-                left += 1;
+        while left < events.len() {
+            let fits = |event: &&&Event| event.time <= events[left].time.plus(self.rule.span);
+            // The last instant of the window.
+            let mut reach = None;
+            if let Some(event) = events.get(right).filter(fits) {
+                let end = right;
+                right += 1;
+                running.add(event);
+                sources.insert(event.source, end);
+                fresh = event.is_fresh().then_some(end).or(fresh);
+                guessed = event.is_time_guessed.then_some(end).or(guessed);
+                live = (event.kind == Kind::Live).then_some(end).or(live);
+                of_kind = (event.kind == kind).then_some(end).or(of_kind);
+                fresh_of_kind = (event.is_fresh() && event.kind == kind).then_some(end).or(fresh_of_kind);
+            } else {
+                let gone = events[left];
+                running.remove(gone);
+                (left, refund_has_left) = (left + 1, refund_has_left || gone.is_refund(self.rule));
+                // Only without a refund can fewer matches meet what more did not.
+                let is_last_of_its_instant = left == right || events[left].time > gone.time;
+                if !is_last_of_its_instant || !std::mem::take(&mut refund_has_left) || left == right {
+                    continue;
+                }
+                reach = Some(gone.time.plus(self.rule.span));
             }
-            running.add(event);
-            sources.insert(event.source, end);
-            fresh = event.is_fresh().then_some(end).or(fresh);
-            guessed = event.is_time_guessed.then_some(end).or(guessed);
-            live = (event.kind == Kind::Live).then_some(end).or(live);
-            of_kind = (event.kind == kind).then_some(end).or(of_kind);
-            fresh_of_kind = (event.is_fresh() && event.kind == kind).then_some(end).or(fresh_of_kind);
+            let (end, event) = (right - 1, events[right - 1]);
             // A sequence is live by its own steps, and any other window by any of its matches.
             let is_live = live >= Some(left) && self.rule.measure != Measure::InputsInOrder;
             let has_more_refunds =
@@ -124,7 +138,7 @@ impl Slider<'_> {
             let Some((value, first)) = running.value(events[left].time, kind) else { continue };
             let within = |at: &usize| events[*at].time >= first;
             let Some(shown) = fresh_of_kind.filter(within).or(of_kind.filter(within)) else { continue };
-            if self.rule.holds(&value) && !self.unknown.meets(first, event.time) {
+            if self.rule.holds(&value) && !self.unknown.meets(first, reach.unwrap_or(event.time)) {
                 let sources =
                     sources.iter().filter(|(_, at)| within(at)).map(|(source, _)| *source).collect();
                 let times_guessed = guessed.filter(within).is_some();

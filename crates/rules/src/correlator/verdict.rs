@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use spoor_model::{Alert, AlertId, RuleInfo, SourceId, TimeRange, Timestamp};
 
 use super::event::LinePlace;
+use crate::counting::EMPTY_VALUE;
 use crate::id::window_id;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -28,6 +29,14 @@ pub struct Window {
     /// The count, or whatever else the rule measures.
     pub value: f64,
     pub time: TimeRange,
+}
+
+impl Window {
+    /// As it is stored, it tells an empty field from a missing one. Both are shown as empty.
+    pub fn shown(mut self) -> Self {
+        self.group.iter_mut().filter(|(_, value)| value == EMPTY_VALUE).for_each(|(_, value)| value.clear());
+        self
+    }
 }
 
 /// The line of a match.

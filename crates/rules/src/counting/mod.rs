@@ -17,6 +17,9 @@ pub(crate) const MAX_INPUTS: usize = 1000;
 const LONGEST_VALUE: usize = KEPT_OF_VALUE + 20;
 const KEPT_OF_VALUE: usize = 512;
 
+/// In a group's key, for the empty text, which there stands for a missing field.
+pub(crate) const EMPTY_VALUE: &str = "\u{fffd}empty";
+
 /// What a counting rule asks, as written.
 #[derive(Debug)]
 pub struct Counting {
@@ -190,8 +193,18 @@ pub struct Feed {
 }
 
 impl Feed {
-    /// None when the match lacks what is measured. A missing `group-by` field groups as the empty text.
-    pub fn tally(&self, mut read: impl FnMut(&str) -> Option<String>) -> Option<Tally> {
+    /// None when the match lacks what is measured.
+    pub fn tally(&self, read: impl Fn(&str) -> Option<String>) -> Option<Tally> {
+        let part_of_key = |text: String| if text.is_empty() { EMPTY_VALUE.to_owned() } else { shorten(text) };
+        self.tally_of_key(&read, |field| read(field).map(part_of_key).unwrap_or_default())
+    }
+
+    /// `key` gives a `group-by` field as a group's key has it.
+    pub fn tally_of_key(
+        &self,
+        read: impl Fn(&str) -> Option<String>,
+        key: impl Fn(&str) -> String,
+    ) -> Option<Tally> {
         let mut digits = None;
         let value = match self.measure {
             Measure::Count => 0,
@@ -212,7 +225,7 @@ impl Feed {
                 float.to_bits()
             }
         };
-        let group = self.group_by.iter().map(|field| shorten(read(field).unwrap_or_default()));
+        let group = self.group_by.iter().map(|field| key(field));
         let group = group.chain(digits).collect();
         Some(Tally { rule: self.rule.clone(), shape: self.shape, input: self.input, group, value })
     }

@@ -316,6 +316,17 @@ fn a_repeat_that_arrived_late_is_remembered_from_then_on() {
 }
 
 #[test]
+fn a_sum_is_met_once_a_refund_has_slid_out() {
+    let set = correlation("type: value_sum, rules: [a], condition: {field: v, gte: 100}");
+    let pays = |all: &[(i64, &'static str)]| Vec::from_iter(all.iter().map(|&(at, v)| (at, "a", "x", v)));
+    let start = [(0, "-50"), (0, "1"), (100, "60"), (200, "60")];
+    assert_windows(&set, &pays(&start), &[("x", 120.0)]);
+    for (second, expected) in [(300, &[][..]), (301, &[("x", 120.0)])] {
+        assert_windows(&set, &pays(&[&start[..], &[(second, "-50")]].concat()), expected);
+    }
+}
+
+#[test]
 fn a_new_threshold_keeps_the_count_and_a_new_grouping_does_not() {
     for (changed, expected) in [("{gte: 4}", 1), ("{gte: 4}, aliases: {user: {a: kind}}", 0)] {
         let mut live = Live::new(correlation(THREE));

@@ -178,6 +178,21 @@ async fn a_late_match_of_a_window_that_is_forgotten_is_not_taken_to_be_alone() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_missing_field_and_an_empty_one_are_two_groups() {
+    let inner = "---\nid: each\ncorrelation: {type: event_count, rules: [a], group-by: [user], timespan: 1s, condition: {gte: 1}}";
+    for rules in [count(">= 2"), correlation("type: event_count, rules: [each], condition: {gte: 2}") + inner]
+    {
+        let mut rig = Rig::new(&rules).await;
+        let both = |second| a("", [second]) + &a("", [second + 5]).replace(r#""user":"","#, "");
+        for (second, expected) in [(0, &[][..]), (10, &[" 2"; 2]), (20, &[" 2"; 2]), (30, &[" 2"; 2])] {
+            rig.land(&both(second)).await;
+            assert_eq!(rig.so_far().await, expected, "{rules}");
+            rig.lose_windows().await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_line_that_two_inputs_match_counts_once() {
     let mut rig = Rig::new(&correlation("type: event_count, rules: [a, b], condition: {gte: 3}")).await;
     let both = |user| line(0, user, r#""a":true,"b":true"#);

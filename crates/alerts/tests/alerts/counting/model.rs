@@ -31,7 +31,7 @@ struct Row {
 
 #[derive(Clone, Copy, PartialEq)]
 enum Windows {
-    /// One ends at each row.
+    /// One ends at each row, and one starts just after it.
     Slide,
     /// Each opens at the first row after the one before.
     Wait,
@@ -146,6 +146,9 @@ fn due(rows: &[Row], windows: Windows, holds: Holds) -> Vec<(i64, bool)> {
     for row in rows {
         if windows != Windows::Wait {
             all.push(between(rows, row.time - SPAN, row.time));
+            if windows == Windows::Slide && !holds(&between(rows, row.time, row.time + SPAN)) {
+                all.push(between(rows, row.time + 1, row.time + SPAN));
+            }
         } else if all.last().is_none_or(|window| row.time > window[0].time + SPAN) {
             all.push(between(rows, row.time, row.time + SPAN));
         }
