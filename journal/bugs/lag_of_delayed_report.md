@@ -9,6 +9,6 @@ That overstates them by one round trip, and compares no clocks. Ignoring a repor
 
 **Test.** `a_report_that_was_long_under_way_does_not_lower_the_lag` in `indexer/tests/indexing/half_broken.rs`.
 
-**Left.** After a restart, a waiting file that was uploaded again counts from its last upload. Nothing that is stored says when the first was.
-`known_issue_lag_of_file_uploaded_again` shows it. No fix was tried. Committing the age of a source's oldest waiting file would mend it,
-unless both uploads come while every node is down.
+**Later.** After a restart, a waiting file that was uploaded again counted from its last upload. Its age is now in the [note of waiting files](../waiting-files.md).
+`a_waiting_file_that_was_uploaded_again_keeps_its_age_through_a_restart_of_every_node` shows it. If both uploads come while every node is down,
+the store shows only the second, and nothing can know of the first.

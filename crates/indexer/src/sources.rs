@@ -8,7 +8,7 @@ use spoor_model::{Source, SourceSettings};
 use spoor_store::Location;
 use tokio::time::{Instant, timeout};
 
-use crate::discovery::{Lister, baseline_register, note_baseline};
+use crate::discovery::{Lister, baseline_register, note_baseline, waiting_register};
 use crate::node::Place;
 use crate::pipeline::OldLogs;
 use crate::placement::{check_is_apart, check_is_folder, check_settings};
@@ -140,7 +140,9 @@ impl Indexer {
         let delete =
             |name: String| snapshot.register(&name).map(|it| RegisterUpdate::delete(name, it.version));
         let names = [baseline_register(name), OldLogs::register_name(name)];
-        let registers = Vec::from_iter(names.into_iter().filter_map(delete));
+        let (latest, note) = (catalog.latest(), waiting_register(source.id));
+        let note = latest.register(&note).map(|it| RegisterUpdate::delete(&note, it.version));
+        let registers = Vec::from_iter(names.into_iter().filter_map(delete).chain(note));
         if !registers.is_empty() {
             // If they are left behind, they only take a little room.
             let _ = catalog.commit(Command::Transact { registers, alerts: Vec::new() }).await;

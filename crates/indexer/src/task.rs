@@ -23,7 +23,7 @@ pub(crate) struct Task {
     pub overwrites: bool,
     /// This entry calls it a duplicate, but its original has changed since.
     pub rechecks: Option<FileId>,
-    /// How a new local file began when it was found. Should it vanish, this shows whether another has its lines.
+    /// How a local file began when it was found. Should it vanish, this shows whether another has its lines.
     pub start: Option<Mark>,
 }
 

@@ -12,23 +12,27 @@ use std::time::Duration;
 use bytes::Bytes;
 use object_store::ObjectStoreExt;
 use serde::{Deserialize, Serialize};
-use spoor_catalog::{Command, RegisterChange, RegisterUpdate, Snapshot};
+use spoor_catalog::{Command, CommitError, RegisterChange, RegisterUpdate, Snapshot};
 use spoor_model::{ObjectId, ObjectKind, Source, Timestamp};
 use spoor_store::{Location, ReadError, Reader, object_path, put_immutable};
 use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::directory::Folders;
+use super::drafts::may_be_log;
 use super::lister::Lister;
 use super::page::ListedFile;
+use super::stalls::Stalls;
 use crate::Error;
 use crate::node::{Node, Place};
-use crate::pipeline::OldLogs;
+use crate::pipeline::{OldLogs, has_drafts_name};
 use crate::task::Reason;
 
 const FINGERPRINTS_MAX: usize = 1_000_000;
 /// Only names are read, which is far quicker than a listing.
 const FOLDER_SEARCH_LIMIT: Duration = Duration::from_secs(15);
+/// Few more fit into the register beside the others.
+const SKIPPED_LOGS_MAX: usize = 100;
 const CLOCK_STEP: Duration = Duration::from_secs(1);
 /// S3 refuses requests from a machine whose clock is further off than this.
 const SIGNATURE_SKEW_MAX: Duration = Duration::from_secs(15 * 60);
@@ -134,7 +138,7 @@ pub(crate) async fn note_baseline(
     place @ Place { url, .. }: Place<'_>,
 ) -> Result<Command, Error> {
     let lister = Lister::new(node, place, &[]).map_err(Error::Invalid)?;
-    let mut newest = BTreeSet::new();
+    let mut newest = Newest::default();
     let (stored, blobs) = match list_all(&lister, node.config.baseline_listing_limit, &mut newest)
         .await
         .map_err(|cause| Error::cannot_list(url, &cause))?
@@ -163,22 +167,55 @@ pub(crate) async fn note_baseline(
     Ok(Command::Transact { registers: old_logs.into_iter().chain([baseline]).collect(), alerts: Vec::new() })
 }
 
-/// Keys, by when their files were written, each with its fingerprint under any name.
-type Newest = BTreeSet<(Timestamp, String, Option<u64>)>;
+/// An earlier release added the source, and skipped every log with a draft's name. What those have by now is history,
+/// like anything else that only a new release finds.
+pub(super) async fn note_skipped_logs(
+    node: &Node,
+    source: &Source,
+    lister: &Lister,
+    stalls: &Stalls,
+) -> Result<(), String> {
+    let snapshot = node.catalog.latest();
+    let is_noted = snapshot.register(&OldLogs::register_name(&source.name)).is_some();
+    if is_noted || source.is_internal() || source.url.starts_with("s3:") {
+        return Ok(());
+    }
+    let mut found = Newest::default();
+    list_all(lister, node.config.baseline_listing_limit, &mut found).await?;
+    found.files.retain(|(_, key, _)| has_drafts_name(key));
+    let noted = note_old_logs(&snapshot, &source.name, &source.url, found).await;
+    let registers = Vec::from_iter(noted.map_err(|error| error.to_string())?);
+    match stalls.watch(node.catalog.commit(Command::Transact { registers, alerts: Vec::new() })).await {
+        Ok(_) | Err(CommitError::Refused(_)) => Ok(()),
+        Err(error) => Err(error.to_string()),
+    }
+}
 
+#[derive(Default)]
+struct Newest {
+    /// Keys, by when their files were written, each with its fingerprint under any name.
+    files: BTreeSet<(Timestamp, String, Option<u64>)>,
+    /// Some may be logs that have not lasted long enough to show it.
+    skipped: Vec<String>,
+}
+
+/// Every directory gets the register, which shows that it has been done.
 async fn note_old_logs(
     snapshot: &Snapshot,
     name: &str,
     url: &str,
-    newest: Newest,
+    Newest { files, skipped }: Newest,
 ) -> Result<Option<RegisterUpdate>, Error> {
     let Ok(Location::Directory(root)) = Location::parse(url) else { return Ok(None) };
-    let note = move || OldLogs::note(&root, newest.into_iter().map(|(_, key, _)| key));
+    let note = move || {
+        let skipped = skipped.into_iter().filter(|key| may_be_log(&root.join(key))).take(SKIPPED_LOGS_MAX);
+        OldLogs::note(&root, files.into_iter().map(|(_, key, _)| key).chain(skipped))
+    };
     let logs = tokio::task::spawn_blocking(note).await.map_err(Error::unavailable)?;
     let (name, value) =
         (OldLogs::register_name(name), postcard::to_stdvec(&logs).map_err(Error::unavailable)?);
     let expected = snapshot.register(&name).map(|register| register.version);
-    Ok((expected.is_some() || !logs.is_empty()).then(|| RegisterUpdate::set(name, expected, value)))
+    Ok(Some(RegisterUpdate::set(name, expected, value)))
 }
 
 /// `None` if the source is too large.
@@ -194,11 +231,12 @@ async fn list_all(lister: &Lister, limit: Duration, newest: &mut Newest) -> Resu
         fingerprints.extend(page.files.iter().map(ListedFile::fingerprint));
         for file in page.files {
             let print = file.fingerprint_under_any_name();
-            newest.insert((file.version.modified, file.key, print));
-            if newest.len() > OldLogs::MOST {
-                older.extend(newest.pop_first().and_then(|(.., print)| print));
+            newest.files.insert((file.version.modified, file.key, print));
+            if newest.files.len() > OldLogs::MOST {
+                older.extend(newest.files.pop_first().and_then(|(.., print)| print));
             }
         }
+        newest.skipped.extend(page.skipped.into_iter().filter(|key| has_drafts_name(key)));
         next = page.rest_after;
     }
     fingerprints.append(&mut older);

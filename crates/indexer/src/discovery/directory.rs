@@ -13,7 +13,7 @@ use spoor_store::{directory_e_tag, is_draft, object_path};
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::drafts::is_log_all_the_same;
+use super::drafts::Drafts;
 use super::page::{ListedFile, Page};
 
 /// Whether a listing finds the file or folder at this path, which has no link in it, under its own name, or it is the index's.
@@ -34,6 +34,7 @@ pub(super) struct Walker {
     root: PathBuf,
     index_area: Option<String>,
     is_listed: IsListed,
+    drafts: Drafts,
     /// Folders that span several pages, so that one round of listings reads each only once.
     large_folders: Mutex<HashMap<PathBuf, Remembered>>,
 }
@@ -52,13 +53,23 @@ struct Walk<'a> {
 
 impl Walker {
     pub fn new(root: PathBuf, index_area: Option<String>, is_listed: IsListed) -> Self {
-        Self { root, index_area, is_listed, large_folders: Mutex::default() }
+        Self {
+            drafts: Drafts::new(root.clone()),
+            root,
+            index_area,
+            is_listed,
+            large_folders: Mutex::default(),
+        }
     }
 
     /// Whether a listing passes over the key for its name.
     pub fn skips(&self, key: &str) -> bool {
         let (folders, name) = key.rsplit_once('/').unwrap_or(("", key));
-        folders.split('/').any(is_draft) || is_skipped(&self.root.join(folders), name)
+        folders.split('/').any(is_draft) || self.is_skipped(key, name)
+    }
+
+    fn is_skipped(&self, key: &str, name: &str) -> bool {
+        is_draft(name.trim_end_matches('/')) && !self.drafts.is_log(key)
     }
 
     /// Whether the key leads through a link to what is indexed anyway.
@@ -142,7 +153,7 @@ impl Walker {
             let moved = link.and_then(Result::ok).map_or(moved, |link| moved.max(changed(&link)));
             let visited = if Some(&key) == self.index_area.as_ref() {
                 Ok(())
-            } else if is_skipped(&folder, name) || (is_linked && self.is_alias(&key)) {
+            } else if self.is_skipped(&key, name) || (is_linked && self.is_alias(&key)) {
                 walk.skip(&key);
                 Ok(())
             } else if names.unusable.contains(name) {
@@ -229,11 +240,6 @@ impl Folders {
         self.unknown_from.as_deref().is_none_or(|unknown| prefix < unknown)
             && !fs::metadata(root.join(prefix)).is_ok_and(is_known)
     }
-}
-
-fn is_skipped(folder: &Path, name: &str) -> bool {
-    let name = name.trim_end_matches('/');
-    is_draft(name) && !is_log_all_the_same(&folder.join(name))
 }
 
 /// Baselines store these, so it must not change.

@@ -17,6 +17,7 @@ use super::remote::{Answer, Order, duty};
 use super::session::{self, SessionEvent};
 use super::sqs::{self, QueueHealth};
 use super::stalls::Stalls;
+use super::waiting::WaitingNote;
 use crate::age::{Age, UNKNOWN};
 use crate::node::{Node, Place, RETRY_PAUSE};
 use crate::protocol::{Ages, Health};
@@ -34,10 +35,16 @@ const REQUEST_STALLED: &str = "a request to the index or for a file gets no repl
 type Reply = oneshot::Sender<Answer>;
 
 enum Event {
-    Opened(Result<Reconciler, String>),
-    Scanned(Scan, Result<Scanned, String>),
-    Inspected { keys: Vec<String>, missing: Result<Missing, String>, asker: Option<(Reply, bool)> },
+    /// With the files that waited under an earlier discoverer.
+    Opened(Result<(Arc<Reconciler>, Vec<Task>), String>),
+    Scanned(Scan, Result<Box<Scanned>, String>),
+    Inspected {
+        keys: Vec<String>,
+        missing: Result<Missing, String>,
+        asker: Option<(Reply, bool)>,
+    },
     RecordedLost(Vec<Lost>),
+    NotedWaiting,
 }
 
 /// Somebody who waits for files to be committed.
@@ -55,6 +62,8 @@ struct Discoverer {
     listing: Option<(Arc<Reconciler>, Ranges)>,
     arrivals: Arrivals,
     pending: Pending,
+    /// `None` until the last one has been inherited, and for an internal source.
+    note: Option<WaitingNote>,
     allowance: u64,
     work: JoinSet<Event>,
     waiters: Vec<Waiter>,
@@ -143,6 +152,7 @@ impl Discoverer {
             listing: None,
             arrivals: Arrivals::new(Instant::now()),
             pending: Pending::default(),
+            note: None,
             work: JoinSet::new(),
             waiters: Vec::new(),
             early_orders: Vec::new(),
@@ -162,7 +172,11 @@ impl Discoverer {
         let has_failed_for = self.failing.as_ref().map_or(Duration::ZERO, |(_, since)| since.elapsed());
         self.work.spawn(async move {
             sleep(pause).await;
-            Event::Opened(Reconciler::new(node, source, stalls, has_failed_for).await)
+            let opened = async {
+                let reconciler = Reconciler::new(node, source, stalls, has_failed_for).await?;
+                reconciler.inherited().await.map(|inherited| (Arc::new(reconciler), inherited))
+            };
+            Event::Opened(opened.await)
         });
     }
 
@@ -181,7 +195,20 @@ impl Discoverer {
             ranges.plan(pace, self.pending.room(self.allowance), now);
         }
         self.early_orders.retain(|(_, reply)| !reply.is_closed());
+        self.note_waiting(now);
         self.report_due = true;
+    }
+
+    fn note_waiting(&mut self, now: Instant) {
+        let Some(note) = &mut self.note else { return };
+        let (node, store_time) = (self.node.clone(), self.node.time_at(Place::of(&self.source)).from);
+        let source = (&*node.catalog.latest(), self.source.id);
+        if let Some(renewal) = note.renewal(&self.pending, source, store_time, now) {
+            self.work.spawn(async move {
+                let _ = node.catalog.commit(renewal).await;
+                Event::NotedWaiting
+            });
+        }
     }
 
     fn on_session(&mut self, event: SessionEvent, now: Instant) {
@@ -277,7 +304,7 @@ impl Discoverer {
         while let Some(scan) = ranges.next_scan() {
             let reconciler = reconciler.clone();
             self.work.spawn(async move {
-                let scanned = reconciler.scan(&scan).await;
+                let scanned = reconciler.scan(&scan).await.map(Box::new);
                 Event::Scanned(scan, scanned)
             });
         }
@@ -286,9 +313,15 @@ impl Discoverer {
     fn on_event(&mut self, event: Event, now: Instant) {
         self.report_due = true;
         match event {
-            Event::Opened(Ok(reconciler)) => {
+            Event::Opened(Ok((reconciler, inherited))) => {
+                let store_time = self.node.time_at(Place::of(&self.source)).to;
+                for task in inherited {
+                    let age = age_by_dates(&task, self.source.added_at, store_time);
+                    self.pending.inherit(task, age, now);
+                }
+                self.note = (!self.source.is_internal()).then(|| WaitingNote::new(now));
                 let ranges = Ranges::new(reconciler.page_files(), now);
-                self.listing = Some((Arc::new(reconciler), ranges));
+                self.listing = Some((reconciler, ranges));
                 // Those that an earlier discoverer offered, and were found stale before they could be looked at.
                 let stale = Vec::from_iter(self.pending.keys().iter().map(ToString::to_string));
                 if !stale.is_empty() {
@@ -302,7 +335,7 @@ impl Discoverer {
                 self.fail(cause, now);
                 self.open(POLL);
             }
-            Event::Scanned(scan, Ok(scanned)) => self.on_scanned(&scan, scanned, now),
+            Event::Scanned(scan, Ok(scanned)) => self.on_scanned(&scan, *scanned, now),
             Event::Scanned(scan, Err(cause)) => {
                 self.fail(cause, now);
                 if let Some((_, ranges)) = &mut self.listing {
@@ -312,6 +345,7 @@ impl Discoverer {
             Event::Inspected { keys, missing: Ok(missing), asker } => {
                 self.on_inspected(keys, missing, asker, now)
             }
+            Event::NotedWaiting => {}
             Event::RecordedLost(lost) => lost.iter().for_each(|it| self.pending.recorded(&it.task.key)),
             Event::Inspected { keys, missing: Err(_), asker: None } => self.inspect(keys, POLL, None),
             Event::Inspected { missing: Err(cause), asker: Some((reply, _)), .. } => {
@@ -413,7 +447,8 @@ impl Discoverer {
             if let Some(listed) = landed_since.max(self.all_listed_at.filter(|_| fresh)) {
                 age = age.min(now - listed);
             }
-            if (if fresh { room.fresh } else { room.backfill }) > 0 {
+            // A newer version takes no more room, and in a full queue of stale ones it would wait for ever.
+            if (if fresh { room.fresh } else { room.backfill }) > 0 || self.pending.has(&task.key) {
                 self.pending.add(task, age, now);
             } else {
                 let oldest = Some(Age::new(age, now));

@@ -1,47 +1,30 @@
-//! Which files may have the lines of one that has left its name, as policy with no I/O.
+//! Which waiting files have the same bytes, as policy with no I/O.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use spoor_store::inode_of;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::pipeline::{earlier_keys, previous_generation};
 use crate::task::Task;
 
-/// The keys and sizes of the files that wait, by what stays the same when they are moved.
+/// The last key that was found with each version.
 #[derive(Default)]
-pub(super) struct Heirs(HashMap<u64, (Arc<str>, u64)>);
+pub(super) struct Heirs(HashMap<u64, Arc<str>>);
 
-/// A local file keeps its inode if it is renamed, and its name, date and size if it is moved from another file system.
-fn traits(Task { key, version, .. }: &Task) -> Vec<u64> {
-    let Some((inode, date_and_size)) = inode_of(&version.etag).and(version.etag.split_once('-')) else {
-        return vec![xxh3_64(version.etag.as_bytes())];
-    };
-    let name = key.rsplit('/').next().unwrap_or_default();
-    vec![xxh3_64(inode.as_bytes()), xxh3_64(format!("{name}/{date_and_size}").as_bytes())]
+/// An object keeps it when it is copied, and a local file when it is renamed or linked.
+fn content(Task { version, .. }: &Task) -> u64 {
+    xxh3_64_with_seed(version.etag.as_bytes(), version.size)
 }
 
 impl Heirs {
-    /// Gives the other keys that it may have been moved, rotated or compressed from.
-    pub fn add(&mut self, task: &Task) -> Vec<Arc<str>> {
-        let size = task.version.size;
-        let alike = traits(task).into_iter().filter_map(|it| self.0.insert(it, (task.key.clone(), size)));
-        // A shorter file has only been given a deleted one's inode.
-        let alike = alike.filter_map(|(key, before)| (before <= size).then_some(key));
-        let named = earlier_keys(&task.key).into_iter().chain(previous_generation(&task.key));
-        alike.chain(named.map(Into::into)).filter(|key| *key != task.key).collect()
-    }
-
-    pub fn twin_of(&self, task: &Task) -> Option<Arc<str>> {
-        traits(task).iter().find_map(|it| self.0.get(it)).map(|(key, _)| key.clone())
+    /// Gives the other key that it may have been moved from.
+    pub fn add(&mut self, task: &Task) -> Option<Arc<str>> {
+        self.0.insert(content(task), task.key.clone()).filter(|key| *key != task.key)
     }
 
     pub fn remove(&mut self, task: &Task) {
-        for hash in traits(task) {
-            if self.0.get(&hash).is_some_and(|(key, _)| *key == task.key) {
-                self.0.remove(&hash);
-            }
+        if self.0.get(&content(task)) == Some(&task.key) {
+            self.0.remove(&content(task));
         }
     }
 }

@@ -128,6 +128,12 @@ impl Lister {
         self.excluded.contain(key)
     }
 
+    /// Whether a listing of a directory passes over a key for its name. That blocks.
+    pub(super) fn skipped_keys(&self) -> impl Fn(&str) -> bool + use<> {
+        let walker = self.walker.clone();
+        move |key| walker.as_ref().is_some_and(|walker| walker.skips(key))
+    }
+
     fn in_index_area(&self, key: &str) -> bool {
         self.index_area.as_ref().is_some_and(|prefix| key.starts_with(prefix))
     }

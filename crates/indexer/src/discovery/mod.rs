@@ -21,6 +21,7 @@ mod sns;
 mod sqs;
 mod stalls;
 mod supervisor;
+mod waiting;
 
 pub(crate) use baseline::{note_baseline, register_name as baseline_register};
 pub(crate) use lister::Lister;
@@ -29,3 +30,4 @@ pub(crate) use remote::{Order, announce, order};
 pub(crate) use sns::confirm as confirm_subscription;
 pub(crate) use sqs::check_queue_url;
 pub(crate) use supervisor::run;
+pub(crate) use waiting::register_name as waiting_register;

@@ -37,7 +37,7 @@ struct Entry {
     inherited: bool,
     added: Instant,
     troubled: bool,
-    /// A file was found that may have its lines under another name.
+    /// A file with its bytes was found under another name, and is a gap in its place if it goes too.
     has_heir: bool,
     /// A file that was found before it, and may be a link to it or a copy.
     twin: Option<Arc<str>>,
@@ -169,8 +169,9 @@ impl Pending {
             }
         }
         if entry.has_new_lines() {
-            entry.twin = self.heirs.twin_of(&entry.task);
-            self.note_heir(&entry.task);
+            self.forget_vanished(&key);
+            entry.twin = self.heirs.add(&entry.task);
+            entry.twin.iter().for_each(|twin| self.note_heir_of(twin));
         }
         self.fresh += u64::from(entry.task.reason == Reason::Fresh);
         self.redone += u64::from(entry.task.reason.redoes().is_some());
@@ -178,14 +179,11 @@ impl Pending {
         self.entries.insert(key, entry);
     }
 
-    fn note_heir(&mut self, task: &Task) {
-        for key in self.heirs.add(task) {
-            if let Some(entry) = self.entries.get_mut(&key) {
-                entry.has_heir = true;
-            }
-            self.forget_vanished(&key);
+    fn note_heir_of(&mut self, key: &str) {
+        if let Some(entry) = self.entries.get_mut(key) {
+            entry.has_heir = true;
         }
-        self.forget_vanished(&task.key);
+        self.forget_vanished(key);
     }
 
     fn forget_vanished(&mut self, key: &str) {
@@ -209,6 +207,29 @@ impl Pending {
         if self.vanished.get(key).is_some_and(|it| it.is_being_recorded) {
             self.forget_vanished(key);
         }
+    }
+
+    /// Takes over a file that waited under an earlier discoverer. Its key must be looked at again.
+    pub fn inherit(&mut self, task: Task, age: Duration, now: Instant) {
+        let key = task.key.clone();
+        if !self.has(&key) {
+            self.add(task, age, now);
+        }
+        if let Some(entry) = self.entries.get_mut(&key) {
+            (entry.stale, entry.age) = (true, entry.age.or_older(Age::new(age, now), now));
+        }
+    }
+
+    /// The files whose lines have waited for at least that long, with their ages.
+    pub fn waiting_for(&self, least: Duration, now: Instant) -> impl Iterator<Item = (&Task, Duration)> {
+        let entries = self.entries.values().chain(self.vanished.values().map(|it| &it.entry));
+        let own = entries.filter(|entry| entry.has_new_lines() && !entry.has_heir);
+        own.filter(move |entry| now - entry.entered >= least)
+            .map(move |entry| (&entry.task, entry.age.at(now)))
+    }
+
+    pub fn has(&self, key: &str) -> bool {
+        self.entries.contains_key(key)
     }
 
     pub fn note_departure(&mut self, key: &str, now: Instant) {
@@ -261,8 +282,9 @@ impl Pending {
 
     /// True if the key must be looked at again.
     pub fn hear(&mut self, task: Task, outcome: Outcome, now: Instant) -> bool {
-        // An earlier discoverer may have offered it. Only that one could tell whether a local file was moved.
-        let is_news = task.reason.redoes().is_none() && inode_of(&task.version.etag).is_none();
+        // An earlier discoverer may have offered it. Only its start can tell whether a local file was moved.
+        let is_traceable = task.start.is_some() || inode_of(&task.version.etag).is_none();
+        let is_news = task.reason.redoes().is_none() && is_traceable;
         if outcome == Outcome::Stale && is_news && !self.entries.contains_key(&task.key) {
             self.add(task.clone(), Duration::ZERO, now);
         }

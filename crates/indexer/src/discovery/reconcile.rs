@@ -1,5 +1,6 @@
 //! Compares what the store has with what the ledger has.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashMap};
 use std::ops::Bound;
 use std::path::Path;
@@ -13,11 +14,11 @@ use spoor_catalog::{
     PublishedFile, Succession,
 };
 use spoor_model::{FileId, FileRef, FileVersion, Source, Timestamp};
-use spoor_store::{ReadError, Reader, has_grown, is_addressable, is_draft};
+use spoor_store::{ReadError, Reader, has_grown, is_addressable};
 use tokio::time::Instant;
 
 use super::absences::Absences;
-use super::baseline::Baseline;
+use super::baseline::{Baseline, note_skipped_logs};
 use super::first_line;
 use super::lister::Lister;
 use super::page::ListedFile;
@@ -26,10 +27,11 @@ use super::ranges::Scan;
 use super::review::Review;
 use super::series::Series;
 use super::stalls::Stalls;
+use super::waiting;
 use crate::exclusions::Exclusions;
 use crate::failure::{Failure, Need, facts_under, failed_in_earlier_release, need, was_unreadable};
 use crate::node::{Node, Place};
-use crate::pipeline::{equal_generations, start_of, without_heirs};
+use crate::pipeline::{COMPRESSIONS, equal_generations, has_drafts_name, start_of, without_heirs};
 use crate::readable::can_be_read;
 use crate::task::{Reason, Task};
 
@@ -38,6 +40,8 @@ const AMENDMENTS_PER_COMMIT: usize = 1_000;
 /// Of a page's archived or denied files, this many are tried; all only if one of those can be read.
 /// That ends a denial of the whole bucket sooner than `recheck`, which tries each in turn.
 const UNREADABLE_SAMPLE: usize = 32;
+/// Of a page's old files, only the newest are opened, or a large backfill would hold up the listing.
+const OLD_STARTS_PER_PAGE: usize = 1_000;
 
 pub(super) struct Reconciler {
     node: Arc<Node>,
@@ -87,6 +91,7 @@ impl Reconciler {
         let baseline = stalls
             .watch(Baseline::load(&node, &node.catalog.latest(), &source, has_failed_for > patience))
             .await?;
+        note_skipped_logs(&node, &source, &lister, &stalls).await?;
         Ok(Self {
             node,
             source,
@@ -202,6 +207,30 @@ impl Reconciler {
             tasks
         };
         tokio::task::spawn_blocking(date).await.map_err(text)
+    }
+
+    /// The files that waited under an earlier discoverer, and have not been indexed since.
+    pub async fn inherited(&self) -> Result<Vec<Task>, String> {
+        let Some((noted, tasks)) = waiting::noted(&self.node.catalog.latest(), self.source.id) else {
+            return Ok(Vec::new());
+        };
+        let ledger = &self.ledger().await?;
+        let if_waiting = |task: Task| async move {
+            let entry = self.stalls.watch(ledger.file(self.source.id, &task.key)).await.map_err(text)?;
+            let is_done = |FileEntry { file, seq, facts, .. }: FileEntry| {
+                let is_later = seq > noted && file.version.modified >= task.version.modified;
+                !facts.unfinished && (is_later || file.version.same_content(&task.version))
+            };
+            Ok::<_, String>((!entry.is_some_and(is_done)).then_some(task))
+        };
+        let tasks: Vec<_> =
+            stream::iter(tasks).map(if_waiting).buffered(REQUESTS_AT_ONCE).try_collect().await?;
+        let tasks = Vec::from_iter(tasks.into_iter().flatten());
+        // Their ages go by the store's clock, which any reply tells.
+        if let Some(first) = tasks.first() {
+            let _ = self.file(&first.key).await;
+        }
+        Ok(tasks)
     }
 
     /// Looks at these keys alone.
@@ -415,7 +444,8 @@ impl Reconciler {
         }
         let exclusions = Exclusions::of(ledger.snapshot(), &self.source).map_err(text)?;
         let (source, all) = (self.source.clone(), tasks.clone());
-        let sift = move || without_heirs(Path::new(&source.url), exclusions, tasks);
+        let is_skipped = self.lister.skipped_keys();
+        let sift = move || without_heirs(Path::new(&source.url), exclusions, is_skipped, tasks);
         // Trying again would only meet the same file whose decoding panics.
         Ok(self.stalls.watch(tokio::task::spawn_blocking(sift)).await.unwrap_or(all))
     }
@@ -435,7 +465,7 @@ impl Reconciler {
             _ if self.is_local() => entry.file.version.size == version.size && !entry.facts.unfinished,
             _ => entry.file.version.same_content(version),
         };
-        let is_no_log = version.size == 0 || key.split('/').any(is_draft) || self.lister.excludes(key);
+        let is_no_log = version.size == 0 || has_drafts_name(key) || self.lister.excludes(key);
         if is_no_log
             || rechecks.is_some()
             || entry.as_ref().is_some_and(is_accounted_for)
@@ -450,6 +480,17 @@ impl Reconciler {
                 .is_some_and(|it| it.version.same_content(version))
         {
             return Ok(None);
+        }
+        // An object's text is not known before it is indexed, so its name must do.
+        for packed in COMPRESSIONS.iter().filter(|_| !self.is_local()).map(|suffix| format!("{key}{suffix}"))
+        {
+            if self
+                .current_version(packed)
+                .await?
+                .is_some_and(|it| it.version.written_by() >= version.modified)
+            {
+                return Ok(None);
+            }
         }
         Ok(Some((task, entry)))
     }
@@ -498,7 +539,7 @@ impl Reconciler {
                 Some(entry) if has_expired || failed_in_earlier_release(entry) => Reason::Historical,
                 // No list of old files has those that were skipped when it was made.
                 None if self.is_local()
-                    && file.key.split('/').any(is_draft)
+                    && has_drafts_name(&file.key)
                     && file.landed_by < self.source.added_at =>
                 {
                     Reason::Historical
@@ -527,16 +568,20 @@ impl Reconciler {
     }
 
     async fn note_starts(&self, mut tasks: Vec<Task>) -> Vec<Task> {
-        let is_new = |task: &Task| task.reason == Reason::Fresh;
-        if !self.is_local() || !tasks.iter().any(is_new) {
+        let unread = (0..tasks.len()).filter(|&at| self.is_local() && tasks[at].reason.redoes().is_none());
+        let (mut chosen, mut old): (Vec<_>, Vec<_>) =
+            unread.partition(|&at| tasks[at].reason == Reason::Fresh);
+        old.sort_by_key(|&at| Reverse(tasks[at].version.modified));
+        chosen.extend(old.into_iter().take(OLD_STARTS_PER_PAGE));
+        if chosen.is_empty() {
             return tasks;
         }
-        let (source, new) =
-            (self.source.clone(), Vec::from_iter(tasks.iter().filter(|it| is_new(it)).cloned()));
-        let read = move || Vec::from_iter(new.iter().map(|task| start_of(Path::new(&source.url), task)));
+        let (source, files) =
+            (self.source.clone(), Vec::from_iter(chosen.iter().map(|&at| tasks[at].clone())));
+        let read = move || Vec::from_iter(files.iter().map(|task| start_of(Path::new(&source.url), task)));
         // If decoding panics, it will again when the file is indexed, which blames the file.
         let starts = self.stalls.watch(tokio::task::spawn_blocking(read)).await.unwrap_or_default();
-        tasks.iter_mut().filter(|it| is_new(it)).zip(starts).for_each(|(task, start)| task.start = start);
+        chosen.into_iter().zip(starts).for_each(|(at, start)| tasks[at].start = start);
         tasks
     }
 

@@ -77,9 +77,13 @@ impl Folder {
         if metadata.is_file() { Stat::of(&metadata) } else { Err(io::ErrorKind::NotFound.into()) }
     }
 
+    pub fn excludes(&self, key: &str) -> bool {
+        self.exclusions.contain(key)
+    }
+
     /// `None` unless the source has such a file.
     pub fn find(&self, key: &str) -> Option<Stat> {
-        self.stat(key).ok().filter(|_| !self.exclusions.contain(key))
+        self.stat(key).ok().filter(|_| !self.excludes(key))
     }
 
     pub fn open(&self, key: &str) -> io::Result<(File, Stat)> {

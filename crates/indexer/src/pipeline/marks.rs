@@ -60,7 +60,7 @@ impl Marker {
 }
 
 /// The start of a stored file's text, as far as it can be decoded.
-pub(super) fn head(stored: &mut dyn Read) -> Vec<u8> {
+pub(crate) fn head(stored: &mut dyn Read) -> Vec<u8> {
     let mut head = Vec::new();
     text_of(stored).ok().and_then(|text| text.take(HEAD_BYTES).read_to_end(&mut head).ok());
     head

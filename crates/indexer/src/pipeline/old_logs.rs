@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use spoor_catalog::{FileEntry, Snapshot};
 use spoor_model::{Source, Timestamp};
 use spoor_records::text_of;
+use spoor_store::is_draft;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::folder::{Folder, Stat};
@@ -37,6 +38,10 @@ pub(super) struct OldLog {
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct OldLogs {
     logs: Vec<OldLog>,
+}
+
+pub(crate) fn has_drafts_name(key: &str) -> bool {
+    key.split('/').any(is_draft)
 }
 
 fn hash_of_end(file: &File, bytes: u64) -> Option<u64> {
@@ -73,10 +78,6 @@ impl OldLogs {
         Self { logs: keys.into_iter().filter_map(note).collect() }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.logs.is_empty()
-    }
-
     pub(super) fn of(snapshot: &Snapshot, source: &Source) -> Self {
         let register = snapshot.register(&Self::register_name(&source.name));
         register.and_then(|register| postcard::from_bytes(&register.value).ok()).unwrap_or_default()
@@ -88,7 +89,9 @@ impl OldLogs {
         names.extend(previous_generation(key).filter(|_| uncompressed(key) != key));
         // Moving and compressing keep a file's date, to the nanosecond.
         let is_related = |log: &&OldLog| {
-            log.is_file(file) || log.modified == file.version.modified || names.contains(&log.key)
+            let is_it = log.is_file(file) || log.modified == file.version.modified;
+            // A draft lands only when it gets its final name.
+            names.contains(&log.key) || (is_it && (!has_drafts_name(&log.key) || has_drafts_name(key)))
         };
         let mut logs = Vec::from_iter(self.logs.iter().filter(is_related));
         logs.sort_by_key(|log| (!log.is_file(file), Reverse(log.bytes)));

@@ -1,6 +1,6 @@
 //! The names that log rotation gives.
 
-const COMPRESSIONS: [&str; 4] = [".gz", ".gzip", ".zst", ".zstd"];
+pub(crate) const COMPRESSIONS: [&str; 4] = [".gz", ".gzip", ".zst", ".zstd"];
 const DIGITS_OF_A_DATE: usize = 8;
 
 pub(crate) fn uncompressed(key: &str) -> &str {

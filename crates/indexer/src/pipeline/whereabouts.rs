@@ -1,6 +1,7 @@
 //! Whether the lines of a local file that has left its name are still in its source. Listings cannot always tell: they may
 //! find its next name before its last, or only once it is compressed and moved again. So the folders are asked. Every call blocks.
 
+use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use crate::task::Task;
 
 /// A file that is renamed while the folders are read can be missed.
 const LOOKS: usize = 3;
+const LOOKS_WHILE_FILES_MOVE: usize = 10;
 
 /// Of the first few kilobytes of its text. Empty if it has left its name already, and `None` if it cannot be opened.
 pub(crate) fn start_of(root: &Path, Task { key, version, .. }: &Task) -> Option<Mark> {
@@ -34,14 +36,22 @@ pub(crate) fn start_of(root: &Path, Task { key, version, .. }: &Task) -> Option<
     Some(marker.mark())
 }
 
-/// Those whose lines are in no file of the source.
-pub(crate) fn without_heirs(root: &Path, exclusions: Exclusions, mut tasks: Vec<Task>) -> Vec<Task> {
+/// Those whose lines are in no file that listings find.
+pub(crate) fn without_heirs(
+    root: &Path,
+    exclusions: Exclusions,
+    is_skipped: impl Fn(&str) -> bool,
+    mut tasks: Vec<Task>,
+) -> Vec<Task> {
     let exclusions = Arc::new(exclusions);
     tasks.retain(|task| task.start.is_none_or(|start| start.bytes > 0));
-    for _ in 0..LOOKS {
+    for look in 1..=LOOKS_WHILE_FILES_MOVE {
         let folder = Folder::new(root.into(), exclusions.clone());
-        tasks.retain(|task| !has_heir(&folder, task));
-        leave_out_copied(&folder, &mut tasks);
+        tasks.retain(|task| task.start.is_some() || !has_heir(&folder, task));
+        let were_still = leave_out_copied(&folder, &is_skipped, &mut tasks);
+        if were_still && look >= LOOKS {
+            break;
+        }
     }
     tasks
 }
@@ -84,17 +94,36 @@ fn is_rotated(folder: &Folder, task: &Task) -> bool {
     rotated.any(|key| *key != *task.key && is_heir(folder, key, |it| is_as_new(it, task)))
 }
 
-/// A copy, compressed or not, may have any name. It starts with the same text.
-fn leave_out_copied(folder: &Folder, tasks: &mut Vec<Task>) {
-    let Some(oldest) = tasks.iter().filter(|it| it.start.is_some()).min_by_key(|it| it.version.modified)
-    else {
-        return;
-    };
-    let newer = folder.keys().filter(|key| folder.find(key).is_some_and(|it| is_as_new(&it, oldest)));
-    for key in Vec::from_iter(newer) {
-        let Ok((mut file, stat)) = folder.open(key) else { continue };
+/// A file that has their lines, compressed or not, may have any name. It is no older, or is the same on disk, and starts
+/// with the same text. False if a file left its name before it could be compared.
+fn leave_out_copied(folder: &Folder, is_skipped: impl Fn(&str) -> bool, tasks: &mut Vec<Task>) -> bool {
+    let traceable = || tasks.iter().filter(|it| it.start.is_some());
+    let Some(oldest) = traceable().min_by_key(|it| it.version.modified).cloned() else { return true };
+    let inodes = BTreeSet::from_iter(traceable().map(|it| inode_of(&it.version.etag).map(str::to_owned)));
+    // The search of a very large source may end before it reaches their folders.
+    let mut keys = BTreeSet::from_iter(folder.keys().cloned());
+    traceable().for_each(|task| keys.extend(folder.neighbours(&task.key).rotated_from(&task.key).to_vec()));
+    let may_have_any =
+        |it: Stat| is_as_new(&it, &oldest) || inodes.contains(&inode_of(&it.version.etag).map(str::to_owned));
+    let mut were_still = true;
+    for key in keys.iter().filter(|key| !folder.excludes(key)) {
+        if folder.stat(key).is_ok_and(|it| !may_have_any(it) || is_skipped(key)) {
+            continue;
+        }
+        let Ok((mut file, stat)) = folder.stat(key).and_then(|_| folder.open(key)) else {
+            were_still &= folder.root.join(key).symlink_metadata().is_ok();
+            continue;
+        };
         let mut text = Marker::stopping_at(tasks.iter().filter_map(|it| Some(it.start?.bytes)));
         text.add(&head(&mut file));
-        tasks.retain(|task| !(is_as_new(&stat, task) && task.start.is_some_and(|it| text.has_passed(it))));
+        tasks.retain(|task| {
+            let may_be_it =
+                is_as_new(&stat, task) || inode_of(&stat.version.etag) == inode_of(&task.version.etag);
+            !(may_be_it && task.start.is_some_and(|it| text.has_passed(it)))
+        });
+        if tasks.is_empty() {
+            return true;
+        }
     }
+    were_still
 }

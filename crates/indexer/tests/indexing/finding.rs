@@ -279,6 +279,12 @@ pub async fn with_idle_discoverer(configure: impl FnOnce(&mut spoor_indexer::Con
     cluster
 }
 
+/// No listing sees it while it is still empty.
+pub fn land(path: &std::path::Path, bytes: impl AsRef<[u8]>) {
+    fs::write(path.with_file_name("next.part"), bytes).unwrap();
+    fs::rename(path.with_file_name("next.part"), path).unwrap();
+}
+
 pub async fn failed_files(cluster: &Cluster) -> Vec<String> {
     cluster.ledger().await.into_iter().filter_map(|(key, outcome)| outcome.err().map(|_| key)).collect()
 }
@@ -312,7 +318,7 @@ async fn a_local_file_that_is_deleted_while_it_waits_is_a_gap_and_one_that_is_mo
     let path = |name: &str| folder.path().join(name);
     add_folder(&cluster, folder.path()).await;
     for name in ["deleted.log", "moved.log", "packed.log", "older.log.1"] {
-        fs::write(path(name), format!("{name}\n")).unwrap();
+        land(&path(name), format!("{name}\n"));
     }
     eventually(async || cluster.node().indexer.status().await.files_pending() == 4).await;
     fs::create_dir(path("done")).unwrap();
@@ -413,6 +419,63 @@ async fn a_hidden_log_stays_searchable_when_it_is_rotated() {
     fs::remove_file(path(".audit.log")).unwrap();
     cluster.settle().await;
     assert_eq!(Vec::from_iter(cluster.ledger().await), [(".audit.log.1.gz".into(), Ok(2))]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hidden_draft_of_a_compressed_or_rotated_log_is_not_read_and_nor_is_a_program() {
+    let (cluster, folder) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
+    let path = |name: &str| folder.path().join(name);
+    add_folder(&cluster, folder.path()).await;
+    let (text, packed) = (crate::cluster::lines(100), crate::cluster::gzip(&crate::cluster::lines(100)));
+    fs::write(path("app.log.1"), &text).unwrap();
+    // Its compression has been taking long.
+    write_long_ago(&path(".app.log.1.gz"), &packed[..packed.len() / 2]);
+    write_long_ago(&path(".a.out"), b"\x7fELF\x02\x01\x01\0\0\0");
+    for name in [".new.log.gz", ".new.log.1", ".new-2026-03-01.csv"] {
+        fs::write(path(name), crate::cluster::gzip(name)).unwrap();
+        // However slow this test is, it was not written long ago.
+        fs::File::open(path(name))
+            .unwrap()
+            .set_modified(SystemTime::now() + Duration::from_hours(1))
+            .unwrap();
+    }
+    write_long_ago(&path(".archived.log.gz"), crate::cluster::gzip("archived\n"));
+    cluster.settle().await;
+    let expected = [(".archived.log.gz".into(), Ok(1)), ("app.log.1".into(), Ok(100))];
+    assert_eq!(Vec::from_iter(cluster.ledger().await), expected);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_the_new_lines_of_a_hidden_log_page_if_it_was_skipped_when_its_source_was_added() {
+    for by_earlier_release in [false, true] {
+        let (cluster, folder) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
+        let path = |name: &str| folder.path().join(name);
+        cluster.add_rule("evil").await;
+        for name in [".app.log", ".draft.log", "app.tmp"] {
+            fs::write(path(name), format!("evil in {name}\n")).unwrap();
+        }
+        if by_earlier_release {
+            let (url, added_at) = (folder.path().display().to_string(), Timestamp::from_seconds(1));
+            let add = Command::AddSource { name: "logs".into(), url, added_at, settings: Default::default() };
+            cluster.node().catalog.commit(add).await.unwrap();
+        } else {
+            add_folder(&cluster, folder.path()).await;
+        }
+        cluster.settle().await;
+        fs::rename(path(".draft.log"), path("draft.log")).unwrap();
+        for name in [".app.log", "app.tmp"] {
+            write_long_ago(&path(name), format!("evil in {name}\nevil again\n"));
+        }
+        cluster.settle().await;
+        let expected = [
+            (".app.log", 1, true),
+            (".app.log", 2, false),
+            ("app.tmp", 1, true),
+            ("app.tmp", 2, false),
+            ("draft.log", 1, false),
+        ];
+        assert_eq!(cluster.alerts().await, expected.map(|(file, line, is_old)| (file.into(), line, is_old)));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

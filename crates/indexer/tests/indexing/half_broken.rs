@@ -109,13 +109,13 @@ async fn a_report_that_was_long_under_way_does_not_lower_the_lag() {
 
 /// On real time, by which the store dates its objects.
 #[tokio::test]
-#[ignore = "known issue: after a restart of every node, a waiting file that was uploaded again counts from its last upload"]
-async fn known_issue_lag_of_file_uploaded_again() {
+async fn a_waiting_file_that_was_uploaded_again_keeps_its_age_through_a_restart_of_every_node() {
     let mut cluster = only_discovering(1).await;
     cluster.add_source().await;
     cluster.put("a.log", "first\n").await;
     let landed = Instant::now();
     sleep(Duration::from_secs(5)).await;
+    crate::vanishing::until_noted(&cluster, true).await;
     cluster.put("a.log", "first\nsecond\n").await;
     cluster.kill(0);
     cluster.add_node(|config| config.threads = 0).await;

@@ -4,9 +4,10 @@ use std::fs;
 use std::time::{Duration, SystemTime};
 
 use object_store::ObjectStoreExt;
+use spoor_catalog::{Command, RegisterUpdate};
 
 use crate::cluster::{Cluster, eventually, gzip};
-use crate::finding::{add_folder, failed_files, with_idle_discoverer};
+use crate::finding::{add_folder, failed_files, land, with_idle_discoverer};
 
 async fn until_pending(cluster: &Cluster, files: u64) {
     eventually(async || cluster.node().indexer.status().await.files_pending() == files).await;
@@ -46,7 +47,7 @@ async fn a_temporary_link_is_no_gap_while_its_twin_is_there_whichever_was_found_
     add_folder(&cluster, folder.path()).await;
     for (first, second) in [("a-kept", "a-temporary"), ("b-temporary", "b-wanted"), ("c-lost", "c-lost-too")]
     {
-        fs::write(path(first), format!("{first}\n")).unwrap();
+        land(&path(first), format!("{first}\n"));
         fs::hard_link(path(first), path(second)).unwrap();
     }
     until_pending(&cluster, 6).await;
@@ -93,7 +94,7 @@ async fn a_grown_log_that_was_taken_for_lost_and_comes_back_shows_and_alerts_eac
 async fn a_numbered_log_that_is_deleted_while_it_waits_is_a_gap() {
     let (mut cluster, folder) = (with_idle_discoverer(|_| {}).await, tempfile::tempdir().unwrap());
     add_folder(&cluster, folder.path()).await;
-    fs::write(folder.path().join("app.log.4"), "x\n").unwrap();
+    land(&folder.path().join("app.log.4"), "x\n");
     until_pending(&cluster, 1).await;
     fs::remove_file(folder.path().join("app.log.4")).unwrap();
     assert_eq!(failed_once_indexed(&mut cluster).await, ["app.log.4"]);
@@ -141,11 +142,125 @@ async fn a_waiting_log_that_grows_and_is_compressed_and_moved_between_two_listin
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a file that is deleted while it waits leaves no trace if its discovery restarts meanwhile"]
+async fn no_name_or_inode_makes_a_file_with_other_lines_the_heir_of_a_deleted_one() {
+    for is_old in [false, true] {
+        let (mut cluster, folder) = (with_idle_discoverer(|_| {}).await, tempfile::tempdir().unwrap());
+        let path = |name: &str| folder.path().join(name);
+        if !is_old {
+            add_folder(&cluster, folder.path()).await;
+        }
+        for name in ["a.log", "a.log.1", "b.log", "b.log-20260101", "c.7", "c.8", "d.log", "e.log"] {
+            land(&path(name), format!("{name}\n"));
+        }
+        if is_old {
+            add_folder(&cluster, folder.path()).await;
+        }
+        until_pending(&cluster, 8).await;
+        ["a.log", "b.log", "c.7"].iter().for_each(|name| fs::remove_file(path(name)).unwrap());
+        fs::rename(path("d.log"), path("d.tmp")).unwrap();
+        fs::write(path("d.tmp"), "longer, and with the same inode\n").unwrap();
+        fs::rename(path("d.tmp"), path("unrelated")).unwrap();
+        fs::rename(path("e.log"), path(".e.log.bak")).unwrap();
+        assert_eq!(failed_once_indexed(&mut cluster).await, ["a.log", "b.log", "c.7", "d.log", "e.log"]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deleted_object_is_a_gap_unless_another_has_its_bytes_or_is_its_compressed_form() {
+    let mut cluster = with_idle_discoverer(|_| {}).await;
+    cluster.add_source().await;
+    let deleted = ["a.log", "b.log", "export.7", "packed.log"];
+    for key in deleted.iter().chain(&["a.log.1", "b-2026-01-01.log", "export.8"]) {
+        cluster.put(key, format!("{key}\n")).await;
+    }
+    cluster.put("packed.log.gz", gzip("packed.log\n")).await;
+    until_pending(&cluster, 8).await;
+    for key in deleted {
+        cluster.bucket.delete(&format!("logs/{key}").into()).await.unwrap();
+    }
+    assert_eq!(failed_once_indexed(&mut cluster).await, deleted[..3]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_link_to_an_indexed_log_that_is_removed_while_it_waits_is_no_gap() {
+    let (mut cluster, folder) = (with_idle_discoverer(|_| {}).await, tempfile::tempdir().unwrap());
+    let path = |name: &str| folder.path().join(name);
+    add_folder(&cluster, folder.path()).await;
+    fs::write(path("a.log"), "x\n").unwrap();
+    assert_eq!(failed_once_indexed(&mut cluster).await, [""; 0]);
+    cluster.kill(1);
+    fs::hard_link(path("a.log"), path("b.log")).unwrap();
+    cluster.add_node(|config| config.threads = 0).await;
+    until_pending(&cluster, 1).await;
+    fs::remove_file(path("b.log")).unwrap();
+    assert_eq!(failed_once_indexed(&mut cluster).await, [""; 0]);
+}
+
+/// Until the catalog has a note of the waiting files, or has none.
+pub async fn until_noted(cluster: &Cluster, is_noted: bool) {
+    eventually(async || cluster.node().catalog.latest().registers("waiting/").next().is_some() == is_noted)
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_that_has_waited_and_is_deleted_while_every_node_is_down_is_a_gap() {
+    for is_local in [false, true] {
+        let (mut cluster, folder) = (Cluster::of(0).await, tempfile::tempdir().unwrap());
+        let path = |name: &str| folder.path().join(name);
+        let small_queue = |config: &mut spoor_indexer::Config| config.queued_files_max = 3;
+        cluster.add_node(|config| config.threads = 0).await;
+        for name in ["deleted", "grown", "packed"] {
+            fs::write(path(name), format!("{name}\n")).unwrap();
+            cluster.put(name, format!("{name}\n")).await;
+        }
+        match is_local {
+            true => add_folder(&cluster, folder.path()).await,
+            false => drop(cluster.add_source().await),
+        }
+        until_noted(&cluster, true).await;
+        cluster.kill(0);
+        for (name, bytes) in [("grown", b"grown\nmore\n".to_vec()), ("packed.gz", gzip("packed\n"))] {
+            fs::write(path(name), &bytes).unwrap();
+            cluster.put(name, bytes).await;
+        }
+        for name in ["deleted", "packed"] {
+            fs::remove_file(path(name)).unwrap();
+            cluster.bucket.delete(&format!("logs/{name}").into()).await.unwrap();
+        }
+        cluster.add_node(small_queue).await;
+        cluster.settle().await;
+        assert_eq!(failed_files(&cluster).await, ["deleted"], "local: {is_local}");
+        assert_eq!(cluster.ledger().await.into_values().flatten().sum::<u64>(), 3);
+        until_noted(&cluster, false).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_outdated_note_of_waiting_files_makes_no_gap() {
+    let mut cluster = Cluster::of(0).await;
+    cluster.add_node(|config| config.threads = 0).await;
+    cluster.add_source().await;
+    cluster.put("log", "one\n").await;
+    until_noted(&cluster, true).await;
+    let snapshot = cluster.node().catalog.latest();
+    let (name, note) = snapshot.registers("waiting/").next().unwrap();
+    cluster.put("log", "one\ntwo\n").await;
+    assert_eq!(failed_once_indexed(&mut cluster).await, [""; 0]);
+    until_noted(&cluster, false).await;
+    cluster.nodes.iter().for_each(|node| node.indexer.abort());
+    let registers = vec![RegisterUpdate::set(name, None, note.value.clone())];
+    cluster.node().catalog.commit(Command::Transact { registers, alerts: Vec::new() }).await.unwrap();
+    (0..2).for_each(|node| cluster.kill(node));
+    cluster.bucket.delete(&"logs/log".into()).await.unwrap();
+    assert_eq!(failed_once_indexed(&mut cluster).await, [""; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a file that is deleted leaves no trace if every node went down in the first seconds of its wait"]
 async fn known_issue_pending_file_vanishes_during_restart() {
     let (mut cluster, folder) = (with_idle_discoverer(|_| {}).await, tempfile::tempdir().unwrap());
     add_folder(&cluster, folder.path()).await;
-    fs::write(folder.path().join("app.log"), "x\n").unwrap();
+    land(&folder.path().join("app.log"), "x\n");
     until_pending(&cluster, 1).await;
     cluster.kill(0);
     fs::remove_file(folder.path().join("app.log")).unwrap();

@@ -1,0 +1,14 @@
+# A hidden draft of a compressed log was read at once
+
+**Found by** a tester of the earlier fixes, a model.
+
+**Showed.** `gzip <app.log.1 >.app.log.1.gz`, and then a rename, gave 20 alerts for 10 lines and a lasting gap. A program named `.a.out` made every answer partial.
+
+**Cause.** Any dot name that could be a rotated one was spared the wait of 30 s, with no sign that there was a hidden log to rotate.
+
+**Fix.** It is spared only if its log is there and is read, or was read by this discoverer. A draft is compared by its text, also with the plain file that it may be
+compressed from, and a dot file in a binary format is no log.
+
+**Test.** `a_hidden_draft_of_a_compressed_or_rotated_log_is_not_read_and_nor_is_a_program` in `indexer/tests/indexing/finding.rs`.
+
+**Cost.** If discovery restarts just as a hidden log is compressed and removed, answers that need it are partial for up to 30 s.
