@@ -17,6 +17,7 @@ mod dispatch;
 mod error;
 mod exclusions;
 mod failure;
+mod former_index;
 mod indexer;
 mod lag;
 mod lag_relay;
@@ -38,6 +39,7 @@ mod task;
 
 pub use config::{Config, OpenSource, Publish};
 pub use error::Error;
+pub use former_index::exclude_former_index;
 pub use indexer::Indexer;
 pub use pipeline::{BEFORE_EACH_BLOCK, trial_main};
 pub use preview::FilePreview;

@@ -16,12 +16,13 @@ use spoor_search::{Lane, OwnReads, Searcher, WorkerCommand};
 use spoor_store::{Cloud, Location, Store};
 use spoor_upkeep::Upkeep;
 use tokio::runtime::Runtime;
+use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 use crate::access::Tokens;
-use crate::audit::Audit;
+use crate::audit::{Audit, former_index};
 use crate::identity::{self, Identity};
-use crate::server::Server;
+use crate::server::{Server, descriptors};
 use crate::state::Node;
 use crate::{Config, api};
 
@@ -105,6 +106,11 @@ impl RunningNode {
         indexing.segment_memory_bytes = indexing.segment_memory_bytes.div_ceil(config.scale_down);
         indexing.trial_command = Some(vec![config.program.clone().into(), "trial".into()]);
         indexing.breadcrumbs = Some(lasting_folder().join(format!("spoor-{me}.reading")));
+        if let Some(area) = former_index(&catalog, &index_url) {
+            let excluded = spoor_indexer::exclude_former_index(&catalog, &indexing.cloud, &area).await;
+            excluded
+                .with_context(|| format!("cannot leave {area}, where the index was, out of the sources"))?;
+        }
         let indexer = Indexer::start(
             catalog.clone(),
             alerts.rules().clone(),
@@ -153,6 +159,7 @@ impl RunningNode {
             upkeep: upkeep_config,
             environment,
             draining,
+            feeds: Arc::new(Semaphore::new(descriptors() / 4)),
         });
         server.open(api::router(node.clone()));
         tracing::info!(%listening, advertised = me, index = index_url, "node started");

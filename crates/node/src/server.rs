@@ -43,6 +43,11 @@ struct Shared {
     crowd: usize,
 }
 
+/// How many files this process may have open.
+pub(crate) fn descriptors() -> usize {
+    getrlimit(Resource::Nofile).current.unwrap_or(u32::MAX.into()) as usize
+}
+
 impl Server {
     pub async fn bind(listen: &str) -> Result<TcpListener> {
         let bind = async {
@@ -64,7 +69,7 @@ impl Server {
             router: Default::default(),
             closing: Default::default(),
             clients: Default::default(),
-            crowd: getrlimit(Resource::Nofile).current.map_or(usize::MAX, |most| most as usize / 2),
+            crowd: descriptors() / 2,
         };
         let accepting = AbortOnDropHandle::new(tokio::spawn(shared.clone().accept(listener)));
         Ok(Self { address, shared, _accepting: accepting })

@@ -7,6 +7,7 @@ use spoor_catalog::Catalog;
 use spoor_indexer::Indexer;
 use spoor_model::Environment;
 use spoor_search::Searcher;
+use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 use crate::access::Tokens;
@@ -23,4 +24,6 @@ pub(crate) struct Node {
     pub upkeep: spoor_upkeep::Config,
     pub environment: Environment,
     pub draining: CancellationToken,
+    /// For clients that follow the alerts. Each holds a descriptor, and is never idle.
+    pub feeds: Arc<Semaphore>,
 }

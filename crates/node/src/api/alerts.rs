@@ -67,6 +67,9 @@ pub(super) async fn list(State(node): Shared, caller: Caller, Params(params): Pa
         limit,
         follow,
     } = params;
+    let too_many =
+        |_| ApiError::new(StatusCode::TOO_MANY_REQUESTS, "too many clients follow the alerts on this node");
+    let feed = follow.then(|| node.feeds.clone().try_acquire_owned()).transpose().map_err(too_many)?;
     // Alerts are needed most when something is broken, so their list does not wait for its record.
     node.audit.begin(&caller, "alerts", json!({ "rule": rule, "source": source }));
     caller.check_sources(&source)?;
@@ -116,7 +119,11 @@ pub(super) async fn list(State(node): Shared, caller: Caller, Params(params): Pa
     let alerts = readable.take(limit.map_or(usize::MAX, |limit| limit as usize));
     // A follower would otherwise hold up draining until its time limit.
     Ok(if follow {
-        body::lines(alerts.take_until(node.draining.clone().cancelled_owned()))
+        let draining = node.draining.clone();
+        body::lines(alerts.take_until(async move {
+            let _held_until_then = feed;
+            draining.cancelled().await;
+        }))
     } else {
         body::lines(alerts)
     })

@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 use self::source::OwnSource;
 pub(crate) use self::source::allowed_settings;
 use self::uploads::{Upload, Uploads};
-use crate::access::Caller;
+use crate::access::{AUDIT_SOURCE, Caller};
 use crate::error::ApiError;
 
 const FOLDER: &str = "audit";
@@ -41,6 +41,13 @@ pub(crate) struct Entry {
     head: Value,
     upload: Result<Upload, ApiError>,
     catalog: Catalog,
+}
+
+/// Where the index lay before it was moved to `index_url`, as long as no node has run there.
+pub(crate) fn former_index(catalog: &Catalog, index_url: &str) -> Option<String> {
+    let snapshot = catalog.latest();
+    let url = &snapshot.source_named(AUDIT_SOURCE)?.source.url;
+    url.strip_suffix(FOLDER)?.strip_suffix('/').filter(|area| *area != index_url).map(str::to_owned)
 }
 
 impl Audit {

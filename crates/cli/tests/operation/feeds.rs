@@ -1,0 +1,29 @@
+//! Clients that follow the alerts.
+
+use std::time::Duration;
+
+use spoor_lab::harness::{Node, wait_for};
+
+use crate::{http, setup};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn feeds_take_a_quarter_of_a_nodes_descriptors_and_more_are_refused() {
+    let scratch = tempfile::tempdir().unwrap();
+    let setup = setup(scratch.path());
+    let mut limited = spoor_lab::harness::Setup { spoor: "sh".into(), ..setup.clone() }.command();
+    limited.args(["-c", r#"ulimit -n 512 && exec "$0" "$@""#]).arg(&setup.spoor);
+    let node = Node::start_as(limited, &setup).await.unwrap();
+    let client = http().tls_certs_only([]).build().unwrap();
+    let follow = || client.get(format!("{}/api/v1/alerts?follow=true", node.client.url())).send();
+
+    let mut feeds = Vec::new();
+    for _ in 0..128 {
+        feeds.push(follow().await.unwrap().error_for_status().unwrap());
+    }
+    assert_eq!(follow().await.unwrap().status(), 429);
+    assert!(node.client.get("alerts").await.unwrap().is_empty());
+
+    feeds.pop();
+    let is_taken = || async { Ok(follow().await?.status().is_success().then_some(())) };
+    wait_for("a closed feed to make room", Duration::from_secs(120), is_taken).await.unwrap();
+}
