@@ -6,7 +6,9 @@ With `discovery`, or the loop that starts deliveries, the node's sources or dest
 **Cause.** A loop that panics was started again and declined under its own name. But no duty is called `dispatch`, and those of `discovery` are called `discovery/1` and so on.
 The loop that starts counting and delivery was not started again at all.
 
-**Fix.** Declining a name declines the duties under it. A leader whose loop panics a second time hands over, if some member has had no panic, and stands 2 s later in elections for five minutes.
+**Fix.** Declining a name declines the duties under it. A leader whose loop panics a second time hands over, if that loop has not panicked on some member, and stands 2 s later in the election.
+
+**Guessed wrongly.** That the successor must have had no panic at all. In seed 13200669 the only other node had had one, in another loop, and nothing was indexed.
 
 **Not chosen.** Taking such a node off the member list. An input that makes one loop panic everywhere would then stop all the others too.
 

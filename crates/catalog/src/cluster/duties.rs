@@ -12,7 +12,7 @@ use futures::future::BoxFuture;
 use spoor_net::NodeAddress;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::failures::{Declined, PANICKED};
+use super::failures::Declined;
 use super::members::{followers, owner};
 use super::node::Node;
 use super::store_watch::newest_write;
@@ -90,8 +90,9 @@ impl Node {
         let mut pause = RESTART_PAUSE_FIRST;
         let before_step = || (self.config.before_step)(&self.me.address, name);
         while let Err(panic) = catch_panic(run().boxed(), before_step).await {
-            let cause = format!("{PANICKED}: {}", message_of(&*panic));
+            let cause = format!("it panicked: {}", message_of(&*panic));
             self.failures.lock().decline(name, &cause, Instant::now());
+            self.failures.lock().last_panic = Some(Instant::now());
             if pause > RESTART_PAUSE_FIRST {
                 self.hand_on_leadership(name);
             }
@@ -104,7 +105,7 @@ impl Node {
     fn hand_on_leadership(&self, name: &str) {
         let Some(leader) = self.leader() else { return };
         let declined = self.declined.lock().clone();
-        let is_sound = |node: &NodeAddress| !declined.iter().any(|it| it.node == *node && it.has_panicked());
+        let is_sound = |node: &NodeAddress| !declined.iter().any(|it| it.node == *node && it.duty == name);
         if followers(&self.members(), Some(&self.me.address)).any(is_sound) {
             tracing::warn!(name, "a loop keeps panicking, so this node hands on the leadership");
             leader.resign();
@@ -112,7 +113,7 @@ impl Node {
     }
 
     pub fn has_panicked_lately(&self) -> bool {
-        self.own_declines().iter().any(Declined::has_panicked)
+        self.failures.lock().last_panic.is_some_and(|at| at.elapsed() < RESTART_PAUSE_MAX)
     }
 }
 

@@ -14,8 +14,6 @@ const DECLINED_FOR: Duration = Duration::from_secs(300);
 /// Every node is told of it.
 const CAUSE_CHARACTERS_MAX: usize = 300;
 
-pub const PANICKED: &str = "it panicked";
-
 /// Work that has kept failing on a node in the last minutes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Declined {
@@ -29,10 +27,6 @@ impl Declined {
     pub(super) fn covers(&self, duty: &str) -> bool {
         duty.strip_prefix(&self.duty).is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
     }
-
-    pub(super) fn has_panicked(&self) -> bool {
-        self.cause.starts_with(PANICKED)
-    }
 }
 
 /// This node's own, by duty.
@@ -41,6 +35,7 @@ pub struct Failures {
     /// The first and the last of an unbroken series.
     series: BTreeMap<String, (Instant, Instant)>,
     declined: BTreeMap<String, (Instant, String)>,
+    pub last_panic: Option<Instant>,
 }
 
 impl Failures {
