@@ -430,3 +430,36 @@ Directed scripts with real processes covered rows that the checker leaves out, i
 | P15, P16, P33, P69, P72 to P74, P86 to P91, P95 to P100, P102 | A few cases each, on three nodes. Replies were held to `openapi.json` |
 
 Not checked: P70, P78, a year's logs for P81, a role's renewal in P96, and of P101 all but the page's content policy.
+
+## With files that are deleted unread, at d84b37f
+
+The judge now [allows for such files](second-readings.md#the-independent-judge). It was run by a model that had written none of the product, three or four clusters at once, at a load of 65 to 295 on 32 cores.
+It caught all 10 changes of `tamper --losses`, and 42 of the other 43. The last could not be made, since it needed a complete answer about copies. It now takes a partial one, and is caught.
+
+| Runs | First seed | Checks | Violations | What they were |
+|---|--:|--:|--:|---|
+| The 13 usual | 1310000 | 1,384,025 | 164 | 34 from finding 1, 1 probably from 3, 104 late deliveries and 25 slow scans |
+| The 13 usual | 1310100 | 1,357,159 | 618 | 590 from finding 2, and 28 slow scans |
+| `store --directories --wide 12000` | 1310020 | 256,159 | 1 | A slow scan |
+| `calm`; half of `stops` and of `hangs` at `--rate 4`; `storm --scale-down 500 --rate 6` | 1310200 | 481,368 | 7 | Finding 2, in `storm` |
+
+1. **A log that was rotated during a slow commit was indexed twice** (P2, P34, P36). Counts doubled and lines alerted again. 698e884 does not do so. [The cause and fix](bugs/rotation_overtakes_slow_commit.md).
+2. **A file that had been indexed in full was recorded as deleted unread** (P10, P26, P63). A node that was cut off or paused had found an earlier version of it. No line was lost, but the gap stays until it is dismissed.
+3. **A slow reply to a listing lowered the lag** (P49): by 7 s for a delay of 8 s. The reply's date was taken for the store's time at its arrival. 87df6e2 changes that, and was not tried here.
+4. **A catalog of a newer format was [called damaged](bugs/newer_catalog_called_damaged.md)** (P78). It was refused, and left as it was.
+
+**Late deliveries.** The judge allows 25 s. In 69 cases the delivering node's reads hung for 35 s, and the manual moves that duty after 40 s. With a longer hang, no alert waited over 42 s.
+In 35 the receiver had an outage and then refused one retry, and retries were 15 s apart. The judge's limit was not changed.
+
+**Slow scans are put down to the machine.** All 54 were scans or sweeps that took over 25 s. A probe at their niceness ran 8 to 31 times slower than alone at such times. With no fault at all
+scans took up to 37 s, and with the faults and under a third of the questions at most 11 s. No run had a quiet machine.
+
+Directed scripts with real processes covered the rows that were left.
+
+| Row | How | Result |
+|---|---|---|
+| P70 | One principal floods a node of two cores with unread answers, aggregates, sorts, sweeps, bodies and regular expressions | At most 1,043 MB in the node, and 1,458 MB with its workers. Another principal's queries were all right, within 0.4 s |
+| P78 | The head, a segment and the rules are given the next format number | Finding 4. The segment is a named gap, and merges that include it fail, as the manual says. Files wait for the rules |
+| P81 | 120 hunts over a year in 4,380 small segments, at S3's latency, also with a node paused or dead | Exact, within 1 s, and no block was read in vain. This does not measure scale |
+| P96 | Five kinds of credentials on three nodes, with sessions of 40 s. STS fails, hangs or denies, sessions end early, and keys change | None of 2,427 answers was wrong, and each of 2,070 files alerted once. Two requests used an ended session after STS hung, and cost no answer |
+| P101 | Chromium: exports, also of over a million rows or broken off; a paused or killed node; no store | All 40 checks held |
