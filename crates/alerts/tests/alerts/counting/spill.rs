@@ -213,5 +213,8 @@ async fn pages_survive_crashes_two_owners_and_losses() {
             found.len() == users.len() || (is_full && has_forgotten),
             "seed {seed}: {found:?}, {status:?}"
         );
+        // Or they would slow every later seed.
+        nodes.iter().for_each(|node| cluster.kill(node));
+        doubles.iter().for_each(|double| double.abort());
     }
 }
