@@ -145,8 +145,13 @@ async fn trace_local(
     let mut candidates = sample.candidates(ledger, source, &kin.log, kin.is_old).await?;
     (kin.clues, kin.head) = (std::mem::take(&mut candidates.clues), sample.head.clone());
     let is_inode_new = candidates.is_inode_new;
-    let (sample, kin) =
+    let own_clues = kin.clues.len();
+    let (sample, mut kin) =
         blocking(move || sample.trace(&mut kin, own.as_ref(), candidates).map(|()| (sample, kin))).await?;
+    // A file that is rotated from any of its other names must not start a stream beside it.
+    for clue in kin.clues.iter_mut().skip(own_clues).filter(|_| kin.continues.is_none()) {
+        clue.newest = Some(ledger.leads(source, clue.hash).await?.first().map_or(0, |lead| lead.stream));
+    }
     file.kin = kin;
     let sample = note_predecessors(ledger, sample, file).await?;
     note_old_log(ledger, sample, &old_logs, is_inode_new, file).await?;
