@@ -11,4 +11,13 @@ to replace, was therefore let through.
 
 **Test.** `a_version_whose_commit_is_overtaken_by_its_rotation_doubles_nothing` in `crates/indexer/tests/indexing/streams.rs`.
 
+**Of the same kind.** With a third of all commits put off by up to 2.5 s, 12 of 800 runs of the rotation model failed. They showed three more races:
+
+- A first version left clues under its other names, but with no guard, so it was committed beside the rotated file. All of them guard it now
+  (`a_first_version_whose_commit_is_overtaken_by_its_copy_doubles_nothing_whatever_its_name`).
+- A guard names a clue's newest stream, and an older one came to the front again whenever it moved. A stream now keeps its place
+  (`a_stream_that_moves_does_not_hide_a_newer_one_from_a_guard`).
+- A half-written gzip file was committed as failed after it had been renamed, and answers were partial until the next sweep. The job now forgets it
+  (`a_failure_that_is_committed_after_its_file_was_renamed_is_forgotten_at_once`).
+
 **Cost.** A new log that is read at the same time as its rotated one may be read twice.

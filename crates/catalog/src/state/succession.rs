@@ -26,6 +26,8 @@ pub struct Stream {
     pub asides: u64,
     /// Of the records that state their own time.
     pub stated: TimeRange,
+    /// The same without the few that lie far from the rest, if there are any.
+    pub usual: Option<TimeRange>,
     /// Of those too.
     pub ends: Option<Ends>,
     /// Of a local log, hashes of a few pairs of those that come shortly before its end.

@@ -1,6 +1,7 @@
 //! One lease from start to commit.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -10,7 +11,9 @@ use spoor_catalog::{
     Amend, Amendment, Command, CommitError, ExpiredPart, FileFacts, FileOutcome, Kept, PublishedFile,
     Refusal, Snapshot, Succession,
 };
-use spoor_model::{AlertBatchMeta, FileId, ObjectId, ObjectKind, SegmentMeta, Seq, SourceId, TimeRange};
+use spoor_model::{
+    AlertBatchMeta, FileId, FileRef, ObjectId, ObjectKind, SegmentMeta, Seq, SourceId, TimeRange,
+};
 use spoor_records::{FileSummary, ReadOptions};
 use spoor_rules::RuleSet;
 use spoor_store::{ReadError, object_path, put_immutable};
@@ -53,6 +56,8 @@ pub(super) struct Job {
     to_read: Vec<Admitted>,
     /// To be published with no lines, as failed or as duplicates, with their positions.
     failed: Vec<(usize, PublishedFile)>,
+    /// The local files that failed for their content, with their positions and paths.
+    damaged: Vec<(usize, PathBuf, FileRef)>,
     /// For files whose lines stay as they are, with their positions and outcomes.
     amendments: BTreeMap<SourceId, Vec<(usize, Amendment, Outcome)>>,
 }
@@ -73,9 +78,18 @@ impl Job {
         turn: OwnedSemaphorePermit,
     ) -> Vec<Outcome> {
         let outcomes = vec![None; files.len()];
-        let (to_read, failed, amendments) = Default::default();
-        let mut job =
-            Self { node, tools, as_of: None, turn: Some(turn), outcomes, to_read, failed, amendments };
+        let (to_read, failed, damaged, amendments) = Default::default();
+        let mut job = Self {
+            node,
+            tools,
+            as_of: None,
+            turn: Some(turn),
+            outcomes,
+            to_read,
+            failed,
+            damaged,
+            amendments,
+        };
         let (worked, amended) = (job.work(files).await, job.commit_amendments().await);
         let rest = worked.and(amended).err().unwrap_or(Outcome::Again);
         if let Outcome::Trouble(cause) = &rest {
@@ -154,7 +168,21 @@ impl Job {
             let orphaned = tokio::task::spawn_blocking(check).await.map_err(trouble)?;
             orphaned.into_iter().for_each(|position| self.outcomes[position] = None);
         }
+        self.forget_failures_that_left().await;
         Ok(())
+    }
+
+    /// A file that failed half written may have been renamed since, and a listing may have passed before there was a
+    /// failure to forget.
+    async fn forget_failures_that_left(&mut self) {
+        for (position, path, FileRef { source, key, id, .. }) in std::mem::take(&mut self.damaged) {
+            if self.outcomes[position] == Some(Outcome::Done)
+                && tokio::fs::try_exists(path).await.is_ok_and(|is| !is)
+            {
+                let forget = Amendment { key, id, change: Amend::Forget };
+                self.amendments.entry(source).or_default().push((position, forget, Outcome::Done));
+            }
+        }
     }
 
     /// The same bytes under another ETag are no change. A file of the same size is read twice if they differ.
@@ -419,6 +447,13 @@ impl Job {
                 tracing::warn!(source, file, cause = failure.cause(), "cannot index a file");
                 // What cannot be fetched may well be the same bytes, archived.
                 let succession = admitted.descent().without_text(matches!(failure, Failure::Content(_)));
+                if let (Failure::Content(_), Some(folder)) = (&failure, &admitted.folder) {
+                    self.damaged.push((
+                        admitted.position,
+                        folder.root.join(file),
+                        (*admitted.item.file).clone(),
+                    ));
+                }
                 let outcome = failure.into_outcome(&admitted.item.source.settings.read);
                 self.failed.push((admitted.position, published(&admitted, outcome, succession)));
             }
@@ -438,15 +473,16 @@ fn note_misjudgement(admitted: &mut Admitted, FileResult { read, mark, findings,
         Arc::make_mut(&mut admitted.item).is_open = false;
         return true;
     }
-    let past = &admitted.item.past;
-    admitted.kin.has_old_end = findings.has_old_end;
-    if read.is_ok() && admitted.descent().catches_up(findings.stated) {
-        admitted.kin.has_caught_up = true;
+    admitted.kin.old_ends = findings.old_ends.clone();
+    let caught_up = admitted.descent().catches_up_with(findings.stated, findings.usual());
+    if read.is_ok() && !caught_up.is_empty() {
+        admitted.kin.caught_up.extend(caught_up);
         return true;
     }
     if read.is_err() || !admitted.item.runs_rules {
         return false;
     }
+    let past = &admitted.item.past;
     let is_recut = mark.bytes >= past.old_bytes && past.cut.is_some_and(|cut| cut != findings.old_cut);
     let is_successor = past.counts_repeats() && admitted.descent().only_follows(findings.stated);
     admitted.kin.is_recut |= is_recut;
@@ -467,7 +503,7 @@ fn indexed(
     result: FileResult,
     alerts: Vec<ObjectId>,
 ) -> PublishedFile {
-    let ends = result.findings.ends();
+    let (ends, usual) = (result.findings.ends(), result.findings.usual());
     let FileResult {
         time,
         findings: Findings { doubts, stated, asides, matched, cut, near_end, .. },
@@ -475,7 +511,8 @@ fn indexed(
         ..
     } = result;
     let (records, log_bytes, warning) = (summary.records, summary.bytes, doubts.warning(&summary));
-    let text = Text { mark, cut, asides, stated, ends, near_end, matched, has_alerts: !alerts.is_empty() };
+    let text =
+        Text { mark, cut, asides, stated, usual, ends, near_end, matched, has_alerts: !alerts.is_empty() };
     let (mut succession, mut stream) = admitted.descent().conclude(text);
     if let Some((elsewhere, stream)) = admitted.moves_from.as_ref().zip(stream.as_mut()) {
         elsewhere.bequeath(&mut succession, stream);

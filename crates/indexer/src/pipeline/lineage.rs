@@ -34,11 +34,11 @@ pub(super) struct Kin {
     pub has_moved: bool,
     /// The latest files that had its key before that entry's. It may be a rewrite of one.
     pub displaced: Vec<FileEntry>,
-    /// If it continues a text of its key, the other files that stay under that name. A rewrite can be seen half done, so
-    /// they are compared with each version.
+    /// The other files that stay under its key's name. A rewrite can be seen half done, or come long after, so each
+    /// version is searched for their lines.
     pub predecessors: Vec<FileEntry>,
-    /// Reading it has shown that it has grown into a rewrite of one of those.
-    pub has_caught_up: bool,
+    /// Those of them that reading has shown it to rewrite.
+    pub caught_up: Vec<FileEntry>,
     /// A log that was truncated, of which it may be a copy that lacks the end.
     pub longer: Option<FileEntry>,
     /// Files without times that had its key, and whose text it says again. Its lines alert anew, and theirs would be
@@ -55,8 +55,8 @@ pub(super) struct Kin {
     pub is_recut: bool,
     /// Reading it has shown that it only follows the files that it might have rewritten.
     pub is_successor: bool,
-    /// Reading it has shown that it has the last line of one of those, or two lines shortly before that.
-    pub has_old_end: bool,
+    /// The hashes of those files' ends that reading has found in it.
+    pub old_ends: BTreeSet<u64>,
 }
 
 /// What releases without marks left of its log.
@@ -80,6 +80,7 @@ pub(super) struct Text {
     pub cut: u64,
     pub asides: u64,
     pub stated: TimeRange,
+    pub usual: TimeRange,
     pub ends: Option<Ends>,
     pub near_end: Vec<u64>,
     pub matched: BTreeSet<u32>,
@@ -98,6 +99,16 @@ fn stated(entry: &FileEntry) -> TimeRange {
         }
         _ => TimeRange::EMPTY,
     }
+}
+
+/// Hashes of its first and last lines, and of pairs of lines near its end.
+fn ends_of(entry: &FileEntry) -> impl Iterator<Item = u64> {
+    let own = |it: &Stream| it.ends.into_iter().flat_map(|ends| [ends.first, ends.last]);
+    entry.facts.stream.iter().flat_map(move |it| it.near_end.iter().copied().chain(own(it)))
+}
+
+fn holds_middle_of(outer: TimeRange, inner: TimeRange) -> bool {
+    outer.overlaps(TimeRange::at(inner.from.plus(inner.to.since(inner.from) / 2)))
 }
 
 pub(super) fn is_dated(entry: &FileEntry) -> bool {
@@ -144,8 +155,23 @@ impl Descent<'_> {
         let only_grazes = old.to.since(new.from) < DISORDER.min(new.from.since(old.from))
             && self.is_local()
             && entry.facts.stream.is_some()
-            && !self.kin.has_old_end;
+            && !self.shares_an_end(entry);
         !follows && !only_grazes
+    }
+
+    fn shares_an_end(&self, entry: &FileEntry) -> bool {
+        ends_of(entry).any(|hash| self.kin.old_ends.contains(&hash))
+    }
+
+    /// Whether the new lines take the place of the entry's. A few late or misdated lines must not hide a log, so it takes
+    /// a line in common, or that most of the times are the same.
+    fn rewrites(&self, entry: &FileEntry, new: TimeRange, usual: TimeRange) -> bool {
+        let old_usual = entry.facts.stream.as_ref().and_then(|it| it.usual).unwrap_or(stated(entry));
+        self.times_meet(entry, new)
+            && (self.shares_an_end(entry)
+                || (is_unmarked(entry) && stated(entry).from == new.from)
+                || holds_middle_of(old_usual, usual)
+                || (self.is_own(entry) && holds_middle_of(usual, old_usual)))
     }
 
     fn is_own(&self, entry: &FileEntry) -> bool {
@@ -190,16 +216,18 @@ impl Descent<'_> {
         let may_repeat = |entry: &&FileEntry| !self.is_local() || is_dated(entry) || is_unmarked(entry);
         let all = own.into_iter().chain(displaced).chain(&self.kin.longer);
         let all = all.filter(|_| self.kin.continues.is_none() && !self.kin.is_successor);
-        all.chain(self.kin.predecessors.iter().filter(|_| self.kin.has_caught_up)).filter(may_repeat)
+        all.chain(&self.kin.caught_up).filter(may_repeat)
     }
 
-    /// Whether its growth has only now shown it to be a rewrite. Times alone show that only when they first appear, or
-    /// one stray line could hide an earlier log.
-    pub fn catches_up(&self, times: TimeRange) -> bool {
-        let has_first_times = self.kin.continues.as_ref().is_some_and(|entry| !is_dated(entry));
-        !self.kin.has_caught_up
-            && (has_first_times || self.kin.has_old_end)
-            && self.kin.predecessors.iter().any(|entry| self.times_meet(entry, times))
+    /// The predecessors that only reading has shown it to rewrite. Times alone show that only when they first appear.
+    pub fn catches_up_with(&self, times: TimeRange, usual: TimeRange) -> Vec<FileEntry> {
+        let has_first_times = self.kin.continues.as_ref().is_none_or(|entry| !is_dated(entry));
+        let is_caught = |entry: &&FileEntry| {
+            (has_first_times || self.shares_an_end(entry))
+                && self.rewrites(entry, times, usual)
+                && !self.kin.caught_up.contains(entry)
+        };
+        self.kin.predecessors.iter().filter(is_caught).cloned().collect()
     }
 
     /// Whether it starts in the instant in which an earlier file ended, so that equal lines there are different events.
@@ -242,7 +270,7 @@ impl Descent<'_> {
             review,
             historical_bytes: self.kin.historical_bytes,
             repeats: match stream {
-                Some(stream) if stream.is_rewrite || self.kin.has_caught_up => repeats,
+                Some(stream) if stream.is_rewrite || !self.kin.caught_up.is_empty() => repeats,
                 _ if old_bytes.is_some() => Repeats::None,
                 // Without a mark, nothing but its matches shows that a text has grown or been rotated.
                 _ if is_rotated && !batches.is_empty() => Repeats::Any,
@@ -259,12 +287,7 @@ impl Descent<'_> {
             matched: stream.map(|it| it.matched.clone()),
             generation: self.generation(),
             recorded: Default::default(),
-            old_ends: self
-                .rewritten()
-                .chain(&self.kin.predecessors)
-                .flat_map(|entry| &entry.facts.stream)
-                .flat_map(|it| it.near_end.iter().copied().chain(it.ends.map(|ends| ends.last)))
-                .collect(),
+            old_ends: self.rewritten().chain(&self.kin.predecessors).flat_map(ends_of).collect(),
             expired: Vec::new(),
         };
         let (is_reframed, recounts) = (is_reframed || review == Review::Live, review == Review::Historical);
@@ -288,9 +311,8 @@ impl Descent<'_> {
         if !is_dated(own) {
             return is_unmarked(own) && had_own_times(own) && !own.time().overlaps(text.stated);
         }
-        let ends = own.facts.stream.as_ref().and_then(|it| it.ends).zip(text.ends);
-        let shares_an_end = self.kin.has_old_end || ends.is_some_and(|(old, new)| old.first == new.first);
-        !self.times_meet(own, text.stated) && (own.facts.reading == self.reading || !shares_an_end)
+        !self.rewrites(own, text.stated, text.usual)
+            && (own.facts.reading == self.reading || !self.shares_an_end(own))
     }
 
     /// Whether its key's entry has no mark, and may have been rotated. Nothing could ever show which name has its lines.
@@ -302,7 +324,7 @@ impl Descent<'_> {
     fn is_another_file(&self, own: &FileEntry, text: &Text) -> bool {
         let has_come_from_elsewhere = self.kin.duplicate_of.is_some()
             || self.kin.continues.as_ref().is_some_and(|entry| entry.name() != self.file.key);
-        let was_deleted = self.is_local() && own.facts.gone && !self.times_meet(own, text.stated);
+        let was_deleted = self.is_local() && own.facts.gone && !self.rewrites(own, text.stated, text.usual);
         self.kin.has_moved
             || has_come_from_elsewhere
             || text.mark.bytes == 0
@@ -354,7 +376,7 @@ impl Descent<'_> {
         let is_superseded = |entry: &&FileEntry| match entry {
             _ if self.is_own(entry) => !matches!(former, Former::Stays { .. }),
             _ if kin.longer.as_ref() == Some(entry) => is_cut_off(entry),
-            _ => self.times_meet(entry, text.stated) || (!entry.is_listed() && !is_dated(entry)),
+            _ => self.rewrites(entry, text.stated, text.usual) || (!entry.is_listed() && !is_dated(entry)),
         };
         let superseded = Vec::from_iter(self.rewritten().filter(is_superseded));
         let sources = Vec::from_iter(kin.continues.iter().chain(superseded.iter().copied()));
@@ -388,6 +410,7 @@ impl Descent<'_> {
             cut: further.map_or(text.cut, |it| it.cut),
             asides: text.asides,
             stated: text.stated,
+            usual: Some(text.usual).filter(|usual| *usual != text.stated),
             ends: text.ends,
             near_end: if self.is_local() { text.near_end } else { Vec::new() },
             matched: matched.into_iter().collect(),

@@ -106,7 +106,7 @@ impl LostEnd {
 /// Puts an end that has been read where its log's failure was.
 pub(super) fn in_place_of(failed: &FileEntry, mut end: PublishedFile) -> PublishedFile {
     let FileOutcome::Indexed { time, .. } = end.outcome else { return end };
-    let stream = failed.facts.stream.clone().map(|stream| Stream { stated: time, ..stream });
+    let stream = failed.facts.stream.clone().map(|stream| Stream { stated: time, usual: None, ..stream });
     end.file.key = failed.file.key.clone();
     let facts = FileFacts { gone: true, generation: failed.facts.generation, stream, ..end.facts };
     PublishedFile { facts, log: Some(Default::default()), ..end }

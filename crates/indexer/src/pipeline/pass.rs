@@ -1,7 +1,8 @@
 //! One thread's single pass over blocks: each record is parsed once, for the index and for the rules.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::OnceLock;
+use std::time::Duration;
 
 use spoor_alerts::{BatchWriter, MatchedLine, MatchedText};
 use spoor_catalog::Ends;
@@ -20,6 +21,7 @@ use super::strays;
 const RECORDS_PER_SIGN_OF_LIFE: usize = 16;
 /// Whoever trims a log misses the lines that are written meanwhile. So many before the last are pairs that it may keep.
 const LINES_BEFORE_END: [usize; 6] = [1, 4, 16, 64, 256, 1_024];
+const TIMES_SAMPLED_PER_BLOCK: usize = 16;
 
 /// Given each block's file key. Tests set it to stand for a record that panics or hangs.
 #[doc(hidden)]
@@ -41,8 +43,10 @@ pub(super) struct Findings {
     first: Option<(u64, u64)>,
     last: Option<(u64, u64)>,
     pub near_end: Vec<u64>,
-    /// One of them, or a pair, is among [`Past::old_ends`](super::past::Past::old_ends).
-    pub has_old_end: bool,
+    /// Those of [`Past::old_ends`](super::past::Past::old_ends) that it has.
+    pub old_ends: BTreeSet<u64>,
+    /// Some of their times, evenly spread over each block.
+    sampled: Vec<Timestamp>,
     pub asides: u64,
     pub matched: BTreeSet<u32>,
     /// Sums of a hash of each record's place and format: of all, and of those that had been judged.
@@ -58,7 +62,8 @@ impl Default for Findings {
             first: None,
             last: None,
             near_end: Vec::new(),
-            has_old_end: false,
+            old_ends: BTreeSet::new(),
+            sampled: Vec::new(),
             asides: 0,
             matched: BTreeSet::new(),
             cut: 0,
@@ -72,8 +77,22 @@ impl Findings {
         Some(Ends { first: self.first?.1, last: self.last?.1 })
     }
 
+    /// The stated times without those that lie further from the middle half than that is wide.
+    pub fn usual(&self) -> TimeRange {
+        let mut times = self.sampled.clone();
+        times.sort_unstable();
+        let quarter = (times.len() + 1) / 4;
+        let Some((&low, &high)) = times.get(quarter).zip(times.iter().nth_back(quarter)) else {
+            return TimeRange::EMPTY;
+        };
+        let near = low.minus(high.since(low))..=high.plus(high.since(low));
+        let usual =
+            times.into_iter().chain([self.stated.from, self.stated.to.minus(Duration::from_nanos(1))]);
+        usual.filter(|time| near.contains(time)).map(TimeRange::at).fold(TimeRange::EMPTY, TimeRange::hull)
+    }
+
     /// Takes the number and text of each of a block's records that states its time.
-    fn note_ends(&mut self, dated: &[(u64, &[u8])], old_ends: &[u64]) {
+    fn note_ends(&mut self, dated: &[(u64, &[u8])], old_ends: &HashSet<u64>) {
         let hashed = |&(number, text): &(u64, &[u8])| (number, xxh3_64(text));
         (self.first, self.last) = (dated.first().map(hashed), dated.last().map(hashed));
         // A line that is said again and again may well be in the next log too.
@@ -82,8 +101,10 @@ impl Findings {
         };
         let before_end = |lines: &usize| of_pair(dated.windows(2).nth_back(*lines)?);
         self.near_end = LINES_BEFORE_END.iter().filter_map(before_end).collect();
-        let mut hashes = dated.iter().map(|it| hashed(it).1).chain(dated.windows(2).filter_map(of_pair));
-        self.has_old_end = !old_ends.is_empty() && hashes.any(|hash| old_ends.contains(&hash));
+        let hashes = dated.iter().map(|it| hashed(it).1).chain(dated.windows(2).filter_map(of_pair));
+        if !old_ends.is_empty() {
+            self.old_ends.extend(hashes.filter(|hash| old_ends.contains(hash)));
+        }
     }
 
     pub fn add(&mut self, more: Self) {
@@ -91,7 +112,8 @@ impl Findings {
         if more.last > self.last {
             (self.last, self.near_end) = (more.last, more.near_end);
         }
-        self.has_old_end |= more.has_old_end;
+        self.old_ends.extend(more.old_ends);
+        self.sampled.extend(more.sampled);
         self.doubts.add(more.doubts);
         self.stated = self.stated.hull(more.stated);
         self.asides += more.asides;
@@ -139,7 +161,7 @@ impl Pass {
         added.clear();
         let mut expired = Vec::new();
         builder.start_block(block);
-        let mut dated = Vec::new();
+        let (mut dated, mut stated) = (Vec::new(), Vec::new());
         for raw in block.records() {
             if times.len() % RECORDS_PER_SIGN_OF_LIFE == 0 {
                 is_alive();
@@ -170,6 +192,7 @@ impl Pass {
             if is_dated {
                 findings.stated = findings.stated.hull(TimeRange::at(time));
                 dated.push((raw.number, raw.bytes));
+                stated.push(time);
             }
             // A record that may be a stray waits until the times of all are known.
             if added.is_empty() || (range.from.minus(strays::GAP)..range.to.plus(strays::GAP)).contains(&time)
@@ -206,6 +229,7 @@ impl Pass {
                 alerts.push(matched, MatchedLine { source, file, generation, record, time, historical, raw });
             });
         }
+        findings.sampled.extend(stated.iter().step_by(stated.len() / TIMES_SAMPLED_PER_BLOCK + 1));
         findings.note_ends(&dated, &past.old_ends);
         if added.len() < times.len() || !expired.is_empty() {
             return (self.index_by_time(block, &expired), findings);

@@ -1,6 +1,6 @@
 //! Which of a version's matches are new, so that each byte of a log is judged once.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use spoor_alerts::{MatchedText, Recorded};
 use spoor_catalog::{ExpiredPart, Mark};
@@ -48,8 +48,8 @@ pub(super) struct Past {
     /// The rules that have matched in that part, if it is known.
     pub matched: Option<Vec<u32>>,
     pub generation: u32,
-    /// Hashes of the last lines, and of pairs of lines before them, of the versions that it may rewrite.
-    pub old_ends: Vec<u64>,
+    /// Hashes of the first and last lines, and of pairs of lines near the end, of the versions that it may rewrite.
+    pub old_ends: HashSet<u64>,
     pub expired: Vec<ExpiredPart>,
 }
 

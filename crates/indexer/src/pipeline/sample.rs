@@ -422,6 +422,7 @@ mod tests {
             cut: 0,
             asides: 0,
             stated: TimeRange::EMPTY,
+            usual: None,
             ends: None,
             near_end: Vec::new(),
             matched: Vec::new(),

@@ -60,24 +60,24 @@ pub(super) async fn trace(
     stream::iter(files).map(trace_one).buffered(FILES_AT_ONCE).collect().await
 }
 
-async fn latest_displaced(ledger: &Ledger, file: &Admitted) -> Result<Vec<FileEntry>, CatalogError> {
+/// The files that had its key before, the latest first.
+async fn displaced(ledger: &Ledger, file: &Admitted) -> Result<Vec<FileEntry>, CatalogError> {
     let Some(own) = file.replaces.as_ref().filter(|_| !file.item.is_redone) else { return Ok(Vec::new()) };
     let mut displaced = ledger.displaced(own.file.source, &own.file.key).await?;
     displaced.sort_by_key(|entry| std::cmp::Reverse(entry.seq));
-    displaced.truncate(DISPLACED_COMPARED);
     Ok(displaced)
 }
 
-async fn predecessors(ledger: &Ledger, file: &Admitted) -> Result<Vec<FileEntry>, CatalogError> {
-    let FileRef { source, key, .. } = &*file.item.file;
-    let has_any = ledger.snapshot().source(*source).is_some_and(|it| it.totals.files_gone > 0);
-    let Some(continued) = file.kin.continues.as_ref().filter(|it| has_any && it.name() == key) else {
-        return Ok(Vec::new());
-    };
-    let mut entries = latest_displaced(ledger, file).await?;
-    let has_moved = |entry: &FileEntry| entry.facts.stream.as_ref().is_some_and(|it| it.has_moved);
-    entries.retain(|it| it.is_listed() && !has_moved(it) && it.stream_id() != continued.stream_id());
-    Ok(entries)
+/// A new text is compared with the matches of the latest. Any other is searched for lines in common first.
+fn note_displaced(Admitted { kin, item, .. }: &mut Admitted, mut entries: Vec<FileEntry>) {
+    match &kin.continues {
+        None => kin.displaced = entries.drain(..entries.len().min(DISPLACED_COMPARED)).collect(),
+        Some(continued) => {
+            entries.retain(|it| continued.name() == item.file.key && it.stream_id() != continued.stream_id())
+        }
+    }
+    entries.retain(|entry| entry.is_listed() && entry.facts.stream.as_ref().is_none_or(|it| !it.has_moved));
+    kin.predecessors = entries;
 }
 
 /// An object can only continue one that had its key. Another generation of its log may have raised its alerts.
@@ -86,22 +86,22 @@ async fn trace_object(ledger: &Ledger, tools: &Tools, file: &mut Admitted) -> Re
         file.kin.continues = file.replaces.clone().filter(|own| own.facts.stream.is_some());
         return Ok(());
     }
-    file.kin.displaced = latest_displaced(ledger, file).await?;
+    let displaced = displaced(ledger, file).await?;
     let generations = match file.item.historical || file.moves_from.is_some() {
         true => Vec::new(),
         false => alerted_generations(ledger, &file.item.file).await?,
     };
-    let entries = file.replaces.iter().chain(&file.kin.displaced).chain(&generations);
+    let entries = file.replaces.iter().chain(&displaced).chain(&generations);
     let marked = Vec::from_iter(entries.filter_map(|entry| Some((entry, entry.facts.stream.as_ref()?.mark))));
-    if marked.is_empty() {
-        return Ok(());
-    }
     let marker = Marker::stopping_at(marked.iter().map(|(_, mark)| mark.bytes));
     // If decoding panics, it will again when the file is indexed, which blames the file.
-    let Some(text) = tools.read_marks(file.input(), marker).await.map_err(Untraced)? else { return Ok(()) };
+    let text = match marked.is_empty() {
+        true => None,
+        false => tools.read_marks(file.input(), marker).await.map_err(Untraced)?,
+    };
     let longest = |is_own: bool| {
         let named = marked.iter().filter(|(entry, _)| is_own == (entry.name() == file.item.file.key));
-        let extended = named.filter(|(_, mark)| text.has_passed(*mark));
+        let extended = named.filter(|(_, mark)| text.as_ref().is_some_and(|it| it.has_passed(*mark)));
         extended.min_by_key(|(_, mark)| u64::MAX - mark.bytes).map(|(it, _)| FileEntry::clone(it))
     };
     let (continues, generation) = (longest(true), longest(false));
@@ -109,7 +109,7 @@ async fn trace_object(ledger: &Ledger, tools: &Tools, file: &mut Admitted) -> Re
         file.moves_from = Some(Elsewhere::under_another_key(&file.item.source.name, entry));
     }
     file.kin.continues = continues;
-    file.kin.predecessors = predecessors(ledger, file).await?;
+    note_displaced(file, displaced);
     Ok(())
 }
 
@@ -156,7 +156,6 @@ async fn trace_local(
     let sample = note_predecessors(ledger, sample, file).await?;
     note_old_log(ledger, sample, &old_logs, is_inode_new, file).await?;
     if file.kin.continues.is_none() && file.kin.duplicate_of.is_none() {
-        file.kin.displaced = latest_displaced(ledger, file).await?;
         file.kin.unmarked.unpacked = deleted_unpacked(ledger, file).await?;
         note_unmarked(ledger, file).await?;
     }
@@ -165,8 +164,13 @@ async fn trace_local(
 }
 
 async fn note_predecessors(ledger: &Ledger, sample: Sample, file: &mut Admitted) -> Result<Sample, Untraced> {
-    file.kin.predecessors = predecessors(ledger, file).await?;
-    if file.kin.predecessors.is_empty() {
+    let has_gone_files =
+        ledger.snapshot().source(file.item.file.source).is_some_and(|it| it.totals.files_gone > 0);
+    if file.kin.duplicate_of.is_none() && (has_gone_files || file.kin.continues.is_none()) {
+        let entries = displaced(ledger, file).await?;
+        note_displaced(file, entries);
+    }
+    if file.kin.predecessors.is_empty() || file.kin.continues.is_none() {
         return Ok(sample);
     }
     let entries = file.kin.predecessors.clone();

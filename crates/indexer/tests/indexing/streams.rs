@@ -1282,3 +1282,96 @@ async fn a_stray_time_in_a_growing_log_does_not_hide_the_one_before_it() {
     site.append("app.log", dated(2, "late"));
     site.assert_shown(&["app.log"; 2], 2).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_failure_that_is_committed_after_its_file_was_renamed_is_forgotten_at_once() {
+    let (is_held, held) = (Arc::new(AtomicBool::new(true)), Arc::new(AtomicUsize::new(0)));
+    let site = Site::with(|config| hold_back(config, "a.1.gz", is_held.clone(), held.clone())).await;
+    let packed = gzip(&dated(1, "evil"));
+    site.append("next.tmp", &packed[..11]);
+    site.rename("next.tmp", "a.1.gz");
+    eventually(async || held.load(SeqCst) > 0).await;
+    site.rename("a.1.gz", "next.tmp");
+    site.append("next.tmp", &packed[11..]);
+    site.rename("next.tmp", "a.2.gz");
+    eventually(async || site.cluster.files_indexed().await == 1).await;
+    is_held.store(false, SeqCst);
+    eventually(async || site.cluster.node().indexer.status().await.files_pending() == 0).await;
+    assert_eq!(Vec::from_iter(site.cluster.ledger().await), [("a.2.gz".into(), Ok(1))]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_first_version_whose_commit_is_overtaken_by_its_copy_doubles_nothing_whatever_its_name() {
+    let (is_held, held) = (Arc::new(AtomicBool::new(true)), Arc::new(AtomicUsize::new(0)));
+    let site = Site::with(|config| hold_back(config, "app.log.1", is_held.clone(), held.clone())).await;
+    // Its log is between two files, so nothing shows yet that this is a rotated one.
+    site.append("next.tmp", dated(1, "evil"));
+    site.rename("next.tmp", "app.log.1");
+    eventually(async || held.load(SeqCst) > 0).await;
+    site.append("next.tmp", gzip(&dated(1, "evil")));
+    fs::remove_file(site.path("app.log.1")).unwrap();
+    site.append("app.log", "");
+    site.rename("next.tmp", "app.log.2.gz");
+    eventually(async || site.cluster.node().indexer.totals().records > 0).await;
+    is_held.store(false, SeqCst);
+    site.assert_shown(&["app.log.2.gz"], 0).await;
+    assert_eq!(site.alerts().await.len(), 1);
+}
+
+fn log_of_hour(hour: u32) -> String {
+    String::from_iter((0..10).map(|n| format!("2026-03-01T{hour:02}:{:02}:00Z evil {hour} {n}\n", n * 6)))
+}
+
+/// The records, gone files and alerts of a key that has had these texts.
+async fn after_overwrites(texts: Vec<String>) -> (u64, u64, usize) {
+    let cluster = Cluster::of(1).await;
+    cluster.add_rule("evil").await;
+    cluster.add_source().await;
+    for text in texts {
+        cluster.put("latest", text).await;
+        cluster.settle().await;
+    }
+    let totals = totals(&cluster).await;
+    (totals.records, totals.files_gone, alerts(&cluster).await.len())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_late_or_misdated_line_hides_no_earlier_log_of_its_key() {
+    let strays =
+        ["2026-03-01T01:30:00Z", "2000-01-01T00:00:00Z", "2026-03-01T02:53:59Z", "2026-03-02T00:00:00Z"];
+    let overwrite = async |(stray, hour_with_it): (&str, u32)| {
+        let log =
+            |hour| log_of_hour(hour) + &format!("{stray} stray\n").repeat(usize::from(hour == hour_with_it));
+        assert_eq!(
+            after_overwrites((1..=3).map(log).collect()).await,
+            (31, 2, 30),
+            "{stray} in {hour_with_it}"
+        );
+    };
+    join_all(strays.into_iter().flat_map(|it| [(it, 2), (it, 3)]).map(overwrite)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_comes_back_after_many_overwrites_is_counted_and_alerts_once() {
+    let restore =
+        async |text: String| after_overwrites((1..=7).map(log_of_hour).chain([text]).collect()).await;
+    let (same, mended) =
+        tokio::join!(restore(log_of_hour(1)), restore(log_of_hour(1).replace("evil 1 4", "fine")));
+    assert_eq!([same, mended], [(70, 6, 70); 2]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_uploaded_export_that_once_has_only_its_start_counts_and_alerts_each_row_once() {
+    let export = |rows: std::ops::Range<usize>| {
+        "ts,msg\n".to_owned() + &String::from_iter(rows.map(|it| table(it).replace("ts,msg\n", "")))
+    };
+    let upload = async |versions: &[std::ops::Range<usize>]| {
+        after_overwrites(versions.iter().cloned().map(export).collect()).await
+    };
+    let found = tokio::join!(
+        upload(&[0..20, 0..0, 5..25]),
+        upload(&[0..20, 0..0, 0..10, 0..20]),
+        upload(&[0..20, 10..40, 0..10, 0..20])
+    );
+    assert_eq!(found, ((20, 0, 25), (20, 0, 20), (20, 0, 40)));
+}

@@ -160,8 +160,12 @@ impl Draft<'_> {
                 overtaken.push(new.file.id);
             }
             let leads = lists.entry(key.clone()).or_insert(stored);
-            leads.retain(|lead| lead.stream != stream);
-            leads.insert(0, Lead { name: new.file.key.clone(), stream });
+            let lead = Lead { name: new.file.key.clone(), stream };
+            // One that came to the front again would hide from a guard that others have begun since.
+            match leads.iter_mut().find(|known| known.stream == stream) {
+                Some(known) => *known = lead,
+                None => leads.insert(0, lead),
+            }
             leads.truncate(LEADS_PER_CLUE);
         }
         lists.into_iter().for_each(|(key, leads)| self.write(key, Some(codec::encode(&leads))));
