@@ -2,8 +2,8 @@
 
 use futures::TryStreamExt;
 use spoor_catalog::{
-    Amend, Catalog, Command, CommitError, FileOutcome, Kept, PublishedFile, Refusal, RegisterChange,
-    RegisterUpdate,
+    Amend, Catalog, Clue, Command, CommitError, FileOutcome, Kept, PublishedFile, Refusal, RegisterChange,
+    RegisterUpdate, Succession,
 };
 use spoor_model::{FileId, ObjectId, ObjectKind, SourceId, SourceSettings, TimeRange, Timestamp};
 
@@ -238,4 +238,21 @@ async fn a_gap_is_not_narrowed_by_one_who_has_missed_a_failure() {
     assert_eq!(end(), Some(31));
     catalog.commit(bound(current, 21)).await.unwrap();
     assert_eq!(end(), Some(21));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_that_moves_does_not_hide_a_newer_one_from_a_guard() {
+    let (_nodes, catalog) = follower().await;
+    let with_clue = |key, stream, newest| {
+        let log = Some(Succession { clues: vec![Clue { hash: 7, newest }], ..Succession::default() });
+        let files = vec![PublishedFile { log, ..file(key, stream, None) }];
+        Command::Publish { files, segments: Vec::new(), alerts: Vec::new() }
+    };
+    for (key, stream, newest) in [("log.1", 1, Some(0)), ("log", 2, Some(1)), ("log.2", 1, None)] {
+        catalog.commit(with_clue(key, stream, newest)).await.unwrap();
+    }
+    assert_eq!(
+        refusal(&catalog, with_clue("copy", 3, Some(1))).await,
+        Refusal::FilesChanged(vec![FileId(3)])
+    );
 }

@@ -1375,3 +1375,24 @@ async fn an_uploaded_export_that_once_has_only_its_start_counts_and_alerts_each_
     );
     assert_eq!(found, ((20, 0, 25), (20, 0, 20), (20, 0, 40)));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_takes_in_the_one_before_it_counts_and_alerts_each_line_once() {
+    let texts = vec![log_of_hour(1), log_of_hour(2), log_of_hour(2) + &log_of_hour(1)];
+    assert_eq!(after_overwrites(texts).await, (20, 0, 20));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a log that is copied to an unrelated name and removed while its first commit is slow is counted and alerts twice"]
+async fn known_issue_moved_copy_overtakes_first_commit() {
+    let (is_held, held) = (Arc::new(AtomicBool::new(true)), Arc::new(AtomicUsize::new(0)));
+    let site = Site::with(|config| hold_back(config, "app.log", is_held.clone(), held.clone())).await;
+    site.append("app.log", dated(1, "evil"));
+    eventually(async || held.load(SeqCst) > 0).await;
+    site.append("next.tmp", dated(1, "evil"));
+    fs::remove_file(site.path("app.log")).unwrap();
+    site.rename("next.tmp", "done/file");
+    eventually(async || site.cluster.node().indexer.totals().records > 0).await;
+    is_held.store(false, SeqCst);
+    site.assert_shown(&["done/file"], 0).await;
+}
