@@ -47,7 +47,8 @@ fn without_service(text: &str) -> &str {
 /// `10.1.2.0/255.255.255.0`, or as access lists write it, `10.1.2.0/0.0.0.255`.
 pub(super) fn network_with_mask(text: &str) -> Option<Network> {
     let (address, mask) = text.split_once('/')?;
-    let mask = mask.parse::<Ipv4Addr>().ok()?.to_bits();
+    let hexadecimal = || u32::from_str_radix(mask.strip_prefix("0x")?, 16).ok();
+    let mask = mask.parse().map(Ipv4Addr::to_bits).ok().or_else(hexadecimal)?;
     let mask = [mask, !mask].into_iter().find(|&it| it != 0 && it.leading_ones() == it.count_ones())?;
     Network::parse(&format!("{address}/{}", mask.count_ones()))
 }

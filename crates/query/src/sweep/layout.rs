@@ -68,18 +68,25 @@ pub(super) fn tidy(text: &str) -> Cow<'_, str> {
     static UNTIDY: LazyLock<Regex> = LazyLock::new(|| {
         regex(concat!(
             r"(?imR)(?<verbatim>^[^A-Za-z\n]{0,8}text:.*|^ *\|[0-9a-f]{2}\|\S*\|00\| *$)| ?[\[({] ?(?:\.|dot|at|@) ?[\])}] ?|^ *\|(?<row>.*[^|\n].*)\| *$",
-            r"|(?<end>[.\]][0-9]{1,3})(?: +(?:net)?mask 0x(?<bits>[0-9a-f]{8})(?-u:\b)| +(?:(?:net)?mask )?(?<mask>255(?:\.[0-9]+){3})| +/ ?(?<length>3[0-2]|[12][0-9]|[89])(?-u:\b))",
+            r"|(?<end>[.\]][0-9]{1,3})(?:(?:\s+(?:subnet[ _]?|net)?mask[:=]?\s+)(?:0x)?(?<bits>[0-9a-f]{8})(?-u:\b)",
+            r"|(?: +| */ ?)0x(?<bare_bits>ff+[ec8]?0*)(?-u:\b)",
+            r"|(?:\s+(?:subnet[ _]?|net)?mask[:=]?\s+| +)(?<mask>255(?:\.[0-9]+){3})| +/ ?(?<length>3[0-2]|[12][0-9]|[89])(?-u:\b))",
         ))
     });
     UNTIDY.replace_all(text, |found: &Captures<'_>| {
-        match (found.name("row"), found.name("mask").or_else(|| found.name("length"))) {
-            _ if found.name("verbatim").is_some() => found[0].to_owned(),
+        let part = |names: [&str; 2]| names.into_iter().find_map(|it| found.name(it)).map(|it| it.as_str());
+        let bits = part(["bits", "bare_bits"]);
+        let dotted = bits.filter(|it| it.len() == 8).and_then(|it| u32::from_str_radix(it, 16).ok());
+        let mask = dotted.map(|it| Ipv4Addr::from_bits(it).to_string());
+        match (found.name("row"), mask.as_deref().or(part(["mask", "length"]))) {
             (Some(row), _) => tidy(&row.as_str().replace('|', "\t")).into_owned(),
-            (_, Some(mask)) => format!("{}/{}", &found["end"], mask.as_str()),
-            _ => match found.name("bits").and_then(|it| u32::from_str_radix(it.as_str(), 16).ok()) {
-                Some(bits) => format!("{}/{}", &found["end"], Ipv4Addr::from_bits(bits)),
-                None => found[0].replace(' ', ""),
-            },
+            (_, Some(mask)) => {
+                // The later lines keep their numbers.
+                let line_ends = String::from_iter(found[0].matches('\n'));
+                format!("{}/{mask}{line_ends}", &found["end"])
+            }
+            _ if found.name("verbatim").is_some() || bits.is_some() => found[0].to_owned(),
+            _ => found[0].replace(' ', ""),
         }
     })
 }

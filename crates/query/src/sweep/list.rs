@@ -8,7 +8,7 @@ use super::layout::{
     RangeColumns, Role, Table, cells, common_separator, has_even_rows, is_comment, is_rule, is_wrapping,
     json_member, tidy,
 };
-use super::ranges::{End, Ends};
+use super::ranges::{End, Ends, across_lines};
 use super::shorthand::are_all_neighbours;
 use super::spot::holds_any;
 
@@ -93,13 +93,11 @@ fn read_lines(text: &str, builder: &mut Builder) -> Added {
             }
         }
         let next = lines.clone().map(|(_, it)| it).find(|it| !it.trim().is_empty()).unwrap_or_default();
-        if let Some(start) = trimmed.strip_suffix(['-', '–']).and_then(|it| it.split_whitespace().last())
-            && let Some(end) = next.split_whitespace().next().filter(|_| !is_comment(trimmed))
+        if !is_comment(trimmed)
             && !trimmed.contains('\t')
-            && !next.trim_end().ends_with(['-', '–'])
+            && let Some(range) = across_lines(trimmed, next.trim())
         {
-            // A narrow column has broken a range.
-            builder.add_implied(&format!("{start} to {end}"))?;
+            builder.add_implied(&range)?;
         }
         if let Some(names) = numbered_names(trimmed, next.trim()) {
             names.into_iter().try_for_each(|name| builder.add_item(name))?;

@@ -13,6 +13,11 @@ use crate::text::{Address, Found, Network, any_address, parse_address};
 pub(super) static DASHED: LazyLock<Regex> =
     LazyLock::new(|| regex(r"([0-9]+\.){3}[0-9]+ ?[-–] ?([0-9]+\.){3}[0-9]+"));
 
+const SURE_JOINTS: [&str; 7] = ["through", "thru", "until", "...", "..", "~", "～"];
+/// These also stand between the two ends of a connection.
+const LOOSE_JOINTS: [&str; 13] =
+    ["--", "-", "–", "—", "−", "up to", "to", "bis", "à", "hasta", "até", "до", "and"];
+
 /// Which end of a range a title says that its address is.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum End {
@@ -80,14 +85,10 @@ pub(super) fn each_range_in<E>(line: &str, mut visit: impl FnMut(Range) -> Resul
         match &*joint.to_ascii_lowercase() {
             // In a sentence it may name a relay.
             "through" if !stands_alone && !is_said && first.address ^ last.address > 255 => perhaps(),
-            "through" | "thru" | "until" | ".." | "..." | "~" | "～" => {
-                between(first.address, last.address, true)
-            }
+            joint if SURE_JOINTS.contains(&joint) => between(first.address, last.address, true),
             // It is an entry, and is reported as such.
             "-" | "–" if entries.contains(&text[first.span.start..last.span.end]) => None,
-            "-" | "–" | "—" | "−" | "--" | "to" | "up to" | "bis" | "à" | "hasta" | "até" | "до" | "and"
-                if joint != "and" || is_said =>
-            {
+            joint if LOOSE_JOINTS.contains(&joint) && (joint != "and" || is_said) => {
                 between(first.address, last.address, is_said && joint != "and")
                     .or_else(|| stands_alone.then(perhaps)?)
             }
@@ -109,12 +110,39 @@ pub(super) fn each_range_in<E>(line: &str, mut visit: impl FnMut(Range) -> Resul
     visited
 }
 
+/// The text of a range that a narrow column may have broken before or after its joint.
+pub(super) fn across_lines(line: &str, next: &str) -> Option<String> {
+    fn without_start<'a>(text: &'a str, joint: &str) -> Option<&'a str> {
+        text.split_at_checked(joint.len()).filter(|it| it.0.eq_ignore_ascii_case(joint)).map(|it| it.1)
+    }
+    fn without_end<'a>(text: &'a str, joint: &str) -> Option<&'a str> {
+        let parts = text.split_at_checked(text.len().checked_sub(joint.len())?);
+        parts.filter(|it| it.1.eq_ignore_ascii_case(joint)).map(|it| it.0)
+    }
+    SURE_JOINTS.iter().chain(&LOOSE_JOINTS).find_map(|&joint| {
+        // On both lines it is a bullet, or an empty cell.
+        let ending = without_end(line, joint).filter(|_| without_end(next, joint).is_none());
+        let starting = || without_start(next, joint).filter(|_| without_start(line, joint).is_none());
+        let (before, after) = ending.map(|it| (it, next)).or_else(|| Some((line, starting()?)))?;
+        let mut words = before.split_whitespace().rev();
+        let (first, last) = (words.next()?, after.split_whitespace().next()?);
+        // With a dash it would pass for an entry, which is reported elsewhere.
+        let (joint, context) = match joint {
+            "-" | "–" => ("to", None),
+            _ => (joint, words.next()),
+        };
+        let is_address = |word: &str| word.contains(|c: char| c.is_ascii_digit());
+        let context = context.filter(|word| !is_address(word)).unwrap_or_default();
+        (is_address(first) && is_address(last)).then(|| format!("{context} {first} {joint} {last}"))
+    })
+}
+
 /// `10.1.2.3 to 20`, or `10.1.2.0` with a length, a size or a mask beside it.
 fn up_to_number(first: Address, after: &str) -> Option<Range> {
     static NUMBER: LazyLock<Regex> = LazyLock::new(|| {
         regex(concat!(
             r#"^(?:(?: [-–—−] ?|[-–—−] | ?[~～—] ?|\.\.| (?:to|up to|through|thru|until) )\.?(?<last>[0-9]{1,3})|"?(?<joint>[,;|\t] ?| +)"?"#,
-            r#"(?:(?<mask>[0-9]{1,3}(?:\.[0-9]{1,3}){3})|/?(?<number>[0-9]{1,8})))(?:$|[\s,;|")]|\.(?:\s|$))"#,
+            r#"(?:(?<mask>[0-9]{1,3}(?:\.[0-9]{1,3}){3}|0x[0-9a-fA-F]{8})|/?(?<number>[0-9]{1,8})))(?:$|[\s,;|")]|\.(?:\s|$))"#,
         ))
     });
     let seen = NUMBER.captures(after).filter(|_| Network::single(first).is_ipv4())?;

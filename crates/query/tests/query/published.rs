@@ -483,6 +483,23 @@ fn a_range_may_be_on_two_lines_or_end_in_a_number_after_any_dash() {
 }
 
 #[test]
+fn a_mask_may_be_hexadecimal_and_a_line_may_break_at_any_joint() {
+    let masks = ["/0xffffff00", " 0xFFFFFF00", ",0xffffff00", " netmask ffffff00", " mask: 0xffffff00"];
+    let more = [" netmask\n255.255.255.0", "\nSubnet mask: 255.255.255.0"];
+    let networks = masks.iter().chain(&more).map(|mask| format!("203.0.113.0{mask}"));
+    let ranges = ["through", "to", "up to", "bis", "..", "~", "—"].iter().flat_map(|joint| {
+        [format!("203.0.113.1 {joint}\n203.0.113.20"), format!("203.0.113.1\r\n{joint} 203.0.113.20")]
+    });
+    for list in networks.chain(ranges).chain(["between 203.0.113.1 and\n203.0.113.20".into()]) {
+        assert!(is_no_all_clear(&list, "from 203.0.113.9"), "{list}: {:?}", read(&list));
+    }
+    for list in ["- 203.0.113.1\n- 203.0.113.20", "— 203.0.113.1\n— 203.0.113.20"] {
+        assert!(!is_no_all_clear(list, "from 203.0.113.9"), "{list}: {:?}", read(list));
+    }
+    assert!(finds(&read("seen: 203.0.113.9 0xc000006d"), "from 203.0.113.9"));
+}
+
+#[test]
 fn a_relay_in_a_sentence_gives_no_hits_for_the_addresses_between() {
     let read = read("The actor reached 10.0.0.1 through 10.200.0.200");
     assert!(!finds(&read, "from 10.1.2.3") && read.rejected.len() == 1, "{read:?}");
