@@ -150,7 +150,8 @@ export class Results {
   #conclude(summary) {
     this.isAnswered = true;
     this.#pages += 1;
-    const all = [...missing(this), ...summary.uncovered];
+    // A later page's gap ends at its cursor, so of those that start alike the widest is kept.
+    const all = [...missing(this), ...summary.uncovered].sort((a, b) => Date.parse(a.to) - Date.parse(b.to));
     this.uncovered = [
       ...new Map(all.map((gap) => [JSON.stringify([gap.source, gap.from, gap.reason]), gap])).values(),
     ];

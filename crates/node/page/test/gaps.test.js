@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { readFileSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { addSource, folder, jsonLines, notice, open, outcome, page, press, setUp, spoor } from "./rig.js";
+import { BROKEN_GZIP, addSource, folder, jsonLines, notice, open, outcome, page, press, setUp, spoor } from "./rig.js";
 
 const hour = (/** @type {number} */ hours) => new Date(Date.UTC(2026, 2, 1, hours)).toISOString();
 
@@ -65,4 +65,16 @@ test("an export that the query itself limits claims no million", async () => {
   const [, text] = await exported();
   assert.equal(text.trim().split("\r\n").length, 11);
   assert.doesNotMatch(await page.locator(".notice").innerText(), /million/);
+});
+
+test("Older lines does not narrow a gap", async () => {
+  addSource("broken", { "a.gz": BROKEN_GZIP });
+  await open("search", { q: "203.0.113.9", sources: "whole,broken" });
+  await outcome("the newest 200 lines");
+  const gaps = page.locator(".notice .bad", { hasText: "Not covered: broken" });
+  const named = await gaps.allInnerTexts();
+  assert.equal(named.length, 1);
+  await press("Older lines");
+  await outcome("Partial · 300 lines");
+  assert.deepEqual(await gaps.allInnerTexts(), named);
 });
