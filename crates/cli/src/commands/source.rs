@@ -83,7 +83,7 @@ pub struct Settings {
     /// Route rules as this Sigma log source: product=windows,category=process_creation
     #[arg(long, value_name = "PAIRS")]
     logsource: Option<String>,
-    /// Give rules a field under another name: Image=process.path; may be repeated
+    /// Give rules a field under another name: Image=process.path; may be repeated. `Image=` removes one name
     #[arg(long, value_name = "RULE=LOG")]
     field_map: Vec<String>,
     /// An SQS queue that carries the bucket's notifications
@@ -113,8 +113,15 @@ pub struct Settings {
 }
 
 impl Settings {
-    /// Only what was given, as a JSON merge patch.
+    /// For a source that has none yet.
     pub fn to_json(&self) -> Result<Value> {
+        let mut settings = json!({});
+        json_patch::merge(&mut settings, &self.to_patch()?);
+        Ok(settings)
+    }
+
+    /// Only what was given, as a JSON merge patch.
+    fn to_patch(&self) -> Result<Value> {
         let mut settings = json!({ "read": {} });
         let read = [
             ("format", &self.format),
@@ -153,32 +160,40 @@ impl Settings {
         if let Some(logsource) = &self.logsource {
             settings["logsource"] = if logsource.is_empty() { Value::Null } else { log_source(logsource)? };
         }
-        if !self.field_map.is_empty() {
-            settings["field_map"] = pairs(self.field_map.iter().map(String::as_str))?;
+        if self.field_map.iter().any(String::is_empty) {
+            ensure!(
+                self.field_map.len() == 1,
+                "--field-map '' clears the map; give the new names afterwards"
+            );
+            settings["field_map"] = Value::Null;
+        } else if !self.field_map.is_empty() {
+            settings["field_map"] = pairs(self.field_map.iter().map(String::as_str))?.into();
         }
         Ok(settings)
     }
 }
 
 fn log_source(text: &str) -> Result<Value> {
-    let pairs = pairs(text.split(','))?;
-    for name in pairs.as_object().into_iter().flat_map(Map::keys) {
-        let is_known = ["product", "category", "service"].contains(&name.as_str());
-        ensure!(is_known, "--logsource takes product, category and service, not `{name}`");
+    // A patch would keep the old value of a part that it does not name.
+    let mut parts = json!({ "product": null, "category": null, "service": null });
+    for (name, value) in pairs(text.split(','))? {
+        let unknown = || format!("--logsource takes product, category and service, not `{name}`");
+        *parts.get_mut(&name).with_context(unknown)? = value;
     }
-    Ok(pairs)
+    let names_any = parts.as_object().into_iter().flat_map(Map::values).any(Value::is_string);
+    Ok(if names_any { parts } else { Value::Null })
 }
 
 fn text_or_null(text: &str) -> Value {
     json!((!text.is_empty()).then_some(text))
 }
 
-fn pairs<'a>(pairs: impl Iterator<Item = &'a str>) -> Result<Value> {
+fn pairs<'a>(pairs: impl Iterator<Item = &'a str>) -> Result<Map<String, Value>> {
     let read = |pair: &str| {
         let (name, value) = pair.split_once('=').with_context(|| format!("`{pair}` is not NAME=VALUE"))?;
         Ok((name.trim().to_owned(), text_or_null(value.trim())))
     };
-    pairs.map(read).collect::<Result<Map<_, _>>>().map(Value::Object)
+    pairs.map(read).collect()
 }
 
 /// The node has another working directory.
@@ -219,7 +234,7 @@ pub async fn run(command: Command, client: Client) -> Result<()> {
             print_list(list.output, &["name", "url", "added_at"], &client.get(&["sources"]).list().await?)?
         }
         Command::Set { name, settings } => {
-            let source = client.patch(&["sources", &name], &settings.to_json()?).json().await?;
+            let source = client.patch(&["sources", &name], &settings.to_patch()?).json().await?;
             say(&format!("{:#}", source["settings"]))?;
         }
         Command::Reindex { name, from, to } => {

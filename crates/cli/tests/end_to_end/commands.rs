@@ -115,6 +115,23 @@ async fn a_slip_that_would_cost_lines_or_page_on_all_of_them_is_refused() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_setting_is_replaced_whole_and_an_empty_value_resets_it() {
+    let user = User::new().await;
+    let set = async |args: &[&str]| -> serde_json::Value {
+        serde_json::from_str(&user.ok(&[&["source", "set", "logs"], args].concat()).await).unwrap()
+    };
+    set(&["--logsource=product=windows,category=file_access", "--field-map=a=b", "--field-map=c=d"]).await;
+    let settings = set(&["--logsource=product=linux", "--field-map=a="]).await;
+    assert_eq!(settings["logsource"], json!({ "product": "linux", "category": null, "service": null }));
+    assert_eq!(settings["field_map"], json!({ "c": "d" }));
+    assert_eq!(set(&["--field-map="]).await["field_map"], json!({}));
+
+    let folder = user.path("new");
+    std::fs::create_dir(&folder).unwrap();
+    user.ok(&["source", "add", "new", folder.to_str().unwrap(), "--field-map=", "--copy="]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn answers_have_the_promised_shapes() {
     let user = user_with_log().await;
     let answer = user.json(&["search", "bob", "--source=logs"]).await;
