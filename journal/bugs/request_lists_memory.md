@@ -8,4 +8,4 @@
 
 **Fix.** Every JSON body is counted before it is parsed, and may hold a million values. The bounds on single lists went.
 
-**Test.** `a_request_of_millions_of_items_is_refused_before_it_is_parsed` in `cli/tests/operation/bodies.rs`. It replaces a test of the three lists, and asks the same of them.
+**Test.** `a_request_of_millions_of_items_is_refused_before_it_is_parsed` in `cli/tests/operation/bodies.rs`. It replaces a test of the three lists, and asks the same of them. A second reader found that it had dropped `"sources": null` and the other calls that take a search, and put them back.

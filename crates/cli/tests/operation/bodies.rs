@@ -11,6 +11,8 @@ async fn a_request_of_millions_of_items_is_refused_before_it_is_parsed() {
     let (server, many) = (cluster.client(0).url(), json!(vec!["web"; 1_000_001]));
     for (call, body) in [
         ("POST /api/v1/search", json!({ "query": "x", "sources": many })),
+        ("POST /api/v1/explain", json!({ "query": "x", "sources": many })),
+        ("POST /api/v1/outline", json!({ "query": "x", "sources": many })),
         ("POST /api/v1/sweep", json!({ "indicators": many })),
         ("POST /api/v1/sweep", json!({ "indicators": ["10.1.2.3"], "sources": many })),
         ("POST /api/v1/backtests", json!({ "text": "id: a\nquery: x", "sources": many })),
@@ -23,4 +25,6 @@ async fn a_request_of_millions_of_items_is_refused_before_it_is_parsed() {
     }
     let repeats = json!({ "indicators": vec!["10.1.2.3"; 200_000] });
     assert_eq!(request(server, None, "POST /api/v1/sweep", repeats).await.0, 200);
+    let no_list = json!({ "query": "x", "sources": null });
+    assert_eq!(request(server, None, "POST /api/v1/search", no_list).await.0, 200);
 }
