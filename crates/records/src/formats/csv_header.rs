@@ -3,8 +3,8 @@
 use std::net::IpAddr;
 
 use super::header::{Head, Header};
-use super::is_log_line;
 use super::split::{self, Cell, Quoting};
+use super::{is_log_line, starts_json};
 use crate::edition::Edition;
 use crate::{limits, time};
 
@@ -53,8 +53,12 @@ pub(super) fn detect(head: &Head<'_>, is_chosen: bool) -> Option<(Header, usize)
             .filter(|row| !is_blank(row, delimiter, Edition::default()) && *row != line);
         let header = Header::new(delimiter, row(line, delimiter).into_iter());
         let rows = rows.take_while(|row| renamed(&header, row).is_none());
-        let rows: Vec<_> = rows.take(SAMPLE_ROWS).map(|line| row(line, delimiter)).collect();
-        if !is_logged && names_columns(line, &rows, delimiter, is_expected) {
+        let below = Vec::from_iter(rows.take(SAMPLE_ROWS));
+        let rows = Vec::from_iter(below.iter().map(|line| row(line, delimiter)));
+        if !is_logged
+            && names_columns(line, &rows, delimiter, is_expected)
+            && (is_expected || !is_banner(line, &below, delimiter))
+        {
             let names = row(line, delimiter);
             let heads_wider_table = |first: usize| {
                 let mut above = (first + 1..index).filter_map(|at| head.line(at));
@@ -85,6 +89,43 @@ pub(super) fn detect(head: &Head<'_>, is_chosen: bool) -> Option<(Header, usize)
         }
     }
     narrow.or((is_chosen && head.line(0).is_some()).then_some(0)).map(|index| header_at(head, index))
+}
+
+/// Whether `line` only stands above a log, whose lines happen to hold the delimiter as it does.
+fn is_banner(line: &[u8], below: &[&[u8]], delimiter: u8) -> bool {
+    let (names, rows) = (row(line, delimiter), Vec::from_iter(below.iter().map(|it| row(it, delimiter))));
+    let most = |holds: &dyn Fn(&[u8]) -> bool| below.iter().filter(|it| holds(it)).count() * 2 > below.len();
+    let is_spaced = |text: &[u8]| text.windows(2).any(|pair| pair == [delimiter, b' ']);
+    let words = |name: &[u8]| name.split(|&byte| byte == b' ').count();
+    let is_sentence = delimiter == b','
+        && is_spaced(line)
+        && (names.iter().any(|name| words(name) > 2)
+            || names[0].first().is_some_and(u8::is_ascii_uppercase)
+                && names[1].first().is_some_and(u8::is_ascii_lowercase));
+    // As in `10:07:00,123 INFO`.
+    let parts_a_time = |text: &[u8]| {
+        time::find_with_clock(text).is_some_and(|time| {
+            text[time.clone()].contains(&delimiter) && matches!(text.get(time.end), Some(b' ' | b']'))
+        })
+    };
+    if most(&parts_a_time) {
+        return is_sentence || !time::is_name_of_time(names[0]);
+    }
+    let is_event = |text: &[u8]| {
+        is_log_line(text)
+            && (is_spaced(line) || is_spaced(text) || cells(text, delimiter).count() != names.len())
+            || starts_json(text) && text.ends_with(b"}")
+    };
+    // A cell that only starts with a time passes for one, unless it is left out here.
+    let goes_on = |text: &[u8]| {
+        let first = cells(text, delimiter).next().map_or(text, |cell| cell.bytes);
+        time::scan(first, Edition::default()).is_some_and(|(_, length)| length < first.len())
+    };
+    let mut telling = names.clone();
+    if most(&goes_on) && (is_sentence || !time::is_name_of_time(names[0])) {
+        telling[0] = b"";
+    }
+    !heads_data(&telling, &rows) && (is_sentence || most(&is_event))
 }
 
 fn share_a_value(one: &Row<'_>, other: &Row<'_>) -> bool {

@@ -4,6 +4,7 @@
 //! with a header is recognised once, from the start of the file.
 
 mod auditd;
+mod carried;
 mod cef;
 mod cloudwatch;
 mod csv;
@@ -46,6 +47,8 @@ use crate::nodes::Span;
 use crate::vector::{CHUNK, Chunk};
 use header::HeaderFormat;
 
+pub(crate) use carried::add_from_wrapper;
+pub use carried::{WRAPPERS, may_be_carried};
 pub(crate) use cloudwatch::{Envelope, Envelopes, SharedMembers};
 pub(crate) use csv_header::{looks_like_table, next_table, unnamed_table};
 pub(crate) use escapes::hex;
@@ -206,6 +209,9 @@ pub(crate) fn parse(
         }
         Layout::Lines { only: Some(_) } => TEXT,
         layout if json::parse_record(raw, &mut fields).is_some() => {
+            if !json::starts_record(raw) && context.edition.since_third() {
+                decode::adopt(raw, table, 0, None, true);
+            }
             if layout.is_cloudwatch() {
                 cloudwatch::parse_message(raw, table, scratch).unwrap_or(JSON)
             } else {

@@ -4,7 +4,7 @@ use fearless_simd::prelude::*;
 
 use super::escapes::add_unescaped;
 use super::split::{find_near, find_where, is_escaped, is_number, split_once};
-use super::{LineFormat, auditd, json, key_value, labels, logger, windows_xml};
+use super::{LineFormat, auditd, carried, json, key_value, labels, logger, windows_xml};
 use crate::edition::Edition;
 use crate::fields::Fields;
 use crate::time::{self, Written};
@@ -16,7 +16,8 @@ fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
     fields.add("message", message);
     let as_xml = |fields: &mut Fields<'_>| windows_xml::parse(message, fields);
     if json::parse_embedded(message, fields).or_else(|| fields.attempt(as_xml)).is_none()
-        && !(fields.table.edition.since_third() && auditd::add_carried(message, fields))
+        && !(fields.table.edition.since_third()
+            && (auditd::add_carried(message, fields) || carried::add_from_syslog(message, fields)))
     {
         key_value::add_pairs(message, fields);
     }
@@ -192,9 +193,29 @@ fn tag<'a>(text: &'a [u8], fields: &mut Fields<'_>) -> Option<&'a [u8]> {
     Some(message)
 }
 
+const STRUCTURED_NAMES: [&str; 5] = ["timestamp", "host", "program", "pid", "message_id"];
+
+/// Some devices start as RFC 5424 does, but have fewer words and no structured data.
+fn header_words(text: &[u8]) -> usize {
+    /// Meraki's: seconds since 1970, the device and the kind of event.
+    const WORDS_WITH_EPOCH: usize = 3;
+    let words = || text.split(|&byte| byte == b' ');
+    let is_name = |word: &&[u8]| !word.iter().any(|byte| b"={".contains(byte));
+    let names = words().take(STRUCTURED_NAMES.len()).take_while(is_name).count();
+    let has_data = matches!(words().nth(STRUCTURED_NAMES.len()), Some(b"-" | [b'[', ..]));
+    let is_epoch = |time: &[u8]| time.iter().all(|&byte| byte.is_ascii_digit() || byte == b'.');
+    match words().next().is_some_and(is_epoch) {
+        // A message's ID may be any word.
+        _ if has_data && names + 1 >= STRUCTURED_NAMES.len() => STRUCTURED_NAMES.len(),
+        true => names.min(WORDS_WITH_EPOCH),
+        false => names,
+    }
+}
+
 /// `time host program pid message-id [id name="value"]... message`
 fn structured_header<'a>(mut rest: &'a [u8], fields: &mut Fields<'_>) -> Option<&'a [u8]> {
-    for name in ["timestamp", "host", "program", "pid", "message_id"] {
+    let length = if fields.table.edition.since_third() { header_words(rest) } else { STRUCTURED_NAMES.len() };
+    for &name in &STRUCTURED_NAMES[..length] {
         let (value, after) = split_once(rest, b' ').unwrap_or((rest, &rest[rest.len()..]));
         if name == "timestamp" {
             fields.set_time(time::whole(value, fields.table.edition));

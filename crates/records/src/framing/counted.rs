@@ -7,32 +7,88 @@ use crate::formats::octet_count;
 
 /// Enough to tell whether a count stands there.
 const COUNT_BYTES_MAX: usize = 16;
+/// A priority and a header take this much, so a smaller count is more likely some number in a text.
+const MESSAGE_BYTES_MIN: usize = 16;
 
 /// Counts go wrong when a file is edited or converted. So a message also ends at a line end before another count,
 /// and goes on past its length until one.
 pub(super) fn step(window: Window<'_>, position: usize) -> Result<Advance, NeedMore> {
     let bytes = window.bytes;
-    let count_at = |at: usize| match octet_count(&bytes[at..]) {
-        None if bytes.len() < at + COUNT_BYTES_MAX => window.require_whole().map(|()| None),
-        found => Ok(found),
-    };
-    let Some((length, prefix)) = count_at(position)? else {
-        return Ok(Advance { is_plain_line: false, ..window.line(position)? });
+    let Some((length, prefix)) = count_at(window, position)? else {
+        // The cut may be inside the count or the priority.
+        let is_in_line = |&next: &usize| bytes[position..next].iter().all(|&byte| byte >= b' ');
+        return Ok(match after_cut(window, position, position + COUNT_BYTES_MAX)?.filter(is_in_line) {
+            Some(next) => Advance { record: trim_line(bytes, position, next), ..Advance::skip_to(next) },
+            None => Advance { is_plain_line: false, ..window.line(position)? },
+        });
     };
     let start = position + prefix;
-    let mut end = bytes.len().min(start + length);
-    for line_end in memchr_iter(window.line_end, &bytes[start..end]) {
-        if count_at(start + line_end + 1)?.is_some() {
-            end = start + line_end + 1;
-            break;
-        }
+    let up_to = |end: usize| {
+        let text_end = start + bytes[start..end].trim_ascii_end().len();
+        Advance { record: trim_line(bytes, start, text_end), ..Advance::skip_to(end) }
+    };
+    let mut end = before_counted_line(window, start, bytes.len().min(start + length))?;
+    // A count that is right is believed, since a client's text may look like another.
+    if window.edition.since_third()
+        && !is_right(window, position)?
+        && let Some(next) = after_cut(window, start, end + COUNT_BYTES_MAX)?.filter(|&next| next < end)
+    {
+        return Ok(up_to(next));
     }
-    while end < bytes.len() && bytes[end - 1] != window.line_end && count_at(end)?.is_none() {
+    while end < bytes.len() && bytes[end - 1] != window.line_end && count_at(window, end)?.is_none() {
         end += 1;
     }
     if end == bytes.len() {
         window.require_whole()?;
     }
-    let text_end = start + bytes[start..end].trim_ascii_end().len();
-    Ok(Advance { record: trim_line(bytes, start, text_end), ..Advance::skip_to(end) })
+    Ok(up_to(end))
+}
+
+fn count_at(window: Window<'_>, at: usize) -> Result<Option<(usize, usize)>, NeedMore> {
+    match octet_count(&window.bytes[at..]) {
+        None if window.bytes.len() < at + COUNT_BYTES_MAX => window.require_whole().map(|()| None),
+        found => Ok(found),
+    }
+}
+
+/// The start of the first line after `start` that has a count, or else `end`.
+fn before_counted_line(window: Window<'_>, start: usize, end: usize) -> Result<usize, NeedMore> {
+    for line_end in memchr_iter(window.line_end, &window.bytes[start..end]) {
+        if count_at(window, start + line_end + 1)?.is_some() {
+            return Ok(start + line_end + 1);
+        }
+    }
+    Ok(end)
+}
+
+/// Whether a count stands here and leads to where a message ends. If so, no block ends before that.
+fn is_right(window: Window<'_>, at: usize) -> Result<bool, NeedMore> {
+    let Some((length, prefix)) = count_at(window, at)?.filter(|it| it.0 >= MESSAGE_BYTES_MIN) else {
+        return Ok(false);
+    };
+    let (start, end) = (at + prefix, at + prefix + length);
+    let is_an_end = match window.bytes.get(end - 1..=end) {
+        Some(pair) => pair.iter().any(|byte| b"\r\n\0".contains(byte)) || count_at(window, end)?.is_some(),
+        None => window.require_whole().map(|()| end == window.bytes.len())?,
+    };
+    Ok(is_an_end && before_counted_line(window, start, end)? == end)
+}
+
+/// Where the sender went on after breaking off: the first count past `start` that is right, with its `<` before `limit`.
+fn after_cut(window: Window<'_>, start: usize, limit: usize) -> Result<Option<usize>, NeedMore> {
+    if !window.edition.since_third() {
+        return Ok(None);
+    }
+    let head = window.up_to(limit);
+    head.require_whole()?;
+    for bracket in memchr_iter(b'<', &head.bytes[start..]).map(|at| start + at) {
+        // The cut message may end in digits too.
+        let digits = (start + 1..bracket.saturating_sub(1)).rev().take(COUNT_BYTES_MAX);
+        for at in digits.take_while(|&at| head.bytes[at].is_ascii_digit()) {
+            if is_right(window, at)? {
+                return Ok(Some(at));
+            }
+        }
+    }
+    Ok(None)
 }

@@ -35,6 +35,8 @@ pub(super) enum State {
     InPageList(u8),
     /// After a page or an array. Another is likely, whatever replies come between.
     AmongPages,
+    /// An array after an ordinary record, as PowerShell writes when it has several. It is no sign of pages.
+    InArrayAmongValues,
 }
 
 impl State {
@@ -48,7 +50,7 @@ impl State {
     }
 
     pub(super) fn is_in_list(self) -> bool {
-        matches!(self, Self::InArray | Self::InEnvelope | Self::InPageList(_))
+        matches!(self, Self::InArray | Self::InArrayAmongValues | Self::InEnvelope | Self::InPageList(_))
     }
 
     fn after_page(window: Window<'_>) -> Self {
@@ -60,7 +62,9 @@ impl State {
         match self {
             Self::Start | Self::Alone | Self::Values | Self::AmongPages => self.top_level(window, start),
             &mut Self::InPage(depth) => self.page_member(window, start, depth),
-            Self::InArray | Self::InEnvelope | Self::InPageList(_) => self.element(window, start),
+            Self::InArray | Self::InArrayAmongValues | Self::InEnvelope | Self::InPageList(_) => {
+                self.element(window, start)
+            }
             Self::EnvelopeEnd => self.envelope_end(window, start),
         }
     }
@@ -77,6 +81,10 @@ impl State {
                     && matches!(token(window, start + 1)?, Some((_, b'{' | b']'))) =>
             {
                 *self = Self::InArray;
+                return Ok(Advance::skip_to(start + 1));
+            }
+            Some(b'[') if window.edition.since_third() && starts_object(window, start + 1)? => {
+                *self = Self::InArrayAmongValues;
                 return Ok(Advance::skip_to(start + 1));
             }
             None | Some(b'\n' | 0) if start > line_start + mark && window.edition.since_third() => {
@@ -189,6 +197,7 @@ impl State {
             Some(b']') => {
                 *self = match *self {
                     Self::InEnvelope => Self::EnvelopeEnd,
+                    Self::InArrayAmongValues => Self::Values,
                     Self::InPageList(depth) => Self::InPage(depth),
                     _ => Self::after_page(window),
                 };
@@ -269,6 +278,11 @@ fn skip_joints(window: Window<'_>, mut position: usize, spaces: &[u8]) -> Result
             _ => return Ok(position),
         };
     }
+}
+
+fn starts_object(window: Window<'_>, position: usize) -> Result<bool, NeedMore> {
+    let Some((brace, b'{')) = token(window, position)? else { return Ok(false) };
+    Ok(matches!(token(window, brace + 1)?, Some((_, b'"'))))
 }
 
 fn is_followed_by_separator(window: Window<'_>, end: usize) -> Result<bool, NeedMore> {

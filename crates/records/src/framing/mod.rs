@@ -32,7 +32,7 @@ const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Framer {
     pub layout: Layout,
-    /// `\n`, or `\r` in a file that has only those.
+    /// `\n`, or `\r` in a file that starts with only those.
     pub line_end: u8,
     json: json::State,
     /// The block says which.
@@ -149,9 +149,18 @@ impl Window<'_> {
         }
     }
 
+    /// Whether `\n` ends a line as surely as `\r` does. What started with those may have been a progress bar.
+    #[inline]
+    fn has_both_ends(self) -> bool {
+        self.line_end == b'\r' && self.edition.since_third()
+    }
+
     /// The rest of the line as a record, unless it is blank.
     #[inline]
     fn line(self, start: usize) -> Result<Advance, NeedMore> {
+        if self.has_both_ends() {
+            return zeros::line(self, start);
+        }
         let (end, next) = match memchr2(self.line_end, self.other_end(), &self.bytes[start..]) {
             Some(length) if self.bytes[start + length] != self.line_end => return zeros::line(self, start),
             Some(length) => (start + length, start + length + 1),
@@ -372,6 +381,7 @@ impl Framer {
     #[inline(always)]
     fn plain_line(&self, window: Window<'_>, start: usize) -> Option<(Span, usize)> {
         let header = match &self.layout {
+            _ if window.has_both_ends() => return None,
             Layout::Lines { .. } => None,
             Layout::Columns(header) => Some(header),
             _ => return None,

@@ -1,6 +1,6 @@
 //! Finds the end of a record that is too long to be held, piece by piece.
 
-use memchr::memchr;
+use memchr::memchr2;
 
 pub(crate) struct Oversized {
     is_json: bool,
@@ -19,7 +19,7 @@ impl Oversized {
     /// Where it ends, if that is in this piece.
     pub fn end_in(&mut self, piece: &[u8]) -> Option<usize> {
         if !self.is_json {
-            return memchr(self.line_end, piece).map(|at| at + 1);
+            return memchr2(self.line_end, b'\n', piece).map(|at| at + 1);
         }
         for (at, &byte) in piece.iter().enumerate() {
             let is_escaped = std::mem::take(&mut self.is_escaped);

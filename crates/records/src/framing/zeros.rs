@@ -1,6 +1,6 @@
 //! Lines with zeros in them, which crashes and rotations leave, and which end messages of syslog over TCP.
 
-use memchr::memchr2;
+use memchr::memchr3;
 
 use super::{Advance, NeedMore, Window, json_tokens, trim_line};
 
@@ -13,18 +13,19 @@ pub(super) fn skip(window: Window<'_>, start: usize) -> Advance {
     Advance { is_plain_line: true, ..Advance::skip_to(next) }
 }
 
-/// [`Window::line`] for one that holds [`Window::other_end`]. That ends it before a hole, or before a new message.
+/// [`Window::line`] for one that may hold [`Window::other_end`]. That ends it before a hole, or before a new message.
 #[cold]
 pub(super) fn line(window: Window<'_>, start: usize) -> Result<Advance, NeedMore> {
     let (bytes, other_end) = (window.bytes, window.other_end());
+    let ends = [window.line_end, if window.has_both_ends() { b'\n' } else { window.line_end }];
     let mut next = start;
     let end = loop {
-        let Some(end) = memchr2(window.line_end, other_end, &bytes[next..]).map(|at| next + at) else {
+        let Some(end) = memchr3(ends[0], ends[1], other_end, &bytes[next..]).map(|at| next + at) else {
             window.require_whole()?;
             next = bytes.len();
             break next;
         };
-        if bytes[end] == window.line_end {
+        if ends.contains(&bytes[end]) {
             next = end + 1;
             break end;
         }

@@ -6,6 +6,7 @@ mod formats;
 mod harness;
 mod limits;
 mod look_alikes;
+mod mixed_files;
 mod open_files;
 mod own_fields;
 mod own_records;

@@ -1,0 +1,11 @@
+# An array after an object lost its events
+
+**Found by** a tester of clients and their logs, a model.
+
+**Showed.** PowerShell's mix of objects and arrays gave 0 alerts of 20. The fields were named `.user`.
+
+**Cause.** An array was entered only at the start of a file or after another. As a record, its elements had an empty name.
+
+**Fix.** An array of objects is entered after an ordinary record too, and is no sign that later objects are pages. Where a list is one line of a text log, its elements' fields stand at the top.
+
+**Tests.** `an_array_after_an_object_is_a_list_of_records` in `records/tests/reading/mixed_files.rs`.

@@ -1,0 +1,13 @@
+# A start-up line with a comma made a log a table
+
+**Found by** a tester of clients and their logs, a model.
+
+**Showed.** Under `Server started, listening on port 8080`, 50 lines with a comma gave 0 of 50 alerts.
+
+**Cause.** Any cell that was no plain word counted as evidence for a header, and only the header was tested for being a log line.
+
+**Fix.** In a file not named as a table, a line is no header if the delimiter is the decimal mark of the times below it, if the rows are log lines, or if it is a sentence. A column of times, addresses or numbers outweighs the last two, and a name of a time the first.
+
+**Wrong guess.** The existing test for a column of times takes any cell that starts with one, so syslog lines passed it.
+
+**Tests.** `a_banner_with_a_comma_heads_no_table` and, against overreach, `a_table_whose_rows_resemble_log_lines_keeps_its_columns`, in `records/tests/reading/mixed_files.rs`.

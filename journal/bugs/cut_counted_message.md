@@ -1,0 +1,15 @@
+# A cut syslog message swallowed those after it
+
+**Found by** a model, as a lead that was then reproduced.
+
+**Showed.** In a file with octet counts, a message that broke off took as many later ones as its count covered.
+
+**Cause.** The count was believed wherever it led.
+
+**Fix.** A count that leads to no message's end yields to the first count inside it that does. A count that is right is still believed, so a client's text cannot split its message.
+
+**Wrong guess.** Parting a stump such as `927 ` from the message before it made a place where blocks end that was not known as a message's end. A block then reopened with other records, as the second test showed at seed 2498.
+
+**What the bytes cannot tell.** With no line ends, a stump shorter than a priority joins the message before it. Two cut messages in a row are one record. A cut count that leads by chance to a later count, or into its digits, is believed.
+
+**Tests.** `a_counted_message_that_is_cut_swallows_no_other` and `counted_messages_are_framed_alike_however_they_and_their_blocks_are_cut` in `records/tests/reading/mixed_files.rs`.

@@ -1,0 +1,11 @@
+# Meraki's syslog lost `src` and `dst`
+
+**Found by** a tester of clients and their logs, a model.
+
+**Showed.** They were read as `pid` and `message_id`, so rules on them never fired.
+
+**Cause.** After `<N>1 `, five words were always taken for RFC 5424's header.
+
+**Fix.** Unless structured data follows in its place, the header ends before a pair or JSON, and after three words if its time is a number.
+
+**Tests.** `a_header_that_only_starts_like_rfc_5424_takes_nothing_of_the_message` in `records/tests/reading/mixed_files.rs`.
