@@ -9,6 +9,9 @@
 **Fix.** It is spared only if its log is there and is read, or was read by this discoverer. A draft is compared by its text, also with the plain file that it may be
 compressed from, and a dot file in a binary format is no log.
 
-**Test.** `a_hidden_draft_of_a_compressed_or_rotated_log_is_not_read_and_nor_is_a_program` in `indexer/tests/indexing/finding.rs`.
+A draft that stalled for over 30 s was also shown beside its retry. The retry now continues it, as after a rename. If the draft outlasts the
+final file, it is read once more.
+
+**Tests.** `a_stalled_draft_that_was_read_gives_way_to_its_retry` and `a_hidden_draft_of_a_compressed_or_rotated_log_is_not_read_and_nor_is_a_program` in `indexer/tests/indexing/finding.rs`.
 
 **Cost.** If discovery restarts just as a hidden log is compressed and removed, answers that need it are partial for up to 30 s.

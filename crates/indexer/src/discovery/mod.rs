@@ -8,6 +8,7 @@ mod drafts;
 mod first_line;
 mod heirs;
 mod lister;
+mod mapped;
 mod pace;
 mod page;
 mod pending;

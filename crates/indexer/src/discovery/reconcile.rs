@@ -21,6 +21,7 @@ use super::absences::Absences;
 use super::baseline::{Baseline, note_skipped_logs};
 use super::first_line;
 use super::lister::Lister;
+use super::mapped::MappedLogs;
 use super::page::ListedFile;
 use super::pending::Lost;
 use super::ranges::Scan;
@@ -50,6 +51,7 @@ pub(super) struct Reconciler {
     reader: Reader,
     baseline: Baseline,
     absences: Mutex<Absences>,
+    mapped: Arc<MappedLogs>,
     /// Every wait goes through this, but for listings, which the lister watches.
     stalls: Stalls,
 }
@@ -93,6 +95,7 @@ impl Reconciler {
             .await?;
         note_skipped_logs(&node, &source, &lister, &stalls).await?;
         Ok(Self {
+            mapped: Arc::new(MappedLogs::new(source.url.clone().into())),
             node,
             source,
             lister,
@@ -127,6 +130,7 @@ impl Reconciler {
             .filter(|seen| seen.iter().all(|print| fingerprints.binary_search(print).is_ok()));
         let mut files = page.files;
         let duplicates = self.duplicates_to_check(&files).await?;
+        let filled = self.filled_further(&files).await?;
         files.retain(|file| seen.is_none_or(|seen| seen.binary_search(&file.fingerprint()).is_err()));
         let as_of = Instant::now();
         let pairs = match seen {
@@ -144,7 +148,7 @@ impl Reconciler {
         if !scan.only_new_files {
             tasks = self.date_first_lines(tasks).await?;
         }
-        tasks.extend(duplicates);
+        tasks.extend(duplicates.into_iter().chain(filled));
         Ok(Scanned {
             missing: Missing { tasks, as_of },
             merged_with_ledger: seen.is_none(),
@@ -180,6 +184,29 @@ impl Reconciler {
             tasks.extend(check(entry).await);
         }
         Ok(tasks)
+    }
+
+    /// The logs that have new lines though their version is the ledger's.
+    async fn filled_further(&self, files: &[ListedFile]) -> Result<Vec<Task>, String> {
+        let now = self.node.time_at(Place::of(&self.source)).from;
+        let is_watched = |file: &&ListedFile| self.is_local() && MappedLogs::may_include(file, now);
+        let (mut files, mapped) =
+            (Vec::from_iter(files.iter().filter(is_watched).cloned()), self.mapped.clone());
+        if !files.is_empty() {
+            let sift = move || Vec::from_iter(files.into_iter().filter(|it| mapped.may_have_changed(it)));
+            files = self.stalls.watch(tokio::task::spawn_blocking(sift)).await.map_err(text)?;
+        }
+        if files.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (pairs, mapped) = (self.look_up(&self.ledger().await?, files).await?, self.mapped.clone());
+        let recheck = move |(file, entry): Pair| {
+            let entry = entry.filter(|it| it.is_listed() && it.file.version.same_content(&file.version))?;
+            let rechecks = Some(entry.file.id);
+            let differs = mapped.differs_from(&file, entry.facts.digest?);
+            differs.then(|| Task { rechecks, ..Task::of(entry.file, Reason::Fresh) })
+        };
+        tokio::task::spawn_blocking(|| pairs.into_iter().filter_map(recheck).collect()).await.map_err(text)
     }
 
     /// Historical files need none, as they count from when their source was added.
@@ -458,7 +485,13 @@ impl Reconciler {
     ) -> Result<Option<(Task, Option<FileEntry>)>, String> {
         let Task { key, version, rechecks, .. } = &task;
         let entry = self.stalls.watch(ledger.file(self.source.id, key)).await.map_err(text)?;
+        // A discoverer that was cut off has not seen what came after. S3 dates to the second, and logs grow.
+        let is_later = |it: &FileVersion| {
+            (it.modified, it.size) > (version.modified, version.size)
+                && (!self.is_local() || has_grown(&version.etag, &it.etag))
+        };
         let is_accounted_for = |entry: &FileEntry| match entry.outcome {
+            _ if is_later(&entry.file.version) => true,
             FileOutcome::Forgotten => false,
             FileOutcome::Failed { .. } if entry.is_unread() => true,
             // A local file of the same size has most likely been touched.

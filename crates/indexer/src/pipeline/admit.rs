@@ -174,8 +174,11 @@ async fn check_version(
     folder: Option<Folder>,
 ) -> Result<(), Outcome> {
     let is_duplicate = entry.is_some_and(|entry| entry.facts.duplicate_of.is_some());
+    let is_rechecked = entry.is_some_and(|entry| leased.task.rechecks == Some(entry.file.id));
     let is_needed = |item: &Item| {
-        is_duplicate || need(entry, &item.file.version, &item.source.settings.read) != Need::Nothing
+        is_duplicate
+            || is_rechecked
+            || need(entry, &item.file.version, &item.source.settings.read) != Need::Nothing
     };
     if !is_needed(item) {
         return Err(Outcome::Done);

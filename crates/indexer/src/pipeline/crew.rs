@@ -214,7 +214,7 @@ impl Crew {
         let results = &mut self.state.lock().results;
         results.spoiled |= read.is_err() && blocks > 0;
         (results.files[at].digest, results.files[at].in_place) = (input.digest(), in_place);
-        results.files[at].mark = text.mark();
+        results.files[at].mark = text.mark_before_fill();
         if results.files[at].read.is_ok() {
             results.files[at].read = read;
         }

@@ -67,7 +67,7 @@ impl LocalFile {
     }
 }
 
-pub(super) fn open(path: &Path) -> io::Result<File> {
+pub(crate) fn open(path: &Path) -> io::Result<File> {
     // A pipe may have taken the file's place, and opening that would wait for ever.
     File::options().read(true).custom_flags(libc::O_NONBLOCK).open(path)
 }

@@ -7,6 +7,8 @@ use spoor_records::text_of;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 const HEAD_BYTES: u64 = 4 << 10;
+/// So many zeros at the end of a log are room that its writer has yet to fill.
+pub(crate) const FILL_BYTES_MIN: usize = 8;
 const READ_BYTES: usize = 256 << 10;
 
 /// Takes a text in pieces, and notes its marks at given lengths.
@@ -17,13 +19,15 @@ pub(super) struct Marker {
     stops: Vec<u64>,
     /// The shortest first.
     passed: Vec<Mark>,
+    /// Of all up to the last byte that is not zero, if zeros have followed.
+    before_zeros: Option<Mark>,
 }
 
 impl Marker {
     pub fn stopping_at(lengths: impl IntoIterator<Item = u64>) -> Self {
         let mut stops = Vec::from_iter(lengths);
         stops.sort_unstable_by(|a, b| b.cmp(a));
-        Self { hash: Box::default(), bytes: 0, stops, passed: Vec::new() }
+        Self { hash: Box::default(), bytes: 0, stops, passed: Vec::new(), before_zeros: None }
     }
 
     /// Reads a stored file as far as the last stop. What cannot be decoded is for indexing to report.
@@ -38,7 +42,16 @@ impl Marker {
         self
     }
 
-    pub fn add(&mut self, mut text: &[u8]) {
+    pub fn add(&mut self, text: &[u8]) {
+        let (text, zeros) =
+            text.split_at(text.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1));
+        self.pass(text);
+        let earlier = self.before_zeros.filter(|_| text.is_empty());
+        self.before_zeros = earlier.or_else(|| (!zeros.is_empty()).then(|| self.mark()));
+        self.pass(zeros);
+    }
+
+    fn pass(&mut self, mut text: &[u8]) {
         while let Some(stop) = self.stops.pop_if(|stop| *stop - self.bytes <= text.len() as u64) {
             let (before, after) = text.split_at((stop - self.bytes) as usize);
             self.hash.update(before);
@@ -52,6 +65,11 @@ impl Marker {
     /// Of all that it has taken.
     pub fn mark(&self) -> Mark {
         Mark { bytes: self.bytes, hash: self.hash.digest() }
+    }
+
+    /// A log that goes on in its fill has then only grown.
+    pub fn mark_before_fill(&self) -> Mark {
+        self.before_zeros.filter(|it| self.bytes - it.bytes >= FILL_BYTES_MIN as u64).unwrap_or(self.mark())
     }
 
     pub fn has_passed(&self, mark: Mark) -> bool {

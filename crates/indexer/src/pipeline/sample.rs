@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use spoor_catalog::{CatalogError, Clue, FileEntry, FileOutcome, Ledger, LocalFile, Original, Stream};
 use spoor_model::{FileRef, SourceId, TimeRange};
-use spoor_store::{ReadError, has_grown, inode_of};
+use spoor_store::{ReadError, has_grown, inode_of, without_draft_suffix};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::folder::{Folder, Stat};
@@ -169,7 +169,7 @@ impl Sample {
             |entry: &&FileEntry| entry.name() == self.key && !is_dated(entry) && !stream(entry).has_moved;
         let emptied =
             Vec::from_iter(same_start.iter().filter(is_emptied).filter(|it| it.is_listed()).cloned());
-        same_start.retain(|entry| is_unique(entry) && !self.is_unchanged(entry));
+        same_start.retain(|entry| self.is_retry_of(entry) || (is_unique(entry) && !self.is_unchanged(entry)));
         same_start.sort_by_key(|entry| std::cmp::Reverse(stream(entry).mark.bytes));
         let has_failed = own.is_some_and(|own| matches!(own.outcome, FileOutcome::Failed { .. }));
         let own = own.filter(|own| own.facts.stream.is_some());
@@ -329,7 +329,14 @@ impl Sample {
                     && self.folder.holds(entry.name(), stream(entry).mark))
         };
         let now = self.folder.stat(entry.name()).ok().filter(|_| !entry.is_displaced());
-        !now.is_some_and(is_there) && !self.is_renamed(entry)
+        self.is_retry_of(entry) || (!now.is_some_and(is_there) && !self.is_renamed(entry))
+    }
+
+    /// Whether the entry's name is a draft of this one. Listings pass over a draft that starts like its final file.
+    fn is_retry_of(&self, entry: &FileEntry) -> bool {
+        let (folder, name) = entry.name().split_at(entry.name().rfind('/').map_or(0, |slash| slash + 1));
+        let last = name.strip_prefix('.').or_else(|| without_draft_suffix(name));
+        last.is_some_and(|last| self.key.strip_prefix(folder) == Some(last))
     }
 
     /// Whether the entry's file, with its text, is another one than this and has another name.

@@ -33,7 +33,7 @@ pub(crate) fn start_of(root: &Path, Task { key, version, .. }: &Task) -> Option<
         Err(error) if error.kind() == ErrorKind::NotFound => {}
         Err(_) => return None,
     }
-    Some(marker.mark())
+    Some(marker.mark_before_fill())
 }
 
 /// Those whose lines are in no file that listings find.

@@ -446,6 +446,21 @@ async fn a_hidden_draft_of_a_compressed_or_rotated_log_is_not_read_and_nor_is_a_
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_stalled_draft_that_was_read_gives_way_to_its_retry() {
+    let (cluster, folder) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
+    let path = |name: &str| folder.path().join(name);
+    cluster.add_rule("evil").await;
+    add_folder(&cluster, folder.path()).await;
+    let transfers = [(".a.log", "a.log", "2026-03-01T10:00:00Z evil\n"), ("b.tmp", "b", "evil\n")];
+    transfers.iter().for_each(|(draft, _, line)| write_long_ago(&path(draft), line));
+    cluster.settle().await;
+    transfers.iter().for_each(|(_, name, line)| land(&path(name), line.repeat(2)));
+    cluster.settle().await;
+    assert_eq!(Vec::from_iter(cluster.ledger().await), [("a.log".into(), Ok(2)), ("b".into(), Ok(2))]);
+    assert_eq!(cluster.alerts().await.len(), 4);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn only_the_new_lines_of_a_hidden_log_page_if_it_was_skipped_when_its_source_was_added() {
     for by_earlier_release in [false, true] {
         let (cluster, folder) = (Cluster::of(1).await, tempfile::tempdir().unwrap());

@@ -1,10 +1,10 @@
 //! Each line of a local log alerts once, however it is written and rotated.
 
 use std::fs;
-use std::io::Write;
+use std::io::{Seek, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use object_store::memory::InMemory;
 use spoor_alerts::RuleFile;
@@ -177,4 +177,33 @@ async fn a_rule_judges_lines_that_are_added_while_a_job_waits_for_older_rules() 
     logs.append("app.log", b"wicked\n");
     workers_index.set_faults(Faults::default());
     assert_eq!(logs.alerted().await, [1, 2]);
+}
+
+/// As through a memory map, no write changes the file's date or size.
+#[tokio::test(flavor = "multi_thread")]
+async fn lines_that_fill_a_log_of_fixed_size_and_date_are_shown_and_alert_once() {
+    for start in ["2026-03-01T10:00:00Z ", ""] {
+        let mut logs = Logs::holding(&[]).await;
+        let (mut file, date) = (fs::File::create(logs.path("a.part")).unwrap(), SystemTime::now());
+        file.set_len(1 << 20).unwrap();
+        file.set_modified(date).unwrap();
+        fs::rename(logs.path("a.part"), logs.path("a.log")).unwrap();
+        for lines in 0..6 {
+            logs.cluster.settle().await;
+            let shown = crate::shown::shown(&logs.cluster, logs.folder.path()).await;
+            assert_eq!((shown.lines.len(), shown.unreadable, shown.has_gap), (lines, 0, false), "{start}");
+            assert_eq!(logs.cluster.alerts().await.len(), lines, "{start}");
+            if lines == 3 {
+                (0..2).for_each(|node| logs.cluster.kill(node));
+            }
+            file.write_all(format!("{start}evil\n").as_bytes()).unwrap();
+            file.set_modified(date).unwrap();
+            match lines {
+                3 => drop(logs.cluster.add_node(|_| {}).await),
+                // As when its writer closes it.
+                4 => file.set_len((&file).stream_position().unwrap()).unwrap(),
+                _ => {}
+            }
+        }
+    }
 }

@@ -4,7 +4,8 @@ use std::fs;
 use std::time::{Duration, SystemTime};
 
 use object_store::ObjectStoreExt;
-use spoor_catalog::{Command, RegisterUpdate};
+use spoor_catalog::{Command, FileOutcome, PublishedFile, RegisterUpdate};
+use spoor_model::{FileId, FileRef, FileVersion, TimeRange, Timestamp};
 
 use crate::cluster::{Cluster, eventually, gzip};
 use crate::finding::{add_folder, failed_files, land, with_idle_discoverer};
@@ -194,6 +195,39 @@ async fn a_link_to_an_indexed_log_that_is_removed_while_it_waits_is_no_gap() {
     until_pending(&cluster, 1).await;
     fs::remove_file(path("b.log")).unwrap();
     assert_eq!(failed_once_indexed(&mut cluster).await, [""; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_waiting_version_is_not_lost_if_another_node_has_indexed_a_later_one() {
+    let mut cluster = with_idle_discoverer(|_| {}).await;
+    let source = cluster.add_source().await.id;
+    // How much later and longer the indexed version is.
+    let indexed =
+        [("earlier", -1, 1), ("later", 1, -1), ("same-second-longer", 0, 1), ("same-second-shorter", 0, -1)];
+    for (key, ..) in indexed {
+        cluster.put(key, format!("{key}\n")).await;
+    }
+    until_pending(&cluster, 4).await;
+    for (number, (key, seconds, bytes)) in indexed.into_iter().enumerate() {
+        let path = format!("logs/{key}").into();
+        let waiting = cluster.bucket.head(&path).await.unwrap();
+        cluster.bucket.delete(&path).await.unwrap();
+        let modified =
+            Timestamp(waiting.last_modified.timestamp_nanos_opt().unwrap() + seconds * 1_000_000_000);
+        let version =
+            FileVersion { etag: "other".into(), size: waiting.size.strict_add_signed(bytes), modified };
+        let file = PublishedFile {
+            file: FileRef { id: FileId(number as u64), source, key: key.into(), version },
+            replaces: None,
+            outcome: FileOutcome::Indexed { records: 0, log_bytes: 0, time: TimeRange::EMPTY, warning: None },
+            facts: Default::default(),
+            alerts: Vec::new(),
+            log: None,
+        };
+        let publish = Command::Publish { files: vec![file], segments: Vec::new(), alerts: Vec::new() };
+        cluster.node().catalog.commit(publish).await.unwrap();
+    }
+    assert_eq!(failed_once_indexed(&mut cluster).await, ["earlier", "same-second-shorter"]);
 }
 
 /// Until the catalog has a note of the waiting files, or has none.
