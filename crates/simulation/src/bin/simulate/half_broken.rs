@@ -74,7 +74,9 @@ pub async fn check_others_carry_on(
     if let Some(name) = doomed.filter(|name| panics::has_panicked(&victim.address, name)) {
         sleep(NEWS_LIMIT).await;
         let is_shown = sound_node().is_none_or(|node| shows_panic(&node, &victim.address, &name));
-        ensure!(is_shown, "the status does not show that on {} {broken}", victim.address);
+        // It too may have been shutting down, and the status rightly forgets a node that has left.
+        let has_left = victim.node.borrow().is_none();
+        ensure!(is_shown || has_left, "the status does not show that on {} {broken}", victim.address);
     }
     Ok(())
 }
