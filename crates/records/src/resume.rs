@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use spoor_model::{BlockInfo, FIRST_ASIDE, Timestamp};
 
 use crate::block::Context;
-use crate::codec::{Checksum, Entry};
+use crate::codec::{Checksum, Entry, checksum};
 use crate::edition::Edition;
 use crate::framing::Framer;
 use crate::time::{Habits, InForce, Inherited, TimeSettings};
@@ -157,6 +157,25 @@ pub fn own_records(info: &BlockInfo) -> Option<u64> {
         }
         _ => Some(info.records.into()),
     }
+}
+
+/// What a section's text can be known by, wherever it stands.
+#[derive(Clone, Copy, Debug)]
+pub struct SectionSum {
+    pub bytes: usize,
+    checksum: Checksum,
+}
+
+impl SectionSum {
+    pub fn holds_for(&self, text: &[u8]) -> bool {
+        checksum(text) == self.checksum
+    }
+}
+
+/// In order. None if the block's description is unreadable.
+pub fn section_sums(info: &BlockInfo) -> Option<Vec<SectionSum>> {
+    let sections = Resume::decode(&info.resume).ok()?.sections(info.bytes as usize);
+    Some(sections.into_iter().map(|(bytes, checksum)| SectionSum { bytes, checksum }).collect())
 }
 
 /// If not, the block may be opened with an empty one.

@@ -141,7 +141,8 @@ pub(super) async fn admit(
             }
             None => check_version(node, &leased, &mut item, replaces.as_ref(), folder.clone()).await?,
         }
-        let moves_from = moves::find(ledger, overlaps, &item.file).await.map_err(trouble)?;
+        let moves_from =
+            moves::find(ledger, overlaps, &item.file, replaces.is_none()).await.map_err(trouble)?;
         item.historical |= moves_from.as_ref().is_some_and(|it| it.is_judged);
         let (item, kin) = (Arc::new(item), Kin::default());
         Ok(Admitted { position, leased, item, origin, replaces, moves_from, folder, kin })

@@ -74,15 +74,15 @@ impl HeldBlocks {
         self.found.remove(&entry.file.id).unwrap_or_default()
     }
 
-    /// In order. `None` if any are damaged, or past retention.
     pub fn take_whole(&mut self, entry: &FileEntry) -> Option<Vec<Candidate>> {
-        let mut blocks = self.found.remove(&entry.file.id)?;
-        blocks.sort_by_key(|block| block.info.first_record);
-        let held: u64 = blocks.iter().map(|block| u64::from(block.info.records)).sum();
-        matches!(entry.outcome, FileOutcome::Indexed { records, .. } if records == held).then_some(blocks)
+        whole(entry, self.found.remove(&entry.file.id)?)
     }
+}
 
-    pub fn first(&self, entry: &FileEntry) -> Option<Candidate> {
-        self.found.get(&entry.file.id)?.iter().min_by_key(|block| block.info.first_record).cloned()
-    }
+/// In order. `None` if any are damaged, or past retention.
+pub(super) fn whole(entry: &FileEntry, mut blocks: Vec<Candidate>) -> Option<Vec<Candidate>> {
+    blocks.sort_by_key(|block| block.info.first_record);
+    let held: u64 = blocks.iter().map(|block| u64::from(block.info.records)).sum();
+    matches!(entry.outcome, FileOutcome::Indexed { records: records @ 1.., .. } if records == held)
+        .then_some(blocks)
 }

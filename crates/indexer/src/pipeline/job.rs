@@ -29,8 +29,9 @@ use super::origin::Origin;
 use super::pass::Findings;
 use super::stall_detector::StallDetector;
 use super::tools::Tools;
-use super::trace::{self, Untraced};
+use super::trace;
 use super::trial::{Setup, Trial, Verdict};
+use super::untraced::Untraced;
 use super::uploaded_rotation;
 use crate::failure::{Failure, damage_is_dismissed, facts_under};
 use crate::lengthening;
@@ -126,8 +127,8 @@ impl Job {
         self.pass_over_repeats(|file| file.folder.is_none()).await?;
         self.try_suspects(ledger.snapshot()).await?;
         let mut duplicates = Vec::new();
-        for (admitted, traced) in trace::trace(&ledger, &self.tools, std::mem::take(&mut self.to_read)).await
-        {
+        let (index, files) = (self.node.config.index.clone().into(), std::mem::take(&mut self.to_read));
+        for (admitted, traced) in trace::trace(&ledger, &self.tools, index, files).await {
             match traced {
                 Err(Untraced(error)) => self.give_up(admitted, Fault::Store(error)),
                 Ok(()) if admitted.kin.duplicate_of.is_some() => {

@@ -62,16 +62,22 @@ pub(super) struct Kin {
 /// What releases without marks left of its log.
 #[derive(Default)]
 pub(super) struct Unmarked {
+    /// The entry, under any key, whose text it starts with, and how much of it that is.
+    pub earlier: Option<(FileEntry, u64)>,
+    /// Of an object, all such entries.
+    pub held: Vec<(FileEntry, u64)>,
+    /// The text of its key's or its log's entry cannot be compared with it.
+    pub is_unknown: bool,
+    /// The batches that may hold its matches, and the names that those were raised under.
     pub batches: BTreeSet<ObjectId>,
+    pub names: BTreeSet<String>,
     pub is_reframed: bool,
-    /// This much of it is what its key's entry was indexed from.
-    pub old_bytes: Option<u64>,
-    /// A deleted file whose name it has, compressed.
-    pub unpacked: Option<FileEntry>,
-    /// The index has a copy of its key's entry, and no file was seen to have that text.
-    pub is_only_in_index: bool,
-    /// No file has the inode of its key's entry, or was rotated from it.
-    pub has_no_heir: bool,
+    /// The index may have a copy of its key's entry.
+    pub is_copied: bool,
+    /// Hashes of the first and the last record of that copy.
+    pub ends: Vec<u64>,
+    /// A file that will not take its key's entry over has that text.
+    pub is_shown_elsewhere: bool,
 }
 
 /// What reading a version has shown.
@@ -122,7 +128,7 @@ pub(super) fn is_unmarked(entry: &FileEntry) -> bool {
 }
 
 /// Whether any line of an entry without a mark had a time that was not its file's.
-fn had_own_times(entry: &FileEntry) -> bool {
+pub(super) fn had_own_times(entry: &FileEntry) -> bool {
     matches!(entry.outcome, FileOutcome::Indexed { records, time, .. }
         if entry.facts.guessed_times < records && time.from.seconds() < entry.file.version.modified.seconds())
 }
@@ -160,7 +166,8 @@ impl Descent<'_> {
     }
 
     fn shares_an_end(&self, entry: &FileEntry) -> bool {
-        ends_of(entry).any(|hash| self.kin.old_ends.contains(&hash))
+        let of_copy = self.kin.unmarked.ends.iter().copied().filter(|_| self.is_own(entry));
+        ends_of(entry).chain(of_copy).any(|hash| self.kin.old_ends.contains(&hash))
     }
 
     /// Whether the new lines take the place of the entry's. A few late or misdated lines must not hide a log, so it takes
@@ -182,18 +189,22 @@ impl Descent<'_> {
         self.kin.continues.as_ref()?.facts.stream.as_ref()
     }
 
+    /// The entry, with or without a mark, whose text it starts with.
+    fn extended(&self) -> Option<&FileEntry> {
+        self.kin.continues.as_ref().or(self.kin.unmarked.earlier.as_ref().map(|(entry, _)| entry))
+    }
+
     /// Whether nothing has shown that its key's entry is of another text.
     pub fn is_same_log(&self) -> bool {
-        match &self.kin.continues {
+        match self.extended() {
             Some(entry) => self.is_own(entry),
-            None => self.own.is_some_and(|own| own.facts.stream.is_none()),
+            None => !self.kin.has_moved && self.own.is_some_and(|own| own.facts.stream.is_none()),
         }
     }
 
     pub fn generation(&self) -> u32 {
         let Some(own) = self.own else { return 0 };
-        let goes_on = self.kin.continues.as_ref().is_some_and(|entry| self.is_own(entry))
-            || self.kin.unmarked.old_bytes.is_some()
+        let goes_on = self.extended().is_some_and(|entry| self.is_own(entry))
             || (is_unmarked(own) && own.file.version.same_content(&self.file.version));
         own.facts.generation + u32::from(!goes_on && (own.facts.stream.is_some() || is_unmarked(own)))
     }
@@ -203,9 +214,11 @@ impl Descent<'_> {
         if let Some(entry) = self.kin.continues.as_ref().or(self.kin.longer.as_ref()) {
             return Some((entry, entry.facts.stream.as_ref()?.mark.bytes));
         }
+        if let Some((entry, bytes)) = &self.kin.unmarked.earlier {
+            return Some((entry, *bytes));
+        }
         let own = self.own.filter(|own| is_unmarked(own) || own.outcome == FileOutcome::Expired)?;
-        let is_same = own.file.version.same_content(&self.file.version);
-        Some((own, self.kin.unmarked.old_bytes.or(is_same.then_some(u64::MAX))?))
+        own.file.version.same_content(&self.file.version).then_some((own, u64::MAX))
     }
 
     /// The entries whose matches it may have again, in other places.
@@ -215,7 +228,7 @@ impl Descent<'_> {
         let displaced = displaced.filter(|entry| entry.facts.stream.as_ref().is_none_or(|it| !it.has_moved));
         let may_repeat = |entry: &&FileEntry| !self.is_local() || is_dated(entry) || is_unmarked(entry);
         let all = own.into_iter().chain(displaced).chain(&self.kin.longer);
-        let all = all.filter(|_| self.kin.continues.is_none() && !self.kin.is_successor);
+        let all = all.filter(|_| self.extended().is_none() && !self.kin.is_successor);
         all.chain(&self.kin.caught_up).filter(may_repeat)
     }
 
@@ -247,15 +260,18 @@ impl Descent<'_> {
         is_redone: bool,
         is_due: impl Fn(&FileEntry) -> bool,
     ) -> (Past, Lineage) {
-        let Unmarked { batches, is_reframed, old_bytes, .. } = &self.kin.unmarked;
+        let Unmarked { earlier, is_unknown, batches, names, is_reframed, ends, .. } = &self.kin.unmarked;
         let (stream, repeats) =
             (self.continued(), if self.is_local() { Repeats::Dated } else { Repeats::Any });
-        let entries = Vec::from_iter(self.kin.continues.iter().chain(self.rewritten()));
+        let entries = Vec::from_iter(self.extended().into_iter().chain(self.rewritten()));
         let is_reframed = *is_reframed || entries.iter().any(|entry| entry.facts.reading != self.reading);
-        let old_bytes = stream.map(|it| it.mark.bytes).or(*old_bytes).or(is_redone.then_some(u64::MAX));
-        let is_rotated = self.is_local() && self.kin.log != self.file.key;
+        let old_bytes = earlier.as_ref().map(|(_, bytes)| *bytes);
+        let old_bytes = stream.map(|it| it.mark.bytes).or(old_bytes).or(is_redone.then_some(u64::MAX));
+        let may_be_rotated =
+            *is_unknown && self.is_local() && self.kin.log != self.file.key && !batches.is_empty();
         let review = match old_bytes {
             Some(_) if is_redone || is_reframed || entries.iter().any(|it| is_due(it)) => Review::Historical,
+            Some(_) if earlier.is_some() => Review::Historical,
             Some(_) if self.kin.is_recut => Review::Live,
             _ => Review::None,
         };
@@ -272,13 +288,18 @@ impl Descent<'_> {
             repeats: match stream {
                 Some(stream) if stream.is_rewrite || !self.kin.caught_up.is_empty() => repeats,
                 _ if old_bytes.is_some() => Repeats::None,
-                // Without a mark, nothing but its matches shows that a text has grown or been rotated.
-                _ if is_rotated && !batches.is_empty() => Repeats::Any,
-                _ if self.own.is_some_and(|own| self.has_outgrown_unmarked(own)) => Repeats::Any,
+                // Without a mark or an imprint, nothing but its matches shows that a text has grown or been rotated.
+                _ if may_be_rotated => Repeats::Any,
+                _ if *is_unknown && self.own.is_some_and(|own| self.has_outgrown_unmarked(own)) => {
+                    Repeats::Any
+                }
                 _ => repeats,
             },
-            reframed_through: match self.own.filter(|_| is_reframed && old_bytes.is_none()) {
-                _ if is_reframed && is_rotated && !batches.is_empty() => u64::MAX,
+            reframed_through: match self
+                .own
+                .filter(|_| is_reframed && old_bytes.is_none() && !self.kin.has_moved)
+            {
+                _ if is_reframed && may_be_rotated => u64::MAX,
                 Some(own) if own.file.version.size == self.file.version.size => u64::MAX,
                 // A line that was added since is a new one, even if its text is not.
                 Some(FileEntry { outcome: FileOutcome::Indexed { records, .. }, .. }) => *records,
@@ -287,7 +308,12 @@ impl Descent<'_> {
             matched: stream.map(|it| it.matched.clone()),
             generation: self.generation(),
             recorded: Default::default(),
-            old_ends: self.rewritten().chain(&self.kin.predecessors).flat_map(ends_of).collect(),
+            old_ends: self
+                .rewritten()
+                .chain(&self.kin.predecessors)
+                .flat_map(ends_of)
+                .chain(ends.clone())
+                .collect(),
             expired: Vec::new(),
         };
         let (is_reframed, recounts) = (is_reframed || review == Review::Live, review == Review::Historical);
@@ -296,7 +322,7 @@ impl Descent<'_> {
             lineage.batches =
                 entries.iter().flat_map(|entry| &entry.alerts).chain(batches).copied().collect();
             lineage.names = entries.into_iter().flat_map(Self::names_of).collect();
-            lineage.names.extend((!batches.is_empty()).then(|| self.kin.log.clone()));
+            lineage.names.extend(names.clone());
         }
         (past, lineage)
     }
@@ -309,21 +335,19 @@ impl Descent<'_> {
     /// the first or the last of them shows a rewrite.
     fn has_other_times(&self, own: &FileEntry, text: &Text) -> bool {
         if !is_dated(own) {
-            return is_unmarked(own) && had_own_times(own) && !own.time().overlaps(text.stated);
+            return is_unmarked(own)
+                && had_own_times(own)
+                && !own.time().overlaps(text.stated)
+                && !self.shares_an_end(own);
         }
         !self.rewrites(own, text.stated, text.usual)
             && (own.facts.reading == self.reading || !self.shares_an_end(own))
     }
 
-    /// Whether its key's entry has no mark, and may have been rotated. Nothing could ever show which name has its lines.
-    fn has_unknown_heir(&self, own: &FileEntry) -> bool {
-        self.is_local() && is_unmarked(own) && !self.kin.unmarked.has_no_heir
-    }
-
     /// Whether the text under its key was another file's, whose lines must not vanish in silence.
     fn is_another_file(&self, own: &FileEntry, text: &Text) -> bool {
         let has_come_from_elsewhere = self.kin.duplicate_of.is_some()
-            || self.kin.continues.as_ref().is_some_and(|entry| entry.name() != self.file.key);
+            || self.extended().is_some_and(|entry| self.is_local() && entry.name() != self.file.key);
         let was_deleted = self.is_local() && own.facts.gone && !self.rewrites(own, text.stated, text.usual);
         self.kin.has_moved
             || has_come_from_elsewhere
@@ -334,23 +358,27 @@ impl Descent<'_> {
 
     /// Whether hiding its key's entry would destroy a copy.
     fn has_copy(&self, own: &FileEntry) -> bool {
-        if is_unmarked(own) { self.kin.unmarked.is_only_in_index } else { own.facts.copied }
+        if is_unmarked(own) { self.kin.unmarked.is_copied } else { own.facts.copied }
     }
 
-    /// Whether its key's entry has a copy of lines that it does not correct, by whichever reading they are dated.
+    /// Whether its key's entry has a copy of lines that it does not correct. If another reading dated them, a line in common
+    /// shows that it does.
     fn spares_copy(&self, own: &FileEntry, text: &Text) -> bool {
         let is_new = own.facts.gone && own.file.version.size != self.file.version.size;
         let has_times = !text.stated.is_empty() || (is_unmarked(own) && had_own_times(own));
-        self.has_copy(own) && !own.time().overlaps(text.stated) && (is_new || has_times)
+        let is_redated = own.facts.reading != self.reading && self.shares_an_end(own);
+        self.has_copy(own) && !own.time().overlaps(text.stated) && !is_redated && (is_new || has_times)
     }
 
     /// For a version that has no lines of its own. `hides` is for one whose failure stands for the old lines too.
     pub fn without_text(&self, hides: bool) -> Succession {
         let is_shown_elsewhere = self.kin.duplicate_of.is_some() && self.kin.continues.is_some();
+        // It has the old text, but has failed.
+        let is_unread = self.extended().is_some_and(|entry| self.is_own(entry));
         let former = match self.own {
             _ if is_shown_elsewhere => Former::Replaced,
+            _ if self.kin.unmarked.is_shown_elsewhere && !is_unread => Former::Remembered,
             Some(own) if self.has_copy(own) => Former::Stays { has_moved: self.kin.has_moved },
-            Some(own) if self.has_unknown_heir(own) => Former::Remembered,
             _ if hides && !self.kin.has_moved => Former::Remembered,
             _ => Former::Stays { has_moved: self.kin.has_moved },
         };
@@ -363,10 +391,10 @@ impl Descent<'_> {
             return (self.without_text(false), None);
         }
         let former = match self.own {
-            _ if kin.continues.as_ref().is_some_and(|entry| self.is_own(entry)) => Former::Replaced,
+            _ if self.extended().is_some_and(|entry| self.is_own(entry)) => Former::Replaced,
             Some(own) if own.facts.generation == self.generation() => Former::Replaced,
+            _ if kin.unmarked.is_shown_elsewhere => Former::Remembered,
             Some(own) if self.spares_copy(own, &text) => Former::Stays { has_moved: kin.has_moved },
-            Some(own) if self.has_unknown_heir(own) => Former::Remembered,
             Some(own) if self.is_another_file(own, &text) => Former::Stays { has_moved: kin.has_moved },
             _ if self.is_local() => Former::Remembered,
             _ => Former::Replaced,
@@ -379,15 +407,12 @@ impl Descent<'_> {
             _ => self.rewrites(entry, text.stated, text.usual) || (!entry.is_listed() && !is_dated(entry)),
         };
         let superseded = Vec::from_iter(self.rewritten().filter(is_superseded));
-        let sources = Vec::from_iter(kin.continues.iter().chain(superseded.iter().copied()));
-        let others = sources.iter().filter(|entry| !self.is_own(entry));
+        let sources = Vec::from_iter(self.extended().into_iter().chain(superseded.iter().copied()));
+        // Another object leaves the index only once it is deleted or overwritten.
+        let is_in_reach = |entry: &FileEntry| self.is_local() || entry.name() == self.file.key;
+        let others = sources.iter().filter(|entry| !self.is_own(entry) && is_in_reach(entry));
         let mut taken =
             Vec::from_iter(others.map(|it| it.taken(kin.longer.as_ref() == Some(it) && it.is_listed())));
-        let is_same_text = |entry: &&FileEntry| {
-            entry.file.version.size == text.mark.bytes
-                && entry.facts.digest.is_none_or(|it| it == text.mark.hash)
-        };
-        taken.extend(kin.unmarked.unpacked.iter().filter(is_same_text).map(|entry| entry.taken(false)));
         taken.extend(kin.repeated.iter().map(|entry| entry.taken(false)));
         // Only the last of a key's rewritten versions is remembered.
         let is_spent = |entry: &&FileEntry| !entry.is_listed() && !sources.contains(entry);
@@ -399,7 +424,7 @@ impl Descent<'_> {
         let alerting = sources.iter().filter(|entry| !entry.alerts.is_empty());
         let mut alerted_as = BTreeSet::from_iter(alerting.flat_map(|entry| Self::names_of(entry)));
         alerted_as.extend(text.has_alerts.then(|| self.file.key.clone()));
-        alerted_as.extend((!kin.unmarked.batches.is_empty()).then(|| kin.log.clone()));
+        alerted_as.extend(kin.unmarked.names.clone());
         let mut matched = text.matched;
         matched.extend(sources.iter().flat_map(|entry| &entry.facts.stream).flat_map(|it| &it.matched));
         // A line that was judged when half written is left out again while it grows.

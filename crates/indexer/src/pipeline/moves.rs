@@ -5,7 +5,7 @@ use spoor_catalog::{
     CatalogError, FileEntry, FileFacts, FileOutcome, Ledger, Overlap, PublishedFile, Stream, Succession,
 };
 use spoor_model::{FileRef, Reading};
-use spoor_store::has_grown;
+use spoor_store::{has_grown, inode_of};
 
 use super::lineage::Descent;
 use super::past::{Past, Repeats};
@@ -18,10 +18,12 @@ pub(super) struct Elsewhere {
     pub is_judged: bool,
 }
 
+/// `is_first` if its own source has no entry for it.
 pub(super) async fn find(
     ledger: &Ledger,
     overlaps: &[Overlap<'_>],
     file: &FileRef,
+    is_first: bool,
 ) -> Result<Option<Elsewhere>, CatalogError> {
     for pair in overlaps.iter().filter(|pair| pair.is_division()) {
         let Some((id, key)) = pair.counterpart(file.source, &file.key) else { continue };
@@ -29,7 +31,10 @@ pub(super) async fn find(
         let is_shown = matches!(entry.outcome, FileOutcome::Indexed { .. }) && !entry.facts.gone;
         let is_same = entry.file.version.same_content(&file.version);
         // Long after its move, a log that is longer than it was may hold another text.
-        if is_same || (is_shown && has_grown(&entry.file.version.etag, &file.version.etag)) {
+        let has_grown = is_shown && has_grown(&entry.file.version.etag, &file.version.etag);
+        // An object is compared with the last version of its key, as it would be had it stayed.
+        let is_next_version = inode_of(&file.version.etag).is_none() && (is_shown || is_first);
+        if is_same || has_grown || is_next_version {
             let is_judged = is_shown && is_same && !entry.facts.unfinished;
             let other = if pair.outer.source.id == id { pair.outer } else { pair.inner };
             return Ok(Some(Elsewhere { source: other.source.name.clone(), entry, is_judged }));

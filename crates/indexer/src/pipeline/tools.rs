@@ -1,5 +1,6 @@
 //! What the jobs of one lane share.
 
+use std::io::Read;
 use std::sync::Arc;
 
 use spoor_model::FileRef;
@@ -23,8 +24,17 @@ impl Tools {
         file: (Origin, Arc<FileRef>),
         marker: Marker,
     ) -> Result<Option<Marker>, ReadError> {
+        self.read(file, move |stored| marker.read(stored)).await
+    }
+
+    /// Likewise.
+    pub async fn read<T: Send + 'static>(
+        &self,
+        file: (Origin, Arc<FileRef>),
+        read: impl FnOnce(&mut dyn Read) -> T + Send + 'static,
+    ) -> Result<Option<T>, ReadError> {
         let mut input = self.fetcher.start([file]).remove(0);
-        let read = self.pool.run(move || (marker.read(&mut input), input.take_error())).await;
+        let read = self.pool.run(move || (read(&mut input), input.take_error())).await;
         read.map(|(text, error)| error.map_or(Ok(text), Err)).transpose()
     }
 }

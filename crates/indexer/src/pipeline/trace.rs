@@ -5,41 +5,34 @@ use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use spoor_catalog::{CatalogError, Clue, FileEntry, Ledger, Original};
-use spoor_model::FileRef;
-use spoor_store::{ReadError, has_grown};
+use spoor_store::{Reader, has_grown};
 
 use super::admit::{Admitted, trouble};
 use super::folder::Folder;
-use super::lineage::{Kin, is_unmarked};
+use super::lineage::Kin;
 use super::marks::Marker;
 use super::moves::Elsewhere;
 use super::old_logs::OldLogs;
 use super::origin::Origin;
-use super::rotation::{former_names, uncompressed};
+use super::rotation::former_names;
 use super::sample::Sample;
 use super::tools::Tools;
+use super::unmarked::Search;
+use super::untraced::{Untraced, blocking};
 use super::uploaded_rotation::alerted_generations;
-use super::whereabouts::has_heir;
 use crate::node::Node;
-use crate::task::{Outcome, Reason, Task};
+use crate::task::Outcome;
 
 /// Each local one keeps a file open.
 const FILES_AT_ONCE: usize = 16;
 /// A key that is overwritten again and again has many, and each costs its alerts.
 const DISPLACED_COMPARED: usize = 4;
 
-impl From<CatalogError> for Untraced {
-    fn from(error: CatalogError) -> Self {
-        Self(ReadError::Unavailable(error.to_string()))
-    }
-}
-
-pub(super) struct Untraced(pub ReadError);
-
 /// Fills in each file's kin.
 pub(super) async fn trace(
     ledger: &Ledger,
     tools: &Tools,
+    index: Reader,
     files: Vec<Admitted>,
 ) -> Vec<(Admitted, Result<(), Untraced>)> {
     let mut old_logs = HashMap::new();
@@ -48,13 +41,14 @@ pub(super) async fn trace(
             .entry(item.source.id)
             .or_insert_with(|| Arc::new(OldLogs::of(ledger.snapshot(), &item.source)));
     }
-    let old_logs = &old_logs;
+    let (old_logs, unmarked) = (&old_logs, &Search::new(ledger, tools, index));
     let trace_one = |mut file: Admitted| async move {
         let old_logs = old_logs.get(&file.item.source.id).cloned().unwrap_or_default();
         let traced = match (file.origin.clone(), file.folder.clone()) {
             (Origin::Directory(_), Some(folder)) => trace_local(ledger, folder, old_logs, &mut file).await,
             _ => trace_object(ledger, tools, &mut file).await,
         };
+        let traced = if traced.is_ok() { unmarked.trace(&mut file).await } else { traced };
         (file, traced)
     };
     stream::iter(files).map(trace_one).buffered(FILES_AT_ONCE).collect().await
@@ -113,13 +107,6 @@ async fn trace_object(ledger: &Ledger, tools: &Tools, file: &mut Admitted) -> Re
     Ok(())
 }
 
-async fn blocking<T: Send + 'static>(
-    work: impl FnOnce() -> Result<T, ReadError> + Send + 'static,
-) -> Result<T, Untraced> {
-    let done = tokio::task::spawn_blocking(work).await;
-    done.unwrap_or_else(|error| Err(ReadError::Unavailable(error.to_string()))).map_err(Untraced)
-}
-
 async fn trace_local(
     ledger: &Ledger,
     folder: Folder,
@@ -154,13 +141,7 @@ async fn trace_local(
     }
     file.kin = kin;
     let sample = note_predecessors(ledger, sample, file).await?;
-    note_old_log(ledger, sample, &old_logs, is_inode_new, file).await?;
-    if file.kin.continues.is_none() && file.kin.duplicate_of.is_none() {
-        file.kin.unmarked.unpacked = deleted_unpacked(ledger, file).await?;
-        note_unmarked(ledger, file).await?;
-    }
-    file.kin.unmarked.has_no_heir = has_no_heir(file).await?;
-    Ok(())
+    note_old_log(ledger, sample, &old_logs, is_inode_new, file).await
 }
 
 async fn note_predecessors(ledger: &Ledger, sample: Sample, file: &mut Admitted) -> Result<Sample, Untraced> {
@@ -177,14 +158,6 @@ async fn note_predecessors(ledger: &Ledger, sample: Sample, file: &mut Admitted)
     let (repeated, sample) = blocking(move || Ok((sample.says_again(entries)?, sample))).await?;
     file.kin.repeated = repeated;
     Ok(sample)
-}
-
-async fn has_no_heir(Admitted { replaces, folder, item, .. }: &Admitted) -> Result<bool, Untraced> {
-    // Of a copied one, its copy has shown that.
-    let own = replaces.as_ref().filter(|it| is_unmarked(it) && !it.facts.copied);
-    let own = own.filter(|it| !it.file.version.same_content(&item.file.version));
-    let Some((own, folder)) = own.map(|it| it.file.clone()).zip(folder.clone()) else { return Ok(false) };
-    blocking(move || Ok(!has_heir(&folder, &Task::of(own, Reason::Fresh)))).await
 }
 
 /// Finds how much of its text was there when the source was added. Only one stream may have each such text, since a log
@@ -230,41 +203,6 @@ async fn note_old_log(
     Ok(())
 }
 
-async fn deleted_unpacked(ledger: &Ledger, file: &Admitted) -> Result<Option<FileEntry>, CatalogError> {
-    let FileRef { source, key, .. } = &*file.item.file;
-    let Some(folder) = file.folder.as_ref().filter(|_| uncompressed(key) != key) else { return Ok(None) };
-    let entry = ledger.file(*source, uncompressed(key)).await?.filter(|it| it.is_listed() && is_unmarked(it));
-    let is_deleted =
-        async || tokio::fs::try_exists(folder.root.join(uncompressed(key))).await.is_ok_and(|is| !is);
-    Ok(if entry.is_some() && is_deleted().await { entry } else { None })
-}
-
-/// Text that was last indexed by a release without marks may have alerted under any name of its log.
-async fn note_unmarked(ledger: &Ledger, file: &mut Admitted) -> Result<(), CatalogError> {
-    let (source, log) = (file.item.file.source, &file.kin.log);
-    let is_rotated = *log != file.item.file.key && (file.item.is_redone || !file.item.historical);
-    if !is_rotated && !file.replaces.as_ref().is_some_and(is_unmarked) {
-        return Ok(());
-    }
-    let Some(live) = ledger.file(source, log).await? else { return Ok(()) };
-    let has_been_rotated_since = live.facts.generation > 1;
-    let mut entries = ledger.displaced(source, log).await?;
-    entries.extend([live].into_iter().chain(file.replaces.clone()).chain(file.kin.unmarked.unpacked.clone()));
-    entries.retain(is_unmarked);
-    if entries.is_empty() && has_been_rotated_since {
-        return Ok(());
-    }
-    let listed = ledger.log_alerts(source, log).await?;
-    let batches = listed.iter().chain(entries.iter().flat_map(|entry| &entry.alerts));
-    // Lines cannot have come from a file that alerted only after they were indexed.
-    let indexed = file.replaces.as_ref().filter(|_| file.item.is_redone).map(|entry| entry.seq);
-    let batches = batches.filter(|batch| indexed.is_none_or(|seq| batch.born < seq)).copied().collect();
-    let reading = file.descent().reading;
-    file.kin.unmarked.is_reframed = entries.iter().any(|entry| entry.facts.reading != reading);
-    file.kin.unmarked.batches = batches;
-    Ok(())
-}
-
 /// It blocks.
 pub(super) fn has_lost_original(Admitted { kin, folder, .. }: &Admitted) -> bool {
     kin.duplicate_of.as_ref().zip(folder.as_ref()).is_some_and(|(Original { key, etag }, folder)| {
@@ -280,7 +218,8 @@ pub(super) fn leave_out_rivals(files: &mut Vec<Admitted>) {
         // The inode's clue comes first. A first line makes rivals only of texts that go on alike.
         let guards = kin.clues.iter().enumerate().filter(|(_, clue)| clue.newest.is_some());
         let guards = guards.map(|(at, clue)| (clue.hash, if at == 0 { &[][..] } else { &kin.head }));
-        let texts = kin.continues.as_ref().map(FileEntry::stream_id).into_iter().chain(kin.old_log);
+        let earlier = kin.unmarked.earlier.iter().map(|(entry, _)| entry);
+        let texts = kin.continues.iter().chain(earlier).map(FileEntry::stream_id).chain(kin.old_log);
         let claims = Vec::from_iter(guards.chain(texts.map(|claim| (claim, &[][..]))));
         let is_free = claims.iter().all(|(claim, head)| {
             let mut heads = claimed.get(&(item.source.id, *claim)).into_iter().flatten();
@@ -301,8 +240,11 @@ pub(super) async fn recall(
 ) -> Result<(), Outcome> {
     let recall_one = |file: &&mut Admitted| {
         let source = &file.item.source;
-        let is_due =
-            |entry: &FileEntry| ledger.snapshot().source(source.id).is_some_and(|it| it.must_reindex(entry));
+        // An order that could not be carried out is still owed.
+        let is_due = |entry: &FileEntry| {
+            entry.facts.kept.is_some()
+                || ledger.snapshot().source(source.id).is_some_and(|it| it.must_reindex(entry))
+        };
         let (mut past, mut lineage) = file.descent().past(&source.name, file.item.is_redone, is_due);
         if let Some(((entry, bytes), state)) =
             file.descent().earlier_reading().zip(ledger.snapshot().source(source.id))

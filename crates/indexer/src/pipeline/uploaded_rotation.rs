@@ -9,10 +9,10 @@ use std::ops::Bound::{Excluded, Included};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use spoor_catalog::{CatalogError, Clue, FileEntry, Former, Ledger, PublishedFile, Stream};
+use spoor_catalog::{CatalogError, Clue, FileEntry, FileOutcome, Former, Ledger, PublishedFile, Stream};
 use spoor_model::{FileRef, SourceId};
 use spoor_store::ReadError;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::admit::{Admitted, trouble};
 use super::lineage::is_dated;
@@ -58,6 +58,32 @@ fn clue_of(log: &str, text: &Stream) -> u64 {
     xxh3_64_with_seed(log.as_bytes(), text.ends.map_or(text.mark.hash, |ends| ends.first))
 }
 
+/// An entry without a mark is known by its version, which stays when it is read from its copy.
+fn clue_of_unmarked(log: &str, entry: &FileEntry) -> u64 {
+    xxh3_64_with_seed(entry.file.version.etag.as_bytes(), xxh3_64(log.as_bytes()))
+}
+
+/// Whether an object that starts with so many bytes of the entry's text has taken its place. Only a live log grows.
+fn succeeds(log: &str, new: &Stream, (old, bytes): &(FileEntry, u64)) -> bool {
+    let is_as_long =
+        matches!(old.outcome, FileOutcome::Indexed { log_bytes, .. } if log_bytes == new.mark.bytes);
+    old.name() == log || new.mark.bytes <= *bytes || is_as_long
+}
+
+/// The shown objects under other rotated names that were found to have the text of an entry without a mark.
+async fn heirs_of_unmarked(
+    ledger: &Ledger,
+    log: &str,
+    old: &FileEntry,
+) -> Result<Vec<FileEntry>, CatalogError> {
+    let mut heirs = Vec::new();
+    for lead in ledger.leads(old.file.source, clue_of_unmarked(log, old)).await? {
+        heirs.extend(ledger.follow(old.file.source, &lead).await?);
+    }
+    heirs.retain(|it| it.is_listed() && !it.facts.gone && it.name() != old.name() && it.name() != log);
+    Ok(heirs)
+}
+
 /// Has the commit of these files hide the gone versions whose lines another object has.
 pub(super) async fn hide_repeats(
     ledger: &Ledger,
@@ -91,13 +117,26 @@ pub(super) async fn alerted_generations(
     ledger: &Ledger,
     FileRef { source, key, .. }: &FileRef,
 ) -> Result<Vec<FileEntry>, CatalogError> {
-    let mut entries = Vec::new();
-    for log in rotated_from(key).map(|key| Log { source: *source, key }) {
+    let mut entries = generations_of(ledger, *source, key, false).await?;
+    entries.retain(|entry| entry.name() != key && !entry.alerts.is_empty() && is_dated(entry));
+    Ok(entries)
+}
+
+/// The entries of the logs that a file with this key may have been rotated from. Only a local file is followed when it
+/// is merely compressed.
+pub(super) async fn generations_of(
+    ledger: &Ledger,
+    source: SourceId,
+    key: &str,
+    is_local: bool,
+) -> Result<Vec<FileEntry>, CatalogError> {
+    let (logs, mut entries) =
+        (if is_local { earlier_keys(key) } else { rotated_from(key).collect() }, Vec::new());
+    for log in logs.into_iter().map(|key| Log { source, key }) {
         if ledger.file(log.source, &log.key).await?.is_some() {
             entries.extend(generations(ledger, &log, [split(key).0].into_iter()).await?);
         }
     }
-    entries.retain(|entry| entry.name() != key && !entry.alerts.is_empty() && is_dated(entry));
     Ok(entries)
 }
 
@@ -108,14 +147,18 @@ pub(crate) async fn equal_generations(
     key: &str,
 ) -> Result<Vec<FileRef>, CatalogError> {
     let mut equal = Vec::new();
-    let Some(text) = ledger.file(source, key).await?.and_then(|it| it.facts.stream) else { return Ok(equal) };
+    let Some(own) = ledger.file(source, key).await? else { return Ok(equal) };
     for log in rotated_from(key).chain([key.to_owned()]) {
+        let Some(text) = &own.facts.stream else {
+            equal.extend(heirs_of_unmarked(ledger, &log, &own).await?.into_iter().map(|it| it.file));
+            continue;
+        };
         let has_text = |entry: &FileEntry| {
             let is_shown =
                 entry.is_listed() && !entry.facts.gone && entry.name() != key && entry.name() != log;
             is_shown && entry.facts.stream.as_ref().is_some_and(|it| it.mark == text.mark)
         };
-        for lead in ledger.leads(source, clue_of(&log, &text)).await? {
+        for lead in ledger.leads(source, clue_of(&log, text)).await? {
             equal.extend(ledger.follow(source, &lead).await?.filter(has_text).map(|it| it.file));
         }
     }
@@ -140,6 +183,15 @@ impl Batch<'_> {
     fn displaced_by(&self, at: usize) -> Option<&FileEntry> {
         let stays = self.files[at].log.as_ref().is_some_and(|it| matches!(it.former, Former::Stays { .. }));
         self.admitted[at].replaces.as_ref().filter(|own| stays && own.is_listed())
+    }
+
+    /// The entries without marks whose place this file takes.
+    fn unmarked_in(&self, at: usize, log: &Log) -> impl Iterator<Item = &FileEntry> {
+        let PublishedFile { file, facts, .. } = &self.files[at];
+        let new = facts.stream.as_ref().filter(|_| file.key != log.key);
+        let held = self.admitted[at].kin.unmarked.held.iter();
+        held.filter(move |it| it.0.name() != file.key && new.is_some_and(|new| succeeds(&log.key, new, it)))
+            .map(|it| &it.0)
     }
 
     async fn find(
@@ -171,7 +223,21 @@ impl Batch<'_> {
             Vec::from_iter(holders.filter_map(|(file, facts)| Some((file, facts.stream.as_ref()?))));
         let (origin, mut repeats) = (&self.admitted[members[0]].origin, Vec::new());
         for old in gone.into_iter().chain(displaced) {
-            let Some(text) = &old.facts.stream else { continue };
+            let Some(text) = &old.facts.stream else {
+                let is_its_own = |entry: &FileEntry| {
+                    entry.name() == old.name() && entry.file.version.same_content(&old.file.version)
+                };
+                let heirs = heirs_of_unmarked(ledger, &log.key, old).await.map_err(trouble)?;
+                let is_twin =
+                    |it: &&FileEntry| it.name() != log.key && it.file.version.same_content(&old.file.version);
+                if members.iter().any(|&at| self.unmarked_in(at, log).any(is_its_own))
+                    || heirs.iter().any(|heir| !replaced.contains(&heir.file.id))
+                    || present.iter().any(is_twin)
+                {
+                    repeats.push((members[0], old.clone()));
+                }
+                continue;
+            };
             for &(file, new) in &holders {
                 let may_have_grown = old.name() == log.key && starts_alike_and_is_longer(new, text);
                 if new.mark == text.mark || (may_have_grown && starts_with(tools, origin, file, text).await?)
@@ -194,9 +260,13 @@ impl Batch<'_> {
         let (mut clues, mut entries) = (Vec::new(), Vec::new());
         for &at in members {
             let PublishedFile { file, facts, .. } = &self.files[at];
-            let displaced = self.displaced_by(at).and_then(|own| own.facts.stream.as_ref());
-            for text in facts.stream.iter().filter(|_| file.key != log.key).chain(displaced) {
-                let hash = clue_of(&log.key, text);
+            let own = facts.stream.iter().filter(|_| file.key != log.key).map(|text| clue_of(&log.key, text));
+            let of_entry = |entry: &FileEntry| match &entry.facts.stream {
+                Some(text) => clue_of(&log.key, text),
+                None => clue_of_unmarked(&log.key, entry),
+            };
+            let others = self.displaced_by(at).into_iter().chain(self.unmarked_in(at, log));
+            for hash in Vec::from_iter(own.chain(others.map(of_entry))) {
                 let leads = ledger.leads(log.source, hash).await?;
                 clues.push((at, Clue { hash, newest: Some(leads.first().map_or(0, |lead| lead.stream)) }));
                 for lead in &leads {

@@ -45,7 +45,7 @@ pub(super) async fn assemble(
 }
 
 /// Records with stray times have rows of their own, which share sections with the block's other rows.
-fn without_overlaps(mut rows: Vec<Candidate>) -> Option<Vec<Candidate>> {
+pub(super) fn without_overlaps(mut rows: Vec<Candidate>) -> Option<Vec<Candidate>> {
     let end = |info: &BlockInfo| info.first_record + u64::from(info.records);
     rows.sort_by_key(|row| row.info.first_record);
     let (mut blocks, mut next) = (Vec::new(), 1);

@@ -17,4 +17,5 @@ mod rotations;
 mod shown;
 mod sources;
 mod streams;
+mod upgrades;
 mod vanishing;

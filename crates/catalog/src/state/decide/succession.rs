@@ -72,7 +72,7 @@ impl Entries {
             stream.has_moved = has_moved;
         }
         if matches!(former, Former::Stays { .. }) && has_lines {
-            (old.facts.gone, old.facts.kept, old.facts.unfinished) = (true, None, false);
+            (old.facts.gone, old.facts.unfinished) = (true, false);
             return self.put(displaced(old));
         }
         if former != Former::Replaced && (old.facts.stream.is_some() || !old.alerts.is_empty()) {

@@ -1,0 +1,295 @@
+//! Files that grow, rotate or move between an upgrade, a new setting or an order, and their turn to be indexed again.
+
+use std::fs;
+use std::io::Write;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use futures::future::join_all;
+use futures::{FutureExt, TryStreamExt};
+use object_store::ObjectStoreExt;
+use spoor_catalog::{Amend, Command, FileFacts, Kept};
+use spoor_model::{CopyPolicy, Reading, Source, SourceSettings, TimeRange};
+
+use crate::cluster::{Cluster, LOGS, gzip};
+
+#[derive(Clone, Copy, Debug)]
+enum Style {
+    Rename,
+    CopyTruncate,
+    Compress,
+    OldDir,
+}
+
+const STYLES: [Style; 4] = [Style::Rename, Style::CopyTruncate, Style::Compress, Style::OldDir];
+const POLICIES: [CopyPolicy; 2] = [CopyPolicy::Auto, CopyPolicy::Always];
+
+struct Site {
+    cluster: Cluster,
+    folder: tempfile::TempDir,
+    source: Source,
+}
+
+/// Two lines, a second apart.
+fn day(day: u32, word: &str) -> String {
+    (0..2).map(|second| format!("2026-03-{day:02}T10:00:0{second}Z {word}\n")).collect()
+}
+
+impl Site {
+    /// Its one node leaves entries as an earlier release did, if it `is_old`.
+    async fn new(is_old: bool, is_local: bool, copy: CopyPolicy) -> Self {
+        let (mut cluster, folder) = (Cluster::of(0).await, tempfile::tempdir().unwrap());
+        cluster
+            .add_node(|config| {
+                config.block_bytes = 40;
+                config.publish = Arc::new(move |catalog, mut command| {
+                    if let (Command::Publish { files, .. }, true) = (&mut command, is_old) {
+                        for file in files {
+                            let FileFacts { guessed_times, copied, .. } = file.facts;
+                            let reading = Reading { version: 1, ..file.facts.reading };
+                            file.facts = FileFacts { reading, guessed_times, copied, ..FileFacts::default() };
+                            file.log = None;
+                        }
+                    }
+                    async move { catalog.commit(command).await }.boxed()
+                })
+            })
+            .await;
+        cluster.add_rule("evil").await;
+        let mut settings = SourceSettings::default();
+        settings.read.copy = copy;
+        let url = if is_local { folder.path().to_str().unwrap() } else { LOGS };
+        let source = cluster.node().indexer.add_source("logs", url, settings).await.unwrap();
+        Self { cluster, folder, source }
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        let path = self.folder.path().join(name);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        path
+    }
+
+    fn append(&self, name: &str, text: &str) {
+        let mut file = fs::File::options().create(true).append(true).open(self.path(name)).unwrap();
+        file.write_all(text.as_bytes()).unwrap();
+    }
+
+    fn generation(&self, style: Style, number: u32) -> PathBuf {
+        self.path(&match style {
+            Style::Rename | Style::CopyTruncate => format!("app.log.{number}"),
+            Style::Compress => format!("app.log.{number}.gz"),
+            Style::OldDir => format!("old/app.log.{number}"),
+        })
+    }
+
+    fn write_generation(&self, style: Style, number: u32, text: &str) {
+        let bytes = if matches!(style, Style::Compress) { gzip(text) } else { text.into() };
+        fs::write(self.generation(style, number), bytes).unwrap();
+    }
+
+    fn rotate(&self, style: Style) {
+        for number in (1..5).rev().filter(|&number| self.generation(style, number).exists()) {
+            fs::rename(self.generation(style, number), self.generation(style, number + 1)).unwrap();
+        }
+        match style {
+            Style::Rename | Style::OldDir => {
+                fs::rename(self.path("app.log"), self.generation(style, 1)).unwrap()
+            }
+            _ => self.write_generation(style, 1, &fs::read_to_string(self.path("app.log")).unwrap()),
+        }
+        if matches!(style, Style::Compress) {
+            fs::remove_file(self.path("app.log")).unwrap();
+        }
+        fs::write(self.path("app.log"), "").unwrap();
+    }
+
+    /// Once all is indexed, a rule is saved that no line has met, and indexing stops with an order to do it all again.
+    async fn stop(&mut self) {
+        self.cluster.settle().await;
+        self.cluster.add_rule("worse").await;
+        self.cluster.kill(0);
+        self.cluster.add_node(|config| config.threads = 0).await;
+        self.cluster.node().indexer.reindex(self.source.id, TimeRange::ALL).await.unwrap();
+        self.cluster.kill(1);
+    }
+
+    async fn start(&mut self) {
+        self.cluster.add_node(|_| {}).await;
+    }
+
+    /// The records that a count includes, the alerts that page, and the historical ones.
+    async fn outcome(&self) -> (u64, usize, usize) {
+        self.cluster.settle().await;
+        let alerts = self.cluster.node().alerts.list(Default::default()).await.unwrap();
+        let alerts: Vec<_> = alerts.try_collect().await.unwrap();
+        let historical = alerts.iter().filter(|alert| alert.historical).count();
+        (self.cluster.ledger().await.into_values().flatten().sum(), alerts.len() - historical, historical)
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rotation_around_an_upgrade_shows_each_line_once_and_pages_only_for_the_new() {
+    let run = async |style: Style, copy: CopyPolicy, header: &str| {
+        let rows = |number, word: &str| {
+            day(number, &format!("{word},x")).replace(' ', if header.is_empty() { " " } else { "," })
+        };
+        let mut site = Site::new(true, true, copy).await;
+        site.write_generation(style, 2, &(header.to_owned() + &rows(1, "evil")));
+        site.write_generation(style, 1, &(header.to_owned() + &rows(2, "worse")));
+        site.append("app.log", &(header.to_owned() + &rows(3, "evil") + &rows(4, "worse")));
+        site.stop().await;
+        site.append("app.log", &rows(5, "worse"));
+        site.rotate(style);
+        site.append("app.log", &(header.to_owned() + &rows(6, "evil")));
+        site.start().await;
+        assert_eq!(site.outcome().await, (12, 8, 4), "{style:?}, {copy:?}, {header:?}");
+    };
+    for header in ["", "time,what,who\n"] {
+        join_all(STYLES.iter().flat_map(|&style| POLICIES.map(|copy| run(style, copy, header)))).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn new_lines_without_times_page_though_earlier_generations_said_the_same() {
+    let run = async |style: Style| {
+        let mut site = Site::new(true, true, CopyPolicy::Auto).await;
+        site.write_generation(style, 1, &format!("first\n{}", "evil\n".repeat(5)));
+        site.append("app.log", "second\nevil\n");
+        site.stop().await;
+        for text in ["evil\nevil\nevil\n", "third\nevil\n"] {
+            site.append("app.log", text);
+            site.rotate(style);
+        }
+        site.append("app.log", "fourth, and longer than it was\nevil\n");
+        site.start().await;
+        assert_eq!(site.outcome().await, (15, 11, 0), "{style:?}");
+    };
+    join_all(STYLES.map(run)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_gets_any_name_around_an_upgrade_is_shown_and_alerts_once() {
+    let run = async |copy: CopyPolicy| {
+        let mut site = Site::new(true, true, copy).await;
+        site.append("app.log", &(day(1, "evil") + &day(2, "worse")));
+        site.stop().await;
+        site.append("app.log", &day(3, "evil"));
+        fs::rename(site.path("app.log"), site.path("case/7/evidence")).unwrap();
+        site.start().await;
+        assert_eq!(site.outcome().await, (6, 4, 2), "{copy:?}");
+    };
+    join_all(POLICIES.map(run)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rotation_that_is_uploaded_around_an_upgrade_is_counted_once() {
+    let run = async |copy: CopyPolicy| {
+        let mut site = Site::new(true, false, copy).await;
+        let days = [day(1, "evil"), day(2, "worse"), day(3, "evil"), day(4, "evil")];
+        for (key, text) in ["app.log.2", "app.log.1", "app.log"].iter().zip(&days) {
+            site.cluster.put(key, text.clone()).await;
+        }
+        site.stop().await;
+        for (key, text) in ["app.log.3", "app.log.2", "app.log.1", "app.log"].iter().zip(&days) {
+            site.cluster.put(key, text.clone()).await;
+        }
+        site.start().await;
+        assert_eq!(site.outcome().await, (8, 6, 2), "{copy:?}");
+    };
+    join_all(POLICIES.map(run)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_object_of_an_earlier_release_gives_way_to_its_rotated_form_whichever_changes_first() {
+    for is_deleted in [false, true] {
+        let mut site = Site::new(true, false, CopyPolicy::Always).await;
+        site.cluster.put("app.log", day(1, "evil")).await;
+        site.cluster.settle().await;
+        site.cluster.kill(0);
+        site.start().await;
+        site.cluster.put("app.log.1.gz", gzip(&(day(1, "evil") + &day(2, "evil")))).await;
+        site.cluster.settle().await;
+        match is_deleted {
+            true => site.cluster.bucket.delete(&"logs/app.log".into()).await.unwrap(),
+            false => site.cluster.put("app.log", "").await,
+        }
+        assert_eq!(site.outcome().await, (4, 4, 0), "deleted: {is_deleted}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_old_lines_of_an_object_that_grows_before_its_turn_are_judged_as_history() {
+    let run = async |is_old: bool, copy: CopyPolicy| {
+        let mut site = Site::new(is_old, false, copy).await;
+        site.cluster.put("app.log", day(1, "worse")).await;
+        site.stop().await;
+        site.cluster.put("app.log", day(1, "worse") + &day(2, "worse")).await;
+        site.start().await;
+        assert_eq!(site.outcome().await, (4, 2, 2), "old: {is_old}, {copy:?}");
+    };
+    join_all([false, true].into_iter().flat_map(|is_old| POLICIES.map(|copy| run(is_old, copy)))).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_order_that_found_its_file_changed_is_carried_out_on_the_text_wherever_that_is() {
+    for is_displaced in [false, true] {
+        let site = Site::new(false, true, CopyPolicy::Auto).await;
+        site.append("app.log", &day(1, "worse"));
+        site.cluster.settle().await;
+        site.cluster.add_rule("worse").await;
+        let catalog = &site.cluster.node().catalog;
+        let entry = catalog.ledger().file(site.source.id, "app.log").await.unwrap().unwrap();
+        let kept = Kept { cause: "changed".into(), may_pass: false };
+        let files = vec![entry.amend(Amend::Keep { kept, gone: false })];
+        catalog.commit(Command::Amend { source: site.source.id, files }).await.unwrap();
+        if is_displaced {
+            let away = tempfile::tempdir().unwrap();
+            fs::write(away.path().join("next"), day(2, "worse")).unwrap();
+            fs::hard_link(site.path("app.log"), away.path().join("old")).unwrap();
+            fs::rename(away.path().join("next"), site.path("app.log")).unwrap();
+            site.cluster.settle().await;
+            fs::rename(away.path().join("old"), site.path("app.log.1")).unwrap();
+        } else {
+            site.append("app.log", &day(2, "worse"));
+        }
+        assert_eq!(site.outcome().await, (4, 2, 2), "displaced: {is_displaced}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_that_is_dated_otherwise_now_gives_way_to_its_correction_and_to_nothing_else() {
+    let zoneless =
+        |user: &str| format!("2026-03-01T10:00:00 a\n2026-03-01T10:00:01 {user}\n2026-03-01T10:00:02 z\n");
+    let run = async |is_old: bool, new: String, expected: u64| {
+        let mut site = Site::new(is_old, false, CopyPolicy::Always).await;
+        site.cluster.put("app.log", zoneless("bob")).await;
+        site.cluster.settle().await;
+        site.cluster.kill(0);
+        site.start().await;
+        let mut settings = site.source.settings.clone();
+        settings.read.timezone = Some("America/New_York".into());
+        site.cluster.node().indexer.update_source("logs", settings).await.unwrap();
+        site.cluster.put("app.log", new).await;
+        assert_eq!(site.outcome().await.0, expected, "old: {is_old}");
+    };
+    join_all(
+        [false, true]
+            .into_iter()
+            .flat_map(|is_old| [run(is_old, zoneless("redacted"), 3), run(is_old, day(9, "b"), 5)]),
+    )
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_object_that_grows_while_it_moves_to_an_inner_source_alerts_only_for_its_new_lines() {
+    let site = Site::new(false, false, CopyPolicy::Auto).await;
+    site.cluster.put("in/app.log", day(1, "evil")).await;
+    site.cluster.settle().await;
+    let (indexer, settings) =
+        (&site.cluster.node().indexer, SourceSettings { exclude: vec!["in/*".into()], ..Default::default() });
+    indexer.update_source("logs", settings).await.unwrap();
+    site.cluster.put("in/app.log", day(1, "evil") + &day(2, "evil")).await;
+    indexer.add_source("in", &format!("{LOGS}/in"), Default::default()).await.unwrap();
+    let (records, live, historical) = site.outcome().await;
+    assert_eq!((records, live + historical), (4, 4));
+}

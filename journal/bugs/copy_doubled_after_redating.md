@@ -1,0 +1,13 @@
+# A copied file that was dated otherwise by a new setting, and then corrected, was shown twice
+
+**Found by** a tester of the operator's tools, a model.
+
+**How it showed.** After `source set --timezone`, a file of 10 lines under `--copy always` was rewritten with one line corrected. Searches gave 20 lines for good.
+
+**Cause.** A copy was spared whenever its times lay apart from the new version's, although two readings had given them.
+
+**Fix.** If the readings differ, a first or last line in common shows a correction. An entry that has no hashes of those gets them from its copy.
+
+**Test.** `a_copy_that_is_dated_otherwise_now_gives_way_to_its_correction_and_to_nothing_else` in `crates/indexer/tests/indexing/upgrades.rs`.
+
+**Cost.** Two blocks of the copy are read. A correction that changes both ends still stays beside the copy, since hiding that could lose it.
