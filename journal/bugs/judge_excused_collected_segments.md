@@ -10,7 +10,7 @@ reported a gap, whose reason promises a rebuild that never comes.
 The simulation's judge excuses no such gap. It allows the error only on a node that was itself paused, cut off or unaware of a new leader for the
 lease, or while the store denied segments. A lie of the store excuses only what concerns the objects that it denied.
 
-In seed 13201180 a cut link kept a node from its leader for 22 s, which the judge had not counted as being cut off. It does now. That search ends with the error, as no pin can hold without a leader's knowing of it.
+In seed 13201180 a cut link kept a node from its leader for 22 s, and in 13203477 the leader of two was cut off for 20 s. The judge had counted neither as being unheard. It does now, until the node follows another leader. Such a search ends with the error, as no pin can hold without a leader's knowing of it.
 
 **Not chosen.** Going on from the last line on a newer snapshot. A file that was indexed or replaced between the two would be in the answer in part, or in two versions.
 

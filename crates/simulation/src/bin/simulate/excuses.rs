@@ -55,6 +55,8 @@ pub struct Outages {
     unheard: BTreeMap<String, Instant>,
     /// Since when each node has not known of the leader, as one that cannot read the store may not.
     unaware: BTreeMap<String, Instant>,
+    /// Since when each node has been unable to reach the leader that it still follows.
+    out_of_reach: BTreeMap<String, Instant>,
     leader: Option<String>,
     /// When each was heard again after its pins had lapsed.
     lapsed: BTreeMap<String, Instant>,
@@ -69,20 +71,26 @@ impl Outages {
         self.unheard.entry(node.into()).or_insert_with(Instant::now);
     }
 
+    pub fn part_from_leader(&mut self, node: &str) {
+        self.out_of_reach.entry(node.into()).or_insert_with(Instant::now);
+    }
+
     pub fn took_over(&mut self, leader: &str, nodes: impl Iterator<Item = String>) {
         self.leader = Some(leader.into());
         nodes.for_each(|node| _ = self.unaware.entry(node).or_insert_with(Instant::now));
     }
 
     pub fn follows(&mut self, node: &str, leader: Option<String>) {
-        if leader == self.leader && self.unaware.remove(node).is_some_and(has_lapsed) {
+        let was_out_of_reach = self.out_of_reach.remove(node).is_some_and(has_lapsed);
+        if leader == self.leader && self.unaware.remove(node).is_some_and(has_lapsed) || was_out_of_reach {
             self.lapsed.insert(node.into(), Instant::now());
         }
     }
 
     pub fn end_all(&mut self) {
         self.mended.values_mut().for_each(|mended| _ = mended.get_or_insert_with(Instant::now));
-        let lapsed = std::mem::take(&mut self.unheard).into_iter().filter(|(_, since)| has_lapsed(*since));
+        let silent = [&mut self.unheard, &mut self.out_of_reach].into_iter().flat_map(std::mem::take);
+        let lapsed = silent.filter(|(_, since)| has_lapsed(*since));
         self.lapsed.extend(lapsed.map(|(node, _)| (node, Instant::now())));
     }
 
@@ -97,7 +105,9 @@ impl Outages {
     }
 
     fn has_lost_pins(&self, node: &str, since: Instant) -> bool {
-        [&self.unheard, &self.unaware].iter().any(|since| since.get(node).is_some_and(|it| has_lapsed(*it)))
+        [&self.unheard, &self.unaware, &self.out_of_reach]
+            .iter()
+            .any(|since| since.get(node).is_some_and(|it| has_lapsed(*it)))
             || self.lapsed.get(node).is_some_and(|until| since <= *until)
     }
 

@@ -79,17 +79,14 @@ fn strike(world: &Arc<World>, heads: &mut Heads) {
         }
         4 => {
             world.network.isolate(address);
+            alive.iter().for_each(|from| note_cut(world, from, &victim));
             "is cut off from its peers"
         }
         5 => {
             for (from, to) in alive.iter().flat_map(|from| alive.iter().map(move |to| (from, to))) {
                 if world.one_in(3) {
                     world.network.cut(&from.address, &to.address);
-                    let leader = from.node.borrow().as_ref().and_then(|node| node.catalog.leader());
-                    if leader.as_ref() == Some(&to.address) && from.address != to.address {
-                        world.note("unheard", &from.address);
-                        world.outages.lock().silence(&from.address);
-                    }
+                    note_cut(world, from, to);
                 }
             }
             "and the others lose links at random, one way"
@@ -191,6 +188,14 @@ fn strike(world: &Arc<World>, heads: &mut Heads) {
         }
     };
     world.note("faults", format_args!("{address} {fault}"));
+}
+
+fn note_cut(world: &World, from: &Machine, to: &Machine) {
+    let leader = from.node.borrow().as_ref().and_then(|node| node.catalog.leader());
+    if leader.as_ref() == Some(&to.address) && from.address != to.address {
+        world.note("unheard", &from.address);
+        world.outages.lock().part_from_leader(&from.address);
+    }
 }
 
 async fn drain(machine: Arc<Machine>) {
