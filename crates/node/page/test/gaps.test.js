@@ -4,7 +4,19 @@ import assert from "node:assert/strict";
 import { readFileSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { BROKEN_GZIP, addSource, folder, jsonLines, notice, open, outcome, page, press, setUp, spoor } from "./rig.js";
+import {
+  BROKEN_GZIP,
+  addSource,
+  folder,
+  jsonLines,
+  notice,
+  open,
+  outcome,
+  page,
+  press,
+  setUp,
+  spoor,
+} from "./rig.js";
 
 const hour = (/** @type {number} */ hours) => new Date(Date.UTC(2026, 2, 1, hours)).toISOString();
 
