@@ -15,7 +15,7 @@ use spoor_catalog::{
 };
 use spoor_model::{FileId, FileRef, FileVersion, Source, Timestamp};
 use spoor_store::{ReadError, Reader, has_grown, is_addressable};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::absences::Absences;
 use super::baseline::{Baseline, note_skipped_logs};
@@ -43,6 +43,8 @@ const AMENDMENTS_PER_COMMIT: usize = 1_000;
 const UNREADABLE_SAMPLE: usize = 32;
 /// Of a page's old files, only the newest are opened, or a large backfill would hold up the listing.
 const OLD_STARTS_PER_PAGE: usize = 1_000;
+/// A file whose reads hang must not keep its source from being listed.
+const CLOCK_PATIENCE: Duration = Duration::from_secs(5);
 
 pub(super) struct Reconciler {
     node: Arc<Node>,
@@ -255,7 +257,7 @@ impl Reconciler {
         let tasks = Vec::from_iter(tasks.into_iter().flatten());
         // Their ages go by the store's clock, which any reply tells.
         if let Some(first) = tasks.first() {
-            let _ = self.file(&first.key).await;
+            let _ = timeout(CLOCK_PATIENCE, self.file(&first.key)).await;
         }
         Ok(tasks)
     }

@@ -161,3 +161,17 @@ async fn a_node_without_peers_gives_a_new_source_the_lag_of_its_age() {
     let lag = cut_off[0].indexer.lag(|_| true).seconds.unwrap();
     assert!((added.elapsed().as_secs_f64()..before.elapsed().as_secs_f64() + 0.1).contains(&lag), "{lag}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_noted_file_whose_reads_hang_does_not_keep_its_source_from_being_listed() {
+    let mut cluster = only_discovering(1).await;
+    cluster.add_source().await;
+    cluster.put("hung", "x\n").await;
+    crate::vanishing::until_noted(&cluster, true).await;
+    cluster.kill(0);
+    cluster.put("new", "y\n").await;
+    cluster.add_node(|config| config.threads = 0).await;
+    let broken = Some(Broken { verb: Verb::Get, keys: "hung", after: Duration::from_hours(1) });
+    cluster.node().logs.set_faults(Faults { broken, ..Faults::default() });
+    eventually(async || cluster.node().indexer.status().await.files_pending() == 2).await;
+}
