@@ -22,6 +22,7 @@ they were read, and does not outlast compression.
 **Tests.** `crates/indexer/tests/indexing/upgrades.rs`. With the real programs of 0.2.0 and 698e884 and the real logrotate, 192 of 192 combinations of style, copy, growth and format hold.
 
 **Cost.** No format changes. A changed file that has unmarked relatives is read up to twice more, as far as they fit, and their blocks' descriptions are fetched once a batch.
-While a local source is being indexed again, or has deleted files, a batch with a new file reads up to 20,000 of its entries, and as many deleted ones.
+While a local source is being indexed again, or has deleted files, a batch with a new file reads up to 20,000 of its entries, and as many deleted and kept ones.
 
-**Limits.** Beyond those entries, a log is followed only to a rotated name. 0.2.0 kept nothing of a file that it failed, so all lines of one that grows before its turn page.
+**Limits.** Beyond those entries, a log is followed only to a rotated name. 0.2.0 kept nothing of a file that it failed, so all lines of one that grows before its turn page
+(`known_issue_log_that_0_2_0_failed_pages_if_it_grows`). Its inode and size could stand in, but then a log that was emptied and filled anew would not page.

@@ -29,6 +29,8 @@ pub(super) struct Kin {
     pub clues: Vec<Clue>,
     /// The entry, under any key, whose text it extends.
     pub continues: Option<FileEntry>,
+    /// If it is an object that continues none, another generation of its log whose text it extends.
+    pub rotated_from: Option<FileEntry>,
     pub duplicate_of: Option<Original>,
     /// The text of its key's entry is under another name now.
     pub has_moved: bool,
@@ -261,9 +263,10 @@ impl Descent<'_> {
         is_due: impl Fn(&FileEntry) -> bool,
     ) -> (Past, Lineage) {
         let Unmarked { earlier, is_unknown, batches, names, is_reframed, ends, .. } = &self.kin.unmarked;
-        let (stream, repeats) =
-            (self.continued(), if self.is_local() { Repeats::Dated } else { Repeats::Any });
-        let entries = Vec::from_iter(self.extended().into_iter().chain(self.rewritten()));
+        let rotated_from = self.kin.rotated_from.as_ref().filter(|_| earlier.is_none());
+        let stream = self.continued().or(rotated_from.and_then(|entry| entry.facts.stream.as_ref()));
+        let repeats = if self.is_local() { Repeats::Dated } else { Repeats::Any };
+        let entries = Vec::from_iter(self.extended().into_iter().chain(rotated_from).chain(self.rewritten()));
         let is_reframed = *is_reframed || entries.iter().any(|entry| entry.facts.reading != self.reading);
         let old_bytes = earlier.as_ref().map(|(_, bytes)| *bytes);
         let old_bytes = stream.map(|it| it.mark.bytes).or(old_bytes).or(is_redone.then_some(u64::MAX));

@@ -19,7 +19,7 @@ use super::sample::Sample;
 use super::tools::Tools;
 use super::unmarked::Search;
 use super::untraced::{Untraced, blocking};
-use super::uploaded_rotation::alerted_generations;
+use super::uploaded_rotation::dated_generations;
 use crate::node::Node;
 use crate::task::Outcome;
 
@@ -83,7 +83,7 @@ async fn trace_object(ledger: &Ledger, tools: &Tools, file: &mut Admitted) -> Re
     let displaced = displaced(ledger, file).await?;
     let generations = match file.item.historical || file.moves_from.is_some() {
         true => Vec::new(),
-        false => alerted_generations(ledger, &file.item.file).await?,
+        false => dated_generations(ledger, &file.item.file).await?,
     };
     let entries = file.replaces.iter().chain(&displaced).chain(&generations);
     let marked = Vec::from_iter(entries.filter_map(|entry| Some((entry, entry.facts.stream.as_ref()?.mark))));
@@ -100,6 +100,7 @@ async fn trace_object(ledger: &Ledger, tools: &Tools, file: &mut Admitted) -> Re
     };
     let (continues, generation) = (longest(true), longest(false));
     if let Some(entry) = generation.filter(|_| continues.is_none()) {
+        file.kin.rotated_from = Some(entry.clone());
         file.moves_from = Some(Elsewhere::under_another_key(&file.item.source.name, entry));
     }
     file.kin.continues = continues;

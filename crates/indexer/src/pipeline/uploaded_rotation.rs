@@ -111,14 +111,14 @@ pub(super) async fn hide_repeats(
     Ok(())
 }
 
-/// The other generations of its log, by any name that they have had, whose matches an object with this key may repeat.
+/// The other generations of its log, by any name that they have had, whose lines an object with this key may have.
 /// Logs without times say the same again, so they are not among them.
-pub(super) async fn alerted_generations(
+pub(super) async fn dated_generations(
     ledger: &Ledger,
     FileRef { source, key, .. }: &FileRef,
 ) -> Result<Vec<FileEntry>, CatalogError> {
     let mut entries = generations_of(ledger, *source, key, false).await?;
-    entries.retain(|entry| entry.name() != key && !entry.alerts.is_empty() && is_dated(entry));
+    entries.retain(|entry| entry.name() != key && is_dated(entry));
     Ok(entries)
 }
 

@@ -8,10 +8,10 @@ use std::sync::Arc;
 use futures::future::join_all;
 use futures::{FutureExt, TryStreamExt};
 use object_store::ObjectStoreExt;
-use spoor_catalog::{Amend, Command, FileFacts, Kept};
+use spoor_catalog::{Amend, Command, FileFacts, FileOutcome, Kept};
 use spoor_model::{CopyPolicy, Reading, Source, SourceSettings, TimeRange};
 
-use crate::cluster::{Cluster, LOGS, gzip};
+use crate::cluster::{Cluster, LOGS, eventually, gzip};
 
 #[derive(Clone, Copy, Debug)]
 enum Style {
@@ -292,4 +292,62 @@ async fn an_object_that_grows_while_it_moves_to_an_inner_source_alerts_only_for_
     indexer.add_source("in", &format!("{LOGS}/in"), Default::default()).await.unwrap();
     let (records, live, historical) = site.outcome().await;
     assert_eq!((records, live + historical), (4, 4));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_uploaded_rotation_pages_for_no_old_line_that_a_newer_rule_matches() {
+    for is_ordered in [false, true] {
+        let mut site = Site::new(false, false, CopyPolicy::Auto).await;
+        site.cluster.put("app.log", day(1, "worse")).await;
+        if is_ordered {
+            site.stop().await;
+        } else {
+            site.cluster.settle().await;
+            site.cluster.add_rule("worse").await;
+            site.cluster.kill(0);
+        }
+        site.cluster.put("app.log.1", day(1, "worse") + &day(2, "worse")).await;
+        site.cluster.put("app.log", day(3, "worse")).await;
+        site.start().await;
+        assert_eq!(site.outcome().await, (6, 4, if is_ordered { 2 } else { 0 }));
+    }
+}
+
+/// 0.2.0 kept no digest.
+async fn outcome_of_failed_log_that_grows(has_digest: bool) -> (u64, usize, usize) {
+    let mut site = Site::new(false, true, CopyPolicy::Auto).await;
+    site.cluster.kill(0);
+    site.append("app.log", &day(1, "evil"));
+    site.cluster
+        .add_node(|config| {
+            config.publish = Arc::new(move |catalog, mut command| {
+                if let Command::Publish { files, segments, alerts } = &mut command {
+                    (*segments, *alerts) = Default::default();
+                    for file in files {
+                        let digest = file.facts.digest.filter(|_| has_digest);
+                        file.outcome = FileOutcome::Failed { cause: "no text".into(), tag: 1 };
+                        (file.facts, file.alerts, file.log) =
+                            (FileFacts { digest, ..FileFacts::default() }, Vec::new(), None);
+                    }
+                }
+                async move { catalog.commit(command).await }.boxed()
+            })
+        })
+        .await;
+    eventually(async || !site.cluster.ledger().await.is_empty()).await;
+    site.cluster.kill(1);
+    site.append("app.log", &day(2, "evil"));
+    site.start().await;
+    site.outcome().await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn of_a_log_that_an_earlier_release_failed_only_the_added_lines_page() {
+    assert_eq!(outcome_of_failed_log_that_grows(true).await, (4, 2, 2));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a log that 0.2.0 could not read pages for its old lines if it grows during the upgrade"]
+async fn known_issue_log_that_0_2_0_failed_pages_if_it_grows() {
+    assert_eq!(outcome_of_failed_log_that_grows(false).await, (4, 2, 2));
 }
