@@ -53,7 +53,10 @@ impl Order {
             Some(*lead)
         });
         let best = [0].into_iter().chain(leads).enumerate().min_by_key(|&(_, lead)| -lead);
-        best.map(|(units, _)| 2 * units)
+        let stray = 2 * best?.0;
+        // Two sound characters may have a line feed's bytes between them, but then what follows reads no better shifted.
+        let ascii = |bytes| self.units(bytes).map(is_ascii).sum::<isize>();
+        (ascii(&shifted[stray..]) > ascii(&bytes[stray..]) + 1).then_some(stray)
     }
 }
 
@@ -118,7 +121,13 @@ impl Recode for Utf16Lines {
             return Ok(Stretch::Recoded(decode(&bytes[..=stray], order, text)));
         }
         self.is_in_line = end.is_none();
-        Ok(Stretch::Recoded(decode(&bytes[..end.unwrap_or(bytes.len())], order, text)))
+        // The writer may be in the middle of it, and U+FFFD would make a record that goes on seem broken.
+        let is_half_a_character =
+            bytes.len() < 4 && matches!(order.units(bytes).next(), None | Some(0xd800..0xdc00));
+        if is_half_a_character {
+            return Ok(Stretch::Recoded(bytes.len()));
+        }
+        Ok(Stretch::Recoded(decode(&bytes[..end.unwrap_or(bytes.len() & !1)], order, text)))
     }
 }
 
@@ -141,7 +150,16 @@ fn appended_line(bytes: &[u8]) -> Option<&[u8]> {
         }
         from = feed + 1;
     }
-    (from == 0 && bytes.len() < PIECE_BYTES && Order::Little.is_mostly_ascii(bytes)).then_some(bytes)
+    (from == 0 && bytes.len() < PIECE_BYTES && Order::Little.is_mostly_ascii(bytes))
+        .then_some(&bytes[..bytes.len() & !1])
+}
+
+/// Each letter of Gurmukhi has the bytes of a line of one character.
+fn is_indian_word(bytes: &[u8]) -> bool {
+    let units = || Order::Little.units(bytes);
+    bytes.len().is_multiple_of(2)
+        && units().all(|unit| matches!(unit, 0x0900..0x0b00 | 0x200c | 0x200d))
+        && char::decode_utf16(units()).flatten().any(char::is_alphanumeric)
 }
 
 /// Read as UTF-16, single bytes are mostly Chinese. But Chinese seldom has only bytes that text has.
@@ -152,8 +170,8 @@ fn starts_with_utf8(bytes: &[u8]) -> bool {
     let is_before_utf16 = |line: &&[u8]| {
         Order::Little.is_mostly_ascii(&bytes[line.len()..bytes.len().min(line.len() + START_BYTES)])
     };
-    let short_line =
-        lines.clone().next().filter(|it| it.ends_with(b"\r\n")).or_else(|| lines.find(is_before_utf16));
+    let with_crlf = lines.clone().next().filter(|it| it.ends_with(b"\r\n"));
+    let short_line = with_crlf.or_else(|| lines.find(is_before_utf16).filter(|it| !is_indian_word(it)));
     let start = short_line.unwrap_or(start);
     let is_text = start.iter().all(|&byte| byte >= b' ' || b"\t\r\n\x1b".contains(&byte))
         && !str::from_utf8(start).is_err_and(|error| error.error_len().is_some());

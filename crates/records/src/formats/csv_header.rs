@@ -48,17 +48,14 @@ pub(super) fn detect(head: &Head<'_>, is_chosen: bool) -> Option<(Header, usize)
             None => break,
         };
         let (delimiter, is_logged) = (delimiter_of(line), is_log_line(line));
-        let rows = (index + 1..)
-            .map_while(|row| head.line(row))
-            .filter(|row| !is_blank(row, delimiter, Edition::default()) && *row != line);
-        let header = Header::new(delimiter, row(line, delimiter).into_iter());
-        let rows = rows.take_while(|row| renamed(&header, row).is_none());
-        let below = Vec::from_iter(rows.take(SAMPLE_ROWS));
-        let rows = Vec::from_iter(below.iter().map(|line| row(line, delimiter)));
-        if !is_logged
-            && names_columns(line, &rows, delimiter, is_expected)
-            && (is_expected || !is_banner(line, &below, delimiter))
-        {
+        let lines = (index + 1..).map_while(|row| head.line(row));
+        let by_line = || rows_named_by(line, lines, None, is_expected);
+        // Only now, since a stray quote would join rows.
+        let by_quotes = || {
+            let (rows, open) = joined_rows(head, index + 1);
+            rows_named_by(line, rows.into_iter(), open, is_expected)
+        };
+        if !is_logged && let Some(rows) = by_line().or_else(by_quotes) {
             let names = row(line, delimiter);
             let heads_wider_table = |first: usize| {
                 let mut above = (first + 1..index).filter_map(|at| head.line(at));
@@ -89,6 +86,46 @@ pub(super) fn detect(head: &Head<'_>, is_chosen: bool) -> Option<(Header, usize)
         }
     }
     narrow.or((is_chosen && head.line(0).is_some()).then_some(0)).map(|index| header_at(head, index))
+}
+
+/// The first rows under `line`, if it names their columns. `open` is one whose quoted cell has not ended yet.
+fn rows_named_by<'a>(
+    line: &[u8],
+    below: impl Iterator<Item = &'a [u8]>,
+    open: Option<&'a [u8]>,
+    is_expected: bool,
+) -> Option<Vec<Row<'a>>> {
+    let delimiter = delimiter_of(line);
+    let header = Header::new(delimiter, row(line, delimiter).into_iter());
+    let below = below.filter(|row| !is_blank(row, delimiter, Edition::default()) && *row != line);
+    let below = Vec::from_iter(below.take_while(|row| renamed(&header, row).is_none()).take(SAMPLE_ROWS));
+    let mut rows = Vec::from_iter(below.iter().map(|line| row(line, delimiter)));
+    let opens_cell =
+        |text: &&[u8]| text.starts_with(b"\"") || text.windows(2).any(|pair| pair == [delimiter, b'"']);
+    if let Some(open) = open.filter(opens_cell).filter(|_| rows.is_empty()) {
+        rows.push(row(open, delimiter));
+        rows[0].resize(header.columns.len(), b"");
+    }
+    let is_header = names_columns(line, &rows, delimiter, is_expected)
+        && (is_expected || !is_banner(line, &below, delimiter));
+    is_header.then_some(rows)
+}
+
+/// The first rows from a line on, each of as many lines as its quotes take, and what is left in an open quote.
+fn joined_rows<'a>(head: &Head<'a>, first: usize) -> (Vec<&'a [u8]>, Option<&'a [u8]>) {
+    let (mut rows, mut start, mut is_quoted) = (Vec::new(), None, false);
+    for line in &head.lines[first..] {
+        let row_start = *start.get_or_insert(line.start as usize);
+        is_quoted ^= memchr::memchr_iter(b'"', line.of(head.bytes)).count() % 2 == 1;
+        if !is_quoted {
+            rows.push(&head.bytes[row_start..line.end as usize]);
+            start = None;
+        }
+        if rows.len() == SAMPLE_ROWS {
+            break;
+        }
+    }
+    (rows, start.map(|start| &head.bytes[start..]))
 }
 
 /// Whether `line` only stands above a log, whose lines happen to hold the delimiter as it does.
@@ -172,18 +209,7 @@ pub(crate) fn looks_like_table(head: &Head<'_>) -> bool {
 
 /// The delimiter and the width of a table with no header, whose quoted cells may hold line ends.
 pub(crate) fn unnamed_table(head: &Head<'_>, looks_like_one: bool) -> Option<Header> {
-    let (mut rows, mut start, mut is_quoted) = (Vec::new(), None, false);
-    for line in head.lines {
-        let row_start = *start.get_or_insert(line.start as usize);
-        is_quoted ^= memchr::memchr_iter(b'"', line.of(head.bytes)).count() % 2 == 1;
-        if !is_quoted {
-            rows.push(&head.bytes[row_start..line.end as usize]);
-            start = None;
-        }
-        if rows.len() == SAMPLE_ROWS {
-            break;
-        }
-    }
+    let (rows, _) = joined_rows(head, 0);
     let middle = *rows.get(rows.len() / 2)?;
     let delimiter = delimiter_of(middle);
     let shown = row(middle, delimiter);

@@ -92,6 +92,31 @@ fn a_short_line_of_utf8_in_a_log_of_utf16_is_read() {
 }
 
 #[test]
+fn sound_utf16_whose_bytes_hold_line_feeds_is_read_as_it_is() {
+    for write in [little, big] {
+        for name in ["ਰਾਮ", "ਸਿਮਰਨ", "ਲ", "ਸਿੰਘ।", "ਰਾਮ一", "一ਰਾਮ", "上海一"]
+        {
+            for text in
+                [format!("{EARLY}{name},fail,host1.example.com\r\n{LATE}"), format!("{EARLY}a={name} b=c")]
+            {
+                assert_reads_as(&write(&format!("\u{feff}{text}")), &text);
+            }
+        }
+    }
+}
+
+#[test]
+fn half_a_character_at_the_end_is_no_text() {
+    let text = "{\r\n  \"cmd\": \"run\",\r\n";
+    for write in [little, big] {
+        for (next, kept) in [("\"", 1), ("😀", 1), ("😀", 2), ("😀", 3)] {
+            let file = [&write(&format!("\u{feff}{text}")), &write(next)[..kept]].concat();
+            assert_reads_as(&file, text);
+        }
+    }
+}
+
+#[test]
 fn a_write_that_broke_off_inside_a_character_costs_no_later_line() {
     for write in [little, big] {
         for (cut, lines) in [(1, 2), (3, 45), (7, 45), (41, 3000)] {

@@ -42,6 +42,22 @@ fn a_table_whose_rows_resemble_log_lines_keeps_its_columns() {
 }
 
 #[test]
+fn a_header_is_known_above_cells_of_many_lines() {
+    let cell = "\"Failed to log on.\r\n\r\nSubject:\r\n\tName:\t\t-\r\nthird\r\nfourth\"";
+    for (header, row) in [
+        ("time,command,user", format!("2026-03-01T10:07:00Z,{cell},root\n")),
+        ("\"Message\",\"Id\",\"user\"", format!("{cell},\"4625\",\"root\"\n")),
+    ] {
+        for rows in [1, 8, 2000] {
+            let records = read(format!("{header}\n{}", row.repeat(rows))).records;
+            assert_eq!((records.len(), values(&records[rows - 1], "user")), (rows, vec!["root"]));
+        }
+        let half = read(format!("{header}\n{}", &row[..row.find("fourth").unwrap()]));
+        assert_eq!(half.aside_raws(), [header]);
+    }
+}
+
+#[test]
 fn a_line_feed_ends_a_line_after_any_number_of_returns() {
     let line = "2026-03-01 10:07:00 INFO login user=root";
     for end in ["\n", "\r\n"] {
