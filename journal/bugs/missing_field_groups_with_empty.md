@@ -8,4 +8,4 @@
 
 **Test.** `a_missing_field_and_an_empty_one_are_two_groups`, in `alerts/tests/alerts/counting/cases.rs`.
 
-**Cost.** In windows that 698e884 left open, matches with an empty value stay in the group of the missing field.
+**Cost.** The windows of earlier versions have one key for both: see [upgrade_split_the_empty_group.md](upgrade_split_the_empty_group.md).

@@ -8,4 +8,4 @@
 
 **Test.** `a_sum_is_met_once_a_refund_has_slid_out` in `rules/tests/rules/counting.rs`. The alerts' model demands those windows too.
 
-**Cost.** Like any threshold it alerts at once, so a refund that lands later in the same window does not undo it.
+**Cost.** Such a window waits for its end: see [sum_alerted_on_part_of_a_window.md](sum_alerted_on_part_of_a_window.md).

@@ -27,7 +27,7 @@ pub enum Progress {
     /// No window that holds it has been judged.
     Fresh,
     Judged,
-    /// Judged as the first of a window that waits to close.
+    /// Judged as the first of a window that waits to close, or a refund after which a window is not over.
     Opened,
 }
 
@@ -65,6 +65,8 @@ pub struct Event {
     /// It is another counting rule's finding.
     pub is_derived: bool,
     pub is_time_guessed: bool,
+    /// An earlier version put it in its group, and took an empty value for a missing one.
+    pub is_grouped_loosely: bool,
     pub progress: Progress,
     /// Temporal rules have been told that the threshold holds at this match.
     pub reported: Option<Kind>,
@@ -86,6 +88,7 @@ impl Event {
             kind: Kind::Historical,
             is_derived: false,
             is_time_guessed: false,
+            is_grouped_loosely: false,
             progress: Progress::Fresh,
             reported: None,
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use spoor_model::{SourceId, Timestamp};
 
-use super::event::{Event, Kind, Progress};
+use super::event::{Event, Kind};
 use super::repeats::RepeatTimes;
 use crate::counting::Counting;
 
@@ -123,10 +123,6 @@ impl Group {
         }
         let mut stays = stays.into_iter();
         self.retain(|_| stays.next().unwrap_or(true));
-    }
-
-    pub fn mark_judged(&mut self) {
-        self.events.iter_mut().for_each(|event| event.progress = Progress::Judged);
     }
 
     /// Also gives back the room of those that go.

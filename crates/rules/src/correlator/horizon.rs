@@ -47,7 +47,7 @@ impl Horizon {
 
     /// The time as of which the rule's windows may be closed.
     pub(super) fn complete_at(&self, rules: &RuleSet, rule: &Rule) -> Timestamp {
-        match rule.body.counting.as_ref().is_some_and(|it| !it.is_threshold() && it.can_be_undone()) {
+        match rule.body.counting.as_ref().is_some_and(|it| it.can_be_undone()) {
             true => self.behind(rules, rule, |lag| lag.usual),
             false => self.at,
         }

@@ -37,7 +37,7 @@ use unknown::joined;
 pub use verdict::{CountedAlert, Line, Verdict, Window};
 pub(crate) use waiting::GRACE;
 
-use crate::counting::{Counting, Feed, Tally};
+use crate::counting::{Counting, Feed, Tally, value_in_key};
 use crate::{Rule, RuleSet};
 
 /// Looking for old matches takes a pass over all of them.
@@ -110,6 +110,7 @@ impl Correlator {
         let Some((shape, counting)) = rules.counting_of(&tally.rule, tally.shape) else { return };
         let exact = tally.take_exact(counting).map(Box::new);
         let is_time_guessed = tally.take_time_guessed() || event.is_time_guessed;
+        let is_grouped_loosely = tally.shape != shape;
         let Tally { rule, input, group, value, .. } = tally;
         if self.rules.get(&rule).is_some_and(|state| rules.counting_of(&rule, state.shape).is_none()) {
             self.rules.remove(&rule);
@@ -118,13 +119,14 @@ impl Correlator {
         self.oldest_batch = self.oldest_batch.into_iter().chain(event.line.in_batch()).min();
         let state = self.rules.entry(rule).or_default();
         state.shape = shape;
+        self.has_only_grown &= !state.take_over_loose_group(counting, &group);
         let (bare_bytes, mut grown) = (weight::bare_bytes(&group), 0);
         let group = state.groups.entry(group).or_insert_with(|| {
             grown += bare_bytes;
             group::Group::default()
         });
         let room = group.events.capacity();
-        group.push(Event { input, value, exact, is_time_guessed, ..event });
+        group.push(Event { input, value, exact, is_time_guessed, is_grouped_loosely, ..event });
         grown += (group.events.capacity() - room) * size_of::<Event>();
         state.unjudged_bytes += grown;
         self.grown += grown;
@@ -345,8 +347,8 @@ impl Correlator {
 
     /// Makes a finding of `inner` a match of the rule that reads it.
     fn pass_on(&mut self, rules: &RuleSet, inner: &Counting, key: &[String], finding: &Finding, feed: &Feed) {
-        let read = |field: &str| Some(key[inner.group_by.iter().position(|name| name == field)?].clone());
-        let Some(tally) = feed.tally_of_key(read, |field| read(field).unwrap_or_default()) else { return };
+        let read = |field: &str| value_in_key(&key[inner.group_by.iter().position(|name| name == field)?]);
+        let Some(tally) = feed.tally(|field| read(field).map(str::to_owned)) else { return };
         let Finding { shown, sources, .. } = finding;
         let mut event = Event {
             source: sources.as_ref().filter(|all| all.len() == 1).and_then(|all| all.first().copied()),

@@ -1,22 +1,32 @@
-//! Thresholds: windows that end at each match or start just after a refund, and alert as soon as they are met.
+//! Thresholds: windows that end at each match, and alert as soon as they are met.
+//!
+//! A sum also has one that starts just after each refund. It ends at no match, so it waits until it is over.
 
 use std::collections::{BTreeSet, HashMap};
 use std::ops::{ControlFlow, Range};
+use std::time::Duration;
 
-use bigdecimal::{BigDecimal, ToPrimitive};
+use bigdecimal::BigDecimal;
 use spoor_model::{SourceId, Timestamp};
 
-use super::event::{Event, Kind};
+use super::event::{Event, Kind, Progress};
 use super::group::{Finding, Group};
 use super::sequence::Sequences;
 use super::unknown::Unknown;
-use crate::counting::{Counting, Measure};
+use super::waiting::GRACE;
+use crate::counting::{Counting, Measure, nearest_float};
 
-/// Judges the windows that hold a fresh match. The others were tried before.
+/// Judges the windows that hold a fresh match, or were not over. The others were tried before.
 pub struct Slider<'a> {
     pub rule: &'a Counting,
     pub unknown: Unknown<'a>,
     pub now: Timestamp,
+    /// Every match that had landed by then has been observed.
+    pub complete_at: Timestamp,
+    /// The rule's inputs may come this much later than the lines that they rest on.
+    pub delay: Duration,
+    /// The time of the group's newest match.
+    pub newest: Timestamp,
     /// It stops at so many findings, and goes on from there if the matches are left fresh.
     pub most: usize,
 }
@@ -26,12 +36,13 @@ impl Slider<'_> {
     pub fn alerts(&self, group: &mut Group) -> Vec<Finding> {
         let (near, span, mut found) = (self.near_fresh(&group.events), self.rule.span, Vec::new());
         for kind in [Kind::Live, Kind::Historical] {
-            let open = group.events[near.clone()].iter().filter(|it| !group.alerted.covers(it.time, kind));
-            let open: Vec<&Event> = open.collect();
+            // Without the other matches under an alert a window only measures less.
+            let counts = |it: &&Event| it.is_refund(self.rule) || !group.alerted.covers(it.time, kind);
+            let mut open = Vec::from_iter(group.events[near.clone()].iter().filter(counts));
             if !open.iter().any(|event| event.kind == kind) {
                 continue;
             }
-            let mut rest = &open[..];
+            let mut rest = &mut open[..];
             loop {
                 let unmuted = |mut met: Met| {
                     let repeat = group.first_open_repeat(rest[met.end].time.minus(span), kind);
@@ -45,7 +56,13 @@ impl Slider<'_> {
                 };
                 let ControlFlow::Break(finding) = self.slide(rest, kind, unmuted) else { break };
                 group.alerted.add_finding(&finding, span);
-                rest = &rest[rest.partition_point(|event| event.time <= finding.first.plus(span))..];
+                let mut covered = rest.partition_point(|event| event.time <= finding.first.plus(span));
+                // A window that holds any of the covered refunds holds the last, and is muted by it.
+                if let Some(refund) = rest[..covered].iter().rposition(|event| event.is_refund(self.rule)) {
+                    covered -= 1;
+                    rest.swap(refund, covered);
+                }
+                rest = &mut rest[covered..];
                 found.push(finding);
                 if found.len() == self.most {
                     return found;
@@ -82,8 +99,29 @@ impl Slider<'_> {
         found
     }
 
+    /// All but the windows that are not over, of which the group is due when the first is.
+    pub fn mark_judged(&self, group: &mut Group) {
+        group.due = None;
+        for event in &mut group.events {
+            event.progress = Progress::Judged;
+            if event.is_refund(self.rule) && event.time < self.newest && !self.is_over_after(event) {
+                event.progress = Progress::Opened;
+                group.due = group.due.into_iter().chain([self.due_after(event)]).min();
+            }
+        }
+    }
+
+    /// A match happened before it arrived, so a span later the window after it is over, whatever any clock says.
+    fn due_after(&self, refund: &Event) -> Timestamp {
+        refund.arrived.plus(self.rule.span + GRACE + self.delay)
+    }
+
+    fn is_over_after(&self, refund: &Event) -> bool {
+        self.newest > refund.time.plus(self.rule.span) || self.due_after(refund) <= self.complete_at
+    }
+
     fn near_fresh(&self, events: &[Event]) -> Range<usize> {
-        let fresh = || events.iter().filter(|event| event.is_fresh());
+        let fresh = || events.iter().filter(|event| event.progress != Progress::Judged);
         let Some((first, last)) = fresh().next().zip(fresh().next_back()) else { return 0..0 };
         events.partition_point(|it| it.time < first.time.minus(self.rule.span))
             ..events.partition_point(|it| it.time <= last.time.plus(self.rule.span))
@@ -97,18 +135,23 @@ impl Slider<'_> {
         mut visit: impl FnMut(Met) -> ControlFlow<T>,
     ) -> ControlFlow<T> {
         let mut running = Running::new(self.rule);
-        let (mut left, mut right, mut refund_has_left) = (0, 0, false);
+        let (mut left, mut right) = (0, 0);
+        // Of the window after the refunds that are leaving.
+        let (mut is_over, mut was_waiting) = (false, false);
         // The latest match that is each of these.
         let [mut fresh, mut live, mut guessed, mut of_kind, mut fresh_of_kind] = [None; 5];
         // Where each source was last seen, so that a window's sources cost no pass over it.
         let mut sources = HashMap::new();
         while left < events.len() {
             let fits = |event: &&&Event| event.time <= events[left].time.plus(self.rule.span);
-            // The last instant of the window.
-            let mut reach = None;
+            // The window's first and last instant, and what it must not lack.
+            let (from, to, unknown);
+            let mut is_untried = false;
             if let Some(event) = events.get(right).filter(fits) {
                 let end = right;
                 right += 1;
+                (from, to) = (event.time.minus(self.rule.span), event.time);
+                unknown = Unknown { missing: &[], ..self.unknown };
                 running.add(event);
                 sources.insert(event.source, end);
                 fresh = event.is_fresh().then_some(end).or(fresh);
@@ -119,26 +162,35 @@ impl Slider<'_> {
             } else {
                 let gone = events[left];
                 running.remove(gone);
-                (left, refund_has_left) = (left + 1, refund_has_left || gone.is_refund(self.rule));
+                left += 1;
                 // Only without a refund can fewer matches meet what more did not.
-                let is_last_of_its_instant = left == right || events[left].time > gone.time;
-                if !is_last_of_its_instant || !std::mem::take(&mut refund_has_left) || left == right {
+                if gone.is_refund(self.rule) {
+                    is_over |= self.is_over_after(gone);
+                    was_waiting |= gone.progress != Progress::Judged;
+                }
+                if left < right && events[left].time == gone.time {
                     continue;
                 }
-                reach = Some(gone.time.plus(self.rule.span));
+                is_untried = std::mem::take(&mut was_waiting);
+                if !std::mem::take(&mut is_over) || left == right {
+                    continue;
+                }
+                (from, to) = (gone.time.plus(Duration::from_nanos(1)), gone.time.plus(self.rule.span));
+                unknown = self.unknown;
             }
             let (end, event) = (right - 1, events[right - 1]);
             // A sequence is live by its own steps, and any other window by any of its matches.
             let is_live = live >= Some(left) && self.rule.measure != Measure::InputsInOrder;
             let has_more_refunds =
                 events.get(end + 1).is_some_and(|it| it.time == event.time && it.is_refund(self.rule));
-            if fresh < Some(left) || has_more_refunds || (is_live && kind == Kind::Historical) {
+            is_untried |= fresh >= Some(left);
+            if !is_untried || has_more_refunds || (is_live && kind == Kind::Historical) {
                 continue;
             }
             let Some((value, first)) = running.value(events[left].time, kind) else { continue };
             let within = |at: &usize| events[*at].time >= first;
             let Some(shown) = fresh_of_kind.filter(within).or(of_kind.filter(within)) else { continue };
-            if self.rule.holds(&value) && !self.unknown.meets(first, reach.unwrap_or(event.time)) {
+            if self.rule.holds(&value) && !unknown.meets(from, to) {
                 let sources =
                     sources.iter().filter(|(_, at)| within(at)).map(|(source, _)| *source).collect();
                 let times_guessed = guessed.filter(within).is_some();
@@ -153,7 +205,7 @@ impl Slider<'_> {
         Finding {
             // Within its second, a temporal rule orders it as the match at which it holds.
             shown: Event { file: last.file, record: last.record, ..shown.clone() },
-            value: met.value.to_f64().unwrap_or_default(),
+            value: nearest_float(&met.value),
             first: met.first,
             last: last.time,
             sources: met.sources.clone(),

@@ -137,7 +137,8 @@ impl Session<'_> {
         }
         // While counting is behind, `now` is earlier than what it has read.
         let now = group.events.iter().map(|event| event.arrived).fold(now, Timestamp::max);
-        let slider = Slider { rule, unknown: Unknown { missing: &[], ..unknown }, now, most };
+        let newest = group.events.last().map_or(Timestamp::MIN, |event| event.time);
+        let slider = Slider { rule, unknown, now, complete_at: self.complete_at, delay, newest, most };
         let feeds_temporal = output.feeds.iter().any(|feed| feed.measure.is_temporal());
         let raises = is_enabled && (!is_replay || !output.feeds.is_empty());
         let alerts = if raises { slider.alerts(group) } else { Vec::new() };
@@ -150,7 +151,7 @@ impl Session<'_> {
                     group.drop_repeats(rule);
                 }
             }
-            group.mark_judged();
+            slider.mark_judged(group);
         }
         [alerts, moments]
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use spoor_model::{AlertId, SourceId, Timestamp};
+use spoor_model::{AlertId, SourceId, TimeRange, Timestamp};
 
 use super::event::{Event, Kind, LinePlace, Progress};
 use super::group::{Group, Stretch, Stretches};
@@ -11,6 +11,7 @@ use super::state::RuleState;
 use super::unknown::{Forgotten, Summary};
 use super::{Correlator, Line};
 use crate::RuleSet;
+use crate::counting::{Counting, EMPTY_VALUE, value_in_key};
 
 /// What the recorded matches cannot tell of lost windows: that others had been forgotten. By rule, with its shape.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -149,9 +150,35 @@ impl SettledCorrelator {
     }
 }
 
+impl RuleState {
+    /// Earlier versions had one group for an empty value and a missing one. Most logs have only one of the two, so a
+    /// new group with an empty value starts with those matches and mutes. Whether it did.
+    pub(super) fn take_over_loose_group(&mut self, rule: &Counting, key: &[String]) -> bool {
+        if !key.iter().any(|part| part == EMPTY_VALUE) || self.groups.contains_key(key) {
+            return false;
+        }
+        let loose_key = Vec::from_iter(key.iter().map(|part| value_in_key(part).unwrap_or("").to_owned()));
+        let Some(loose) = self.groups.get_mut(&loose_key) else { return false };
+        let events = Vec::from_iter(loose.events.iter().filter(|it| it.is_grouped_loosely).cloned());
+        let alerted = Vec::from_iter(loose.alerted.0.iter().filter(|it| it.batch == 0).copied());
+        if events.is_empty() && alerted.is_empty() {
+            return false;
+        }
+        // A match that awaits its verdict must not get two. It may have been of the group that it leaves, though.
+        loose.retain(|event| !(event.is_grouped_loosely && event.is_fresh()));
+        loose.changed = true;
+        for event in events.iter().filter(|event| event.is_fresh() && !rule.is_threshold()) {
+            let window = TimeRange::at(event.time).hull(TimeRange::at(event.time.plus(rule.span)));
+            self.forgotten.add(&loose_key, window, rule.span);
+        }
+        self.groups.insert(key.to_vec(), Group { events, alerted: Stretches(alerted), ..Group::default() });
+        true
+    }
+}
+
 /// A match without its line is not known to be live, so it leaves that to the others of its window.
 fn inherit((time, arrived, source, input, value, line): OldEvent, lines: &mut Vec<Line>) -> Event {
-    let mut event = Event { source, input, value, ..Event::new(time, arrived) };
+    let mut event = Event { source, input, value, is_grouped_loosely: true, ..Event::new(time, arrived) };
     if let Some((id, source, file, record, time, historical, raw)) = line {
         lines.push(Line { id, source, file, record, time, raw });
         (event.line.entry, event.kind) = (lines.len() as u32, Kind::of(historical));

@@ -11,14 +11,14 @@ use spoor_model::Timestamp;
 use super::event::{Event, Kind, Progress};
 use super::group::{Finding, Group, Stretches};
 use super::unknown::Unknown;
-use crate::counting::{Counting, Measure, decimal_of_float};
+use crate::counting::{Counting, Measure, decimal_of_float, nearest_float};
 
 /// How long a window that must be complete waits for files that are on their way.
 pub const GRACE: Duration = Duration::from_secs(120);
 
 /// How much later than a window's last match its finding may come.
 pub fn delay_of(rule: &Counting) -> Duration {
-    if rule.is_threshold() { Duration::ZERO } else { rule.span + GRACE }
+    if rule.is_threshold() && !rule.can_be_undone() { Duration::ZERO } else { rule.span + GRACE }
 }
 
 /// The windows of matches that are in time order.
@@ -98,7 +98,7 @@ impl Closer<'_> {
             candidates.min_by_key(|it| (!it.has_line(), telling.is_some_and(|value| value != it.value)))?;
         Some(Finding {
             shown: shown.clone(),
-            value: value.to_f64()?,
+            value: nearest_float(&value),
             first,
             last: window.last()?.time,
             sources: window.iter().map(|event| event.source).collect(),

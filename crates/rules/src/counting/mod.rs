@@ -5,7 +5,7 @@ mod parse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bigdecimal::BigDecimal;
+use bigdecimal::{BigDecimal, ToPrimitive};
 pub use parse::{from_pipeline, from_sigma};
 use serde::{Deserialize, Serialize};
 use spoor_query::Comparison;
@@ -19,6 +19,11 @@ const KEPT_OF_VALUE: usize = 512;
 
 /// In a group's key, for the empty text, which there stands for a missing field.
 pub(crate) const EMPTY_VALUE: &str = "\u{fffd}empty";
+
+/// None for a missing field.
+pub(crate) fn value_in_key(part: &str) -> Option<&str> {
+    (!part.is_empty()).then_some(if part == EMPTY_VALUE { "" } else { part })
+}
 
 /// What a counting rule asks, as written.
 #[derive(Debug)]
@@ -72,6 +77,11 @@ fn shortest(float: f64) -> Number {
 
 pub fn decimal_of_float(float: f64) -> BigDecimal {
     decimal(shortest(float))
+}
+
+/// JSON has no infinity.
+pub fn nearest_float(number: &BigDecimal) -> f64 {
+    number.to_f64().unwrap_or_default().clamp(f64::MIN, f64::MAX)
 }
 
 pub fn stable_hash(of: &impl Serialize) -> u64 {
@@ -196,15 +206,6 @@ impl Feed {
     /// None when the match lacks what is measured.
     pub fn tally(&self, read: impl Fn(&str) -> Option<String>) -> Option<Tally> {
         let part_of_key = |text: String| if text.is_empty() { EMPTY_VALUE.to_owned() } else { shorten(text) };
-        self.tally_of_key(&read, |field| read(field).map(part_of_key).unwrap_or_default())
-    }
-
-    /// `key` gives a `group-by` field as a group's key has it.
-    pub fn tally_of_key(
-        &self,
-        read: impl Fn(&str) -> Option<String>,
-        key: impl Fn(&str) -> String,
-    ) -> Option<Tally> {
         let mut digits = None;
         let value = match self.measure {
             Measure::Count => 0,
@@ -225,7 +226,7 @@ impl Feed {
                 float.to_bits()
             }
         };
-        let group = self.group_by.iter().map(|field| key(field));
+        let group = self.group_by.iter().map(|field| read(field).map(part_of_key).unwrap_or_default());
         let group = group.chain(digits).collect();
         Some(Tally { rule: self.rule.clone(), shape: self.shape, input: self.input, group, value })
     }

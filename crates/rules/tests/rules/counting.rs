@@ -327,6 +327,28 @@ fn a_sum_is_met_once_a_refund_has_slid_out() {
 }
 
 #[test]
+fn a_refund_under_an_alert_still_counts() {
+    let set = correlation("type: value_sum, rules: [a], condition: {field: v, gte: 100}");
+    let events = [(0, "100"), (275, "-500"), (325, "100"), (350, "-500")].map(|(at, v)| (at, "a", "x", v));
+    assert_windows(&set, &events, &[("x", 100.0)]);
+    assert_windows(&set, &events[..3], &[("x", 100.0), ("x", 100.0)]);
+}
+
+#[test]
+fn a_backtest_gives_no_verdict_after_a_refund_if_its_range_cuts_the_window() {
+    let set = rule_set("id: r\nwindow: 5m\nquery: kind=a | stats sum(v) as s | where s >= 100");
+    for (end, expected) in [(200, 0), (400, 1)] {
+        let mut backtest = CountingBacktest::new(&set, set.get("r").unwrap(), &[source("s")]).unwrap();
+        for (record, value) in [(1, -50), (2, 60), (3, 60)] {
+            let time = Timestamp::from_seconds(EPOCH + record as i64);
+            backtest.feed(0, FoundLine { file: "f", record, time, raw: b"" }, |_| value.into()).unwrap();
+        }
+        backtest.not_searched(TimeRange { from: Timestamp::from_seconds(EPOCH + end), to: Timestamp::MAX });
+        assert_eq!(backtest.finish().unwrap().len(), expected);
+    }
+}
+
+#[test]
 fn a_new_threshold_keeps_the_count_and_a_new_grouping_does_not() {
     for (changed, expected) in [("{gte: 4}", 1), ("{gte: 4}, aliases: {user: {a: kind}}", 0)] {
         let mut live = Live::new(correlation(THREE));
@@ -507,4 +529,35 @@ fn a_window_that_was_waiting_at_the_upgrade_gets_its_verdict_and_a_settled_one_n
     let mut live = Live::new(set);
     live.state = postcard::to_stdvec(&upgraded).unwrap();
     assert_eq!((live.land(&at(&[10], "settled"), 500), live.land(&[], 1000)), (vec![], vec![]));
+}
+
+#[test]
+fn a_group_that_an_earlier_version_kept_for_an_empty_or_missing_value_goes_on_for_either() {
+    let closes = Some(std::time::Duration::from_secs(300));
+    let [start, end] = [0, 300].map(|second| Timestamp::from_seconds(EPOCH + second));
+    // The condition, whether it has alerted, and the values of the alerts after one old and two new matches.
+    for (condition, closes, is_muted, expected) in [
+        ("gte: 3", None, false, &[3.0][..]),
+        ("gte: 2", None, true, &[]),
+        ("lt: 3", closes, false, &[]),
+        ("lt: 4", closes, false, &[3.0]),
+    ] {
+        for field in ["user", "absent"] {
+            let set = rule_set(&format!(
+                "id: a\nquery: kind=a\n---\nid: r\ncorrelation: \
+                {{type: event_count, rules: [a], group-by: [{field}], timespan: 5m, condition: {{{condition}}}}}"
+            ));
+            let parts = (vec!["a"], vec![field], 0u8, 0u8, 0u8, closes);
+            let shape = xxhash_rust::xxh3::xxh3_64(&postcard::to_stdvec(&parts).unwrap());
+            let event = (start, start, Some(1u32), 0u16, 0u64, None::<u8>);
+            let alerted = Vec::from_iter(is_muted.then_some((start, end, start)));
+            let group = (vec![""], vec![event], alerted, false, None::<u8>);
+            let old = postcard::to_stdvec(&vec![("r", shape, vec![group], 0u64)]).unwrap();
+            let upgraded = postcard::from_bytes::<SettledCorrelator>(&old).unwrap().upgrade(&set);
+            let mut live = Live { state: postcard::to_stdvec(&upgraded).unwrap(), ..Live::new(set) };
+            let alerts = [live.land(&at(&[5], ""), 5), live.land(&at(&[6], ""), 6), live.land(&[], 1000)];
+            let values = Vec::from_iter(alerts.concat().iter().map(|alert| alert.window.value));
+            assert_eq!(values, expected, "{condition} by {field}");
+        }
+    }
 }

@@ -193,6 +193,25 @@ async fn a_missing_field_and_an_empty_one_are_two_groups() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_field_that_an_inner_group_lacks_is_no_value() {
+    let inner = "---\nid: each\ncorrelation: {type: event_count, rules: [a], group-by: [user, v], timespan: 1s, condition: {gte: 1}}";
+    let rules = correlation("type: value_count, rules: [each], condition: {field: v, gte: 2}") + inner;
+    let mut rig = Rig::new(&rules).await;
+    let with = |user, value| line(0, user, &format!(r#""a":true,"v":"{value}""#));
+    let without = |user| line(0, user, r#""a":true"#);
+    let lines = [
+        with("one", "x"),
+        without("one"),
+        with("empty", ""),
+        without("empty"),
+        with("two", ""),
+        with("two", "x"),
+    ];
+    rig.land(&lines.concat()).await;
+    assert_eq!(rig.outcome().await, ["two 2"]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_line_that_two_inputs_match_counts_once() {
     let mut rig = Rig::new(&correlation("type: event_count, rules: [a, b], condition: {gte: 3}")).await;
     let both = |user| line(0, user, r#""a":true,"b":true"#);
@@ -221,6 +240,31 @@ async fn a_sum_is_tried_only_with_all_the_refunds_of_an_instant() {
     rig.land(&pays("ann", 30, "-1").repeat(2)).await;
     rig.land_as(&pays("ann", 0, "8"), true).await;
     assert_eq!(rig.so_far().await, ["ann 8h"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_window_that_starts_after_a_refund_waits_for_its_end() {
+    for loses_windows in [false, true] {
+        let mut rig = Rig::new(&native("stats sum(v) as s by user | where s >= 100")).await;
+        let start = |user| pays(user, 0, "-50") + &pays(user, 1, "60") + &pays(user, 2, "60");
+        rig.land(&["quiet", "undone", "followed"].map(start).concat()).await;
+        if loses_windows {
+            rig.lose_windows().await;
+        }
+        assert_eq!(rig.so_far().await, [""; 0]);
+        rig.land(&(pays("undone", 6, "-100") + &pays("followed", 9_000, "1"))).await;
+        assert_eq!(rig.so_far().await, ["followed 120"]);
+        assert_eq!(rig.outcome().await, ["followed 120", "quiet 120"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sum_beyond_a_double_shows_the_largest() {
+    for (condition, amount, shown) in [("> 1.5e308", "1e308", f64::MAX), ("< 1", "-1e308", f64::MIN)] {
+        let mut rig = Rig::new(&native(&format!("stats sum(v) as s by user | where s {condition}"))).await;
+        rig.land(&pays("ann", 0, amount).repeat(2)).await;
+        assert_eq!(rig.outcome().await, [format!("ann {shown}")]);
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -185,6 +185,16 @@ fn is_true(alert: &Raised, landed: &[Row], windows: Windows, holds: Holds) -> bo
         && (!alert.live || window.iter().any(|row| row.live))
 }
 
+/// A refund can undo a sum, so that must hold over a whole span that is over: a row ends it or follows it, or the row
+/// just before it is of the first `old_files`, which landed a span and two minutes ago.
+fn is_of_a_whole_span(alert: &Raised, landed: &[Row], old_files: usize, holds: Holds) -> bool {
+    let rows = seen(landed, alert.user, Windows::Slide);
+    let mut before = between(&rows, alert.last - SPAN, alert.first - 1).into_iter();
+    let is_over = |row: &Row| row.file < old_files || rows.iter().any(|later| later.time > row.time + SPAN);
+    holds(&between(&rows, alert.last - SPAN, alert.last))
+        || before.any(|row| is_over(&row) && holds(&between(&rows, row.time + 1, row.time + SPAN)))
+}
+
 fn files(random: &mut StdRng, windows: Windows) -> Vec<Vec<Row>> {
     // Many rows share a second. In a chain none do, since it is open at which of them a count is reached.
     let mut times =
@@ -226,6 +236,16 @@ fn repeats(random: &mut StdRng, windows: Windows) -> Vec<Vec<Row>> {
     files
 }
 
+/// Nearly half are refunds, and many are large.
+fn refunds(random: &mut StdRng, windows: Windows) -> Vec<Vec<Row>> {
+    let mut files = files(random, windows);
+    files
+        .iter_mut()
+        .flatten()
+        .for_each(|row| row.tenths = [9, 9, 5, 4, -1, -6, -30][random.random_range(0..7)]);
+    files
+}
+
 async fn try_rule(
     seed: u64,
     spills: bool,
@@ -239,12 +259,13 @@ async fn try_rule(
     let configure = |config: &mut Config| (config.counting_bytes, config.counting_spilled_bytes) = limits;
     let mut rig = Rig::with(seed, &yaml(rule, windows), configure).await;
     let (mut landed, mut alerts) = (Vec::new(), Vec::<Raised>::new());
-    let files = files(&mut random, windows);
+    let (files, mut landings) = (files(&mut random, windows), Vec::new());
     for (number, file) in files.iter().enumerate() {
         let text = |row: &Row| {
             let fields = format!(r#""a":{},"b":{},"v":{}e-1"#, row.a, row.b, row.tenths);
             line(row.time, USERS[row.user], &fields)
         };
+        landings.push(tokio::time::Instant::now());
         rig.land_as(&String::from_iter(file.iter().map(text)), !file[0].live).await;
         let before = landed.len();
         landed.extend(file);
@@ -263,7 +284,12 @@ async fn try_rule(
         }
         for alert in rig.alerts().await[alerts.len()..].iter().map(raised) {
             // It may have been raised while the file was landing.
-            let is_true = [&landed[..before], &landed].map(|rows| is_true(&alert, rows, windows, holds));
+            let old_files = landings.partition_point(|at| at.elapsed().as_secs() as i64 >= SPAN + 120);
+            let is_sum = windows == Windows::Slide && rule.contains("sum");
+            let is_true = [&landed[..before], &landed].map(|rows| {
+                is_true(&alert, rows, windows, holds)
+                    && (!is_sum || is_of_a_whole_span(&alert, rows, old_files, holds))
+            });
             assert!(is_true.contains(&true), "seed {seed}, {rule}: false at {}", alert.first);
             alerts.push(alert);
         }
@@ -331,6 +357,11 @@ fn the_same_holds_for_values_that_are_mostly_repeats() {
     let two: Holds = |rows| values(rows).len() >= 2;
     let rules = [RULES[1], RULES[4], ("value_count, condition: {field: v, gte: 2}", Windows::Slide, two)];
     try_each(seeds(), |seed| try_rule(seed, seed % 2 == 0, rules[seed as usize % rules.len()], repeats));
+}
+
+#[test]
+fn the_same_holds_for_sums_with_many_refunds() {
+    try_each(seeds(), |seed| try_rule(seed, seed % 3 == 0, RULES[2 + seed as usize % 2], refunds));
 }
 
 #[test]
