@@ -202,9 +202,9 @@ async fn after_two_lost_leases_a_trial_finds_the_file_that_crashes_and_clears_th
     let mut cluster = queued(&[("a", "x"), ("b", &lines(5_000)), ("c", "x")]).await;
     for _ in 0..2 {
         let victim = add_struggler(&mut cluster, STALLED, None).await;
+        // Its tasks end one by one, and a job that outlived its threads would give the lease back, which is no loss.
+        cluster.network.cut(&cluster.nodes[victim].address, &cluster.nodes[0].address);
         cluster.kill(victim);
-        // A lease that is passed on for being late, before its holder is missed, is no loss.
-        eventually(async || cluster.nodes[0].catalog.members().len() == 1).await;
     }
     only_the_poison_fails(cluster, None).await;
 }
