@@ -16,4 +16,7 @@ generation of the log, and for a file that is no older and starts with that text
 **Tests.** In `crates/indexer/tests/indexing/vanishing.rs`: `a_numbered_log_that_is_deleted_while_it_waits_is_a_gap`,
 `a_waiting_log_is_lost_only_if_no_file_has_its_lines_whichever_name_was_found_first` and `a_waiting_log_that_grows_and_is_compressed_and_moved_between_two_listings_is_no_gap`.
 
+**Later.** Seed 9300515 had such a gap for a gzip file. One that is found after its first byte passes for plain text, which no text then starts with, so stored bytes are
+compared too (`a_compressed_log_that_was_found_after_its_first_byte_and_is_renamed_is_no_gap`).
+
 **Cost.** One short read for each new version of a local file, and a field in each task. A batch of losses takes three walks of at most 100,000 names.

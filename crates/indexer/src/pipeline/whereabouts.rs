@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -19,6 +20,8 @@ use crate::task::Task;
 /// A file that is renamed while the folders are read can be missed.
 const LOOKS: usize = 3;
 const LOOKS_WHILE_FILES_MOVE: usize = 10;
+/// Enough to tell any compression by.
+const MAGIC_BYTES: usize = 16;
 
 /// Of the first few kilobytes of its text. Empty if it has left its name already, and `None` if it cannot be opened.
 pub(crate) fn start_of(root: &Path, Task { key, version, .. }: &Task) -> Option<Mark> {
@@ -114,12 +117,18 @@ fn leave_out_copied(folder: &Folder, is_skipped: impl Fn(&str) -> bool, tasks: &
             were_still &= folder.root.join(key).symlink_metadata().is_ok();
             continue;
         };
-        let mut text = Marker::stopping_at(tasks.iter().filter_map(|it| Some(it.start?.bytes)));
-        text.add(&head(&mut file));
+        // A compressed file that was found after its first bytes passed for plain text.
+        let mut stored = [0; MAGIC_BYTES];
+        let length = file.read_at(&mut stored, 0).unwrap_or_default();
+        let starts = [&head(&mut file), &stored[..length]].map(|bytes| {
+            let mut marker = Marker::stopping_at(tasks.iter().filter_map(|it| Some(it.start?.bytes)));
+            marker.add(bytes);
+            marker
+        });
         tasks.retain(|task| {
             let may_be_it =
                 is_as_new(&stat, task) || inode_of(&stat.version.etag) == inode_of(&task.version.etag);
-            !(may_be_it && task.start.is_some_and(|it| text.has_passed(it)))
+            !(may_be_it && task.start.is_some_and(|start| starts.iter().any(|it| it.has_passed(start))))
         });
         if tasks.is_empty() {
             return true;

@@ -300,3 +300,17 @@ async fn known_issue_pending_file_vanishes_during_restart() {
     fs::remove_file(folder.path().join("app.log")).unwrap();
     assert_eq!(failed_once_indexed(&mut cluster).await, ["app.log"]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_compressed_log_that_was_found_after_its_first_byte_and_is_renamed_is_no_gap() {
+    let (mut cluster, folder) = (with_idle_discoverer(|_| {}).await, tempfile::tempdir().unwrap());
+    let (path, packed) = (|name: &str| folder.path().join(name), gzip("a line\n"));
+    add_folder(&cluster, folder.path()).await;
+    fs::write(path("next.tmp"), &packed[..1]).unwrap();
+    fs::rename(path("next.tmp"), path("app.log.1.gz")).unwrap();
+    until_pending(&cluster, 1).await;
+    fs::rename(path("app.log.1.gz"), path("next.tmp")).unwrap();
+    fs::write(path("next.tmp"), &packed).unwrap();
+    fs::rename(path("next.tmp"), path("app.log.2.gz")).unwrap();
+    assert_eq!(failed_once_indexed(&mut cluster).await, [""; 0]);
+}
