@@ -12,7 +12,7 @@ use object_store::prefix::PrefixStore;
 use spoor_alerts::{Alerts, RuleFile};
 use spoor_catalog::{Catalog, FileOutcome, Member};
 use spoor_indexer::{Config, Indexer};
-use spoor_model::{Environment, Source};
+use spoor_model::{Environment, Seq, Source};
 use spoor_net::Services;
 use spoor_net::memory::Network;
 use spoor_segment::SegmentReader;
@@ -120,6 +120,13 @@ impl Cluster {
 
     pub async fn settle(&self) {
         tokio::time::timeout(PATIENCE, self.node().indexer.settle()).await.unwrap().unwrap();
+    }
+
+    /// Once all is indexed. Files that were slow have been noted as waiting, and one more commit clears that note.
+    pub async fn last_commit_of_the_work(&self) -> Seq {
+        let catalog = &self.node().catalog;
+        eventually(async || catalog.confirmed().await.unwrap().registers("waiting/").next().is_none()).await;
+        catalog.latest().seq()
     }
 
     /// Each file's records, or the cause of its failure. Also checks that the segments show exactly

@@ -97,7 +97,7 @@ async fn a_name_that_cannot_be_read_is_a_failed_file_until_it_goes() {
     let url = folder.path().to_str().unwrap();
     cluster.node().indexer.add_source("local", url, Default::default()).await.unwrap();
     cluster.settle().await;
-    let (ledger, seq) = (cluster.ledger().await, cluster.node().catalog.latest().seq());
+    let (ledger, seq) = (cluster.ledger().await, cluster.last_commit_of_the_work().await);
     assert!(ledger[r"a\tb"].is_err() && ledger["up/../and-down"].is_err(), "{ledger:?}");
     cluster.settle().await;
     assert_eq!(cluster.node().catalog.latest().seq(), seq);

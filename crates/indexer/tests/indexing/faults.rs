@@ -136,7 +136,7 @@ async fn a_denied_file_is_failed_and_is_indexed_once_it_can_be_read() {
     cluster.add_source().await;
     cluster.settle().await;
     assert!(cluster.ledger().await["a"].as_ref().is_err_and(|cause| cause.contains("access denied")));
-    let seq = cluster.node().catalog.latest().seq();
+    let seq = cluster.last_commit_of_the_work().await;
     cluster.settle().await;
     assert_eq!(cluster.node().catalog.latest().seq(), seq, "it is not failed again and again");
     cluster.node().logs.set_faults(Faults::default());

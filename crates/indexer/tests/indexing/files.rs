@@ -93,7 +93,7 @@ async fn a_file_that_is_refused_midway_fails_alone_until_it_changes_or_vanishes(
     assert_eq!([&ledger["a.log"], &ledger["c.json"], &ledger["e-empty"]], [&Ok(1), &Ok(0), &Ok(0)]);
     assert_eq!((cluster.records_in_segments(), cluster.alerts().await.len()), (1, 1));
 
-    let seq = cluster.node().catalog.latest().seq();
+    let seq = cluster.last_commit_of_the_work().await;
     cluster.settle().await;
     assert_eq!(cluster.node().catalog.latest().seq(), seq, "nothing is tried again");
 

@@ -130,7 +130,7 @@ async fn markers_are_no_files_the_same_bytes_are_one_file_and_an_archived_file_w
     assert_eq!(ledger.keys().collect::<Vec<_>>(), ["a/b", "cold"]);
     assert!(ledger["cold"].as_ref().is_err_and(|cause| cause.contains("archived")), "{ledger:?}");
 
-    let seq = cluster.node().catalog.latest().seq();
+    let seq = cluster.last_commit_of_the_work().await;
     cluster.put("a/b", "x").await;
     cluster.settle().await;
     assert_eq!(cluster.node().catalog.latest().seq(), seq);
