@@ -8,6 +8,6 @@
 
 **Fix.** A word of such letters is no short line of UTF-8. A stray byte needs what follows it to hold more ASCII shifted than as it stands. Half a character at the end is left out.
 
-**Cost.** `echo 0 >>` into a log of UTF-16 has the bytes of `ਰ`, and is read as that, at the start of the next line.
+**Cost.** `echo 0 >>` into a log of UTF-16 has the bytes of `ਰ`, and is read as that, at the start of the next line (`known_issue_one_character_line_in_utf16`).
 
 **Tests.** `sound_utf16_whose_bytes_hold_line_feeds_is_read_as_it_is` and `half_a_character_at_the_end_is_no_text` in `records/tests/reading/appended.rs`.

@@ -301,3 +301,9 @@ fn known_issue_encoding_changes_in_file() {
     assert_reads_as(&[early.as_bytes(), &zstd(EARLY.repeat(9).as_bytes())].concat(), &EARLY.repeat(69));
     assert_reads_as(&russian, "user=Иван\n");
 }
+
+#[test]
+#[ignore = "known issue: a line of one character of UTF-8 in a log of UTF-16 may be read as a letter of Gurmukhi"]
+fn known_issue_one_character_line_in_utf16() {
+    assert_reads_as(&[little(EARLY), b"0\n".into(), little(LATE)].concat(), &format!("{EARLY}0\n{LATE}"));
+}

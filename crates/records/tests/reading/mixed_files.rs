@@ -163,3 +163,12 @@ fn counted_messages_are_framed_alike_however_they_and_their_blocks_are_cut() {
         assert_eq!(in_blocks.run(file.as_bytes()).unwrap().raws(), whole.raws(), "{file:?}");
     });
 }
+
+#[test]
+#[ignore = "known issue: with no line ends, a counted message that is cut inside its count or after another cut one joins the one before it"]
+fn known_issue_cut_message_joins_the_one_before() {
+    let whole = "26 <13>Mar  1 10:00:02 h a: z";
+    let counts = ["927 ", &"927 <13>Mar  1 10:00:02 h a: cut".repeat(2)]
+        .map(|cut| read(format!("{whole}{cut}{whole}")).records.len());
+    assert_eq!(counts, [3, 4]);
+}
