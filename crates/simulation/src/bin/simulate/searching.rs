@@ -18,7 +18,7 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::excuses::{COLLECTED, Objects, Outage};
-use crate::history::Versions;
+use crate::history::{History, Versions};
 use crate::logs::{COMMON_WORD, FileName, INDEX_URL, Version, open, source_name};
 use crate::world::{Node, World};
 
@@ -110,26 +110,28 @@ async fn ask(world: &World, node: &Node, query: String, limit: Option<u64>) -> R
     let (mut answer, mut request) = (Answer::default(), SearchRequest { query, limit, ..Default::default() });
     loop {
         let began = Instant::now();
-        let lost_snapshot = || {
+        let unanswered = |lines: &[Line]| by_file(&world.history.lock(), lines).map(|_| None);
+        let lost_snapshot = |lines: &[Line]| {
             let address = &node.catalog.me().address;
             let is_excused = world.outages.lock().excuse_lost_snapshot(address, began);
             ensure!(is_excused, "a search on {address} lost a snapshot that it had pinned");
             world.note("lost snapshots", address);
-            Ok(None)
+            unanswered(lines)
         };
         let mut events = match node.searcher.search(request.clone()).await {
-            Err(SearchError::SnapshotCollected) => return lost_snapshot(),
-            Err(SearchError::Unavailable(_) | SearchError::CursorExpired) => return Ok(None),
+            Err(SearchError::SnapshotCollected) => return lost_snapshot(&answer.lines),
+            Err(SearchError::Unavailable(_) | SearchError::CursorExpired) => {
+                return unanswered(&answer.lines);
+            }
             events => events?,
         };
         let summary = loop {
             match events.next().await.context("an answer ended without a summary")? {
                 Event::Line(line) => answer.lines.push(line),
                 Event::Summary(summary) => break summary,
-                Event::Error { error } if error == SearchError::SnapshotCollected.to_string() => {
-                    return lost_snapshot();
-                }
-                Event::Error { .. } => return Ok(None),
+                // Once a first page has begun, only a missing segment can end it, whatever the error says.
+                Event::Error { .. } if request.cursor.is_none() => return lost_snapshot(&answer.lines),
+                Event::Error { .. } => return unanswered(&answer.lines),
                 _ => {}
             }
         };
@@ -154,12 +156,10 @@ async fn ask(world: &World, node: &Node, query: String, limit: Option<u64>) -> R
     }
 }
 
-/// No line is false or given twice, and each file is one whole published version, no older than `saved`, unless
-/// its time lies in a gap that a fault explains. Gives the whole files.
-fn judge(world: &World, saved: &Versions, answer: &Answer, began: Instant) -> Result<Versions> {
-    let history = world.history.lock();
+/// Each file's generation and records, unless a line is false or given twice.
+fn by_file(history: &History, lines: &[Line]) -> Result<BTreeMap<FileName, (u32, BTreeSet<u64>)>> {
     let mut files = BTreeMap::<FileName, (u32, BTreeSet<u64>)>::new();
-    for line in &answer.lines {
+    for line in lines {
         let is_its_file =
             |name: &&FileName| name.key() == *line.file && source_name(name.source) == *line.source;
         let name =
@@ -170,7 +170,14 @@ fn judge(world: &World, saved: &Versions, answer: &Answer, began: Instant) -> Re
         let (first, records) = files.entry(name).or_insert((generation, BTreeSet::new()));
         ensure!(*first == generation && records.insert(line.record), "an answer has a line twice: {line:?}");
     }
+    Ok(files)
+}
 
+/// No line is false or given twice, and each file is one whole published version, no older than `saved`, unless
+/// its time lies in a gap that a fault explains. Gives the whole files.
+fn judge(world: &World, saved: &Versions, answer: &Answer, began: Instant) -> Result<Versions> {
+    let history = world.history.lock();
+    let files = by_file(&history, &answer.lines)?;
     let mut excused = BTreeSet::<FileName>::new();
     for gap in &answer.gaps {
         let is_named = |name: &FileName| {
