@@ -369,7 +369,7 @@ impl Sample {
             || self.is_far_away(own)
     }
 
-    /// Times cannot tell a log of one instant, rewritten, from the next log of that instant. So its file is looked for
+    /// Times cannot tell a log of one instant or of none, rewritten, from the next such log. So its file is looked for
     /// in all of the source.
     fn is_far_away(&self, own: &FileEntry) -> bool {
         let Stream { stated, mark, .. } = *stream(own);
@@ -377,7 +377,7 @@ impl Sample {
             self.folder.find(key).is_some_and(|it| Some(it.identity) == identity(own))
                 && self.folder.holds(key, mark)
         };
-        stated == TimeRange::at(stated.from)
+        (stated.is_empty() || stated == TimeRange::at(stated.from))
             && identity(own) != Some(self.stat.identity)
             && inode_of(&own.file.version.etag)
                 .is_some_and(|inode| self.folder.keys_of(inode).iter().any(is_it))

@@ -699,6 +699,20 @@ async fn a_log_in_any_encoding_holds_back_half_a_line_and_is_followed_as_it_grow
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_log_without_times_that_says_the_same_again_alerts_wherever_in_the_source_the_first_is_moved() {
+    let site = Site::new().await;
+    site.append("app.log", "evil\n");
+    site.cluster.settle().await;
+    site.append("next.tmp", "evil\n");
+    site.rename("app.log", "far/away/moving.tmp");
+    site.rename("next.tmp", "app.log");
+    assert_eq!(site.alerts().await.len(), 2);
+    site.rename("far/away/moving.tmp", "elsewhere");
+    site.assert_shown(&["app.log", "elsewhere"], 0).await;
+    assert_eq!(site.alerts().await.len(), 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn generations_within_one_second_each_alert_wherever_in_the_source_the_first_is_moved() {
     let site = Site::new().await;
     site.append("app.log", dated(1, "fine") + &dated(1, "evil"));
