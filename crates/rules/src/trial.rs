@@ -6,7 +6,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use serde_json::Value;
-use spoor_model::{Alert, AlertId, FileRef, LogSource, Source, SourceId, TimeRange, Timestamp};
+use spoor_model::{Alert, AlertId, FileId, FileRef, LogSource, Source, SourceId, TimeRange, Timestamp};
 use spoor_query::Expr;
 use spoor_records::{FieldPath, FileSummary, Parser, ReadError, ReadOptions, read_file};
 
@@ -36,13 +36,15 @@ impl From<CountedAlert> for Finding {
 #[derive(Clone, Copy)]
 pub struct FoundLine<'a> {
     pub file: &'a str,
+    /// A version that was overwritten may stay searchable beside the next, and is another file.
+    pub version: FileId,
     pub record: u64,
     pub time: Timestamp,
     pub raw: &'a [u8],
 }
 
 fn alert(matched: &Match<'_>, source: SourceId, line: FoundLine<'_>) -> Alert {
-    let FoundLine { file, record, time, raw } = line;
+    let FoundLine { file, record, time, raw, .. } = line;
     let id = alert_id(&matched.rule.id, source, file, record, raw);
     let raw = String::from_utf8_lossy(raw).into_owned();
     Alert {
@@ -83,7 +85,13 @@ struct Count {
 }
 
 impl Count {
-    fn observe(&mut self, rules: &RuleSet, alert: &Alert, tallies: Vec<Tally>) -> Result<(), TooLarge> {
+    fn observe(
+        &mut self,
+        rules: &RuleSet,
+        alert: &Alert,
+        version: FileId,
+        tallies: Vec<Tally>,
+    ) -> Result<(), TooLarge> {
         if tallies.is_empty() {
             return Ok(());
         }
@@ -93,6 +101,7 @@ impl Count {
         self.lines.push(Line { id, source, file: file.clone(), record, time, raw: raw.clone() });
         // Each line is a batch of its own.
         let line = LinePlace { batch: self.lines.len() as u64, ..LinePlace::default() };
+        let file = &format!("{file} {}", version.0);
         let observed = Observed { line, source, file, record, time, historical };
         self.correlator.observe(rules, observed, tallies, Timestamp::default());
         Ok(())
@@ -161,13 +170,14 @@ impl Trial {
                 self.detector.detect(&record, |matched| {
                     let line = FoundLine {
                         file: &file.key,
+                        version: file.id,
                         record: raw.number,
                         time: record.time(),
                         raw: raw.bytes,
                     };
                     let alert = alert(&matched, self.source.id, line);
                     // `finish` says so.
-                    let _ = self.count.observe(&self.rules, &alert, matched.tallies);
+                    let _ = self.count.observe(&self.rules, &alert, file.id, matched.tallies);
                     if matched.alerts {
                         found(Finding { alert, window: None });
                     }
@@ -289,7 +299,7 @@ impl CountingBacktest {
         let Some(matched) = self.rules.match_of(search.base_rule, read) else { return Ok(()) };
         let alert = alert(&matched, search.source, line);
         if *self.counted.entry(alert.id).or_insert(number) == number {
-            self.count.observe(&self.rules, &alert, matched.tallies)?;
+            self.count.observe(&self.rules, &alert, line.version, matched.tallies)?;
         }
         Ok(())
     }

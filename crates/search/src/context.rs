@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use spoor_catalog::FileOutcome;
+use spoor_catalog::{FileEntry, FileOutcome, Ledger};
 use spoor_model::{FIRST_ASIDE, TimeRange};
 use tokio::time::Instant;
 
@@ -23,7 +23,7 @@ impl Searcher {
                 "at most {MOST_LINES} lines on each side can be shown"
             )));
         }
-        let is_another = |line: &Line| line.record == request.record && !request.describes(line);
+        let is_another = |line: &Line| request.is_another(line);
         let mut events = self.around(&request, &request.file, started).await?;
         let is_stale = events.as_ref().is_none_or(|events| lines(events).any(is_another));
         if is_stale {
@@ -45,7 +45,7 @@ impl Searcher {
         Ok(stream::iter(events).boxed())
     }
 
-    /// None if the file's current version has no such record.
+    /// In the version of the file that has the line, or else in its current one. None if that has no such record.
     async fn around(
         &self,
         request: &ContextRequest,
@@ -54,15 +54,41 @@ impl Searcher {
     ) -> Result<Option<Vec<Event>>, SearchError> {
         let ledger = self.local.catalog.confirmed_ledger().await?;
         let source = source_named(ledger.snapshot(), &request.source)?.source.id;
+        let current = match ledger.file(source, file).await? {
+            Some(entry) => self.around_in(request, &ledger, entry, started).await?,
+            None => None,
+        };
+        let has_line = |events: &Option<Vec<Event>>| {
+            events.as_ref().is_some_and(|events| !lines(events).any(|line| request.is_another(line)))
+        };
+        let Some(time) = request.time.filter(|_| !has_line(&current)) else { return Ok(current) };
+        for entry in ledger.displaced(source, file).await? {
+            if matches!(entry.outcome, FileOutcome::Indexed { time: all, .. } if all.contains(time)) {
+                let events = self.around_in(request, &ledger, entry, started).await?;
+                if has_line(&events) {
+                    return Ok(events);
+                }
+            }
+        }
+        Ok(current)
+    }
+
+    /// None if this version has no such record.
+    async fn around_in(
+        &self,
+        request: &ContextRequest,
+        ledger: &Ledger,
+        entry: FileEntry,
+        started: Instant,
+    ) -> Result<Option<Vec<Event>>, SearchError> {
         // What surrounds a title or a header is taken to be the start of its file.
         let record = if request.record >= FIRST_ASIDE { 1 } else { request.record };
-        let (id, records, whole_file) =
-            match ledger.file(source, file).await?.map(|it| (it.file.id, it.outcome)) {
-                Some((id, FileOutcome::Indexed { records, time, .. })) if (1..=records).contains(&record) => {
-                    (id, records, time)
-                }
-                _ => return Ok(None),
-            };
+        let (id, records, whole_file) = match entry.outcome {
+            FileOutcome::Indexed { records, time, .. } if (1..=records).contains(&record) => {
+                (entry.file.id, records, time)
+            }
+            _ => return Ok(None),
+        };
         let wanted = record.saturating_sub(request.before).max(1)..records.min(record + request.after) + 1;
         let near = request.time.map(|time| TimeRange { from: time.minus(NEAR), to: time.plus(NEAR) });
         let mut events = Vec::new();
@@ -126,6 +152,11 @@ fn lines(events: &[Event]) -> impl Iterator<Item = &Line> {
 }
 
 impl ContextRequest {
+    /// Whether it stands in the place of the line that was asked for.
+    fn is_another(&self, line: &Line) -> bool {
+        line.record == self.record && !self.describes(line)
+    }
+
     fn describes(&self, line: &Line) -> bool {
         match &self.raw {
             Some(raw) => *raw == line.raw,

@@ -11,7 +11,7 @@ use serde::Deserialize;
 use serde_json::{Map, Value, json};
 use spoor_alerts::RuleBook;
 use spoor_catalog::Snapshot;
-use spoor_model::{Source, SourceId, TimeRange, Timestamp};
+use spoor_model::{FileId, Source, SourceId, TimeRange, Timestamp};
 use spoor_query::Expr;
 use spoor_rules::{CountingBacktest, FoundLine, Rule, RuleKind, RuleSet};
 use spoor_search::{Event, Reservation, SearchError, SearchRequest, Status, Summary, Uncovered};
@@ -34,6 +34,8 @@ struct Counted {
     time: Timestamp,
     #[serde(rename = "@file")]
     file: String,
+    #[serde(rename = "@file-id")]
+    version: FileId,
     #[serde(rename = "@record")]
     record: u64,
     #[serde(rename = "@raw")]
@@ -322,9 +324,9 @@ async fn feed(
         loop {
             match events.next().await.ok_or("a search of the backtest was cut short")? {
                 Event::Row { values } => {
-                    let Counted { time, file, record, raw, fields } =
+                    let Counted { time, file, version, record, raw, fields } =
                         serde_json::from_value(values.into()).map_err(|error| error.to_string())?;
-                    let found = FoundLine { file: &file, record, time, raw: raw.as_bytes() };
+                    let found = FoundLine { file: &file, version, record, time, raw: raw.as_bytes() };
                     counting
                         .feed(index, found, |path| fields.get(path.as_str()).cloned().unwrap_or_default())
                         .map_err(|error| error.to_string())?;

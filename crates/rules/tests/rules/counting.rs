@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
-use spoor_model::{TimeRange, Timestamp};
+use spoor_model::{FileId, TimeRange, Timestamp};
 use spoor_query::Matcher;
 use spoor_records::{Parser, loose_file};
 use spoor_rules::{
@@ -46,8 +46,13 @@ fn windows(set: &RuleSet, events: &[Event<'_>]) -> Vec<(String, f64)> {
         let fields = backtest.searches()[search].fields.clone();
         for_each_record(log.as_bytes(), &source, |record| {
             if matcher.matches(record) {
-                let line =
-                    FoundLine { file: "f", record: record.number(), time: record.time(), raw: record.raw() };
+                let line = FoundLine {
+                    file: "f",
+                    version: FileId(0),
+                    record: record.number(),
+                    time: record.time(),
+                    raw: record.raw(),
+                };
                 let asked =
                     |field: &_| fields.contains(field).then(|| spoor_query::project_field(field, record));
                 backtest.feed(search, line, |field| asked(field).unwrap_or_default()).unwrap();
@@ -341,7 +346,11 @@ fn a_backtest_gives_no_verdict_after_a_refund_if_its_range_cuts_the_window() {
         let mut backtest = CountingBacktest::new(&set, set.get("r").unwrap(), &[source("s")]).unwrap();
         for (record, value) in [(1, -50), (2, 60), (3, 60)] {
             let time = Timestamp::from_seconds(EPOCH + record as i64);
-            backtest.feed(0, FoundLine { file: "f", record, time, raw: b"" }, |_| value.into()).unwrap();
+            backtest
+                .feed(0, FoundLine { file: "f", version: FileId(0), record, time, raw: b"" }, |_| {
+                    value.into()
+                })
+                .unwrap();
         }
         backtest.not_searched(TimeRange { from: Timestamp::from_seconds(EPOCH + end), to: Timestamp::MAX });
         assert_eq!(backtest.finish().unwrap().len(), expected);
@@ -454,7 +463,9 @@ fn a_backtest_gives_no_verdict_on_a_window_that_its_range_cuts() {
         let mut backtest = CountingBacktest::new(&set, set.get("r").unwrap(), &[source("s")]).unwrap();
         for record in [1, 1000] {
             let time = Timestamp::from_seconds(EPOCH + record as i64);
-            backtest.feed(0, FoundLine { file: "f", record, time, raw: b"" }, |_| 1.into()).unwrap();
+            backtest
+                .feed(0, FoundLine { file: "f", version: FileId(0), record, time, raw: b"" }, |_| 1.into())
+                .unwrap();
         }
         backtest.not_searched(TimeRange { from: Timestamp::from_seconds(EPOCH + 1100), to: Timestamp::MAX });
         assert_eq!(backtest.finish().unwrap().len(), expected, "{condition}");

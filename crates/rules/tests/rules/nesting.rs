@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use spoor_model::{TimeRange, Timestamp};
+use spoor_model::{FileId, TimeRange, Timestamp};
 use spoor_records::loose_file;
 use spoor_rules::{CountingBacktest, Finding, FoundLine, RuleSet, TooLarge, Trial};
 
@@ -84,7 +84,9 @@ fn a_backtest_counts_only_what_its_rule_reads_and_its_gaps_do_not_multiply() {
         backtest.limit_memory(Box::new(|bytes| bytes < 4 << 20));
         let time = Timestamp::from_seconds(1_772_359_200);
         for record in 0..100 {
-            backtest.feed(0, FoundLine { file: "f", record, time, raw: b"" }, |_| 1.into()).unwrap();
+            backtest
+                .feed(0, FoundLine { file: "f", version: FileId(0), record, time, raw: b"" }, |_| 1.into())
+                .unwrap();
             backtest.not_searched(TimeRange::at(time.minus(Duration::from_secs(1 + record * 86_400))));
         }
         assert_eq!(backtest.finish().unwrap().len(), 1);

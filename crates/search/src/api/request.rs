@@ -33,7 +33,8 @@ pub struct SearchRequest {
     /// `query` is then empty, or holds a pipeline such as `* | count`.
     #[serde(skip)]
     pub filters: Option<BTreeMap<SourceId, Expr>>,
-    /// For a counting rule's backtest: `| fields` keeps apart values that differ in bytes that are not UTF-8.
+    /// For a counting rule's backtest: `| fields` keeps apart values that differ in bytes that are not UTF-8,
+    /// and `@file-id` in each row tells the versions of a key apart.
     #[serde(skip)]
     pub exact_fields: bool,
     /// Who asks. Overload is shared fairly between principals.

@@ -78,8 +78,11 @@ async fn lines(session: &mut Session<'_>, goal: &LineGoal) -> Result<Option<Stri
             && let Some(hit) = merge.pop(frontier.as_ref())?
         {
             let event = match goal.fields {
-                Fields::Only(_) | Fields::Exactly(_) => {
-                    Event::Row { values: hit.field_values().unwrap_or_default() }
+                Fields::Only(_) => Event::Row { values: hit.field_values().unwrap_or_default() },
+                Fields::Exactly(_) => {
+                    let mut values = hit.field_values().unwrap_or_default();
+                    values.insert("@file-id".to_owned(), hit.position.version.1.0.into());
+                    Event::Row { values }
                 }
                 _ => Event::Line(hit.to_line(session.gather.selection.name(hit.position.source))),
             };
