@@ -199,7 +199,12 @@ impl Counter {
             self.windows.next_due().into_iter().chain(self.windows.next_sweep()).any(|due| due <= at);
         let lags = snapshot.sources().map(|state| {
             let [usual, longest] = if matters { (config.indexing_lag)(state.source.id) } else { [None; 2] };
-            SourceLag { source: state.source.clone(), usual, longest }
+            SourceLag {
+                source: state.source.clone(),
+                usual,
+                longest,
+                is_reindexing: !state.reindexing.is_done(),
+            }
         });
         Horizon { lags: lags.collect(), ..Horizon::at(at) }
     }

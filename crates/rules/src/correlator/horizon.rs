@@ -15,6 +15,8 @@ pub struct SourceLag {
     pub usual: Option<Duration>,
     /// Any file.
     pub longest: Option<Duration>,
+    /// Files are to be indexed again, which no lag shows. They may have historical matches that are new.
+    pub is_reindexing: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -40,9 +42,17 @@ impl Horizon {
         rule: &Rule,
         lag: fn(&SourceLag) -> Option<Duration>,
     ) -> Timestamp {
-        let bases = rules.bases_of(rule);
-        let read = self.lags.iter().filter(|it| bases.iter().any(|base| rules.may_reach(base, &it.source)));
+        let read = self.read_by(rules, rule);
         read.map(|it| lag(it).map_or(Timestamp::MIN, |lag| self.at.minus(lag))).fold(self.at, Timestamp::min)
+    }
+
+    fn read_by<'a>(&'a self, rules: &'a RuleSet, rule: &'a Rule) -> impl Iterator<Item = &'a SourceLag> {
+        let bases = rules.bases_of(rule);
+        self.lags.iter().filter(move |it| bases.iter().any(|base| rules.may_reach(base, &it.source)))
+    }
+
+    pub(super) fn is_reindexing(&self, rules: &RuleSet, rule: &Rule) -> bool {
+        self.lags.iter().any(|it| it.is_reindexing) && self.read_by(rules, rule).any(|it| it.is_reindexing)
     }
 
     /// The time as of which the rule's windows may be closed.

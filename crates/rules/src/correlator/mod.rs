@@ -287,6 +287,7 @@ impl Correlator {
                     } else {
                         horizon.complete_at(rules, rule)
                     },
+                    is_reindexing: horizon.is_reindexing(rules, rule),
                     missing: &missing,
                     is_replay,
                     is_enabled: rule.is_enabled(),

@@ -39,6 +39,8 @@ pub struct Session<'a> {
     pub delay: Duration,
     /// Windows that wait are judged as of then.
     pub complete_at: Timestamp,
+    /// A source that it reads has files to be indexed again.
+    pub is_reindexing: bool,
     /// Times that were not searched, or at which an input forgot matches.
     pub missing: &'a [TimeRange],
     /// The matches were judged once before, and the alerts that they gave are known.
@@ -131,7 +133,9 @@ impl Session<'_> {
             group.drop_superseded(self.input_spans);
         }
         if !rule.is_threshold() {
-            let alerts = Closer { rule, unknown, delay, now, is_enabled, most }.alerts(group, doubted);
+            let holds_historical = self.is_reindexing && rule.can_be_undone();
+            let closer = Closer { rule, unknown, delay, now, holds_historical, is_enabled, most };
+            let alerts = closer.alerts(group, doubted);
             group.changed = alerts.len() == most;
             return [alerts, Vec::new()];
         }

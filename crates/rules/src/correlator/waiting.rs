@@ -37,6 +37,8 @@ pub struct Closer<'a> {
     pub delay: Duration,
     /// Every match that had landed by then has been observed.
     pub now: Timestamp,
+    /// More historical matches may come that had landed long before.
+    pub holds_historical: bool,
     pub is_enabled: bool,
     /// It stops at so many findings, and leaves the later windows as they are.
     pub most: usize,
@@ -76,7 +78,13 @@ impl Closer<'_> {
         let arrivals = || window.iter().map(|event| event.arrived);
         // A match happened before it arrived, so a span later its window is over, whatever any clock says.
         let over = arrivals().fold(Timestamp::MAX, Timestamp::min).plus(self.rule.span);
-        arrivals().fold(over, Timestamp::max).plus(GRACE + self.delay)
+        let due = arrivals().fold(over, Timestamp::max).plus(GRACE + self.delay);
+        if !self.holds_historical || window.iter().any(|event| event.kind == Kind::Live) {
+            return due;
+        }
+        // All are looked at again together, so that no rule goes before one that it reads.
+        let period = GRACE.as_secs() as i64;
+        due.max(Timestamp::from_seconds((self.now.seconds().max(0) / period + 1) * period))
     }
 
     fn verdict(&self, window: &[Event], alerted: &Stretches) -> Option<Finding> {

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use spoor_alerts::AlertFilter;
 use spoor_catalog::Command;
-use spoor_model::{LogSource, ObjectKind, SourceSettings, Timestamp};
+use spoor_model::{LogSource, ObjectKind, SourceSettings, TimeRange, Timestamp};
 
-use super::rig::{BASES, Rig, line};
+use super::rig::{BASES, EPOCH, Rig, line};
 use crate::fixture::seconds;
 
 const NONE: [&str; 0] = [];
@@ -549,4 +549,50 @@ async fn known_issue_stuck_file_holds_verdicts() {
     lag.store(1_000_000, Relaxed);
     seconds(48.0 * 3600.0).await;
     assert_eq!(rig.so_far().await, ["quiet 1"]);
+}
+
+async fn order_reindexing(rig: &Rig, time: TimeRange) {
+    let source = rig.node.catalog.latest().source_named("logs").unwrap().source.id;
+    rig.node.catalog.commit(Command::Reindex { source, time }).await.unwrap();
+}
+
+async fn finish_reindexing(rig: &Rig) {
+    let snapshot = rig.node.catalog.confirmed().await.unwrap();
+    let (source, as_of) = (snapshot.source_named("logs").unwrap().source.id, snapshot.seq());
+    rig.node.catalog.commit(Command::CountReindexing { source, as_of, files: 0 }).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_historical_window_waits_for_the_files_that_are_still_to_be_indexed_again() {
+    let mut rig = Rig::new(&count("< 3")).await;
+    order_reindexing(&rig, TimeRange::ALL).await;
+    rig.land_as(&(a("busy", [30, 31]) + &a("quiet", [30])), true).await;
+    rig.land(&a("live", [9_000])).await;
+    assert_eq!(rig.outcome().await, ["live 1"]);
+    rig.land_as(&a("busy", [0, 1]), true).await;
+    finish_reindexing(&rig).await;
+    assert_eq!(rig.outcome().await, ["live 1", "quiet 1h"]);
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known issue: reindexing a time range under a newer `lt` or average rule can record a false historical alert at the range's edge"]
+async fn known_issue_reindexed_range_cuts_a_window() {
+    let mut rig = Rig::new("id: other\nquery: b=true\n").await;
+    rig.land(&a("busy", [40, 41])).await;
+    assert!(rig.save(&count("< 3")).await);
+    order_reindexing(&rig, TimeRange { from: Timestamp::MIN, to: Timestamp::from_seconds(EPOCH + 35) }).await;
+    rig.land_as(&a("busy", [30, 31]), true).await;
+    finish_reindexing(&rig).await;
+    assert_eq!(rig.outcome().await, NONE);
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known issue: once a group has forgotten matches of over seven future dates, `lt` and average verdicts between those dates are withheld"]
+async fn known_issue_forgotten_future_matches_withhold_verdicts() {
+    const DAY: i64 = 86_400;
+    let mut rig = Rig::new(&count("< 3")).await;
+    rig.land(&a("ann", [2, 4, 10, 20, 30, 40, 50, 60, 70].into_iter().flat_map(|day| [day * DAY; 3]))).await;
+    seconds((3 * DAY) as f64).await;
+    rig.land(&a("ann", [3 * DAY])).await;
+    assert_eq!(rig.outcome().await, ["ann 1"]);
 }

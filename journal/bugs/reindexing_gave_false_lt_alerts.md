@@ -1,0 +1,13 @@
+# Reindexing gave false `lt` alerts
+
+**Showed.** A tester, a model, suspected it, and a simulated node confirmed it. Under a rule that is newer than the files, `count < 3` recorded a historical alert when the files of one window were indexed again over three minutes apart.
+
+**Cause.** Such a verdict waits for the lag, and files that are to be indexed again are in no lag.
+
+**Fix.** A window with only historical matches waits until the rule's sources have none left. Live windows do not, since reindexing after an upgrade may take days.
+
+**Test.** `a_historical_window_waits_for_the_files_that_are_still_to_be_indexed_again`, in `alerts/tests/alerts/counting/cases.rs`.
+
+**Cost.** Historical `lt` and average alerts come only when reindexing ends, and up to two minutes after.
+
+**Open.** An order for a time range leaves out the files beyond it, so a window at its edge may be counted in part: `known_issue_reindexed_range_cuts_a_window`. The catalog drops an order when it is done, which may be before counting reads its matches, so the range would have to be recorded with them. That was not tried.
