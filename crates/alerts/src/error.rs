@@ -13,6 +13,8 @@ pub enum AlertsError {
     NotFound(String),
     #[error("{0}")]
     Exists(String),
+    #[error("{0}")]
+    Forbidden(String),
     /// Trying again later may work. A change may or may not have been made.
     #[error("{0}")]
     Unavailable(String),

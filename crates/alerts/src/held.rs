@@ -7,8 +7,11 @@ use parking_lot::Mutex;
 use crate::batch::Section;
 use crate::error::{AlertsError, Result};
 
-/// Besides its text, an alert is listed with copies of its rule's.
+/// Besides its line and the name of its file.
 const BYTES_PER_ALERT: usize = 500;
+const BYTES_PER_TEXT: usize = 56;
+/// The one that the alerts share, and the one on its way to the reader.
+const COPIES_OF_RULE: usize = 2;
 /// A listing is refused at its start unless there is room for this, so that few are cut off later.
 const ROOM_AT_START: usize = 8 << 20;
 
@@ -29,7 +32,11 @@ impl Account {
     }
 
     pub fn hold(&self, section: &Section) -> Result<Held> {
-        self.take(section.entries.iter().map(|it| BYTES_PER_ALERT + it.raw.len() + it.file.len()).sum())
+        let Section { rule, entries, .. } = section;
+        let texts = rule.tags.iter().chain(&rule.author).chain([&rule.title]);
+        let of_rule: usize = texts.map(|it| BYTES_PER_TEXT + it.len()).sum();
+        let of_alerts: usize = entries.iter().map(|it| BYTES_PER_ALERT + it.raw.len() + it.file.len()).sum();
+        self.take(COPIES_OF_RULE * of_rule + of_alerts)
     }
 
     fn take(&self, bytes: usize) -> Result<Held> {

@@ -55,10 +55,11 @@ pub struct ListedAlert {
     pub id: String,
     /// The rule's ID.
     pub rule: String,
-    pub title: String,
+    /// Shared with the rule's other alerts, as are the tags and the author, since each may take megabytes.
+    pub title: Arc<str>,
     pub level: Level,
-    pub tags: Vec<String>,
-    pub author: Option<String>,
+    pub tags: Arc<[String]>,
+    pub author: Option<Arc<str>>,
     pub rule_version: u32,
     pub source: String,
     pub file: String,
@@ -88,6 +89,8 @@ impl Section {
         at: SectionRef,
     ) -> impl DoubleEndedIterator<Item = ListedAlert> + ExactSizeIterator {
         let Self { rule, source, entries } = self;
+        let (title, tags) = (Arc::<str>::from(&*rule.title), Arc::<[String]>::from(&*rule.tags));
+        let author = rule.author.as_deref().map(Arc::<str>::from);
         entries.into_iter().enumerate().map(
             move |(index, Entry { id, file, record, time, raw, counted, .. })| {
                 let times_guessed = matches!(counted, Counted::AtGuessedTimes(..));
@@ -101,10 +104,10 @@ impl Section {
                 ListedAlert {
                     id: id.to_string(),
                     rule: rule.id.clone(),
-                    title: rule.title.clone(),
+                    title: title.clone(),
                     level: rule.level,
-                    tags: rule.tags.clone(),
-                    author: rule.author.clone(),
+                    tags: tags.clone(),
+                    author: author.clone(),
                     rule_version: rule.version,
                     source: source.clone(),
                     file,

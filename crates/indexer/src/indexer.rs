@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use spoor_alerts::RuleBook;
@@ -155,16 +156,16 @@ impl Indexer {
 
     /// Takes an S3 event message in any known shape, and returns once its files are queued.
     pub async fn notify(&self, message: &[u8]) -> Result<Notified, Error> {
-        self.notify_within(message, None).await
+        self.notify_within(Bytes::copy_from_slice(message), None).await
     }
 
     /// As if there were no sources but those that are `named`.
     pub async fn notify_within(
         &self,
-        message: &[u8],
+        message: Bytes,
         named: Option<&BTreeSet<String>>,
     ) -> Result<Notified, Error> {
-        let message = notification::parse(message);
+        let message = notification::parse_aside(message).await.map_err(Error::unavailable)?;
         self.node.totals.lock().unknown_notifications += u64::from(message.unknown);
         if message.is_too_large {
             let most = notification::ITEMS_MAX;

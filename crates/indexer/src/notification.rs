@@ -5,8 +5,11 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use percent_encoding::percent_decode_str;
 use serde_json::Value;
+use tokio::sync::Semaphore;
+use tokio::task::JoinError;
 
 /// S3 inside SNS inside an SQS batch inside an array is the deepest real shape.
 const ENVELOPES_MAX: u8 = 6;
@@ -14,6 +17,7 @@ const ENVELOPES_MAX: u8 = 6;
 const BUCKET_NAME_MAX: usize = 255;
 /// Parsed, an item takes up to 700 bytes, however short its text. This many are about 30,000 of S3's events.
 pub(crate) const ITEMS_MAX: usize = 1_000_000;
+const QUICK_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Object {
@@ -36,40 +40,67 @@ pub(crate) struct Message {
     pub subscription: Option<Subscription>,
     /// Some part of it had no known shape.
     pub unknown: bool,
-    /// Some part of it had more than [`ITEMS_MAX`] items, and was not read.
+    /// It had more than [`ITEMS_MAX`] items, and was not read to its end.
     pub is_too_large: bool,
 }
 
 pub(crate) fn parse(text: &[u8]) -> Message {
     let mut message = Message::default();
-    message.read_text(text, ENVELOPES_MAX);
+    message.read_text(text, ENVELOPES_MAX, &mut 0);
     message
 }
 
+/// Parses large messages off the threads that serve, and one at a time, for the memory that each takes.
+pub(crate) async fn parse_aside(text: Bytes) -> Result<Message, JoinError> {
+    static TURNS: Semaphore = Semaphore::const_new(1);
+    if text.len() <= QUICK_BYTES {
+        return Ok(parse(&text));
+    }
+    let turn = TURNS.acquire().await;
+    tokio::task::spawn_blocking(move || (parse(&text), turn).0).await
+}
+
+/// Those within other values. What a string holds is counted if it is read as a message.
+fn inner_items(text: &[u8]) -> usize {
+    let (mut bytes, mut is_in_string, mut items) = (text.iter(), false, 0);
+    while let Some(byte) = bytes.next() {
+        match byte {
+            b'"' => is_in_string = !is_in_string,
+            b'\\' => _ = bytes.next(),
+            b',' | b'[' | b'{' if !is_in_string => items += 1,
+            _ => {}
+        }
+    }
+    items
+}
+
 impl Message {
-    fn read_text(&mut self, text: &[u8], depth: u8) {
+    /// `items` counts those of the whole message.
+    fn read_text(&mut self, text: &[u8], depth: u8, items: &mut usize) {
         // What CloudTrail sends, as plain text, to test a topic.
         if text.starts_with(b"CloudTrail validation message") {
             return;
         }
-        if text.iter().filter(|byte| matches!(byte, b',' | b'[' | b'{')).count() > ITEMS_MAX {
-            self.is_too_large = true;
-            return;
-        }
+        *items += inner_items(text);
         self.unknown |= text.trim_ascii().is_empty();
-        for value in serde_json::Deserializer::from_slice(text).into_iter::<Value>() {
-            self.read(&value.unwrap_or_default(), depth);
+        let mut values = serde_json::Deserializer::from_slice(text).into_iter::<Value>();
+        while *items <= ITEMS_MAX
+            && let Some(value) = values.next()
+        {
+            *items += 1;
+            self.read(&value.unwrap_or_default(), depth, items);
         }
+        self.is_too_large |= *items > ITEMS_MAX;
     }
 
-    fn read(&mut self, value: &Value, depth: u8) {
+    fn read(&mut self, value: &Value, depth: u8, items: &mut usize) {
         let text = |pointer| value.pointer(pointer).and_then(Value::as_str);
         let Some(depth) = depth.checked_sub(1) else {
             self.unknown = true;
             return;
         };
         if let Some(parts) = value.as_array().or(value["Records"].as_array()) {
-            parts.iter().for_each(|part| self.read(part, depth));
+            parts.iter().for_each(|part| self.read(part, depth, items));
         } else if let (Some(bucket), Some(key)) = (text("/s3/bucket/name"), text("/s3/object/key")) {
             self.push(bucket, form_decode(key));
         } else if let (Some(bucket), Some(key)) = (text("/detail/bucket/name"), text("/detail/object/key")) {
@@ -89,7 +120,7 @@ impl Message {
         } else if let (Some(bucket), Some(keys)) = (text("/s3Bucket"), value["s3ObjectKey"].as_array()) {
             keys.iter().filter_map(Value::as_str).for_each(|key| self.push(bucket, key.to_owned()));
         } else if let Some(inner) = text("/Message").or(text("/Sns/Message")).or(text("/body")) {
-            self.read_text(inner.as_bytes(), depth);
+            self.read_text(inner.as_bytes(), depth, items);
         } else {
             self.unknown |= text("/Event") != Some("s3:TestEvent");
         }
@@ -168,6 +199,17 @@ mod tests {
             assert_eq!(parse(text.as_bytes()), Message { is_too_large: true, ..Message::default() });
         }
         assert_eq!(keys(&format!("[{}]", vec![s3_event("k"); 20_000].join(","))), ["k"]);
+    }
+
+    #[test]
+    fn items_count_together_however_they_are_parted_or_wrapped() {
+        let half = vec![0; ITEMS_MAX / 2 + 1];
+        let inner = json!({"unread": half, "Event": "s3:TestEvent"}).to_string();
+        let wrapped = json!({"unread": half, "Message": inner}).to_string();
+        for text in ["0 ".repeat(ITEMS_MAX + 1), wrapped] {
+            assert!(parse(text.as_bytes()).is_too_large, "{text:.40}");
+        }
+        assert_eq!(keys(&json!({"Message": s3_event(&",".repeat(ITEMS_MAX))}).to_string()).len(), 1);
     }
 
     #[test]

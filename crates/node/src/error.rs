@@ -94,6 +94,7 @@ impl From<AlertsError> for ApiError {
         let status = match error {
             AlertsError::Invalid(_) => StatusCode::BAD_REQUEST,
             AlertsError::NotFound(_) => StatusCode::NOT_FOUND,
+            AlertsError::Forbidden(_) => StatusCode::FORBIDDEN,
             AlertsError::Exists(_) => StatusCode::CONFLICT,
             AlertsError::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,
             AlertsError::Damaged(_) | AlertsError::RulesLost(_) => StatusCode::INTERNAL_SERVER_ERROR,

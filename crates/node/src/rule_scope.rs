@@ -1,5 +1,6 @@
 //! What a caller may know of the saved rules. To a limited token, a rule that names another source does not exist.
 
+use spoor_alerts::RuleBook;
 use spoor_rules::{Rule, RuleSet};
 
 use crate::access::{AUDIT_SOURCE, Caller};
@@ -19,12 +20,21 @@ pub(crate) fn under_drafts(rules: RuleSet, caller: &Caller) -> RuleSet {
     if caller.sources.is_some() { rules.limited_to(|source| caller.may_read(source)) } else { rules }
 }
 
-/// A rule that reads the audit log, before or after the change, and whose alerts the change may bear on.
-pub(crate) fn audit_rule_affected(saved: &RuleSet, drafts: &[Rule], removed: Option<&str>) -> Option<String> {
-    let ids = drafts.iter().map(|draft| &*draft.info().id).chain(removed);
-    let replaced = Vec::from_iter(ids.filter_map(|id| saved.get(id).cloned()));
-    [(saved, &replaced[..]), (&saved.overlaid(drafts), drafts)].into_iter().find_map(|(rules, changed)| {
+/// A rule on the audit log sends its lines on and counts them, and one that is changed stops watching it. So these
+/// are an administrator's business.
+pub(crate) fn book_for(book: &RuleBook, caller: &Caller) -> RuleBook {
+    if caller.may_read(AUDIT_SOURCE) { book.clone() } else { book.guarded(keep_off_audit_log) }
+}
+
+/// Forbids a change that may bear on the alerts of a rule that reads the audit log, before or after it.
+fn keep_off_audit_log(before: &RuleSet, after: &RuleSet) -> Option<String> {
+    let id = [(before, after), (after, before)].into_iter().find_map(|(rules, other)| {
+        let differs = |rule: &&Rule| {
+            other.get(&rule.info().id).is_none_or(|it| it.info().version != rule.info().version)
+        };
+        let changed = Vec::from_iter(rules.rules().iter().filter(differs).cloned());
         let reads_audit = |rule| rules.names_other_source(rule, &|source| source != AUDIT_SOURCE);
-        rules.decided_by(changed).into_iter().find(|id| rules.get(id).is_some_and(reads_audit))
-    })
+        rules.decided_by(&changed).into_iter().find(|id| rules.get(id).is_some_and(reads_audit))
+    })?;
+    Some(format!("this bears on `{id}`, which reads the audit log, so it needs the admin role"))
 }

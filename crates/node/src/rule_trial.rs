@@ -13,6 +13,8 @@ use tokio::task::JoinError;
 
 /// Fitting rules together takes time that grows faster than their number.
 const DRAFTS_MAX: usize = 10_000;
+/// A title is repeated with each match.
+const SHOWN_TITLE_BYTES: usize = 4 << 10;
 
 /// Runs work on a caller's rules off the threads that serve, and two at most, since each may take much memory.
 pub(crate) async fn in_turn<T: Send + 'static>(
@@ -155,7 +157,7 @@ pub(crate) fn describe(Finding { alert, window }: Finding) -> Value {
     let mut found = json!({
         "time": alert.time,
         "rule": alert.rule.id,
-        "title": alert.rule.title,
+        "title": alert.rule.title[..alert.rule.title.floor_char_boundary(SHOWN_TITLE_BYTES)],
         "file": alert.file,
         "record": alert.record,
     });

@@ -1,18 +1,43 @@
 //! The lines around a line, wherever its log has been rotated to since.
 
+use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use spoor_catalog::{FileEntry, FileOutcome, Ledger};
-use spoor_model::{FIRST_ASIDE, TimeRange};
+use serde_json::Value;
+use spoor_catalog::{FileEntry, FileOutcome, Ledger, Snapshot};
+use spoor_model::{FIRST_ASIDE, FileId, TimeRange};
 use tokio::time::Instant;
 
 use crate::coordinator::{Question, source_named};
-use crate::{ContextRequest, Event, Events, Line, SearchError, Searcher, Status};
+use crate::{ContextRequest, Event, Events, Line, Reservation, SearchError, Searcher, Status};
 
 const MOST_LINES: u64 = 1_000;
 /// A line's neighbours are looked for this near its time first.
 const NEAR: Duration = Duration::from_secs(600);
+/// A search gives lines by their times, so they are held to be put in order. More than this are fetched in pieces.
+const PIECE_BYTES: usize = 16 << 20;
+
+/// Where a line's neighbours are looked for.
+struct Place {
+    snapshot: Arc<Snapshot>,
+    file: FileId,
+    time: TimeRange,
+}
+
+/// What a search gave.
+struct Found {
+    /// In file order. Empty if they are too large to keep.
+    lines: Vec<Line>,
+    /// The number and the size of every line, in file order.
+    sizes: Vec<(u64, usize)>,
+    /// The line with the number that was asked for is not the one that was meant.
+    is_another: bool,
+    /// The summary, or an error.
+    last: Option<Event>,
+    memory: Reservation,
+}
 
 impl Searcher {
     /// Lines in file order, then a summary.
@@ -23,26 +48,79 @@ impl Searcher {
                 "at most {MOST_LINES} lines on each side can be shown"
             )));
         }
-        let is_another = |line: &Line| request.is_another(line);
-        let mut events = self.around(&request, &request.file, started).await?;
-        let is_stale = events.as_ref().is_none_or(|events| lines(events).any(is_another));
-        if is_stale {
-            events = match self.file_now(&request, started).await? {
+        let mut around = self.around(&request, &request.file, started).await?;
+        if around.as_ref().is_none_or(|(_, found)| found.is_another) {
+            around = match self.file_now(&request, started).await? {
                 Some(file) => self.around(&request, &file, started).await?,
-                None if events.is_some() => return Err(SearchError::LineGone(request.file)),
+                None if around.is_some() => return Err(SearchError::LineGone(request.file)),
                 None => None,
             };
         }
         let ContextRequest { source, file, record, .. } = &request;
         let absent =
             || SearchError::NotFound(format!("record {record} of `{file}` in `{source}` is not indexed"));
-        let mut events = events.ok_or_else(absent)?;
-        if lines(&events).any(is_another) {
+        let (place, Found { lines, sizes, is_another, last, memory }) = around.ok_or_else(absent)?;
+        if is_another {
             return Err(SearchError::LineGone(request.file));
         }
-        events.retain(|event| !matches!(event, Event::Progress(_)));
-        events.sort_by_key(|event| if let Event::Line(line) = event { line.record } else { u64::MAX });
-        Ok(stream::iter(events).boxed())
+        if lines.len() == sizes.len() {
+            return Ok(held_by(memory, lines).chain(stream::iter(last)).boxed());
+        }
+        let shared = Arc::new((self.clone(), request, place));
+        let pieces = stream::iter(pieces(&sizes)).then(move |(records, count)| {
+            let shared = shared.clone();
+            async move {
+                let (searcher, request, place) = &*shared;
+                let error = match searcher.find(request, place, records, usize::MAX, Instant::now()).await {
+                    Ok(found) if found.lines.len() == count => return held_by(found.memory, found.lines),
+                    Ok(_) => "some of the lines could no longer be read; ask again".to_owned(),
+                    Err(error) => error.to_string(),
+                };
+                stream::iter([Event::Error { error }]).boxed()
+            }
+        });
+        let until_an_error = |has_failed: &mut bool, event| {
+            let is_error = matches!(event, Event::Error { .. });
+            std::future::ready((!std::mem::replace(has_failed, is_error)).then_some(event))
+        };
+        Ok(pieces.flatten().chain(stream::iter(last)).scan(false, until_an_error).boxed())
+    }
+
+    /// Keeps the lines if they take no more than `most_bytes`.
+    async fn find(
+        &self,
+        request: &ContextRequest,
+        place: &Place,
+        records: Range<u64>,
+        most_bytes: usize,
+        started: Instant,
+    ) -> Result<Found, SearchError> {
+        let mut question = Question::context(&self.local, request, Some(place.file), records, place.time);
+        question.snapshot = Some(place.snapshot.clone());
+        let (mut events, mut bytes) = (self.ask(question, started).await?, 0);
+        let memory = self.reserve(&request.principal);
+        let mut found = Found { lines: Vec::new(), sizes: Vec::new(), is_another: false, last: None, memory };
+        while let Some(event) = events.next().await {
+            match event {
+                Event::Line(line) => {
+                    let size = line_bytes(&line);
+                    found.is_another |= request.is_another(&line);
+                    found.sizes.push((line.record, size));
+                    bytes += size;
+                    if bytes <= most_bytes {
+                        found.memory.hold(bytes).map_err(|_| SearchError::Overloaded)?;
+                        found.lines.push(line);
+                    } else {
+                        found.lines.clear();
+                    }
+                }
+                Event::Progress(_) => {}
+                last => found.last = Some(last),
+            }
+        }
+        found.lines.sort_by_key(|line| line.record);
+        found.sizes.sort_unstable();
+        Ok(found)
     }
 
     /// In the version of the file that has the line, or else in its current one. None if that has no such record.
@@ -51,22 +129,21 @@ impl Searcher {
         request: &ContextRequest,
         file: &str,
         started: Instant,
-    ) -> Result<Option<Vec<Event>>, SearchError> {
+    ) -> Result<Option<(Place, Found)>, SearchError> {
         let ledger = self.local.catalog.confirmed_ledger().await?;
         let source = source_named(ledger.snapshot(), &request.source)?.source.id;
         let current = match ledger.file(source, file).await? {
             Some(entry) => self.around_in(request, &ledger, entry, started).await?,
             None => None,
         };
-        let has_line = |events: &Option<Vec<Event>>| {
-            events.as_ref().is_some_and(|events| !lines(events).any(|line| request.is_another(line)))
-        };
+        let has_line =
+            |around: &Option<(Place, Found)>| around.as_ref().is_some_and(|(_, found)| !found.is_another);
         let Some(time) = request.time.filter(|_| !has_line(&current)) else { return Ok(current) };
         for entry in ledger.displaced(source, file).await? {
             if matches!(entry.outcome, FileOutcome::Indexed { time: all, .. } if all.contains(time)) {
-                let events = self.around_in(request, &ledger, entry, started).await?;
-                if has_line(&events) {
-                    return Ok(events);
+                let around = self.around_in(request, &ledger, entry, started).await?;
+                if has_line(&around) {
+                    return Ok(around);
                 }
             }
         }
@@ -80,7 +157,7 @@ impl Searcher {
         ledger: &Ledger,
         entry: FileEntry,
         started: Instant,
-    ) -> Result<Option<Vec<Event>>, SearchError> {
+    ) -> Result<Option<(Place, Found)>, SearchError> {
         // What surrounds a title or a header is taken to be the start of its file.
         let record = if request.record >= FIRST_ASIDE { 1 } else { request.record };
         let (id, records, whole_file) = match entry.outcome {
@@ -91,19 +168,20 @@ impl Searcher {
         };
         let wanted = record.saturating_sub(request.before).max(1)..records.min(record + request.after) + 1;
         let near = request.time.map(|time| TimeRange { from: time.minus(NEAR), to: time.plus(NEAR) });
-        let mut events = Vec::new();
+        let mut around = None;
         for time in near.filter(|near| !near.covers(whole_file)).into_iter().chain([whole_file]) {
-            let (records, time) = (wanted.clone(), time.intersect(whole_file));
-            let mut question = Question::context(&self.local, request, Some(id), records, time);
-            question.snapshot = Some(ledger.snapshot().clone());
-            events = self.ask(question, started).await?.collect().await;
-            if lines(&events).count() as u64 == wanted.end - wanted.start {
+            let place =
+                Place { snapshot: ledger.snapshot().clone(), file: id, time: time.intersect(whole_file) };
+            let found = self.find(request, &place, wanted.clone(), PIECE_BYTES, started).await?;
+            let is_whole = found.sizes.len() as u64 == wanted.end - wanted.start;
+            around = Some((place, found));
+            if is_whole {
                 break;
             }
         }
         // It has passed its retention, or was collected under the search.
-        let is_gone = matches!(events.last(), Some(Event::Summary(it)) if it.status == Status::Complete && it.lines == 0);
-        Ok(Some(events).filter(|_| !is_gone))
+        let is_gone = |found: &Found| matches!(&found.last, Some(Event::Summary(it)) if it.status == Status::Complete && it.lines == 0);
+        Ok(around.filter(|(_, found)| !is_gone(found)))
     }
 
     /// A rotated log keeps its folder, and each line keeps its number and its time.
@@ -115,21 +193,70 @@ impl Searcher {
         let Some(time) = request.time else { return Ok(None) };
         let record = request.record..request.record.saturating_add(1);
         let question = Question::context(&self.local, request, None, record, TimeRange::at(time));
-        let events: Vec<_> = self.ask(question, started).await?.collect().await;
+        let mut events = self.ask(question, started).await?;
         let folder = |file: &str| file.rsplit_once('/').map(|(folder, _)| folder.to_owned());
         // Without its text, only the name tells it from a line that another log wrote in the same second.
         let is_kin = |file: &str| request.raw.is_some() || is_rotation_of(&request.file, file);
-        let fits = |line: &&Line| {
+        let fits = |line: &Line| {
             request.describes(line) && folder(&line.file) == folder(&request.file) && is_kin(&line.file)
         };
-        let (mut fitting, first) = (lines(&events).filter(fits), lines(&events).find(fits));
-        if fitting.any(|line| first.is_some_and(|first| first.raw != line.raw)) {
-            return Ok(None);
-        }
         let kinship =
-            |line: &&Line| line.file.bytes().zip(request.file.bytes()).take_while(|(a, b)| a == b).count();
-        Ok(lines(&events).filter(fits).max_by_key(kinship).map(|line| line.file.to_string()))
+            |line: &Line| line.file.bytes().zip(request.file.bytes()).take_while(|(a, b)| a == b).count();
+        let mut closest: Option<Line> = None;
+        while let Some(event) = events.next().await {
+            let Event::Line(line) = event else { continue };
+            match &closest {
+                _ if !fits(&line) => {}
+                Some(closest) if closest.raw != line.raw => return Ok(None),
+                Some(closest) if kinship(closest) > kinship(&line) => {}
+                _ => closest = Some(line),
+            }
+        }
+        Ok(closest.map(|line| line.file.to_string()))
     }
+}
+
+fn held_by(memory: Reservation, lines: Vec<Line>) -> Events {
+    let event = move |line| {
+        let _until_the_last = &memory;
+        Event::Line(line)
+    };
+    stream::iter(lines).map(event).boxed()
+}
+
+/// Runs of records that can be held at once, each with how many lines it has.
+fn pieces(sizes: &[(u64, usize)]) -> Vec<(Range<u64>, usize)> {
+    let (mut pieces, mut bytes) = (Vec::<(Range<u64>, usize)>::new(), 0);
+    for &(record, size) in sizes {
+        match pieces.last_mut().filter(|_| bytes + size <= PIECE_BYTES) {
+            Some((records, count)) => (records.end, *count, bytes) = (record + 1, *count + 1, bytes + size),
+            None => {
+                pieces.push((record..record + 1, 1));
+                bytes = size;
+            }
+        }
+    }
+    pieces
+}
+
+fn line_bytes(line: &Line) -> usize {
+    let fields: usize = line.fields.iter().flatten().map(member_bytes).sum();
+    size_of::<Line>() + line.raw.len() + line.raw_base64.as_ref().map_or(0, String::len) + fields
+}
+
+fn member_bytes((name, value): (&String, &Value)) -> usize {
+    size_of::<String>() + name.len() + value_bytes(value)
+}
+
+/// About what it takes in memory.
+pub fn value_bytes(value: &Value) -> usize {
+    let within = match value {
+        Value::String(text) => text.len(),
+        Value::Array(items) => items.iter().map(value_bytes).sum(),
+        Value::Object(members) => members.iter().map(member_bytes).sum(),
+        _ => 0,
+    };
+    size_of::<Value>() + within
 }
 
 /// `app.log` becomes `app.log.1`, `app.log.2.gz`, `app.log-20260301` or `app-20260301.log`.
@@ -145,10 +272,6 @@ fn is_rotation_of(name: &str, other: &str) -> bool {
     let (stem, ending) = name.split_at(name.rfind('.').unwrap_or(name.len()));
     let inserted = other.strip_prefix(stem).and_then(|rest| rest.strip_suffix(ending));
     inserted.is_some_and(|it| !it.starts_with(|c: char| c.is_ascii_digit()) && it.chars().all(is_counter))
-}
-
-fn lines(events: &[Event]) -> impl Iterator<Item = &Line> {
-    events.iter().filter_map(|event| if let Event::Line(line) = event { Some(line) } else { None })
 }
 
 impl ContextRequest {

@@ -32,6 +32,7 @@ pub use api::{
     SearchError, SearchRequest, Stats, Status, Summary, SweepRequest, Tuning, Uncovered,
 };
 pub use config::{Config, OwnReads};
+pub use context::value_bytes;
 pub use coordinator::Events;
 pub use metrics::{Metrics, QueryTotals};
 pub use protocol::Lane;

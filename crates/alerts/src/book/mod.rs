@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use spoor_catalog::{Catalog, Register, RegisterUpdate, Snapshot};
 use spoor_model::{Environment, LogSource, ObjectId, RuleInfo, Seq, SourceId, Timestamp};
@@ -23,6 +22,8 @@ use crate::stored::{Backend, compute, decode, encode};
 use crate::{FormerNames, Lineage, Recorded};
 
 pub(crate) const REGISTER: &str = "rules";
+/// A file's name is repeated for each of its documents, so of a longer one only the end is.
+const SHOWN_NAME_BYTES: usize = 512;
 
 /// The text of a YAML file, which may hold several rules.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,7 +46,7 @@ pub struct SavedRule {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ListedRule {
     #[serde(flatten)]
-    pub info: RuleInfo,
+    pub info: Arc<RuleInfo>,
     pub kind: Option<RuleKind>,
     pub enabled: bool,
     pub logsource: LogSource,
@@ -71,7 +72,10 @@ pub struct Saving {
 
 /// One node's view of the rules. Clones share their cache.
 #[derive(Clone)]
-pub struct RuleBook(Arc<Shared>);
+pub struct RuleBook(Arc<Shared>, Option<Guard>);
+
+/// Sees the rules before and after a change that is about to be committed, and may say why it is forbidden.
+pub type Guard = fn(before: &RuleSet, after: &RuleSet) -> Option<String>;
 
 struct Shared {
     backend: Backend,
@@ -79,6 +83,8 @@ struct Shared {
     newest: Mutex<Newest>,
     /// Saves this node's own changes from racing each other.
     changing: Mutex<()>,
+    /// Held from loading a save's rules to its end, since each save may take as much memory as all saved rules.
+    loading: Arc<Mutex<()>>,
 }
 
 /// The newest edition read, with the register's version and first blob then.
@@ -108,7 +114,13 @@ impl RuleBook {
     }
 
     pub(crate) fn over(backend: Backend) -> Self {
-        Self(Arc::new(Shared { backend, newest: Mutex::default(), changing: Mutex::default() }))
+        let (newest, changing, loading) = Default::default();
+        Self(Arc::new(Shared { backend, newest, changing, loading }), None)
+    }
+
+    /// The same book, for someone whose changes have to pass the guard.
+    pub fn guarded(&self, guard: Guard) -> Self {
+        Self(self.0.clone(), Some(guard))
     }
 
     /// The rules as of this snapshot or later. No I/O unless they have changed.
@@ -174,7 +186,15 @@ impl RuleBook {
                 }
                 read => read?,
             };
-            let (next, answer) = compute(move || change(&edition)).await??;
+            let guard = self.1;
+            let guarded_change = move || {
+                let (next, answer) = change(&edition)?;
+                match guard.zip(next.as_ref()).and_then(|(guard, next)| guard(&edition.set, &next.set)) {
+                    Some(reason) => Err(AlertsError::Forbidden(reason)),
+                    None => Ok((next, answer)),
+                }
+            };
+            let (next, answer) = compute(guarded_change).await??;
             let Some(edition) = next.map(Arc::new) else { return Ok(answer) };
             let to_encode = edition.clone();
             let bytes = compute(move || to_encode.to_bytes().into()).await?;
@@ -195,10 +215,12 @@ impl RuleBook {
 
     pub async fn save(&self, files: Vec<RuleFile>, saving: Saving) -> Result<Vec<SavedRule>> {
         let if_lost = if saving.replace_lost { IfLost::Replace } else { IfLost::Fail };
-        let documents = compute(move || load_files(&files)).await?;
+        let turn = self.0.loading.clone().lock_owned().await;
+        let (documents, turn) = compute(move || (load_files(&files), turn)).await?;
         let rules: Vec<Rule> = documents.iter().filter_map(|(_, rule)| rule.as_ref().ok().cloned()).collect();
         let now = self.0.backend.environment.now();
         let outcomes = self.change(if_lost, move |edition| {
+            let _also_if_the_caller_has_left = &turn;
             let (next, outcomes) = edition.with_rules(&rules, &saving, now);
             let is_change =
                 |it: &SaveOutcome| matches!(it, SaveOutcome::Added { .. } | SaveOutcome::Updated { .. });
@@ -247,7 +269,7 @@ impl RuleBook {
                 };
                 ListedRule {
                     info: rule
-                        .map_or_else(|| unreadable(id, page.version), |rule| RuleInfo::clone(rule.info())),
+                        .map_or_else(|| unreadable(id, page.version).into(), |rule| rule.info().clone()),
                     kind: rule.map(Rule::kind),
                     enabled: rule.is_none_or(Rule::is_enabled),
                     logsource: rule.map(|rule| rule.logsource().clone()).unwrap_or_default(),
@@ -308,6 +330,13 @@ fn unreadable(id: &str, version: u32) -> RuleInfo {
     }
 }
 
+fn shown_name(name: &str) -> String {
+    match name.ceil_char_boundary(name.len().saturating_sub(SHOWN_NAME_BYTES)) {
+        0 => name.to_owned(),
+        start => format!("…{}", &name[start..]),
+    }
+}
+
 /// Every document with the name of its file. Of two rules with one ID, the later is refused.
 fn load_files(files: &[RuleFile]) -> Vec<(String, std::result::Result<Rule, Refusal>)> {
     let allowance = Allowance::default();
@@ -316,9 +345,10 @@ fn load_files(files: &[RuleFile]) -> Vec<(String, std::result::Result<Rule, Refu
         if documents.is_empty() {
             documents.push(Err(Refusal { rule: None, reason: "the file holds no rule".to_owned() }));
         }
-        documents.into_iter().map(|document| (file.name.clone(), document)).collect::<Vec<_>>()
+        documents.into_iter().map(|document| (shown_name(&file.name), document)).collect::<Vec<_>>()
     };
-    let mut documents: Vec<_> = files.par_iter().flat_map_iter(load).collect();
+    // One after another, or every thread would pass the allowance's check before any has spent of it.
+    let mut documents: Vec<_> = files.iter().flat_map(load).collect();
     let mut first_seen: HashMap<String, String> = HashMap::new();
     for (file, document) in &mut documents {
         let Ok(id) = document.as_ref().map(|rule| rule.info().id.clone()) else { continue };

@@ -43,7 +43,7 @@ async fn a_damaged_batch_blocks_no_delivery_count_listing_or_file() {
         }
         assert_eq!(node.all_ids().await, cluster.receiver.ids("hook").into_iter().collect());
         let alerts = node.list(AlertFilter { rule: Some("evil".into()), ..Default::default() }).await;
-        let titles: Vec<_> = alerts.iter().map(|alert| alert.title.as_str()).collect();
+        let titles: Vec<_> = alerts.iter().map(|alert| &*alert.title).collect();
         assert_eq!(titles, ["Evidence lost: Saw evil", "Evidence lost: Saw evil", "Saw evil"]);
         assert!(alerts[0].raw.contains("damaged") && alerts[0].source == "logs", "{:?}", alerts[0]);
         assert_eq!(alerting_users(&node).await, ["bob"]);

@@ -18,7 +18,7 @@ async fn an_alert_keeps_its_line_and_rule_and_a_grown_file_alerts_only_on_new_li
     assert_eq!(node.all_ids().await.len(), 3);
     let ListedAlert { rule, title, author, rule_version, source, file, raw, .. } = &alerts[0];
     assert_eq!(
-        [rule, title, author.as_ref().unwrap(), source, file, raw],
+        [rule.as_str(), &**title, author.as_deref().unwrap(), source, file, raw],
         ["evil", "Saw evil", "Ann", "logs", "a.log", "evil"]
     );
     assert_eq!(*rule_version, 1);

@@ -104,6 +104,16 @@ async fn only_an_administrator_changes_what_rules_make_of_the_audit_log() {
             "{text}"
         );
     }
+    // The second file of each is refused, and would have hidden the first.
+    let tally =
+        "id: tally\ncorrelation: {type: event_count, rules: [watch], timespan: 1h, condition: {gte: 2}}";
+    for (first, second) in [
+        ("id: spy\nsources: [_audit]\nquery: mal", "id: spy\nquery: x"),
+        (tally, "id: stale\nname: watch\nquery: x"),
+    ] {
+        let body = json!({ "files": [{ "text": first }, { "text": second }], "versions": { "stale": 7 } });
+        assert_eq!(status("POST /api/v1/rules", body).await, 403, "{first}");
+    }
     assert_eq!(status("DELETE /api/v1/rules/watch", Value::Null).await, 403);
     assert_eq!(status("DELETE /api/v1/rules/plain", Value::Null).await, 200);
 }

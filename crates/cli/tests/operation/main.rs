@@ -9,6 +9,7 @@ mod feeds;
 mod in_use;
 mod lag;
 mod lifecycle;
+mod memory;
 mod moving;
 mod nodes;
 mod overlap;

@@ -16,7 +16,7 @@ use spoor_query::Expr;
 use spoor_rules::{CountingBacktest, FoundLine, Rule, RuleKind, RuleSet};
 use spoor_search::{Event, Reservation, SearchError, SearchRequest, Status, Summary, Uncovered};
 
-use super::body::Input;
+use super::body::Queued;
 use super::search::{answer, lag_of, on_behalf_of};
 use super::{Reply, Shared};
 use crate::access::Caller;
@@ -63,16 +63,27 @@ pub(super) struct Backtest {
     fields: bool,
 }
 
-pub(super) async fn backtest(State(node): Shared, caller: Caller, Input(test): Input<Backtest>) -> Reply {
+pub(super) async fn backtest(
+    State(node): Shared,
+    caller: Caller,
+    Queued(test, upload): Queued<Backtest>,
+) -> Reply {
     let snapshot = node.catalog.confirmed().await?;
     let saved = node.alerts.rules().for_snapshot(&snapshot).await?;
-    let choosing = in_turn(move || (choose(saved, &test, &caller), test, caller));
-    let (choice, test, caller) = choosing.await.map_err(ApiError::unavailable)?;
-    let (rules, chosen) = choice.map_err(ApiError::invalid)?;
-    let rule =
-        chosen.first().ok_or_else(|| ApiError::no_such("rule", test.id.as_deref().unwrap_or_default()))?;
+    let memory = node.searcher.reserve(&on_behalf_of(&caller, SearchRequest::default())?.principal);
+    // In one turn, since only that bounds the memory of the drafts.
+    let planning = in_turn(move || {
+        drop(upload);
+        let (rules, chosen) = choose(saved.clone(), &test, &caller).map_err(ApiError::invalid)?;
+        let rule = chosen
+            .first()
+            .ok_or_else(|| ApiError::no_such("rule", test.id.as_deref().unwrap_or_default()))?;
+        let plan = Plan::new(&rules, &saved, &chosen, test.sources.clone(), &caller, &snapshot, memory);
+        Reply::Ok((rule.info().id.clone(), plan, test, caller))
+    });
+    let (rule, plan, test, caller) = planning.await.map_err(ApiError::unavailable)??;
     let details = json!({
-        "rule": rule.info().id,
+        "rule": rule,
         "text": test.text,
         "from": test.from,
         "to": test.to,
@@ -81,12 +92,6 @@ pub(super) async fn backtest(State(node): Shared, caller: Caller, Input(test): I
         "pipeline": test.pipeline,
     });
     node.audit.begin(&caller, "backtest", details).stored().await?;
-    let (memory, asked) = (
-        node.searcher.reserve(&on_behalf_of(&caller, SearchRequest::default())?.principal),
-        test.sources.clone(),
-    );
-    let planning = in_turn(move || (Plan::new(&rules, &chosen, asked, &caller, &snapshot, memory), caller));
-    let (plan, caller) = planning.await.map_err(ApiError::unavailable)?;
     let Plan { names, doubts, hints, searches, memory } = plan?;
     let request = SearchRequest {
         from: test.from,
@@ -158,6 +163,7 @@ enum Searches {
 impl Plan {
     fn new(
         rules: &RuleSet,
+        saved: &RuleSet,
         chosen: &[Rule],
         asked: Option<Vec<String>>,
         caller: &Caller,
@@ -178,7 +184,12 @@ impl Plan {
                 read.map(|state| Source::clone(&state.source)).collect()
             }
         };
-        let mut bytes = 0;
+        // A counting rule's backtest keeps the whole set, of which only the saved rules are in memory anyway.
+        let is_kept_draft = |rule: &&Rule| {
+            let is_saved = |it: &Rule| std::ptr::eq(it.text(), rule.text());
+            chosen[0].kind() == RuleKind::Counting && !saved.get(&rule.info().id).is_some_and(is_saved)
+        };
+        let mut bytes = rules.rules().iter().filter(is_kept_draft).map(Rule::bytes).sum();
         for (source, rule) in sources.iter().flat_map(|source| chosen.iter().map(move |rule| (source, rule)))
         {
             bytes += rules.backtest_bytes(rule, source);

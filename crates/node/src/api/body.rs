@@ -1,6 +1,8 @@
 //! JSON in, JSON lines out.
 
+use std::io;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use axum::body::Body;
@@ -13,7 +15,7 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use spoor_search::SearchError;
+use spoor_search::{Reservation, SearchError};
 use tokio::time::timeout;
 
 use super::values;
@@ -23,14 +25,47 @@ use crate::state::Node;
 
 const BODY_BYTES_MAX: usize = 64 << 20;
 const SILENCE_MAX: Duration = Duration::from_secs(30);
-const LINES_PER_CHUNK: usize = 256;
+const CHUNK_BYTES: usize = 64 << 10;
 /// A smaller body takes no more than its connection does.
 const UNRESERVED_BYTES: usize = 256 << 10;
 /// The body, and what it is parsed into.
 const COPIES: usize = 3;
 
 /// A request's body, refused if it is too large, or if its sender's other requests take too much memory.
+/// It stays in the node's budget for as long as it is kept.
 pub(super) struct Upload(pub Bytes);
+
+/// Bytes that count against the node's budget until they are dropped.
+struct Reserved {
+    bytes: Vec<u8>,
+    memory: Reservation,
+}
+
+impl Reserved {
+    fn new(memory: Reservation) -> Self {
+        Self { bytes: Vec::new(), memory }
+    }
+}
+
+impl AsRef<[u8]> for Reserved {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl io::Write for Reserved {
+    fn write(&mut self, more: &[u8]) -> io::Result<usize> {
+        let [before, after] = [0, more.len()].map(|more| (self.bytes.len() + more) / UNRESERVED_BYTES);
+        if after > before {
+            self.memory.hold(after * UNRESERVED_BYTES).map_err(io::Error::other)?;
+        }
+        self.bytes.write(more)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
 
 impl FromRequest<Arc<Node>> for Upload {
     type Rejection = ApiError;
@@ -38,7 +73,8 @@ impl FromRequest<Arc<Node>> for Upload {
     async fn from_request(request: Request, node: &Arc<Node>) -> Result<Self, ApiError> {
         let (mut head, body) = request.into_parts();
         let Ok(caller) = Caller::from_request_parts(&mut head, node).await;
-        let (mut chunks, mut body, mut reserved) = (body.into_data_stream(), Vec::new(), None);
+        let (mut chunks, mut body) = (body.into_data_stream(), Vec::new());
+        let mut memory = node.searcher.reserve(&caller.name);
         let stalled = |_| ApiError::new(StatusCode::REQUEST_TIMEOUT, "the rest of the request did not come");
         while let Some(chunk) = timeout(SILENCE_MAX, chunks.next()).await.map_err(stalled)? {
             body.extend_from_slice(&chunk.map_err(ApiError::invalid)?);
@@ -46,31 +82,55 @@ impl FromRequest<Arc<Node>> for Upload {
                 let message = format!("a request holds at most {} MiB", BODY_BYTES_MAX >> 20);
                 return Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, message));
             } else if body.len() > UNRESERVED_BYTES {
-                let memory = match &mut reserved {
-                    Some(memory) => memory,
-                    None => reserved.insert(node.searcher.reserve(&caller.name)),
-                };
                 memory.hold(COPIES * body.len()).map_err(|_| SearchError::Overloaded)?;
             }
         }
         node.tokens.check(&caller.pass)?;
-        Ok(Self(body.into()))
+        Ok(Self(Bytes::from_owner(Reserved { bytes: body, memory })))
     }
 }
 
 /// A JSON body, whatever its content type says, since `curl -d` says it is a form.
 pub(super) struct Input<T>(pub T);
 
-impl<T: DeserializeOwned> FromRequest<Arc<Node>> for Input<T> {
+impl<T: DeserializeOwned + Send + 'static> FromRequest<Arc<Node>> for Input<T> {
     type Rejection = ApiError;
 
     async fn from_request(request: Request, node: &Arc<Node>) -> Result<Self, ApiError> {
-        let Upload(body) = Upload::from_request(request, node).await?;
-        values::check_count(&body)
-            .and_then(|()| serde_json::from_slice(&body))
-            .map(Self)
-            .map_err(|error| ApiError::invalid(format!("cannot read the request: {error}")))
+        Queued::from_request(request, node).await.map(|Queued(input, _)| Self(input))
     }
+}
+
+/// As [`Input`], for a request that waits for a turn. Keep the upload until then, so that the budget bounds the queue.
+pub(super) struct Queued<T>(pub T, pub Upload);
+
+impl<T: DeserializeOwned + Send + 'static> FromRequest<Arc<Node>> for Queued<T> {
+    type Rejection = ApiError;
+
+    async fn from_request(request: Request, node: &Arc<Node>) -> Result<Self, ApiError> {
+        let upload = Upload::from_request(request, node).await?;
+        let is_small = upload.0.len() <= UNRESERVED_BYTES;
+        let parse = move || {
+            values::check_count(&upload.0)
+                .and_then(|()| serde_json::from_slice(&upload.0))
+                .map(|input| Self(input, upload))
+                .map_err(|error| ApiError::invalid(format!("cannot read the request: {error}")))
+        };
+        if is_small {
+            parse()
+        } else {
+            tokio::task::spawn_blocking(parse).await.map_err(ApiError::unavailable)?
+        }
+    }
+}
+
+/// An answer that may be large, and that its reader may leave unread. Call it off the threads that serve.
+pub(super) fn json_within(answer: &impl Serialize, memory: Reservation) -> Result<Response, ApiError> {
+    let mut body = Reserved::new(memory);
+    serde_json::to_writer(&mut body, answer).map_err(|_| {
+        SearchError::TooLarge("the answer needs more memory than the node has left; send less at once".into())
+    })?;
+    Ok(([(CONTENT_TYPE, "application/json")], Bytes::from_owner(body)).into_response())
 }
 
 pub(super) struct Params<T>(pub T);
@@ -92,16 +152,24 @@ pub(super) fn list<T: Serialize + Send + 'static>(items: Vec<T>) -> Response {
 pub(super) fn lines<T: Serialize + Send + 'static>(
     items: impl Stream<Item = Result<T, ApiError>> + Send + 'static,
 ) -> Response {
-    let chunks = items.ready_chunks(LINES_PER_CHUNK).map(|items| {
+    let mut items = items.boxed().fuse();
+    let chunks = stream::poll_fn(move |context| {
         let mut chunk = Vec::new();
-        for item in items {
-            serde_json::to_writer(
-                &mut chunk,
-                &item.map_err(|error| std::io::Error::other(error.body.to_string()))?,
-            )?;
-            chunk.push(b'\n');
+        while chunk.len() < CHUNK_BYTES {
+            match items.poll_next_unpin(context) {
+                Poll::Ready(Some(item)) => {
+                    serde_json::to_writer(
+                        &mut chunk,
+                        &item.map_err(|error| io::Error::other(error.body.to_string()))?,
+                    )
+                    .map_err(io::Error::from)?;
+                    chunk.push(b'\n');
+                }
+                nothing if chunk.is_empty() => return nothing.map(|_| None),
+                _ => break,
+            }
         }
-        Ok::<_, std::io::Error>(chunk)
+        Poll::Ready(Some(Ok::<_, io::Error>(chunk)))
     });
     ([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(chunks)).into_response()
 }

@@ -10,7 +10,7 @@ use spoor_query::Outline;
 use spoor_rules::{Allowance, Rule, RuleKind, RuleSet};
 use spoor_search::{SearchError, SearchRequest};
 
-use super::body::Input;
+use super::body::{Input, Queued};
 use super::search::on_behalf_of;
 use super::{Reply, Shared};
 use crate::access::Caller;
@@ -72,7 +72,7 @@ pub(super) struct RulePlan {
 pub(super) async fn plan_rules(
     State(node): Shared,
     caller: Caller,
-    Input(draft): Input<Draft>,
+    Queued(draft, _upload): Queued<Draft>,
 ) -> Reply<Json<RulePlan>> {
     caller.require_rule_changes()?;
     let snapshot = node.catalog.confirmed().await?;

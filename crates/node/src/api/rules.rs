@@ -6,22 +6,20 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Path, State};
-use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use spoor_alerts::{AlertsError, RuleFile, SaveOutcome, SavedRule, Saving};
 use spoor_model::{Source, Timestamp};
 use spoor_rules::{Rule, RuleSet};
-use spoor_search::SearchRequest;
+use spoor_search::{Reservation, SearchRequest};
 
-use super::body::{self, Input};
+use super::body::{self, Queued};
 use super::change::Change;
 use super::search::on_behalf_of;
 use super::{Reply, Shared};
-use crate::access::{AUDIT_SOURCE, Caller, Role};
+use crate::access::{Caller, Role};
 use crate::error::ApiError;
 use crate::rule_trial::{in_turn, with_drafts};
-use crate::state::Node;
 use crate::{RuleTrial, load_rules, rule_scope};
 
 /// A test returns this many matches and counts the rest.
@@ -66,10 +64,14 @@ pub(super) async fn show(State(node): Shared, caller: Caller, Path(id): Path<Str
     Ok(Json(json!({ "id": id, "text": text, "version": version })))
 }
 
-pub(super) async fn add(State(node): Shared, caller: Caller, Input(new): Input<NewRules>) -> Reply {
+pub(super) async fn add(
+    State(node): Shared,
+    caller: Caller,
+    Queued(new, _upload): Queued<NewRules>,
+) -> Reply {
     caller.require_rule_changes()?;
     let NewRules { files, replace, versions, replace_lost } = new;
-    let files = keep_off_audit_log(&node, &caller, files, None).await?;
+    let book = rule_scope::book_for(node.alerts.rules(), &caller);
     let (names, texts): (Vec<_>, Vec<_>) = files.iter().map(|file| (&file.name, &file.text)).unzip();
     let details = json!({ "replace": replace, "replace_lost": replace_lost, "files": names, "texts": texts });
     let change = Change::record(&node, &caller, "rule.add", details).await?;
@@ -79,11 +81,7 @@ pub(super) async fn add(State(node): Shared, caller: Caller, Input(new): Input<N
         };
         json!({ "offered": saved.len(), "rules": Vec::from_iter(saved.iter().filter(is_changed)) })
     };
-    Ok(body::list(
-        change
-            .make(node.alerts.rules().save(files, Saving { replace, versions, replace_lost }), outcome)
-            .await?,
-    ))
+    Ok(body::list(change.make(book.save(files, Saving { replace, versions, replace_lost }), outcome).await?))
 }
 
 pub(super) async fn remove(
@@ -92,46 +90,13 @@ pub(super) async fn remove(
     Path(id): Path<String>,
 ) -> Reply<Json<Value>> {
     caller.require_rule_changes()?;
-    keep_off_audit_log(&node, &caller, Vec::new(), Some(id.clone())).await?;
+    let book = rule_scope::book_for(node.alerts.rules(), &caller);
     let change = Change::record(&node, &caller, "rule.remove", json!({ "id": id })).await?;
-    change.make(node.alerts.rules().remove([id.clone()]), |()| json!({})).await?;
+    change.make(book.remove([id.clone()]), |()| json!({})).await?;
     Ok(Json(json!({ "removed": id })))
 }
 
-/// A rule on the audit log sends its lines on and counts them, and one that is changed stops watching it. So these
-/// are an administrator's business. Gives the files back.
-async fn keep_off_audit_log(
-    node: &Node,
-    caller: &Caller,
-    files: Vec<RuleFile>,
-    removed: Option<String>,
-) -> Reply<Vec<RuleFile>> {
-    if caller.may_read(AUDIT_SOURCE) {
-        return Ok(files);
-    }
-    let saved = match node.alerts.rules().for_snapshot(&*node.catalog.confirmed().await?).await {
-        Err(AlertsError::RulesLost(_)) => RuleSet::default(),
-        saved => saved?,
-    };
-    let check = move || {
-        let drafts =
-            Vec::from_iter(files.iter().flat_map(|file| spoor_rules::load(file.text.as_bytes())).flatten());
-        match rule_scope::audit_rule_affected(&saved, &drafts, removed.as_deref()) {
-            Some(id) => Err(ApiError::new(
-                StatusCode::FORBIDDEN,
-                format!("this bears on `{id}`, which reads the audit log, so it needs the admin role"),
-            )),
-            None => Ok(files),
-        }
-    };
-    in_turn(check).await.map_err(ApiError::unavailable)?
-}
-
-pub(super) async fn test(
-    State(node): Shared,
-    caller: Caller,
-    Input(test): Input<Test>,
-) -> Reply<Json<Value>> {
+pub(super) async fn test(State(node): Shared, caller: Caller, Queued(test, upload): Queued<Test>) -> Reply {
     caller.require(Role::Author)?;
     let snapshot = node.catalog.confirmed().await?;
     let sources: Vec<_> = match &test.source {
@@ -140,7 +105,9 @@ pub(super) async fn test(
     };
     let (saved, now) = (node.alerts.rules().for_snapshot(&snapshot).await?, node.environment.now());
     let principal = on_behalf_of(&caller, SearchRequest::default())?.principal;
+    let memory = node.searcher.reserve(&principal);
     let run = move || {
+        drop(upload);
         let drafts = load_rules(test.text.as_bytes())?;
         let rules = with_drafts(&rule_scope::under_drafts(saved, &caller), &drafts)?;
         let mut best: Option<Tested> = None;
@@ -149,14 +116,14 @@ pub(super) async fn test(
             let mut trial =
                 RuleTrial::among(rules.clone(), drafts.clone(), name.clone(), settings.unwrap_or_default());
             trial.limit_memory(node.searcher.reserve(&principal));
-            let tested = Tested::of(trial, name, &test.sample, now)?;
+            let tested = Tested::of(trial, name, &test.sample, now, node.searcher.reserve(&principal))?;
             let merit = |it: &Tested| (it.count, Reverse(it.unfed.len()));
             best = best.filter(|best| merit(best) >= merit(&tested)).or(Some(tested));
         }
-        anyhow::Ok(json!(best))
+        anyhow::Ok(body::json_within(&best, memory))
     };
     let outcome = in_turn(run).await.map_err(ApiError::unavailable)?;
-    outcome.map(Json).map_err(|error| ApiError::invalid(format!("{error:#}")))
+    outcome.map_err(|error| ApiError::invalid(format!("{error:#}")))?
 }
 
 /// One source for each way in which the drafts' sources read a record. None stands for default settings.
@@ -184,6 +151,8 @@ struct Tested {
     matches: Vec<Value>,
     unfed: Vec<String>,
     notes: Vec<String>,
+    #[serde(skip)]
+    _of_matches: Reservation,
 }
 
 impl Tested {
@@ -192,15 +161,25 @@ impl Tested {
         source: Option<String>,
         sample: &str,
         now: Timestamp,
+        mut memory: Reservation,
     ) -> anyhow::Result<Self> {
-        let (mut count, mut matches) = (0, Vec::new());
-        let mut keep = |found| {
+        let (mut count, mut matches, mut bytes, mut fits) = (0, Vec::new(), 0, true);
+        let mut keep = |found: Value| {
             count += 1;
-            matches.extend((count <= TEST_MATCHES_MAX).then_some(found));
+            if fits && count <= TEST_MATCHES_MAX {
+                // Each rule that matches a line has a copy of it.
+                bytes += spoor_search::value_bytes(&found);
+                fits = memory.hold(bytes).is_ok();
+                matches.push(found);
+            }
         };
         trial.read("sample", now, sample.as_bytes(), &mut keep)?;
         let (unfed, notes) = (trial.unfed(), trial.notes());
         trial.finish()?.for_each(keep);
-        Ok(Self { source, count, matches, unfed, notes })
+        anyhow::ensure!(
+            fits,
+            "the matches need more memory than the node has left; test fewer rules at once"
+        );
+        Ok(Self { source, count, matches, unfed, notes, _of_matches: memory })
     }
 }

@@ -163,7 +163,7 @@ pub(super) async fn notify(
     caller: Caller,
     Upload(message): Upload,
 ) -> Reply<Json<Notified>> {
-    Ok(Json(node.indexer.notify_within(&message, caller.sources.as_ref()).await?))
+    Ok(Json(node.indexer.notify_within(message.clone(), caller.sources.as_ref()).await?))
 }
 
 /// SNS first posts without its password, and sends it only when asked like this.

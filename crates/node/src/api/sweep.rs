@@ -1,13 +1,12 @@
 //! Sweeps, and how a list would be read for one.
 
-use axum::Json;
 use axum::extract::State;
-use serde::Deserialize;
-use serde_json::{Value, json};
-use spoor_query::{Indicator, IndicatorList};
+use serde::{Deserialize, Serialize, Serializer};
+use serde_json::json;
+use spoor_query::{Indicator, IndicatorList, Rejected};
 use spoor_search::SweepRequest;
 
-use super::body::Input;
+use super::body::{Input, Queued, json_within};
 use super::search::{answer, lag_of};
 use super::{Reply, Shared};
 use crate::access::Caller;
@@ -40,18 +39,30 @@ pub(super) async fn sweep(State(node): Shared, caller: Caller, Input(request): I
     Ok(answer(lag, noted(events)))
 }
 
+#[derive(Serialize)]
+struct ReadList {
+    #[serde(serialize_with = "describe_each")]
+    indicators: Vec<Indicator>,
+    rejected: Vec<Rejected>,
+}
+
+fn describe_each<S: Serializer>(indicators: &[Indicator], out: S) -> Result<S::Ok, S::Error> {
+    out.collect_seq(indicators.iter().map(
+        |it| json!({ "indicator": it.text, "kind": it.target.kind(), "query": it.to_expr().to_string() }),
+    ))
+}
+
 pub(super) async fn read_list(
     State(node): Shared,
     caller: Caller,
-    Input(List { list }): Input<List>,
-) -> Reply<Json<Value>> {
+    Queued(List { list }, upload): Queued<List>,
+) -> Reply {
+    let memory = node.searcher.reserve(&caller.name);
     let read = move || {
+        drop(upload);
         let IndicatorList { indicators, rejected, .. } =
             IndicatorList::read(list.as_bytes()).map_err(ApiError::invalid)?;
-        let describe = |it: &Indicator| json!({ "indicator": it.text, "kind": it.target.kind(), "query": it.to_expr().to_string() });
-        Ok(Json(
-            json!({ "indicators": Vec::from_iter(indicators.iter().map(describe)), "rejected": rejected }),
-        ))
+        json_within(&ReadList { indicators, rejected }, memory)
     };
     node.searcher.read_aside(&caller.name, read).await?
 }
