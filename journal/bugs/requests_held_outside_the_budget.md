@@ -11,8 +11,8 @@ of `/sweep-lists`.
   first search and fetched in pieces from the same snapshot.
 - A backtest queued for a second turn with its drafts expanded. Now one turn chooses and plans.
 - Saves loaded their rules side by side, on every CPU. Now one save at a time does, on one thread.
-- A body left the budget once parsed. One that waits for a turn now stays in it, and so do the answers of
-  `/sweep-lists` and `/rule-tests` until they are read.
+- A body left the budget once parsed. One that waits for a turn now stays in it, and so does a read's large JSON
+  answer until it is sent. A refusal, which could quote 60 MB of its request, is cut at 16 KiB.
 
 **Test.** `cli/tests/operation/memory.rs`.
 

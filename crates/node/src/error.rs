@@ -12,6 +12,8 @@ use spoor_catalog::{CatalogError, CommitError, Refusal};
 use spoor_search::SearchError;
 
 const REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(10);
+/// A message may quote what was asked, which may be as long as a request.
+const MESSAGE_BYTES_MAX: usize = 16 << 10;
 
 #[derive(Clone, Debug)]
 pub(crate) struct ApiError {
@@ -21,7 +23,12 @@ pub(crate) struct ApiError {
 
 impl ApiError {
     pub fn new(status: StatusCode, message: impl ToString) -> Self {
-        Self { status, body: json!({ "error": message.to_string() }) }
+        let message = message.to_string();
+        let shown = match message.floor_char_boundary(MESSAGE_BYTES_MAX) {
+            end if end < message.len() => format!("{}…", &message[..end]),
+            _ => message,
+        };
+        Self { status, body: json!({ "error": shown }) }
     }
 
     pub fn invalid(message: impl ToString) -> Self {

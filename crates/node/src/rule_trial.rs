@@ -8,23 +8,12 @@ use serde_json::{Value, json};
 use spoor_model::{Source, SourceId, SourceSettings, Timestamp};
 use spoor_rules::{Finding, MayHold, Rule, RuleKind, RuleSet, Trial};
 use spoor_search::Reservation;
-use tokio::sync::Semaphore;
-use tokio::task::JoinError;
+use tokio_util::sync::CancellationToken;
 
 /// Fitting rules together takes time that grows faster than their number.
 const DRAFTS_MAX: usize = 10_000;
 /// A title is repeated with each match.
 const SHOWN_TITLE_BYTES: usize = 4 << 10;
-
-/// Runs work on a caller's rules off the threads that serve, and two at most, since each may take much memory.
-pub(crate) async fn in_turn<T: Send + 'static>(
-    work: impl FnOnce() -> T + Send + 'static,
-) -> Result<T, JoinError> {
-    static TURNS: Semaphore = Semaphore::const_new(2);
-    let turn = TURNS.acquire().await;
-    // The turn lasts as long as the work, also if the caller has left.
-    tokio::task::spawn_blocking(move || (work(), turn).0).await
-}
 
 pub struct RuleTrial {
     rules: RuleSet,
@@ -92,6 +81,11 @@ impl RuleTrial {
 
     pub(crate) fn limit_memory(&mut self, memory: Reservation) {
         self.trial.limit_memory(within(memory));
+    }
+
+    /// What it has found by then is of no use.
+    pub(crate) fn stop_at(&mut self, cancelled: CancellationToken) {
+        self.trial.stop_when(Box::new(move || cancelled.is_cancelled()));
     }
 
     pub fn read(

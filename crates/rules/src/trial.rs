@@ -143,17 +143,29 @@ pub struct Trial {
     source: Source,
     detector: Detector,
     count: Count,
+    is_unwanted: Box<dyn Fn() -> bool + Send>,
 }
 
 impl Trial {
     /// `source` gives the settings, and the name that a rule's `sources` are held against.
     pub fn new(rules: &RuleSet, source: &Source) -> Self {
         let detector = Detector::new(rules, source);
-        Self { rules: rules.clone(), source: source.clone(), detector, count: Count::default() }
+        Self {
+            rules: rules.clone(),
+            source: source.clone(),
+            detector,
+            count: Count::default(),
+            is_unwanted: Box::new(|| false),
+        }
     }
 
     pub fn limit_memory(&mut self, may_hold: MayHold) {
         self.count.may_hold = Some(may_hold);
+    }
+
+    /// It is asked after each record, and ends the reading.
+    pub fn stop_when(&mut self, is_unwanted: Box<dyn Fn() -> bool + Send>) {
+        self.is_unwanted = is_unwanted;
     }
 
     /// Reports plain matches as they are found. Make `file` with `spoor_records::loose_file`.
@@ -182,7 +194,7 @@ impl Trial {
                         found(Finding { alert, window: None });
                     }
                 });
-                if self.count.is_too_large {
+                if self.count.is_too_large || (self.is_unwanted)() {
                     return ControlFlow::Break(());
                 }
             }

@@ -42,8 +42,15 @@ impl Admission {
 
     /// `bytes` is what the question itself takes.
     pub fn ticket(self: &Arc<Self>, principal: &str, bytes: usize) -> Result<Ticket, SearchError> {
-        let claim =
-            self.memory.claim(principal, BUFFER_BYTES + bytes).map_err(|_| SearchError::Overloaded)?;
+        let (needed, most) = (BUFFER_BYTES + bytes, self.memory.largest_claim());
+        if needed > most {
+            return Err(SearchError::TooLarge(format!(
+                "it needs {} MiB, and this node has {} MiB for a query; ask for fewer indicators or rules at once",
+                needed.div_ceil(1 << 20),
+                most >> 20
+            )));
+        }
+        let claim = self.memory.claim(principal, needed).map_err(|_| SearchError::Overloaded)?;
         let (admission, principal) = (self.clone(), principal.into());
         Ok(Ticket {
             admission,

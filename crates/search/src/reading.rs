@@ -18,6 +18,11 @@ impl Readers {
         }))
     }
 
+    /// Two at most, since each may take much memory, and never both for one principal.
+    pub fn of_rules(waiting_per_principal: usize) -> Self {
+        Self(FairQueue::new(Limits { slots: 2, slots_per_principal: 1, waiting_per_principal }))
+    }
+
     pub fn is_quick(query: &str) -> bool {
         let starts_term = |at: usize| at == 0 || query[..at].ends_with(|c: char| !c.is_ascii_digit());
         query.len() <= MOST_BYTES_OF_A_QUICK_QUERY && !query.match_indices('/').any(|(at, _)| starts_term(at))

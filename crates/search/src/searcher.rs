@@ -29,6 +29,7 @@ pub struct Searcher {
     admission: Arc<Admission>,
     readers: Arc<Readers>,
     list_readers: Arc<Readers>,
+    rule_readers: Arc<Readers>,
     running: Arc<Running>,
     counters: Arc<Counters>,
 }
@@ -59,13 +60,14 @@ impl Searcher {
         let admission = Arc::new(Admission::new(&config, cores));
         let [readers, list_readers] =
             [(); 2].map(|()| Arc::new(Readers::new(cores, config.waiting_per_principal)));
+        let rule_readers = Arc::new(Readers::of_rules(config.waiting_per_principal));
         let running = Arc::new(Running::start(catalog.clone(), transport.clone(), services));
         let local = Arc::new(LocalNode::new(catalog, transport, services, pool, index_url, config));
         tokio::spawn(LocalNode::keep_peers_ready(Arc::downgrade(&local)));
         let serving = Arc::downgrade(&local);
         let run = move |task| stream::iter(serving.upgrade().map(|local| local.run(task))).flatten();
         services.register(SERVICE, serve_stream(run));
-        Self { local, admission, readers, list_readers, running, counters }
+        Self { local, admission, readers, list_readers, rule_readers, running, counters }
     }
 
     /// Returns once the query has something to say, and until then it may be refused.
@@ -102,6 +104,15 @@ impl Searcher {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, SearchError> {
         self.list_readers.run(principal, work).await
+    }
+
+    /// The same for work on a principal's rules.
+    pub async fn work_on_rules<T: Send + 'static>(
+        &self,
+        principal: &str,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, SearchError> {
+        self.rule_readers.run(principal, work).await
     }
 
     pub async fn sweep(&self, mut request: SweepRequest) -> Result<Events, SearchError> {

@@ -144,6 +144,31 @@ async fn without_the_audit_log_only_a_revocation_goes_ahead() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn alerts_that_are_listed_while_searches_fill_the_queue_are_recorded() {
+    let site = Site::new().await;
+    let cluster = site.start().await;
+    add_log(&cluster, "web", "x\n").await;
+    let admin = create_token(&cluster, &["ada", "--role=admin"]).await;
+    let source = json!({ "name": "rd", "role": "reader", "sources": ["web"] });
+    let (_, made) = request(cluster.client(0).url(), Some(&admin), "POST /api/v1/tokens", source).await;
+    let reader = serde_json::from_str::<Value>(&made).unwrap()["token"].as_str().unwrap().to_owned();
+    site.set_faults(Faults { error_rate: 1.0, only: Some("site/index/audit/".into()), ..Faults::default() })
+        .await;
+    let status = async |call, body| request(cluster.client(0).url(), Some(&admin), call, body).await.0;
+    for _ in 0..300 {
+        let search = json!({ "query": "x".repeat(250_000), "sources": ["none"] });
+        assert_eq!(
+            request(cluster.client(0).url(), Some(&reader), "POST /api/v1/search", search).await.0,
+            404
+        );
+    }
+    assert_eq!(status("GET /api/v1/alerts?limit=7", Value::Null).await, 200);
+    site.set_faults(Faults::default()).await;
+    let late = || async { Ok(audited(&cluster, &admin, "action=alerts details.limit=7").await.pop()) };
+    wait_for("the record of the listing", PATIENCE, late).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_change_whose_client_leaves_is_made_and_recorded_or_neither() {
     let site = Site::new().await;
     let cluster = site.start().await;

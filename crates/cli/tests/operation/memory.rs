@@ -1,14 +1,18 @@
 //! Small requests that once took gigabytes of a node's memory.
 
+use std::time::Duration;
+
 use futures::future::join_all;
 use serde_json::{Value, json};
-use spoor_lab::harness::Cluster;
+use spoor_lab::harness::{Cluster, Setup, wait_for};
 use tempfile::TempDir;
+use tokio::time::timeout;
 
 use crate::access::create_token;
 use crate::{add_log, add_rules, request, setup};
 
 const MIB: u64 = 1 << 20;
+const PATIENCE: Duration = Duration::from_secs(120);
 
 async fn start() -> (TempDir, Cluster) {
     let scratch = tempfile::tempdir().unwrap();
@@ -118,4 +122,58 @@ async fn an_unread_reading_of_a_list_counts_against_the_budget() {
     let held: f64 = metrics.lines().find(is_held).unwrap().rsplit(' ').next().unwrap().parse().unwrap();
     assert!(held > (30 * MIB) as f64, "{held}");
     assert_eq!(unread.json::<Value>().await.unwrap()["indicators"].as_array().unwrap().len(), 20_000);
+}
+
+#[tokio::test]
+async fn a_refusal_does_not_repeat_a_long_name() {
+    let (_scratch, cluster) = start().await;
+    let asked = json!({ "query": "x", "sources": ["s".repeat(MIB as usize)] });
+    let (status, text) = call(&cluster, "POST /api/v1/explain", asked).await;
+    assert!(status == 404 && text.len() < 20_000, "{status} {}", text.len());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn long_rule_tests_hold_up_no_other_principal_and_end_with_their_token() {
+    let (_scratch, cluster) = start().await;
+    let admin = create_token(&cluster, &["ada", "--role=admin"]).await;
+    let author = create_token(&cluster, &["mal", "--role=author", "--token", &admin]).await;
+    let ask = async |token, call, body| request(cluster.client(0).url(), Some(token), call, body).await;
+    let rules = Vec::from_iter((0..10_000).map(|at| format!("id: r{at}\nquery: x\n"))).join("---\n");
+    // Hours of work.
+    let long = json!({ "text": rules, "sample": "x\n".repeat(1_000_000) });
+    let short = || json!({ "text": "id: a\nquery: x", "sample": "x" });
+    let long_ones = join_all((0..2).map(|_| ask(&author, "POST /api/v1/rule-tests", long.clone())));
+    let meanwhile = async {
+        let before = cluster.usage().cpu_seconds;
+        let is_busy = || async { Ok((cluster.usage().cpu_seconds > before + 2.0).then_some(())) };
+        wait_for("the tests to run", PATIENCE, is_busy).await.unwrap();
+        assert_eq!(ask(&admin, "POST /api/v1/rule-tests", short()).await.0, 200);
+        assert_eq!(ask(&admin, "DELETE /api/v1/tokens/mal", Value::Null).await.0, 200);
+    };
+    let (ended, ()) = timeout(PATIENCE, async { tokio::join!(long_ones, meanwhile) }).await.unwrap();
+    assert!(ended.iter().all(|(status, _)| *status == 401), "{ended:?}");
+    // A token of the same name has the same turn.
+    let again = create_token(&cluster, &["mal", "--role=author", "--token", &admin]).await;
+    assert_eq!(timeout(PATIENCE, ask(&again, "POST /api/v1/rule-tests", short())).await.unwrap().0, 200);
+}
+
+async fn sweep_of_long_urls_on_one_core() -> (u16, String) {
+    let scratch = tempfile::tempdir().unwrap();
+    let setup = Setup { node_args: vec!["--cores=1".into()], ..setup(scratch.path()) };
+    let cluster = Cluster::start(setup, 1).await.unwrap();
+    let urls = Vec::from_iter((0..8_000).map(|at| format!("http://e{at}.com/{}", "a".repeat(7_000))));
+    call(&cluster, "POST /api/v1/sweep", json!({ "indicators": urls })).await
+}
+
+#[tokio::test]
+async fn a_sweep_that_can_never_fit_is_not_told_to_try_again() {
+    let (status, text) = sweep_of_long_urls_on_one_core().await;
+    assert!(status == 422 && text.contains("fewer indicators"), "{status} {text:.200}");
+}
+
+#[tokio::test]
+#[ignore = "known issue: a node of one core refuses a sweep of more than about 40 MB of URLs"]
+async fn known_issue_sweep_of_long_urls_is_refused() {
+    let (status, text) = sweep_of_long_urls_on_one_core().await;
+    assert_eq!(status, 200, "{text:.200}");
 }

@@ -153,7 +153,7 @@ impl Tokens {
     }
 
     /// Returns once [`Self::check`] fails.
-    pub(super) async fn lapse_of(&self, pass: &Pass) {
+    pub async fn lapse_of(&self, pass: &Pass) {
         let mut changes = self.catalog.changes();
         while self.check(pass).is_ok() {
             changes.changed().await.expect("the catalog lives as long as this handle on it");

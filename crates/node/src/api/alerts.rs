@@ -18,6 +18,9 @@ use crate::state::Node;
 
 const CURSOR_PURPOSE: &str = "| alerts";
 
+/// A longer ID, name or range gives no alert.
+const AUDITED_BYTES: usize = 256;
+
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub(super) struct AlertParams {
@@ -71,7 +74,22 @@ pub(super) async fn list(State(node): Shared, caller: Caller, Params(params): Pa
         |_| ApiError::new(StatusCode::TOO_MANY_REQUESTS, "too many clients follow the alerts on this node");
     let feed = follow.then(|| node.feeds.clone().try_acquire_owned()).transpose().map_err(too_many)?;
     // Alerts are needed most when something is broken, so their list does not wait for its record.
-    node.audit.begin(&caller, "alerts", json!({ "rule": rule, "source": source }));
+    let short = |text: &Option<String>| {
+        text.as_ref().map(|text| text[..text.floor_char_boundary(AUDITED_BYTES)].to_owned())
+    };
+    let details = json!({
+        "rule": short(&rule),
+        "source": short(&source),
+        "min_level": min_level,
+        "historical": historical,
+        "since": since,
+        "range": short(&range),
+        "is_later_page": cursor.is_some(),
+        "newest_first": newest_first,
+        "limit": limit,
+        "follow": follow,
+    });
+    node.audit.note(&caller, "alerts", details)?;
     caller.check_sources(&source)?;
     if let Some(name) = &source {
         check_known(&node, name).await?;

@@ -22,7 +22,7 @@ use super::{Reply, Shared};
 use crate::access::Caller;
 use crate::error::ApiError;
 use crate::rule_scope;
-use crate::rule_trial::{describe, in_turn, load_rules, with_drafts, within};
+use crate::rule_trial::{describe, load_rules, with_drafts, within};
 use crate::state::Node;
 
 const DOUBTS_MAX: usize = 10;
@@ -70,9 +70,10 @@ pub(super) async fn backtest(
 ) -> Reply {
     let snapshot = node.catalog.confirmed().await?;
     let saved = node.alerts.rules().for_snapshot(&snapshot).await?;
-    let memory = node.searcher.reserve(&on_behalf_of(&caller, SearchRequest::default())?.principal);
+    let principal = caller.name.clone();
+    let memory = node.searcher.reserve(&principal);
     // In one turn, since only that bounds the memory of the drafts.
-    let planning = in_turn(move || {
+    let planning = node.searcher.work_on_rules(&principal, move || {
         drop(upload);
         let (rules, chosen) = choose(saved.clone(), &test, &caller).map_err(ApiError::invalid)?;
         let rule = chosen
@@ -81,7 +82,7 @@ pub(super) async fn backtest(
         let plan = Plan::new(&rules, &saved, &chosen, test.sources.clone(), &caller, &snapshot, memory);
         Reply::Ok((rule.info().id.clone(), plan, test, caller))
     });
-    let (rule, plan, test, caller) = planning.await.map_err(ApiError::unavailable)??;
+    let (rule, plan, test, caller) = planning.await??;
     let details = json!({
         "rule": rule,
         "text": test.text,
@@ -265,7 +266,7 @@ async fn count(
     limit: Option<u64>,
     mut out: mpsc::Sender<Event>,
 ) {
-    let sources = request.sources.clone().unwrap_or_default();
+    let (sources, principal) = (request.sources.clone().unwrap_or_default(), request.principal.clone());
     counting.limit_memory(within(node.searcher.reserve(&request.principal)));
     request.from.inspect(|&to| counting.not_searched(TimeRange { from: Timestamp::MIN, to }));
     request.to.inspect(|&from| counting.not_searched(TimeRange { from, to: Timestamp::MAX }));
@@ -276,7 +277,8 @@ async fn count(
     };
     let snapshot = node.catalog.latest();
     summary.uncovered.iter().for_each(|gap| counting.not_searched(TimeRange { from: gap.from, to: gap.to }));
-    let (findings, counting) = match in_turn(move || (counting.finish(), counting)).await {
+    let finishing = node.searcher.work_on_rules(&principal, move || (counting.finish(), counting));
+    let (findings, counting) = match finishing.await {
         Ok((Ok(findings), counting)) => (findings, counting),
         Ok((Err(error), _)) => return drop(out.send(Event::Error { error: error.to_string() }).await),
         Err(error) => return drop(out.send(Event::Error { error: error.to_string() }).await),

@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use axum::body::Body;
-use axum::extract::{FromRequest, FromRequestParts, Request};
+use axum::body::{Body, HttpBody};
+use axum::extract::{FromRequest, FromRequestParts, Request, State};
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::http::request::Parts;
+use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
@@ -36,8 +37,8 @@ const COPIES: usize = 3;
 pub(super) struct Upload(pub Bytes);
 
 /// Bytes that count against the node's budget until they are dropped.
-struct Reserved {
-    bytes: Vec<u8>,
+struct Reserved<B = Vec<u8>> {
+    bytes: B,
     memory: Reservation,
 }
 
@@ -47,9 +48,9 @@ impl Reserved {
     }
 }
 
-impl AsRef<[u8]> for Reserved {
+impl<B: AsRef<[u8]>> AsRef<[u8]> for Reserved<B> {
     fn as_ref(&self) -> &[u8] {
-        &self.bytes
+        self.bytes.as_ref()
     }
 }
 
@@ -124,13 +125,30 @@ impl<T: DeserializeOwned + Send + 'static> FromRequest<Arc<Node>> for Queued<T> 
     }
 }
 
-/// An answer that may be large, and that its reader may leave unread. Call it off the threads that serve.
+/// Keeps a large answer that was made at once in the budget until it is sent, since its reader may never read it.
+pub(super) async fn charge_answer(
+    State(node): State<Arc<Node>>,
+    caller: Caller,
+    request: Request,
+    next: Next,
+) -> Result<Response, ApiError> {
+    let (head, body) = next.run(request).await.into_parts();
+    let Some(length) = body.size_hint().exact().filter(|&length| length > UNRESERVED_BYTES as u64) else {
+        return Ok(Response::from_parts(head, body));
+    };
+    let mut memory = node.searcher.reserve(&caller.name);
+    memory.hold(length as usize).map_err(|_| SearchError::Overloaded)?;
+    let bytes = axum::body::to_bytes(body, usize::MAX).await.map_err(ApiError::unavailable)?;
+    Ok(Response::from_parts(head, Bytes::from_owner(Reserved { bytes, memory }).into()))
+}
+
+/// An answer that may be many times as large as its request. Call it off the threads that serve.
 pub(super) fn json_within(answer: &impl Serialize, memory: Reservation) -> Result<Response, ApiError> {
     let mut body = Reserved::new(memory);
     serde_json::to_writer(&mut body, answer).map_err(|_| {
         SearchError::TooLarge("the answer needs more memory than the node has left; send less at once".into())
     })?;
-    Ok(([(CONTENT_TYPE, "application/json")], Bytes::from_owner(body)).into_response())
+    Ok(([(CONTENT_TYPE, "application/json")], body.bytes).into_response())
 }
 
 pub(super) struct Params<T>(pub T);

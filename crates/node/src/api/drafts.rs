@@ -15,7 +15,7 @@ use super::search::on_behalf_of;
 use super::{Reply, Shared};
 use crate::access::Caller;
 use crate::error::ApiError;
-use crate::rule_trial::{check_number, in_turn};
+use crate::rule_trial::check_number;
 
 #[derive(Serialize)]
 pub(super) struct Outlined {
@@ -80,7 +80,7 @@ pub(super) async fn plan_rules(
     let mapped = snapshot.sources().filter(|state| !state.source.settings.field_map.is_empty());
     let mapped = Vec::from_iter(mapped.map(|state| state.source.name.clone()));
     let plan = move || draft.load().map(|drafts| RulePlan::of(&saved, &drafts, &mapped));
-    let plan = in_turn(plan).await.map_err(ApiError::unavailable)?;
+    let plan = node.searcher.work_on_rules(&caller.name, plan).await?;
     plan.map(Json).map_err(|error| ApiError::invalid(format!("{error:#}")))
 }
 

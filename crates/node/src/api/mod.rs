@@ -58,7 +58,8 @@ pub(crate) fn router(node: Arc<Node>) -> Router {
         .route("/alert-retention", get(alerts::retention))
         .route("/destinations", get(destinations::list))
         .route("/tokens", get(tokens::list))
-        .route("/whoami", get(tokens::whoami));
+        .route("/whoami", get(tokens::whoami))
+        .route_layer(from_fn_with_state(node.clone(), body::charge_answer));
     let changing = Router::new()
         .route("/queries/{id}", delete(queries::cancel))
         .route("/sources", post(sources::add))

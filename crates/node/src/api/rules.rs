@@ -12,6 +12,7 @@ use spoor_alerts::{AlertsError, RuleFile, SaveOutcome, SavedRule, Saving};
 use spoor_model::{Source, Timestamp};
 use spoor_rules::{Rule, RuleSet};
 use spoor_search::{Reservation, SearchRequest};
+use tokio_util::sync::CancellationToken;
 
 use super::body::{self, Queued};
 use super::change::Change;
@@ -19,7 +20,7 @@ use super::search::on_behalf_of;
 use super::{Reply, Shared};
 use crate::access::{Caller, Role};
 use crate::error::ApiError;
-use crate::rule_trial::{in_turn, with_drafts};
+use crate::rule_trial::with_drafts;
 use crate::{RuleTrial, load_rules, rule_scope};
 
 /// A test returns this many matches and counts the rest.
@@ -106,15 +107,19 @@ pub(super) async fn test(State(node): Shared, caller: Caller, Queued(test, uploa
     let (saved, now) = (node.alerts.rules().for_snapshot(&snapshot).await?, node.environment.now());
     let principal = on_behalf_of(&caller, SearchRequest::default())?.principal;
     let memory = node.searcher.reserve(&principal);
+    let (cancelled, shared, asker) = (CancellationToken::new(), node.clone(), caller.clone());
+    let _when_the_client_leaves = cancelled.clone().drop_guard();
     let run = move || {
         drop(upload);
         let drafts = load_rules(test.text.as_bytes())?;
         let rules = with_drafts(&rule_scope::under_drafts(saved, &caller), &drafts)?;
         let mut best: Option<Tested> = None;
         for source in worth_trying(&sources, &rules, &drafts, test.source.is_some()) {
+            anyhow::ensure!(!cancelled.is_cancelled(), "nobody waits for the answer");
             let (name, settings) = source.map(|it| (it.name.clone(), it.settings.clone())).unzip();
             let mut trial =
                 RuleTrial::among(rules.clone(), drafts.clone(), name.clone(), settings.unwrap_or_default());
+            trial.stop_at(cancelled.clone());
             trial.limit_memory(node.searcher.reserve(&principal));
             let tested = Tested::of(trial, name, &test.sample, now, node.searcher.reserve(&principal))?;
             let merit = |it: &Tested| (it.count, Reverse(it.unfed.len()));
@@ -122,7 +127,10 @@ pub(super) async fn test(State(node): Shared, caller: Caller, Queued(test, uploa
         }
         anyhow::Ok(body::json_within(&best, memory))
     };
-    let outcome = in_turn(run).await.map_err(ApiError::unavailable)?;
+    let outcome = tokio::select! {
+        outcome = shared.searcher.work_on_rules(&asker.name, run) => outcome?,
+        () = shared.tokens.lapse_of(&asker.pass) => return Err(ApiError::unavailable("the token is no longer valid")),
+    };
     outcome.map_err(|error| ApiError::invalid(format!("{error:#}")))?
 }
 

@@ -59,7 +59,14 @@ pub(super) async fn context(
     let entry = node.audit.begin(
         &caller,
         "context",
-        json!({ "source": request.source, "file": request.file, "record": request.record }),
+        json!({
+            "source": request.source,
+            "file": request.file,
+            "record": request.record,
+            "time": request.time,
+            "before": request.before,
+            "after": request.after,
+        }),
     );
     caller.check_sources([&request.source])?;
     let lag = lag_of(&node, &caller, Some(std::slice::from_ref(&request.source)));

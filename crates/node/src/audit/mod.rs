@@ -70,6 +70,11 @@ impl Audit {
         }
     }
 
+    /// For a read that does not wait for its record, which must be short. Fails if not even that can be kept.
+    pub fn note(&self, caller: &Caller, action: &str, details: Value) -> Result<(), ApiError> {
+        self.uploads.add_in_reserve(record::lines(&self.head(caller), action, details)).map(drop)
+    }
+
     /// For an act that no fault of the log may hold up. Its record is stored as soon as it can be.
     pub async fn begin_urgent(&self, caller: &Caller, action: &str, details: Value) -> Entry {
         let head = self.head(caller);

@@ -64,7 +64,16 @@ impl Uploads {
     }
 
     pub fn add_unless_full(&self, lines: Vec<u8>) -> Result<Upload, ApiError> {
-        if self.lane_for(&lines).waiting_bytes.load(Relaxed) > WAITING_BYTES_MAX {
+        self.add_unless_over(WAITING_BYTES_MAX, lines)
+    }
+
+    /// For a short record, which has room also when others have filled its lane.
+    pub fn add_in_reserve(&self, lines: Vec<u8>) -> Result<Upload, ApiError> {
+        self.add_unless_over(2 * WAITING_BYTES_MAX, lines)
+    }
+
+    fn add_unless_over(&self, most_bytes: usize, lines: Vec<u8>) -> Result<Upload, ApiError> {
+        if self.lane_for(&lines).waiting_bytes.load(Relaxed) > most_bytes {
             return Err(SearchError::Overloaded.into());
         }
         Ok(self.add(lines))

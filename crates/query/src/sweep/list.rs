@@ -12,6 +12,9 @@ use super::ranges::{End, Ends, across_lines};
 use super::shorthand::are_all_neighbours;
 use super::spot::holds_any;
 
+/// More repeats of a line than this say nothing new, not even as the pieces of a hash.
+const LONGEST_RUN_READ: usize = 128;
+
 impl IndicatorList {
     /// Reads pasted text, tables, a hosts file or a JSON feed, in UTF-8 or UTF-16.
     pub fn read(file: &[u8]) -> Result<Self, ListError> {
@@ -61,10 +64,19 @@ fn read_lines(text: &str, builder: &mut Builder) -> Added {
     });
     let (mut range_columns, mut member_ends) = (None, Ends::default());
     let (mut table, mut follows_gap, mut is_first) = (None::<Table>, true, true);
+    let mut run = ("", 0);
     while let Some((number, line)) = lines.next() {
         let trimmed = line.trim();
         if trimmed.is_empty() {
             (follows_gap, builder.has_unmistakable) = (true, false);
+            continue;
+        }
+        run = (line, if run.0 == line { run.1 + 1 } else { 1 });
+        // The last of a run may begin something with the line after it, and so may a quote.
+        if run.1 > LONGEST_RUN_READ
+            && !line.contains('"')
+            && lines.clone().next().is_some_and(|it| it.1 == line)
+        {
             continue;
         }
         builder.line = number;
@@ -159,4 +171,12 @@ fn decode(file: &[u8]) -> String {
         [0xfe, 0xff, rest @ ..] => utf16(rest, u16::from_be_bytes),
         [0xef, 0xbb, 0xbf, rest @ ..] | rest => String::from_utf8_lossy(rest).into_owned(),
     }
+}
+
+#[test]
+fn a_long_run_of_one_line_is_not_read_line_by_line() {
+    let text = format!("10.0.0.1\n{}10.0.0.2\n", "# 10.9.9.9\n".repeat(2 * super::MAX_INDICATORS));
+    let list = IndicatorList::read(text.as_bytes()).unwrap();
+    assert_eq!(Vec::from_iter(list.indicators.iter().map(|it| &it.text)), ["10.0.0.1", "10.0.0.2"]);
+    assert_eq!(list.rejected.len(), LONGEST_RUN_READ + 1);
 }

@@ -54,6 +54,11 @@ impl Memory {
         claim.grow_to(buffers, HELD_AT_START).map(|()| claim)
     }
 
+    /// What a query can start with on an idle node.
+    pub fn largest_claim(&self) -> usize {
+        (self.0.lock().budget as f64 * HELD_AT_START) as usize
+    }
+
     pub fn held(&self) -> usize {
         self.0.lock().held
     }

@@ -1,0 +1,12 @@
+# A list of 20 million repeats took 87 s to read
+
+**Found by** a tester, a model.
+
+**Cause.** Each line takes about 4 µs, and repeats do not count against the limit on indicators.
+
+**Fix.** Of a run of equal lines, the first 128 and the last are read. Repeats that alternate or hold a quote are still
+all read, since their neighbours give them their meaning. That takes one of the principal's own turns.
+
+**Test.** `a_long_run_of_one_line_is_not_read_line_by_line`.
+
+**Cost.** Of such a run of rejected lines, only those are reported.
