@@ -14,4 +14,10 @@ The loop that starts counting and delivery was not started again at all.
 
 **Also found.** In seeds 13200929 and 13204666 the heartbeats panicked, so the node's pins lapsed and nothing said why it had left. While that loop is down, another now reports both every few seconds.
 
-**Test.** `the_others_carry_on_while_a_loop_of_the_leader_keeps_panicking` in `simulation/tests/simulation.rs`.
+**Found in review,** by another model. Four loops still had other names than their duties: merging, building routers, mending the rules and expiring alerts.
+One broken node stopped that work for the whole cluster, which the simulation misses because indexing and alerts go on. They now bear their duties' names,
+and a planner that declines is replaced like one that has left. The status calls the first two `merger`.
+
+**Tests.** `the_others_carry_on_while_a_loop_of_the_leader_keeps_panicking` in `simulation/tests/simulation.rs`;
+`a_merge_is_taken_over_when_its_planner_keeps_panicking` in `upkeep/tests/merger.rs`;
+`another_node_mends_the_rules_and_expires_alerts_for_one_where_that_panics` in `alerts/tests/alerts/half_broken.rs`.

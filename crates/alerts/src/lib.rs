@@ -113,8 +113,8 @@ impl Alerts {
         let this = alerts.clone();
         let chores = async move {
             let catalog = &this.backend.catalog;
-            let rules = catalog.keep_running("keeping the rules sound", || this.rules.keep_sound());
-            let expiry = catalog.keep_running("expiring alerts", || expiry::run(&this.backend));
+            let rules = catalog.keep_running(book::REGISTER, || this.rules.keep_sound());
+            let expiry = catalog.keep_running(retention::REGISTER, || expiry::run(&this.backend));
             let both = async { tokio::join!(rules, expiry) };
             this.stopping.run_until_cancelled(both).await
         };

@@ -115,8 +115,8 @@ impl Upkeep {
         task::register::<task::MergeTask>(&context, services);
         task::register::<task::RouterTask>(&context, services);
         let mut duties = JoinSet::new();
-        duties.spawn(context.clone().keep_running("merging", merger::run));
-        duties.spawn(context.clone().keep_running("building routers", router_builder::run));
+        duties.spawn(context.clone().keep_running(planner::REGISTER, merger::run));
+        duties.spawn(context.clone().keep_running(planner::REGISTER, router_builder::run));
         duties.spawn(context.clone().keep_running("retention", retention::run));
         duties.spawn(context.keep_running("collector", collector::run));
         Self { _duties: duties }

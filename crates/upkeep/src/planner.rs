@@ -1,16 +1,18 @@
 //! Which node plans merges and routers.
 //!
 //! Other duties move whenever a node joins that hashing prefers. A merge that is under way would then be
-//! begun again by the newcomer, so this duty is recorded in the catalog and stays until its holder leaves.
+//! begun again by the newcomer, so this duty is recorded in the catalog and stays until its holder leaves or
+//! declines it.
 
-use spoor_catalog::{Catalog, Command, RegisterUpdate};
+use spoor_catalog::{Catalog, Command, Member, RegisterUpdate};
 
-const REGISTER: &str = "merger";
+/// Also the name of the duty, and of the loops that do it.
+pub(crate) const REGISTER: &str = "merger";
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Role {
     Planner,
-    /// The holder is gone, and this node is the one to take its place.
+    /// The holder is gone or declines, and this node is the one to take its place.
     Successor,
     Bystander,
 }
@@ -18,9 +20,12 @@ pub(crate) enum Role {
 pub(crate) fn role(catalog: &Catalog) -> Role {
     let snapshot = catalog.latest();
     let holds = |address: &str| snapshot.register(REGISTER).is_some_and(|holder| holder.value == address);
+    let declines =
+        |address: &str| catalog.declined().iter().any(|it| it.node == address && it.duty == REGISTER);
+    let plans = |member: &Member| holds(&member.address) && !declines(&member.address);
     if holds(&catalog.me().address) {
         Role::Planner
-    } else if catalog.owns(REGISTER) && !catalog.members().iter().any(|member| holds(&member.address)) {
+    } else if catalog.owns(REGISTER) && !catalog.members().iter().any(plans) {
         Role::Successor
     } else {
         Role::Bystander

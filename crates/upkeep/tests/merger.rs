@@ -1,5 +1,6 @@
 //! Merging on several nodes, with a real catalog. Times are simulated.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -23,6 +24,11 @@ use spoor_upkeep::{Config, Upkeep};
 use tokio::time::sleep;
 
 const SEGMENTS: u64 = 32;
+
+thread_local! {
+    /// The node on which merging panics.
+    static BROKEN: Cell<&'static str> = const { Cell::new("") };
+}
 
 struct Cluster {
     bucket: Store,
@@ -55,8 +61,10 @@ impl Cluster {
         let (services, me) = (Services::default(), Member { address: address.into(), cores: 2 });
         let transport = self.network.join(address, services.clone());
         let (bucket, environment) = (self.bucket.clone(), self.environment.clone());
-        let catalog =
-            Catalog::start(bucket, transport.clone(), &services, me, environment, Default::default());
+        let before_step =
+            |node: &str, name: &str| assert!(!(name.starts_with("merg") && BROKEN.get() == node));
+        let config = spoor_catalog::Config { before_step, ..Default::default() };
+        let catalog = Catalog::start(bucket, transport.clone(), &services, me, environment, config);
         Node { catalog: catalog.await.unwrap(), services, transport }
     }
 
@@ -138,6 +146,18 @@ async fn a_merge_is_taken_over_when_its_planner_dies() {
     drop(upkeep);
     first.catalog.abort();
     cluster.network.leave("first");
+    cluster.merged_once(&second.catalog).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_merge_is_taken_over_when_its_planner_keeps_panicking() {
+    let (cluster, first) = Cluster::with_merge_due().await;
+    let _upkeep = cluster.upkeep(&first, Config::default());
+    sleep(Duration::from_millis(100)).await;
+    assert_eq!(first.catalog.latest().register("merger").unwrap().value, "first");
+    BROKEN.set("first");
+    let second = cluster.join("second").await;
+    let _upkeep = cluster.upkeep(&second, Config::default());
     cluster.merged_once(&second.catalog).await;
 }
 

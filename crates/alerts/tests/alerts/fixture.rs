@@ -43,6 +43,7 @@ pub struct Cluster {
     pub receiver: Arc<Receiver>,
     pub config: Config,
     pub faults: Faults,
+    pub catalog_config: spoor_catalog::Config,
     bucket: Store,
     clock: Arc<TestClock>,
     seeds: AtomicU64,
@@ -64,6 +65,7 @@ impl Cluster {
             config: Config { sender: receiver.clone(), ..Config::default() },
             receiver,
             faults: Faults { error_rate: 0.01, ..Faults::s3() },
+            catalog_config: Default::default(),
             bucket: Arc::new(InMemory::new()),
             clock: Arc::new(TestClock { started: Instant::now(), skipped: Mutex::default() }),
             seeds: (seed * 1_000).into(),
@@ -90,7 +92,7 @@ impl Cluster {
             &services,
             me,
             environment.clone(),
-            Default::default(),
+            self.catalog_config.clone(),
         );
         let catalog = catalog.await.unwrap();
         for name in ["logs", "other"].into_iter().filter(|name| catalog.latest().source_named(name).is_none())

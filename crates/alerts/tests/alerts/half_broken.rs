@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use spoor_alerts::DestinationKind;
+use spoor_model::ObjectKind;
 use spoor_store::testing::{Broken, Faults, Verb};
 
 use crate::counting::{RULE, failure};
-use crate::fixture::{Cluster, seconds};
+use crate::fixture::{Cluster, seconds, word_rule};
 
 #[tokio::test(start_paused = true)]
 async fn others_count_and_deliver_for_a_node_that_cannot_reach_some_objects() {
@@ -59,5 +60,26 @@ async fn two_hitches_with_work_between_them_move_no_duty() {
             assert_eq!(cluster.receiver.ids("hook").len(), sent + 1, "{duty}");
             assert_eq!(*nodes[0].catalog.declined(), [], "{duty}");
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_node_mends_the_rules_and_expires_alerts_for_one_where_that_panics() {
+    for (sound, broken) in [("a", "b"), ("b", "a")] {
+        let mut cluster = Cluster::with_one_clock(3);
+        let node = cluster.start(sound).await;
+        cluster.catalog_config.before_step =
+            |_, name| assert!(!name.contains("rules") && !name.contains("alert"));
+        let _broken = cluster.start(broken).await;
+        node.add_rules([word_rule("evil")]).await;
+        node.alerts.set_retention_days(Some(1)).await.unwrap();
+        node.land("a.log", "evil").await;
+        let copies = || node.catalog.latest().register("rules").unwrap().blobs.clone();
+        let lost = copies()[0];
+        cluster.damage(&lost.key(ObjectKind::Blob), |_| None).await;
+        cluster.skip_ahead(2.0 * 86_400.0);
+        seconds(3_600.0).await;
+        let alerts = node.list(Default::default()).await.len();
+        assert_eq!((copies().contains(&lost), alerts), (false, 0), "with {broken} broken");
     }
 }
