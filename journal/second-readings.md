@@ -29,6 +29,19 @@ These later changes were read by another model, which had written none of them e
 | 4f7d4a8, the lab's judge | A file that was deleted unread may be failed, and leave a gap | Right, and that gap excuses no other file. A file uploaded twice may be called unread though its first upload was saved, since no client can tell | |
 | f953777, `pending.rs` | A wait ends after three stale reads, where it was one | As strict: it must last through two and end at the third | |
 
+A third model read these, none of which it had written. Seeds 13202173, 13203402 and 13203477 no longer meet the same events, so it judged by the code and the manual.
+
+| Commit and test | The change | Verdict | Now |
+|---|---|---|---|
+| 94ba2b4, 8599f4e, the simulation's judge | A node that cannot reach its leader for the lease may end a search with an error | Right: the manual lets the pins of an unheard node lapse. The excuse is for that node and that time, and never for a gap or a wrong line. The search costs a second try, and by default only if it has outlasted `--retired-grace` | |
+| d26ab24, `half_broken.rs` | The status need not name the panic of a node that has left | Right, but it also excused a node that was still starting | Only a process that has ended is excused |
+| fe886d1, `searching.rs` | The lines before an error are judged, and any error in a first page needs an excuse | Stricter. A later page needs none, as before: it is refused as an expired cursor | |
+| The script of [`double_slash_index_never_deletes`](bugs/double_slash_index_never_deletes.md) | It leaves out the audit log's segments | Right, since they are live, and it still fails on 698e884, with 6 objects left. Looser by one object, because it kept the allowance that was meant for them | A copy that allows none passed 4 runs of 4. The project's own tests allow none |
+| dc60a48, 2dcac25, indexer's `faults.rs` | A wait, since undone. Then the node is cut off before it is killed | As strict: a dead process cannot give a lease back, and the assertions are the same | |
+| 7d37017, indexer's tests of idle rounds | They take the last commit once the note of waiting files is cleared | As strict: a whole round must still commit nothing, and a note that stays now fails them | |
+| 2209e42, alerts' `spill.rs` | Each seed's nodes are ended | As strict: that comes after the seed's assertions | |
+| ac5874e | A sentence of the manual, and no test | It agrees with the code | |
+
 ## The independent judge
 
 A file that is deleted while it waits, or while it is denied, stays failed. The [judge](../experiments/promise-check/README.md) took that for a sound file that was blamed. It now allows it on these terms:

@@ -10,7 +10,7 @@ the reply.
 **Test.** `keys_with_empty_segments_are_read_and_deleted_as_they_are_spelt` in `store/tests/replies.rs`.
 `what_is_listed_under_empty_segments_is_deleted_as_it_is_spelt`, beside it, lists and then deletes as upkeep does.
 
-**The script.** It allows one segment to remain, for the audit log. `source add` now writes two audit files, so its control often
-fails and it gives no verdict. The tests are stricter on what it showed: they use its prefix `c//d` and upkeep's own call, check
+**The script.** It allowed one segment to remain, for the audit log, which now may have two. It leaves those out instead, which had
+[a second reading](../second-readings.md). The tests are stricter on what it showed: they use its prefix `c//d` and upkeep's own call, check
 each key as the server gets it, and allow none to remain. Both fail with batch deletes switched back on. They run no merge, which
 the bug did not touch.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::TryStreamExt;
 use spoor_model::SourceId;
+use spoor_simulation::Status;
 use spoor_store::testing::{Broken, Faults, Verb};
 use tokio::time::{sleep, timeout};
 
@@ -75,7 +76,7 @@ pub async fn check_others_carry_on(
         sleep(NEWS_LIMIT).await;
         let is_shown = sound_node().is_none_or(|node| shows_panic(&node, &victim.address, &name));
         // It too may have been shutting down, and the status rightly forgets a node that has left.
-        let has_left = victim.node.borrow().is_none();
+        let has_left = victim.process.status() == Status::Crashed;
         ensure!(is_shown || has_left, "the status does not show that on {} {broken}", victim.address);
     }
     Ok(())
