@@ -11,11 +11,13 @@ use spoor_records::{FieldPath, Record};
 use crate::engine::Scratch;
 use crate::routing::{Memo, Names, Routing};
 use crate::set::Tables;
+use crate::shared_engines::Engines;
 use crate::{RuleSet, Tally};
 
 /// One thread's matcher for one source.
 pub struct Detector {
     rules: RuleSet,
+    source: String,
     tables: Arc<Tables>,
     scratch: Scratch,
     /// By family, then route.
@@ -38,6 +40,7 @@ impl Detector {
         let tables = rules.tables(source);
         Self {
             rules: rules.clone(),
+            source: source.name.clone(),
             seen: tables.families.iter().map(|family| vec![false; family.routes.len()]).collect(),
             memo: Memo::default(),
             tables,
@@ -48,7 +51,7 @@ impl Detector {
 
     /// Allocates nothing unless a match feeds a counting rule.
     pub fn detect(&mut self, record: &Record<'_>, mut found: impl FnMut(Match<'_>)) {
-        let Self { rules, tables, scratch, seen, memo, matched } = self;
+        let Self { rules, source, tables, scratch, seen, memo, matched } = self;
         matched.clear();
         let mut report = |index: usize, names: &Names| {
             if !matched.contains(&index) {
@@ -66,11 +69,18 @@ impl Detector {
                 }
             }
         };
-        rules.plain_engine(tables).matches(record, scratch, |index| report(index, &tables.plain_names));
+        let reads_source = |index: usize| rules.rules()[index].reads(source);
+        let mut run = |engines: &Engines, names: &Names| {
+            let expr = |index: usize| rules.own_expr(index, names);
+            for engine in engines.iter() {
+                engine.matches(record, scratch, expr, reads_source, |index| report(index, names));
+            }
+        };
+        run(rules.plain_engines(tables), &tables.plain_names);
         tables.router.route(&tables.families, record, memo, |family, route| {
             seen[family][route] = true;
             let names = &tables.families[family].routes[route].names;
-            rules.route_engine(tables, family, route).matches(record, scratch, |index| report(index, names));
+            run(rules.route_engines(tables, family, route), names);
         });
     }
 

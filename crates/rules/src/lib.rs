@@ -13,6 +13,7 @@ mod overlay;
 mod routing;
 mod rule;
 mod set;
+mod shared_engines;
 mod sigma;
 mod size;
 mod trial;

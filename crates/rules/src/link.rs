@@ -40,8 +40,6 @@ pub struct Linked {
     by_reference: HashMap<String, BTreeSet<usize>>,
     /// Counting rules, each after those it reads.
     pub counting_order: Vec<usize>,
-    /// The sources that any rule is limited to.
-    pub named_sources: HashSet<String>,
     pub refusals: Vec<Refusal>,
 }
 
@@ -78,14 +76,13 @@ impl Linked {
         let alone = Output { alerts: true, feeds: Vec::new() };
         let links = Links { matches: alone.clone(), findings: alone, ..Links::default() };
         let by_id = rules.iter().enumerate().map(|(index, rule)| (rule.info().id.clone(), index)).collect();
-        let named_sources = rules.iter().flat_map(Rule::sources).cloned().collect();
         let mut by_reference = HashMap::<_, BTreeSet<_>>::new();
         for (index, rule) in rules.iter().enumerate() {
             for reference in rule.body.name.iter().chain([&rule.info().id]) {
                 by_reference.entry(reference.clone()).or_default().insert(index);
             }
         }
-        Self { links: vec![links; rules.len()], by_id, by_reference, named_sources, rules, ..Self::default() }
+        Self { links: vec![links; rules.len()], by_id, by_reference, rules, ..Self::default() }
     }
 
     fn resolve(&mut self) -> Vec<Refusal> {

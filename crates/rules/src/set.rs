@@ -8,31 +8,28 @@ use spoor_model::{LogSource, Source};
 use spoor_query::Expr;
 
 use crate::counting::Counting;
-use crate::engine::Engine;
 use crate::link::{Linked, Output, link};
 use crate::routing::{Family, Names, Route, Router, Routing, is_recognisable};
+use crate::shared_engines::{Engines, SharedEngines};
 use crate::{Refusal, Rule, RuleKind};
 
 /// Cheap to clone and to share between threads. Matching tables are built on first use.
 #[derive(Clone, Default)]
 pub struct RuleSet {
     pub(crate) linked: Arc<Linked>,
-    /// By routing, and by the source's name if that decides which rules read it.
-    tables: Arc<Mutex<HashMap<TablesKey, Arc<Tables>>>>,
+    tables: Arc<Mutex<HashMap<Routing, Arc<Tables>>>>,
+    pub(crate) shared: Arc<SharedEngines>,
 }
 
-type TablesKey = (Routing, Option<String>);
-
-/// The rules as they apply to one source.
+/// The rules as they apply to the sources of one routing.
 pub(crate) struct Tables {
-    source: String,
     pub families: Vec<Family>,
     pub router: Router,
     /// By family, then route.
-    routed_rules: Vec<Vec<OnceLock<Engine>>>,
+    routed_rules: Vec<Vec<OnceLock<Engines>>>,
     /// For the rules with no log source.
     pub plain_names: Names,
-    plain_rules: OnceLock<Engine>,
+    plain_rules: OnceLock<Engines>,
 }
 
 impl RuleSet {
@@ -41,7 +38,7 @@ impl RuleSet {
     }
 
     pub(crate) fn of(linked: Linked) -> Self {
-        Self { linked: Arc::new(linked), tables: Arc::default() }
+        Self { linked: Arc::new(linked), tables: Arc::default(), shared: Arc::default() }
     }
 
     /// The rules that run.
@@ -143,15 +140,10 @@ impl RuleSet {
     }
 
     pub(crate) fn tables(&self, source: &Source) -> Arc<Tables> {
-        let is_named = self.linked.named_sources.contains(&source.name) || source.is_internal();
-        let routing = Routing::new(&source.settings);
-        let mut tables = self.tables.lock();
-        let entry = tables.entry((routing, is_named.then(|| source.name.clone())));
-        let build = |(routing, _): &TablesKey| {
+        let build = |routing: &Routing| {
             let families = routing.families();
             let unbuilt = |family: &Family| family.routes.iter().map(|_| OnceLock::new()).collect();
             Arc::new(Tables {
-                source: source.name.clone(),
                 router: Router::new(&families),
                 routed_rules: families.iter().map(unbuilt).collect(),
                 families,
@@ -159,34 +151,23 @@ impl RuleSet {
                 plain_rules: OnceLock::new(),
             })
         };
-        entry.or_insert_with_key(build).clone()
+        self.tables.lock().entry(Routing::new(&source.settings)).or_insert_with_key(build).clone()
     }
 
-    /// Reports positions in `rules()`.
-    pub(crate) fn plain_engine<'a>(&self, tables: &'a Tables) -> &'a Engine {
+    pub(crate) fn plain_engines<'a>(&self, tables: &'a Tables) -> &'a Engines {
         let is_plain = |logsource: &LogSource| *logsource == LogSource::default();
-        tables.plain_rules.get_or_init(|| self.engine(tables, &tables.plain_names, is_plain))
+        tables.plain_rules.get_or_init(|| self.engines(&tables.plain_names, is_plain))
     }
 
-    /// Reports positions in `rules()`.
-    pub(crate) fn route_engine<'a>(&self, tables: &'a Tables, family: usize, route: usize) -> &'a Engine {
+    pub(crate) fn route_engines<'a>(&self, tables: &'a Tables, family: usize, route: usize) -> &'a Engines {
         tables.routed_rules[family][route].get_or_init(|| {
             let route: &Route = &tables.families[family].routes[route];
-            self.engine(tables, &route.names, |logsource| route.serves(logsource))
+            self.engines(&route.names, |logsource| route.serves(logsource))
         })
     }
 
-    fn engine(&self, tables: &Tables, names: &Names, serves: impl Fn(&LogSource) -> bool) -> Engine {
-        let runs = |&(index, rule): &(usize, &Rule)| {
-            self.linked.matches_records(index)
-                && rule.is_enabled()
-                && rule.reads(&tables.source)
-                && serves(rule.logsource())
-        };
-        let named = |at: usize| {
-            self.rules()[at].body.expr.as_ref().map_or(Expr::TRUE, |it| self.names_for(at, names).apply(it))
-        };
-        let members = self.rules().iter().enumerate().filter(runs);
-        Engine::new(members.map(|(index, _)| (index, &self.linked.links[index].filters[..])), named)
+    /// A rule's expression without its filters, under the names of the records.
+    pub(crate) fn own_expr(&self, index: usize, names: &Names) -> Expr {
+        self.rules()[index].body.expr.as_ref().map_or(Expr::TRUE, |it| self.names_for(index, names).apply(it))
     }
 }

@@ -11,6 +11,9 @@ use crate::terms::numbers::comparison_need;
 use crate::terms::require::{self, Context};
 use crate::terms::values::value_need;
 
+/// What the filters of one search may ask together, at some hundreds of bytes each. Their terms past it rule out nothing.
+const LOOKUPS_MAX: usize = 1_500_000;
+
 /// What to ask of the index for one filter.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Plan {
@@ -20,7 +23,17 @@ pub struct Plan {
 
 impl Plan {
     pub fn new(filter: &Expr) -> Self {
-        Self { needs: Generation::ALL.map(|generation| need_of(filter, false, generation)) }
+        Self::within(filter, &mut [LOOKUPS_MAX; _])
+    }
+
+    /// For the filters of one search.
+    pub fn of_each(filters: &[Expr]) -> Vec<Self> {
+        let mut left = [LOOKUPS_MAX; _];
+        filters.iter().map(|filter| Self::within(filter, &mut left)).collect()
+    }
+
+    fn within(filter: &Expr, left: &mut [usize; Generation::ALL.len()]) -> Self {
+        Self { needs: Generation::ALL.map(|it| need_of(filter, false, it, &mut left[it as usize])) }
     }
 
     pub(crate) fn need(&self, generation: Generation) -> &Need {
@@ -50,17 +63,22 @@ impl Plan {
     }
 }
 
-fn need_of(filter: &Expr, negated: bool, generation: Generation) -> Need {
-    let each =
-        |terms: &[Expr]| terms.iter().map(|term| need_of(term, negated, generation)).collect::<Vec<_>>();
-    match (filter, negated) {
+/// `left` is how many more lookups may be made.
+fn need_of(filter: &Expr, negated: bool, generation: Generation, left: &mut usize) -> Need {
+    let before = *left;
+    let mut each =
+        |terms: &[Expr]| Vec::from_iter(terms.iter().map(|term| need_of(term, negated, generation, left)));
+    let need = match (filter, negated) {
+        _ if before == 0 => Need::Anything,
         (Expr::And(terms), false) | (Expr::Or(terms), true) => Need::all(each(terms)),
         (Expr::Or(terms), false) | (Expr::And(terms), true) => Need::any(each(terms)),
-        (Expr::Not(inner), _) => need_of(inner, !negated, generation),
+        (Expr::Not(inner), _) => need_of(inner, !negated, generation, left),
         (Expr::Leaf(leaf), false) => leaf_need(leaf, generation),
         // That one line of a block holds a term says nothing of its other lines.
         (Expr::Leaf(_), true) => Need::Anything,
-    }
+    };
+    *left = before.saturating_sub(need.lookups());
+    need
 }
 
 fn leaf_need(Leaf { field, test }: &Leaf, generation: Generation) -> Need {

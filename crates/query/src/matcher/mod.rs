@@ -12,7 +12,7 @@ use spoor_records::{FieldPath, Kind, Parser, Record, Value};
 
 use self::check::{Check, Subject};
 pub(crate) use self::check::{compile_regex, is_domain_at};
-pub(crate) use self::sets::NetworkSet;
+pub(crate) use self::sets::{NetworkSet, sought_bytes};
 use crate::text::fold_into;
 use crate::{Edge, Expr, Leaf, Relation, Test};
 

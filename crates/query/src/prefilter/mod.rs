@@ -15,6 +15,7 @@ use self::addresses::Addresses;
 use self::probe::{Pass, Probe};
 use self::regex_shape::RegexShape;
 use self::shape::{Shape, range_of, ranges_of_text};
+use crate::matcher::sought_bytes;
 use crate::{Expr, Leaf, Literal, Required, Test};
 
 /// Each further pass over a block costs about as much as matching this share of its records.
@@ -191,10 +192,11 @@ fn probes_for(required: Required) -> Vec<Probe> {
         };
         literals.into_iter().map(probe).collect()
     } else {
+        let sought = sought_bytes(literals.iter().map(|it| it.text.len()));
         // Only leftmost matching can use the vectorised searcher.
         let searcher = AhoCorasick::builder()
             .match_kind(MatchKind::LeftmostFirst)
-            .build(literals.iter().map(|it| &it.text));
+            .build(literals.iter().map(|it| &it.text[..it.text.ceil_char_boundary(sought)]));
         let bytes: BTreeSet<u8> = literals.iter().flat_map(|it| it.text.bytes()).collect();
         vec![Probe::Literals(
             searcher.expect("an expression has under 2^31 bytes"),

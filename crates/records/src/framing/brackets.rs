@@ -22,11 +22,24 @@ pub(crate) enum Extent {
 #[inline]
 pub(crate) fn extent(bytes: &[u8], edition: Edition) -> Extent {
     let depth_max = if edition.is_first() { limits::NESTING } else { usize::MAX };
-    dispatch!(Level::new(), simd => extent_with(simd, bytes, depth_max))
+    dispatch!(Level::new(), simd => extent_with(simd, bytes, depth_max, |_, _| ()))
+}
+
+/// Where the brackets stand that are still open when [`extent`] gives up, in an edition with no bound on depth.
+pub(super) fn left_open(bytes: &[u8]) -> Vec<u32> {
+    let mut open = Vec::new();
+    let note = |position: usize, opens: bool| if opens { open.push(position as u32) } else { _ = open.pop() };
+    dispatch!(Level::new(), simd => extent_with(simd, bytes, usize::MAX, note));
+    open
 }
 
 #[inline(always)]
-fn extent_with<S: Simd>(simd: S, bytes: &[u8], depth_max: usize) -> Extent {
+fn extent_with<S: Simd>(
+    simd: S,
+    bytes: &[u8],
+    depth_max: usize,
+    mut on_bracket: impl FnMut(usize, bool),
+) -> Extent {
     let (mut depth, mut has_line_end) = (0, false);
     let (mut in_string, mut first_is_escaped) = (0u64, false);
     for start in (0..bytes.len()).step_by(CHUNK) {
@@ -44,9 +57,15 @@ fn extent_with<S: Simd>(simd: S, bytes: &[u8], depth_max: usize) -> Extent {
             let position = start + bit;
             match bytes[position] {
                 b'{' | b'[' if depth == depth_max => return Extent::Broken,
-                b'{' | b'[' => depth += 1,
+                b'{' | b'[' => {
+                    depth += 1;
+                    on_bracket(position, true);
+                }
                 b'}' | b']' if depth == 1 => return Extent::Closed { length: position + 1, has_line_end },
-                b'}' | b']' => depth -= 1,
+                b'}' | b']' => {
+                    depth -= 1;
+                    on_bracket(position, false);
+                }
                 _ if strings >> bit & 1 == 1 || !can_continue(bytes, position) => return Extent::Broken,
                 _ => has_line_end = true,
             }

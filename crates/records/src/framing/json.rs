@@ -260,7 +260,7 @@ impl State {
 }
 
 fn whole(bytes: &[u8]) -> Window<'_> {
-    Window { bytes, is_whole: true, line_end: b'\n', edition: Edition::default() }
+    Window { bytes, is_whole: true, line_end: b'\n', edition: Edition::default(), unclosed: None }
 }
 
 /// Passes over `spaces`, and over what else joins documents: a zero, RFC 7464's separator, a backslash and an `n`.

@@ -37,7 +37,11 @@ pub(super) fn member(window: Window<'_>, position: usize) -> Result<Option<Membe
 /// The end of an object or array, and whether it spans lines.
 #[inline]
 pub(super) fn container(window: Window<'_>, start: usize) -> Result<Option<(usize, bool)>, NeedMore> {
-    match extent(&window.bytes[start..], window.edition) {
+    let extent = match window.unclosed {
+        Some(unclosed) => unclosed.extent(window, start),
+        None => extent(&window.bytes[start..], window.edition),
+    };
+    match extent {
         Extent::Closed { length, has_line_end } => Ok(Some((start + length, has_line_end))),
         Extent::Broken => Ok(None),
         Extent::Open => window.require_whole().map(|()| None),

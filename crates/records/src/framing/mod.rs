@@ -11,6 +11,7 @@ mod json_tokens;
 mod oversized;
 mod page;
 mod quoted;
+mod unclosed;
 mod xml;
 mod zeros;
 
@@ -25,6 +26,7 @@ use crate::nodes::Span;
 use crate::vector::each_sparse;
 
 pub(crate) use oversized::Oversized;
+use unclosed::Unclosed;
 
 const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 
@@ -56,6 +58,7 @@ pub(crate) struct Progress {
     pub may_grow: bool,
     /// Where a record starts that such bytes end in, after a line end. Its lines were not given out as records.
     pub held_from: Option<usize>,
+    pub unclosed: Unclosed,
 }
 
 /// Text that is no record.
@@ -94,6 +97,7 @@ impl Default for Progress {
             seen_to: 0,
             may_grow: false,
             held_from: None,
+            unclosed: Unclosed::default(),
         }
     }
 }
@@ -105,6 +109,7 @@ struct Window<'a> {
     is_whole: bool,
     line_end: u8,
     edition: Edition,
+    unclosed: Option<&'a Unclosed>,
 }
 
 /// The bytes at hand end before the answer is known.
@@ -275,7 +280,10 @@ impl Framer {
         progress: &mut Progress,
         spans: &mut Vec<Span>,
     ) -> bool {
-        let window = Window { bytes, is_whole, line_end: self.line_end, edition: self.edition };
+        progress.unclosed.at_hand = bytes.len();
+        // The first edition gives up at a depth, which differs from bracket to bracket.
+        let unclosed = (!self.edition.is_first()).then_some(&progress.unclosed);
+        let window = Window { bytes, is_whole, line_end: self.line_end, edition: self.edition, unclosed };
         while progress.position < cut.max(progress.seen_to) {
             if progress.position == bytes.len() {
                 return is_whole;

@@ -123,3 +123,20 @@ fn a_block_whose_bytes_changed_does_not_open() {
     let (info, sidecar) = &Reading::default().run(b"a\nb\n").unwrap().blocks[0];
     assert!(matches!(BlockReader::default().open(info, b"a\nc\n", sidecar), Err(ReadError::Damaged(_))));
 }
+
+/// Looking ahead from each of these lines would take hours.
+#[test]
+fn lines_that_each_go_on_into_the_next_are_records_however_many() {
+    let long = format!("{{\"a\":\"{}\",\"b\":\n", "x".repeat(1000));
+    let past_the_limit = (limits::RECORD_BYTES + (12 << 20)) / long.len();
+    let cases = [
+        (&long[..], past_the_limit, "", 0),
+        ("{\"a\":\n", 1_000_000, "", 0),
+        ("{\"a\":[{},\n", 500_000, "stop\n", 1),
+        ("{\"Records\":\n", 500_000, "{\"a\":\n1}\n", 1),
+    ];
+    for (line, count, end, more) in cases {
+        let summary = stream(format!("{{}}\n{}{end}", line.repeat(count)).as_bytes()).unwrap();
+        assert_eq!(summary.records, 1 + count as u64 + more, "{line}");
+    }
+}

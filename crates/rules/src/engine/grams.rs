@@ -15,6 +15,10 @@ use super::nibbles::Nibbles;
 const MAX_BRIEF: usize = 128;
 /// So few are found by vector at less cost than probing every eighth position.
 const MAX_BESIDE_LONGEST: usize = 12;
+/// Each takes eight entries in the table of the longest, and four in that of the long.
+const MAX_LONGEST: usize = 10_000;
+/// Grams that many literals share are among the first so many, and a list of hashes has millions.
+const MAX_COUNTED_GRAMS: usize = 200_000;
 
 /// Where in a value a literal must stand.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -103,7 +107,7 @@ impl Scanner {
         let has_pairs = count(2..=2) > 0;
         // The longest literal that each table takes. A table leaves those too short for it to the others.
         let (long, split, brief) = match count(3..=10) {
-            ..=MAX_BESIDE_LONGEST if !has_pairs => (0, 0, 10),
+            ..=MAX_BESIDE_LONGEST if !has_pairs && count(11..=usize::MAX) <= MAX_LONGEST => (0, 0, 10),
             _ if !has_pairs && count(3..=3) > 0 && count(3..=6) <= MAX_BRIEF => (usize::MAX, 0, 6),
             _ => (usize::MAX, 6, 0),
         };
@@ -191,12 +195,17 @@ impl<const WIDTH: usize, const STRIDE: usize> Table<WIDTH, STRIDE> {
         // A gram that many literals share, such as `.exe`, is likely to be common in the logs as well.
         let mut shared: HashMap<u64, u32> = HashMap::new();
         for window in literals.iter().flat_map(|(_, bytes)| bytes.windows(WIDTH)) {
-            *shared.entry(gram::<WIDTH>(window)).or_default() += 1;
+            let gram = gram::<WIDTH>(window);
+            if shared.len() < MAX_COUNTED_GRAMS || shared.contains_key(&gram) {
+                *shared.entry(gram).or_default() += 1;
+            }
         }
+        let sharers = |gram: &u64| shared.get(gram).copied().unwrap_or(1);
         let mut entries = Vec::with_capacity(literals.len() * STRIDE);
         for &(literal, bytes) in &literals {
             let grams: Vec<_> = bytes.windows(WIDTH).map(gram::<WIDTH>).collect();
-            let cost = |&first: &usize| grams[first..][..STRIDE].iter().map(|gram| shared[gram]).sum::<u32>();
+            let shared = Vec::from_iter(grams.iter().map(sharers));
+            let cost = |&first: &usize| shared[first..][..STRIDE].iter().sum::<u32>();
             let first = match place {
                 Place::Start => 0,
                 Place::End => grams.len() - 1,
@@ -204,9 +213,8 @@ impl<const WIDTH: usize, const STRIDE: usize> Table<WIDTH, STRIDE> {
             };
             entries.extend((first..first + STRIDE).map(|at| {
                 let overlap = |other: usize| WIDTH.saturating_sub(other.abs_diff(at));
-                let witness = (0..grams.len())
-                    .min_by_key(|&other| (overlap(other), shared[&grams[other]]))
-                    .unwrap_or(at);
+                let witness =
+                    (0..grams.len()).min_by_key(|&other| (overlap(other), shared[other])).unwrap_or(at);
                 Entry {
                     gram: grams[at],
                     literal,

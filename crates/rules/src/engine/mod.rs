@@ -5,7 +5,6 @@ mod needs;
 mod nibbles;
 mod prefilter;
 
-use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
 
 use prefilter::Prefilter;
@@ -19,34 +18,34 @@ pub struct Engine {
 }
 
 struct Member {
-    key: usize,
     own: Condition,
     /// Shared, since one long filter may apply to thousands of rules.
     filters: Vec<Arc<Condition>>,
 }
 
-struct Condition {
-    expr: Expr,
+/// It keeps no copy of its expression, which may be a list of many megabytes.
+pub struct Condition {
+    key: usize,
     has_negation: bool,
     /// Most rules never get past the prefilter, so never need one.
     matcher: OnceLock<Matcher>,
 }
 
 impl Condition {
-    fn new(expr: Expr) -> Self {
-        Self { has_negation: expr.has_negation(), expr, matcher: OnceLock::new() }
+    pub fn new(key: usize, expr: &Expr) -> Self {
+        Self { key, has_negation: expr.has_negation(), matcher: OnceLock::new() }
     }
 
-    fn holds(&self, record: &Record<'_>) -> bool {
-        self.matcher.get_or_init(|| matcher(&self.expr)).matches(record)
+    fn holds(&self, record: &Record<'_>, expr: impl Fn(usize) -> Expr) -> bool {
+        self.matcher.get_or_init(|| matcher(&expr(self.key))).matches(record)
     }
 }
 
 impl Member {
     /// What [`Expr::or_as_written`] makes of the conjunction of its conditions.
-    fn matches(&self, record: &Record<'_>) -> bool {
+    fn matches(&self, record: &Record<'_>, expr: impl Fn(usize) -> Expr) -> bool {
         let conditions = || [&self.own].into_iter().chain(self.filters.iter().map(Arc::as_ref));
-        let holds = |record: &Record<'_>| conditions().all(|condition| condition.holds(record));
+        let holds = |record: &Record<'_>| conditions().all(|condition| condition.holds(record, &expr));
         holds(record)
             || (conditions().any(|it| it.has_negation)
                 && record.is_decoded()
@@ -60,27 +59,34 @@ pub fn matcher(expr: &Expr) -> Matcher {
 }
 
 impl Engine {
-    /// Each rule is the key that `matches` reports, with those of its filters. `expr` is asked once for each key.
-    pub fn new<'a>(rules: impl Iterator<Item = (usize, &'a [usize])>, expr: impl Fn(usize) -> Expr) -> Self {
-        let mut shared = HashMap::new();
-        let mut filter =
-            |&key: &usize| shared.entry(key).or_insert_with(|| Arc::new(Condition::new(expr(key)))).clone();
-        let members = Vec::from_iter(rules.map(|(key, filters)| Member {
-            key,
-            own: Condition::new(expr(key)),
-            filters: filters.iter().map(&mut filter).collect(),
-        }));
-        Self { prefilter: Prefilter::new(members.iter().map(|member| &member.own.expr)), members }
+    /// Each rule is the key that `matches` reports, with those of its filters. `expr` gives the expression of a key.
+    pub fn new<'a>(
+        rules: impl Iterator<Item = (usize, &'a [usize])>,
+        expr: impl Fn(usize) -> Expr,
+        mut filter: impl FnMut(usize) -> Arc<Condition>,
+    ) -> Self {
+        let (members, exprs): (Vec<_>, Vec<_>) = rules
+            .map(|(key, filters)| {
+                let (expr, filters) = (expr(key), filters.iter().map(|&key| filter(key)).collect());
+                (Member { own: Condition::new(key, &expr), filters }, expr)
+            })
+            .unzip();
+        Self { prefilter: Prefilter::new(exprs.iter()), members }
     }
 
-    pub fn matches(&self, record: &Record<'_>, scratch: &mut Scratch, mut found: impl FnMut(usize)) {
-        if self.members.is_empty() {
-            return;
-        }
+    /// Among the keys that are `wanted`. `expr` gives what it gave to `new`.
+    pub fn matches(
+        &self,
+        record: &Record<'_>,
+        scratch: &mut Scratch,
+        expr: impl Fn(usize) -> Expr,
+        wanted: impl Fn(usize) -> bool,
+        mut found: impl FnMut(usize),
+    ) {
         for &candidate in self.prefilter.candidates(record, scratch) {
             let member = &self.members[candidate as usize];
-            if member.matches(record) {
-                found(member.key);
+            if wanted(member.own.key) && member.matches(record, &expr) {
+                found(member.own.key);
             }
         }
     }
@@ -125,7 +131,11 @@ mod tests {
             };
             let rules: Vec<_> = (0..random.random_range(1..30)).map(|_| rule(&mut random)).collect();
             let (engine, matchers) = (
-                Engine::new((0..rules.len()).map(|key| (key, &[][..])), |key| rules[key].clone()),
+                Engine::new(
+                    (0..rules.len()).map(|key| (key, &[][..])),
+                    |key| rules[key].clone(),
+                    |_| unreachable!("no rule has a filter"),
+                ),
                 Vec::from_iter(rules.iter().map(matcher)),
             );
             for _ in 0..30 {
@@ -133,7 +143,13 @@ mod tests {
                     serde_json::json!({ "f": text(&mut random, 30), "g": { "h": text(&mut random, 5) } })
                         .to_string();
                 let (record, mut found) = (parser.parse_line(line.as_bytes()), Vec::new());
-                engine.matches(&record, &mut scratch, |key| found.push(key));
+                engine.matches(
+                    &record,
+                    &mut scratch,
+                    |key| rules[key].clone(),
+                    |_| true,
+                    |key| found.push(key),
+                );
                 assert_eq!(
                     found,
                     Vec::from_iter((0..rules.len()).filter(|&key| matchers[key].matches(&record))),

@@ -1,6 +1,6 @@
 //! From the field names that rules use to those in the records.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use spoor_query::text::Number;
 use spoor_query::{Comparison, Edge, Expr, Leaf, Part, Pattern, Test};
@@ -112,6 +112,19 @@ impl Names {
 
     pub fn with_map(&self, field_map: &BTreeMap<String, String>) -> Self {
         Self { namings: self.namings.clone(), field_map: field_map.clone() }
+    }
+
+    /// Without the part of the user's map that [`Self::apply`] does not read for these.
+    pub fn bearing_on<'a>(&self, exprs: impl Iterator<Item = &'a Expr>) -> Self {
+        let mut used = BTreeSet::new();
+        for expr in exprs.filter(|_| !self.field_map.is_empty()) {
+            expr.for_each_leaf(&mut |Leaf { field, test }| {
+                let other = if let Test::FieldRef { other, .. } = test { Some(other) } else { None };
+                used.extend(field.iter().chain(other).map(FieldPath::as_str));
+            });
+        }
+        let mapped = |name: &str| Some((name.to_owned(), self.mapped(name)?.clone()));
+        self.with_map(&used.into_iter().filter_map(mapped).collect())
     }
 
     fn mapped(&self, name: &str) -> Option<&String> {

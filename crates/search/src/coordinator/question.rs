@@ -136,7 +136,7 @@ impl Question {
         let is_glance = filters == [Expr::TRUE]
             && matches!(goal, Goal::Lines(LineGoal { limit: Some(..=MOST_LINES_OF_A_HUNT), .. }));
         let regex_bytes = regex_bytes(&filters)?;
-        let plans: Arc<[Plan]> = filters.iter().map(Plan::new).collect();
+        let plans: Arc<[Plan]> = Plan::of_each(&filters).into();
         let must_scan = !is_glance && plans.iter().any(Plan::must_scan);
         let lookups: usize = plans.iter().map(Plan::lookups).sum();
         let has_many_lookups = lookups > MOST_LOOKUPS_OF_A_HUNT;

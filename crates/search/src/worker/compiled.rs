@@ -44,7 +44,7 @@ impl Compiled {
     pub fn plans(&self) -> &[Plan] {
         self.plans.get_or_init(|| match &self.job.goal {
             Goal::Sweep(indicators) => indicators.iter().map(|it| Plan::new(&it.to_index_expr())).collect(),
-            _ => self.job.filters.iter().map(Plan::new).collect(),
+            _ => Plan::of_each(&self.job.filters),
         })
     }
 

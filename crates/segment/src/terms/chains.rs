@@ -245,8 +245,12 @@ impl Chain {
         (links.len() - first >= LIST_NUMBERS_MIN
             && byte_before(text, links[first]) != b'-'
             && text[end] != b'-')
-            .then(|| (term(Kind::List, xxh3_64(&text[start..end])), first))
+            .then(|| (term_of_list(&text[start..end]), first))
     }
+}
+
+pub fn term_of_list(list: &[u8]) -> u64 {
+    term(Kind::List, xxh3_64(list))
 }
 
 /// Those that end with the last of the links, shortest first.

@@ -9,12 +9,16 @@ use super::emit::Emitter;
 use super::list::List;
 use super::rules::{DIGITS_MIN, JOINERS};
 use super::seen::{Batch, SHORT_BYTES_MAX, SeenLong, SeenShort, Span};
-use super::text::{PADDING, STRIDE, Stride, normalise, runs_of};
+use super::text::{PADDING, STRIDE, Stride, is_word, normalise, runs_of};
 
 /// Text is handled in batches that stay in the nearest caches.
 const BATCH_BYTES: usize = 16 << 10;
 /// A text that is longer is cut between chunks, so that positions in a batch fit 16 bits.
 const PIECE_BYTES_MAX: usize = 32 << 10;
+/// The emitter takes up to 80 bytes for each of a text's, so it gets a longer chunk in windows of about this size.
+const WINDOW_BYTES: usize = 128 << 10;
+/// Far more than a term and what it depends on can span, except for one token or a list of numbers.
+const OVERLAP_BYTES: usize = 1 << 10;
 /// From the first colon of a MAC to the last.
 const MAC_COLONS_BYTES: usize = 13;
 const STRIDES_MAX: usize = size_of::<Batch>() / STRIDE;
@@ -81,7 +85,8 @@ impl Chunker {
                 let mut chunk = Vec::new();
                 emitter.add_unspaced(piece);
                 normalise(piece, &mut chunk);
-                dispatch!(self.level, simd => emitter.add(simd, &mut chunk));
+                emitter.add_long_lists(&chunk, OVERLAP_BYTES / 2);
+                each_window(&chunk, |window| dispatch!(self.level, simd => emitter.add(simd, window)));
             }
         }
         self.add(text, emitter);
@@ -202,6 +207,20 @@ impl Chunker {
         for &[start, end] in &self.unseen[..long] {
             self.long.admit(simd, text, start.into()..end.into(), &mut new_text);
         }
+    }
+}
+
+/// Of normalised and padded text, as each window is too. No token is cut. The ends of a window may give spare terms.
+fn each_window(text: &[u8], mut visit: impl FnMut(&mut [u8])) {
+    let (text, mut window, mut done) = (&text[..text.len() - PADDING], Vec::new(), 0);
+    while done < text.len() {
+        let before = &text[..done.saturating_sub(OVERLAP_BYTES)];
+        let start = before.iter().rposition(|&byte| !is_word(byte)).unwrap_or(0);
+        done = (done + WINDOW_BYTES..text.len()).find(|&at| !is_word(text[at])).unwrap_or(text.len());
+        window.clear();
+        window.extend_from_slice(&text[start..done]);
+        window.extend([0; PADDING]);
+        visit(&mut window);
     }
 }
 

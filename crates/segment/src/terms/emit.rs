@@ -8,7 +8,7 @@ use std::ops::Range;
 use fearless_simd::prelude::*;
 use spoor_query::text::{find_macs, find_macs_from};
 
-use super::chains::{Chain, Link, TOKENS_MAX};
+use super::chains::{Chain, Link, TOKENS_MAX, term_of_list};
 use super::fragments::{BESIDE_DIGIT, add_bridges, add_grams, add_hex_windows, add_samples};
 use super::hex::{PREFIX_BYTES, WINDOW_BYTES, hex_samples, term_of_digits, unsampled_term};
 use super::list::List;
@@ -120,6 +120,14 @@ impl Emitter {
         self.long.clear();
         unspaced_terms(text, |term, _| self.long.push(term));
         self.terms.add_long(&self.long);
+    }
+
+    /// For normalised text that [`Self::add`] gets in parts, none of which may hold all of a list of numbers.
+    pub fn add_long_lists(&mut self, text: &[u8], bytes_min: usize) {
+        let lists = text.split(|&byte| !byte.is_ascii_digit() && byte != b'-');
+        for list in lists.filter(|list| list.len() >= bytes_min && list.contains(&b'-')) {
+            self.terms.add_long(&[term_of_list(list)]);
+        }
     }
 
     /// `text` is normalised and padded, and is left spoilt.

@@ -224,3 +224,21 @@ fn the_first_generation_is_asked_for_the_keys_that_it_always_was() {
     }
     assert_eq!(xxh3_64(asked.as_bytes()), 10_024_316_167_517_638_956);
 }
+
+#[test]
+fn a_chunk_that_is_cut_into_windows_loses_no_term() {
+    let mut random = StdRng::seed_from_u64(5);
+    let mut token = |_| {
+        let letters = (0..random.random_range(1..12)).map(|_| *b"abcxyzpq0127".choose(&mut random).unwrap());
+        let mut token = Vec::from_iter(letters);
+        token.push(*b"..--_/@ :".choose(&mut random).unwrap());
+        token
+    };
+    let words = Vec::from_iter((0..200_000).flat_map(&mut token));
+    let list = String::from_iter((0..60_000).map(|number| format!("{number}-"))) + "1.end";
+    let sections = [vec![words, format!("start.{list}").into_bytes()]];
+    let (all, found) =
+        (by_the_rules(&sections), emitted(&mut Chunker::default(), &mut Emitter::default(), &sections));
+    assert!(found.anywhere.is_superset(&all.anywhere) && found.anywhere.len() < all.anywhere.len() + 200);
+    assert_eq!((found.identifiers, found.short_ids), (all.identifiers, all.short_ids));
+}

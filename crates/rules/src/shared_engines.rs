@@ -1,0 +1,83 @@
+//! The engines of a rule set, each built once for all the sources and routes that read its rules alike.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+use spoor_model::LogSource;
+
+use crate::RuleSet;
+use crate::engine::{Condition, Engine};
+use crate::routing::Names;
+
+/// An engine takes several times its rules' size while it is built, so rules past this size go into the next.
+const ENGINE_RULE_BYTES: usize = 16 << 20;
+
+#[derive(Default)]
+pub(crate) struct SharedEngines {
+    engines: Shared<Vec<usize>, OnceLock<Engine>>,
+    filters: Shared<usize, Condition>,
+    /// One is built at a time, whatever the number of threads that index.
+    building: Mutex<()>,
+}
+
+/// By the positions of rules, and by how their fields are named.
+type Shared<Rules, T> = Mutex<HashMap<Rules, Vec<(Names, Arc<T>)>>>;
+
+fn alike<T>(known: &mut Vec<(Names, Arc<T>)>, names: Names, new: impl FnOnce() -> T) -> Arc<T> {
+    let at = known.iter().position(|(other, _)| *other == names).unwrap_or(known.len());
+    if at == known.len() {
+        known.push((names, Arc::new(new())));
+    }
+    known[at].1.clone()
+}
+
+/// Together they run the rules of one route, whichever sources those name. They report positions in `rules()`.
+pub(crate) struct Engines(Vec<Arc<OnceLock<Engine>>>);
+
+impl Engines {
+    pub fn iter(&self) -> impl Iterator<Item = &Engine> {
+        self.0.iter().filter_map(|built| built.get())
+    }
+}
+
+impl RuleSet {
+    pub(crate) fn engines(&self, names: &Names, serves: impl Fn(&LogSource) -> bool) -> Engines {
+        let (mut groups, mut bytes) = (Vec::<Vec<usize>>::new(), 0);
+        for (index, rule) in self.rules().iter().enumerate() {
+            if self.linked.matches_records(index) && rule.is_enabled() && serves(rule.logsource()) {
+                bytes += rule.expr_bytes();
+                match groups.last_mut() {
+                    Some(group) if bytes <= ENGINE_RULE_BYTES => group.push(index),
+                    _ => {
+                        groups.push(vec![index]);
+                        bytes = rule.expr_bytes();
+                    }
+                }
+            }
+        }
+        Engines(groups.iter().map(|group| self.engine(group, names)).collect())
+    }
+
+    fn engine(&self, group: &[usize], names: &Names) -> Arc<OnceLock<Engine>> {
+        let filters_of = |index: usize| &self.linked.links[index].filters[..];
+        let names_in = |rules: &[usize]| {
+            names.bearing_on(rules.iter().filter_map(|&at| self.rules()[at].body.expr.as_ref()))
+        };
+        let filters = BTreeSet::from_iter(group.iter().flat_map(|&index| filters_of(index)));
+        let used = names_in(&Vec::from_iter(group.iter().chain(filters.iter().copied()).copied()));
+        let engine =
+            alike(self.shared.engines.lock().entry(group.to_vec()).or_default(), used, OnceLock::new);
+        engine.get_or_init(|| {
+            let _alone = self.shared.building.lock();
+            let filter = |&at: &usize| {
+                let new = || Condition::new(at, &self.own_expr(at, names));
+                (at, alike(self.shared.filters.lock().entry(at).or_default(), names_in(&[at]), new))
+            };
+            let filters: HashMap<_, _> = filters.into_iter().map(filter).collect();
+            let members = group.iter().map(|&index| (index, filters_of(index)));
+            Engine::new(members, |at| self.own_expr(at, names), |at| filters[&at].clone())
+        });
+        engine
+    }
+}
