@@ -6,8 +6,10 @@
 
 **Cause.** The filter was compiled into an automaton of 51 MB of literals, and its millions of lookups were planned before any was charged.
 
-**Fix.** Automata of long lists [seek only heads](engines_of_long_lists.md). The plans of one search make at most 1.5 million lookups,
+**Fix.** Automata of long lists [seek only heads](engines_of_long_lists.md). The plans of one search make at most a million lookups,
 and the terms past that rule out no block. The same backtest is answered in full, in 1.5 GB.
+
+**Tried.** 1.5 million, with which 8 rules of 190,000 short values took 1,984 MB.
 
 **Test.** `a_list_too_long_to_look_up_leaves_the_rest_of_the_filter_to_the_index` in `segment/tests/memory.rs`.
 

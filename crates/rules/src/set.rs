@@ -18,7 +18,7 @@ use crate::{Refusal, Rule, RuleKind};
 pub struct RuleSet {
     pub(crate) linked: Arc<Linked>,
     tables: Arc<Mutex<HashMap<Routing, Arc<Tables>>>>,
-    pub(crate) shared: Arc<SharedEngines>,
+    shared: Arc<SharedEngines>,
 }
 
 /// The rules as they apply to the sources of one routing.
@@ -164,6 +164,10 @@ impl RuleSet {
             let route: &Route = &tables.families[family].routes[route];
             self.engines(&route.names, |logsource| route.serves(logsource))
         })
+    }
+
+    fn engines(&self, names: &Names, serves: impl Fn(&LogSource) -> bool) -> Engines {
+        self.shared.of_route(&self.linked, names, serves, |index| self.own_expr(index, names))
     }
 
     /// A rule's expression without its filters, under the names of the records.

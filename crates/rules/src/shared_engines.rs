@@ -5,9 +5,10 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use spoor_model::LogSource;
+use spoor_query::Expr;
 
-use crate::RuleSet;
 use crate::engine::{Condition, Engine};
+use crate::link::Linked;
 use crate::routing::Names;
 
 /// An engine takes several times its rules' size while it is built, so rules past this size go into the next.
@@ -41,11 +42,18 @@ impl Engines {
     }
 }
 
-impl RuleSet {
-    pub(crate) fn engines(&self, names: &Names, serves: impl Fn(&LogSource) -> bool) -> Engines {
+impl SharedEngines {
+    /// `expr` gives the expression of the rule at a position, under `names`.
+    pub fn of_route(
+        &self,
+        linked: &Linked,
+        names: &Names,
+        serves: impl Fn(&LogSource) -> bool,
+        expr: impl Fn(usize) -> Expr,
+    ) -> Engines {
         let (mut groups, mut bytes) = (Vec::<Vec<usize>>::new(), 0);
-        for (index, rule) in self.rules().iter().enumerate() {
-            if self.linked.matches_records(index) && rule.is_enabled() && serves(rule.logsource()) {
+        for (index, rule) in linked.rules.iter().enumerate() {
+            if linked.matches_records(index) && rule.is_enabled() && serves(rule.logsource()) {
                 bytes += rule.expr_bytes();
                 match groups.last_mut() {
                     Some(group) if bytes <= ENGINE_RULE_BYTES => group.push(index),
@@ -56,27 +64,32 @@ impl RuleSet {
                 }
             }
         }
-        Engines(groups.iter().map(|group| self.engine(group, names)).collect())
+        Engines(groups.iter().map(|group| self.engine(linked, group, names, &expr)).collect())
     }
 
-    fn engine(&self, group: &[usize], names: &Names) -> Arc<OnceLock<Engine>> {
-        let filters_of = |index: usize| &self.linked.links[index].filters[..];
+    fn engine(
+        &self,
+        linked: &Linked,
+        group: &[usize],
+        names: &Names,
+        expr: impl Fn(usize) -> Expr,
+    ) -> Arc<OnceLock<Engine>> {
+        let filters_of = |index: usize| &linked.links[index].filters[..];
         let names_in = |rules: &[usize]| {
-            names.bearing_on(rules.iter().filter_map(|&at| self.rules()[at].body.expr.as_ref()))
+            names.bearing_on(rules.iter().filter_map(|&at| linked.rules[at].body.expr.as_ref()))
         };
         let filters = BTreeSet::from_iter(group.iter().flat_map(|&index| filters_of(index)));
         let used = names_in(&Vec::from_iter(group.iter().chain(filters.iter().copied()).copied()));
-        let engine =
-            alike(self.shared.engines.lock().entry(group.to_vec()).or_default(), used, OnceLock::new);
+        let engine = alike(self.engines.lock().entry(group.to_vec()).or_default(), used, OnceLock::new);
         engine.get_or_init(|| {
-            let _alone = self.shared.building.lock();
+            let _alone = self.building.lock();
             let filter = |&at: &usize| {
-                let new = || Condition::new(at, &self.own_expr(at, names));
-                (at, alike(self.shared.filters.lock().entry(at).or_default(), names_in(&[at]), new))
+                let new = || Condition::new(at, &expr(at));
+                (at, alike(self.filters.lock().entry(at).or_default(), names_in(&[at]), new))
             };
             let filters: HashMap<_, _> = filters.into_iter().map(filter).collect();
             let members = group.iter().map(|&index| (index, filters_of(index)));
-            Engine::new(members, |at| self.own_expr(at, names), |at| filters[&at].clone())
+            Engine::new(members, &expr, |at| filters[&at].clone())
         });
         engine
     }

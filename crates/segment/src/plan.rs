@@ -12,7 +12,7 @@ use crate::terms::require::{self, Context};
 use crate::terms::values::value_need;
 
 /// What the filters of one search may ask together, at some hundreds of bytes each. Their terms past it rule out nothing.
-const LOOKUPS_MAX: usize = 1_500_000;
+const LOOKUPS_MAX: usize = 1_000_000;
 
 /// What to ask of the index for one filter.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
