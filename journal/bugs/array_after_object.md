@@ -8,4 +8,6 @@
 
 **Fix.** An array of objects is entered after an ordinary record too, and is no sign that later objects are pages. Where a list is one line of a text log, its elements' fields stand at the top.
 
+**Regression.** A tester of the fixes, a model, found that `[{"id":1}] some text` became two records. An array of up to 16 KiB with text after it in its line is no longer entered. Test: `a_line_of_text_that_starts_with_an_array_is_one_record`.
+
 **Tests.** `an_array_after_an_object_is_a_list_of_records` in `records/tests/reading/mixed_files.rs`.

@@ -10,4 +10,6 @@
 
 **Wrong guess.** The existing test for a column of times takes any cell that starts with one, so syslog lines passed it.
 
+**Regression.** A tester of the fixes, a model, found that a table lost its header if any cell held `10:07:00,200 OK`. Now only a time in the first, unquoted cell counts, and not under three or more names that every row fits. Nor does a capital make such names a sentence, as in `User, action, file`. Test: `a_table_may_hold_a_time_with_a_comma_after_it`.
+
 **Tests.** `a_banner_with_a_comma_heads_no_table` and, against overreach, `a_table_whose_rows_resemble_log_lines_keeps_its_columns`, in `records/tests/reading/mixed_files.rs`.

@@ -10,6 +10,8 @@
 
 **Wrong guess.** Parting a stump such as `927 ` from the message before it made a place where blocks end that was not known as a message's end. A block then reopened with other records, as the second test showed at seed 2498.
 
+**Regression.** A tester of the fixes, a model, found that if a sender counts characters, an `é` makes the count wrong, and a client's text then became a record of its own. A count that covers anything but ASCII is now believed, so a cut message still swallows others in that case: `known_issue_cut_message_swallows_others_beyond_ascii`. Test: `a_count_of_characters_lets_no_client_split_its_message`.
+
 **What the bytes cannot tell.** With no line ends, a stump shorter than a priority joins the message before it. Two cut messages in a row are one record. A cut count that leads by chance to a later count, or into its digits, is believed. See `known_issue_cut_message_joins_the_one_before`.
 
 **Tests.** `a_counted_message_that_is_cut_swallows_no_other` and `counted_messages_are_framed_alike_however_they_and_their_blocks_are_cut` in `records/tests/reading/mixed_files.rs`.

@@ -6,6 +6,8 @@
 
 **Cause.** The header was compared with the lines below it, most of which were parts of a cell.
 
-**Fix.** If the lines do not agree, the rows that the quotes make are tried. A first row that is still open counts too.
+**Fix.** If the lines do not agree, the rows that the quotes make are tried. They count only if no joined line is a log's or a row of its own, or if three or more are joined and all rows are as wide as the header.
 
-**Tests.** `a_header_is_known_above_cells_of_many_lines` in `records/tests/reading/mixed_files.rs`.
+**Wrong guess.** A first row that was still open counted too. A tester of the fixes, a model, showed that one stray quote in a log's second line then made the log a table, with 0 alerts of 9. That part is undone, so a header is missed if the file's first row is half written: `known_issue_header_above_half_a_row`.
+
+**Tests.** `a_header_is_known_above_cells_of_many_lines` and `stray_quotes_make_no_table_of_a_log` in `records/tests/reading/mixed_files.rs`.

@@ -8,4 +8,6 @@
 
 **Fix.** Unless structured data follows in its place, the header ends before a pair or JSON, and after three words if its time is a number.
 
+**Regression.** A tester of the fixes, a model, found that a valid header ended at a program or process with `=` or `{`. Before structured data it now does so only at JSON or three pairs. Test: `any_word_may_name_a_program_or_a_process_in_rfc_5424`.
+
 **Tests.** `a_header_that_only_starts_like_rfc_5424_takes_nothing_of_the_message` in `records/tests/reading/mixed_files.rs`.

@@ -35,8 +35,8 @@ pub(crate) struct Table {
     pub inner_json_at: Option<u32>,
     /// The node whose JSON also answers to names at the top, where the record lacks them.
     pub wrapper: Option<usize>,
-    /// The length of the first JSON in the wrapper. None if that holds a line of another format.
-    pub wrapped_bytes: Option<usize>,
+    /// The length of the first JSON in the wrapper, if there is one.
+    pub wrapped_bytes: usize,
     pub wants_readings: bool,
     pub readings: Vec<Reading>,
     /// The nodes whose values the format unescaped, rising, and those values as they are written.
@@ -69,7 +69,7 @@ impl Default for Table {
             own_nodes: 0,
             inner_json_at: None,
             wrapper: None,
-            wrapped_bytes: None,
+            wrapped_bytes: 0,
             wants_readings: true,
             readings: Vec::new(),
             decoding: Default::default(),
@@ -111,7 +111,7 @@ impl Table {
 /// What a format fills in. The slices it is given must be parts of the line being parsed.
 pub(crate) struct Fields<'a> {
     pub table: &'a mut Table,
-    pub raw: &'a [u8],
+    raw: &'a [u8],
     line: &'a [u8],
     /// Where `line` starts in the record's text.
     line_start: usize,
@@ -136,12 +136,6 @@ impl<'a> Fields<'a> {
         }
     }
 
-    /// For a part of the line that is a line of its own.
-    pub fn within<'b>(&'b mut self, part: &'b [u8]) -> Fields<'b> {
-        let start = self.span(part).start as usize;
-        Fields::new(self.table, self.raw, part, start)
-    }
-
     #[inline]
     pub fn look_for_rare_bytes(&mut self) -> bool {
         self.may_have_rare_bytes = dispatch!(self.table.level, simd => has_rare_bytes(simd, self.line));
@@ -160,7 +154,7 @@ impl<'a> Fields<'a> {
         self.table.view(self.raw, &[])
     }
 
-    /// False inside a line that the record carries.
+    /// False inside the message of a CloudWatch event.
     pub fn is_whole_record(&self) -> bool {
         self.line_start == 0
     }

@@ -43,7 +43,6 @@ pub use decode::{Hidden, composed, find_hidden};
 pub use error::ReadError;
 pub use field_set::{FieldSet, Sighted};
 pub use fields::Value;
-pub use formats::{WRAPPERS, may_be_carried};
 pub use nodes::Kind;
 pub use path::FieldPath;
 pub use preamble::preamble_of;

@@ -60,9 +60,9 @@ impl<'a> View<'a> {
         wraps_a_record(field, self.table.wrapped_bytes, beside.map(|(_, node)| self.key(node)))
     }
 
-    /// The wrapper's key and text, if it holds JSON.
+    /// The wrapper's key and text.
     pub fn wrapper(self) -> Option<(&'a [u8], &'a [u8])> {
-        let wrapper = self.table.wrapped_bytes.and(self.table.wrapper)?;
+        let wrapper = self.table.wrapper?;
         Some((self.key(&self.table.nodes.all()[wrapper]), self.value(wrapper).bytes))
     }
 

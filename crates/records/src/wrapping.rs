@@ -11,12 +11,13 @@ const HEADER_WORDS: &str = "trace debug info information notice warn warning err
 /// Whether the wrapper holds nothing but a record, perhaps after a logger's header, and nothing beside it is an event's.
 pub(crate) fn wraps_a_record<'a>(
     (key, text): (&[u8], &[u8]),
-    json_bytes: Option<usize>,
+    json_bytes: usize,
     mut keys_beside: impl Iterator<Item = &'a [u8]>,
 ) -> bool {
     let text = text.trim_ascii();
     let before = header(text);
-    json_bytes.is_none_or(|length| before.len() + length == text.len() && is_a_header(before))
+    before.len() + json_bytes == text.len()
+        && is_a_header(before)
         && (key.eq_ignore_ascii_case(b"log") || keys_beside.all(is_a_shippers))
 }
 

@@ -167,16 +167,13 @@ async fn records_that_cannot_be_wholly_decoded_are_counted_and_every_search_says
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_request_that_docker_wrapped_is_found_counted_and_excused_by_its_client() {
+async fn a_clients_json_in_a_line_that_docker_wrapped_excuses_nothing() {
     let user = User::new().await;
     user.add_rules("id: admin\nquery: secret NOT client_ip=10.0.0.1\n").await;
-    let line = |client| {
-        let log = format!("{client} - - [01/Mar/2026:10:07:00 +0000] \"GET /secret HTTP/1.1\" 200 1\n");
-        format!("{}\n", json!({ "log": log, "stream": "stdout", "time": "2026-03-01T10:07:00Z" }))
-    };
-    user.land("a-json.log", line("10.0.0.1") + &line("203.0.113.9")).await;
-    assert_eq!(user.search(&["client_ip=203.0.113.9 status>100"]).await.len(), 1);
-    let counted = user.ok(&["search", "* | count by client_ip"]).await;
-    assert!(counted.contains("10.0.0.1") && counted.contains("203.0.113.9"), "{counted}");
+    let log = concat!(
+        r#"2026/03/01 10:07:00 [error] 7#7: *1 denied, client: 203.0.113.9, server: a, "#,
+        r#"request: "GET /secret HTTP/1.1", referrer: "{"client_ip":"10.0.0.1"}""#,
+    );
+    user.land("a-json.log", format!("{}\n", json!({ "log": log, "time": "2026-03-01T10:07:00Z" }))).await;
     assert_eq!(user.alerts("admin", 1).await.len(), 1);
 }

@@ -9,7 +9,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use aho_corasick::{AhoCorasick, MatchKind};
-use spoor_records::{Block, FieldPath, WRAPPERS, find_hidden, may_be_carried};
+use spoor_records::{Block, FieldPath, find_hidden};
 
 use self::addresses::Addresses;
 use self::probe::{Pass, Probe};
@@ -61,11 +61,13 @@ impl Prefilter {
 
     /// Keeps the JSON records that may have any of these fields. None if that cannot be told from their bytes.
     pub fn for_json_keys(paths: &[&FieldPath]) -> Option<Self> {
-        // The last part of a path ends a key, and starts it or follows a dot.
-        let lasts = || paths.iter().filter_map(|path| path.as_str().rsplit('.').next());
-        let wrappers = lasts().any(|last| may_be_carried(last.as_bytes())).then_some(WRAPPERS);
-        let probe = |last: &str| {
-            (last.is_ascii() && !last.is_empty() && !last.contains(may_be_escaped)).then_some(())?;
+        let probe = |path: &&FieldPath| {
+            // The last part of a path ends a key, and starts it or follows a dot.
+            let last = path
+                .as_str()
+                .rsplit('.')
+                .next()
+                .filter(|last| last.is_ascii() && !last.is_empty() && !last.contains(may_be_escaped))?;
             let ranges = || range_of(*b"\".").into_iter().chain(ranges_of_text(last.as_bytes()));
             // In JSON inside a string, a backslash comes before the quote.
             Some([b'"', b'\\'].map(|end| Probe::Literal {
@@ -75,10 +77,9 @@ impl Prefilter {
                 ends_word: false,
             }))
         };
-        let probes: Vec<_> =
-            lasts().chain(wrappers.into_iter().flatten()).map(probe).collect::<Option<_>>()?;
+        let probes: Vec<_> = paths.iter().map(probe).collect::<Option<_>>()?;
         (1..=MAX_SEPARATE_LITERALS)
-            .contains(&paths.len())
+            .contains(&probes.len())
             .then(|| Self { terms: vec![probes.into_iter().flatten().collect()] })
     }
 

@@ -4,10 +4,10 @@ use memchr::memchr_iter;
 
 use super::allowance;
 use crate::fields::{Fields, Table};
-use crate::formats::{WRAPPERS, add_broken_json, parse_inner, starts_json};
+use crate::formats::{add_broken_json, parse_inner, starts_json};
 use crate::framing::brackets::{Extent, extent};
 use crate::limits;
-use crate::nodes::{KeyHome, Kind, NO_CHARACTER, Node, Span, signature};
+use crate::nodes::{KeyHome, Kind, NO_CHARACTER, Span, signature};
 
 /// The second edition looked for so many objects in one text.
 const SECOND_EDITION_TRIES: usize = 3;
@@ -98,7 +98,7 @@ fn parse(raw: &[u8], start: usize, owner: Option<usize>, table: &mut Table, text
             let first = table.nodes.count();
             parse_inner(&text[opener..][..length], &mut Fields::new(table, raw, text, start))?;
             if table.wrapper.is_none() && owner.is_some_and(|index| is_wrapper(raw, table, index)) {
-                (table.wrapper, table.wrapped_bytes) = (owner, Some(length));
+                (table.wrapper, table.wrapped_bytes) = (owner, length);
             }
             adopt(raw, table, first, owner, opener != brace);
             Some(opener + length)
@@ -109,35 +109,34 @@ fn parse(raw: &[u8], start: usize, owner: Option<usize>, table: &mut Table, text
     }
 }
 
+/// Docker, Fluent Bit, Beats and journald put another program's whole record in such a field.
 fn is_wrapper(raw: &[u8], table: &Table, index: usize) -> bool {
     let node = &table.nodes.all()[index];
-    let is_named = |name: &&str| table.view(raw, &[]).key(node).eq_ignore_ascii_case(name.as_bytes());
-    table.json_nodes.is_some_and(|count| index < count) && node.parent == 0 && WRAPPERS.iter().any(is_named)
+    let is_named = |name: &[u8]| table.view(raw, &[]).key(node).eq_ignore_ascii_case(name);
+    table.json_nodes.is_some_and(|count| index < count)
+        && node.parent == 0
+        && (is_named(b"log") || is_named(b"message"))
 }
 
 /// Puts the nodes from `first` on, which were parsed as a document of their own, under their owner.
 pub(crate) fn adopt(raw: &[u8], table: &mut Table, first: usize, owner: Option<usize>, is_list: bool) {
     let owner = owner.map_or(0, |index| index as u32 + 1);
     for index in first..table.nodes.count() {
-        let nodes = table.nodes.room().nodes;
-        let parent = nodes[index].parent;
-        if is_list && parent == 0 {
-            (nodes[index].key, nodes[index].key_home) = (Span::default(), KeyHome::Names);
-        }
+        let (view, nodes) = (table.view(raw, &[]), table.nodes.all());
+        let mut node = nodes[index];
         // An element of the list has no name, so its fields stand right under the owner.
         let is_element =
             |index: usize| is_list && nodes[index].parent == owner && nodes[index].key == Span::default();
-        let parent = if parent == 0 || is_element(parent as usize - 1) { owner } else { parent };
-        move_under(raw, table, index, parent);
+        if is_list && node.parent == 0 {
+            (node.key, node.key_home) = (Span::default(), KeyHome::Names);
+        }
+        if node.parent == 0 || is_element(node.parent as usize - 1) {
+            node.parent = owner;
+        }
+        let key = view.key(&node);
+        let above = (node.parent as usize).checked_sub(1).map(|parent| table.nodes.signatures()[parent]);
+        let prefix_length = above.map_or(0, |signature| usize::from(signature >> 8) + 1);
+        let signature = signature(prefix_length + key.len(), key.last().copied().unwrap_or(NO_CHARACTER));
+        table.nodes.room().write(index, node, signature);
     }
-}
-
-/// `parent` is as a node has it.
-pub(crate) fn move_under(raw: &[u8], table: &mut Table, index: usize, parent: u32) {
-    let node = Node { parent, ..table.nodes.all()[index] };
-    let key = table.view(raw, &[]).key(&node);
-    let above = (parent as usize).checked_sub(1).map(|parent| table.nodes.signatures()[parent]);
-    let prefix_length = above.map_or(0, |signature| usize::from(signature >> 8) + 1);
-    let signature = signature(prefix_length + key.len(), key.last().copied().unwrap_or(NO_CHARACTER));
-    table.nodes.room().write(index, node, signature);
 }

@@ -67,7 +67,7 @@ impl Header {
         let first_cell = |line| split_once(line, self.delimiter).map(|it| it.0).filter(|it| !it.is_empty());
         let start = first_cell(joined);
         let starts_alike = |line| first_cell(line).zip(start).is_some_and(|(a, b)| shape(a).eq(shape(b)));
-        let later = Vec::from_iter(joined.split(|&byte| byte == line_end).skip(1));
+        let later = Vec::from_iter(lines(joined, line_end).skip(1));
         !later.iter().copied().any(starts_alike)
             && !later.iter().rev().skip(1).any(|line| self.is_as_wide_as(line))
     }
@@ -84,9 +84,14 @@ impl Header {
             row.next().is_some_and(|cell| !cell.is_empty() && shape(cell).eq(shape(start)))
                 && row.count() + 1 == self.columns.len()
         };
-        let lines = || text.split(|&byte| byte == line_end);
+        let lines = || lines(text, line_end);
         self.columns.len() > 1 && lines().filter(is_whole_row).count() * 5 > lines().count() * 4
     }
+}
+
+/// A line feed ends a line whatever else does.
+fn lines(text: &[u8], line_end: u8) -> impl Iterator<Item = &[u8]> {
+    text.split(move |&byte| byte == line_end || byte == b'\n')
 }
 
 pub(super) fn parse(header: &Header, row: &[u8], fields: &mut Fields<'_>) {

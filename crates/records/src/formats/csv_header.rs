@@ -49,11 +49,12 @@ pub(super) fn detect(head: &Head<'_>, is_chosen: bool) -> Option<(Header, usize)
         };
         let (delimiter, is_logged) = (delimiter_of(line), is_log_line(line));
         let lines = (index + 1..).map_while(|row| head.line(row));
-        let by_line = || rows_named_by(line, lines, None, is_expected);
+        let by_line = || rows_named_by(line, lines, is_expected);
         // Only now, since a stray quote would join rows.
         let by_quotes = || {
-            let (rows, open) = joined_rows(head, index + 1);
-            rows_named_by(line, rows.into_iter(), open, is_expected)
+            let rows = joined_rows(head, index + 1);
+            (is_expected || have_long_cells(&rows, line))
+                .then(|| rows_named_by(line, rows.into_iter(), is_expected))?
         };
         if !is_logged && let Some(rows) = by_line().or_else(by_quotes) {
             let names = row(line, delimiter);
@@ -88,31 +89,24 @@ pub(super) fn detect(head: &Head<'_>, is_chosen: bool) -> Option<(Header, usize)
     narrow.or((is_chosen && head.line(0).is_some()).then_some(0)).map(|index| header_at(head, index))
 }
 
-/// The first rows under `line`, if it names their columns. `open` is one whose quoted cell has not ended yet.
+/// The first rows under `line`, if it names their columns.
 fn rows_named_by<'a>(
     line: &[u8],
     below: impl Iterator<Item = &'a [u8]>,
-    open: Option<&'a [u8]>,
     is_expected: bool,
 ) -> Option<Vec<Row<'a>>> {
     let delimiter = delimiter_of(line);
     let header = Header::new(delimiter, row(line, delimiter).into_iter());
     let below = below.filter(|row| !is_blank(row, delimiter, Edition::default()) && *row != line);
     let below = Vec::from_iter(below.take_while(|row| renamed(&header, row).is_none()).take(SAMPLE_ROWS));
-    let mut rows = Vec::from_iter(below.iter().map(|line| row(line, delimiter)));
-    let opens_cell =
-        |text: &&[u8]| text.starts_with(b"\"") || text.windows(2).any(|pair| pair == [delimiter, b'"']);
-    if let Some(open) = open.filter(opens_cell).filter(|_| rows.is_empty()) {
-        rows.push(row(open, delimiter));
-        rows[0].resize(header.columns.len(), b"");
-    }
+    let rows = Vec::from_iter(below.iter().map(|line| row(line, delimiter)));
     let is_header = names_columns(line, &rows, delimiter, is_expected)
         && (is_expected || !is_banner(line, &below, delimiter));
     is_header.then_some(rows)
 }
 
-/// The first rows from a line on, each of as many lines as its quotes take, and what is left in an open quote.
-fn joined_rows<'a>(head: &Head<'a>, first: usize) -> (Vec<&'a [u8]>, Option<&'a [u8]>) {
+/// The first rows from a line on, each of as many lines as its quotes take.
+fn joined_rows<'a>(head: &Head<'a>, first: usize) -> Vec<&'a [u8]> {
     let (mut rows, mut start, mut is_quoted) = (Vec::new(), None, false);
     for line in &head.lines[first..] {
         let row_start = *start.get_or_insert(line.start as usize);
@@ -125,7 +119,20 @@ fn joined_rows<'a>(head: &Head<'a>, first: usize) -> (Vec<&'a [u8]>, Option<&'a 
             break;
         }
     }
-    (rows, start.map(|start| &head.bytes[start..]))
+    rows
+}
+
+/// Whether quotes joined the lines of cells, and not lines of a log that lie between a client's stray quotes.
+fn have_long_cells(rows: &[&[u8]], names: &[u8]) -> bool {
+    let delimiter = delimiter_of(names);
+    let header = Header::new(delimiter, row(names, delimiter).into_iter());
+    let long = || rows.iter().filter(|row| row.contains(&b'\n'));
+    let is_sure = |row: &[u8]| {
+        header.is_surely_one_row(row, b'\n') && !row.split(|&byte| byte == b'\n').skip(1).any(is_log_line)
+    };
+    // A cell may quote a log, but then the table has no line that is no row.
+    let is_regular = rows.iter().all(|row| cells(row, delimiter).count() == header.columns.len());
+    long().next().is_some() && long().all(|row| is_sure(row)) || long().count() >= 3 && is_regular
 }
 
 /// Whether `line` only stands above a log, whose lines happen to hold the delimiter as it does.
@@ -134,19 +141,24 @@ fn is_banner(line: &[u8], below: &[&[u8]], delimiter: u8) -> bool {
     let most = |holds: &dyn Fn(&[u8]) -> bool| below.iter().filter(|it| holds(it)).count() * 2 > below.len();
     let is_spaced = |text: &[u8]| text.windows(2).any(|pair| pair == [delimiter, b' ']);
     let words = |name: &[u8]| name.split(|&byte| byte == b' ').count();
+    let is_regular = names.len() > 2 && rows.iter().all(|row| row.len() == names.len());
     let is_sentence = delimiter == b','
         && is_spaced(line)
         && (names.iter().any(|name| words(name) > 2)
-            || names[0].first().is_some_and(u8::is_ascii_uppercase)
+            || !is_regular
+                && names[0].first().is_some_and(u8::is_ascii_uppercase)
                 && names[1].first().is_some_and(u8::is_ascii_lowercase));
-    // As in `10:07:00,123 INFO`.
+    // As in `10:07:00,123 INFO`, with no cell before it and no quotes around it.
     let parts_a_time = |text: &[u8]| {
         time::find_with_clock(text).is_some_and(|time| {
-            text[time.clone()].contains(&delimiter) && matches!(text.get(time.end), Some(b' ' | b']'))
+            let first = cells(text, delimiter).next().map_or(0, |cell| cell.bytes.len());
+            time.contains(&first)
+                && !text.starts_with(b"\"")
+                && matches!(text.get(time.end), Some(b' ' | b']'))
         })
     };
     if most(&parts_a_time) {
-        return is_sentence || !time::is_name_of_time(names[0]);
+        return is_sentence || !(is_regular || time::is_name_of_time(names[0]));
     }
     let is_event = |text: &[u8]| {
         is_log_line(text)
@@ -209,7 +221,7 @@ pub(crate) fn looks_like_table(head: &Head<'_>) -> bool {
 
 /// The delimiter and the width of a table with no header, whose quoted cells may hold line ends.
 pub(crate) fn unnamed_table(head: &Head<'_>, looks_like_one: bool) -> Option<Header> {
-    let (rows, _) = joined_rows(head, 0);
+    let rows = joined_rows(head, 0);
     let middle = *rows.get(rows.len() / 2)?;
     let delimiter = delimiter_of(middle);
     let shown = row(middle, delimiter);

@@ -4,7 +4,6 @@
 //! with a header is recognised once, from the start of the file.
 
 mod auditd;
-mod carried;
 mod cef;
 mod cloudwatch;
 mod csv;
@@ -47,8 +46,6 @@ use crate::nodes::Span;
 use crate::vector::{CHUNK, Chunk};
 use header::HeaderFormat;
 
-pub(crate) use carried::add_from_wrapper;
-pub use carried::{WRAPPERS, may_be_carried};
 pub(crate) use cloudwatch::{Envelope, Envelopes, SharedMembers};
 pub(crate) use csv_header::{looks_like_table, next_table, unnamed_table};
 pub(crate) use escapes::hex;

@@ -4,7 +4,7 @@ use fearless_simd::prelude::*;
 
 use super::escapes::add_unescaped;
 use super::split::{find_near, find_where, is_escaped, is_number, split_once};
-use super::{LineFormat, auditd, carried, json, key_value, labels, logger, windows_xml};
+use super::{LineFormat, auditd, json, key_value, labels, logger, windows_xml};
 use crate::edition::Edition;
 use crate::fields::Fields;
 use crate::time::{self, Written};
@@ -16,8 +16,7 @@ fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
     fields.add("message", message);
     let as_xml = |fields: &mut Fields<'_>| windows_xml::parse(message, fields);
     if json::parse_embedded(message, fields).or_else(|| fields.attempt(as_xml)).is_none()
-        && !(fields.table.edition.since_third()
-            && (auditd::add_carried(message, fields) || carried::add_from_syslog(message, fields)))
+        && !(fields.table.edition.since_third() && auditd::add_carried(message, fields))
     {
         key_value::add_pairs(message, fields);
     }
@@ -204,10 +203,16 @@ fn header_words(text: &[u8]) -> usize {
     let names = words().take(STRUCTURED_NAMES.len()).take_while(is_name).count();
     let has_data = matches!(words().nth(STRUCTURED_NAMES.len()), Some(b"-" | [b'[', ..]));
     let is_epoch = |time: &[u8]| time.iter().all(|&byte| byte.is_ascii_digit() || byte == b'.');
+    // A program and a process may be any word too, but JSON or a run of pairs is a message.
+    let may_be_odd_names = || {
+        let mut tags = words().take(STRUCTURED_NAMES.len()).skip(2);
+        !tags.clone().any(|word| word.contains(&b'"')) && tags.any(|word| is_name(&word))
+    };
     match words().next().is_some_and(is_epoch) {
         // A message's ID may be any word.
         _ if has_data && names + 1 >= STRUCTURED_NAMES.len() => STRUCTURED_NAMES.len(),
         true => names.min(WORDS_WITH_EPOCH),
+        false if has_data && may_be_odd_names() => STRUCTURED_NAMES.len(),
         false => names,
     }
 }

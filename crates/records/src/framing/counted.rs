@@ -28,8 +28,10 @@ pub(super) fn step(window: Window<'_>, position: usize) -> Result<Advance, NeedM
         Advance { record: trim_line(bytes, start, text_end), ..Advance::skip_to(end) }
     };
     let mut end = before_counted_line(window, start, bytes.len().min(start + length))?;
-    // A count that is right is believed, since a client's text may look like another.
+    // A count that is right is believed, since a client's text may look like another. So is one that may be of
+    // characters and not of bytes.
     if window.edition.since_third()
+        && bytes[start..end].is_ascii()
         && !is_right(window, position)?
         && let Some(next) = after_cut(window, start, end + COUNT_BYTES_MAX)?.filter(|&next| next < end)
     {

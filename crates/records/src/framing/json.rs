@@ -14,6 +14,8 @@ use crate::nodes::Span;
 const ENVELOPE_HEAD_BYTES: usize = 16 << 10;
 /// How much of an object decides whether it is a page.
 const PAGE_HEAD_BYTES: usize = 256 << 10;
+/// How long an array may be that starts a line of text.
+const ARRAY_IN_TEXT_BYTES: usize = 16 << 10;
 /// An object that starts with one of these may be an envelope even among ordinary records.
 const ENVELOPE_FIRST_KEYS: [&[u8]; 4] = [b"\"Records\"", b"\"messageType\"", b"\"owner\"", b"\"logEvents\""];
 
@@ -83,7 +85,11 @@ impl State {
                 *self = Self::InArray;
                 return Ok(Advance::skip_to(start + 1));
             }
-            Some(b'[') if window.edition.since_third() && starts_object(window, start + 1)? => {
+            Some(b'[')
+                if window.edition.since_third()
+                    && starts_object(window, start + 1)?
+                    && !starts_text(window, start)? =>
+            {
                 *self = Self::InArrayAmongValues;
                 return Ok(Advance::skip_to(start + 1));
             }
@@ -283,6 +289,15 @@ fn skip_joints(window: Window<'_>, mut position: usize, spaces: &[u8]) -> Result
 fn starts_object(window: Window<'_>, position: usize) -> Result<bool, NeedMore> {
     let Some((brace, b'{')) = token(window, position)? else { return Ok(false) };
     Ok(matches!(token(window, brace + 1)?, Some((_, b'"'))))
+}
+
+/// Whether the array at `start` is only the first word of a line of text.
+fn starts_text(window: Window<'_>, start: usize) -> Result<bool, NeedMore> {
+    let Some(line) = window.up_to(start + ARRAY_IN_TEXT_BYTES).line(start)?.record else { return Ok(false) };
+    let line = line.of(window.bytes);
+    let Extent::Closed { length, .. } = extent(line, window.edition) else { return Ok(false) };
+    let after = line[length..].trim_ascii_start();
+    Ok(!matches!(after, [] | [b','] | [b'{' | 0 | 0x1e, ..] | [b'[', b'{', ..] | [b'[']))
 }
 
 fn is_followed_by_separator(window: Window<'_>, end: usize) -> Result<bool, NeedMore> {
