@@ -9,6 +9,10 @@ line of that time, which did not alert.
 
 **Test.** `generations_within_one_second_each_alert_wherever_in_the_source_the_first_is_moved` in `crates/indexer/tests/indexing/streams.rs`.
 
+**Compressed too.** Seed 9330397 compressed the log before moving it, so its inode was gone. Its text is now looked for in the source's 200 latest files that are not indexed yet,
+which costs a `stat` of each name once for such a batch. Tests: `generations_within_one_second_each_alert_if_the_first_is_compressed_and_moved_far` and
+`a_log_of_one_second_that_has_an_indexed_backup_is_replaced_by_its_correction`.
+
 **Open.** If the first has left the source, the folder is just as it is after a correction (`known_issue_generation_of_one_second_leaves_its_source`).
 Taking each such file for a new one would double, and page for, all rows of a daily table with a date column whenever it is written anew.
 

@@ -18,4 +18,7 @@ place of one whose times it meets if it has that one's last lines, or has only n
 
 **Cost.** In a source with gone files, one more look at the ledger for each version that grows.
 
-**Limit.** An export that puts new rows first, and is seen with only some of its old ones, pages for those again. Lines without times page again after any rewrite, as documented.
+**New rows first.** Such an export, seen with only some of its old rows, paged for those again. A version with new matches is now compared with the matches of each earlier file
+whose times it meets, at the cost of one more read. Test: `an_export_with_its_new_rows_first_pages_for_no_old_one_however_much_of_it_is_seen`.
+
+**Limit.** Until it has the old first or last row, the rows that it repeats are counted twice. If those are all of the old last five minutes, it looks like the next log, and they page. Lines without times page again after any rewrite, as documented.

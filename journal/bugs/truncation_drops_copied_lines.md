@@ -15,3 +15,4 @@ answers were partial, but under `--copy always` the index could still have given
 **Cost.** One more commit and a small segment for each such rotation.
 
 **Limit.** The log stays failed, and answers partial, if the second commit fails, or if the rotated file ends inside a record.
+`known_issue_crash_between_the_commits_of_a_truncation` shows the first. No fix has been tried: it takes one commit for both files, or a stored task that keeps the hidden copy.

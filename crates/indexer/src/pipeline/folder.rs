@@ -21,6 +21,8 @@ use crate::exclusions::Exclusions;
 
 /// A folder with more is read once for a batch, or rewriting all its files would take quadratic time.
 const FILES_READ_ANEW_MAX: usize = 200;
+/// So many of the files that were last written or moved are searched for a text that has left its name.
+const LATEST_SEARCHED: usize = 200;
 
 #[derive(Clone)]
 pub(super) struct Folder {
@@ -28,6 +30,7 @@ pub(super) struct Folder {
     exclusions: Arc<Exclusions>,
     large: Arc<Mutex<HashMap<String, Arc<Neighbours>>>>,
     by_inode: Arc<OnceLock<HashMap<u64, Vec<String>>>>,
+    latest: Arc<OnceLock<HashMap<u64, Vec<String>>>>,
 }
 
 #[derive(Clone)]
@@ -69,7 +72,7 @@ impl Stat {
 
 impl Folder {
     pub fn new(root: Arc<Path>, exclusions: Arc<Exclusions>) -> Self {
-        Self { root, exclusions, large: Arc::default(), by_inode: Arc::default() }
+        Self { root, exclusions, large: Arc::default(), by_inode: Arc::default(), latest: Arc::default() }
     }
 
     pub fn stat(&self, key: &str) -> io::Result<Stat> {
@@ -121,6 +124,22 @@ impl Folder {
     /// `inode` is as an ETag has it.
     pub fn keys_of(&self, inode: &str) -> &[String] {
         u64::from_str_radix(inode, 16).ok().and_then(|it| self.by_inode().get(&it)).map_or(&[], Vec::as_slice)
+    }
+
+    /// Those of the source's latest files that have this first line. They are looked for once for a batch.
+    pub fn latest_starting_with(&self, first: u64) -> &[String] {
+        let by_first_line = || {
+            let mut keys = Vec::from_iter(self.keys().filter_map(|key| Some((self.find(key)?.changed, key))));
+            keys.sort_unstable();
+            let mut found = HashMap::<_, Vec<_>>::new();
+            for (_, key) in keys.into_iter().rev().take(LATEST_SEARCHED) {
+                if let Some(line) = self.open(key).ok().and_then(|(mut file, _)| first_line(&mut file)) {
+                    found.entry(line).or_default().push(key.clone());
+                }
+            }
+            found
+        };
+        self.latest.get_or_init(by_first_line).get(&first).map_or(&[], Vec::as_slice)
     }
 
     pub fn neighbours(&self, key: &str) -> Arc<Neighbours> {

@@ -336,6 +336,19 @@ impl Job {
         if !misjudged.is_empty() {
             return trace::recall(&self.node, &self.node.catalog.ledger(), misjudged).await;
         }
+        // Its failure leaves the same gap, and hides no saved line.
+        let damage = |(at, (admitted, result)): (usize, (&Admitted, &FileResult))| {
+            let cause = result.read.as_ref().ok().filter(|_| !results.spoiled)?.unreadable.clone()?;
+            let FileResult { mark, findings, .. } = result;
+            let has_no_news = !uploaded.alerts_of.contains_key(&admitted.item.file.id)
+                && admitted.descent().falls_short_of_copy(*mark, findings.ends(), findings.stated);
+            has_no_news.then_some((at, cause))
+        };
+        if let Some((at, cause)) = self.to_read.iter().zip(&results.files).enumerate().find_map(damage) {
+            let admitted = self.to_read.remove(at);
+            self.give_up(admitted, Fault::Content(cause));
+            return Ok(());
+        }
         let mut files = Vec::new();
         for (admitted, result) in std::mem::take(&mut self.to_read).into_iter().zip(results.files) {
             match result.read.clone() {
@@ -475,6 +488,7 @@ fn note_misjudgement(admitted: &mut Admitted, FileResult { read, mark, findings,
         return true;
     }
     admitted.kin.old_ends = findings.old_ends.clone();
+    admitted.kin.records = read.as_ref().map_or(0, |it| it.records);
     let caught_up = admitted.descent().catches_up_with(findings.stated, findings.usual());
     if read.is_ok() && !caught_up.is_empty() {
         admitted.kin.caught_up.extend(caught_up);
@@ -482,6 +496,11 @@ fn note_misjudgement(admitted: &mut Admitted, FileResult { read, mark, findings,
     }
     if read.is_err() || !admitted.item.runs_rules {
         return false;
+    }
+    let overlapped = admitted.descent().overlaps(findings.stated);
+    if !findings.matched.is_empty() && !overlapped.is_empty() {
+        admitted.kin.overlapped.extend(overlapped);
+        return true;
     }
     let past = &admitted.item.past;
     let is_recut = mark.bytes >= past.old_bytes && past.cut.is_some_and(|cut| cut != findings.old_cut);

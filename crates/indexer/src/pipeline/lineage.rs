@@ -41,6 +41,8 @@ pub(super) struct Kin {
     pub predecessors: Vec<FileEntry>,
     /// Those of them that reading has shown it to rewrite.
     pub caught_up: Vec<FileEntry>,
+    /// Those whose times it meets, so that it may be on its way to rewriting them. Only their matches count so far.
+    pub overlapped: Vec<FileEntry>,
     /// A log that was truncated, of which it may be a copy that lacks the end.
     pub longer: Option<FileEntry>,
     /// Files without times that had its key, and whose text it says again. Its lines alert anew, and theirs would be
@@ -59,6 +61,8 @@ pub(super) struct Kin {
     pub is_successor: bool,
     /// The hashes of those files' ends that reading has found in it.
     pub old_ends: BTreeSet<u64>,
+    /// How many records reading has found in it.
+    pub records: u64,
 }
 
 /// What releases without marks left of its log.
@@ -119,6 +123,19 @@ fn holds_middle_of(outer: TimeRange, inner: TimeRange) -> bool {
     outer.overlaps(TimeRange::at(inner.from.plus(inner.to.since(inner.from) / 2)))
 }
 
+fn usual_of(entry: &FileEntry) -> TimeRange {
+    entry.facts.stream.as_ref().and_then(|it| it.usual).unwrap_or(stated(entry))
+}
+
+fn records_of(entry: &FileEntry) -> u64 {
+    if let FileOutcome::Indexed { records, .. } = entry.outcome { records } else { 0 }
+}
+
+/// Whether so few records among the entry's times are likelier to have come late than to correct it.
+fn are_stragglers(entry: &FileEntry, records: u64, times: TimeRange) -> bool {
+    records <= records_of(entry) / 2 && times.from != stated(entry).from
+}
+
 pub(super) fn is_dated(entry: &FileEntry) -> bool {
     !stated(entry).is_empty()
 }
@@ -175,12 +192,13 @@ impl Descent<'_> {
     /// Whether the new lines take the place of the entry's. A few late or misdated lines must not hide a log, so it takes
     /// a line in common, or that most of the times are the same.
     fn rewrites(&self, entry: &FileEntry, new: TimeRange, usual: TimeRange) -> bool {
-        let old_usual = entry.facts.stream.as_ref().and_then(|it| it.usual).unwrap_or(stated(entry));
+        let old_usual = usual_of(entry);
+        let has_its_times =
+            holds_middle_of(old_usual, usual) || (self.is_own(entry) && holds_middle_of(usual, old_usual));
         self.times_meet(entry, new)
             && (self.shares_an_end(entry)
                 || (is_unmarked(entry) && stated(entry).from == new.from)
-                || holds_middle_of(old_usual, usual)
-                || (self.is_own(entry) && holds_middle_of(usual, old_usual)))
+                || (has_its_times && !are_stragglers(entry, self.kin.records, new)))
     }
 
     fn is_own(&self, entry: &FileEntry) -> bool {
@@ -234,15 +252,45 @@ impl Descent<'_> {
         all.chain(&self.kin.caught_up).filter(may_repeat)
     }
 
-    /// The predecessors that only reading has shown it to rewrite. Times alone show that only when they first appear.
+    /// The predecessors that only reading has shown it to rewrite. Times alone show that only when they first appear,
+    /// or stop being too few.
     pub fn catches_up_with(&self, times: TimeRange, usual: TimeRange) -> Vec<FileEntry> {
-        let has_first_times = self.kin.continues.as_ref().is_none_or(|entry| !is_dated(entry));
+        let was_undecided = |entry: &FileEntry| {
+            self.kin.continues.as_ref().is_none_or(|it| {
+                !is_dated(it)
+                    || (are_stragglers(entry, records_of(it), stated(it))
+                        && holds_middle_of(usual_of(entry), usual_of(it)))
+            })
+        };
         let is_caught = |entry: &&FileEntry| {
-            (has_first_times || self.shares_an_end(entry))
+            (was_undecided(entry) || self.shares_an_end(entry))
                 && self.rewrites(entry, times, usual)
                 && !self.kin.caught_up.contains(entry)
         };
         self.kin.predecessors.iter().filter(is_caught).cloned().collect()
+    }
+
+    /// The predecessors whose matches it may have again, and is not yet compared with.
+    pub fn overlaps(&self, times: TimeRange) -> Vec<FileEntry> {
+        let is_overlapped = |entry: &&FileEntry| {
+            !entry.alerts.is_empty()
+                && self.times_meet(entry, times)
+                && !self.kin.caught_up.contains(entry)
+                && !self.kin.overlapped.contains(entry)
+        };
+        self.kin.predecessors.iter().filter(is_overlapped).cloned().collect()
+    }
+
+    /// Whether it is a damaged upload of a text that the index has a longer copy of.
+    pub fn falls_short_of_copy(&self, mark: Mark, ends: Option<Ends>, times: TimeRange) -> bool {
+        let is_longer = |old: &Stream| {
+            old.ends.zip(ends).is_some_and(|(old, new)| old.first == new.first)
+                && mark.bytes < old.mark.bytes
+                && times.to <= old.stated.to
+        };
+        let mut copies = self.rewritten().filter(|entry| entry.facts.copied && entry.is_listed());
+        copies
+            .any(|entry| entry.name() == self.file.key && entry.facts.stream.as_ref().is_some_and(is_longer))
     }
 
     /// Whether it starts in the instant in which an earlier file ended, so that equal lines there are different events.
@@ -290,6 +338,7 @@ impl Descent<'_> {
             historical_bytes: self.kin.historical_bytes,
             repeats: match stream {
                 Some(stream) if stream.is_rewrite || !self.kin.caught_up.is_empty() => repeats,
+                Some(_) if !self.kin.overlapped.is_empty() => Repeats::Dated,
                 _ if old_bytes.is_some() => Repeats::None,
                 // Without a mark or an imprint, nothing but its matches shows that a text has grown or been rotated.
                 _ if may_be_rotated => Repeats::Any,
@@ -322,6 +371,7 @@ impl Descent<'_> {
         let (is_reframed, recounts) = (is_reframed || review == Review::Live, review == Review::Historical);
         let mut lineage = Lineage { source: source.to_owned(), is_reframed, recounts, ..Lineage::default() };
         if review != Review::None || past.repeats != Repeats::None {
+            let entries = Vec::from_iter(entries.into_iter().chain(&self.kin.overlapped));
             lineage.batches =
                 entries.iter().flat_map(|entry| &entry.alerts).chain(batches).copied().collect();
             lineage.names = entries.into_iter().flat_map(Self::names_of).collect();

@@ -7,7 +7,7 @@ use std::io::{Read, Seek};
 use std::time::Duration;
 
 use spoor_catalog::{CatalogError, Clue, FileEntry, FileOutcome, Ledger, LocalFile, Original, Stream};
-use spoor_model::{FileRef, SourceId, TimeRange};
+use spoor_model::{FileRef, FileVersion, SourceId, TimeRange};
 use spoor_store::{ReadError, has_grown, inode_of, without_draft_suffix};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -367,6 +367,21 @@ impl Sample {
         log.iter().flat_map(|log| neighbours.rotated_from(log)).any(is_copied)
             || self.is_renamed(own)
             || self.is_far_away(own)
+    }
+
+    /// The files anywhere in the source that have the text of a log of one instant, whose name this one has taken.
+    pub fn far_copies_of(&self, own: &FileEntry) -> Vec<(String, FileVersion)> {
+        let Some(Stream { stated, mark, local: Some(local), .. }) = own.facts.stream else {
+            return Vec::new();
+        };
+        if stated != TimeRange::at(stated.from) || local.identity == self.stat.identity {
+            return Vec::new();
+        }
+        let copy = |key: &String| {
+            let stat = self.folder.find(key).filter(|it| it.changed >= own.file.version.modified)?;
+            (*key != self.key && self.folder.holds(key, mark)).then(|| (key.clone(), stat.version))
+        };
+        self.folder.latest_starting_with(local.first_line).iter().filter_map(copy).collect()
     }
 
     /// Times cannot tell a log of one instant or of none, rewritten, from the next such log. So its file is looked for

@@ -141,8 +141,22 @@ async fn trace_local(
         clue.newest = Some(ledger.leads(source, clue.hash).await?.first().map_or(0, |lead| lead.stream));
     }
     file.kin = kin;
+    let sample = note_far_copy(ledger, sample, file).await?;
     let sample = note_predecessors(ledger, sample, file).await?;
     note_old_log(ledger, sample, &old_logs, is_inode_new, file).await
+}
+
+/// A copy that is indexed already is a file of its own. Any other will take the text of its key's entry over.
+async fn note_far_copy(ledger: &Ledger, sample: Sample, file: &mut Admitted) -> Result<Sample, Untraced> {
+    let Kin { continues, duplicate_of, has_moved, .. } = &mut file.kin;
+    let is_undecided = continues.is_none() && duplicate_of.is_none() && !*has_moved;
+    let Some(own) = file.replaces.clone().filter(|_| is_undecided) else { return Ok(sample) };
+    let (copies, sample) = blocking(move || Ok((sample.far_copies_of(&own), sample))).await?;
+    for (key, version) in copies {
+        let known = ledger.file(file.item.file.source, &key).await?;
+        *has_moved |= known.is_none_or(|it| !it.file.version.same_content(&version));
+    }
+    Ok(sample)
 }
 
 async fn note_predecessors(ledger: &Ledger, sample: Sample, file: &mut Admitted) -> Result<Sample, Untraced> {

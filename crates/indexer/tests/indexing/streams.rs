@@ -1410,3 +1410,112 @@ async fn known_issue_moved_copy_overtakes_first_commit() {
     is_held.store(false, SeqCst);
     site.assert_shown(&["done/file"], 0).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_of_only_late_lines_hides_no_earlier_log_of_its_key() {
+    let late = |hour, minute| format!("2026-03-01T{hour:02}:{minute}:30Z late\n");
+    let overwrite = async |text: String| {
+        let expected = (20 + text.lines().count() as u64, 2, 20);
+        assert_eq!(
+            after_overwrites(vec![log_of_hour(1), log_of_hour(2), text.clone()]).await,
+            expected,
+            "{text}"
+        );
+    };
+    join_all(
+        [late(1, 30), late(2, 30), late(2, 10) + &late(2, 50), late(1, 10) + &late(2, 50)].map(overwrite),
+    )
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_correction_of_every_line_replaces_its_log_though_it_is_first_seen_with_one() {
+    let site = Site::new().await;
+    let mended = log_of_hour(1).replace(":00Z evil", ":01Z fine");
+    let (start, rest) = mended.split_at(mended.find('\n').unwrap() + 1);
+    for text in [&log_of_hour(1), start] {
+        fs::write(site.path("a.log"), text).unwrap();
+        site.cluster.settle().await;
+    }
+    site.append("a.log", rest);
+    site.assert_shown(&["a.log"; 10], 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_export_with_its_new_rows_first_pages_for_no_old_one_however_much_of_it_is_seen() {
+    let site = Site::new().await;
+    let rows = |minutes: &[u32]| String::from_iter(minutes.iter().map(|&it| dated(it, "evil")));
+    for text in [rows(&[20, 7, 6, 5, 4, 3, 2, 1]), rows(&[33, 32, 31, 30])] {
+        fs::write(site.path("report"), text).unwrap();
+        site.cluster.settle().await;
+    }
+    for more in [&[7][..], &[6], &[5, 4], &[3, 2, 1]] {
+        site.append("report", rows(more));
+        assert_eq!(site.alerts().await.len(), 12, "{more:?}");
+    }
+    site.append("report", rows(&[0]));
+    assert_eq!(site.alerts().await.len(), 13);
+    site.assert_shown(&["report"; 12], 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn generations_within_one_second_each_alert_if_the_first_is_compressed_and_moved_far() {
+    let site = Site::new().await;
+    let first = dated(1, "fine") + &dated(1, "evil");
+    site.append("app.log", &first);
+    site.cluster.settle().await;
+    site.append("far/away/moving.tmp", gzip(&first));
+    site.append("next.tmp", dated(1, "evil"));
+    site.rename("next.tmp", "app.log");
+    site.cluster.settle().await;
+    site.rename("far/away/moving.tmp", "elsewhere");
+    assert_eq!(site.alerts().await.len(), 2);
+    site.assert_shown(&["app.log", "elsewhere", "elsewhere"], 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_of_one_second_that_has_an_indexed_backup_is_replaced_by_its_correction() {
+    let site = Site::new().await;
+    for name in ["app.log", "far/away/backup"] {
+        site.append(name, dated(1, "fine") + &dated(1, "evil"));
+        site.cluster.settle().await;
+    }
+    let alerts = site.alerts().await;
+    site.append("next.tmp", dated(1, "a correction") + &dated(1, "evil"));
+    site.rename("next.tmp", "app.log");
+    assert_eq!((site.alerts().await, totals(&site.cluster).await.files_gone), (alerts, 0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: lines that copytruncate loses stay a gap, despite a copy, if their node dies right after committing the rotated file"]
+async fn known_issue_crash_between_the_commits_of_a_truncation() {
+    let commits = Arc::new(AtomicUsize::new(0));
+    let mut site = Site::without_source(|config| stop_after(config, "app.log.1", commits.clone())).await;
+    let mut settings = SourceSettings::default();
+    settings.read.copy = CopyPolicy::Always;
+    site.add_source(settings).await;
+    let copied = dated(1, "evil") + &dated(2, "evil");
+    site.append("app.log", copied.clone() + &dated(3, "evil"));
+    site.cluster.settle().await;
+    site.append("app.log.1", copied);
+    fs::write(site.path("app.log"), "").unwrap();
+    eventually(async || commits.load(SeqCst) > 0).await;
+    site.cluster.kill(0);
+    site.cluster.add_node(|_| {}).await;
+    let totals = totals(&site.cluster).await;
+    assert_eq!((totals.records, totals.files_failed), (3, 0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_upload_that_is_cut_short_drops_no_copied_line() {
+    let cluster = Cluster::of(1).await;
+    let mut settings = SourceSettings::default();
+    settings.read.copy = CopyPolicy::Always;
+    cluster.node().indexer.add_source("logs", LOGS, settings).await.unwrap();
+    let packed = gzip(&String::from_iter((0..6_000).map(|n| dated(n / 100, &format!("line {n}")))));
+    for (part, failed) in [(1, 0), (2, 1), (3, 1), (1, 0)] {
+        cluster.put("a.log.gz", &packed[..packed.len() / part]).await;
+        let totals = totals(&cluster).await;
+        assert_eq!((totals.records, totals.files_failed), (6_000, failed), "1/{part}");
+    }
+}
