@@ -19,7 +19,7 @@ ranges overlap. An object's text is compared with the marks of all earlier files
 **Cost.** An entry has a second range if its file has outliers. A correction that keeps neither end and few of the times stays beside the old version until that is dismissed.
 
 **Only late lines.** Of one or two lines, none is an outlier, so such a file passed for a correction. Times alone now hide an entry only if the version has more than half as
-many records, or starts at the same time. One that grows past that is asked again. Tests: `a_file_of_only_late_lines_hides_no_earlier_log_of_its_key` and
+many records, or starts at the same time. One that grows past that is asked again. Tests: `a_file_of_only_late_lines_hides_no_earlier_log_of_its_key`, `a_late_row_after_a_header_hides_no_earlier_table` and
 `a_correction_of_every_line_replaces_its_log_though_it_is_first_seen_with_one`. It costs that a correction which keeps at most half the lines, and neither end, stays beside the old version.
 
 **Limit.** Late lines that are more than half as many as an earlier log's look just like its correction, and pass for one.

@@ -34,7 +34,9 @@ fn records(outcome: &FileOutcome) -> Option<u64> {
 
 impl LostEnd {
     pub fn of(rotated: &Admitted, published: &PublishedFile) -> Option<Self> {
-        let log = rotated.kin.longer.as_ref().filter(|log| log.facts.copied)?;
+        let log =
+            rotated.kin.longer.as_ref().or(rotated.kin.lost_end.as_ref()).filter(|log| log.facts.copied)?;
+        let before = rotated.kin.continues.as_ref().map_or(Some(0), |it| records(&it.outcome))?;
         published.log.as_ref()?.taken.iter().find(|it| it.id == log.file.id && it.loses_end)?;
         Some(Self {
             position: rotated.position,
@@ -42,7 +44,7 @@ impl LostEnd {
             source: rotated.item.source.clone(),
             log: log.clone(),
             kept_bytes: published.facts.stream.as_ref()?.mark.bytes,
-            records: records(&log.outcome)?.checked_sub(records(&published.outcome)?)?,
+            records: (before + records(&log.outcome)?).checked_sub(records(&published.outcome)?)?,
         })
     }
 
@@ -51,14 +53,7 @@ impl LostEnd {
         let ledger = node.catalog.confirmed_ledger().await.map_err(trouble)?;
         let displaced = ledger.displaced(self.source.id, self.log.name()).await.map_err(trouble)?;
         let failed = displaced.into_iter().find(|it| it.file.id == self.log.file.id);
-        let Some((mut failed, copy)) = failed.zip(self.copy(node, &ledger).await?) else { return Ok(None) };
-        // It is of the log's stream, which has moved on, so no later file rewrites it.
-        failed.facts.stream = self.log.facts.stream.clone().map(|stream| Stream {
-            has_moved: true,
-            local: None,
-            logs: Vec::new(),
-            ..stream
-        });
+        let Some((failed, copy)) = failed.zip(self.copy(node, &ledger).await?) else { return Ok(None) };
         let mut source = Source::clone(&self.source);
         source.settings.read.copy = CopyPolicy::Always;
         let (id, key) = (FileId(node.environment.random()), self.log.name().to_owned());
@@ -101,6 +96,18 @@ impl LostEnd {
         }
         Ok(None)
     }
+}
+
+/// Whether it stands for the end that the text of `rotated` lacks, as a failure or with its lines.
+pub(super) fn is_end_of(rotated: &FileEntry, entry: &FileEntry) -> bool {
+    let Some((start, log)) = rotated.facts.stream.as_ref().zip(entry.facts.stream.as_ref()) else {
+        return false;
+    };
+    entry.is_listed()
+        && log.has_moved
+        && log.local.is_none()
+        && log.mark.bytes > start.mark.bytes
+        && start.ends.zip(log.ends).is_some_and(|(start, log)| start.first == log.first)
 }
 
 /// Puts an end that has been read where its log's failure was.

@@ -84,6 +84,11 @@ impl Sample {
         Ok(entries)
     }
 
+    pub fn has_text_of(&self, entry: &FileEntry) -> Result<bool, ReadError> {
+        let mark = stream(entry).mark;
+        Ok(self.read(Marker::stopping_at([mark.bytes]))?.has_passed(mark))
+    }
+
     /// How much of its text is the old log's, if it is that file or has taken its place.
     pub fn old_bytes(&self, log: &OldLog) -> Option<u64> {
         log.text_bytes_in(&self.file).filter(|_| log.is_file(&self.stat) || !log.is_in(&self.folder))

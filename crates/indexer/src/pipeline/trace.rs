@@ -10,6 +10,7 @@ use spoor_store::{Reader, has_grown};
 use super::admit::{Admitted, trouble};
 use super::folder::Folder;
 use super::lineage::Kin;
+use super::lost_end::is_end_of;
 use super::marks::Marker;
 use super::moves::Elsewhere;
 use super::old_logs::OldLogs;
@@ -128,6 +129,7 @@ async fn trace_local(
         let logs = own.iter().flat_map(|own| &own.facts.stream).flat_map(|it| it.logs.clone()).collect();
         file.kin = Kin { continues: own, logs, ..kin };
         let sample = note_predecessors(ledger, sample, file).await?;
+        let sample = note_lost_end(ledger, sample, file).await?;
         return note_old_log(ledger, sample, &old_logs, false, file).await;
     }
     let mut candidates = sample.candidates(ledger, source, &kin.log, kin.is_old).await?;
@@ -143,6 +145,7 @@ async fn trace_local(
     file.kin = kin;
     let sample = note_far_copy(ledger, sample, file).await?;
     let sample = note_predecessors(ledger, sample, file).await?;
+    let sample = note_lost_end(ledger, sample, file).await?;
     note_old_log(ledger, sample, &old_logs, is_inode_new, file).await
 }
 
@@ -172,6 +175,23 @@ async fn note_predecessors(ledger: &Ledger, sample: Sample, file: &mut Admitted)
     let entries = file.kin.predecessors.clone();
     let (repeated, sample) = blocking(move || Ok((sample.says_again(entries)?, sample))).await?;
     file.kin.repeated = repeated;
+    Ok(sample)
+}
+
+/// A rotated file that was seen while it arrived grows into the end that its log seemed to have lost.
+async fn note_lost_end(ledger: &Ledger, sample: Sample, file: &mut Admitted) -> Result<Sample, Untraced> {
+    let Admitted { kin, item, .. } = file;
+    let is_rotated = kin.log != item.file.key && kin.duplicate_of.is_none();
+    let Some(continued) = kin.continues.as_ref().filter(|_| is_rotated) else { return Ok(sample) };
+    let displaced = ledger.displaced(item.file.source, &kin.log).await?;
+    let Some(end) = displaced.into_iter().find(|entry| is_end_of(continued, entry)) else {
+        return Ok(sample);
+    };
+    let (has_it, end, sample) = blocking(move || Ok((sample.has_text_of(&end)?, end, sample))).await?;
+    match has_it {
+        true => kin.repeated.push(end),
+        false => kin.lost_end = Some(end),
+    }
     Ok(sample)
 }
 

@@ -1519,3 +1519,53 @@ async fn an_upload_that_is_cut_short_drops_no_copied_line() {
         assert_eq!((totals.records, totals.files_failed), (6_000, failed), "1/{part}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_late_row_after_a_header_hides_no_earlier_table() {
+    let site = Site::new().await;
+    let row = |day| table(day).replace("ts,msg\n", "");
+    for text in ["ts,msg\n".to_owned() + &String::from_iter((0..20).step_by(2).map(row)), "ts,msg\n".into()] {
+        fs::write(site.path("c.csv"), text).unwrap();
+        site.cluster.settle().await;
+    }
+    for (rows, records) in [(7..8, 11), (30..33, 14), (33..50, 31)] {
+        site.append("c.csv", String::from_iter(rows.map(row)));
+        assert_eq!(totals(&site.cluster).await.records, records);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_uploaded_export_of_a_sliding_window_replaces_the_last_whatever_its_order_and_its_last_line() {
+    let export = |start: u32| {
+        let rows = (0..20).map(|n| start + (n * 7 + 3) % 20).map(|it| dated(it, "evil"));
+        String::from_iter(rows) + &dated(start + 20, "export done")
+    };
+    assert_eq!(after_overwrites([0, 16, 32].map(export).into()).await, (21, 0, 52));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rotated_log_that_arrives_slowly_after_the_next_shows_each_line_once_and_ends_complete() {
+    let arrive = async |copy: CopyPolicy| {
+        let site = Site::without_source(|config| config.block_bytes = 256).await;
+        let mut settings = SourceSettings::default();
+        settings.read.copy = copy;
+        site.add_source(settings).await;
+        let text = |minutes: std::ops::Range<u32>| String::from_iter(minutes.map(|it| dated(it, "evil")));
+        for minutes in [0..40, 50..51] {
+            fs::write(site.path("app.log"), text(minutes)).unwrap();
+            site.cluster.settle().await;
+        }
+        for minutes in [0..15, 15..25, 25..30, 30..40] {
+            site.append("app.log.1", text(minutes.clone()));
+            let totals = totals(&site.cluster).await;
+            let expected = match copy == CopyPolicy::Always || minutes.end == 40 {
+                true => (41, 0),
+                false => (u64::from(minutes.end) + 1, 1),
+            };
+            assert_eq!((totals.records, totals.files_failed), expected, "{copy:?} {minutes:?}");
+        }
+        let shown = shown(&site.cluster, site.folder.path()).await;
+        assert_eq!((shown.lines.len(), shown.has_gap, site.alerts().await.len()), (41, false, 41));
+    };
+    tokio::join!(arrive(CopyPolicy::Always), arrive(SourceSettings::default().read.copy));
+}

@@ -54,7 +54,11 @@ impl Entries {
         if taken.loses_end {
             let outcome = FileOutcome::Failed { cause: END_IS_LOST.into(), tag: u64::MAX };
             let mut lost = displaced(memory(old.clone(), outcome));
-            (lost.facts.gone, lost.facts.stream, lost.alerts) = (true, None, Vec::new());
+            (lost.facts.gone, lost.alerts) = (true, Vec::new());
+            // No later file rewrites it, but its mark shows when the end has turned up.
+            if let Some(stream) = &mut lost.facts.stream {
+                (stream.has_moved, stream.local, stream.logs) = (true, None, Vec::new());
+            }
             self.put(lost);
         }
         if !old.is_displaced() {
