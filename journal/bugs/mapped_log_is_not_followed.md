@@ -15,3 +15,6 @@ A text's mark now ends before a fill of zeros, so that filling is growth. Otherw
 
 **Cost.** An 8-byte read for each version of a plain local file that is under an hour old or a multiple of 4 KiB. One that ends in zeros takes such a read at each
 listing, and is read whole once more for each version and after each restart. A map that is overwritten in the middle, like a ring, is still followed only by its date.
+
+**Open.** The zeros end the last line, so half a line alerts at once, and the whole one not again (`known_issue_half_a_line_before_zeros_alerts`). No fix has been tried. It takes framing that
+looks past the fill, a digest for an unfinished file, and a way to tell that a map stands still, since its date does not.

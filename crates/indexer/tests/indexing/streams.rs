@@ -1569,3 +1569,15 @@ async fn a_rotated_log_that_arrives_slowly_after_the_next_shows_each_line_once_a
     };
     tokio::join!(arrive(CopyPolicy::Always), arrive(SourceSettings::default().read.copy));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: half a line before the zeros of a preallocated log alerts at once, in place of the whole line"]
+async fn known_issue_half_a_line_before_zeros_alerts() {
+    let site = Site::with(|config| config.writer_patience = NEVER).await;
+    let mut file = fs::File::create(site.path("next.tmp")).unwrap();
+    file.set_len(1 << 20).unwrap();
+    file.write_all((dated(1, "fine") + "2026-03-01T10:02:00Z evil").as_bytes()).unwrap();
+    site.rename("next.tmp", "a.log");
+    eventually(async || site.cluster.files_indexed().await == 1).await;
+    assert_eq!(alerts(&site.cluster).await, [""; 0]);
+}
