@@ -7,3 +7,6 @@
 **Fix.** A backtest's rows carry the file's ID. A context with a `time` also tries the displaced versions that hold that time.
 
 **Test.** `a_backtest_and_a_context_take_two_versions_for_two_files`, in `cli/tests/operation/versions.rs`.
+
+**A bug of the fix.** A displaced version that had been read in place gave no lines, yet passed for having the line, so
+its rotated copy was not looked for. `surrounding_lines_follow_a_rotated_log` showed it. Such a version is now passed over.

@@ -142,7 +142,8 @@ impl Searcher {
         for entry in ledger.displaced(source, file).await? {
             if matches!(entry.outcome, FileOutcome::Indexed { time: all, .. } if all.contains(time)) {
                 let around = self.around_in(request, &ledger, entry, started).await?;
-                if has_line(&around) {
+                // A version that was read in place has no lines left here, but may have under a rotated name.
+                if has_line(&around) && around.as_ref().is_some_and(|(_, found)| !found.sizes.is_empty()) {
                     return Ok(around);
                 }
             }
