@@ -458,7 +458,8 @@ impl Reconciler {
             let (tasks, mut entries): (Vec<_>, HashMap<_, _>) =
                 lost.into_iter().flatten().map(|(task, entry)| (task.clone(), (task.key, entry))).unzip();
             let as_lost = |task: Task| self.as_lost(entries.remove(&task.key).flatten(), task);
-            let files = Vec::from_iter(self.without_heirs(&ledger, tasks).await?.into_iter().map(as_lost));
+            let tasks = self.never_read(&ledger, self.without_heirs(&ledger, tasks).await?).await?;
+            let files = Vec::from_iter(tasks.into_iter().map(as_lost));
             if !files.is_empty() {
                 let publish = Command::Publish { files, segments: Vec::new(), alerts: Vec::new() };
                 self.stalls.watch(self.node.catalog.commit(publish)).await.map_err(text)?;
@@ -477,6 +478,23 @@ impl Reconciler {
         let sift = move || without_heirs(Path::new(&source.url), exclusions, is_skipped, tasks);
         // Trying again would only meet the same file whose decoding panics.
         Ok(self.stalls.watch(tokio::task::spawn_blocking(sift)).await.unwrap_or(all))
+    }
+
+    /// Leaves out the local files that were read under another name. logrotate renames a generation before it deletes it.
+    async fn never_read(&self, ledger: &Ledger, mut tasks: Vec<Task>) -> Result<Vec<Task>, String> {
+        if !self.is_local() {
+            return Ok(tasks);
+        }
+        let mut entries = ledger.entries(self.source.id, (Bound::Unbounded, Bound::Unbounded));
+        while !tasks.is_empty()
+            && let Some(entry) = self.stalls.watch(entries.try_next()).await.map_err(text)?
+        {
+            let was_read = matches!(entry.outcome, FileOutcome::Indexed { .. } | FileOutcome::Expired);
+            if was_read && !entry.facts.unfinished {
+                tasks.retain(|task| !task.version.same_content(&entry.file.version));
+            }
+        }
+        Ok(tasks)
     }
 
     /// Gives it with its key's entry.

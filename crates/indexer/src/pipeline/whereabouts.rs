@@ -13,7 +13,7 @@ use spoor_store::inode_of;
 use super::folder::{Folder, Stat};
 use super::local::open;
 use super::marks::{Marker, head};
-use super::rotation::{earlier_keys, generation};
+use super::rotation::{earlier_keys, generation, uncompressed};
 use crate::exclusions::Exclusions;
 use crate::task::Task;
 
@@ -97,8 +97,9 @@ fn is_rotated(folder: &Folder, task: &Task) -> bool {
     rotated.any(|key| *key != *task.key && is_heir(folder, key, |it| is_as_new(it, task)))
 }
 
-/// A file that has their lines, compressed or not, may have any name. It is no older, or is the same on disk, and starts
-/// with the same text. False if a file left its name before it could be compared.
+/// A file that has their lines, compressed or not, may have any name. It starts with the same text, and is no older, is
+/// the same on disk, or has their name in compressed form: logrotate dates that one before the copy that it was made of.
+/// False if a file left its name before it could be compared.
 fn leave_out_copied(folder: &Folder, is_skipped: impl Fn(&str) -> bool, tasks: &mut Vec<Task>) -> bool {
     let traceable = || tasks.iter().filter(|it| it.start.is_some());
     let Some(oldest) = traceable().min_by_key(|it| it.version.modified).cloned() else { return true };
@@ -108,9 +109,11 @@ fn leave_out_copied(folder: &Folder, is_skipped: impl Fn(&str) -> bool, tasks: &
     traceable().for_each(|task| keys.extend(folder.neighbours(&task.key).rotated_from(&task.key).to_vec()));
     let may_have_any =
         |it: Stat| is_as_new(&it, &oldest) || inodes.contains(&inode_of(&it.version.etag).map(str::to_owned));
+    let names = BTreeSet::from_iter(traceable().map(|it| it.key.clone()));
     let mut were_still = true;
     for key in keys.iter().filter(|key| !folder.excludes(key)) {
-        if folder.stat(key).is_ok_and(|it| !may_have_any(it) || is_skipped(key)) {
+        let unpacked = Some(uncompressed(key)).filter(|name| name != key && names.contains(*name));
+        if folder.stat(key).is_ok_and(|it| (unpacked.is_none() && !may_have_any(it)) || is_skipped(key)) {
             continue;
         }
         let Ok((mut file, stat)) = folder.stat(key).and_then(|_| folder.open(key)) else {
@@ -126,8 +129,9 @@ fn leave_out_copied(folder: &Folder, is_skipped: impl Fn(&str) -> bool, tasks: &
             marker
         });
         tasks.retain(|task| {
-            let may_be_it =
-                is_as_new(&stat, task) || inode_of(&stat.version.etag) == inode_of(&task.version.etag);
+            let may_be_it = is_as_new(&stat, task)
+                || unpacked == Some(&*task.key)
+                || inode_of(&stat.version.etag) == inode_of(&task.version.etag);
             !(may_be_it && task.start.is_some_and(|start| starts.iter().any(|it| it.has_passed(start))))
         });
         if tasks.is_empty() {

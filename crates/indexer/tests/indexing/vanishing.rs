@@ -198,6 +198,43 @@ async fn a_link_to_an_indexed_log_that_is_removed_while_it_waits_is_no_gap() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_indexed_log_that_is_renamed_and_then_deleted_is_lost_only_if_it_has_grown() {
+    let (mut cluster, folder) = (with_idle_discoverer(|_| {}).await, tempfile::tempdir().unwrap());
+    let path = |name: &str| folder.path().join(name);
+    add_folder(&cluster, folder.path()).await;
+    let moves = [("a.log.2", "a.log.3"), ("b.log", "elsewhere"), ("grown.log", "grown.log.1")];
+    moves.iter().for_each(|(name, _)| land(&path(name), format!("{name}\n")));
+    assert_eq!(failed_once_indexed(&mut cluster).await, [""; 0]);
+    cluster.kill(1);
+    moves.iter().for_each(|(from, to)| fs::rename(path(from), path(&format!("{to}.part"))).unwrap());
+    fs::write(path("grown.log.1.part"), "grown.log\nmore\n").unwrap();
+    moves.iter().for_each(|(_, to)| fs::rename(path(&format!("{to}.part")), path(to)).unwrap());
+    cluster.add_node(|config| config.threads = 0).await;
+    until_pending(&cluster, 3).await;
+    moves.iter().for_each(|(_, name)| fs::remove_file(path(name)).unwrap());
+    assert_eq!(failed_once_indexed(&mut cluster).await, ["grown.log.1"]);
+}
+
+/// logrotate dates the compressed file by the log's last write, and the copy before it by the rotation.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_waiting_copy_is_no_gap_if_its_compressed_form_has_its_lines_and_an_earlier_date() {
+    let (mut cluster, folder) = (with_idle_discoverer(|_| {}).await, tempfile::tempdir().unwrap());
+    let path = |name: &str| folder.path().join(name);
+    add_folder(&cluster, folder.path()).await;
+    let copies = [("kept.log.1", "kept.log.1\n"), ("lost.log.1", "other lines\n")];
+    copies.iter().for_each(|(name, _)| land(&path(name), format!("{name}\n")));
+    until_pending(&cluster, 2).await;
+    for (name, text) in copies {
+        fs::write(path("next.tmp"), gzip(text)).unwrap();
+        let written = SystemTime::now() - Duration::from_hours(1);
+        fs::File::open(path("next.tmp")).unwrap().set_modified(written).unwrap();
+        fs::rename(path("next.tmp"), path(&format!("{name}.gz"))).unwrap();
+        fs::remove_file(path(name)).unwrap();
+    }
+    assert_eq!(failed_once_indexed(&mut cluster).await, ["lost.log.1"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_waiting_version_is_not_lost_if_another_node_has_indexed_a_later_one() {
     let mut cluster = with_idle_discoverer(|_| {}).await;
     let source = cluster.add_source().await.id;
