@@ -44,6 +44,8 @@ pub(super) struct Item {
     pub past: Arc<Past>,
     /// Those that the index has of a file that is read from its copy.
     pub earlier_asides: Vec<Vec<u8>>,
+    /// If it is read from its only copy, the fewest records and asides that may replace that.
+    pub fewest_records: Option<u64>,
 }
 
 impl Item {
@@ -60,6 +62,7 @@ impl Item {
             runs_rules: true,
             past,
             earlier_asides,
+            fewest_records: None,
         }
     }
 }

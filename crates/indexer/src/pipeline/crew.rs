@@ -169,6 +169,17 @@ fn as_of_its_version(
     Ok(summary)
 }
 
+/// The old copy is deleted once it is replaced, so a worse reading could never be undone.
+fn unless_it_holds_less(summary: FileSummary, item: &Item, records: u64) -> Result<FileSummary, Fault> {
+    match (item.fewest_records, &summary.unreadable) {
+        (Some(_), Some(cause)) => Err(Fault::Content(cause.clone())),
+        (Some(fewest), None) if records < fewest => {
+            Err(Fault::Content(format!("its copy of {fewest} records would be read as {records}")))
+        }
+        _ => Ok(summary),
+    }
+}
+
 impl Crew {
     fn update(&self, change: impl FnOnce(&mut State)) {
         change(&mut self.state.lock());
@@ -176,10 +187,11 @@ impl Crew {
     }
 
     fn read(self: &Arc<Self>, at: usize, mut input: FileInput, pass: &mut Pass, bytes_read: &mut u64) {
-        let (item, mut blocks, mut in_place) = (&self.plan.items[at], 0, false);
+        let (item, mut blocks, mut records, mut in_place) = (&self.plan.items[at], 0, 0, false);
         let (mut text, offset) = (Marker::stopping_at(item.past.mark.map(|mark| mark.bytes)), Cell::new(0));
         let mut sink = |block: &Block<'_>| {
             blocks += 1;
+            records += block.record_count() as u64;
             in_place |= !block.is_copied();
             *bytes_read += block.bytes().len() as u64;
             // The reader learns of ambiguous dates only from blocks that it indexes itself.
@@ -211,6 +223,7 @@ impl Crew {
             Some(error) => Err(Fault::Store(error)),
             None => as_of_its_version(read, item, &text, input.has_grown()),
         };
+        let read = read.and_then(|summary| unless_it_holds_less(summary, item, records));
         let results = &mut self.state.lock().results;
         results.spoiled |= read.is_err() && blocks > 0;
         (results.files[at].digest, results.files[at].in_place) = (input.digest(), in_place);

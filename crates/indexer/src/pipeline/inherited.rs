@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use spoor_catalog::{FileEntry, Ledger};
+use spoor_catalog::{FileEntry, FileOutcome, Ledger};
 use spoor_model::{CopyPolicy, FileRef, Reading, Source};
 use spoor_records::{BlockReader, is_asides};
 use spoor_segment::Candidate;
@@ -118,6 +118,11 @@ async fn read_from_copy(file: &mut Admitted, index: &Reader, rows: Vec<Candidate
     let mut source = Source::clone(&item.source);
     source.settings.read.copy = CopyPolicy::Always;
     (item.source, item.earlier_asides) = (Arc::new(source), asides);
+    item.fewest_records = Some(match entry.outcome {
+        // 0.1.0 and 0.2.0 cut many a record into its lines.
+        FileOutcome::Indexed { records, .. } if entry.facts.reading != Reading::default() => records,
+        _ => 0,
+    });
     file.origin = Origin::Copy(Arc::new(copy));
     Ok(())
 }

@@ -281,6 +281,32 @@ async fn a_copy_that_is_dated_otherwise_now_gives_way_to_its_correction_and_to_n
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_only_copy_of_a_file_is_not_replaced_by_a_reading_with_fewer_records() {
+    let mut site = Site::new(true, false, CopyPolicy::Always).await;
+    let mut settings = site.source.settings.clone();
+    settings.read.format = Some("text".into());
+    site.cluster.node().indexer.update_source("logs", settings).await.unwrap();
+    site.cluster.put("joined", "{\n\"a\": 1,\n\"b\": 2\n}\n").await;
+    site.cluster.put("plain", day(1, "x")).await;
+    site.cluster.settle().await;
+    site.cluster.kill(0);
+    for key in ["logs/joined", "logs/plain"] {
+        site.cluster.bucket.delete(&key.into()).await.unwrap();
+    }
+    site.cluster.add_node(|config| config.threads = 0).await;
+    site.cluster.node().indexer.update_source("logs", site.source.settings.clone()).await.unwrap();
+    site.cluster.node().indexer.reindex(site.source.id, TimeRange::ALL).await.unwrap();
+    site.cluster.kill(1);
+    site.start().await;
+    assert_eq!(site.outcome().await.0, 6);
+    let ledger = site.cluster.node().catalog.confirmed_ledger().await.unwrap();
+    for (key, is_kept) in [("joined", true), ("plain", false)] {
+        let entry = ledger.file(site.source.id, key).await.unwrap().unwrap();
+        assert_eq!(entry.facts.kept.is_some(), is_kept, "{entry:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_object_that_grows_while_it_moves_to_an_inner_source_alerts_only_for_its_new_lines() {
     let site = Site::new(false, false, CopyPolicy::Auto).await;
     site.cluster.put("in/app.log", day(1, "evil")).await;
