@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::net::Ipv4Addr;
+use std::ops::Range;
 use std::sync::LazyLock;
 
 use regex::{Captures, Regex};
@@ -78,6 +79,7 @@ pub(super) fn tidy(text: &str) -> Cow<'_, str> {
         let bits = part(["bits", "bare_bits"]);
         let dotted = bits.filter(|it| it.len() == 8).and_then(|it| u32::from_str_radix(it, 16).ok());
         let mask = dotted.map(|it| Ipv4Addr::from_bits(it).to_string());
+        let mask = mask.filter(|_| !found.name("bare_bits").is_some_and(|it| is_in_path(text, it.range())));
         match (found.name("row"), mask.as_deref().or(part(["mask", "length"]))) {
             (Some(row), _) => tidy(&row.as_str().replace('|', "\t")).into_owned(),
             (_, Some(mask)) => {
@@ -89,6 +91,13 @@ pub(super) fn tidy(text: &str) -> Cow<'_, str> {
             _ => found[0].replace(' ', ""),
         }
     })
+}
+
+/// Whether its word has a slash after it, or one before that which it follows.
+fn is_in_path(text: &str, part: Range<usize>) -> bool {
+    let is_in_word = |c: &char| !c.is_whitespace() && !SEPARATORS.contains(c) && !QUOTES.contains(c);
+    let mut before = text[..part.start].chars().rev().take_while(is_in_word);
+    before.any(|c| c == '/') && (before.any(|c| c == '/') || text[part.end..].starts_with('/'))
 }
 
 /// The line under the header of a Markdown table.

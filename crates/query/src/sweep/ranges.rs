@@ -124,11 +124,18 @@ pub(super) fn across_lines(line: &str, next: &str) -> Option<String> {
         let ending = without_end(line, joint).filter(|_| without_end(next, joint).is_none());
         let starting = || without_start(next, joint).filter(|_| without_start(line, joint).is_none());
         let (before, after) = ending.map(|it| (it, next)).or_else(|| Some((line, starting()?)))?;
+        // At a line's start a sign may be a bullet, or mean "about".
+        let may_be_bullet = ending.is_none() && !joint.contains(char::is_alphabetic);
+        let counts_something = after.trim().split_once(' ').is_some_and(|it| it.0.parse::<u32>().is_ok());
+        if may_be_bullet && counts_something {
+            return None;
+        }
         let mut words = before.split_whitespace().rev();
         let (first, last) = (words.next()?, after.split_whitespace().next()?);
         // With a dash it would pass for an entry, which is reported elsewhere.
         let (joint, context) = match joint {
             "-" | "–" => ("to", None),
+            "~" | "～" if may_be_bullet => ("to", None),
             _ => (joint, words.next()),
         };
         let is_address = |word: &str| word.contains(|c: char| c.is_ascii_digit());

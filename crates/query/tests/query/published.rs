@@ -500,6 +500,25 @@ fn a_mask_may_be_hexadecimal_and_a_line_may_break_at_any_joint() {
 }
 
 #[test]
+fn a_part_of_a_url_is_no_mask_and_a_lone_bullet_is_no_joint() {
+    let urls = [
+        "http://203.0.113.9/0xffffff00",
+        "http://203.0.113.9/0xffffff00/a.exe",
+        "http://cdn.example.com/v1.2/0xffff0000/a.js",
+        "cdn.example.com/v1.2/0xffff0000",
+        "203.0.113.9/0xffffff00/a.exe",
+    ];
+    for url in urls {
+        assert!(finds(&read(url), &format!("GET {url}")), "{url}: {:?}", read(url));
+    }
+    for list in ["198.51.100.1\n- 20 hits seen", "198.51.100.1\n~20 hits seen"] {
+        assert!(!is_no_all_clear(list, "from 198.51.100.15"), "{list}: {:?}", read(list));
+    }
+    let list = "198.51.100.1\n~198.51.100.200";
+    assert!(!finds(&read(list), "from 198.51.100.15") && is_no_all_clear(list, "from 198.51.100.15"));
+}
+
+#[test]
 fn a_relay_in_a_sentence_gives_no_hits_for_the_addresses_between() {
     let read = read("The actor reached 10.0.0.1 through 10.200.0.200");
     assert!(!finds(&read, "from 10.1.2.3") && read.rejected.len() == 1, "{read:?}");
