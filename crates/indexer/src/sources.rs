@@ -12,7 +12,7 @@ use crate::discovery::{Lister, baseline_register, note_baseline, waiting_registe
 use crate::node::Place;
 use crate::pipeline::OldLogs;
 use crate::placement::{check_is_apart, check_is_folder, check_settings};
-use crate::{Error, Indexer, bequest, lengthening};
+use crate::{Error, Indexer, bequest, former_index, lengthening};
 
 const LENGTHENING_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -88,7 +88,8 @@ impl Indexer {
         loop {
             let snapshot = catalog.confirmed().await.map_err(Error::from)?;
             let source = named(&snapshot, name)?;
-            let settings = change(&source.settings)?;
+            let mut settings = change(&source.settings)?;
+            former_index::keep_excluded(&self.node, &source, &mut settings).await?;
             self.check_change(&snapshot, &source, &settings).await?;
             match catalog
                 .commit(Command::UpdateSource { id: source.id, replaces: source.settings.into(), settings })

@@ -242,3 +242,27 @@ async fn the_files_of_a_removed_source_alert_only_for_new_lines_in_the_source_ar
         indexer.reindex(outer.id, TimeRange::ALL).await.unwrap();
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_list_of_exclusions_keeps_those_that_hide_an_index_until_it_is_deleted() {
+    let (cluster, folder) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
+    let (indexer, url) = (&cluster.node().indexer, folder.path().to_str().unwrap());
+    for key in ["i[d]x/catalog/head", "i[d]x/audit/a", r"i\z/catalog/head", r"i\z/audit/a", "other/a"] {
+        std::fs::create_dir_all(folder.path().join(key).parent().unwrap()).unwrap();
+        std::fs::write(folder.path().join(key), "x\n").unwrap();
+    }
+    indexer.add_source("logs", url, excluding("**")).await.unwrap();
+    for area in ["i[d]x", r"i\z", "other"] {
+        let area = format!("{url}/{area}");
+        spoor_indexer::exclude_former_index(&cluster.node().catalog, &Default::default(), &area)
+            .await
+            .unwrap();
+    }
+    let source = indexer.update_source("logs", excluding("*.bak")).await.unwrap();
+    assert_eq!(source.settings.exclude.len(), 3, "{source:?}");
+    cluster.settle().await;
+    assert_eq!(Vec::from_iter(cluster.ledger().await.into_keys()), ["other/a"]);
+
+    ["i[d]x", r"i\z"].iter().for_each(|area| std::fs::remove_dir_all(folder.path().join(area)).unwrap());
+    assert_eq!(indexer.update_source("logs", excluding("*.bak")).await.unwrap().settings.exclude, ["*.bak"]);
+}
