@@ -12,3 +12,8 @@ pub fn preamble_of(first: &BlockInfo) -> String {
         _ => String::new(),
     }
 }
+
+/// The line end of that block's file.
+pub fn line_end_of(first: &BlockInfo) -> u8 {
+    Resume::decode(&first.resume).map_or(b'\n', |resume| resume.head.framer.line_end)
+}

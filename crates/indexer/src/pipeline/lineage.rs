@@ -391,10 +391,12 @@ impl Descent<'_> {
     /// the first or the last of them shows a rewrite.
     fn has_other_times(&self, own: &FileEntry, text: &Text) -> bool {
         if !is_dated(own) {
-            return is_unmarked(own)
-                && had_own_times(own)
-                && !own.time().overlaps(text.stated)
-                && !self.shares_an_end(own);
+            // Its range may reach to its file's date, far into the next log, so only its ends tell.
+            let (old, new) = (own.time(), text.stated);
+            let has_an_end = old.from == new.from || old.to == new.to;
+            let is_rewritten =
+                (old.overlaps(new) && has_an_end) || text.usual.overlaps(TimeRange::at(old.from));
+            return is_unmarked(own) && had_own_times(own) && !is_rewritten && !self.shares_an_end(own);
         }
         !self.rewrites(own, text.stated, text.usual)
             && (own.facts.reading == self.reading || !self.shares_an_end(own))

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use spoor_catalog::{FileEntry, FileOutcome};
 use spoor_model::BlockInfo;
-use spoor_records::{Sections, is_asides, narrow, own_records, preamble_of, split_asides};
+use spoor_records::{Sections, is_asides, line_end_of, narrow, own_records, preamble_of, split_asides};
 use spoor_segment::Candidate;
 use spoor_store::{ReadError, Reader};
 
@@ -36,7 +36,7 @@ pub(super) async fn assemble(
     let mut preamble = preamble_of(&blocks[0].info);
     if !preamble.is_empty() {
         let Some(body) = open(index, &blocks[0], Bytes::new()).await? else { return Ok(None) };
-        let line_end = if body.contains(&b'\r') && !body.contains(&b'\n') { b'\r' } else { b'\n' };
+        let line_end = line_end_of(&blocks[0].info);
         preamble = as_written(preamble, &asides, line_end);
         // Only 0.1.0 and 0.2.0 put the header's line end in the first block.
         preamble.extend((!matches!(body[..], [b'\r' | b'\n', ..])).then_some(char::from(line_end)));

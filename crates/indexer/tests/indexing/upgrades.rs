@@ -35,26 +35,30 @@ fn day(day: u32, word: &str) -> String {
     (0..2).map(|second| format!("2026-03-{day:02}T10:00:0{second}Z {word}\n")).collect()
 }
 
+/// It leaves entries as an earlier release did, if it `is_old`.
+async fn add_node(cluster: &mut Cluster, is_old: bool, block_bytes: usize) {
+    cluster
+        .add_node(|config| {
+            config.block_bytes = block_bytes;
+            config.publish = Arc::new(move |catalog, mut command| {
+                if let (Command::Publish { files, .. }, true) = (&mut command, is_old) {
+                    for file in files {
+                        let FileFacts { guessed_times, copied, .. } = file.facts;
+                        let reading = Reading { version: 1, ..file.facts.reading };
+                        file.facts = FileFacts { reading, guessed_times, copied, ..FileFacts::default() };
+                        file.log = None;
+                    }
+                }
+                async move { catalog.commit(command).await }.boxed()
+            })
+        })
+        .await;
+}
+
 impl Site {
-    /// Its one node leaves entries as an earlier release did, if it `is_old`.
     async fn new(is_old: bool, is_local: bool, copy: CopyPolicy) -> Self {
         let (mut cluster, folder) = (Cluster::of(0).await, tempfile::tempdir().unwrap());
-        cluster
-            .add_node(|config| {
-                config.block_bytes = 40;
-                config.publish = Arc::new(move |catalog, mut command| {
-                    if let (Command::Publish { files, .. }, true) = (&mut command, is_old) {
-                        for file in files {
-                            let FileFacts { guessed_times, copied, .. } = file.facts;
-                            let reading = Reading { version: 1, ..file.facts.reading };
-                            file.facts = FileFacts { reading, guessed_times, copied, ..FileFacts::default() };
-                            file.log = None;
-                        }
-                    }
-                    async move { catalog.commit(command).await }.boxed()
-                })
-            })
-            .await;
+        add_node(&mut cluster, is_old, 40).await;
         cluster.add_rule("evil").await;
         let mut settings = SourceSettings::default();
         settings.read.copy = copy;
@@ -304,6 +308,46 @@ async fn the_only_copy_of_a_file_is_not_replaced_by_a_reading_with_fewer_records
         let entry = ledger.file(site.source.id, key).await.unwrap().unwrap();
         assert_eq!(entry.facts.kept.is_some(), is_kept, "{entry:?}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deleted_table_with_carriage_returns_is_read_again_from_its_copy() {
+    let mut site = Site::new(true, false, CopyPolicy::Always).await;
+    let row = |message: &str| format!("2026-03-01 10:07:00,root,{message}\r");
+    // Its start decides a file's line end, and the copy's first block is to reach beyond that.
+    let table = format!("time,user,msg\r{}{}", row("abc").repeat(3000), row("\"a\nb\""));
+    site.cluster.kill(0);
+    add_node(&mut site.cluster, true, 1 << 20).await;
+    site.cluster.put("a.csv", table).await;
+    let before = site.outcome().await.0;
+    site.cluster.kill(1);
+    site.cluster.bucket.delete(&"logs/a.csv".into()).await.unwrap();
+    site.start().await;
+    site.cluster.node().indexer.reindex(site.source.id, TimeRange::ALL).await.unwrap();
+    assert!(before > 3000);
+    assert_eq!(site.outcome().await.0, before);
+    let ledger = site.cluster.node().catalog.confirmed_ledger().await.unwrap();
+    let facts = ledger.file(site.source.id, "a.csv").await.unwrap().unwrap().facts;
+    assert_eq!((facts.kept, facts.reading.version), (None, Reading::VERSION));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_with_a_line_of_no_time_gives_way_to_its_correction_and_not_to_the_next_day() {
+    let log = |number, word| format!("starting\n{}", day(number, word));
+    let run = async |(is_local, copy): (bool, CopyPolicy), new: String, expected: u64| {
+        let mut site = Site::new(true, is_local, copy).await;
+        let write = async |site: &Site, text: String| {
+            crate::finding::land(&site.path("last.log"), &text);
+            site.cluster.put("last.log", text).await;
+        };
+        write(&site, log(1, "first")).await;
+        site.stop().await;
+        write(&site, new).await;
+        site.start().await;
+        assert_eq!(site.outcome().await.0, expected, "local: {is_local}, {copy:?}");
+    };
+    let kinds = [false, true].into_iter().flat_map(|is_local| POLICIES.map(|copy| (is_local, copy)));
+    join_all(kinds.flat_map(|kind| [run(kind, log(2, "next"), 6), run(kind, log(1, "mended"), 3)])).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
