@@ -12,3 +12,5 @@ That overstates them by one round trip, and compares no clocks. Ignoring a repor
 **Later.** After a restart, a waiting file that was uploaded again counted from its last upload. Its age is now in the [note of waiting files](../waiting-files.md).
 `a_waiting_file_that_was_uploaded_again_keeps_its_age_through_a_restart_of_every_node` shows it. If both uploads come while every node is down,
 the store shows only the second, and nothing can know of the first.
+
+**Open.** A restart in the 3 s before the note is written still lowers the lag (`known_issue_lag_of_file_uploaded_again`). Noting each file at once would cost a commit for each.

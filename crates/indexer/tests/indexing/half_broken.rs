@@ -175,3 +175,21 @@ async fn a_noted_file_whose_reads_hang_does_not_keep_its_source_from_being_liste
     cluster.node().logs.set_faults(Faults { broken, ..Faults::default() });
     eventually(async || cluster.node().indexer.status().await.files_pending() == 2).await;
 }
+
+#[tokio::test]
+#[ignore = "known issue: a waiting file that was uploaded again counts from its last upload if every node went down in the first seconds of its wait"]
+async fn known_issue_lag_of_file_uploaded_again() {
+    let mut cluster = only_discovering(1).await;
+    cluster.add_source().await;
+    cluster.put("a.log", "first\n").await;
+    let landed = Instant::now();
+    // Less than a file waits before it is noted.
+    sleep(Duration::from_millis(2_500)).await;
+    cluster.put("a.log", "first\nsecond\n").await;
+    cluster.kill(0);
+    cluster.add_node(|config| config.threads = 0).await;
+    eventually(async || cluster.node().indexer.status().await.files_pending() == 1).await;
+    let waited = landed.elapsed().as_secs_f64();
+    let lag = cluster.node().indexer.status().await.lag().seconds;
+    assert!(lag.is_none_or(|lag| lag > waited - 1.0), "{lag:?} after {waited}");
+}
