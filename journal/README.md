@@ -19,6 +19,7 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [decoding](decoding.md) | Finding text behind any encoding, and what negation means then |
 | [discovery](discovery.md) | Finding new files by key range, and telling which are historical |
 | [listing-cost](listing-cost.md) | Listing quiet and notified sources rarely, and what AWS's queues and topics need |
+| [waiting-files](waiting-files.md) | Remembering files that wait, through a restart |
 | [lag](lag.md) | A lag that no node's clock can spoil |
 | [overlapping-sources](overlapping-sources.md) | Keeping a file out of two sources |
 | [reindexing](reindexing.md) | Indexing 730 million files again, without a second alert; lost, repeated and expired files |
@@ -91,6 +92,7 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [promise-checks](promise-checks.md) | Checking the promises from outside, on ten machines |
 | [second-readings](second-readings.md) | Whether changed tests, and the independent judge, are as strict as before |
 | [drills](drills.md) | A check in CI for each kind of fault behind the known bugs |
+| [second-readings](second-readings.md), [of rules](second-readings-of-rules.md) | Whether the tests that fixes changed are as strict as before |
 | [changed-promises](changed-promises.md) | The promises whose wording a fix changed, and why |
 | [twelve-machines](twelve-machines.md) | The peak with routers, beside 0.2.0, and why its targets are missed |
 | [scale](scale.md) | 5 TB and a year's load on up to 1,000 machines, and where it broke |

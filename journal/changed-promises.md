@@ -8,11 +8,13 @@
 | P3, P5, P27, P28 | Stronger: a file that is emptied, or overwritten with lines of other times, stays as a deleted one. So a key can show an earlier file beside its present one | Lines vanished from complete answers |
 | P8 | Stronger: each indicator of a list is searched for or reported | [sweep-lists](sweep-lists.md) |
 | P14 | Stronger: an overlong record costs only itself | [huge_line_silences_its_file](bugs/huge_line_silences_its_file.md) |
+| P17 | Stronger: a search whose segments were collected under it starts again or fails, and names no gap | [The gap was false](bugs/judge_excused_collected_segments.md) |
 | P21 | A source with guessed times keeps its lines 14 hours longer | A guessed zone can be that early, and the line would expire before its time |
 | P27, P28 | Stronger: a file that is deleted while it waits is failed, and leaves a gap | [It left no trace](bugs/unread_file_vanishes_without_trace.md) |
 | P29 | The gap ends 26 hours after the file landed | [A line can be dated after its file](bugs/gap_of_cut_file_ends_too_early.md) |
 | P31 | Half a line waits for 30 s. A compressed log need not stand still | [half_line_raises_false_alert](bugs/half_line_raises_false_alert.md) |
 | P40 | One budget for all rules, in memory and [in the store](counting-spills.md). A live alert may follow a historical one for the same span | [counting-keeps-its-inputs](counting-keeps-its-inputs.md) |
+| P40, P41 | A missing field and an empty one are two groups, as in a search. Historical `lt` and average verdicts wait until indexing again is done | [Rules](../docs/rules.md#counting-rules) disagreed with their searches |
 | P44 | Narrower: a retry keeps its `webhook-id` only while it is the same message. One that is rejected is sent again without the log's text, and after an outage alerts may be put together anew | Otherwise one message [blocks its rule](bugs/rejected_message_blocks_rule.md) for good, against P47. Alerts keep their IDs |
 | P47 | Stronger: also a message that always gets 410 or 429. The rest after a 410 starts at a second, not an hour | [It blocked its rule](bugs/plea_for_less_blocks_rule.md) |
 | P48 | Alerts stay past their retention while a counting rule's window needs their batch | Lost windows are rebuilt from the batches |
@@ -21,4 +23,6 @@
 | P1, P60 | Less available: a node that cannot write to the index area, or [read its write back](reading-back.md), refuses searches | It could not keep P76: [audit-order](audit-order.md) |
 | P65 | An export holds the rules. The program refuses to export an earlier release's index | [That release could not read it](bugs/backup_before_upgrade_is_no_way_back.md) |
 | P72, P76 | Stronger: a revocation ends running queries, and a crash loses no record | [audit-order](audit-order.md) |
+| P76 | Less available: listing alerts gets 429 while 128 MiB of audit records wait | Such a listing went unrecorded |
+| P102 | Narrower: a request holds at most a million JSON values | [Longer lists exhausted a node](bugs/request_lists_memory.md) |
 | P86 | Stronger: every search warns of guessed times | [guessed_times_unmarked_in_results](bugs/guessed_times_unmarked_in_results.md) |
