@@ -24,12 +24,15 @@ async fn call(cluster: &Cluster, call: &str, body: Value) -> (u16, String) {
     request(cluster.client(0).url(), None, call, body).await
 }
 
+fn peak_mib(process: impl std::fmt::Display) -> u64 {
+    let status = std::fs::read_to_string(format!("/proc/{process}/status")).unwrap();
+    let kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.trim().strip_suffix(" kB"));
+    (kib.unwrap().parse::<u64>().unwrap() << 10) / MIB
+}
+
 /// Of the node without its workers.
 fn assert_peak_under(cluster: &Cluster, mib: u64) {
-    let node = cluster.nodes[0].process.family()[0];
-    let status = std::fs::read_to_string(format!("/proc/{node}/status")).unwrap();
-    let kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.trim().strip_suffix(" kB"));
-    let peak = (kib.unwrap().parse::<u64>().unwrap() << 10) / MIB;
+    let peak = peak_mib(cluster.nodes[0].process.family()[0]);
     assert!(peak < mib, "it took {peak} MiB");
 }
 
@@ -176,4 +179,21 @@ async fn a_sweep_that_can_never_fit_is_not_told_to_try_again() {
 async fn known_issue_sweep_of_long_urls_is_refused() {
     let (status, text) = sweep_of_long_urls_on_one_core().await;
     assert_eq!(status, 200, "{text:.200}");
+}
+
+#[tokio::test]
+#[ignore = "known issue: a backtest of over a million listed values takes a node and its workers past 2 GB"]
+async fn known_issue_a_backtest_of_many_short_values_takes_over_two_gigabytes() {
+    let (_scratch, cluster) = start().await;
+    let value = |number: u64| format!("x{:010x}", number.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 24);
+    add_log(&cluster, "web", &format!("{}\n", json!({ "f": value(1) }))).await;
+    let rule = |id: u64| {
+        let values = Vec::from_iter((id * 190_000..(id + 1) * 190_000).map(value)).join(",");
+        format!("id: r{id}\ndetection: {{s: {{f|contains: [{values}]}}, condition: s}}\n")
+    };
+    let text = Vec::from_iter((0..8).map(rule)).join("---\n");
+    let (status, text) = call(&cluster, "POST /api/v1/backtests", json!({ "text": text })).await;
+    assert!(matches!(status, 200 | 422), "{status} {text:.200}");
+    let peaks: u64 = cluster.nodes[0].process.family().into_iter().map(peak_mib).sum();
+    assert!(peaks * MIB < 2_000_000_000, "they took {peaks} MiB");
 }
