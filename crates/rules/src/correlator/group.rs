@@ -8,7 +8,10 @@ use spoor_model::{SourceId, Timestamp};
 
 use super::event::{Event, Kind};
 use super::repeats::RepeatTimes;
-use crate::counting::Counting;
+use crate::counting::{Counting, Measure};
+
+/// Of a sum's matches under its alerts, in each group. Keeping all would let a flood that has alerted fill the memory.
+const COVERED_KEPT: usize = 1_000;
 
 /// One span of event time that has had an alert, from the first match of its window.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -135,10 +138,17 @@ impl Group {
         }
     }
 
-    /// Every sliding window that holds such a match is muted. A refund stays, in case the alert is forgotten first.
+    /// Such a match helps no sliding window to be met. A sum keeps the newest, since together they may lower it.
     pub fn drop_alerted(&mut self, rule: &Counting) {
         let alerted = std::mem::take(&mut self.alerted);
-        self.retain(|event| event.is_refund(rule) || !alerted.covers(event.time, Kind::Live));
+        let is_covered = |event: &Event| alerted.covers(event.time, Kind::Live);
+        let kept = if rule.measure == Measure::Sum { COVERED_KEPT } else { 0 };
+        let mut surplus = self.events.iter().filter(|event| is_covered(event)).count().saturating_sub(kept);
+        self.retain(|event| {
+            let goes = surplus > 0 && is_covered(event);
+            surplus -= usize::from(goes);
+            !goes
+        });
         self.alerted = alerted;
     }
 

@@ -54,11 +54,22 @@ const UNFINISHED_BYTES: usize = 256 << 20;
 /// What a rule must know of the counting rules that it reads.
 #[derive(Default)]
 struct Inputs {
-    /// How much later than their lines their findings may come.
-    delay: Duration,
     /// The times at which those may be missing.
     missing: Vec<TimeRange>,
     is_unfinished: bool,
+}
+
+/// How much later than their lines the findings may come that each rule reads, by its ID.
+fn input_delays(rules: &RuleSet) -> impl Fn(&str) -> Duration {
+    let mut delays = BTreeMap::<&str, Duration>::new();
+    for (rule, counting, output) in rules.counting_in_order() {
+        let delay = delays.get(&*rule.info().id).copied().unwrap_or_default() + waiting::delay_of(counting);
+        for feed in &output.feeds {
+            let longest = delays.entry(&feed.rule).or_default();
+            *longest = delay.max(*longest);
+        }
+    }
+    move |id| delays.get(id).copied().unwrap_or_default()
 }
 
 /// The open windows of all counting rules. Store it (postcard) with the cursor and the alerts it gave.
@@ -270,18 +281,19 @@ impl Correlator {
         });
         let mut verdicts = Vec::new();
         let mut inputs = BTreeMap::<&str, Inputs>::new();
+        let input_delay = input_delays(rules);
         let links: usize = rules.counting_in_order().map(|(_, _, output)| output.feeds.len()).sum();
         let room = PASSED_ON_BYTES.div_ceil(links.max(1));
         (self.grown, self.is_unfinished) = (0, false);
         for (rule, counting, output) in rules.counting_in_order() {
             let info = rule.info();
-            let Inputs { delay, mut missing, is_unfinished } = inputs.remove(&*info.id).unwrap_or_default();
+            let Inputs { mut missing, is_unfinished } = inputs.remove(&*info.id).unwrap_or_default();
             missing.extend(&horizon.unsearched);
             let judge = |state: &mut RuleState| {
                 state.judge(&Session {
                     rule: counting,
                     output,
-                    delay,
+                    delay: input_delay(&info.id),
                     complete_at: if is_unfinished {
                         Timestamp::MIN
                     } else {
@@ -310,7 +322,6 @@ impl Correlator {
             );
             for feed in &output.feeds {
                 let reader = inputs.entry(&feed.rule).or_default();
-                reader.delay = reader.delay.max(delay + waiting::delay_of(counting));
                 reader.missing = joined([&reader.missing[..], &lacks].concat());
                 reader.is_unfinished |= is_unfinished || found.is_unfinished;
             }
@@ -395,11 +406,12 @@ impl Correlator {
         let budget = if self.is_unfinished { budget + UNFINISHED_BYTES } else { budget };
         let (mut is_swept, mut weights) = (false, Vec::new());
         let sweeps = self.next_sweep().is_some_and(|due| due <= horizon.at);
+        let input_delay = input_delays(rules);
         for (rule, counting, _) in rules.counting_in_order() {
             let Some(state) = self.rules.get_mut(&rule.info().id) else { continue };
             if sweeps {
                 let all_read = horizon.behind(rules, rule, |lag| lag.longest);
-                let limit = all_read.minus(counting.span + memory::MEMORY);
+                let limit = all_read.minus(counting.span + input_delay(&rule.info().id) + memory::MEMORY);
                 is_swept |= state.forget_old(counting, limit);
                 state.spilled.want_old(limit);
             }

@@ -6,7 +6,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::ops::{ControlFlow, Range};
 use std::time::Duration;
 
-use bigdecimal::BigDecimal;
+use bigdecimal::{BigDecimal, Signed};
 use spoor_model::{SourceId, Timestamp};
 
 use super::event::{Event, Kind, Progress};
@@ -36,13 +36,14 @@ impl Slider<'_> {
     pub fn alerts(&self, group: &mut Group) -> Vec<Finding> {
         let (near, span, mut found) = (self.near_fresh(&group.events), self.rule.span, Vec::new());
         for kind in [Kind::Live, Kind::Historical] {
-            // Without the other matches under an alert a window only measures less.
-            let counts = |it: &&Event| it.is_refund(self.rule) || !group.alerted.covers(it.time, kind);
-            let mut open = Vec::from_iter(group.events[near.clone()].iter().filter(counts));
-            if !open.iter().any(|event| event.kind == kind) {
+            let is_open = |it: &&Event| !group.alerted.covers(it.time, kind);
+            // Without the matches under an alert any other measure is only less.
+            let is_sum = self.rule.measure == Measure::Sum;
+            let all = Vec::from_iter(group.events[near.clone()].iter().filter(|it| is_sum || is_open(it)));
+            if !all.iter().any(|event| event.kind == kind && is_open(event)) {
                 continue;
             }
-            let mut rest = &mut open[..];
+            let mut rest = &all[..];
             loop {
                 let unmuted = |mut met: Met| {
                     let repeat = group.first_open_repeat(rest[met.end].time.minus(span), kind);
@@ -54,15 +55,14 @@ impl Slider<'_> {
                         false => ControlFlow::Break(self.finding(rest, &met)),
                     }
                 };
-                let ControlFlow::Break(finding) = self.slide(rest, kind, unmuted) else { break };
+                let is_covered = |it: &Event| is_sum && group.alerted.covers(it.time, kind);
+                let ControlFlow::Break(finding) = self.slide(rest, kind, is_covered, unmuted) else { break };
                 group.alerted.add_finding(&finding, span);
-                let mut covered = rest.partition_point(|event| event.time <= finding.first.plus(span));
-                // A window that holds any of the covered refunds holds the last, and is muted by it.
-                if let Some(refund) = rest[..covered].iter().rposition(|event| event.is_refund(self.rule)) {
-                    covered -= 1;
-                    rest.swap(refund, covered);
-                }
-                rest = &mut rest[covered..];
+                let is_spent = |it: &&Event| match is_sum {
+                    true => it.time <= finding.first,
+                    false => it.time <= finding.first.plus(span),
+                };
+                rest = &rest[rest.partition_point(is_spent)..];
                 found.push(finding);
                 if found.len() == self.most {
                     return found;
@@ -86,14 +86,19 @@ impl Slider<'_> {
         }
         let all = Vec::from_iter(events.iter());
         let _ = [Kind::Live, Kind::Historical].into_iter().try_for_each(|kind| {
-            self.slide(&all, kind, |met| {
-                let before = reported.entry(line(all[met.end])).or_default();
-                if *before < Some(kind) {
-                    *before = Some(kind);
-                    found.push(self.finding(&all, &met));
-                }
-                if found.len() == self.most { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-            })
+            self.slide(
+                &all,
+                kind,
+                |_| false,
+                |met| {
+                    let before = reported.entry(line(all[met.end])).or_default();
+                    if *before < Some(kind) {
+                        *before = Some(kind);
+                        found.push(self.finding(&all, &met));
+                    }
+                    if found.len() == self.most { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+                },
+            )
         });
         events.iter_mut().for_each(|event| event.reported = reported.get(&line(event)).copied().flatten());
         found
@@ -127,15 +132,18 @@ impl Slider<'_> {
             ..events.partition_point(|it| it.time <= last.time.plus(self.rule.span))
     }
 
-    /// Visits each window of this kind that is met.
+    /// Visits each window of this kind that is met. Covered matches count only together, and only to lower a sum.
     fn slide<T>(
         &self,
         events: &[&Event],
         kind: Kind,
+        is_covered: impl Fn(&Event) -> bool,
         mut visit: impl FnMut(Met) -> ControlFlow<T>,
     ) -> ControlFlow<T> {
         let mut running = Running::new(self.rule);
-        let (mut left, mut right) = (0, 0);
+        let mut covered = BigDecimal::default();
+        // `start` is the window's first match that is not covered.
+        let (mut left, mut start, mut right) = (0, 0, 0);
         // Of the window after the refunds that are leaving.
         let (mut is_over, mut was_waiting) = (false, false);
         // The latest match that is each of these.
@@ -152,16 +160,23 @@ impl Slider<'_> {
                 right += 1;
                 (from, to) = (event.time.minus(self.rule.span), event.time);
                 unknown = Unknown { missing: &[], ..self.unknown };
+                fresh = event.is_fresh().then_some(end).or(fresh);
+                if is_covered(event) {
+                    covered += event.number();
+                    continue;
+                }
                 running.add(event);
                 sources.insert(event.source, end);
-                fresh = event.is_fresh().then_some(end).or(fresh);
                 guessed = event.is_time_guessed.then_some(end).or(guessed);
                 live = (event.kind == Kind::Live).then_some(end).or(live);
                 of_kind = (event.kind == kind).then_some(end).or(of_kind);
                 fresh_of_kind = (event.is_fresh() && event.kind == kind).then_some(end).or(fresh_of_kind);
             } else {
                 let gone = events[left];
-                running.remove(gone);
+                match is_covered(gone) {
+                    true => covered -= gone.number(),
+                    false => running.remove(gone),
+                }
                 left += 1;
                 // Only without a refund can fewer matches meet what more did not.
                 if gone.is_refund(self.rule) {
@@ -187,14 +202,19 @@ impl Slider<'_> {
             if !is_untried || has_more_refunds || (is_live && kind == Kind::Historical) {
                 continue;
             }
-            let Some((value, first)) = running.value(events[left].time, kind) else { continue };
+            start = (start.max(left)..right).find(|at| !is_covered(events[*at])).unwrap_or(right);
+            let Some(oldest) = events[start..right].first().map(|it| it.time) else { continue };
+            let Some((mut value, first)) = running.value(oldest, kind) else { continue };
+            if covered.is_negative() {
+                value += &covered;
+            }
             let within = |at: &usize| events[*at].time >= first;
             let Some(shown) = fresh_of_kind.filter(within).or(of_kind.filter(within)) else { continue };
             if self.rule.holds(&value) && !unknown.meets(from, to) {
                 let sources =
                     sources.iter().filter(|(_, at)| within(at)).map(|(source, _)| *source).collect();
                 let times_guessed = guessed.filter(within).is_some();
-                visit(Met { end, shown, oldest: events[left].time, first, times_guessed, value, sources })?;
+                visit(Met { end, shown, oldest, first, times_guessed, value, sources })?;
             }
         }
         ControlFlow::Continue(())

@@ -259,6 +259,30 @@ async fn a_window_that_starts_after_a_refund_waits_for_its_end() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn what_is_under_an_alert_lowers_the_next_sum_only_by_its_net_refund() {
+    let mut rig = Rig::new(&native("stats sum(v) as s by user | where s >= 100")).await;
+    let all =
+        [("small", "0", "-1"), ("even", "5000", "-5000"), ("more", "5000", "-950"), ("less", "1", "-950")];
+    for (user, payment, refund) in all {
+        rig.land(&(pays(user, 0, "100") + &pays(user, 50, payment))).await;
+        rig.land(&pays(user, 55, refund)).await;
+        rig.land(&pays(user, 65, "1000")).await;
+    }
+    let expected = ["even 100", "even 1000", "less 100", "more 100", "more 1000", "small 100", "small 999"];
+    assert_eq!(rig.so_far().await, expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rule_remembers_its_other_input_until_a_long_sum_is_over() {
+    let sum = "type: value_sum, rules: [a], condition: {field: v, gte: 100}";
+    let inner = format!("---\nid: sum\ncorrelation: {{group-by: [user], timespan: 26h, {sum}}}\n");
+    let mut rig = Rig::new(&(correlation("type: temporal, rules: [sum, b]") + &inner)).await;
+    rig.land(&(pays("ann", 0, "-50") + &pays("ann", 1, "120") + &b("ann", 2))).await;
+    seconds(26.0 * 3600.0).await;
+    assert_eq!(rig.outcome().await, ["ann 2"]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_sum_beyond_a_double_shows_the_largest() {
     for (condition, amount, shown) in [("> 1.5e308", "1e308", f64::MAX), ("< 1", "-1e308", f64::MIN)] {
         let mut rig = Rig::new(&native(&format!("stats sum(v) as s by user | where s {condition}"))).await;

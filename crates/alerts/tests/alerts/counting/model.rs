@@ -195,6 +195,25 @@ fn is_of_a_whole_span(alert: &Raised, landed: &[Row], old_files: usize, holds: H
         || before.any(|row| is_over(&row) && holds(&between(&rows, row.time + 1, row.time + SPAN)))
 }
 
+/// The start of a sliding window that must have alerted by now, and has not: it is over, it is met both with and
+/// without the rows under an alert, and a span from the first of the others overlaps no alert's.
+fn overdue(rows: &[Row], alerts: &[&Raised], holds: Holds, all_are_over: bool) -> Option<i64> {
+    let is_over = |row: &&Row| all_are_over || rows.iter().any(|later| later.time > row.time + SPAN);
+    let after_refunds = rows.iter().filter(|row| row.tenths < 0).filter(is_over).map(|row| row.time + 1);
+    let up_to_rows = rows.iter().map(|row| row.time - SPAN);
+    let windows =
+        up_to_rows.map(|from| (from, from + SPAN)).chain(after_refunds.map(|from| (from, from + SPAN - 1)));
+    windows.flat_map(|window| [(window, true), (window, false)]).find_map(|((from, to), live)| {
+        let starts = || alerts.iter().filter(|alert| alert.live >= live).map(|alert| alert.first);
+        let whole = between(rows, from, to);
+        let mut open = whole.clone();
+        open.retain(|row| !starts().any(|start| (start..=start + SPAN).contains(&row.time)));
+        let first = open.first()?.time;
+        let is_met = holds(&whole) && holds(&open) && open.iter().any(|row| row.live) == live;
+        (is_met && !starts().any(|start| (start - first).abs() <= SPAN)).then_some(first)
+    })
+}
+
 fn files(random: &mut StdRng, windows: Windows) -> Vec<Vec<Row>> {
     // Many rows share a second. In a chain none do, since it is open at which of them a count is reached.
     let mut times =
@@ -292,6 +311,13 @@ async fn try_rule(
             });
             assert!(is_true.contains(&true), "seed {seed}, {rule}: false at {}", alert.first);
             alerts.push(alert);
+        }
+        if windows == Windows::Slide && rig.status().await.forgotten_early.is_empty() {
+            for (user, name) in USERS.iter().enumerate() {
+                let own = Vec::from_iter(alerts.iter().filter(|alert| alert.user == user));
+                let late = overdue(&seen(&landed, user, windows), &own, holds, number + 1 == files.len());
+                assert_eq!(late, None, "seed {seed}, {rule}: late for {name} after file {number}");
+            }
         }
     }
     let ids = BTreeSet::from_iter(rig.alerts().await.into_iter().map(|alert| alert.id));
