@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::{HashMap, HashSet};
 use futures::{StreamExt, stream};
-use spoor_model::{AlertId, ObjectId, ObjectKind, SourceId};
+use spoor_model::{AlertId, ObjectId, ObjectKind, SourceId, TimeRange};
 use spoor_rules::{Tally, alert_id};
 
 use super::reframed::MatchedTexts;
@@ -25,6 +25,8 @@ pub struct Lineage {
     /// Those in another source come from [`Self::name_in`].
     pub names: BTreeSet<String>,
     pub batches: BTreeSet<ObjectId>,
+    /// Of these batches, only the matches within such times count.
+    pub within: BTreeMap<ObjectId, TimeRange>,
     /// The records were last read another way, which may have cut or joined them otherwise.
     pub is_reframed: bool,
     /// Counting rules that are newer than a match are to have it too.
@@ -99,18 +101,18 @@ impl Recorded {
             lineage.batches.iter().for_each(|batch| readers.entry(*batch).or_default().push(at));
         }
         let ledger = &backend.catalog.ledger();
-        let read = |(object, readers)| async move {
+        let read = |(object, readers): (ObjectId, Vec<usize>)| async move {
             let bytes = match ledger.keeps_alerts(object).await {
                 Ok(true) => backend.read(ObjectKind::Alerts, object, None).await,
                 // There is no need to wait and see whether it stays gone.
                 Ok(false) => backend.read_once(ObjectKind::Alerts, object, None).await,
                 Err(error) => Err(error.into()),
             };
-            (bytes, readers)
+            (object, bytes, readers)
         };
         let mut objects = stream::iter(readers).map(read).buffer_unordered(READ_AHEAD);
         let mut all: Vec<Self> = lineages.iter().map(|_| Self::default()).collect();
-        while let Some((object, readers)) = objects.next().await {
+        while let Some((batch, object, readers)) = objects.next().await {
             let mut by_name = HashMap::<String, Vec<_>>::default();
             for &at in &readers {
                 let names =
@@ -125,7 +127,13 @@ impl Recorded {
             let add = |Section { rule, source, entries }| {
                 for of_file in entries.chunk_by(|a, b| a.file == b.file) {
                     for at in concerned(&source, &of_file[0].file) {
-                        of_file.iter().for_each(|entry| all[at].add(&rule.id, entry, &lineages[at]));
+                        let times = lineages[at].within.get(&batch);
+                        let counts =
+                            |it: &&Entry| times.is_none_or(|times| times.overlaps(TimeRange::at(it.time)));
+                        of_file
+                            .iter()
+                            .filter(counts)
+                            .for_each(|entry| all[at].add(&rule.id, entry, &lineages[at]));
                     }
                 }
             };

@@ -503,7 +503,15 @@ fn note_misjudgement(admitted: &mut Admitted, FileResult { read, mark, findings,
         return true;
     }
     let past = &admitted.item.past;
-    let is_recut = mark.bytes >= past.old_bytes && past.cut.is_some_and(|cut| cut != findings.old_cut);
+    if past.counts_repeats() && past.old_bytes == 0 && !findings.matched.is_empty() {
+        let apart = admitted.descent().lies_apart_from(findings.stated);
+        if !apart.is_empty() {
+            admitted.kin.apart.extend(apart);
+            admitted.kin.stated = Some(findings.stated);
+            return true;
+        }
+    }
+    let is_recut = mark.bytes >= past.old_bytes && past.cut.is_some_and(|cut| !findings.was_cut_as(cut));
     let is_successor = past.counts_repeats() && admitted.descent().only_follows(findings.stated);
     admitted.kin.is_recut |= is_recut;
     admitted.kin.is_successor |= is_successor;

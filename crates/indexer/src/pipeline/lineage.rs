@@ -61,6 +61,10 @@ pub(super) struct Kin {
     pub is_recut: bool,
     /// Reading it has shown that it only follows the files that it might have rewritten.
     pub is_successor: bool,
+    /// Those of these files that reading has shown to have wholly other times, so that an equal line is another event.
+    pub apart: Vec<FileEntry>,
+    /// Its own times, once there are such files.
+    pub stated: Option<TimeRange>,
     /// The hashes of those files' ends that reading has found in it.
     pub old_ends: BTreeSet<u64>,
     /// How many records reading has found in it.
@@ -302,6 +306,23 @@ impl Descent<'_> {
         self.rewritten().any(|entry| stated(entry).overlaps(times)) && self.rewritten().all(is_apart)
     }
 
+    /// The files whose matches it is still compared with, though it has none of their times. Another reading may date
+    /// the same lines otherwise.
+    pub fn lies_apart_from(&self, times: TimeRange) -> Vec<FileEntry> {
+        let may_be_redated = |entry: &FileEntry| {
+            let may_have_grown = self.kin.unmarked.is_unknown && self.has_outgrown_unmarked(entry);
+            entry.facts.reading != self.reading
+                && (times.is_empty() || self.shares_an_end(entry) || may_have_grown)
+        };
+        let is_apart = |entry: &&FileEntry| {
+            is_dated(entry)
+                && !self.times_meet(entry, times)
+                && !may_be_redated(entry)
+                && !self.kin.apart.contains(entry)
+        };
+        self.rewritten().filter(is_apart).cloned().collect()
+    }
+
     pub fn names_of(entry: &FileEntry) -> Vec<String> {
         entry.facts.stream.as_ref().map_or_else(|| vec![entry.name().to_owned()], |it| it.alerted_as.clone())
     }
@@ -375,8 +396,16 @@ impl Descent<'_> {
         let mut lineage = Lineage { source: source.to_owned(), is_reframed, recounts, ..Lineage::default() };
         if review != Review::None || past.repeats != Repeats::None {
             let entries = Vec::from_iter(entries.into_iter().chain(&self.kin.overlapped));
+            let is_next_file = self.own.is_some_and(|own| self.kin.apart.contains(own))
+                && (!self.is_local() || self.kin.log == self.file.key);
             lineage.batches =
                 entries.iter().flat_map(|entry| &entry.alerts).chain(batches).copied().collect();
+            // A file has the matches of those that it rewrote, which may have had this one's times.
+            let near =
+                entries.iter().filter(|entry| !self.kin.apart.contains(entry)).flat_map(|it| &it.alerts);
+            let near = BTreeSet::from_iter(near.chain(batches.iter().filter(|_| !is_next_file)));
+            let far = lineage.batches.iter().filter(|batch| !near.contains(batch));
+            lineage.within = far.filter_map(|batch| Some((*batch, self.kin.stated?))).collect();
             lineage.names = entries.into_iter().flat_map(Self::names_of).collect();
             lineage.names.extend(names.clone());
         }

@@ -88,5 +88,6 @@ pub(crate) fn head(stored: &mut dyn Read) -> Vec<u8> {
 pub(super) fn first_line(stored: &mut dyn Read) -> Option<u64> {
     let mut line = Vec::new();
     BufReader::new(text_of(stored).ok()?.take(HEAD_BYTES)).read_until(b'\n', &mut line).ok()?;
-    (!line.is_empty()).then(|| xxh3_64(line.trim_ascii_end()))
+    let to_return = line.split_inclusive(|&byte| byte == b'\r').next()?;
+    Some(xxh3_64(to_return.trim_ascii_end()))
 }

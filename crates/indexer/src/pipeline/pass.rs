@@ -56,7 +56,9 @@ pub(super) struct Findings {
     pub matched: BTreeSet<u32>,
     /// Sums of a hash of each record's place and format: of all, and of those that had been judged.
     pub cut: u64,
-    pub old_cut: u64,
+    old_cut: u64,
+    /// That hash for the judged beginning of a record that has gone on since.
+    begun_cut: u64,
 }
 
 impl Default for Findings {
@@ -74,11 +76,17 @@ impl Default for Findings {
             matched: BTreeSet::new(),
             cut: 0,
             old_cut: 0,
+            begun_cut: 0,
         }
     }
 }
 
 impl Findings {
+    /// Whether the part that had been judged has the records that it had. Its half last line may have been one.
+    pub fn was_cut_as(&self, cut: u64) -> bool {
+        cut == self.old_cut || cut == self.old_cut.wrapping_add(self.begun_cut)
+    }
+
     pub fn ends(&self) -> Option<Ends> {
         Some(Ends { first: self.first?.1, last: self.last?.1 })
     }
@@ -136,6 +144,7 @@ impl Findings {
         self.doubts.add(more.doubts);
         self.stated = self.stated.hull(more.stated);
         self.asides += more.asides;
+        self.begun_cut = self.begun_cut.wrapping_add(more.begun_cut);
         self.matched.extend(more.matched);
         (self.cut, self.old_cut) = (self.cut.wrapping_add(more.cut), self.old_cut.wrapping_add(more.old_cut));
     }
@@ -190,7 +199,10 @@ impl Pass {
             let is_old = old_part == raw.bytes.len();
             let earlier = match &mut detector {
                 Some(detector) if old_part > 0 && !is_old => {
-                    matches_of(RawRecord { bytes: &raw.bytes[..old_part], ..raw }, block, parser, detector)
+                    let beginning = RawRecord { bytes: &raw.bytes[..old_part], ..raw };
+                    findings.begun_cut =
+                        cut_of(parser.parse(block, beginning).format(), past.old_bytes, old_part);
+                    matches_of(beginning, block, parser, detector)
                 }
                 _ => Vec::new(),
             };
@@ -200,10 +212,7 @@ impl Pass {
             if record.is_aside() {
                 findings.asides += 1;
             } else {
-                let cut = xxh3_64_with_seed(
-                    record.format().as_bytes(),
-                    end.rotate_left(32) ^ raw.bytes.len() as u64,
-                );
+                let cut = cut_of(record.format(), end, raw.bytes.len());
                 findings.cut = findings.cut.wrapping_add(cut);
                 findings.old_cut = findings.old_cut.wrapping_add(if is_old { cut } else { 0 });
             }
@@ -293,6 +302,10 @@ impl Pass {
         };
         rows.iter().enumerate().map(index_row).collect()
     }
+}
+
+fn cut_of(format: &str, end: u64, length: usize) -> u64 {
+    xxh3_64_with_seed(format.as_bytes(), end.rotate_left(32) ^ length as u64)
 }
 
 /// What the beginning of a record matched when it was all that had been written. One of several lines was then read

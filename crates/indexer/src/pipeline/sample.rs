@@ -406,7 +406,9 @@ impl Sample {
 
 /// Its first line may then have gone on since, and is no clue.
 fn may_end_in_first_line(entry: &FileEntry) -> bool {
-    entry.facts.stream.is_some() && matches!(entry.outcome, FileOutcome::Indexed { records: 1, .. })
+    let is_one_line = |it: &Stream| it.local.is_some_and(|local| local.first_line == it.mark.hash);
+    let is_one_record = matches!(entry.outcome, FileOutcome::Indexed { records: 1, .. });
+    entry.facts.stream.as_ref().is_some_and(|it| is_one_record || is_one_line(it))
 }
 
 fn clue_of_log(log: &str, first_line: u64) -> u64 {

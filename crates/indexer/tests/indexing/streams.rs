@@ -1581,3 +1581,69 @@ async fn known_issue_half_a_line_before_zeros_alerts() {
     eventually(async || site.cluster.files_indexed().await == 1).await;
     assert_eq!(alerts(&site.cluster).await, [""; 0]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_line_of_a_stack_trace_alerts_again_in_the_next_file_of_its_name_and_not_in_a_correction() {
+    let log = |hour: u32, word: &str, events: u32| {
+        let event =
+            |n| format!("2026-03-01T{hour:02}:0{n}:00Z {word}\njava.lang.Error: evil\n\tat a.b(C.java:1)\n");
+        String::from_iter((0..events).map(event))
+    };
+    let texts = [log(1, "a", 3), log(2, "a", 3), log(3, "a", 3), log(3, "mended", 4)];
+    assert_eq!(after_overwrites(texts.to_vec()).await.2, 10);
+    let site = Site::new().await;
+    for text in texts {
+        crate::finding::land(&site.path("app.log"), text);
+        site.cluster.settle().await;
+    }
+    assert_eq!(site.alerts().await.len(), 10);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_rule_does_not_page_for_the_old_lines_of_a_log_that_had_half_a_last_line() {
+    let text = String::from_iter(["worse 1", "harmless"].map(|it| dated(1, it)));
+    let json = "{\"m\":\"worse 1\"}\n{\"m\":\"harmless\"}\n";
+    for text in [&text, json] {
+        let cluster = Cluster::of(1).await;
+        cluster.add_rule("evil").await;
+        cluster.add_source().await;
+        cluster.put("app.log", text[..text.len() - 5].to_owned()).await;
+        cluster.settle().await;
+        cluster.add_rule("worse").await;
+        cluster.put("app.log", format!("{text}worse 2\n")).await;
+        cluster.settle().await;
+        assert_eq!(alerts(&cluster).await, ["worse 2"]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_small_log_without_line_feeds_that_grows_and_is_copied_away_alerts_once_for_each_line() {
+    let with_return: fn(u32) -> String = |minute| dated(minute, "evil").replace('\n', "\r");
+    let object: fn(u32) -> String = |minute| format!(r#"{{"ts":"2026-03-01T10:0{minute}:00Z","m":"evil"}}"#);
+    for line in [with_return, object] {
+        let site = Site::new().await;
+        site.append("app.log", String::from_iter((0..3).map(line)));
+        site.cluster.settle().await;
+        crate::finding::land(&site.path("app.log.1"), String::from_iter((0..6).map(line)));
+        fs::write(site.path("app.log"), String::from_iter((6..9).map(line))).unwrap();
+        assert_eq!(site.alerts().await.len(), 9);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a file that is written anew with more entries pages for old ones that a newer rule matches"]
+async fn known_issue_regenerated_export_pages_for_old_lines() {
+    let cluster = Cluster::of(1).await;
+    cluster.add_source().await;
+    let row = |minute| format!(r#"{{"ts":"2026-03-01T10:0{minute}:00Z","m":"evil"}}"#);
+    let array = |rows: u32| format!("[{}]", Vec::from_iter((0..rows).map(row)).join(","));
+    cluster.put("export.json", array(3)).await;
+    cluster.settle().await;
+    cluster.add_rule("evil").await;
+    cluster.put("export.json", array(4)).await;
+    cluster.settle().await;
+    assert_eq!(
+        Vec::from_iter(alerts(&cluster).await.into_iter().filter(|it| !it.starts_with("old"))),
+        [row(3)]
+    );
+}
