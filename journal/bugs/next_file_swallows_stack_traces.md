@@ -17,3 +17,5 @@ earlier file, so a correction is compared only with what it corrects.
 **Cost.** A file with matches that overwrites one with matches is read twice.
 
 **Limit.** The first overwrite after an upgrade or a change of reading is still compared by text if the old file may be the same lines, dated otherwise, or its times are not known.
+That stands for stack traces that 0.2.0 indexed and XML events that 698e884 did: `known_issue_first_overwrite_after_upgrade_swallows_stack_traces` in `upgrades.rs`.
+Their matches may bear the file's date, so comparing by time would make a true rewrite page again. No other fix has been tried.

@@ -421,3 +421,15 @@ async fn of_a_log_that_an_earlier_release_failed_only_the_added_lines_page() {
 async fn known_issue_log_that_0_2_0_failed_pages_if_it_grows() {
     assert_eq!(outcome_of_failed_log_that_grows(false).await, (4, 2, 2));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: the first overwrite of a log that an earlier release dated only in part raises no alert for lines without a time that both have"]
+async fn known_issue_first_overwrite_after_upgrade_swallows_stack_traces() {
+    let log = |number| format!("starting\n{}", day(number, "failed\njava.lang.Error: evil"));
+    let mut site = Site::new(true, false, CopyPolicy::Auto).await;
+    site.cluster.put("app.log", log(1)).await;
+    site.stop().await;
+    site.cluster.put("app.log", log(2)).await;
+    site.start().await;
+    assert_eq!(site.outcome().await.1, 4);
+}
