@@ -10,4 +10,6 @@
 
 **Regression.** A tester of the fixes, a model, found that `[{"id":1}] some text` became two records. An array of up to 16 KiB with text after it in its line is no longer entered. Test: `a_line_of_text_that_starts_with_an_array_is_one_record`.
 
+**Second regression.** The same kind of tester found that `[]`, `;`, `[ {` or a written `\n` after an array then counted as text, so its events were one record. Brackets, separators and written line ends are now passed over before that is judged. Test: `what_joins_arrays_makes_no_text_of_them`.
+
 **Tests.** `an_array_after_an_object_is_a_list_of_records` in `records/tests/reading/mixed_files.rs`.

@@ -12,4 +12,8 @@
 
 **Regression.** A tester of the fixes, a model, found that a table lost its header if any cell held `10:07:00,200 OK`. Now only a time in the first, unquoted cell counts, and not under three or more names that every row fits. Nor does a capital make such names a sentence, as in `User, action, file`. Test: `a_table_may_hold_a_time_with_a_comma_after_it`.
 
+**Second regression.** The same kind of tester found that `Starting up, please wait, loading` then headed Python's `10:07:00,123 - Login failed, user=root`, with 0 alerts of 6. Rows that part a time no longer count as fitting if most have an unquoted comma with a space after it. The cost is the header of a table that mixes both kinds of comma so, unless its first name is a time's. Test: `the_comma_of_a_time_and_that_of_a_sentence_make_no_table`.
+
+**Open.** Over undated lines with as many commas, such a banner is still a header: `known_issue_banner_heads_undated_lines`. It has the shape of `User, action, file` over its rows, and taking a capital for a sentence, as f3082ea did, cost that table its header.
+
 **Tests.** `a_banner_with_a_comma_heads_no_table` and, against overreach, `a_table_whose_rows_resemble_log_lines_keeps_its_columns`, in `records/tests/reading/mixed_files.rs`.

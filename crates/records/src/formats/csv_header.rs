@@ -158,7 +158,12 @@ fn is_banner(line: &[u8], below: &[&[u8]], delimiter: u8) -> bool {
         })
     };
     if most(&parts_a_time) {
-        return is_sentence || !(is_regular || time::is_name_of_time(names[0]));
+        // A table that has no space after that comma has none after the others.
+        let is_prose = |text: &[u8]| {
+            let mut unquoted = text.split(|&byte| byte == b'"').step_by(2);
+            unquoted.any(is_spaced)
+        };
+        return is_sentence || !(is_regular && !most(&is_prose) || time::is_name_of_time(names[0]));
     }
     let is_event = |text: &[u8]| {
         is_log_line(text)

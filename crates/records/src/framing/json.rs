@@ -296,8 +296,13 @@ fn starts_text(window: Window<'_>, start: usize) -> Result<bool, NeedMore> {
     let Some(line) = window.up_to(start + ARRAY_IN_TEXT_BYTES).line(start)?.record else { return Ok(false) };
     let line = line.of(window.bytes);
     let Extent::Closed { length, .. } = extent(line, window.edition) else { return Ok(false) };
-    let after = line[length..].trim_ascii_start();
-    Ok(!matches!(after, [] | [b','] | [b'{' | 0 | 0x1e, ..] | [b'[', b'{', ..] | [b'[']))
+    let mut after = &line[length..];
+    while let [b' ' | b'\t' | b'\r' | b',' | b';' | b'[' | b']', rest @ ..]
+    | [b'\\', b'n' | b'r', rest @ ..] = after
+    {
+        after = rest;
+    }
+    Ok(!matches!(after, [] | [b'{' | 0 | 0x1e, ..]))
 }
 
 fn is_followed_by_separator(window: Window<'_>, end: usize) -> Result<bool, NeedMore> {

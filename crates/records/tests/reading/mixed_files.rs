@@ -206,6 +206,68 @@ fn a_line_of_text_that_starts_with_an_array_is_one_record() {
     assert_eq!(read(format!("{event}\n{line}\n{event}\n")).raws(), [event, line, event]);
 }
 
+#[test]
+fn what_joins_arrays_makes_no_text_of_them() {
+    let event = r#"{"user":"root"}"#;
+    let array = format!("[{event},{event}]");
+    for (rest, count) in
+        [("[]".into(), 2), (";".into(), 2), (format!("[ {event},{event}]"), 4), (format!(r"\n{array}\n"), 4)]
+    {
+        let outcome = read(format!("{{\"user\":\"ann\"}}\n{array}{rest}\n"));
+        assert_eq!(outcome.raws().iter().filter(|raw| **raw == event).count(), count, "{rest}");
+    }
+    for rest in [" [INFO] user=root", "; user=root", ", [] user=root"] {
+        let line = format!("{array}{rest}");
+        assert_eq!(read(format!("{event}\n{line}\n")).raws(), [event, &line]);
+    }
+}
+
+#[test]
+fn the_comma_of_a_time_and_that_of_a_sentence_make_no_table() {
+    for banner in ["Starting up, please wait, loading", "Auth log, production, web1", "web1,sshd,prod"] {
+        for line in [
+            "2026-03-01 10:07:00,123 - auth - INFO - Login failed, user=root",
+            "[2026-03-01 10:07:00,123] INFO login user=root , ok",
+            "INFO 2026-03-01 10:07:00,123 login user=root , ok",
+        ] {
+            let file = format!("{banner}\n{}", format!("{line}\n").repeat(6));
+            assert_eq!(last_values(&file, "user"), "root", "{file}");
+        }
+    }
+    for (header, rest) in [("seen,status,user,note", "root,\"a, b\""), ("time,status,user", " root")] {
+        let file = format!("{header}\n{}", format!("2026-03-01 10:07:00,200 OK,{rest}\n").repeat(6));
+        assert_eq!(last_values(&file, "user"), "root", "{file}");
+    }
+}
+
+#[test]
+#[ignore = "known issue: a banner of three or more short parts makes a table of undated lines with as many commas"]
+fn known_issue_banner_heads_undated_lines() {
+    let lines = "INFO:auth:Login failed, user=root , ip=10.0.0.1\n".repeat(6);
+    assert_eq!(last_values(&format!("Starting up, please wait, loading\n{lines}"), "user"), "root");
+}
+
+#[test]
+#[ignore = "known issue: a short RFC 5424 header takes pairs of its message if a dash or a bracket stands where structured data would"]
+fn known_issue_short_syslog_header_takes_pairs() {
+    let found = [
+        "sshd user=root ip=10.0.0.1 - failed",
+        "app user=root failed - bad password",
+        "events user=root action=login [x] hello",
+    ]
+    .map(|rest| last_values(&format!("<134>1 2026-03-01T10:07:00Z fw1 {rest}"), "user"));
+    assert_eq!(found, ["root"; 3]);
+}
+
+#[test]
+#[ignore = "known issue: in a file not named as a table, a header is missed above one or two rows whose cells quote dated log lines"]
+fn known_issue_header_above_few_rows_that_quote_a_log() {
+    let at = "2026-03-01 10:07:00";
+    let row = format!("{at},\"error:\n{}end\",root\n", format!("{at} ERROR a\n").repeat(4));
+    let found = [1, 2, 3].map(|rows| last_values(&format!("time,msg,user\n{}", row.repeat(rows)), "user"));
+    assert_eq!(found, ["root"; 3]);
+}
+
 const ACCESS: &str = r#"203.0.113.9 - - [01/Mar/2026:10:06:00 +0000] "GET /a HTTP/1.1" 200 1 "-" "a client_ip=192.0.2.1 \x22" rt=7"#;
 const ERROR: &str = r#"2026/03/01 10:06:00 [error] 7#7: *1 denied, client: 203.0.113.9, server: a, request: "GET /", host: "b""#;
 
