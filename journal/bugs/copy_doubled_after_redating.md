@@ -11,3 +11,5 @@
 **Test.** `a_copy_that_is_dated_otherwise_now_gives_way_to_its_correction_and_to_nothing_else` in `crates/indexer/tests/indexing/upgrades.rs`.
 
 **Cost.** Two blocks of the copy are read. A correction that changes both ends still stays beside the copy, since hiding that could lose it.
+
+**Test of what is left.** `known_issue_redated_copy_stays_beside_a_correction_of_both_ends`. It shows only for an entry of an earlier release.

@@ -12,3 +12,5 @@ and missed the line, for good.
 **Left.** A file stays as it was, and is counted as kept, if some of its rows have expired or it has over 64 MiB of asides.
 
 **Test.** `a_deleted_file_is_indexed_again_from_its_copy_and_loses_nothing` in `crates/cli/tests/operation/stored.rs`.
+
+**Test of what is left.** `known_issue_copy_with_many_asides_keeps_its_old_reading`. None shows the case of expired rows.

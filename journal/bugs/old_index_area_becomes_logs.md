@@ -11,3 +11,5 @@ A tester of the fixes then found that any `source set --exclude` dropped it, and
 
 **Test.** `what_is_left_of_an_index_inside_a_source_is_not_taken_for_logs` in `cli/tests/operation/moving.rs`, and
 `a_new_list_of_exclusions_keeps_those_that_hide_an_index_until_it_is_deleted` in `indexer/tests/indexing/sources.rs`.
+
+**Test of what is left.** `known_issue_source_added_after_a_move_reads_the_old_index`, in the same file.

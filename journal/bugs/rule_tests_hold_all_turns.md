@@ -13,3 +13,5 @@ revoked. No backtest was answered meanwhile.
 
 **Cost.** One principal's tests, plans and the planning of its backtests run one at a time. Two authors who both stay
 connected can still take both turns, until one is revoked.
+
+**Test of what is left.** `known_issue_two_authors_hold_both_turns_for_work_on_rules`.

@@ -25,9 +25,13 @@ async fn call(cluster: &Cluster, call: &str, body: Value) -> (u16, String) {
 }
 
 fn peak_mib(process: impl std::fmt::Display) -> u64 {
-    let status = std::fs::read_to_string(format!("/proc/{process}/status")).unwrap();
+    peak_if_alive(process).unwrap()
+}
+
+fn peak_if_alive(process: impl std::fmt::Display) -> Option<u64> {
+    let status = std::fs::read_to_string(format!("/proc/{process}/status")).ok()?;
     let kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.trim().strip_suffix(" kB"));
-    (kib.unwrap().parse::<u64>().unwrap() << 10) / MIB
+    Some((kib?.parse::<u64>().unwrap() << 10) / MIB)
 }
 
 /// Of the node without its workers.
@@ -196,4 +200,58 @@ async fn known_issue_a_backtest_of_many_short_values_takes_over_two_gigabytes() 
     assert!(matches!(status, 200 | 422), "{status} {text:.200}");
     let peaks: u64 = cluster.nodes[0].process.family().into_iter().map(peak_mib).sum();
     assert!(peaks * MIB < 2_000_000_000, "they took {peaks} MiB");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: long rule tests of two authors hold up everyone else's work on rules"]
+async fn known_issue_two_authors_hold_both_turns_for_work_on_rules() {
+    let (_scratch, cluster) = start().await;
+    let admin = create_token(&cluster, &["ada", "--role=admin"]).await;
+    let first = create_token(&cluster, &["bob", "--role=author", "--token", &admin]).await;
+    let second = create_token(&cluster, &["eve", "--role=author", "--token", &admin]).await;
+    let test = async |token, body| {
+        request(cluster.client(0).url(), Some(token), "POST /api/v1/rule-tests", body).await
+    };
+    let rules = Vec::from_iter((0..10_000).map(|at| format!("id: r{at}\nquery: x\n"))).join("---\n");
+    // Hours of work.
+    let long = json!({ "text": rules, "sample": "x\n".repeat(1_000_000) });
+    let long_ones = join_all([&first, &second].map(|author| test(author, long.clone())));
+    let meanwhile = async {
+        let before = cluster.usage().cpu_seconds;
+        let is_busy = || async { Ok((cluster.usage().cpu_seconds > before + 4.0).then_some(())) };
+        wait_for("the tests to run", PATIENCE, is_busy).await.unwrap();
+        let short = test(&admin, json!({ "text": "id: a\nquery: x", "sample": "x" }));
+        timeout(Duration::from_secs(15), short).await.expect("a short test got no turn")
+    };
+    tokio::select! {
+        (status, text) = meanwhile => assert_eq!(status, 200, "{text}"),
+        ended = long_ones => panic!("the long tests ended first: {ended:?}"),
+    }
+}
+
+#[tokio::test]
+#[ignore = "known issue: 64 measures or sort keys of a line of 30 MB take a node of one core past 2 GB"]
+async fn known_issue_many_measures_of_a_long_line_take_over_two_gigabytes() {
+    let scratch = tempfile::tempdir().unwrap();
+    let setup = Setup { node_args: vec!["--cores=1".into()], ..setup(scratch.path()) };
+    let cluster = Cluster::start(setup, 1).await.unwrap();
+    add_log(&cluster, "web", &format!("needle {}\n", ("w".repeat(999) + " ").repeat(30_000))).await;
+    cluster.wait_until_indexed().await.unwrap();
+    let measures = Vec::from_iter((0..64).map(|at| format!("max(@raw) as m{at}"))).join(",");
+    for stage in [format!("stats {measures}"), format!("sort {}", vec!["@raw"; 64].join(","))] {
+        // A worker that is ended takes its peak with it.
+        let mut peak = 0;
+        let watch = async {
+            loop {
+                peak =
+                    peak.max(cluster.nodes[0].process.family().into_iter().filter_map(peak_if_alive).sum());
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+        };
+        tokio::select! {
+            _ = call(&cluster, "POST /api/v1/search", json!({ "query": format!("needle | {stage}") })) => {}
+            () = watch => {}
+        }
+        assert!(peak * MIB < 2_000_000_000, "{stage:.20} took {peak} MiB");
+    }
 }

@@ -433,3 +433,52 @@ async fn known_issue_first_overwrite_after_upgrade_swallows_stack_traces() {
     site.start().await;
     assert_eq!(site.outcome().await.1, 4);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: an earlier release's copy that is dated otherwise now stays beside a correction of both ends"]
+async fn known_issue_redated_copy_stays_beside_a_correction_of_both_ends() {
+    let log = |user: &str| {
+        let between = String::from_iter((1..9).map(|at| format!("2026-03-01T10:00:0{at} step {at}\n")));
+        format!("2026-03-01T10:00:00 {user} came\n{between}2026-03-01T10:00:09 {user} left\n")
+    };
+    // Without the new setting, the correction replaces the copy.
+    let run = async |is_old: bool, timezone: Option<&str>| {
+        let mut site = Site::new(is_old, false, CopyPolicy::Always).await;
+        site.cluster.put("app.log", log("bob")).await;
+        site.cluster.settle().await;
+        site.cluster.kill(0);
+        site.start().await;
+        let mut settings = site.source.settings.clone();
+        settings.read.timezone = timezone.map(Into::into);
+        site.cluster.node().indexer.update_source("logs", settings).await.unwrap();
+        site.cluster.put("app.log", log("redacted")).await;
+        site.outcome().await.0
+    };
+    let cases = [None, Some("America/New_York")].map(|zone| [run(false, zone), run(true, zone)]);
+    assert_eq!(join_all(cases.into_iter().flatten()).await, [10; 4]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a deleted file whose copy has over 64 MiB of text outside its records keeps its old reading"]
+async fn known_issue_copy_with_many_asides_keeps_its_old_reading() {
+    let page = |at| {
+        let note = format!("{at} {}", ("w".repeat(999) + " ").repeat(500));
+        format!(
+            "{{\"Records\":[{{\"eventTime\":\"2026-03-01T10:00:00Z\",\"n\":{at}}}],\"note\":\"{note}\"}}\n"
+        )
+    };
+    // The shorter file is read again.
+    for pages in [2, 140] {
+        let mut site = Site::new(true, false, CopyPolicy::Always).await;
+        site.cluster.put("a.json", String::from_iter((0..pages).map(page))).await;
+        site.cluster.settle().await;
+        site.cluster.kill(0);
+        site.cluster.bucket.delete(&"logs/a.json".into()).await.unwrap();
+        site.start().await;
+        site.cluster.node().indexer.reindex(site.source.id, TimeRange::ALL).await.unwrap();
+        site.cluster.settle().await;
+        let ledger = site.cluster.node().catalog.confirmed_ledger().await.unwrap();
+        let facts = ledger.file(site.source.id, "a.json").await.unwrap().unwrap().facts;
+        assert_eq!((facts.kept, facts.reading.version), (None, Reading::VERSION), "{pages} pages");
+    }
+}
