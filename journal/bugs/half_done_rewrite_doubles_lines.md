@@ -22,3 +22,4 @@ place of one whose times it meets if it has that one's last lines, or has only n
 whose times it meets, at the cost of one more read. Test: `an_export_with_its_new_rows_first_pages_for_no_old_one_however_much_of_it_is_seen`.
 
 **Limit.** Until it has the old first or last row, the rows that it repeats are counted twice. If those are all of the old last five minutes, it looks like the next log, and they page. Lines without times page again after any rewrite, as documented.
+`known_issue_half_seen_export_counts_repeated_rows_twice` and `known_issue_half_seen_export_pages_for_rows_of_the_last_minutes` in `crates/indexer/tests/indexing/overwrites.rs` show the first two.

@@ -23,3 +23,4 @@ many records, or starts at the same time. One that grows past that is asked agai
 `a_correction_of_every_line_replaces_its_log_though_it_is_first_seen_with_one`. It costs that a correction which keeps at most half the lines, and neither end, stays beside the old version.
 
 **Limit.** Late lines that are more than half as many as an earlier log's look just like its correction, and pass for one.
+`known_issue_many_late_lines_replace_an_earlier_log` in `crates/indexer/tests/indexing/overwrites.rs` shows that, and `known_issue_short_correction_stays_beside_the_old_version` the correction that stays.

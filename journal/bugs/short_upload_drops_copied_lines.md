@@ -13,3 +13,4 @@
 **Cost.** The rest of its batch is read again. Lines that such a version corrects are not found until it is whole; answers are partial meanwhile.
 
 **Limit.** A file without times, or a plain one that is cut short, still counts as rewritten.
+`known_issue_short_undated_upload_replaces_its_copy` and `known_issue_short_plain_upload_replaces_its_copy` in `crates/indexer/tests/indexing/overwrites.rs` show that.

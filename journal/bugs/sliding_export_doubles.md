@@ -13,3 +13,4 @@
 **Cost.** About 36 bytes for each object's entry, and a sort of each block's times. Not measured.
 
 **Limit.** Entries of earlier releases have no such hashes.
+So an export can double once across an upgrade, as `known_issue_sliding_export_doubles_across_an_upgrade` in `crates/indexer/tests/indexing/overwrites.rs` shows.

@@ -9,6 +9,7 @@ mod finding;
 mod half_broken;
 mod hung_index;
 mod live_logs;
+mod overwrites;
 mod placement;
 mod queue;
 mod reindexing;

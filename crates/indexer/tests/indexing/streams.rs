@@ -22,12 +22,12 @@ use crate::shown::shown;
 
 const NEVER: Duration = Duration::from_hours(1);
 
-struct Site {
-    cluster: Cluster,
+pub(crate) struct Site {
+    pub cluster: Cluster,
     folder: tempfile::TempDir,
 }
 
-fn dated(minute: u32, text: &str) -> String {
+pub(crate) fn dated(minute: u32, text: &str) -> String {
     format!("2026-03-01T10:{minute:02}:00Z {text}\n")
 }
 
@@ -45,7 +45,7 @@ async fn alerts(cluster: &Cluster) -> Vec<String> {
     alerts
 }
 
-async fn totals(cluster: &Cluster) -> spoor_catalog::SourceTotals {
+pub(crate) async fn totals(cluster: &Cluster) -> spoor_catalog::SourceTotals {
     cluster.settle().await;
     cluster.node().catalog.confirmed().await.unwrap().source_named("logs").unwrap().totals
 }
@@ -69,11 +69,11 @@ impl Site {
         site
     }
 
-    async fn new() -> Self {
+    pub async fn new() -> Self {
         Self::with(|_| {}).await
     }
 
-    fn path(&self, name: &str) -> PathBuf {
+    pub fn path(&self, name: &str) -> PathBuf {
         let path = self.folder.path().join(name);
         fs::create_dir_all(path.parent().unwrap()).unwrap();
         path
@@ -93,7 +93,7 @@ impl Site {
         fs::remove_file(self.path(name)).unwrap();
     }
 
-    async fn alerts(&self) -> Vec<String> {
+    pub async fn alerts(&self) -> Vec<String> {
         self.cluster.settle().await;
         alerts(&self.cluster).await
     }
@@ -1332,12 +1332,12 @@ async fn a_first_version_whose_commit_is_overtaken_by_its_copy_doubles_nothing_w
     assert_eq!(site.alerts().await.len(), 1);
 }
 
-fn log_of_hour(hour: u32) -> String {
+pub(crate) fn log_of_hour(hour: u32) -> String {
     String::from_iter((0..10).map(|n| format!("2026-03-01T{hour:02}:{:02}:00Z evil {hour} {n}\n", n * 6)))
 }
 
 /// The records, gone files and alerts of a key that has had these texts.
-async fn after_overwrites(texts: Vec<String>) -> (u64, u64, usize) {
+pub(crate) async fn after_overwrites(texts: Vec<String>) -> (u64, u64, usize) {
     let cluster = Cluster::of(1).await;
     cluster.add_rule("evil").await;
     cluster.add_source().await;
