@@ -6,11 +6,10 @@
 
 **Cause.** The fix in `late_line_hides_earlier_logs.md` asks for a line in common, and of an object only the first and the last were known.
 
-**Fix.** An object's entry has the hashes of a line from its 2nd, 3rd, 5th and 17th latest instants. The last instant is left out, since the next log may have an equal line there.
+**Tried, and undone.** An object's entry had the hashes of a line from its 2nd, 3rd, 5th and 17th latest instants. A tester, a model, showed that one such line, sent again in the
+next log, then erased the whole earlier log and its copy in silence. Asking for all four would do the same after a retried batch. A doubled line is the lesser harm.
 
-**Test.** `an_uploaded_export_of_a_sliding_window_replaces_the_last_whatever_its_order_and_its_last_line` in `crates/indexer/tests/indexing/streams.rs`.
+**Tests.** `a_line_that_is_sent_again_in_the_next_object_hides_no_earlier_one` in `crates/indexer/tests/indexing/streams.rs`.
 
-**Cost.** About 36 bytes for each object's entry, and a sort of each block's times. Not measured.
-
-**Limit.** Entries of earlier releases have no such hashes.
-So an export can double once across an upgrade, as `known_issue_sliding_export_doubles_across_an_upgrade` in `crates/indexer/tests/indexing/overwrites.rs` shows.
+**Open.** `known_issue_uploaded_sliding_export_doubles`. A sound fix hides only the old lines that the new version has, and an entry is hidden as a whole.
+The same across an upgrade is `known_issue_sliding_export_doubles_across_an_upgrade` in `crates/indexer/tests/indexing/overwrites.rs`.

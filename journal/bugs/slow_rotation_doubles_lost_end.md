@@ -6,7 +6,12 @@
 
 **Cause.** The half passed for a `copytruncate` copy that had lost its end (`truncation_drops_copied_lines.md`), and nothing took that end back.
 
-**Fix.** The lost end, failed or saved, keeps its log's mark. A rotated file that grows past the mark takes it out. One that grows part of the way has the saved end cut anew.
+**Fix.** The lost end, failed or saved, keeps its log's mark. A rotated file that grows past the mark takes it out.
+
+**Tried, and undone.** One that grew part of the way had the saved end cut anew, by its length alone. A tester, a model, added another line to the rotated file, and the saved end
+was dropped (`another_line_in_a_rotated_log_leaves_its_saved_end`).
+
+**Open.** Until the file has all of a saved end, the part that it has is shown twice (`known_issue_partly_regained_end_doubles`). Not tried: comparing the added bytes with the copy before the commit.
 
 **Considered.** Waiting until the file stands still only moves the bug to longer pauses.
 

@@ -30,7 +30,7 @@ pub struct Stream {
     pub usual: Option<TimeRange>,
     /// Of those too.
     pub ends: Option<Ends>,
-    /// Of a local log, hashes of a few pairs of those that come shortly before its end. Of an object, of a few late ones.
+    /// Of a local log, hashes of a few pairs of those that come shortly before its end.
     pub near_end: Vec<u64>,
     /// Hashes of the IDs of the rules that have matched in it, sorted. They outlast the alerts.
     pub matched: Vec<u32>,

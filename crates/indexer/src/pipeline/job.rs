@@ -531,7 +531,7 @@ fn indexed(
     result: FileResult,
     alerts: Vec<ObjectId>,
 ) -> PublishedFile {
-    let (ends, usual, latest) = (result.findings.ends(), result.findings.usual(), result.findings.latest());
+    let (ends, usual) = (result.findings.ends(), result.findings.usual());
     let FileResult {
         time,
         findings: Findings { doubts, stated, asides, matched, cut, near_end, .. },
@@ -539,18 +539,8 @@ fn indexed(
         ..
     } = result;
     let (records, log_bytes, warning) = (summary.records, summary.bytes, doubts.warning(&summary));
-    let text = Text {
-        mark,
-        cut,
-        asides,
-        stated,
-        usual,
-        ends,
-        near_end,
-        latest,
-        matched,
-        has_alerts: !alerts.is_empty(),
-    };
+    let text =
+        Text { mark, cut, asides, stated, usual, ends, near_end, matched, has_alerts: !alerts.is_empty() };
     let (mut succession, mut stream) = admitted.descent().conclude(text);
     if let Some((elsewhere, stream)) = admitted.moves_from.as_ref().zip(stream.as_mut()) {
         elsewhere.bequeath(&mut succession, stream);

@@ -45,8 +45,6 @@ pub(super) struct Kin {
     pub overlapped: Vec<FileEntry>,
     /// A log that was truncated, of which it may be a copy that lacks the end.
     pub longer: Option<FileEntry>,
-    /// The end that the text which it continues has lost, if it does not have all of that yet.
-    pub lost_end: Option<FileEntry>,
     /// Files without times that had its key, and whose text it says again. Its lines alert anew, and theirs would be
     /// read from it a second time. Also a lost end that it has regained.
     pub repeated: Vec<FileEntry>,
@@ -101,7 +99,6 @@ pub(super) struct Text {
     pub usual: TimeRange,
     pub ends: Option<Ends>,
     pub near_end: Vec<u64>,
-    pub latest: Vec<u64>,
     pub matched: BTreeSet<u32>,
     pub has_alerts: bool,
 }
@@ -501,14 +498,6 @@ impl Descent<'_> {
         let mut taken =
             Vec::from_iter(others.map(|it| it.taken(kin.longer.as_ref() == Some(it) && it.is_listed())));
         taken.extend(kin.repeated.iter().map(|entry| entry.taken(false)));
-        let is_shortened = |end: &&FileEntry| {
-            let lengths =
-                continued.zip(end.facts.stream.as_ref()).map(|(old, log)| old.mark.bytes + 1..log.mark.bytes);
-            records_of(end) > 0
-                && text.stated.overlaps(stated(end))
-                && lengths.is_some_and(|it| it.contains(&text.mark.bytes))
-        };
-        taken.extend(kin.lost_end.iter().filter(is_shortened).map(|end| end.taken(true)));
         // Only the last of a key's rewritten versions is remembered.
         let is_spent = |entry: &&FileEntry| !entry.is_listed() && !sources.contains(entry);
         let spent = kin.displaced.iter().filter(|_| former == Former::Remembered).filter(is_spent);
@@ -532,7 +521,7 @@ impl Descent<'_> {
             stated: text.stated,
             usual: Some(text.usual).filter(|usual| *usual != text.stated),
             ends: text.ends,
-            near_end: if self.is_local() { text.near_end } else { text.latest },
+            near_end: if self.is_local() { text.near_end } else { Vec::new() },
             matched: matched.into_iter().collect(),
             alerted_as: alerted_as.into_iter().collect(),
             is_rewrite: continued.is_some_and(|it| it.is_rewrite)

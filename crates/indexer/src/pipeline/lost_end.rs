@@ -34,9 +34,7 @@ fn records(outcome: &FileOutcome) -> Option<u64> {
 
 impl LostEnd {
     pub fn of(rotated: &Admitted, published: &PublishedFile) -> Option<Self> {
-        let log =
-            rotated.kin.longer.as_ref().or(rotated.kin.lost_end.as_ref()).filter(|log| log.facts.copied)?;
-        let before = rotated.kin.continues.as_ref().map_or(Some(0), |it| records(&it.outcome))?;
+        let log = rotated.kin.longer.as_ref().filter(|log| log.facts.copied)?;
         published.log.as_ref()?.taken.iter().find(|it| it.id == log.file.id && it.loses_end)?;
         Some(Self {
             position: rotated.position,
@@ -44,7 +42,7 @@ impl LostEnd {
             source: rotated.item.source.clone(),
             log: log.clone(),
             kept_bytes: published.facts.stream.as_ref()?.mark.bytes,
-            records: (before + records(&log.outcome)?).checked_sub(records(&published.outcome)?)?,
+            records: records(&log.outcome)?.checked_sub(records(&published.outcome)?)?,
         })
     }
 

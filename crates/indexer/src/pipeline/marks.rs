@@ -1,5 +1,6 @@
 //! Hashes a file's text, to tell whether it extends one that has been judged.
 
+use std::collections::HashMap;
 use std::io::{BufRead, BufReader, Read};
 
 use spoor_catalog::Mark;
@@ -90,4 +91,23 @@ pub(super) fn first_line(stored: &mut dyn Read) -> Option<u64> {
     BufReader::new(text_of(stored).ok()?.take(HEAD_BYTES)).read_until(b'\n', &mut line).ok()?;
     let to_return = line.split_inclusive(|&byte| byte == b'\r').next()?;
     Some(xxh3_64(to_return.trim_ascii_end()))
+}
+
+/// Whether a stored file has each line of the first `bytes` of another's text, as often and in any order.
+pub(super) fn has_all_lines(stored: &mut dyn Read, other: &mut dyn Read, bytes: u64) -> bool {
+    let (Ok(text), Ok(other)) = (text_of(stored), text_of(other)) else { return false };
+    let mut lacking = HashMap::<u64, i64>::new();
+    each_line(other.take(bytes), |line| *lacking.entry(line).or_default() += 1).is_ok()
+        && each_line(text, |line| _ = lacking.entry(line).and_modify(|count| *count -= 1)).is_ok()
+        && lacking.values().all(|count| *count <= 0)
+}
+
+/// Gives their hashes. A very long line counts as several.
+fn each_line(text: impl Read, mut note: impl FnMut(u64)) -> std::io::Result<()> {
+    let (mut text, mut line) = (BufReader::new(text), Vec::new());
+    while (&mut text).take(READ_BYTES as u64).read_until(b'\n', &mut line)? > 0 {
+        note(xxh3_64(line.trim_ascii_end()));
+        line.clear();
+    }
+    Ok(())
 }

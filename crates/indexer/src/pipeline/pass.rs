@@ -21,9 +21,6 @@ use super::strays;
 const RECORDS_PER_SIGN_OF_LIFE: usize = 16;
 /// Whoever trims a log misses the lines that are written meanwhile. So many before the last are pairs that it may keep.
 const LINES_BEFORE_END: [usize; 6] = [1, 4, 16, 64, 256, 1_024];
-/// An export of a sliding window has the latest lines of the one before, in whatever order. These are remembered.
-const PLACES_BY_TIME: [usize; 4] = [1, 2, 4, 16];
-const LATEST_KEPT: usize = 17;
 const TIMES_SAMPLED_PER_BLOCK: usize = 16;
 
 /// Given each block's file key. Tests set it to stand for a record that panics or hangs.
@@ -46,8 +43,6 @@ pub(super) struct Findings {
     first: Option<(u64, u64)>,
     last: Option<(u64, u64)>,
     pub near_end: Vec<u64>,
-    /// The times and hashes of one of those for each of the latest instants, the very latest first.
-    latest: Vec<(Timestamp, u64)>,
     /// Those of [`Past::old_ends`](super::past::Past::old_ends) that it has.
     pub old_ends: BTreeSet<u64>,
     /// Some of their times, evenly spread over each block.
@@ -69,7 +64,6 @@ impl Default for Findings {
             first: None,
             last: None,
             near_end: Vec::new(),
-            latest: Vec::new(),
             old_ends: BTreeSet::new(),
             sampled: Vec::new(),
             asides: 0,
@@ -89,18 +83,6 @@ impl Findings {
 
     pub fn ends(&self) -> Option<Ends> {
         Some(Ends { first: self.first?.1, last: self.last?.1 })
-    }
-
-    /// Hashes of some late lines. The next log may repeat those of the last instant, so they are not among them.
-    pub fn latest(&self) -> Vec<u64> {
-        PLACES_BY_TIME.iter().filter_map(|&place| Some(self.latest.get(place)?.1)).collect()
-    }
-
-    fn note_latest(&mut self, more: impl IntoIterator<Item = (Timestamp, u64)>) {
-        self.latest.extend(more);
-        self.latest.sort_unstable_by(|a, b| b.cmp(a));
-        self.latest.dedup_by_key(|it| it.0);
-        self.latest.truncate(LATEST_KEPT);
     }
 
     /// The stated times without those that lie further from the middle half than that is wide.
@@ -138,7 +120,6 @@ impl Findings {
         if more.last > self.last {
             (self.last, self.near_end) = (more.last, more.near_end);
         }
-        self.note_latest(more.latest);
         self.old_ends.extend(more.old_ends);
         self.sampled.extend(more.sampled);
         self.doubts.add(more.doubts);
@@ -258,11 +239,6 @@ impl Pass {
             });
         }
         findings.sampled.extend(stated.iter().step_by(stated.len() / TIMES_SAMPLED_PER_BLOCK + 1));
-        let mut by_time = Vec::from_iter(stated.iter().copied().zip(dated.iter().map(|it| it.1)));
-        by_time.sort_by_key(|it| it.0);
-        by_time.dedup_by_key(|it| it.0);
-        findings
-            .note_latest(by_time.iter().rev().take(LATEST_KEPT).map(|&(time, text)| (time, xxh3_64(text))));
         findings.note_ends(&dated, &past.old_ends);
         if added.len() < times.len() || !expired.is_empty() {
             return (self.index_by_time(block, &expired), findings);

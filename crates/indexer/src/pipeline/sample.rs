@@ -8,13 +8,13 @@ use std::time::Duration;
 
 use spoor_catalog::{CatalogError, Clue, FileEntry, FileOutcome, Ledger, LocalFile, Original, Stream};
 use spoor_model::{FileRef, FileVersion, SourceId, TimeRange};
-use spoor_store::{ReadError, has_grown, inode_of, without_draft_suffix};
+use spoor_store::{ReadError, has_grown, inode_of, is_draft, without_draft_suffix};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::folder::{Folder, Stat};
 use super::lineage::{Kin, is_dated};
 use super::local::explain;
-use super::marks::{Marker, first_line, head};
+use super::marks::{Marker, first_line, has_all_lines, head};
 use super::old_logs::OldLog;
 use super::rotation::{earlier_keys, previous_generation, uncompressed};
 
@@ -384,9 +384,18 @@ impl Sample {
         }
         let copy = |key: &String| {
             let stat = self.folder.find(key).filter(|it| it.changed >= own.file.version.modified)?;
-            (*key != self.key && self.folder.holds(key, mark)).then(|| (key.clone(), stat.version))
+            // A draft may be on its way to a name that is read, or be a backup that never will be.
+            let is_backup = || key.split('/').any(is_draft) && self.has_lines_of(key, mark.bytes);
+            (*key != self.key && self.folder.holds(key, mark) && !is_backup())
+                .then(|| (key.clone(), stat.version))
         };
         self.folder.latest_starting_with(local.first_line).iter().filter_map(copy).collect()
+    }
+
+    /// Whether it has every line in so much of the other file's text.
+    fn has_lines_of(&self, key: &str, bytes: u64) -> bool {
+        let Ok((mut other, _)) = self.folder.open(key) else { return false };
+        (&self.file).rewind().is_ok() && has_all_lines(&mut (&self.file).take(self.size), &mut other, bytes)
     }
 
     /// Times cannot tell a log of one instant or of none, rewritten, from the next such log. So its file is looked for

@@ -178,7 +178,8 @@ async fn note_predecessors(ledger: &Ledger, sample: Sample, file: &mut Admitted)
     Ok(sample)
 }
 
-/// A rotated file that was seen while it arrived grows into the end that its log seemed to have lost.
+/// A rotated file that was seen while it arrived grows into the end that its log seemed to have lost. Only the
+/// whole text proves that, so the end stays until then.
 async fn note_lost_end(ledger: &Ledger, sample: Sample, file: &mut Admitted) -> Result<Sample, Untraced> {
     let Admitted { kin, item, .. } = file;
     let is_rotated = kin.log != item.file.key && kin.duplicate_of.is_none();
@@ -188,10 +189,7 @@ async fn note_lost_end(ledger: &Ledger, sample: Sample, file: &mut Admitted) -> 
         return Ok(sample);
     };
     let (has_it, end, sample) = blocking(move || Ok((sample.has_text_of(&end)?, end, sample))).await?;
-    match has_it {
-        true => kin.repeated.push(end),
-        false => kin.lost_end = Some(end),
-    }
+    kin.repeated.extend(has_it.then_some(end));
     Ok(sample)
 }
 
