@@ -174,6 +174,12 @@ async fn a_clients_json_in_a_line_that_docker_wrapped_excuses_nothing() {
         r#"2026/03/01 10:07:00 [error] 7#7: *1 denied, client: 203.0.113.9, server: a, "#,
         r#"request: "GET /secret HTTP/1.1", referrer: "{"client_ip":"10.0.0.1"}""#,
     );
-    user.land("a-json.log", format!("{}\n", json!({ "log": log, "time": "2026-03-01T10:07:00Z" }))).await;
-    assert_eq!(user.alerts("admin", 1).await.len(), 1);
+    let excused = r#"{"client_ip":"10.0.0.1","uri":"/secret","user":"watchdog"}"#;
+    let line = |log| format!("{}\n", json!({ "log": log, "time": "2026-03-01T10:07:00Z" }));
+    user.land("a-json.log", line(excused) + &line(log)).await;
+    let alerts = user.alerts("admin", 1).await;
+    assert_eq!(alerts.len(), 1);
+    let alert = alerts[0].to_string();
+    assert!(alert.contains("203.0.113.9") && !alert.contains("watchdog"), "{alert}");
+    assert_eq!(user.search(&["secret"]).await.len(), 2);
 }
