@@ -12,4 +12,6 @@
 
 **Second regression.** The same kind of tester found that `[]`, `;`, `[ {` or a written `\n` after an array then counted as text, so its events were one record. Brackets, separators and written line ends are now passed over before that is judged. Test: `what_joins_arrays_makes_no_text_of_them`.
 
+**Open.** An array that follows an object, or another array and a comma, in one line is not entered, so its events are counted as one: `known_issue_array_later_in_a_line_is_not_split`. No fix was tried.
+
 **Tests.** `an_array_after_an_object_is_a_list_of_records` in `records/tests/reading/mixed_files.rs`.

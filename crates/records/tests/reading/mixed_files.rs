@@ -223,6 +223,16 @@ fn what_joins_arrays_makes_no_text_of_them() {
 }
 
 #[test]
+#[ignore = "known issue: an array that follows an object, or another array and a comma, in one line is not split into its events"]
+fn known_issue_array_later_in_a_line_is_not_split() {
+    let (first, event) = (r#"{"user":"ann"}"#, r#"{"user":"root"}"#);
+    let array = format!("[{event},{event}]");
+    let counts = [format!("{first}\n{array},{array}\n"), format!("{first}{array}")]
+        .map(|file| read(file).raws().iter().filter(|raw| **raw == event).count());
+    assert_eq!(counts, [4, 2]);
+}
+
+#[test]
 fn the_comma_of_a_time_and_that_of_a_sentence_make_no_table() {
     for banner in ["Starting up, please wait, loading", "Auth log, production, web1", "web1,sshd,prod"] {
         for line in [
