@@ -15,3 +15,5 @@
 **Open.** An array that follows an object, or another array and a comma, in one line is not entered, so its events are counted as one: `known_issue_array_later_in_a_line_is_not_split`. No fix was tried.
 
 **Tests.** `an_array_after_an_object_is_a_list_of_records` in `records/tests/reading/mixed_files.rs`.
+
+**Also open**, found by a tester, a model: since arrays may be joined by a comma, `[{...}], {ctx} text` is split (`known_issue_text_after_an_array_and_a_brace_is_split`). No fix has been tried.

@@ -17,3 +17,5 @@
 **Open.** Over undated lines with as many commas, such a banner is still a header: `known_issue_banner_heads_undated_lines`. It has the shape of `User, action, file` over its rows, and taking a capital for a sentence, as f3082ea did, cost that table its header.
 
 **Tests.** `a_banner_with_a_comma_heads_no_table` and, against overreach, `a_table_whose_rows_resemble_log_lines_keeps_its_columns`, in `records/tests/reading/mixed_files.rs`.
+
+**Also open**, found by a tester, a model: a banner still heads dated lines that quote a comma (`known_issue_banner_heads_lines_that_quote_a_comma`). No fix has been tried.

@@ -1,5 +1,7 @@
 # A late match of a forgotten window was taken to be alone
 
+**Found by** a developer, a model.
+
 **Showed.** In a test of a full store. `count < 2` had matches at 0 s and 1 s, and forgot them. A late one at 30 s raised an alert, although its window had three.
 
 **Cause.** Only the times of the forgotten matches were in doubt. The late match opened a window of its own just after them.

@@ -1,5 +1,7 @@
 # Each new leader began the wait for a last line anew
 
+**Found by** a developer, a model.
+
 **How it showed.** By reading the code. A last line with no line end waits until its file has stood still for 30 s. While leaders changed more often than that,
 it was never indexed, and did not alert.
 

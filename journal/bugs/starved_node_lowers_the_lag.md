@@ -1,5 +1,7 @@
 # A starved node gave too low a lag
 
+**Found by** a developer, a model.
+
 **How it showed.** A drill on overloaded nodes once had a lag 2.2 s below a line's wait. Its history was not kept, so these causes come from reading the code.
 
 **Causes.** A range counted as listed from the round in which it was chosen for every poll. If a discoverer's first round came seconds after its first listing began, the lag left those seconds out.

@@ -111,3 +111,24 @@ async fn known_issue_sliding_export_doubles_across_an_upgrade() {
         assert_eq!((totals.records, totals.files_gone), (21, 0), "is_old: {is_old}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: the next log under a name replaces the last, and its copy, if it repeats its first line or its last two"]
+async fn known_issue_next_log_with_an_old_end_line_erases_the_last() {
+    let with = async |again: &[u32]| {
+        let next = rows(again.iter().copied().chain(25..50));
+        saved_records("latest", rows(0..25).as_bytes(), next.as_bytes()).await
+    };
+    assert_eq!((with(&[0]).await, with(&[23, 24]).await), (51, 52));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a name that holds one log, then another, and then both alerts again for the second"]
+async fn known_issue_joined_logs_page_again_for_the_second() {
+    let site = Site::new().await;
+    for text in [rows(0..5), rows(20..40), rows((0..5).chain(20..40))] {
+        fs::write(site.path("report"), text).unwrap();
+        site.cluster.settle().await;
+    }
+    assert_eq!(site.alerts().await.len(), 25);
+}

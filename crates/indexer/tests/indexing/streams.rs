@@ -1574,7 +1574,8 @@ async fn arrive_slowly(forbids_doubles_midway: bool) {
                 false => (u64::from(minutes.end) + 1, 1),
             };
             if copy == CopyPolicy::Always && [25, 30].contains(&minutes.end) && !forbids_doubles_midway {
-                assert!(totals.records >= 41 && totals.files_failed == 0, "{minutes:?}");
+                // What has come since the first 15 lines is in the saved end too.
+                assert_eq!((totals.records, totals.files_failed), (41 + u64::from(minutes.end) - 15, 0));
                 continue;
             }
             assert_eq!((totals.records, totals.files_failed), expected, "{copy:?} {minutes:?}");

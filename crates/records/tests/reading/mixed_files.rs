@@ -348,3 +348,16 @@ fn known_issue_cut_message_joins_the_one_before() {
         .map(|cut| read(format!("{whole}{cut}{whole}")).records.len());
     assert_eq!(counts, [3, 4]);
 }
+
+#[test]
+#[ignore = "known issue: a banner makes a table of dated lines that quote a comma"]
+fn known_issue_banner_heads_lines_that_quote_a_comma() {
+    let lines = "2026-03-01 10:07:00,123 INFO msg=\"failed, again\" user=root\n".repeat(6);
+    assert_eq!(last_values(&format!("Starting up, please wait, loading\n{lines}"), "user"), "root");
+}
+
+#[test]
+#[ignore = "known issue: in a JSON log, a line of text that starts with an array, a comma and a brace is split"]
+fn known_issue_text_after_an_array_and_a_brace_is_split() {
+    assert_eq!(read("{\"a\":1}\n[{\"a\":2},{\"a\":3}], {ctx} text\n").raws().len(), 2);
+}
