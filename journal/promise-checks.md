@@ -463,3 +463,14 @@ Directed scripts with real processes covered the rows that were left.
 | P81 | 120 hunts over a year in 4,380 small segments, at S3's latency, also with a node paused or dead | Exact, within 1 s, and no block was read in vain. This does not measure scale |
 | P96 | Five kinds of credentials on three nodes, with sessions of 40 s. STS fails, hangs or denies, sessions end early, and keys change | None of 2,427 answers was wrong, and each of 2,070 files alerted once. Two requests used an ended session after STS hung, and cost no answer |
 | P101 | Chromium: exports, also of over a million rows or broken off; a paused or killed node; no store | All 40 checks held |
+
+## After the testers' finds, at d022c6e
+
+The 13 usual runs from seed 1320000, seven at a time at a load of about 30, by a model that had written none of the product. Seven passed. There were 34 violations in 1,359,600 checks.
+The causes come from the histories and the code, with no separate reproduction.
+
+| Violations | Rows | What |
+|--:|---|---|
+| 31 | P5, P27 | [A rewrite was taken for another file](bugs/uneven_rewrite_is_another_file.md), in seeds 1320000, 01, 02, 04 and 08 |
+| 1 | P51 | [A lag that was not known](bugs/lag_unknown_after_new_leader.md), in 1320005 |
+| 2 | P60 | Two right scans took 29 and 33 s, where 25 are allowed, while a follower's reads of the logs hung, in 1320005. Each used under 2 s of CPU. Not traced |

@@ -107,3 +107,17 @@ fn source_status(state: &SourceState, health: Health) -> SourceStatus {
         unknown_notifications: health.unknown_notifications,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[ignore = "known issue: just after a change of leader, a new source's lag can be given as not known"]
+    fn known_issue_lag_of_new_source_is_lost_with_an_empty_report() {
+        let now = Instant::now();
+        let mut known =
+            Known { others_added_within: Some(Age::new(Duration::from_secs(3), now)), ..Known::default() };
+        assert!(known.hear(SourceId(1), Ages::default(), now).ages.listing.is_some());
+    }
+}

@@ -132,3 +132,11 @@ async fn known_issue_joined_logs_page_again_for_the_second() {
     }
     assert_eq!(site.alerts().await.len(), 25);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a rewrite with unevenly spread times stays beside the old version, although most of them lie among the old"]
+async fn known_issue_rewrite_with_uneven_times_is_another_file() {
+    let new = String::from_iter((0..5).chain(20..28).map(|it| dated(it, "corrected")));
+    let old = rows((20..26).chain(50..56));
+    assert_eq!(saved_records("latest", old.as_bytes(), new.as_bytes()).await, 13);
+}
