@@ -136,7 +136,7 @@ impl<'a> Block<'a> {
         self.context.layout == Layout::Counted
     }
 
-    /// Whether every record is read as JSON, and so has only the fields that it spells, or none if it is broken.
+    /// Whether every record is read as JSON, and so has only the fields that it spells or carries, or none if it is broken.
     pub fn is_all_json(&self) -> bool {
         self.context.layout == Layout::Json
             && self.context.envelopes.0.is_empty()

@@ -1,5 +1,7 @@
 //! A parsed record: a flat list of nodes that point into its text, whatever its format.
 
+use std::ops::Range;
+
 use fearless_simd::prelude::*;
 use fearless_simd::{Level, dispatch};
 
@@ -19,6 +21,30 @@ pub struct Value<'a> {
     pub kind: Kind,
 }
 
+/// A web server's line in a record. Parts of it are a client's text, which must not speak for the server.
+pub(crate) struct WebLine {
+    /// Those that its format gave.
+    pub nodes: Range<usize>,
+    pub is_request: bool,
+    /// From here on in the text, the line only repeats what a client sent. None if it names no client.
+    pub clients_text_at: Option<u32>,
+    /// The node of a record of JSON that holds the line.
+    pub wrapper: Option<usize>,
+}
+
+impl WebLine {
+    /// Whether a pair, or a member of JSON, that starts at `at` in the text may stand beside the line's own fields.
+    pub fn admits(&self, view: View<'_>, key: &[u8], at: u32) -> bool {
+        let parent = self.wrapper.map_or(0, |index| index as u32 + 1);
+        // Columns that are named by position follow these, and may be any number.
+        const NAMED_FIELDS_MAX: usize = 64;
+        let mut own = view.table.nodes.all()[self.nodes.clone()].iter().take(NAMED_FIELDS_MAX);
+        self.clients_text_at.is_none_or(|end| {
+            at < end && !own.any(|node| node.parent == parent && view.key(node).eq_ignore_ascii_case(key))
+        })
+    }
+}
+
 pub(crate) struct Table {
     pub nodes: Nodes,
     /// Empty while the record's text is its raw bytes.
@@ -36,7 +62,8 @@ pub(crate) struct Table {
     /// The node whose JSON also answers to names at the top, where the record lacks them.
     pub wrapper: Option<usize>,
     /// The length of the first JSON in the wrapper, if there is one.
-    pub wrapped_bytes: usize,
+    pub wrapped_bytes: Option<usize>,
+    pub web_line: Option<WebLine>,
     pub wants_readings: bool,
     pub readings: Vec<Reading>,
     /// The nodes whose values the format unescaped, rising, and those values as they are written.
@@ -69,7 +96,8 @@ impl Default for Table {
             own_nodes: 0,
             inner_json_at: None,
             wrapper: None,
-            wrapped_bytes: 0,
+            wrapped_bytes: None,
+            web_line: None,
             wants_readings: true,
             readings: Vec::new(),
             decoding: Default::default(),
@@ -94,6 +122,8 @@ impl Table {
         self.json_nodes = None;
         self.inner_json_at = None;
         self.wrapper = None;
+        self.wrapped_bytes = None;
+        self.web_line = None;
         self.readings.clear();
         self.written_values.clear();
         self.is_past_limits = false;
@@ -111,7 +141,7 @@ impl Table {
 /// What a format fills in. The slices it is given must be parts of the line being parsed.
 pub(crate) struct Fields<'a> {
     pub table: &'a mut Table,
-    raw: &'a [u8],
+    pub raw: &'a [u8],
     line: &'a [u8],
     /// Where `line` starts in the record's text.
     line_start: usize,
@@ -136,6 +166,12 @@ impl<'a> Fields<'a> {
         }
     }
 
+    /// For a part of the line that is a line of its own.
+    pub fn within<'b>(&'b mut self, part: &'b [u8]) -> Fields<'b> {
+        let start = self.span(part).start as usize;
+        Fields::new(self.table, self.raw, part, start)
+    }
+
     #[inline]
     pub fn look_for_rare_bytes(&mut self) -> bool {
         self.may_have_rare_bytes = dispatch!(self.table.level, simd => has_rare_bytes(simd, self.line));
@@ -154,7 +190,7 @@ impl<'a> Fields<'a> {
         self.table.view(self.raw, &[])
     }
 
-    /// False inside the message of a CloudWatch event.
+    /// False inside a line that the record carries.
     pub fn is_whole_record(&self) -> bool {
         self.line_start == 0
     }

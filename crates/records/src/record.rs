@@ -73,7 +73,7 @@ fn syslog_message_at(line: &str) -> Option<usize> {
     line.len().checked_sub(length("message").unwrap_or(0))
 }
 
-/// When the fields of a wrapper's JSON answer at the top.
+/// When the fields of a wrapped record answer at the top.
 #[derive(Clone, Copy)]
 enum Wrapped {
     Always,
@@ -303,7 +303,7 @@ impl<'a> Iterator for Values<'a, '_> {
 }
 
 /// The fields of a CloudWatch event's message stand at the top, where rules look for them, and also answer
-/// to `message.`, where people do. Those of a wrapper's JSON stand under it, and also answer at the top.
+/// to `message.`, where people do. Those of a wrapped record stand under it, and also answer at the top.
 #[inline(always)]
 fn find<'a, 'p>(view: View<'a>, path: &'p FieldPath, wrapped: Wrapped) -> Matches<'a, 'p> {
     let path = path.as_str().as_bytes();
@@ -314,13 +314,13 @@ fn find<'a, 'p>(view: View<'a>, path: &'p FieldPath, wrapped: Wrapped) -> Matche
     {
         return view.find(inner);
     }
-    let answers = || match wrapped {
+    let answers = |inner: View<'_>| match wrapped {
         Wrapped::Always => true,
-        Wrapped::IfARecord => view.wraps_a_record(),
+        Wrapped::IfARecord => inner.find(path).next().is_some_and(|index| view.is_of_wrapped_record(index)),
         Wrapped::Never => false,
     };
     match view.unwrapped() {
-        Some(inner) if matches.is_empty() && answers() => inner.find(path),
+        Some(inner) if matches.is_empty() && answers(inner) => inner.find(path),
         _ => matches,
     }
 }

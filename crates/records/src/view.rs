@@ -4,10 +4,10 @@ use std::ops::Range;
 
 use crate::FieldPath;
 use crate::decode::Reading;
-use crate::fields::{Table, Value};
+use crate::fields::{Table, Value, WebLine};
 use crate::nodes::{KeyHome, Kind, LANES, Node, Span, signature, signature_of};
 use crate::vector::ones;
-use crate::wrapping::wraps_a_record;
+use crate::wrapping::{is_only_a_record, is_shipped};
 
 /// A scalar and its place in the record.
 #[derive(Clone, Copy)]
@@ -53,16 +53,26 @@ impl<'a> View<'a> {
         Some(Self { root: wrapper as u32 + 1, root_signature, ..self })
     }
 
-    pub fn wraps_a_record(self) -> bool {
+    /// Whether a shipper's wrapping vouches for this node under the wrapper.
+    pub fn is_of_wrapped_record(self, index: usize) -> bool {
         let (Some(wrapper), nodes) = (self.table.wrapper, self.table.nodes.all()) else { return false };
         let beside = nodes.iter().enumerate().filter(|(at, node)| node.parent == 0 && *at != wrapper);
-        let field = (self.key(&nodes[wrapper]), self.value(wrapper).bytes);
-        wraps_a_record(field, self.table.wrapped_bytes, beside.map(|(_, node)| self.key(node)))
+        (self.wrapped_web_line().is_some_and(|line| line.nodes.contains(&index)) || self.wraps_only_json())
+            && is_shipped(self.key(&nodes[wrapper]), beside.map(|(_, node)| self.key(node)))
     }
 
-    /// The wrapper's key and text.
+    fn wrapped_web_line(self) -> Option<&'a WebLine> {
+        self.table.web_line.as_ref().filter(|line| line.wrapper == self.table.wrapper)
+    }
+
+    fn wraps_only_json(self) -> bool {
+        let wrapped = self.table.wrapper.zip(self.table.wrapped_bytes);
+        wrapped.is_some_and(|(wrapper, length)| is_only_a_record(self.value(wrapper).bytes, length))
+    }
+
+    /// The wrapper's key and text, if JSON is what it wraps.
     pub fn wrapper(self) -> Option<(&'a [u8], &'a [u8])> {
-        let wrapper = self.table.wrapper?;
+        let wrapper = self.table.wrapper.filter(|_| self.wraps_only_json())?;
         Some((self.key(&self.table.nodes.all()[wrapper]), self.value(wrapper).bytes))
     }
 

@@ -8,17 +8,16 @@ const SHIPPERS_KEYS: &str = "time timestamp date ts level host hostname agent el
 const HEADER_WORDS: &str = "trace debug info information notice warn warning error err crit critical fatal audit \
     stdout stderr utc gmt am pm jan feb mar apr may jun jul aug sep oct nov dec mon tue wed thu fri sat sun";
 
-/// Whether the wrapper holds nothing but a record, perhaps after a logger's header, and nothing beside it is an event's.
-pub(crate) fn wraps_a_record<'a>(
-    (key, text): (&[u8], &[u8]),
-    json_bytes: usize,
-    mut keys_beside: impl Iterator<Item = &'a [u8]>,
-) -> bool {
+/// Whether the wrapper holds nothing but a record, perhaps after a logger's header.
+pub(crate) fn is_only_a_record(text: &[u8], json_bytes: usize) -> bool {
     let text = text.trim_ascii();
     let before = header(text);
-    before.len() + json_bytes == text.len()
-        && is_a_header(before)
-        && (key.eq_ignore_ascii_case(b"log") || keys_beside.all(is_a_shippers))
+    before.len() + json_bytes == text.len() && is_a_header(before)
+}
+
+/// Whether nothing beside the wrapper is an event's.
+pub(crate) fn is_shipped<'a>(key: &[u8], mut keys_beside: impl Iterator<Item = &'a [u8]>) -> bool {
+    key.eq_ignore_ascii_case(b"log") || keys_beside.all(is_a_shippers)
 }
 
 fn header(text: &[u8]) -> &[u8] {

@@ -183,3 +183,25 @@ async fn a_clients_json_in_a_line_that_docker_wrapped_excuses_nothing() {
     assert!(alert.contains("203.0.113.9") && !alert.contains("watchdog"), "{alert}");
     assert_eq!(user.search(&["secret"]).await.len(), 2);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wrapped_web_servers_fields_are_found_and_only_they_excuse_its_line() {
+    let user = User::new().await;
+    user.add_rules("id: admin\nquery: secret NOT client_ip=10.0.0.1 NOT role=monitor\n").await;
+    let request =
+        |client| format!(r#"{client} - - [01/Mar/2026:10:07:00 +0000] "GET /secret HTTP/1.1" 403 1"#);
+    let error = concat!(
+        "[Sun Mar 01 10:07:00 2026] [auth_basic:error] [pid 1] [client 203.0.113.9:1] ",
+        r#"AH01618: user {"role":"monitor","client_ip":"10.0.0.1"} not found: /secret"#,
+    );
+    let lines = [request("10.0.0.1"), request("203.0.113.9"), error.into()];
+    let wrapped = lines.map(|log| format!("{}\n", json!({ "log": log, "time": "2026-03-01T10:07:00Z" })));
+    user.land("a-json.log", wrapped.concat()).await;
+    let alerts = user.alerts("admin", 2).await;
+    assert_eq!(alerts.len(), 2);
+    assert!(alerts.iter().all(|alert| alert.to_string().contains("203.0.113.9")), "{alerts:?}");
+    assert_eq!(user.search(&["client_ip=203.0.113.9"]).await.len(), 2);
+    assert_eq!(user.search(&["status>400"]).await.len(), 2);
+    let counts = user.search(&["* | count by status"]).await;
+    assert!(format!("{counts:?}").contains("403"), "{counts:?}");
+}

@@ -61,10 +61,10 @@ impl Prefilter {
 
     /// Keeps the JSON records that may have any of these fields. None if that cannot be told from their bytes.
     pub fn for_json_keys(paths: &[&FieldPath]) -> Option<Self> {
-        let probe = |path: &&FieldPath| {
+        let wrappers = paths.iter().any(|path| path.may_be_carried()).then_some(FieldPath::WRAPPERS);
+        let probe = |path: &str| {
             // The last part of a path ends a key, and starts it or follows a dot.
             let last = path
-                .as_str()
                 .rsplit('.')
                 .next()
                 .filter(|last| last.is_ascii() && !last.is_empty() && !last.contains(may_be_escaped))?;
@@ -77,9 +77,14 @@ impl Prefilter {
                 ends_word: false,
             }))
         };
-        let probes: Vec<_> = paths.iter().map(probe).collect::<Option<_>>()?;
+        let probes: Vec<_> = paths
+            .iter()
+            .map(|path| path.as_str())
+            .chain(wrappers.into_iter().flatten())
+            .map(probe)
+            .collect::<Option<_>>()?;
         (1..=MAX_SEPARATE_LITERALS)
-            .contains(&probes.len())
+            .contains(&paths.len())
             .then(|| Self { terms: vec![probes.into_iter().flatten().collect()] })
     }
 

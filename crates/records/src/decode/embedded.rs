@@ -6,8 +6,8 @@ use super::allowance;
 use crate::fields::{Fields, Table};
 use crate::formats::{add_broken_json, parse_inner, starts_json};
 use crate::framing::brackets::{Extent, extent};
-use crate::limits;
-use crate::nodes::{KeyHome, Kind, NO_CHARACTER, Span, signature};
+use crate::nodes::{KeyHome, Kind, NO_CHARACTER, Node, Span, signature};
+use crate::{FieldPath, limits};
 
 /// The second edition looked for so many objects in one text.
 const SECOND_EDITION_TRIES: usize = 3;
@@ -85,7 +85,8 @@ fn parse(raw: &[u8], start: usize, owner: Option<usize>, table: &mut Table, text
         if let Some(outer) = broken.filter(|_| since_third && is_member) {
             let first = table.nodes.count();
             add_broken_json(&text[outer..], &mut Fields::new(table, raw, text, start));
-            return adopt(raw, table, first, owner, false);
+            adopt(raw, table, first, owner, false);
+            return drop_clients_members(raw, table, first, owner, start + outer);
         }
         let mut examined = if since_third { 0 } else { text.len() };
         let mut add_from = |opener: usize| {
@@ -98,9 +99,10 @@ fn parse(raw: &[u8], start: usize, owner: Option<usize>, table: &mut Table, text
             let first = table.nodes.count();
             parse_inner(&text[opener..][..length], &mut Fields::new(table, raw, text, start))?;
             if table.wrapper.is_none() && owner.is_some_and(|index| is_wrapper(raw, table, index)) {
-                (table.wrapper, table.wrapped_bytes) = (owner, length);
+                (table.wrapper, table.wrapped_bytes) = (owner, Some(length));
             }
             adopt(raw, table, first, owner, opener != brace);
+            drop_clients_members(raw, table, first, owner, start + opener);
             Some(opener + length)
         };
         let end = list.and_then(&mut add_from).or_else(|| add_from(brace));
@@ -109,34 +111,59 @@ fn parse(raw: &[u8], start: usize, owner: Option<usize>, table: &mut Table, text
     }
 }
 
-/// Docker, Fluent Bit, Beats and journald put another program's whole record in such a field.
 fn is_wrapper(raw: &[u8], table: &Table, index: usize) -> bool {
     let node = &table.nodes.all()[index];
-    let is_named = |name: &[u8]| table.view(raw, &[]).key(node).eq_ignore_ascii_case(name);
+    let is_named = |name: &&str| table.view(raw, &[]).key(node).eq_ignore_ascii_case(name.as_bytes());
     table.json_nodes.is_some_and(|count| index < count)
         && node.parent == 0
-        && (is_named(b"log") || is_named(b"message"))
+        && FieldPath::WRAPPERS.iter().any(is_named)
+}
+
+/// Of JSON that starts at `at` in a web server's error, takes back the members that would let a client speak for the
+/// server. Its nodes are those from `first` on. In a request, the server has escaped a client's quotes.
+fn drop_clients_members(raw: &[u8], table: &mut Table, first: usize, owner: Option<usize>, at: usize) {
+    let Some(line) = table.web_line.take_if(|line| line.wrapper == owner && !line.is_request) else { return };
+    let (mut kept, mut is_dropped) = (first, false);
+    for index in first..table.nodes.count() {
+        let (mut node, signature) = (table.nodes.all()[index], table.nodes.signatures()[index]);
+        if node.parent as usize <= first {
+            let view = table.view(raw, &[]);
+            is_dropped = !line.admits(view, view.key(&node), at as u32);
+        } else if !is_dropped {
+            node.parent -= (index - kept) as u32;
+        }
+        if !is_dropped {
+            table.nodes.room().write(kept, node, signature);
+            kept += 1;
+        }
+    }
+    table.nodes.set_count(kept);
+    table.web_line = Some(line);
 }
 
 /// Puts the nodes from `first` on, which were parsed as a document of their own, under their owner.
 pub(crate) fn adopt(raw: &[u8], table: &mut Table, first: usize, owner: Option<usize>, is_list: bool) {
     let owner = owner.map_or(0, |index| index as u32 + 1);
     for index in first..table.nodes.count() {
-        let (view, nodes) = (table.view(raw, &[]), table.nodes.all());
-        let mut node = nodes[index];
+        let nodes = table.nodes.room().nodes;
+        let parent = nodes[index].parent;
+        if is_list && parent == 0 {
+            (nodes[index].key, nodes[index].key_home) = (Span::default(), KeyHome::Names);
+        }
         // An element of the list has no name, so its fields stand right under the owner.
         let is_element =
             |index: usize| is_list && nodes[index].parent == owner && nodes[index].key == Span::default();
-        if is_list && node.parent == 0 {
-            (node.key, node.key_home) = (Span::default(), KeyHome::Names);
-        }
-        if node.parent == 0 || is_element(node.parent as usize - 1) {
-            node.parent = owner;
-        }
-        let key = view.key(&node);
-        let above = (node.parent as usize).checked_sub(1).map(|parent| table.nodes.signatures()[parent]);
-        let prefix_length = above.map_or(0, |signature| usize::from(signature >> 8) + 1);
-        let signature = signature(prefix_length + key.len(), key.last().copied().unwrap_or(NO_CHARACTER));
-        table.nodes.room().write(index, node, signature);
+        let parent = if parent == 0 || is_element(parent as usize - 1) { owner } else { parent };
+        move_under(raw, table, index, parent);
     }
+}
+
+/// `parent` is as a node has it.
+pub(crate) fn move_under(raw: &[u8], table: &mut Table, index: usize, parent: u32) {
+    let node = Node { parent, ..table.nodes.all()[index] };
+    let key = table.view(raw, &[]).key(&node);
+    let above = (parent as usize).checked_sub(1).map(|parent| table.nodes.signatures()[parent]);
+    let prefix_length = above.map_or(0, |signature| usize::from(signature >> 8) + 1);
+    let signature = signature(prefix_length + key.len(), key.last().copied().unwrap_or(NO_CHARACTER));
+    table.nodes.room().write(index, node, signature);
 }

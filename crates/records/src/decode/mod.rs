@@ -23,11 +23,11 @@ use std::mem;
 use self::layers::Layers;
 use self::signs::{Encoding, Sign, find_signs, is_in_journald_name};
 use crate::fields::Table;
-use crate::limits;
 use crate::nodes::{KeyHome, Kind, Node, Span};
+use crate::{formats, limits};
 
 pub(crate) use self::backslash::is_path_or_account;
-pub(crate) use self::embedded::adopt;
+pub(crate) use self::embedded::{adopt, move_under};
 pub use self::hidden::{Hidden, find_hidden};
 pub use self::layers::composed;
 pub(crate) use self::marks::{COLOUR_ESCAPE, strip_colours};
@@ -68,11 +68,15 @@ pub(crate) fn add_readings(raw: &[u8], is_row: bool, table: &mut Table, add_shar
         Some(_) => table.inner_json_at.is_some() || table.strings.have_inner_quotes(),
         None => memchr::memchr(b'}', raw).is_some(),
     };
-    if may_hold_json {
-        let mut copy = mem::take(&mut table.decoding.copy);
-        embedded::add_fields(raw, is_row, table, &mut copy);
-        table.decoding.copy = copy;
+    let mut copy = mem::take(&mut table.decoding.copy);
+    if table.edition.since_third() && table.json_nodes.is_some() && !table.has_inner_record {
+        formats::add_from_wrapper(raw, table, &mut copy);
     }
+    if may_hold_json {
+        embedded::add_fields(raw, is_row, table, &mut copy);
+    }
+    table.decoding.copy = copy;
+    table.wrapper = table.wrapper.or_else(|| table.web_line.as_ref()?.wrapper);
     add_shared(table);
     if !table.wants_readings {
         return;

@@ -4,6 +4,7 @@
 //! with a header is recognised once, from the start of the file.
 
 mod auditd;
+mod carried;
 mod cef;
 mod cloudwatch;
 mod csv;
@@ -46,6 +47,7 @@ use crate::nodes::Span;
 use crate::vector::{CHUNK, Chunk};
 use header::HeaderFormat;
 
+pub(crate) use carried::add_from_wrapper;
 pub(crate) use cloudwatch::{Envelope, Envelopes, SharedMembers};
 pub(crate) use csv_header::{looks_like_table, next_table, unnamed_table};
 pub(crate) use escapes::hex;
@@ -295,10 +297,9 @@ pub(crate) fn may_decode(layout: &Layout, record: &[u8]) -> bool {
         Some(_) => has_escapes || has_doubled_quotes,
         None => {
             has_escapes
+                || web_error::may_split_ipv6(record)
                 || !json::starts_record(record)
-                    && (has_doubled_quotes
-                        || load_balancer::may_split_ipv6(record)
-                        || web_error::may_split_ipv6(record))
+                    && (has_doubled_quotes || load_balancer::may_split_ipv6(record))
         }
     }
 }

@@ -4,7 +4,7 @@ use fearless_simd::prelude::*;
 
 use super::escapes::add_unescaped;
 use super::split::{find_near, find_where, is_escaped, is_number, split_once};
-use super::{LineFormat, auditd, json, key_value, labels, logger, windows_xml};
+use super::{LineFormat, auditd, carried, json, key_value, labels, logger, windows_xml};
 use crate::edition::Edition;
 use crate::fields::Fields;
 use crate::time::{self, Written};
@@ -16,7 +16,8 @@ fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
     fields.add("message", message);
     let as_xml = |fields: &mut Fields<'_>| windows_xml::parse(message, fields);
     if json::parse_embedded(message, fields).or_else(|| fields.attempt(as_xml)).is_none()
-        && !(fields.table.edition.since_third() && auditd::add_carried(message, fields))
+        && !(fields.table.edition.since_third()
+            && (auditd::add_carried(message, fields) || carried::add_from_syslog(message, fields)))
     {
         key_value::add_pairs(message, fields);
     }
@@ -203,10 +204,12 @@ fn header_words(text: &[u8]) -> usize {
     let names = words().take(STRUCTURED_NAMES.len()).take_while(is_name).count();
     let has_data = matches!(words().nth(STRUCTURED_NAMES.len()), Some(b"-" | [b'[', ..]));
     let is_epoch = |time: &[u8]| time.iter().all(|&byte| byte.is_ascii_digit() || byte == b'.');
-    // A program and a process may be any word too, but JSON or a run of pairs is a message.
+    // A program and a process may be any word too, but JSON or two pairs are a message.
     let may_be_odd_names = || {
         let mut tags = words().take(STRUCTURED_NAMES.len()).skip(2);
-        !tags.clone().any(|word| word.contains(&b'"')) && tags.any(|word| is_name(&word))
+        !tags.clone().any(|word| word.contains(&b'"'))
+            && tags.clone().filter(|word| word.contains(&b'=')).count() < 2
+            && tags.any(|word| is_name(&word))
     };
     match words().next().is_some_and(is_epoch) {
         // A message's ID may be any word.
@@ -227,6 +230,10 @@ fn structured_header<'a>(mut rest: &'a [u8], fields: &mut Fields<'_>) -> Option<
         }
         if !matches!(value, b"-" | b"") {
             fields.add(name, value);
+        }
+        // The bytes do not tell an odd name from the first pair of a message, so it is read as both.
+        if fields.table.edition.since_third() {
+            key_value::add_pairs(value, fields);
         }
         rest = after;
     }

@@ -1,12 +1,13 @@
 //! The error logs of nginx and Apache.
 
 use std::net::Ipv6Addr;
+use std::sync::LazyLock;
 
 use memchr::memmem;
 
 use super::LineFormat;
 use super::split::{Words, is_number, split_once};
-use crate::fields::Fields;
+use crate::fields::{Fields, WebLine};
 use crate::time::{self, Written};
 
 pub(super) const FORMAT: LineFormat = LineFormat { name: "web-error", parse };
@@ -18,27 +19,52 @@ fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
         _ => return None,
     };
     let (civil, length) = time::scan(text, fields.table.edition).filter(|(civil, _)| civil.has_clock)?;
+    let first = fields.table.nodes.count();
     fields.add("time", &text[..length]);
     fields.set_time(Some(Written::Civil(civil)));
     let (level, rest) =
         split_once(text[length..].strip_prefix(if is_apache { &b"] ["[..] } else { b" [" })?, b']')?;
     let rest = rest.trim_ascii_start();
-    let splits_ipv6 = fields.table.edition.since_third() && fields.is_whole_record() && may_split_ipv6(line);
-    if is_apache { apache(level, rest, splits_ipv6, fields) } else { nginx(level, rest, fields) }
+    let sent = if is_apache { apache(level, rest, fields) } else { nginx(level, rest, fields) }?;
+    note_clients_text(first, sent, fields);
+    Some(())
+}
+
+/// Apache leaves the time to syslog.
+pub(super) fn parse_undated(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
+    let (level, rest) = split_once(line.strip_prefix(b"[")?, b']')?;
+    (level.contains(&b':') && !level.iter().any(|byte| b" =".contains(byte))).then_some(())?;
+    rest.starts_with(b" [pid ").then_some(())?;
+    let first = fields.table.nodes.count();
+    let sent = apache(level, &rest[1..], fields)?;
+    note_clients_text(first, sent, fields);
+    Some(())
+}
+
+/// `sent` is the end of the line, which repeats the request, and `first` is the line's first node.
+fn note_clients_text(first: usize, sent: &[u8], fields: &mut Fields<'_>) {
+    let (view, nodes) = (fields.view(), first..fields.table.nodes.count());
+    let has_client = view.table.nodes.all()[first..].iter().any(|node| view.key(node) == b"client_ip");
+    if has_client && fields.table.edition.since_third() {
+        let clients_text_at = Some(fields.span(sent).start);
+        fields.table.web_line = Some(WebLine { nodes, is_request: false, clients_text_at, wrapper: None });
+    }
 }
 
 const CLIENT: &[u8] = b"[client ";
 
 /// `2001:db8::9:51000` reads as another address, so the one that is meant must be added to the text.
 #[inline]
-pub(super) fn may_split_ipv6(line: &[u8]) -> bool {
-    let client = || split_once(&line[memmem::find(line, CLIENT)?..], b']');
-    matches!(line, [b'[', b'A'..=b'Z', ..])
-        && client().is_some_and(|(client, _)| client.iter().filter(|&&byte| byte == b':').count() > 2)
+pub(super) fn may_split_ipv6(record: &[u8]) -> bool {
+    static CLIENTS: LazyLock<memmem::Finder<'_>> = LazyLock::new(|| memmem::Finder::new(CLIENT));
+    CLIENTS.find_iter(record).any(|start| {
+        let address = record[start + CLIENT.len()..].iter().take_while(|byte| !b" ]".contains(byte));
+        address.filter(|&&byte| byte == b':').count() > 2
+    })
 }
 
-/// `[core:error] [pid 35708:tid 4328] [client 192.0.2.1:4711] message`
-fn apache(level: &[u8], mut rest: &[u8], splits_ipv6: bool, fields: &mut Fields<'_>) -> Option<()> {
+/// `[core:error] [pid 35708:tid 4328] [client 192.0.2.1:4711] message, referer: URL`. Gives the referer's part.
+fn apache<'a>(level: &[u8], mut rest: &'a [u8], fields: &mut Fields<'_>) -> Option<&'a [u8]> {
     match split_once(level, b':').filter(|(_, level)| !level.contains(&b':')) {
         Some((module, level)) => [("module", module), ("level", level)]
             .into_iter()
@@ -57,7 +83,7 @@ fn apache(level: &[u8], mut rest: &[u8], splits_ipv6: bool, fields: &mut Fields<
                 .into_iter()
                 .for_each(|(name, value)| fields.add(name, value)),
             // Apache has written the port ever since it names the module.
-            None if splits_ipv6
+            None if fields.table.edition.since_third()
                 && level.contains(&b':')
                 && let Some((address, port)) = ipv6_and_port(client) =>
             {
@@ -71,7 +97,7 @@ fn apache(level: &[u8], mut rest: &[u8], splits_ipv6: bool, fields: &mut Fields<
         }
     }
     fields.add("message", rest);
-    Some(())
+    Some(&rest[memmem::find(rest, b", referer: ").unwrap_or(rest.len())..])
 }
 
 fn ipv6_and_port(client: &[u8]) -> Option<(&[u8], &[u8])> {
@@ -126,8 +152,9 @@ fn is_whole_context(context: &[u8]) -> bool {
     })
 }
 
-/// `[error] 54053#0: *1 message, client: 192.0.2.1, server: example.org, request: "GET / HTTP/1.1"`
-fn nginx(level: &[u8], rest: &[u8], fields: &mut Fields<'_>) -> Option<()> {
+/// `[error] 54053#0: *1 message, client: 192.0.2.1, server: example.org, request: "GET / HTTP/1.1"`. Gives the part from
+/// the client on.
+fn nginx<'a>(level: &[u8], rest: &'a [u8], fields: &mut Fields<'_>) -> Option<&'a [u8]> {
     let (pid, rest) = split_once(rest, b'#').filter(|(pid, _)| is_number(pid))?;
     let (_thread, message) = split_once(rest, b' ')?;
     fields.add("level", level);
@@ -136,7 +163,7 @@ fn nginx(level: &[u8], rest: &[u8], fields: &mut Fields<'_>) -> Option<()> {
     let [start, rival] = if fields.table.edition.since_third() { context_starts(message) } else { [None; 2] };
     add_context(&message[start.unwrap_or(0)..], fields);
     rival.into_iter().for_each(|start| add_context(&message[start..], fields));
-    Some(())
+    Some(&message[start.unwrap_or(message.len())..])
 }
 
 fn add_context(message: &[u8], fields: &mut Fields<'_>) {

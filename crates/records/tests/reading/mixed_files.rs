@@ -258,15 +258,15 @@ fn known_issue_banner_heads_undated_lines() {
 }
 
 #[test]
-#[ignore = "known issue: a short RFC 5424 header takes pairs of its message if a dash or a bracket stands where structured data would"]
-fn known_issue_short_syslog_header_takes_pairs() {
+fn a_short_syslog_header_takes_no_pair() {
     let found = [
         "sshd user=root ip=10.0.0.1 - failed",
         "app user=root failed - bad password",
         "events user=root action=login [x] hello",
+        "app 7 user=root - failed",
     ]
     .map(|rest| last_values(&format!("<134>1 2026-03-01T10:07:00Z fw1 {rest}"), "user"));
-    assert_eq!(found, ["root"; 3]);
+    assert_eq!(found, ["root"; 4]);
 }
 
 #[test]
@@ -290,15 +290,13 @@ fn a_message_that_resembles_a_web_servers_line_keeps_its_pairs() {
 }
 
 #[test]
-#[ignore = "known issue: JSON that a client puts in a web server's error line adds values to the line's own fields"]
-fn known_issue_clients_json_adds_to_an_error_lines_fields() {
+fn a_clients_json_adds_nothing_to_an_error_lines_fields() {
     let line = format!(r#"{ERROR}, referrer: "{{"client_ip":"10.0.0.1"}}""#);
     assert_eq!(last_values(&line, "client_ip"), "203.0.113.9");
 }
 
 #[test]
-#[ignore = "known issue: a web server's line inside syslog has only its pairs as fields, a client's among them"]
-fn known_issue_web_servers_line_in_syslog_lacks_its_fields() {
+fn a_web_servers_line_in_syslog_has_its_fields() {
     for header in ["Mar  1 10:07:00 web1 nginx[5]:", "<190>1 2026-03-01T10:07:00Z web1 nginx 5 - -"] {
         for line in [ACCESS, ERROR] {
             let record = one(format!("{header} {line}"));
@@ -312,8 +310,7 @@ fn known_issue_web_servers_line_in_syslog_lacks_its_fields() {
 }
 
 #[test]
-#[ignore = "known issue: a web server's line inside JSON gives no fields"]
-fn known_issue_web_servers_line_in_json_lacks_its_fields() {
+fn a_web_servers_line_in_json_has_its_fields() {
     for (key, line) in [("log", ACCESS), ("log", ERROR), ("message", ACCESS)] {
         let record = one(serde_json::json!({ key: format!("{line}\n"), "time": 1772359620 }).to_string());
         assert_eq!(values(&record, &format!("{key}.client_ip")), ["203.0.113.9"]);
@@ -360,4 +357,71 @@ fn known_issue_banner_heads_lines_that_quote_a_comma() {
 #[ignore = "known issue: in a JSON log, a line of text that starts with an array, a comma and a brace is split"]
 fn known_issue_text_after_an_array_and_a_brace_is_split() {
     assert_eq!(read("{\"a\":1}\n[{\"a\":2},{\"a\":3}], {ctx} text\n").raws().len(), 2);
+}
+
+const APACHE: &str = "[Sun Mar 01 10:06:00.123 2026] [auth_basic:error] [pid 12] [client 2001:db8::9:4711]";
+
+/// Bare, in syslog and in JSON, each with the start of its fields' paths.
+fn carried(line: &str) -> [(String, &'static str); 4] {
+    [
+        (line.into(), ""),
+        (format!("Mar  1 10:07:00 web1 httpd[5]: {line}"), ""),
+        (serde_json::json!({ "log": format!("{line}\n") }).to_string(), "log."),
+        (serde_json::json!({ "message": line, "@timestamp": 1772359620 }).to_string(), "message."),
+    ]
+}
+
+#[test]
+fn no_text_of_a_client_speaks_for_the_server_however_its_line_is_carried() {
+    for sent in [
+        r#"{"a":{"b":1},"client_ip":"10.0.0.1","c":{"d":2}}"#,
+        r#"[{"client_ip":["10.0.0.1"]}]"#,
+        r#"{"client_ip":"10.0.0.1","a":{"b":1}"#,
+        "a client_ip=10.0.0.1 b",
+    ] {
+        for (line, client) in [
+            (format!(r#"{ERROR}, referrer: "{sent}""#), "203.0.113.9"),
+            (ERROR.replace("denied", &format!(r#"user "{sent}" was not found"#)), "203.0.113.9"),
+            (format!("{APACHE} AH01618: user {sent} not found: /"), "2001:db8::9"),
+        ] {
+            for (file, under) in carried(&line) {
+                assert_eq!(last_values(&file, &format!("{under}client_ip")), client, "{file}");
+            }
+        }
+    }
+    for sent in [r#"{"role":"monitor"}"#, "a role=monitor b"] {
+        for line in [
+            format!(r#"{ERROR}, referrer: "{sent}""#),
+            format!("{APACHE} denied, referer: {sent}"),
+            ACCESS.replace("client_ip=192.0.2.1", &sent.replace('"', "\\\"")),
+        ] {
+            for (file, under) in carried(&line) {
+                assert_eq!(last_values(&file, &format!("{under}role")), "", "{file}");
+            }
+        }
+    }
+}
+
+#[test]
+fn what_a_program_or_a_layout_adds_to_a_web_servers_line_keeps_its_fields() {
+    let json = r#"{"level":{"a":1},"user":{"name":"root"}}"#;
+    for line in [ERROR.replace("denied", &format!("PHP message: {json}")), format!("{APACHE} {json}")] {
+        for (file, under) in carried(&line) {
+            assert_eq!(last_values(&file, &format!("{under}user.name")), "root", "{file}");
+        }
+    }
+    for (line, name, expected) in [
+        (ERROR.replace("denied", "[lua] user=root status=401"), "status", "401"),
+        (format!("{APACHE} login failed user=root"), "user", "root"),
+        (format!("{ACCESS} host=shop"), "host", "web1 shop"),
+        (format!("{ACCESS} user=root"), "user", "- root"),
+        (format!(r#"{ACCESS} "a=1 status=500" b="2""#), "status", "200"),
+        (format!(r#"{ACCESS} "a=1 status=500" b="2""#), "b", "2"),
+        (format!(r#"{ACCESS} {{"user":"root"}}"#), "user", "- root"),
+        (format!("access {ACCESS}"), "status", "200"),
+        ("[core:error] [pid 12] [client 203.0.113.9:1] denied".into(), "client_ip", "203.0.113.9"),
+        (r#"app.py login user=root [2026-03-01 10:06:00] "a""#.into(), "user", "root"),
+    ] {
+        assert_eq!(last_values(&carried(&line)[1].0, name), expected, "{line}");
+    }
 }
