@@ -10,4 +10,4 @@
 
 **Test.** The model checked only at the end, and took any alert within a span as enough. After each file it now demands an alert for every sliding window that is over and met, and `the_same_holds_for_sums_with_many_refunds` failed. Also `what_is_under_an_alert_lowers_the_next_sum_only_by_its_net_refund`.
 
-**Cost.** A group of a sum keeps up to 1,000 covered matches, 80 kB. Past that the oldest go, payments and refunds alike, so the total is that of the newest 1,000.
+**Cost.** A sum [keeps covered matches](sum_kept_too_few_covered_values.md).

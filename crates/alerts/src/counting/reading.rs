@@ -140,7 +140,8 @@ impl Reading<'_> {
             };
             let pages = windows.spill(budget, spill_limit, || backend.new_object());
             let pages = Vec::from_iter(pages.into_iter().map(|(object, page)| (object, pack(&page))));
-            windows.forget(&rules, &horizon.unwrap_or(Horizon::at(Timestamp::MIN)), budget);
+            let horizon = horizon.unwrap_or(Horizon::at(Timestamp::MIN));
+            windows.forget(&rules, &Horizon { date: backend.environment.now(), ..horizon }, budget);
             (windows, verdicts, pages)
         })
         .await?;

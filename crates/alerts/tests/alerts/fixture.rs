@@ -54,7 +54,7 @@ pub struct Node {
     pub catalog: Catalog,
     pub alerts: Alerts,
     pub store: FaultyStore,
-    environment: Environment,
+    pub environment: Environment,
 }
 
 impl Cluster {

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use spoor_model::{SourceId, Timestamp};
 use spoor_query::text::Number;
 
-use crate::counting::{Counting, Measure, decimal, decimal_of_float};
+use crate::counting::{Counting, Measure, decimal, decimal_of_float, nearest_float};
 
 /// Where the caller can find a match's line again.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -119,6 +119,15 @@ impl Event {
             *self = repeat.clone();
         }
         self.arrived = self.arrived.max(repeat.arrived);
+    }
+
+    /// Adds the other's number to its own, if the sum can be held.
+    pub fn absorb(&mut self, other: &Self) -> bool {
+        let sum = self.number() + other.number();
+        let Some(exact) = Number::parse(sum.to_string().as_bytes()) else { return false };
+        (self.value, self.exact) = (nearest_float(&sum).to_bits(), Some(exact.into()));
+        self.arrived = self.arrived.max(other.arrived);
+        true
     }
 
     /// Whether both are one line, which two of the rule's inputs matched.

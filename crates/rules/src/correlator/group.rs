@@ -10,8 +10,10 @@ use super::event::{Event, Kind};
 use super::repeats::RepeatTimes;
 use crate::counting::{Counting, Measure};
 
-/// Of a sum's matches under its alerts, in each group. Keeping all would let a flood that has alerted fill the memory.
-const COVERED_KEPT: usize = 1_000;
+/// Payments under a sum's alerts, in a group that has no refund. Keeping all would let a flood that has alerted fill the memory.
+const COVERED_KEPT: usize = 2_000;
+/// Past that, those in one such part of a span are added up.
+const POOLS_IN_A_SPAN: u32 = 1_000;
 
 /// One span of event time that has had an alert, from the first match of its window.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -138,18 +140,38 @@ impl Group {
         }
     }
 
-    /// Such a match helps no sliding window to be met. A sum keeps the newest, since together they may lower it.
+    /// Such a match helps no sliding window to be met, but with a refund they may lower a sum.
     pub fn drop_alerted(&mut self, rule: &Counting) {
-        let alerted = std::mem::take(&mut self.alerted);
-        let is_covered = |event: &Event| alerted.covers(event.time, Kind::Live);
+        if self.events.iter().any(|event| event.is_refund(rule)) {
+            return;
+        }
         let kept = if rule.measure == Measure::Sum { COVERED_KEPT } else { 0 };
-        let mut surplus = self.events.iter().filter(|event| is_covered(event)).count().saturating_sub(kept);
+        if kept > 0 && self.covered() > kept {
+            self.pool_covered(rule.span / POOLS_IN_A_SPAN);
+        }
+        let mut surplus = self.covered().saturating_sub(kept);
+        let alerted = std::mem::take(&mut self.alerted);
         self.retain(|event| {
-            let goes = surplus > 0 && is_covered(event);
+            let goes = surplus > 0 && alerted.covers(event.time, Kind::Live);
             surplus -= usize::from(goes);
             !goes
         });
         self.alerted = alerted;
+    }
+
+    fn covered(&self) -> usize {
+        self.events.iter().filter(|event| self.alerted.covers(event.time, Kind::Live)).count()
+    }
+
+    /// Each pool has the time of its first payment, so that no window's sum is overstated.
+    fn pool_covered(&mut self, width: Duration) {
+        let pool = |event: &Event| {
+            let cover = self.alerted.muting(event.time, Duration::ZERO, Kind::Live)?;
+            Some((cover.first, event.time.since(cover.first).as_nanos() / width.as_nanos().max(1)))
+        };
+        self.events.dedup_by(|later, first| {
+            pool(first).is_some_and(|it| pool(later) == Some(it)) && first.absorb(later)
+        });
     }
 
     /// For a threshold of distinct values: a window that holds a value also holds one of its neighbours in

@@ -23,6 +23,8 @@ pub struct SourceLag {
 pub struct Horizon {
     /// By the stopwatch. Every match that was recorded by then has been observed.
     pub at: Timestamp,
+    /// By the node's clock. It only decides which of the forgotten times are joined.
+    pub date: Timestamp,
     /// The lags at that time.
     pub lags: Vec<SourceLag>,
     /// Event time that a backtest did not search.
@@ -32,7 +34,7 @@ pub struct Horizon {
 impl Horizon {
     /// With no file waiting.
     pub fn at(at: Timestamp) -> Self {
-        Self { at, lags: Vec::new(), unsearched: Vec::new() }
+        Self { at, date: Timestamp::MAX, lags: Vec::new(), unsearched: Vec::new() }
     }
 
     /// The time by which every file that had landed for this rule has been observed.

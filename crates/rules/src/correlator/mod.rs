@@ -409,6 +409,7 @@ impl Correlator {
         let input_delay = input_delays(rules);
         for (rule, counting, _) in rules.counting_in_order() {
             let Some(state) = self.rules.get_mut(&rule.info().id) else { continue };
+            state.forgotten.set_present(horizon.date.minus(counting.span + memory::MEMORY));
             if sweeps {
                 let all_read = horizon.behind(rules, rule, |lag| lag.longest);
                 let limit = all_read.minus(counting.span + input_delay(&rule.info().id) + memory::MEMORY);
@@ -424,6 +425,7 @@ impl Correlator {
             }
             is_swept = true;
         }
+        self.rules.values_mut().for_each(|state| state.forgotten.thin());
         self.swept_at = if sweeps { horizon.at } else { self.swept_at };
         self.has_only_grown &= !is_swept;
         // Also for pages that were forgotten since the last sweep.

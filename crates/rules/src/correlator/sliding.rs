@@ -47,16 +47,18 @@ impl Slider<'_> {
             loop {
                 let unmuted = |mut met: Met| {
                     let repeat = group.first_open_repeat(rest[met.end].time.minus(span), kind);
-                    if let Some(repeat) = repeat.filter(|it| *it < met.oldest) {
-                        (met.oldest, met.first) = (repeat, repeat);
-                    }
-                    match group.alerted.mutes(met.oldest, span, kind) {
+                    met.first = repeat.map_or(met.first, |repeat| repeat.min(met.first));
+                    match group.alerted.mutes(met.first, span, kind) {
                         true => ControlFlow::Continue(()),
                         false => ControlFlow::Break(self.finding(rest, &met)),
                     }
                 };
                 let is_covered = |it: &Event| is_sum && group.alerted.covers(it.time, kind);
-                let ControlFlow::Break(finding) = self.slide(rest, kind, is_covered, unmuted) else { break };
+                let is_muted = |first| group.alerted.mutes(first, span, kind);
+                let ControlFlow::Break(finding) = self.slide(rest, kind, is_covered, is_muted, unmuted)
+                else {
+                    break;
+                };
                 group.alerted.add_finding(&finding, span);
                 let is_spent = |it: &&Event| match is_sum {
                     true => it.time <= finding.first,
@@ -89,6 +91,7 @@ impl Slider<'_> {
             self.slide(
                 &all,
                 kind,
+                |_| false,
                 |_| false,
                 |met| {
                     let before = reported.entry(line(all[met.end])).or_default();
@@ -138,6 +141,7 @@ impl Slider<'_> {
         events: &[&Event],
         kind: Kind,
         is_covered: impl Fn(&Event) -> bool,
+        is_muted: impl Fn(Timestamp) -> bool,
         mut visit: impl FnMut(Met) -> ControlFlow<T>,
     ) -> ControlFlow<T> {
         let mut running = Running::new(self.rule);
@@ -205,6 +209,8 @@ impl Slider<'_> {
             start = (start.max(left)..right).find(|at| !is_covered(events[*at])).unwrap_or(right);
             let Some(oldest) = events[start..right].first().map(|it| it.time) else { continue };
             let Some((mut value, first)) = running.value(oldest, kind) else { continue };
+            // From a sequence's own start, its span may overlap a later alert's where its window's does not.
+            let first = if first > oldest && is_muted(first) { oldest } else { first };
             if covered.is_negative() {
                 value += &covered;
             }
@@ -214,7 +220,7 @@ impl Slider<'_> {
                 let sources =
                     sources.iter().filter(|(_, at)| within(at)).map(|(source, _)| *source).collect();
                 let times_guessed = guessed.filter(within).is_some();
-                visit(Met { end, shown, oldest, first, times_guessed, value, sources })?;
+                visit(Met { end, shown, first, times_guessed, value, sources })?;
             }
         }
         ControlFlow::Continue(())
@@ -239,8 +245,7 @@ impl Slider<'_> {
 struct Met {
     end: usize,
     shown: usize,
-    oldest: Timestamp,
-    /// Of the matches that it rests on. A sequence may start after the oldest.
+    /// Of the matches that it rests on. A sequence may start after the window's oldest.
     first: Timestamp,
     times_guessed: bool,
     value: BigDecimal,

@@ -11,9 +11,14 @@ use super::group::Group;
 
 /// A group that is forgotten must take no room, so groups share these by hash.
 const BUCKETS: u32 = 4096;
-const RANGES_PER_BUCKET: usize = 8;
-/// The summary is in every commit.
-const RANGES_IN_SUMMARY: usize = 3;
+/// Gaps between the ranges of a rule that are kept: in the past for each bucket in use and for all, and ahead.
+const PAST_GAPS_PER_BUCKET: usize = 7;
+const PAST_GAPS_SHARED: usize = 64;
+const GAPS_AHEAD: usize = 8192;
+/// Past and ahead. The summary is in every commit.
+const GAPS_IN_SUMMARY: [usize; 2] = [2, 8];
+/// Adding a range takes longer the more there are.
+const MOST_UNTHINNED: usize = 4096;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Forgotten {
@@ -22,6 +27,12 @@ pub struct Forgotten {
     pub summary: Summary,
     /// That of windows that were lost.
     inherited: Summary,
+    /// A gap that ends after this may yet have live windows.
+    #[serde(skip)]
+    present: Option<Timestamp>,
+    /// Ranges that were added since it was last thinned.
+    #[serde(skip)]
+    added: usize,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -41,12 +52,12 @@ fn bit_of(bucket: u32) -> u64 {
 
 impl Forgotten {
     pub fn of_summary(summary: Summary) -> Self {
-        Self { buckets: BTreeMap::new(), inherited: summary.clone(), summary }
+        Self { inherited: summary.clone(), summary, ..Self::default() }
     }
 
     pub fn add(&mut self, group: &[String], time: TimeRange, span: Duration) {
         let bucket = bucket_of(group);
-        insert(self.buckets.entry(bucket).or_default(), time, span, RANGES_PER_BUCKET);
+        insert(self.buckets.entry(bucket).or_default(), time, span);
         self.summary.groups |= bit_of(bucket);
         self.add_to_summary(time, span);
     }
@@ -65,7 +76,25 @@ impl Forgotten {
 
     /// For matches whose lack only the rules that read this one must know of.
     pub fn add_to_summary(&mut self, time: TimeRange, span: Duration) {
-        insert(&mut self.summary.times, time, span, RANGES_IN_SUMMARY);
+        insert(&mut self.summary.times, time, span);
+        self.added += 1;
+        if self.added > MOST_UNTHINNED {
+            self.thin();
+        }
+    }
+
+    /// By the node's clock. If that is wrong, other ranges are joined, and no verdict becomes false.
+    pub fn set_present(&mut self, present: Timestamp) {
+        self.present = Some(present);
+    }
+
+    /// Joins the nearest ranges while there are too many. Those of the past take no room from those ahead.
+    pub fn thin(&mut self) {
+        let Some(present) = self.present.filter(|_| self.added > 0) else { return };
+        let most = [PAST_GAPS_SHARED + PAST_GAPS_PER_BUCKET * self.buckets.len(), GAPS_AHEAD];
+        close_narrowest_gaps(self.buckets.values_mut().collect(), present, most);
+        close_narrowest_gaps(vec![&mut self.summary.times], present, GAPS_IN_SUMMARY);
+        self.added = 0;
     }
 
     pub fn of(&self, group: &[String]) -> [&[TimeRange]; 2] {
@@ -78,15 +107,37 @@ impl Forgotten {
     }
 }
 
-/// The nearest two are joined while there are too many, or no window fits between them.
-fn insert(ranges: &mut Vec<TimeRange>, time: TimeRange, span: Duration, most: usize) {
-    ranges.insert(ranges.partition_point(|it| it.from <= time.from), time);
-    while let Some((gap, at)) =
-        (1..ranges.len()).map(|at| (ranges[at].from.since(ranges[at - 1].to), at)).min()
-        && (gap < span || ranges.len() > most)
-    {
-        let later = ranges.remove(at);
-        ranges[at - 1] = ranges[at - 1].hull(later);
+/// Joins it with those from which no window fits between.
+fn insert(ranges: &mut Vec<TimeRange>, time: TimeRange, span: Duration) {
+    let start = ranges.partition_point(|it| time.from.since(it.to) >= span);
+    let end = start + ranges[start..].partition_point(|it| it.from.since(time.to) < span);
+    let whole = ranges[start..end].iter().fold(time, |whole, it| whole.hull(*it));
+    ranges.splice(start..end, [whole]);
+}
+
+/// Leaves at most so many gaps that end by `present`, and so many that end later.
+fn close_narrowest_gaps(mut lists: Vec<&mut Vec<TimeRange>>, present: Timestamp, most: [usize; 2]) {
+    let gap = |list: usize, before: &TimeRange, after: &TimeRange| {
+        (usize::from(after.from > present), (after.from.since(before.to), after.from, list))
+    };
+    let mut gaps = [Vec::new(), Vec::new()];
+    for (list, ranges) in lists.iter().enumerate() {
+        for (side, width) in ranges.windows(2).map(|pair| gap(list, &pair[0], &pair[1])) {
+            gaps[side].push(width);
+        }
+    }
+    let widest_closed = [0, 1].map(|side| {
+        let last = gaps[side].len().checked_sub(most[side] + 1)?;
+        Some(*gaps[side].select_nth_unstable(last).1)
+    });
+    for (list, ranges) in lists.iter_mut().enumerate() {
+        ranges.dedup_by(|after, before| {
+            let (side, width) = gap(list, before, after);
+            let closes = Some(width) <= widest_closed[side];
+            *before = if closes { before.hull(*after) } else { *before };
+            closes
+        });
+        ranges.shrink_to(2 * ranges.len());
     }
 }
 
@@ -112,6 +163,12 @@ pub struct Unknown<'a> {
 impl Unknown<'_> {
     pub fn meets(&self, first: Timestamp, last: Timestamp) -> bool {
         let window = TimeRange::at(first).hull(TimeRange::at(last));
-        self.forgotten.into_iter().flatten().chain(self.missing).any(|range| range.overlaps(window))
+        let next =
+            |ranges: &[TimeRange]| ranges.get(ranges.partition_point(|it| it.to <= window.from)).copied();
+        self.forgotten
+            .into_iter()
+            .filter_map(next)
+            .chain(self.missing.iter().copied())
+            .any(|range| range.overlaps(window))
     }
 }

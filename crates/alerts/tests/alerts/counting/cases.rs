@@ -272,6 +272,56 @@ async fn what_is_under_an_alert_lowers_the_next_sum_only_by_its_net_refund() {
     assert_eq!(rig.so_far().await, expected);
 }
 
+/// So many payments of 0.001, spread over the seconds from 51 to 54.
+fn small_payments(user: &str, count: i64) -> String {
+    (0..count).map(|at| pays(user, 51 + at % 4, "0.001")).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn thousands_of_values_under_an_alert_push_out_neither_a_refund_nor_its_payment() {
+    let mut rig = Rig::new(&native("stats sum(v) as s by user | where s >= 100")).await;
+    for (user, before, after) in [("owes", "-5000", "0"), ("even", "5000", "-5000"), ("less", "0", "-103")] {
+        rig.land(&(pays(user, 0, "100") + &pays(user, 50, before) + &small_payments(user, 3_000))).await;
+        rig.land(&pays(user, 55, after)).await;
+        rig.land(&(pays(user, 65, "1000") + &pays(user, 70, "-9000"))).await;
+    }
+    assert_eq!(rig.outcome().await, ["even 100", "even 1000", "less 100", "less 900", "owes 100"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_of_payments_under_an_alert_does_not_fill_the_memory() {
+    let rule = native("stats sum(v) as s by user | where s >= 100");
+    let mut rig =
+        Rig::with(1, &rule, |it| (it.counting_bytes, it.counting_spilled_bytes) = (400_000, 0)).await;
+    for minute in 0..3 {
+        let flood = (0..6_000).map(|at| pays("ann", minute * 6_100 + at, "100"));
+        rig.land(&String::from_iter(flood)).await;
+    }
+    assert!(rig.status().await.forgotten_early.is_empty());
+    assert_eq!(rig.outcome().await.len(), 297);
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known issue: a group's first refund, if it comes over 2,000 covered payments late, counts without its payment"]
+async fn known_issue_late_first_refund_lacks_its_payment() {
+    let mut rig = Rig::new(&native("stats sum(v) as s by user | where s >= 100")).await;
+    let later = String::from_iter((1_000..4_050).map(|second| pays("ann", second, "100")));
+    rig.land(&(pays("ann", 0, "100") + &pays("ann", 50, "5000") + &later)).await;
+    rig.land(&(pays("ann", 55, "-5000") + &pays("ann", 65, "1000") + &pays("ann", 70, "-9000"))).await;
+    assert!(rig.outcome().await.contains(&"ann 1000".to_owned()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_sequence_alerts_only_for_a_span_that_overlaps_no_alert() {
+    let mut rig = Rig::new(&correlation("type: temporal_ordered, rules: [a, b]")).await;
+    for (user, earlier) in [("muted", String::new()), ("a", a("a", [20])), ("b", b("b", 20))] {
+        rig.land(&(a(user, [100]) + &b(user, 101))).await;
+        rig.land(&(earlier + &a(user, [70]) + &b(user, 71))).await;
+    }
+    let starts = rig.alerts().await.into_iter().map(|it| it.window.unwrap().time.from.seconds() - EPOCH);
+    assert_eq!(Vec::from_iter(starts), [100, 100, 20, 100, 20]);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_rule_remembers_its_other_input_until_a_long_sum_is_over() {
     let sum = "type: value_sum, rules: [a], condition: {field: v, gte: 100}";
@@ -611,12 +661,23 @@ async fn known_issue_reindexed_range_cuts_a_window() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known issue: once a group has forgotten matches of over seven future dates, `lt` and average verdicts between those dates are withheld"]
-async fn known_issue_forgotten_future_matches_withhold_verdicts() {
+async fn forgotten_matches_of_many_dates_withhold_no_verdict_between_them() {
     const DAY: i64 = 86_400;
     let mut rig = Rig::new(&count("< 3")).await;
     rig.land(&a("ann", [2, 4, 10, 20, 30, 40, 50, 60, 70].into_iter().flat_map(|day| [day * DAY; 3]))).await;
     seconds((3 * DAY) as f64).await;
     rig.land(&a("ann", [3 * DAY])).await;
+    assert_eq!(rig.outcome().await, ["ann 1"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_is_forgotten_of_the_past_and_of_future_dates_is_not_joined_across_the_present() {
+    const DAY: i64 = 86_400;
+    let mut rig = Rig::new(&count("< 3")).await;
+    let today = rig.node.environment.now().seconds() - EPOCH;
+    let days = (-200..0).map(|at| at * 10).chain([2, 4]).chain((1..200).map(|at| at * 10));
+    rig.land(&a("ann", days.flat_map(|day| [today + day * DAY; 3]))).await;
+    seconds((3 * DAY) as f64).await;
+    rig.land(&a("ann", [today + 3 * DAY])).await;
     assert_eq!(rig.outcome().await, ["ann 1"]);
 }

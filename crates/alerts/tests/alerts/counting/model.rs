@@ -332,8 +332,7 @@ async fn try_rule(
             assert!(own.iter().any(covers), "seed {seed}, {rule}: nothing for {} at {first}", USERS[user]);
         }
         // These may raise a window that overlaps an alert's span, but only by a row outside that.
-        let may_overlap =
-            ["ordered", "avg", "median", "percentile: ", "stats"].iter().any(|it| rule.contains(it));
+        let may_overlap = ["avg", "median", "percentile: ", "stats"].iter().any(|it| rule.contains(it));
         for (at, alert) in own.iter().enumerate() {
             let mutes = |earlier: &&Raised| {
                 let is_within = earlier.first <= alert.first && alert.last <= earlier.first + SPAN;
