@@ -14,4 +14,4 @@ host before each client, and is read so. Messages in CloudWatch's events come fr
 
 **Test.** `both_addresses_are_clients_in_a_file_whose_lines_have_two`, `a_users_name_plants_no_client_where_that_is_named_or_has_an_ident`
 and `a_host_before_the_client_is_not_the_client` in `records/tests/reading/look_alikes.rs`.
-Open: `known_issue_user_name_plants_client`.
+Open: `known_issue_user_name_plants_client`, whose bytes [another test needs read otherwise](host_taken_for_client.md).
