@@ -303,10 +303,19 @@ async fn a_page_indexed_again_as_text_does_not_alert_again() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn status_and_summaries_say_what_is_still_to_be_indexed_again() {
+    check_what_is_still_to_be_indexed_again("logs/a.log").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_whose_new_segment_cannot_be_written_is_still_to_be_indexed_again() {
+    check_what_is_still_to_be_indexed_again("index/spoor/segments").await;
+}
+
+async fn check_what_is_still_to_be_indexed_again(failing: &str) {
     let site = Site::new().await;
     site.put("a.log", "fine\n").await;
     site.user.settled().await;
-    let away = Faults { error_rate: 1.0, only: Some("index/spoor/segments".into()), ..Faults::default() };
+    let away = Faults { error_rate: 1.0, only: Some(failing.into()), ..Faults::default() };
     site.server.admin().set_faults(&away).await.unwrap();
     site.user.ok(&["source", "reindex", "logs"]).await;
     assert!(site.user.ok(&["status"]).await.contains("1 to index again"));

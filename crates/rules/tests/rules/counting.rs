@@ -74,11 +74,14 @@ struct Live {
     set: RuleSet,
     state: Vec<u8>,
     lines: Vec<Line>,
+    /// Otherwise each line is in a file of its own, so nothing orders those of one second.
+    is_one_file: bool,
 }
 
 impl Live {
     fn new(set: RuleSet) -> Self {
-        Self { set, state: postcard::to_stdvec(&Correlator::default()).unwrap(), lines: Vec::new() }
+        let state = postcard::to_stdvec(&Correlator::default()).unwrap();
+        Self { set, state, lines: Vec::new(), is_one_file: true }
     }
 
     fn correlator(&self) -> Correlator {
@@ -97,8 +100,7 @@ impl Live {
         for &event in events {
             let (raw, time) = (line(event), Timestamp::from_seconds(EPOCH + event.0));
             let (source, record) = (source.id, self.lines.len() as u64 + 1);
-            // Each is in a file of its own, so nothing orders those of one second.
-            let file = record.to_string();
+            let file = if self.is_one_file { "f".into() } else { record.to_string() };
             let id = alert_id("", source, &file, record, raw.as_bytes());
             detector.detect(&parser.parse_line(raw.as_bytes()), |matched| {
                 let line = LinePlace { batch: record, ..LinePlace::default() };
@@ -276,10 +278,12 @@ fn state_is_bounded_and_says_when_it_overflowed() {
     live.land(&[], 2 * 24 * 3600);
     assert!(live.state.len() < 100);
 
-    // The matches of a span that has alerted take no room.
-    let mut live = Live::new(correlation(THREE));
-    live.land(&at(&Vec::from_iter(0..3000), "x"), 0);
-    assert!(live.state.len() < 1000);
+    // Neither repeats of a value take room, nor the matches of a span that has alerted.
+    for section in ["type: value_count, rules: [a], condition: {field: v, gte: 2}", THREE] {
+        let mut live = Live::new(correlation(section));
+        live.land(&at(&Vec::from_iter(0..3000), "x"), 0);
+        assert!(live.state.len() < 1000, "{section}: {}", live.state.len());
+    }
 }
 
 fn after_repeats_of_one_value() -> Live {
@@ -384,7 +388,7 @@ fn any_order_of_arrival_finds_every_window() {
             ["a", "b", "c"].iter().all(|wanted| kinds.any(|kind| kind == *wanted))
         }),
     ];
-    for (section, holds) in rules {
+    for ((section, holds), is_one_file) in rules.into_iter().flat_map(|rule| [(rule, true), (rule, false)]) {
         let (set, mut alerted) = (correlation(section), 0);
         for seed in 0..150 {
             let mut random = StdRng::seed_from_u64(seed);
@@ -399,10 +403,15 @@ fn any_order_of_arrival_finds_every_window() {
             };
             let mut events: Vec<Event<'_>> = (0..20).map(&mut event).collect();
             events.shuffle(&mut random);
-            let mut live = Live::new(set.clone());
+            let mut live = Live { is_one_file, ..Live::new(set.clone()) };
             let batches = events.chunks(random.random_range(1..6));
             let alerts: Vec<_> = batches.flat_map(|batch| live.land(batch, 3000)).collect();
-            events.sort_unstable();
+            // Lines of one second keep the order of their file.
+            if is_one_file {
+                events.sort_by_key(|event| event.0)
+            } else {
+                events.sort_unstable()
+            }
             let between =
                 |from, to| Vec::from_iter(events.iter().copied().filter(|it| (from..=to).contains(&it.0)));
             let spans = alerts

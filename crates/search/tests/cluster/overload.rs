@@ -14,12 +14,12 @@ const SEGMENTS: u64 = 1000;
 /// A line is known to grow once a hunt has waited in it for 1.5 s. At twice the capacity, that hunt comes after 1.5 s.
 const RECOGNISED_WITHIN: Duration = Duration::from_secs(3);
 
-async fn cluster() -> Rig {
-    cluster_with(Config::default()).await
+fn usual_requests() -> usize {
+    Config::default().hunt_requests_per_core
 }
 
-async fn cluster_with(config: Config) -> Rig {
-    let mut rig = Rig::with(3, config).await;
+async fn cluster(hunt_requests_per_core: usize) -> Rig {
+    let mut rig = Rig::with(3, Config { hunt_requests_per_core, ..Config::default() }).await;
     rig.publish((0..SEGMENTS).map(|n| vec![file(n, 2, n as i64..n as i64 + 1)]).collect()).await;
     sleep(Duration::from_secs(5)).await;
     rig
@@ -92,12 +92,12 @@ impl Tally {
 
 #[tokio::test(start_paused = true)]
 async fn a_burst_queues_and_a_lasting_overload_is_refused_quickly_without_loss_of_throughput() {
-    check_overload(cluster().await).await;
+    check_overload(cluster(usual_requests()).await).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn overload_is_met_alike_with_four_times_the_requests_under_way() {
-    check_overload(cluster_with(Config { hunt_requests_per_core: 512, ..Config::default() }).await).await;
+    check_overload(cluster(512).await).await;
 }
 
 async fn check_overload(rig: Rig) {
@@ -106,6 +106,7 @@ async fn check_overload(rig: Rig) {
     for principals in [1, 400] {
         let overload = offer(&rig, 1200, 10, |number| format!("{}", number % principals)).await;
         assert!(overload.refused.len() > 300 && overload.refused.iter().all(|wait| *wait < 1.7));
+        assert!(overload.refused[overload.refused.len() / 2] <= 1.0);
         // Half a second in line, after the time that it takes to learn which line is the hunt's.
         assert!(overload.slowest_later_refusal < 0.7, "{}", overload.slowest_later_refusal);
         assert!(overload.rate() > 0.9 * burst.rate() && overload.slowest() < 4.0);
@@ -126,16 +127,23 @@ async fn what_does_not_fit_in_a_full_line_is_refused_at_once() {
 
 #[tokio::test(start_paused = true)]
 async fn a_modest_principal_hardly_notices_one_that_floods_the_cluster() {
-    let rig = cluster().await;
-    let (greedy, modest) =
-        tokio::join!(offer(&rig, 800, 10, |_| "greedy".into()), offer(&rig, 20, 10, |_| "modest".into()));
-    assert!(!greedy.refused.is_empty());
-    assert!(modest.refused.is_empty() && modest.slowest() < 1.0);
+    for requests in [usual_requests(), 512] {
+        let rig = cluster(requests).await;
+        let (greedy, modest) =
+            tokio::join!(offer(&rig, 800, 10, |_| "greedy".into()), offer(&rig, 20, 10, |_| "modest".into()));
+        assert!(!greedy.refused.is_empty());
+        assert!(modest.refused.is_empty() && modest.slowest() < 1.0);
+    }
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_store_that_stalls_under_load_is_given_less_and_hunts_are_refused() {
-    let rig = cluster().await;
+    // Each node may have 256 probes under way, or 1,024, and a quarter as many set aside.
+    check_stall(cluster(usual_requests()).await, 320).await;
+    check_stall(cluster(512).await, 1280).await;
+}
+
+async fn check_stall(rig: Rig, probes_a_node: usize) {
     rig.faulty.set_faults(Faults { stall_rate: 0.3, stall: Duration::from_secs(5), ..Faults::s3() });
     let most_workers = async {
         let mut most = 0;
@@ -149,7 +157,7 @@ async fn a_store_that_stalls_under_load_is_given_less_and_hunts_are_refused() {
     };
     let (stalled, most_workers) = tokio::join!(offer(&rig, 400, 10, |_| "one".into()), most_workers);
     println!("{most_workers} workers");
-    // A slice here is 50 probes, and each node may have 256 under way and a quarter as many set aside.
-    assert!(most_workers <= 3 * 320 / 50 + 12 && stalled.refused.len() > 300);
+    // A slice here is 50 probes.
+    assert!(most_workers <= 3 * probes_a_node / 50 + 12 && stalled.refused.len() > 300);
     assert!(offer(&rig, 10, 1, |_| "one".into()).await.refused.is_empty());
 }

@@ -24,6 +24,11 @@ impl File {
             && (last.known_saved.is_infinite() || last.uploads.len() > 1)
     }
 
+    pub fn may_have_failed(&self, moment: Seconds) -> bool {
+        self.versions.iter().any(|version| version.content.damaged && version.uploads[0].start < moment)
+            || self.may_be_lost_unread(moment)
+    }
+
     pub fn first_holding(&self, record: u32, digest: u32) -> Option<usize> {
         self.versions.iter().position(|version| version.holds(record, digest))
     }

@@ -133,7 +133,18 @@ fn damage_to_the_index_is_an_excuse_only_until_it_could_be_mended() {
 #[test]
 fn a_failed_file_is_no_excuse_in_a_source_that_had_none() {
     let excuse = partial(0, 1_000_000, "1 files could not be indexed");
-    assert_eq!(broken([answer(15.0, vec![], excuse)]), [Promise::WellFormed]);
+    assert_eq!(broken([answer(15.0, vec![], excuse)]), [Promise::WellFormed, Promise::SavedIsVisible]);
+}
+
+#[test]
+fn a_damaged_file_excuses_no_other() {
+    let content = Content { batch: 8, damaged: true, ..SHORT };
+    let with = |lines| {
+        let damaged = Event::Uploaded { source: "s".into(), file: "cut".into(), content };
+        broken([at(2.0, damaged), answer(15.0, lines, partial(0, 1_000_000, "1 file could not be indexed"))])
+    };
+    assert_eq!(with(lines_of(SHORT)), []);
+    assert_eq!(with(vec![]), [Promise::SavedIsVisible]);
 }
 
 #[test]

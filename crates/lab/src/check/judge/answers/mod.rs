@@ -5,11 +5,11 @@ mod counts;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 
-use super::file::{File, Version};
+use super::file::File;
 use super::world::World;
 use super::{Promise, Violation};
 use crate::check::history::{Page, Question, Seconds, SeenLine, Shape, Uncovered};
-use crate::check::logs::{EXPIRING, SOURCES, Term, VANISHING, timestamp};
+use crate::check::logs::{EXPIRING, SOURCES, Term, timestamp};
 
 /// Proof that a file's versions from `version` on were not yet indexed when a query began.
 pub struct Unsaved<'a> {
@@ -176,17 +176,15 @@ impl<'a> Answer<'a> {
 
     /// That reason excuses a whole source, so it is not taken on trust.
     fn had_a_failed_file(&self, gap: &Uncovered, page: &Page) -> bool {
-        let is_damaged = |version: &Version| version.content.damaged && version.uploads[0].start < page.end;
-        let mut files = self.world.files.iter().filter(|file| file.source == gap.source);
-        files.any(|file| file.versions.iter().any(is_damaged) || file.may_be_lost_unread(page.end))
+        self.world.files.iter().any(|file| file.source == gap.source && file.may_have_failed(page.end))
     }
 
-    /// The gap for a file that was deleted unread has no start, but it is no reason to lack another file's lines.
+    /// The gap for a failed file has no start and ends in the future, but it is no reason to lack another file's lines.
     fn excuses(&self, gap: &Uncovered, file: &File, time_ms: i64) -> bool {
-        let is_for_lost_files = gap.source == VANISHING && gap.reason.contains("could not be indexed");
+        let is_for_failed_files = gap.reason.contains("could not be indexed");
         gap.source == file.source
             && (gap.from..gap.to).contains(&timestamp(time_ms))
-            && (!is_for_lost_files || file.may_be_lost_unread(self.pages[self.pages.len() - 1].end))
+            && (!is_for_failed_files || file.may_have_failed(self.pages[self.pages.len() - 1].end))
     }
 
     fn blamed_file(&self, gap: &Uncovered) -> Option<&File> {
