@@ -54,3 +54,61 @@ A file that is deleted while it waits, or while it is denied, stays failed. The 
 It cannot demand that such a file is reported at all, since the history does not show whether a listing had found it. The manual also stopped allowing an unknown lag for a new source, and so did the judge.
 
 A second reader found two holes in the first form of this, and closed them. A deleted file that was never listed as failed could excuse a gap, and the gap's start was not checked.
+
+## Every file, once more
+
+Another model, which had written none of them, read every test and judge file of 698e884 that had lost or changed a line by 1f39d0f.
+Rows such as P29 are those of the [promise list](../docs/promise-list.md).
+
+### Looser, and strict again
+
+The product passes each as it now is.
+
+| File | What had been loosened | Now |
+|---|---|---|
+| lab, `check/judge/answers/mod.rs` | A failed file's gap rightly ends [26 hours later](bugs/gap_of_cut_file_ends_too_early.md) (P29). But it excused every line in it, and so also the sound files that landed after the damage | It excuses only files that were damaged or deleted unread. 10 runs, of seeds 1 to 7, were clean |
+| rules, `counting.rs` | `any_order_of_arrival_finds_every_window` gave each line its own file. With one file, seed 9 failed, because its oracle [ignored the order of lines](bugs/ordered_same_second.md) | Both workloads run, and the oracle knows that order. The other tests have one file again. The 3,000 repeats of an empty value must fit in 1,000 bytes again |
+| search, `overload.rs` | The median refusal no longer had to come within 1 s. Two tests no longer ran with 512 requests a core | Both demands are back, beside the new ones |
+| cli, `ledger.rs` | While a file was indexed again, the fault was moved from its log to the segments, with no reason given | Both faults run |
+
+### The right behaviour changed
+
+| File | The change | Why |
+|---|---|---|
+| catalog, `commands.rs`; cli, `ledger.rs`; lab, `outlasts_the_damage` | A gap ends 26 hours later. The CLI's test holds that to an hour, where it allowed a day | P29, [entry](bugs/gap_of_cut_file_ends_too_early.md) |
+| lab, `judge/mod.rs`, `record/mod.rs` | A file that was deleted unread may be failed. If it was uploaded in parts, its gap may end a day later | P27, P28, [entry](bugs/unread_file_vanishes_without_trace.md). It excuses no other file |
+| alerts, `expiry.rs` | Two tests move the store's clock with the nodes'. A new one has the old clocks, and nothing may expire | P48, [entry](bugs/slow_clock_expires_alerts.md) |
+| alerts, `http.rs` | The same answers are refusals of other kinds, with the same reasons | P47, [entry](bugs/outage_status_blocks_rule.md) |
+| cli, `reading.rs` | A search with no range counts 4 guessed times, where it was 0 | P86, [entry](bugs/guessed_times_unmarked_in_results.md) |
+| records, `limits.rs`; indexer, `files.rs` | An overlong record is left out and not held, so a file that is refused midway needs another cause. It keeps its 200,000 lines and every assertion | P14, [entry](bugs/huge_line_silences_its_file.md) |
+| indexer, `cluster.rs` | Half a line waits for 1 s in these tests. That wait is new, and a short one still lets the half be judged, which the old tests are about | P31, [entry](bugs/half_line_raises_false_alert.md) |
+| indexer, `placement.rs` | `s3://bucket//logs/a` has its own test | [Entry](bugs/leading_slash_names_another_folder.md) |
+| query, `addresses.rs`; lab, `oracle.rs` | An IPv6 address is also found before a short port. The comparison is still exact | A silent zero, [entry](bugs/silent_zero_by_definition.md) |
+| query, `random.rs` | The oracle judges each branch apart on an aside, with the same seeds | P85, [entry](bugs/or_not_drops_aside.md) |
+| query, `sweeps.rs` | The old bundle has its own test, and must give its name too | P8, [entry](sweep-lists.md) |
+| rules, `counting.rs` | The input of a disabled correlation alerts | P37, [entry](bugs/disabled_correlation_silences.md) |
+| rules, `pcre.rs` | `a{,2}` is refused in a new rule. In a saved one it must still match | Versions of PCRE differ on it, [entry](bugs/sigma_re_differs_from_pcre.md) |
+
+### As strict, or stricter
+
+| File | The change |
+|---|---|
+| search, `answers.rs` | The old floor of 20 calls fails with 20 workers, which make 17 slices and 2 fetches. It only shows that the case has many slices, so fewer are no fault. The limits on fetches and bytes stand, and three cases need 20 slices, as many as needed 20 calls |
+| search, `limits.rs` | At most 50,000 bytes are scanned, where it was under 55,000 |
+| indexer, `faults.rs` | A folder that is not there yet is waited for. The cut before a kill is as read above |
+| indexer, `discovery.rs`, `faults.rs`, `files.rs`, `queue.rs` | An idle round must still commit nothing, as read above |
+| alerts, `damage.rs`; catalog, `failover.rs`; cli, `buckets.rs`, `overlap.rs`, `stored.rs` | The old inputs and assertions, and more |
+| The simulation | 41 seeds for 27 faults, where it was 24 for 16. Its judge is as read above |
+
+### Only adapted to an interface
+
+| Crate | Files |
+|---|---|
+| alerts | `counting.rs`, `listing.rs`, `fixture.rs`. The fixture now drops a grown file's old matches itself, since that moved to the indexer, whose `live_logs.rs` holds it to the same |
+| catalog | `format.rs`, `state/tests.rs` |
+| cli | `access.rs` |
+| indexer | `live_logs.rs` |
+| lab | `history.rs`, `judge/tests.rs` |
+| records | `first_edition.rs`, `properties.rs` |
+| search | `faults.rs`, `resident.rs`, `snapshots.rs` |
+| store, upkeep | `testing.rs`, `merger.rs` |
