@@ -8,3 +8,8 @@
 properly.
 
 **Test.** `a_value_is_also_what_was_written` in `records/tests/reading/own_fields.rs`.
+
+**Regression.** A tester of clients and their logs, a model, found that `C:\\Windows` in RFC 5424 or in pairs then met Sigma's test for a
+server's path, and paged. Two backslashes after a drive or inside a path now show that the writer escapes, and the written value is no reading.
+The cost: a writer that escapes nothing loses that reading for a value that has such a pair and no other backslash but escapes.
+Test: `a_path_that_is_plainly_escaped_is_not_also_a_servers`.

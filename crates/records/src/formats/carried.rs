@@ -38,6 +38,18 @@ pub(super) fn add_from_syslog(message: &[u8], fields: &mut Fields<'_>) -> bool {
             move_under(fields.raw, fields.table, index, first as u32);
         }
     }
+    add_pairs(line, web_line, fields);
+    true
+}
+
+/// For an error after a prefix that gives no fields.
+pub(super) fn parse_error(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
+    let web_line = parse(line, &mut fields.within(line)).filter(|it| !it.is_request)?;
+    add_pairs(line, web_line, fields);
+    Some(())
+}
+
+fn add_pairs(line: &[u8], web_line: WebLine, fields: &mut Fields<'_>) {
     // A layout may add pairs to a request, and a program to an error, but a client's text may look like one.
     let columns = web_line.is_request.then(|| web_access::after_usual_columns(line)).flatten();
     let (text, mut counted_to, mut is_quoted) = (columns.unwrap_or(line), 0, false);
@@ -53,7 +65,6 @@ pub(super) fn add_from_syslog(message: &[u8], fields: &mut Fields<'_>) -> bool {
         }
     });
     fields.table.web_line = Some(web_line);
-    true
 }
 
 /// The fields stand under the wrapper, as those of JSON in it would. `copy` is only there to be reused.

@@ -32,8 +32,7 @@ fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
         }
         _ => return None,
     };
-    matches!(prefix.last(), None | Some(b' ' | b'>')).then_some(())?;
-    syslog::add_prefix(prefix, fields)?;
+    syslog::add_prefix_of_name(prefix, fields)?;
 
     let mut rest = &line[first_bar - 1..];
     for name in HEADER {

@@ -73,20 +73,29 @@ pub(super) fn detect(head: &Head<'_>, is_chosen: bool) -> Option<(Header, usize)
             }
         }
         // Blank lines part tables, each of which keeps its rows.
-        let gap = head
-            .lines
-            .get(index + 1)
-            .map(|next| &head.bytes[head.lines[index].end as usize..next.start as usize]);
-        let ends_table = gap.is_some_and(|gap| gap.iter().filter(|&&byte| byte == b'\n').count() > 1)
-            || is_blank(line, delimiter, Edition::default());
+        let ends_table = is_above_a_gap(head, index) || is_blank(line, delimiter, Edition::default());
         if narrow.is_some() && (ends_table || is_logged) {
             break;
         }
-        if is_logged && !(is_expected && index < 3) || !could_be_title(line, is_expected) {
+        // As in the legend of Windows's DHCP log.
+        let is_paragraph = index > 0
+            && is_above_a_gap(head, index - 1)
+            && is_above_a_gap(head, index)
+            && !row(line, delimiter).into_iter().all(may_be_name)
+            && line.windows(2).any(|pair| pair == b", ");
+        if is_logged && !(is_expected && index < 3) || !(is_paragraph || could_be_title(line, is_expected)) {
             break;
         }
     }
     narrow.or((is_chosen && head.line(0).is_some()).then_some(0)).map(|index| header_at(head, index))
+}
+
+/// Whether a blank line follows this one.
+fn is_above_a_gap(head: &Head<'_>, index: usize) -> bool {
+    head.lines.get(index + 1).is_some_and(|next| {
+        let gap = &head.bytes[head.lines[index].end as usize..next.start as usize];
+        gap.iter().filter(|&&byte| byte == b'\n').count() > 1
+    })
 }
 
 /// The first rows under `line`, if it names their columns.

@@ -30,7 +30,7 @@ pub(super) fn add_unescaped(fields: &mut Fields<'_>, name: impl AsRef<[u8]>, val
         && unescape(value, escape, |_| {}).is_some()
         && !(since_third && decode::is_path_or_account(value))
     {
-        if since_third {
+        if since_third && !has_escaped_separator(value) {
             fields.keep_written(value);
         }
         fields.add_decoded(name, |out| {
@@ -39,6 +39,17 @@ pub(super) fn add_unescaped(fields: &mut Fields<'_>, name: impl AsRef<[u8]>, val
     } else {
         fields.add(name, value);
     }
+}
+
+/// Whether two backslashes follow a drive or a name in a path, where only escaping puts them. A server's start a word.
+fn has_escaped_separator(value: &[u8]) -> bool {
+    memchr::memmem::find_iter(value, br"\\").any(|at| match &value[..at] {
+        [before @ .., drive, b':'] => {
+            drive.is_ascii_alphabetic() && before.last().is_none_or(|byte| b" \"'=\\".contains(byte))
+        }
+        [.., last] => last.is_ascii_alphanumeric() || b".%$".contains(last),
+        [] => false,
+    })
 }
 
 fn unescape(mut rest: &[u8], escape: Escape, mut write: impl FnMut(&[u8])) -> Option<()> {

@@ -20,8 +20,7 @@ fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
     let first_bar = memchr(b'|', &line[..line.len().min(PREFIX_BYTES_MAX)])?;
     let longest = if fields.table.edition.since_third() { "LEEF: 2.0" } else { "LEEF:2.0" }.len();
     let start = memmem::rfind(&line[..first_bar], b"LEEF:").filter(|start| first_bar - start <= longest)?;
-    matches!(line[..start].last(), None | Some(b' ' | b'>')).then_some(())?;
-    syslog::add_prefix(&line[..start], fields)?;
+    syslog::add_prefix_of_name(&line[..start], fields)?;
 
     let mut rest = &line[start + b"LEEF:".len()..];
     if fields.table.edition.since_third() {

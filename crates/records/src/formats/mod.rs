@@ -10,6 +10,7 @@ mod cloudwatch;
 mod csv;
 mod csv_header;
 mod escapes;
+mod exported;
 mod habits;
 mod header;
 mod iis;
@@ -241,7 +242,11 @@ fn attempt(format: &LineFormat, line: &[u8], fields: &mut Fields<'_>) -> Option<
 }
 
 fn parse_line(line: &[u8], fields: &mut Fields<'_>) -> &'static str {
-    LINE_FORMATS.iter().find_map(|format| attempt(format, line, fields)).unwrap_or_else(|| {
+    // Pairs come last, since an exported line may consist of them.
+    let (particular, pairs) = LINE_FORMATS.split_at(LINE_FORMATS.len() - 1);
+    let found = particular.iter().find_map(|format| attempt(format, line, fields));
+    let found = found.or_else(|| exported::parse(line, fields)).or_else(|| attempt(&pairs[0], line, fields));
+    found.unwrap_or_else(|| {
         key_value::add_pairs(line, fields);
         TEXT
     })

@@ -12,7 +12,17 @@ use crate::time::{self, Written};
 pub(super) const FORMAT: LineFormat = LineFormat { name: "syslog", parse };
 
 fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
+    add_message(header(line, fields, false)?, fields)
+}
+
+/// For a place where a message that merely starts with a date may stand too.
+pub(super) fn parse_with_program(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
     let message = header(line, fields, false)?;
+    fields.view().find(b"program").next()?;
+    add_message(message, fields)
+}
+
+fn add_message(message: &[u8], fields: &mut Fields<'_>) -> Option<()> {
     fields.add("message", message);
     let as_xml = |fields: &mut Fields<'_>| windows_xml::parse(message, fields);
     if json::parse_embedded(message, fields).or_else(|| fields.attempt(as_xml)).is_none()
@@ -22,6 +32,14 @@ fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
         key_value::add_pairs(message, fields);
     }
     Some(())
+}
+
+/// [`add_prefix`] for a format whose name must start a word. It may follow a tag's colon, or RFC 5424's byte-order mark.
+pub(super) fn add_prefix_of_name(prefix: &[u8], fields: &mut Fields<'_>) -> Option<()> {
+    let since_third = fields.table.edition.since_third();
+    let prefix = prefix.strip_suffix("\u{feff}".as_bytes()).filter(|_| since_third).unwrap_or(prefix);
+    let is_after_tag = since_third && prefix.ends_with(b":");
+    (is_after_tag || matches!(prefix.last(), None | Some(b' ' | b'>'))).then(|| add_prefix(prefix, fields))?
 }
 
 /// For a format that is carried by syslog: reads what stands before it. None if that is already some message's start,
@@ -172,7 +190,19 @@ fn header<'a>(line: &'a [u8], fields: &mut Fields<'_>, is_expected: bool) -> Opt
     if !host.is_empty() {
         fields.add("host", host);
     }
-    tag(rest, fields).or(is_certain.then_some(rest))
+    tag(rest, fields).or_else(|| tag_after_selector(rest, fields)).or(is_certain.then_some(rest))
+}
+
+/// BusyBox's `auth.info program[pid]: message`
+fn tag_after_selector<'a>(text: &'a [u8], fields: &mut Fields<'_>) -> Option<&'a [u8]> {
+    const FACILITIES: &str = "kern user mail daemon auth syslog lpr news uucp cron authpriv ftp local";
+    let (selector, rest) = split_once(text, b' ').filter(|_| fields.table.edition.since_third())?;
+    let (facility, level) = str::from_utf8(selector).ok()?.split_once('.')?;
+    let facility = facility.trim_end_matches(|c: char| c.is_ascii_digit());
+    let is_level =
+        "emerg panic alert crit err error warn warning notice info debug".split(' ').any(|it| it == level);
+    (is_level && FACILITIES.split(' ').any(|it| it == facility)).then_some(())?;
+    tag(rest, fields).inspect(|_| fields.add("selector", selector))
 }
 
 /// `program[pid]: message`

@@ -19,11 +19,22 @@ const _: () = assert!(HEADER_FORMATS.len() > LOCAL_POSITION as usize);
 const FIELDS: &[u8] = b"#Fields:";
 
 fn detect(head: &Head<'_>, _: bool) -> Option<(Header, usize)> {
-    let names = head.directives().find(|line| line.starts_with(FIELDS))?;
+    let Some(names) = head.directives().find(|line| line.starts_with(FIELDS)) else {
+        return detect_under_names(head);
+    };
     // Exchange parts its names and values with commas.
     let delimiter =
         if Words::of(&names[FIELDS.len()..]).count() == 1 && names.contains(&b',') { b',' } else { b' ' };
     Some((Header { delimiter, ..Header::default() }, 0))
+}
+
+/// Exchange also writes the bare names, above the directives.
+fn detect_under_names(head: &Head<'_>) -> Option<(Header, usize)> {
+    let (first, lines) = head.lines.split_first()?;
+    let below = Head { lines, ..*head };
+    let names = below.directives().find_map(|line| line.strip_prefix(FIELDS))?;
+    (names.trim_ascii() == first.of(head.bytes).trim_ascii()).then_some(())?;
+    Some((detect(&below, false)?.0, lines[0].start as usize))
 }
 
 fn detect_cloudfront(head: &Head<'_>, is_chosen: bool) -> Option<(Header, usize)> {

@@ -136,8 +136,25 @@ fn add_client_from_left(text: &[u8], line: &[u8], time: Civil, fields: &mut Fiel
     }
     fields.add("ident", ident);
     fields.add("user", user);
-    add_before_client(before, fields);
+    add_before_client(after_header(before), fields);
     Some(())
+}
+
+/// What a logger or a container's runtime has put before the request names no host and no forwarded address.
+fn after_header(before: &[u8]) -> &[u8] {
+    let Some(time) = time::find_with_clock(before) else { return before };
+    // A list of forwarded addresses holds whatever a client sent.
+    if memchr::memmem::find(&before[..time.start], b", ").is_some() {
+        return before;
+    }
+    let rest = split_once(&before[time.end..], b' ').filter(|_| !logger::is_header(before));
+    let rest = rest.map_or(&before[before.len()..], |(_, rest)| rest);
+    match split_once(rest, b' ') {
+        Some((b"stdout" | b"stderr", [_, rest @ ..])) if rest.first().is_none_or(|&next| next == b' ') => {
+            rest.trim_ascii_start()
+        }
+        _ => rest,
+    }
 }
 
 /// False if the line is another log's, whose message only quotes a request.

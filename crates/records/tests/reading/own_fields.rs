@@ -232,3 +232,16 @@ fn known_issue_decoding_limits_are_silent() {
         |layers| format!(r#"{{"subject":"{}"}}"#, (1..layers).fold("=?utf-8?Q?a=2Eb?=".into(), wrap));
     assert_eq!([8, 9].map(|layers| says(&nested(layers), "subject", "a.b")), [true; 2]);
 }
+
+#[test]
+fn a_path_that_is_plainly_escaped_is_not_also_a_servers() {
+    for path in [r"C:\Windows\wmic.exe /format:csv", r"reg add HKLM\Software", r"run %TEMP%\a.exe"] {
+        let written = path.replace('\\', r"\\");
+        for line in [format!(r#"cmd="{written}""#), format!(r#"<14>1 - h a 4 - [a@1 cmd="{written}"] x"#)] {
+            assert_eq!([path, &written].map(|text| says(&line, "cmd", text)), [true, false], "{line}");
+        }
+    }
+    for written in [r"\\nas17", r"net view \\nas17", r"wmic /node:\\nas17"] {
+        assert!(says(&format!(r#"cmd="{written}""#), "cmd", written), "{written}");
+    }
+}

@@ -186,3 +186,87 @@ fn a_time_beside_a_level_is_the_lines_own_in_any_order() {
         assert_eq!(found[1], Some(time("2026-03-01T10:07")), "{line}");
     }
 }
+
+fn found(line: &str, names: &[&str]) -> String {
+    let record = one(line);
+    let found = Vec::from_iter(names.iter().map(|name| values(&record, name).join("+")));
+    format!("{} {}", record.format, found.join(" "))
+}
+
+#[test]
+fn cef_and_leef_follow_a_tags_colon_or_a_byte_order_mark() {
+    for header in ["<131>Mar  1 10:07:00 h ASM:", "<134>1 2026-03-01T10:07:00Z h ASM - - - \u{feff}"] {
+        for (format, event) in
+            [("cef", "CEF:0|F5|ASM|1|2|SQL|5|act=a b"), ("leef", "LEEF:1.0|F5|ASM|1|E|act=a b")]
+        {
+            let names = ["host", "program", "deviceVendor", "act"];
+            assert_eq!(found(&format!("{header}{event}"), &names), format!("{format} h ASM F5 a b"));
+            assert_eq!(one(format!("Mar  1 10:07:00 h sshd: user:{event}")).format, "syslog");
+        }
+    }
+}
+
+#[test]
+fn a_line_keeps_its_format_after_an_exporters_time() {
+    for before in ["", "h0 ", "stderr F "] {
+        for (line, name, expected) in [
+            ("Mar  1 09:07:00 h sshd[12]: Failed password", "program", "syslog sshd"),
+            ("<13>1 2026-03-01T09:07:00Z h sshd 12 - - Failed password", "host", "syslog h"),
+            (
+                "2 1 eni-1 192.0.2.1 192.0.2.2 1 22 6 3 4 1772359200 1772359260 ACCEPT OK",
+                "dstport",
+                "vpc-flow 22",
+            ),
+            ("type=SYSCALL msg=audit(1772359200.1:7): uid=0", "sequence", "auditd 7"),
+            ("2026/03/01 09:07:00 [error] 7#7: *1 a=1, client: 192.0.2.1, server: a", "a", "web-error 1"),
+            ("Mar  1 09:07:00 was the last login of user=root", "user", "text root"),
+        ] {
+            let line = format!("2026-03-01T10:07:00.000Z {before}{line}");
+            assert_eq!(found(&line, &[name]), expected, "{line}");
+            assert_eq!(one(&line).time, time("2026-03-01T10:07:00Z"), "{line}");
+        }
+    }
+}
+
+#[test]
+fn busyboxs_program_follows_its_selector() {
+    let line = |word| format!("Mar  1 10:07:00 h {word} sshd[12]: Failed");
+    assert_eq!(
+        found(&line("auth.info"), &["selector", "program", "message"]),
+        "syslog auth.info sshd Failed"
+    );
+    assert_eq!(found(&line("example.info"), &["program"]), "syslog ");
+}
+
+#[test]
+fn a_header_before_a_request_is_no_host_and_no_forwarded_address() {
+    for (before, expected) in [
+        ("2026-03-01T10:07:00.1Z stdout F", "web-access  "),
+        ("2026-03-01 10:07:00,120 INFO", "web-access  "),
+        ("2026-03-01T10:07:00.1Z stdout F a.example:443", "web-access a.example:443 "),
+        ("2026-03-01T10:07:00.1Z stdout F 192.0.2.1,", "web-access  192.0.2.1"),
+    ] {
+        let line = format!(r#"{before} 203.0.113.9 - - [01/Mar/2026:10:07:00 +0000] "GET /" 200 1"#);
+        assert_eq!(found(&line, &["vhost", "forwarded_for"]), expected, "{before}");
+    }
+}
+
+#[test]
+fn exchanges_names_may_stand_above_its_directives() {
+    let names = "DateTime,Protocol,AnchorMailbox";
+    let rows = "2026-03-01T10:07:00.000Z,Ecp,ServerInfo\r\n".repeat(3);
+    let outcome =
+        read(format!("{names}\r\n#Software: Exchange\r\n#Version: 15\r\n#Fields: {names}\r\n{rows}"));
+    assert_eq!(Vec::from_iter(outcome.records.iter().flat_map(|it| values(it, "Protocol"))), ["Ecp"; 3]);
+    assert_eq!((outcome.records[0].time, outcome.asides.len()), (time("2026-03-01T10:07"), 4));
+}
+
+#[test]
+fn a_header_is_found_under_the_legend_of_windowss_dhcp_log() {
+    let legend = "\t\tDHCP Service Activity Log\n\nEvent ID  Meaning\n00\tThe log was started.\n\
+        01\tThe log was stopped.\n\nQResult: 0: NoQuarantine, 1:Quarantine, 2:Drop Packet, 3:Probation\n\n";
+    let rows = "10,03/21/26,10:07:00,Assign,10.0.0.1,kali\n".repeat(3);
+    let records = read(format!("{legend}ID,Date,Time,Description,IP Address,Host Name\n{rows}")).records;
+    assert_eq!(Vec::from_iter(records.iter().flat_map(|it| values(it, "Host Name"))), ["kali"; 3]);
+    assert_eq!((records.len(), records[0].time), (3, time("2026-03-21T10:07")));
+}
