@@ -34,12 +34,17 @@ impl Known {
         health
     }
 
-    fn health(&self, catalog: &Catalog, source: SourceId, now: Instant) -> Health {
+    /// `added_within` is what this node itself knows of the source's age.
+    fn health(&self, source: SourceId, added_within: Option<Duration>, now: Instant) -> Health {
         match self.sources.get(&source) {
-            Some((health, heard)) => health.after(now - *heard),
+            // A new leader knows no ages until the source has been listed.
+            Some((health, heard)) => {
+                let health = health.after(now - *heard);
+                Health { ages: Health::of_source_added(added_within).ages.updated(health.ages), ..health }
+            }
             None => {
                 let by_leader = self.others_added_within.map(|age| age.at(now));
-                Health::of_source_added(by_leader.into_iter().chain(catalog.added_within(source)).min())
+                Health::of_source_added(by_leader.into_iter().chain(added_within).min())
             }
         }
     }
@@ -76,10 +81,8 @@ impl LagView {
 
     pub fn sources(&self, catalog: &Catalog) -> Vec<SourceStatus> {
         let (snapshot, known, now) = (catalog.latest(), self.0.lock(), Instant::now());
-        snapshot
-            .sources()
-            .map(|state| source_status(state, known.health(catalog, state.source.id, now)))
-            .collect()
+        let health = |id| known.health(id, catalog.added_within(id), now);
+        snapshot.sources().map(|state| source_status(state, health(state.source.id))).collect()
     }
 }
 
@@ -113,11 +116,14 @@ mod tests {
     use super::*;
 
     #[test]
-    #[ignore = "known issue: just after a change of leader, a new source's lag can be given as not known"]
-    fn known_issue_lag_of_new_source_is_lost_with_an_empty_report() {
-        let now = Instant::now();
-        let mut known =
-            Known { others_added_within: Some(Age::new(Duration::from_secs(3), now)), ..Known::default() };
-        assert!(known.hear(SourceId(1), Ages::default(), now).ages.listing.is_some());
+    fn a_report_without_ages_leaves_a_new_source_the_lag_that_its_age_gives() {
+        let (now, age, mut known) = (Instant::now(), Some(Duration::from_secs(3)), Known::default());
+        known.hear(SourceId(1), Ages::default(), now);
+        assert_eq!(known.health(SourceId(1), age, now), Health::of_source_added(age));
+        assert_eq!(known.health(SourceId(1), None, now).ages.listing, None);
+
+        let listed = Health::of_source_added(Some(Duration::from_secs(1)));
+        known.hear(SourceId(1), listed.ages, now);
+        assert_eq!(known.health(SourceId(1), age, now), listed);
     }
 }
