@@ -7,9 +7,9 @@
 **Fix.** A node that finds `_audit` at another index's URL adds an exclusion for that area to each source that holds it, before it starts indexing. It shows in the source's settings.
 A tester of the fixes then found that any `source set --exclude` dropped it, and that it missed a name with a backslash. Now a change keeps each exclusion of a folder that has a `catalog/head`.
 
-**Left.** A source that is added over the old area after the move reads it, as it would any other cluster's index.
+**Later.** A source that was added over the old area after the move still read it. The areas are now noted in the register `former-indexes`, and `source add` excludes
+those that still have a `catalog/head`. A move that an earlier release made is not noted. Replacing an exclusion `k.log/**` also failed if `k.log` was a file, because
+"not a directory" counted as an outage. It now means that the object is missing.
 
-**Test.** `what_is_left_of_an_index_inside_a_source_is_not_taken_for_logs` in `cli/tests/operation/moving.rs`, and
-`a_new_list_of_exclusions_keeps_those_that_hide_an_index_until_it_is_deleted` in `indexer/tests/indexing/sources.rs`.
-
-**Test of what is left.** `known_issue_source_added_after_a_move_reads_the_old_index`, in the same file.
+**Tests.** `what_is_left_of_an_index_inside_a_source_is_not_taken_for_logs` and `a_source_that_is_added_after_a_move_leaves_the_old_index_out` in `cli/tests/operation/moving.rs`.
+`a_new_list_of_exclusions_keeps_those_that_hide_an_index_until_it_is_deleted` and `an_exclusion_that_takes_a_file_for_a_folder_can_be_replaced` in `indexer/tests/indexing/sources.rs`.

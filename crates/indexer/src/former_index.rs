@@ -1,7 +1,7 @@
 //! An index that lay inside a source was left out of it. What remains there after a move must stay so, or readers would
 //! see the old audit log.
 
-use spoor_catalog::{Catalog, Command, CommitError, Refusal};
+use spoor_catalog::{Catalog, Command, CommitError, Refusal, RegisterUpdate, Snapshot};
 use spoor_model::{Source, SourceSettings};
 use spoor_store::{Cloud, Location, ReadError};
 
@@ -11,26 +11,51 @@ use crate::node::{Node, Place};
 
 /// Every index has this object.
 const HEAD: &str = "catalog/head";
+/// The URLs at which the index has been.
+const REGISTER: &str = "former-indexes";
 
-/// Adds an exclusion to each source that holds the area. Call it before the indexer starts.
+/// Adds an exclusion to each source that holds the area, and notes it for later ones. Call it before the indexer starts.
 pub async fn exclude_former_index(catalog: &Catalog, cloud: &Cloud, area: &str) -> Result<(), Error> {
     loop {
         let snapshot = catalog.confirmed().await?;
         let mut sources = snapshot.sources().map(|state| &state.source).filter(|it| !it.is_internal());
-        let Some(command) = sources.find_map(|source| excluding(source, cloud, area)) else { return Ok(()) };
+        let command = sources.find_map(|source| excluding(source, cloud, area));
+        let Some(command) = command.or_else(|| noting(&snapshot, area)) else { return Ok(()) };
         match catalog.commit(command).await {
             // Another node may have got there first.
-            Ok(_) | Err(CommitError::Refused(Refusal::SourceChanged(_))) => {}
+            Ok(_) | Err(CommitError::Refused(Refusal::SourceChanged(_) | Refusal::RegisterChanged(_))) => {}
             Err(error) => return Err(error.into()),
         }
     }
 }
 
+fn noted(snapshot: &Snapshot) -> Vec<String> {
+    snapshot.register(REGISTER).and_then(|it| serde_json::from_slice(&it.value).ok()).unwrap_or_default()
+}
+
+fn noting(snapshot: &Snapshot, area: &str) -> Option<Command> {
+    let mut areas = noted(snapshot);
+    if areas.iter().any(|it| it == area) {
+        return None;
+    }
+    areas.push(area.to_owned());
+    let (version, value) =
+        (snapshot.register(REGISTER).map(|it| it.version), serde_json::to_vec(&areas).ok()?);
+    Some(Command::Transact {
+        registers: vec![RegisterUpdate::set(REGISTER, version, value)],
+        alerts: Vec::new(),
+    })
+}
+
+/// Where the area lies inside the source at that URL.
+fn folder_in(url: &str, area: &str) -> Option<String> {
+    Location::parse(url).ok()?.prefix_of(&Location::parse(area).ok()?).filter(|it| !it.is_empty())
+}
+
 fn excluding(source: &Source, cloud: &Cloud, area: &str) -> Option<Command> {
-    let prefix = Location::parse(&source.url).ok()?.prefix_of(&Location::parse(area).ok()?)?;
     let is_at_same_server = cloud.server_of(&source.settings.access) == cloud.server_of(&Default::default());
-    let glob = glob_of(&prefix);
-    if prefix.is_empty() || !is_at_same_server || source.settings.exclude.contains(&glob) {
+    let glob = glob_of(&folder_in(&source.url, area)?);
+    if !is_at_same_server || source.settings.exclude.contains(&glob) {
         return None;
     }
     let mut settings = source.settings.clone();
@@ -44,14 +69,36 @@ pub(crate) async fn keep_excluded(
     source: &Source,
     new: &mut SourceSettings,
 ) -> Result<(), Error> {
-    for glob in &source.settings.exclude {
-        let Some(folder) = folder_of(glob).filter(|_| !new.exclude.contains(glob)) else { continue };
-        let place = Place { url: &source.url, access: &new.access };
-        let lister = Lister::new(node, place, &[]).map_err(Error::Invalid)?;
+    let folders = Vec::from_iter(source.settings.exclude.iter().filter_map(|glob| folder_of(glob)));
+    exclude_indexes(node, &source.url, folders, new).await
+}
+
+/// For a source that is about to be added.
+pub(crate) async fn exclude_noted(
+    node: &Node,
+    snapshot: &Snapshot,
+    url: &str,
+    settings: &mut SourceSettings,
+) -> Result<(), Error> {
+    let folders = Vec::from_iter(noted(snapshot).iter().filter_map(|area| folder_in(url, area)));
+    exclude_indexes(node, url, folders, settings).await
+}
+
+/// Excludes those of the folders that hold an index.
+async fn exclude_indexes(
+    node: &Node,
+    url: &str,
+    mut folders: Vec<String>,
+    settings: &mut SourceSettings,
+) -> Result<(), Error> {
+    folders.retain(|folder| !settings.exclude.contains(&glob_of(folder)));
+    for folder in folders {
+        let lister =
+            Lister::new(node, Place { url, access: &settings.access }, &[]).map_err(Error::Invalid)?;
         match lister.file(&format!("{folder}/{HEAD}")).await {
-            Ok(Some(_)) => new.exclude.push(glob.clone()),
+            Ok(Some(_)) => settings.exclude.push(glob_of(&folder)),
             Ok(None) | Err(ReadError::Denied(_)) => {}
-            Err(error) => return Err(Error::cannot_list(&source.url, &error.to_string())),
+            Err(error) => return Err(Error::cannot_list(url, &error.to_string())),
         }
     }
     Ok(())

@@ -43,8 +43,9 @@ impl Indexer {
         if snapshot.source_named(name).is_some() {
             return Err(Error::invalid(Refusal::SourceExists(name.into())));
         }
+        check_is_folder(node, Place { url: typed, access: &settings.access }).await?;
+        former_index::exclude_noted(node, &snapshot, &url, &mut settings).await?;
         let place = Place { url: &url, access: &settings.access };
-        check_is_folder(node, Place { url: typed, ..place }).await?;
         let exclude = settings.exclude.clone();
         check_is_apart(node, place, &exclude, sources(&snapshot).collect()).await?;
         let baseline = note_baseline(node, &snapshot, name, place).await?;

@@ -1,5 +1,6 @@
 //! Reads that are retried, hedged and counted.
 
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -40,6 +41,7 @@ impl From<Error> for ReadError {
     fn from(error: Error) -> Self {
         match (&error, RefusalKind::of(&error)) {
             (Error::NotFound { .. }, _) => Self::Missing,
+            _ if is_below_a_file(&error) => Self::Missing,
             (Error::Precondition { .. }, _) => Self::Changed,
             (_, RefusalKind::Archived) => Self::Archived,
             (_, RefusalKind::Lasting) => Self::Denied(Refusal::explain(&error)),
@@ -48,6 +50,12 @@ impl From<Error> for ReadError {
             }
         }
     }
+}
+
+fn is_below_a_file(error: &Error) -> bool {
+    causes(error)
+        .filter_map(|it| it.downcast_ref::<io::Error>())
+        .any(|it| it.kind() == io::ErrorKind::NotADirectory)
 }
 
 /// The library exports neither error's type.

@@ -43,8 +43,7 @@ async fn what_is_left_of_an_index_inside_a_source_is_not_taken_for_logs() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a source that is added over a moved index's old area reads it as logs"]
-async fn known_issue_source_added_after_a_move_reads_the_old_index() {
+async fn a_source_that_is_added_after_a_move_leaves_the_old_index_out() {
     let site = Site::new().await;
     site.put("app/a.log", "hello\n").await;
     let old = site.start().await;

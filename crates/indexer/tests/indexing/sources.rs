@@ -266,3 +266,12 @@ async fn a_new_list_of_exclusions_keeps_those_that_hide_an_index_until_it_is_del
     ["i[d]x", r"i\z"].iter().for_each(|area| std::fs::remove_dir_all(folder.path().join(area)).unwrap());
     assert_eq!(indexer.update_source("logs", excluding("*.bak")).await.unwrap().settings.exclude, ["*.bak"]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_exclusion_that_takes_a_file_for_a_folder_can_be_replaced() {
+    let (cluster, folder) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
+    let (indexer, url) = (&cluster.node().indexer, folder.path().to_str().unwrap());
+    std::fs::write(folder.path().join("k.log"), "x\n").unwrap();
+    indexer.add_source("logs", url, excluding("k.log/**")).await.unwrap();
+    assert_eq!(indexer.update_source("logs", excluding("*.bak")).await.unwrap().settings.exclude, ["*.bak"]);
+}
