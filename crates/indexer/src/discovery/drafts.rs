@@ -67,7 +67,10 @@ pub(super) fn may_be_log(path: &Path) -> bool {
         }
         (None, None) => return false,
     };
-    let is_version_of = |other| starts_alike(path, &path.with_file_name(other));
+    let is_version_of = |other| {
+        let other = path.with_file_name(other);
+        starts_alike(path, &other) && outlives(path, &other) != Some(true)
+    };
     is_log && !is_version_of(final_name) && !is_version_of(uncompressed(final_name))
 }
 
@@ -109,4 +112,11 @@ fn starts_alike(draft: &Path, other: &Path) -> bool {
     text(other).is_some_and(|other| {
         text(draft).is_some_and(|own| own.starts_with(&other) || other.starts_with(&own))
     })
+}
+
+/// Whether it was there before the other file and has gone on, which makes that one its copy.
+fn outlives(draft: &Path, other: &Path) -> Option<bool> {
+    let (own, other) = (fs::metadata(draft).ok()?, fs::metadata(other).ok()?);
+    let copied = other.created().ok()?;
+    Some(own.created().ok()? < copied && (own.modified().ok()? > copied || own.len() > other.len()))
 }

@@ -461,6 +461,22 @@ async fn a_stalled_draft_that_was_read_gives_way_to_its_retry() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_hidden_log_that_goes_on_after_it_was_copied_to_its_final_name_is_still_read() {
+    let (cluster, folder) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
+    let path = |name: &str| folder.path().join(name);
+    cluster.add_rule("evil").await;
+    add_folder(&cluster, folder.path()).await;
+    let first = "2026-03-01T10:00:00Z fine\n";
+    write_long_ago(&path(".a.log"), first);
+    cluster.settle().await;
+    land(&path("a.log"), first);
+    cluster.settle().await;
+    write_long_ago(&path(".a.log"), format!("{first}2026-03-01T10:01:00Z evil\n"));
+    cluster.settle().await;
+    assert_eq!(cluster.alerts().await, [(".a.log".to_owned(), 2, false)]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn only_the_new_lines_of_a_hidden_log_page_if_it_was_skipped_when_its_source_was_added() {
     for by_earlier_release in [false, true] {
         let (cluster, folder) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
