@@ -95,7 +95,11 @@ pub(super) async fn list(State(node): Shared, caller: Caller, Params(params): Pa
         let entries = match params.state {
             None | Some(FileState::Indexed) => ledger.files(id, (Unbounded, Unbounded)),
             Some(FileState::Pending) => stream::empty().boxed(),
-            Some(FileState::Failed | FileState::Cut | FileState::Kept) => ledger.troubled_files(id),
+            Some(FileState::Failed | FileState::Cut) => ledger.troubled_files(id),
+            Some(FileState::Kept) => {
+                let present = ledger.troubled_files(id).try_filter(|entry| ready(!entry.facts.gone));
+                present.chain(ledger.gone_files(id)).boxed()
+            }
             Some(FileState::Gone) => ledger.gone_files(id),
         };
         let waiting = waiting.clone();
