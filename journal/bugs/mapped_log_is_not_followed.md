@@ -16,5 +16,8 @@ A text's mark now ends before a fill of zeros, so that filling is growth. Otherw
 **Cost.** An 8-byte read for each version of a plain local file that is under an hour old or a multiple of 4 KiB. One that ends in zeros takes such a read at each
 listing, and is read whole once more for each version and after each restart. A map that is overwritten in the middle, like a ring, is still followed only by its date.
 
-**Open.** The zeros end the last line, so half a line alerts at once, and the whole one not again (`known_issue_half_a_line_before_zeros_alerts`). No fix has been tried. It takes framing that
-looks past the fill, a digest for an unfinished file, and a way to tell that a map stands still, since its date does not.
+**Later.** The zeros ended the last line, so half a line alerted at once, and the whole one not again. The text of an open, uncompressed file now ends before its fill
+(`records/src/codec/fill.rs`), so every format holds back what it would in a log that is appended to. Such a file keeps its digest while it is unfinished. If that changes, the wait
+ends and a listing offers the file anew, so the 30 s count from the last write and not from the date.
+Tests: `a_mapped_log_that_is_always_seen_in_the_middle_of_a_line_alerts_for_whole_lines` and its neighbours in `streams.rs`, and `the_zeros_that_a_writer_has_yet_to_fill_change_nothing`.
+It costs a read of the file each second while half a line waits.

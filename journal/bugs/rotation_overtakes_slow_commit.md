@@ -20,7 +20,9 @@ to replace, was therefore let through.
 - A half-written gzip file was committed as failed after it had been renamed, and answers were partial until the next sweep. The job now forgets it
   (`a_failure_that_is_committed_after_its_file_was_renamed_is_forgotten_at_once`).
 
-**Open.** One run of 800 still fails so. A copy under an unrelated name shares only its first line with its log, and that clue has no guard
-(`known_issue_moved_copy_overtakes_first_commit`). With one, all new files that begin alike would refuse each other's commits, and be indexed one batch at a time.
+**Later.** One run of 800 still failed so. A copy under an unrelated name shares only its text with its log. A guard on the first line would have all new tables of a kind refuse
+each other's commits, so a new stream is guarded by its first line with six digits, which any line with a time has
+(`a_first_version_whose_commit_is_overtaken_by_a_moved_copy_doubles_nothing`).
 
-**Cost.** A new log that is read at the same time as its rotated one may be read twice.
+**Cost.** A new log that is read at the same time as its rotated one may be read twice. Each new local file leaves one more clue, and batches with files that share that line
+are committed one after the other.

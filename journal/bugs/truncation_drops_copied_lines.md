@@ -5,14 +5,13 @@ answers were partial, but under `--copy always` the index could still have given
 
 **Cause.** A file is hidden whole, and the rotated one has all but its end.
 
-**Fix.** Once the rotated file is committed, the same job reads the end from the hidden copy, runs no rules on it, and commits it in the failed entry's place
-(`pipeline/lost_end.rs`). Between the two commits answers are partial.
+**Fix.** The job that reads the rotated file also reads the end from the copy, runs no rules on it, and puts it in the failed entry's place (`pipeline/lost_end.rs`).
+At first that was a second commit, and a crash between the two left the gap for good. Now one commit has both.
 
 **Considered.** Keeping the old entry doubles every other line. Leaving the rotated file's lines out instead would lose them in silence when the old entry is dismissed.
 
-**Test.** `lines_that_copytruncate_loses_stay_if_the_index_has_a_copy` in `crates/indexer/tests/indexing/streams.rs`.
+**Tests.** `lines_that_copytruncate_loses_stay_if_the_index_has_a_copy` and `a_crash_right_after_the_commit_of_a_truncated_copy_loses_no_saved_line` in `crates/indexer/tests/indexing/streams.rs`.
 
-**Cost.** One more commit and a small segment for each such rotation.
+**Cost.** The rotated file's batch is read twice, since only reading it shows where the end starts.
 
-**Limit.** The log stays failed, and answers partial, if the second commit fails, or if the rotated file ends inside a record.
-`known_issue_crash_between_the_commits_of_a_truncation` shows the first. No fix has been tried: it takes one commit for both files, or a stored task that keeps the hidden copy.
+**Limit.** The log stays failed, and answers partial, if the rotated file ends inside a record.

@@ -9,7 +9,7 @@ use spoor_model::{FileId, FileRef, FileVersion, ReadSettings, SourceId, Timestam
 
 use crate::asides::Asides;
 use crate::block::Context;
-use crate::codec::{Content, Location, checksum};
+use crate::codec::{Content, FILL_BYTES_MIN, Location, checksum};
 use crate::framing::{Detected, Framer, Progress};
 use crate::nodes::Span;
 use crate::resume::{Cut, Head, Resume};
@@ -56,13 +56,16 @@ pub struct FileSummary {
     pub ends_in_list: bool,
     /// The last record of an [open](Following::is_open) file was left out, or its list of records goes on.
     pub is_unfinished: bool,
+    /// It is open, and ends in zeros that its writer may fill. `bytes` is without them.
+    pub has_fill: bool,
 }
 
 /// For a reader that follows a log from version to version.
 pub struct Following<'a> {
     /// Its writer may be in the middle of a record, so a last one that is not plainly whole is left out.
     pub is_open: bool,
-    /// Is given all the text in order, up to a record that is left out. A block's text comes after the block.
+    /// Is given all the text in order, up to a record that is left out, and only the start of an open file's fill.
+    /// A block's text comes after the block.
     pub on_text: &'a mut dyn FnMut(&[u8]),
     /// Those of the file that the input is a copy of. Any that the copy lacks are given too.
     pub earlier_asides: &'a [Vec<u8>],
@@ -110,6 +113,9 @@ pub fn follow_file(
     let mut content = Content::open(input, options.block_bytes.clamp(1, 16 << 20), settings.copy)?;
     let mut summary = FileSummary { encodings: content.encodings(), ..FileSummary::default() };
 
+    if is_open {
+        content.end_before_fill();
+    }
     skip_zeros(&mut content, on_text)?;
     let mut asides = Asides::expecting(earlier_asides);
     let head = read_head(&mut content)?;
@@ -206,6 +212,10 @@ pub fn follow_file(
     summary.ends_in_list &= flow.is_continue() && summary.unreadable.is_none();
     summary.is_unfinished |= is_open && std::mem::take(&mut summary.ends_in_list);
     summary.bytes = content.position();
+    summary.has_fill = content.fill_bytes() > 0;
+    if summary.has_fill && !summary.is_unfinished {
+        on_text(&[0; FILL_BYTES_MIN]);
+    }
     summary.warning = context.time.warning().or_else(|| warning_of_layout(&context));
     Ok(summary)
 }

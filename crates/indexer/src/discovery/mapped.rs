@@ -3,22 +3,16 @@
 
 use std::collections::HashMap;
 use std::fs::File;
-use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::time::Duration;
 
 use parking_lot::Mutex;
-use spoor_model::Timestamp;
-use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
+use spoor_records::FILL_BYTES_MIN;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::page::ListedFile;
-use crate::pipeline::{FILL_BYTES_MIN, open, uncompressed};
+use crate::pipeline::{digest_and_end, open};
 
-const PAGE_BYTES: u64 = 4 << 10;
-const CHUNK_BYTES: u64 = 64 << 10;
-/// The kernel dates a write once the page has been saved, which takes it about half a minute.
-const UNDATED_WRITES_FOR: Duration = Duration::from_hours(1);
 const FILES_REMEMBERED: usize = 1_000_000;
 
 #[derive(Clone, Copy)]
@@ -40,29 +34,9 @@ fn has_zeros_at(file: &File, at: u64) -> bool {
     file.read_exact_at(&mut bytes, at).is_ok() && bytes == [0; FILL_BYTES_MIN]
 }
 
-/// The digest of a file as the ledger has it, and where its last byte that is not zero ends.
-fn digest_and_end(file: &File) -> io::Result<(u64, u64)> {
-    let (mut digest, mut chunk, mut read, mut end) = (Xxh3Default::new(), Vec::new(), 0, 0);
-    while file.take(CHUNK_BYTES).read_to_end(&mut chunk)? > 0 {
-        digest.update(&chunk);
-        end = chunk.iter().rposition(|byte| *byte != 0).map_or(end, |last| read + last as u64 + 1);
-        read += chunk.len() as u64;
-        chunk.clear();
-    }
-    Ok((digest.digest(), end))
-}
-
 impl MappedLogs {
     pub fn new(root: PathBuf) -> Self {
         Self { root, seen: Mutex::default() }
-    }
-
-    /// Spares most files from being opened. It does not block.
-    pub fn may_include(ListedFile { key, version, .. }: &ListedFile, now: Timestamp) -> bool {
-        let is_recent = now.since(version.modified) < UNDATED_WRITES_FOR;
-        version.size >= PAGE_BYTES
-            && (is_recent || version.size.is_multiple_of(PAGE_BYTES))
-            && uncompressed(key) == key
     }
 
     /// Whether it has, or had, zeros at its end, and is not known to be as the ledger has it.

@@ -32,7 +32,9 @@ use super::waiting;
 use crate::exclusions::Exclusions;
 use crate::failure::{Failure, Need, facts_under, failed_in_earlier_release, need, was_unreadable};
 use crate::node::{Node, Place};
-use crate::pipeline::{COMPRESSIONS, equal_generations, has_drafts_name, start_of, without_heirs};
+use crate::pipeline::{
+    COMPRESSIONS, equal_generations, has_drafts_name, may_be_mapped, start_of, without_heirs,
+};
 use crate::readable::can_be_read;
 use crate::task::{Reason, Task};
 
@@ -191,7 +193,7 @@ impl Reconciler {
     /// The logs that have new lines though their version is the ledger's.
     async fn filled_further(&self, files: &[ListedFile]) -> Result<Vec<Task>, String> {
         let now = self.node.time_at(Place::of(&self.source)).from;
-        let is_watched = |file: &&ListedFile| self.is_local() && MappedLogs::may_include(file, now);
+        let is_watched = |file: &&ListedFile| self.is_local() && may_be_mapped(&file.key, &file.version, now);
         let (mut files, mapped) =
             (Vec::from_iter(files.iter().filter(is_watched).cloned()), self.mapped.clone());
         if !files.is_empty() {

@@ -12,6 +12,7 @@ use spoor_catalog::{FileEntry, FileOutcome, Ledger};
 use spoor_model::{FileId, FileRef, Source, SourceId, Timestamp};
 use spoor_store::ReadError;
 
+use super::filled::{is_filled_further, may_be_mapped};
 use super::folder::{Folder, Stat};
 use super::lineage::{Descent, Kin};
 use super::local::explain;
@@ -188,7 +189,7 @@ async fn check_version(
         return Err(Outcome::Done);
     }
     let Some(folder) = folder else { return Ok(()) };
-    let key = item.file.key.clone();
+    let (key, path) = (item.file.key.clone(), folder.root.join(&item.file.key));
     let now = match tokio::task::spawn_blocking(move || folder.stat(&key).map_err(explain))
         .await
         .map_err(trouble)?
@@ -200,7 +201,8 @@ async fn check_version(
         Err(error) => return Err(trouble(error)),
     };
     let is_held = |item: &Item| {
-        entry.is_some_and(|it| it.facts.unfinished && it.file.version.same_content(&item.file.version))
+        !is_rechecked
+            && entry.is_some_and(|it| it.facts.unfinished && it.file.version.same_content(&item.file.version))
     };
     if !now.version.same_content(&item.file.version) {
         if is_held(item) {
@@ -216,6 +218,13 @@ async fn check_version(
         }
     }
     let folder_time = || node.time_at(Place::of(&item.source)).from;
+    // Its date does not show that a mapped log has gone on. A listing offers that as new work, with a wait of its own.
+    if let Some(digest) = entry.and_then(|it| it.facts.digest).filter(|_| is_held(item))
+        && may_be_mapped(&item.file.key, &now.version, folder_time())
+        && tokio::task::spawn_blocking(move || is_filled_further(&path, digest)).await.map_err(trouble)?
+    {
+        return Err(Outcome::Done);
+    }
     let has_waited = is_held(item) && entry.is_some_and(|it| it.seq <= leased.watched_after);
     item.is_open = !is_still(leased, &now, has_waited, folder_time, node.config.writer_patience);
     if item.is_open && is_held(item) { Err(Outcome::Unfinished) } else { Ok(()) }

@@ -61,6 +61,8 @@ pub(super) struct Job {
     damaged: Vec<(usize, PathBuf, FileRef)>,
     /// For files whose lines stay as they are, with their positions and outcomes.
     amendments: BTreeMap<SourceId, Vec<(usize, Amendment, Outcome)>>,
+    /// The positions of the rotated files whose lost ends have been looked for.
+    ends_sought: HashSet<usize>,
 }
 
 #[derive(Default)]
@@ -90,6 +92,7 @@ impl Job {
             failed,
             damaged,
             amendments,
+            ends_sought: HashSet::new(),
         };
         let (worked, amended) = (job.work(files).await, job.commit_amendments().await);
         let rest = worked.and(amended).err().unwrap_or(Outcome::Again);
@@ -191,7 +194,10 @@ impl Job {
         let known = |Admitted { replaces, item, .. }: &Admitted| {
             let entry = replaces.as_ref().filter(|entry| entry.outcome != FileOutcome::Forgotten)?;
             let (old, new) = (&entry.file.version, &item.file.version);
-            entry.facts.digest.filter(|_| old.size == new.size && old.etag != new.etag)
+            entry
+                .facts
+                .digest
+                .filter(|_| !entry.facts.unfinished && old.size == new.size && old.etag != new.etag)
         };
         let alike: Vec<_> =
             self.to_read.extract_if(.., |file| among(file) && known(file).is_some()).collect();
@@ -318,6 +324,14 @@ impl Job {
     /// Publishes what was read, unless a file that failed midway has spoilt it.
     async fn conclude(&mut self, results: ReadResults, mut uploaded: Uploaded) -> Result<(), Outcome> {
         assert_eq!(results.files.len(), self.to_read.len(), "each file that was read has a result");
+        for (admitted, result) in self.to_read.iter().zip(&results.files) {
+            // Its rotated file waits, since no later commit could save it.
+            if let (true, Err(Fault::Store(error @ ReadError::Unavailable(_)))) =
+                (admitted.is_lost_end(), &result.read)
+            {
+                return Err(trouble(error));
+            }
+        }
         // A lost end that is cut into other records than its log was would double or lack a line, so its log stays failed.
         let is_miscut = |(admitted, result): (&Admitted, &FileResult)| {
             let read = result.read.as_ref().ok().filter(|_| !results.spoiled);
@@ -394,7 +408,7 @@ impl Job {
             unknown_notifications: 0,
         };
         let (positions, mut files): (Vec<_>, Vec<_>) = indexed.into_iter().chain(self.failed.clone()).unzip();
-        if files.is_empty() {
+        if files.is_empty() || self.revise_lost_ends(&files).await? {
             return Ok(());
         }
         files.iter_mut().for_each(|file| file.facts.read_as_of = self.as_of);
@@ -408,8 +422,6 @@ impl Job {
             false => Outcome::Done,
         };
         let outcomes = Vec::from_iter(files.iter().map(done));
-        let lost_end = |(admitted, file)| LostEnd::of(admitted, file);
-        let lost_ends = Vec::from_iter(self.to_read.iter().zip(&files).filter_map(lost_end));
         lengthening::allow_for_guesses(&self.node, &files).await.map_err(trouble)?;
         let command = Command::Publish { files, segments, alerts };
         match (self.node.config.publish)(self.node.catalog.clone(), command).await {
@@ -421,21 +433,37 @@ impl Job {
                 self.to_read.clear();
                 self.failed.clear();
                 self.node.totals.lock().add(totals);
-                for end in lost_ends {
-                    self.to_read.extend(end.admit(&self.node).await?);
-                }
                 Ok(())
             }
             // The next lease of those finds out whether the ledger now has their version.
             Err(CommitError::Refused(Refusal::FilesChanged(refused))) if !refused.is_empty() => {
                 let refused = HashSet::<FileId>::from_iter(refused);
-                self.to_read.retain(|admitted| !refused.contains(&admitted.item.file.id));
+                // A rotated file and its lost end go together.
+                let is_refused = |it: &&Admitted| refused.contains(&it.item.file.id);
+                let places: HashSet<_> =
+                    self.to_read.iter().filter(is_refused).map(|it| it.position).collect();
+                self.to_read.retain(|admitted| !places.contains(&admitted.position));
                 self.failed.retain(|(_, failed)| !refused.contains(&failed.file.id));
                 Ok(())
             }
             Err(CommitError::Refused(Refusal::UnknownSource(_) | Refusal::Fenced(_))) => Err(Outcome::Again),
             Err(error) => Err(trouble(error)),
         }
+    }
+
+    /// Has the batch hold the lost ends of its rotated files, and no others. True if it must then be read again.
+    async fn revise_lost_ends(&mut self, files: &[PublishedFile]) -> Result<bool, Outcome> {
+        let lost_end = |(admitted, file)| LostEnd::of(admitted, file);
+        let ends = Vec::from_iter(self.to_read.iter().zip(files).filter_map(lost_end));
+        let is_stray =
+            |it: &mut Admitted| it.is_lost_end() && ends.iter().all(|end| end.position != it.position);
+        let mut has_changed = self.to_read.extract_if(.., is_stray).count() > 0;
+        for end in ends.into_iter().filter(|end| self.ends_sought.insert(end.position)) {
+            let admitted = end.admit(&self.node).await?;
+            has_changed |= admitted.is_some();
+            self.to_read.extend(admitted);
+        }
+        Ok(has_changed)
     }
 
     fn give_up(&mut self, mut admitted: Admitted, fault: Fault) {
@@ -560,7 +588,7 @@ fn indexed(
         cut_short: summary.unreadable.or(of_original.and_then(|it| it.cut_short.clone())),
         digest: result
             .digest
-            .filter(|_| is_itself && !summary.is_unfinished)
+            .filter(|_| is_itself && (!summary.is_unfinished || summary.has_fill))
             .or(of_original.and_then(|it| it.digest)),
         copied: !result.in_place,
         stream: stream.filter(|_| is_itself),
@@ -568,7 +596,7 @@ fn indexed(
     };
     let file = PublishedFile { alerts, facts, ..file };
     match admitted.replaces.as_ref().filter(|_| admitted.is_lost_end()) {
-        Some(failed) => lost_end::in_place_of(failed, file),
+        Some(log) => lost_end::in_place_of(log, file),
         None => file,
     }
 }

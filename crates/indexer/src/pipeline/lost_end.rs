@@ -1,5 +1,6 @@
 //! Lines that were indexed between `copytruncate`'s copy and its truncation are in no file, and their log is failed for
-//! them. If the index has a copy of the log, they are indexed from that, and take the failed entry's place.
+//! them. If the index has a copy of the log, they are indexed from that, and take the failed entry's place in the
+//! rotated file's own commit.
 
 use std::sync::Arc;
 
@@ -19,7 +20,8 @@ use crate::protocol::LeasedFile;
 use crate::task::Outcome;
 
 pub(super) struct LostEnd {
-    position: usize,
+    /// That of the rotated file.
+    pub position: usize,
     leased: LeasedFile,
     source: Arc<Source>,
     log: FileEntry,
@@ -46,12 +48,13 @@ impl LostEnd {
         })
     }
 
-    /// Once the rotated file is committed. `None` if the log must stay failed.
+    /// `None` if the log must be failed.
     pub async fn admit(self, node: &Node) -> Result<Option<Admitted>, Outcome> {
         let ledger = node.catalog.confirmed_ledger().await.map_err(trouble)?;
-        let displaced = ledger.displaced(self.source.id, self.log.name()).await.map_err(trouble)?;
-        let failed = displaced.into_iter().find(|it| it.file.id == self.log.file.id);
-        let Some((failed, copy)) = failed.zip(self.copy(node, &ledger).await?) else { return Ok(None) };
+        let mut named = ledger.displaced(self.source.id, self.log.name()).await.map_err(trouble)?;
+        named.extend(ledger.file(self.source.id, self.log.name()).await.map_err(trouble)?);
+        let log = named.into_iter().find(|it| it.file.id == self.log.file.id);
+        let Some((log, copy)) = log.zip(self.copy(node, &ledger).await?) else { return Ok(None) };
         let mut source = Source::clone(&self.source);
         source.settings.read.copy = CopyPolicy::Always;
         let (id, key) = (FileId(node.environment.random()), self.log.name().to_owned());
@@ -61,7 +64,7 @@ impl LostEnd {
             leased: self.leased,
             item: Arc::new(Item { historical: true, runs_rules: false, ..item }),
             origin: Origin::Copy(Arc::new(copy)),
-            replaces: Some(failed),
+            replaces: Some(log),
             moves_from: None,
             folder: None,
             kin: Kin { lost_records: Some(self.records), ..Kin::default() },
@@ -96,21 +99,26 @@ impl LostEnd {
     }
 }
 
-/// Whether it stands for the end that the text of `rotated` lacks, as a failure or with its lines.
+/// Whether it stands for such an end, as a failure or with its lines.
+pub(super) fn is_lost_end(entry: &FileEntry) -> bool {
+    entry.is_listed() && entry.facts.stream.as_ref().is_some_and(|log| log.has_moved && log.local.is_none())
+}
+
+/// Whether it stands for the end that the text of `rotated` lacks.
 pub(super) fn is_end_of(rotated: &FileEntry, entry: &FileEntry) -> bool {
     let Some((start, log)) = rotated.facts.stream.as_ref().zip(entry.facts.stream.as_ref()) else {
         return false;
     };
-    entry.is_listed()
-        && log.has_moved
-        && log.local.is_none()
+    is_lost_end(entry)
         && log.mark.bytes > start.mark.bytes
         && start.ends.zip(log.ends).is_some_and(|(start, log)| start.first == log.first)
 }
 
-/// Puts an end that has been read where its log's failure was.
-pub(super) fn in_place_of(failed: &FileEntry, mut end: PublishedFile) -> PublishedFile {
+/// Puts an end that has been read where its log's failure would be.
+pub(super) fn in_place_of(log: &FileEntry, mut end: PublishedFile) -> PublishedFile {
     let FileOutcome::Indexed { time, .. } = end.outcome else { return end };
+    let failed = log.with_end_lost();
+    end.replaces = log.is_displaced().then_some(log.file.id);
     let stream = failed.facts.stream.clone().map(|stream| Stream { stated: time, usual: None, ..stream });
     end.file.key = failed.file.key.clone();
     let facts = FileFacts { gone: true, generation: failed.facts.generation, stream, ..end.facts };

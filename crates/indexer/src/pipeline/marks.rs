@@ -4,12 +4,11 @@ use std::collections::HashMap;
 use std::io::{BufRead, BufReader, Read};
 
 use spoor_catalog::Mark;
-use spoor_records::text_of;
-use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
+use spoor_records::{FILL_BYTES_MIN, text_of};
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64, xxh3_64_with_seed};
 
 const HEAD_BYTES: u64 = 4 << 10;
-/// So many zeros at the end of a log are room that its writer has yet to fill.
-pub(crate) const FILL_BYTES_MIN: usize = 8;
+const DIGITS_OF_A_TIME: usize = 6;
 const READ_BYTES: usize = 256 << 10;
 
 /// Takes a text in pieces, and notes its marks at given lengths.
@@ -91,6 +90,14 @@ pub(super) fn first_line(stored: &mut dyn Read) -> Option<u64> {
     BufReader::new(text_of(stored).ok()?.take(HEAD_BYTES)).read_until(b'\n', &mut line).ok()?;
     let to_return = line.split_inclusive(|&byte| byte == b'\r').next()?;
     Some(xxh3_64(to_return.trim_ascii_end()))
+}
+
+/// A hash of the first line in a head that could state a time.
+pub(super) fn opening(head: &[u8]) -> Option<u64> {
+    let has_time = |line: &&[u8]| line.iter().filter(|it| it.is_ascii_digit()).count() >= DIGITS_OF_A_TIME;
+    let line = head.split(|byte| b"\n\r\0".contains(byte)).find(has_time)?;
+    // With a seed, or it would be the clue of a first line.
+    Some(xxh3_64_with_seed(line, 1))
 }
 
 /// Whether a stored file has each line of the first `bytes` of another's text, as often and in any order.

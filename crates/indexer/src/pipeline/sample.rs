@@ -16,7 +16,7 @@ use super::lineage::{Kin, is_dated};
 use super::local::explain;
 use super::marks::{Marker, first_line, has_all_lines, head};
 use super::old_logs::OldLog;
-use super::rotation::{earlier_keys, previous_generation, uncompressed};
+use super::rotation::{archived_by_zeek, earlier_keys, previous_generation, uncompressed};
 
 /// A log may be written to for this long between being copied and being truncated.
 const COPY_TIME: Duration = Duration::from_secs(60);
@@ -202,7 +202,7 @@ impl Sample {
             continued.is_none() && kin.duplicate_of.is_none() && !kin.is_old
         };
         if is_undecided(kin, continued) && self.is_compressed() {
-            kin.duplicate_of = self.original_among(vec![uncompressed(&self.key).to_owned()])?;
+            kin.duplicate_of = self.original_among(self.unpacked_names())?;
         }
         continued = continued.or_else(|| {
             // Of two generations that begin alike, the longer is the better match.
@@ -315,6 +315,13 @@ impl Sample {
             }
         }
         Ok(None)
+    }
+
+    /// What the file that it is compressed from may be called. Zeek renames a log in its own folder first.
+    fn unpacked_names(&self) -> Vec<String> {
+        let closed =
+            archived_by_zeek(&self.key).map(|log| self.folder.neighbours(&log).rotated_from(&log).to_vec());
+        closed.into_iter().flatten().chain([uncompressed(&self.key).to_owned()]).collect()
     }
 
     fn is_compressed(&self) -> bool {

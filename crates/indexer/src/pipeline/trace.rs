@@ -10,8 +10,8 @@ use spoor_store::{Reader, has_grown};
 use super::admit::{Admitted, trouble};
 use super::folder::Folder;
 use super::lineage::Kin;
-use super::lost_end::is_end_of;
-use super::marks::Marker;
+use super::lost_end::{is_end_of, is_lost_end};
+use super::marks::{Marker, opening};
 use super::moves::Elsewhere;
 use super::old_logs::OldLogs;
 use super::origin::Origin;
@@ -20,7 +20,7 @@ use super::sample::Sample;
 use super::tools::Tools;
 use super::unmarked::Search;
 use super::untraced::{Untraced, blocking};
-use super::uploaded_rotation::dated_generations;
+use super::uploaded_rotation::{dated_generations, generations_of};
 use crate::node::Node;
 use crate::task::Outcome;
 
@@ -143,10 +143,53 @@ async fn trace_local(
         clue.newest = Some(ledger.leads(source, clue.hash).await?.first().map_or(0, |lead| lead.stream));
     }
     file.kin = kin;
+    guard_opening(ledger, file).await?;
+    let sample = note_regained_start(ledger, sample, file).await?;
     let sample = note_far_copy(ledger, sample, file).await?;
     let sample = note_predecessors(ledger, sample, file).await?;
     let sample = note_lost_end(ledger, sample, file).await?;
     note_old_log(ledger, sample, &old_logs, is_inode_new, file).await
+}
+
+/// A log that is moved by copying, to any name, must not start a stream beside its first version's. Its first line
+/// would be no guard, as all tables of a kind share it.
+async fn guard_opening(
+    ledger: &Ledger,
+    Admitted { kin, item, .. }: &mut Admitted,
+) -> Result<(), CatalogError> {
+    let is_new = kin.continues.is_none() && kin.duplicate_of.is_none() && !kin.is_old && !item.is_redone;
+    if let Some(hash) = opening(&kin.head).filter(|_| is_new && kin.local.is_some()) {
+        let newest = ledger.leads(item.file.source, hash).await?.first().map_or(0, |lead| lead.stream);
+        kin.clues.push(Clue { hash, newest: Some(newest) });
+    }
+    Ok(())
+}
+
+/// A transfer of a rotated log that broke off and was made again has the text of the first try, and the end too.
+async fn note_regained_start(
+    ledger: &Ledger,
+    sample: Sample,
+    file: &mut Admitted,
+) -> Result<Sample, Untraced> {
+    let Admitted { kin, item, folder, .. } = file;
+    let end = kin.continues.as_ref().filter(|it| is_lost_end(it) && kin.duplicate_of.is_none());
+    let Some((end, folder)) = end.zip(folder.clone()) else { return Ok(sample) };
+    let mut starts = generations_of(ledger, item.file.source, &item.file.key, true).await?;
+    starts.retain(|it| {
+        it.is_listed() && it.file.key != item.file.key && !is_lost_end(it) && is_end_of(it, end)
+    });
+    starts.sort_by_key(FileEntry::stream_id);
+    starts.dedup();
+    let (starts, sample) = blocking(move || {
+        let mut regained = Vec::new();
+        for start in starts.into_iter().filter(|it| it.is_displaced() || folder.stat(it.name()).is_err()) {
+            regained.extend(sample.has_text_of(&start)?.then_some(start));
+        }
+        Ok((regained, sample))
+    })
+    .await?;
+    kin.repeated.extend(starts);
+    Ok(sample)
 }
 
 /// A copy that is indexed already is a file of its own. Any other will take the text of its key's entry over.
@@ -249,7 +292,10 @@ pub(super) fn leave_out_rivals(files: &mut Vec<Admitted>) {
     let mut claimed = HashMap::<_, Vec<Vec<u8>>>::new();
     files.retain(|Admitted { kin, item, .. }| {
         // The inode's clue comes first. A first line makes rivals only of texts that go on alike.
-        let guards = kin.clues.iter().enumerate().filter(|(_, clue)| clue.newest.is_some());
+        // Files of one batch were there together, so neither is the other, moved.
+        let opening = opening(&kin.head);
+        let is_guard = |clue: &Clue| clue.newest.is_some() && Some(clue.hash) != opening;
+        let guards = kin.clues.iter().enumerate().filter(|(_, clue)| is_guard(clue));
         let guards = guards.map(|(at, clue)| (clue.hash, if at == 0 { &[][..] } else { &kin.head }));
         let earlier = kin.unmarked.earlier.iter().map(|(entry, _)| entry);
         let texts = kin.continues.iter().chain(earlier).map(FileEntry::stream_id).chain(kin.old_log);

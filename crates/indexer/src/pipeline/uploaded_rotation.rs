@@ -50,8 +50,13 @@ fn split(key: &str) -> (&str, &str) {
     key.split_at(key.rfind('/').map_or(0, |slash| slash + 1))
 }
 
+/// A log may be uploaded compressed while it is still the live one.
 fn rotated_from(key: &str) -> impl Iterator<Item = String> {
-    earlier_keys(key).into_iter().filter(|it| split(it).1 != split(uncompressed(key)).1)
+    let (plain, compression) = key.split_at(uncompressed(key).len());
+    let logs = earlier_keys(key).into_iter().filter(move |it| split(it).1 != split(plain).1);
+    logs.flat_map(move |log| {
+        (!compression.is_empty()).then(|| format!("{log}{compression}")).into_iter().chain([log])
+    })
 }
 
 fn clue_of(log: &str, text: &Stream) -> u64 {
@@ -284,14 +289,16 @@ async fn generations<'a>(
     log: &'a Log,
     folders: impl Iterator<Item = &'a str>,
 ) -> Result<Vec<FileEntry>, CatalogError> {
-    let (folder, name) = split(&log.key);
+    let (folder, name) = split(uncompressed(&log.key));
     let (stem, mut entries) = (name.rsplit_once('.').map_or(name, |it| it.0), Vec::new());
     for folder in BTreeSet::from_iter(folders.chain([folder])) {
         let (first, end) = (format!("{folder}{stem}"), format!("{folder}{stem}/"));
         let named = ledger.files(log.source, (Included(&first), Excluded(&end))).take(GENERATIONS_MAX);
         entries.extend(named.try_collect::<Vec<_>>().await?);
     }
-    entries.retain(|entry| entry.name() == log.key || earlier_keys(entry.name()).contains(&log.key));
+    let is_rotated =
+        |name: &str| earlier_keys(name).contains(&log.key) || rotated_from(name).any(|it| it == log.key);
+    entries.retain(|entry| entry.name() == log.key || is_rotated(entry.name()));
     Ok(entries)
 }
 

@@ -1,5 +1,6 @@
 //! Whole clusters in one process, with the real catalog, rules and segments.
 
+mod archiving;
 mod cluster;
 mod copies;
 mod discovery;

@@ -51,14 +51,14 @@ pub(crate) async fn totals(cluster: &Cluster) -> spoor_catalog::SourceTotals {
 }
 
 impl Site {
-    async fn without_source(configure: impl FnOnce(&mut Config)) -> Self {
+    pub async fn without_source(configure: impl FnOnce(&mut Config)) -> Self {
         let mut cluster = Cluster::of(0).await;
         cluster.add_node(configure).await;
         cluster.add_rule("evil").await;
         Self { cluster, folder: tempfile::tempdir().unwrap() }
     }
 
-    async fn add_source(&self, settings: SourceSettings) -> Source {
+    pub async fn add_source(&self, settings: SourceSettings) -> Source {
         let url = self.folder.path().to_str().unwrap();
         self.cluster.node().indexer.add_source("logs", url, settings).await.unwrap()
     }
@@ -1397,8 +1397,7 @@ async fn a_log_that_takes_in_the_one_before_it_counts_and_alerts_each_line_once(
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a log that is copied to an unrelated name and removed while its first commit is slow is counted and alerts twice"]
-async fn known_issue_moved_copy_overtakes_first_commit() {
+async fn a_first_version_whose_commit_is_overtaken_by_a_moved_copy_doubles_nothing() {
     let (is_held, held) = (Arc::new(AtomicBool::new(true)), Arc::new(AtomicUsize::new(0)));
     let site = Site::with(|config| hold_back(config, "app.log", is_held.clone(), held.clone())).await;
     site.append("app.log", dated(1, "evil"));
@@ -1487,8 +1486,7 @@ async fn a_log_of_one_second_that_has_an_indexed_backup_is_replaced_by_its_corre
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: lines that copytruncate loses stay a gap, despite a copy, if their node dies right after committing the rotated file"]
-async fn known_issue_crash_between_the_commits_of_a_truncation() {
+async fn a_crash_right_after_the_commit_of_a_truncated_copy_loses_no_saved_line() {
     let commits = Arc::new(AtomicUsize::new(0));
     let mut site = Site::without_source(|config| stop_after(config, "app.log.1", commits.clone())).await;
     let mut settings = SourceSettings::default();
@@ -1587,8 +1585,7 @@ async fn arrive_slowly(forbids_doubles_midway: bool) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: half a line before the zeros of a preallocated log alerts at once, in place of the whole line"]
-async fn known_issue_half_a_line_before_zeros_alerts() {
+async fn half_a_line_before_the_zeros_of_a_preallocated_log_does_not_alert() {
     let site = Site::with(|config| config.writer_patience = NEVER).await;
     let mut file = fs::File::create(site.path("next.tmp")).unwrap();
     file.set_len(1 << 20).unwrap();
@@ -1596,6 +1593,37 @@ async fn known_issue_half_a_line_before_zeros_alerts() {
     site.rename("next.tmp", "a.log");
     eventually(async || site.cluster.files_indexed().await == 1).await;
     assert_eq!(alerts(&site.cluster).await, [""; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_mapped_log_that_is_always_seen_in_the_middle_of_a_line_alerts_for_whole_lines() {
+    let site = Site::with(|config| config.writer_patience = NEVER).await;
+    let (mut file, date) = (fs::File::create(site.path("next.tmp")).unwrap(), SystemTime::now());
+    file.set_len(4 << 20).unwrap();
+    let mut write = |text: &str| {
+        file.write_all(text.as_bytes()).unwrap();
+        file.set_modified(date).unwrap();
+    };
+    write("first\nevil");
+    site.rename("next.tmp", "a.log");
+    let mut expected = Vec::new();
+    for number in 1..4 {
+        eventually(async || site.cluster.ledger().await.get("a.log") == Some(&Ok(number))).await;
+        assert_eq!(alerts(&site.cluster).await, expected);
+        write(&format!(" {number}\n{}", if number < 3 { "evil" } else { "" }));
+        expected.push(format!("evil {number}"));
+    }
+    assert_eq!(site.alerts().await, expected);
+    site.assert_shown(&["a.log"; 4], 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_last_line_before_zeros_alerts_once_its_writer_has_stood_still() {
+    let site = Site::with(|config| config.writer_patience = Duration::from_secs(1)).await;
+    site.append("next.tmp", [&b"fine\nevil"[..], &[0; 8_183]].concat());
+    site.rename("next.tmp", "a.log");
+    assert_eq!(site.alerts().await, ["evil"]);
+    site.assert_shown(&["a.log"; 2], 0).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

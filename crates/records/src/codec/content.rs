@@ -7,6 +7,7 @@ use spoor_model::CopyPolicy;
 
 use super::Entry;
 use super::cuts::{choose_entries, section_starts};
+use super::fill::FillTrimmer;
 use super::layers::{Encoding, Layer};
 use super::seek::SeekPoint;
 use super::window::{self, Stream};
@@ -39,6 +40,7 @@ pub(crate) struct Location {
 
 pub(crate) struct Content<'a> {
     layer: Layer<'a>,
+    trimmer: Option<FillTrimmer>,
     encodings: Vec<Encoding>,
     access: Access,
     block_bytes: usize,
@@ -66,6 +68,7 @@ impl<'a> Content<'a> {
         };
         Ok(Self {
             layer,
+            trimmer: None,
             encodings,
             access,
             block_bytes,
@@ -78,6 +81,16 @@ impl<'a> Content<'a> {
             packer: Packer::default(),
             sidecar: Vec::new(),
         })
+    }
+
+    /// Call it before anything is decoded. A compressed file is not filled in place.
+    pub fn end_before_fill(&mut self) {
+        self.trimmer = matches!(self.encodings[..], [] | [Encoding::Utf16]).then(FillTrimmer::default);
+    }
+
+    /// How many zeros were left out, once it is finished.
+    pub fn fill_bytes(&self) -> u64 {
+        self.trimmer.as_ref().map_or(0, |it| it.zeros)
     }
 
     pub fn encodings(&self) -> Vec<String> {
@@ -123,7 +136,11 @@ impl<'a> Content<'a> {
         }
         let step_bytes = (self.block_bytes / STEPS_PER_BLOCK).max(STEP_BYTES_MIN);
         let end = self.buffer.len().min(self.live.end + most.min(step_bytes));
-        let length = self.layer.next(&mut self.buffer[self.live.end..end])?;
+        let room = &mut self.buffer[self.live.end..end];
+        let length = match &mut self.trimmer {
+            Some(trimmer) => trimmer.next(&mut self.layer, room)?,
+            None => self.layer.next(room)?,
+        };
         self.live.end += length;
         self.has_all = length == 0;
         if self.layer.has_recoded() {

@@ -4,6 +4,7 @@ mod appended_gzip;
 mod codes;
 mod content;
 mod cuts;
+mod fill;
 mod gzip;
 mod input;
 mod layers;
@@ -24,6 +25,7 @@ use std::cell::RefCell;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use content::{Content, Location};
+pub use fill::FILL_BYTES_MIN;
 pub use layers::text_of;
 pub(crate) use reopener::{Reopener, Stored};
 

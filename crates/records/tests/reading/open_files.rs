@@ -57,6 +57,20 @@ fn assert_no_cut_gives_half_a_record(text: &str, first_cut: usize) {
 }
 
 #[test]
+fn the_zeros_that_a_writer_has_yet_to_fill_change_nothing() {
+    let lines = format!("one\ntwo\0\0\0three\n{}four\n", "\0".repeat(100));
+    let documents = String::from_iter(events().iter().map(|it| format!("{it:#}\n")));
+    for (text, block_bytes) in [(&lines, 4), (&lines, 1 << 20), (&documents, 40)] {
+        for start in (1..=text.len()).map(|cut| &text.as_bytes()[..cut]).filter(|it| !it.ends_with(b"\0")) {
+            let filled = [start, &[0; 70_000]].concat();
+            assert_eq!(read_open(&filled, block_bytes), read_open(start, block_bytes), "{start:?}");
+        }
+    }
+    assert_eq!(read_open(lines.as_bytes(), 4).0, ["one", "two\0\0\0three", "four"]);
+    assert_eq!(read_open(b"<13>one\0<13>two\0", 4), (vec!["<13>one".into(), "<13>two".into()], false));
+}
+
+#[test]
 fn half_an_indented_document_waits() {
     assert_no_cut_gives_half_a_record(&String::from_iter(events().iter().map(|it| format!("{it:#}\n"))), 1);
 }

@@ -52,14 +52,7 @@ impl Entries {
             return false;
         };
         if taken.loses_end {
-            let outcome = FileOutcome::Failed { cause: END_IS_LOST.into(), tag: u64::MAX };
-            let mut lost = displaced(memory(old.clone(), outcome));
-            (lost.facts.gone, lost.alerts) = (true, Vec::new());
-            // No later file rewrites it, but its mark shows when the end has turned up.
-            if let Some(stream) = &mut lost.facts.stream {
-                (stream.has_moved, stream.local, stream.logs) = (true, None, Vec::new());
-            }
-            self.put(lost);
+            self.put(old.with_end_lost());
         }
         if !old.is_displaced() {
             self.put(vacated(&old, &taker.file.key));
@@ -83,6 +76,20 @@ impl Entries {
             self.put(displaced(memory(old.clone(), FileOutcome::Forgotten)));
         }
         self.hidden.push(old);
+    }
+}
+
+impl FileEntry {
+    /// What stays of a truncated log when a copy that lacks its end takes its stream.
+    pub fn with_end_lost(&self) -> Self {
+        let outcome = FileOutcome::Failed { cause: END_IS_LOST.into(), tag: u64::MAX };
+        let mut lost = displaced(memory(self.clone(), outcome));
+        (lost.facts.gone, lost.alerts) = (true, Vec::new());
+        // No later file rewrites it, but its mark shows when the end has turned up.
+        if let Some(stream) = &mut lost.facts.stream {
+            (stream.has_moved, stream.local, stream.logs) = (true, None, Vec::new());
+        }
+        lost
     }
 }
 
