@@ -75,8 +75,12 @@ impl Display for Leaf {
             Test::TimePart { unit, comparison, value } => {
                 write!(f, "{unit:?}({}){}{value}", head(""), comparison.symbol())
             }
-            Test::RegexAfterPath { path, regex } => {
-                write!(f, "{}after_path({}, /{regex}/)", head(":"), name(path.as_str()))
+            Test::Joined { first, mark, test } => {
+                let (first, test) = (name(first.as_str()), Self { field: None, test: (**test).clone() });
+                write!(f, "{}after({first}{}, {test})", head(":"), char::from(*mark))
+            }
+            Test::InUrl(part, test) => {
+                write!(f, "{}url({part:?}, {})", head(":"), Self { field: None, test: (**test).clone() })
             }
             Test::AsWritten(inner) => write!(f, "as_written({inner})"),
             Test::Format(format) => write!(f, "format({format})"),

@@ -144,14 +144,34 @@ pub enum Test {
         /// It was typed without marks, and so may as well be an account's or a container's ID.
         is_bare: bool,
     },
-    /// The value is a URL's query, and the expression is found in another field's value, a `?` and this one.
-    RegexAfterPath {
-        path: FieldPath,
-        regex: String,
+    /// Another field's value, the mark and this value pass a test of text together.
+    Joined {
+        first: FieldPath,
+        mark: u8,
+        test: Box<Test>,
     },
+    /// The value is a URL, and this part of it passes a test of text.
+    InUrl(UrlPart, Box<Test>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum UrlPart {
+    Path,
+    /// All of it, with or without its scheme and host.
+    Request,
+    /// Either of those, or its query.
+    Any,
 }
 
 impl Test {
+    /// Without what says which text it reads.
+    pub(crate) fn of_text(&self) -> &Self {
+        match self {
+            Self::Joined { test, .. } | Self::InUrl(_, test) => test,
+            _ => self,
+        }
+    }
+
     /// The test with each accent joined to its letter, if that makes it another.
     fn composed(&self) -> Option<Self> {
         let compose = |text: &String| composed(text).into_owned();

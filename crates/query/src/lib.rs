@@ -17,7 +17,7 @@ pub mod text;
 pub use aggregate::{
     MEMORY_LIMIT, Origin, Partial, TooLarge, exact_field, project, project_exactly, project_field,
 };
-pub use expr::{Comparison, Expr, Leaf, Relation, Test, TimeUnit};
+pub use expr::{Comparison, Expr, Leaf, Relation, Test, TimeUnit, UrlPart};
 pub use matcher::{InvalidRegex, Matcher};
 pub use parse::{MAX_NESTING, MAX_QUERY_BYTES, ParseError, hints, parse, parse_duration};
 pub use parse::{Outline, outline, quote};

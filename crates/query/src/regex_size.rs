@@ -135,10 +135,8 @@ impl Expr {
     /// It stops counting once past [`MAX_REGEX_BYTES`].
     pub fn regex_bytes(&self) -> usize {
         let mut bytes = 0;
-        self.for_each_leaf(&mut |leaf| match &leaf.test {
-            Test::Regex(regex) | Test::RegexAfterPath { regex, .. } if bytes <= MAX_REGEX_BYTES => {
-                bytes += regex_bytes(regex)
-            }
+        self.for_each_leaf(&mut |leaf| match leaf.test.of_text() {
+            Test::Regex(regex) if bytes <= MAX_REGEX_BYTES => bytes += regex_bytes(regex),
             _ => {}
         });
         bytes

@@ -57,6 +57,16 @@ impl Required {
         }
     }
 
+    /// A URL's path starts right after the letters of its host.
+    fn after_anything(self) -> Self {
+        match self {
+            Self::All(terms) => Self::all(terms.into_iter().map(Self::after_anything)),
+            Self::Any(terms) => Self::any(terms.into_iter().map(Self::after_anything)),
+            Self::Literal(literal) => Self::Literal(Literal { starts_word: false, ..literal }),
+            Self::Network(_) => self,
+        }
+    }
+
     fn literal(text: &str, starts_word: bool, ends_word: bool) -> Self {
         match text {
             "" => Self::NOTHING,
@@ -102,11 +112,12 @@ impl Test {
             }
             Self::Domain(name) => Required::literal(name, true, true),
             Self::AsWritten(inner) => inner.required(),
+            Self::InUrl(_, test) => test.required().after_anything(),
             Self::Compare(..)
             | Self::Exists
             | Self::Null
             | Self::FieldRef { .. }
-            | Self::RegexAfterPath { .. }
+            | Self::Joined { .. }
             | Self::TimePart { .. }
             | Self::Format(_) => Required::NOTHING,
         }

@@ -82,7 +82,8 @@ pub(super) fn compile(tests: &[&Test]) -> Result<Vec<Check>, InvalidRegex> {
             Test::Exists
             | Test::Null
             | Test::FieldRef { .. }
-            | Test::RegexAfterPath { .. }
+            | Test::Joined { .. }
+            | Test::InUrl(..)
             | Test::Format(_)
             | Test::AsWritten(_) => {
                 unreachable!("these read the record, not one text")

@@ -2,8 +2,9 @@
 
 mod check;
 mod glob;
+mod joined;
 mod sets;
-mod split_url;
+mod url_part;
 
 use std::cell::RefCell;
 
@@ -14,7 +15,7 @@ use self::check::{Check, Subject};
 pub(crate) use self::check::{compile_regex, is_domain_at};
 pub(crate) use self::sets::{NetworkSet, sought_bytes};
 use crate::text::fold_into;
-use crate::{Edge, Expr, Leaf, Relation, Test};
+use crate::{Edge, Expr, Leaf, Relation, Test, UrlPart};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the regular expression /{regex}/ cannot be used: {reason}")]
@@ -46,11 +47,6 @@ enum Node {
         relation: Relation,
         case_sensitive: bool,
     },
-    AfterPath {
-        path: FieldPath,
-        query: FieldPath,
-        check: Check,
-    },
     Format(String),
     AsWritten(Box<Node>),
 }
@@ -66,6 +62,8 @@ enum Scope {
     Values(FieldPath),
     /// The values, and the keys and values inside those that are objects.
     Inside(FieldPath),
+    Joined(FieldPath, u8, FieldPath),
+    InUrl(FieldPath, UrlPart),
 }
 
 thread_local! {
@@ -112,13 +110,10 @@ fn compile_alternatives(terms: &[Expr]) -> Result<Node, InvalidRegex> {
             (Some(field), &Test::FieldRef { ref other, relation, case_sensitive }) => {
                 Node::FieldRef { field, other: other.clone(), relation, case_sensitive }
             }
-            (Some(query), Test::RegexAfterPath { path, regex }) => {
-                Node::AfterPath { path: path.clone(), query, check: Check::Regex(compile_regex(regex)?) }
-            }
             (None, Test::Exists) => Node::All(Vec::new()),
-            (None, Test::Null | Test::FieldRef { .. } | Test::RegexAfterPath { .. }) => continue,
+            (None, Test::Null | Test::FieldRef { .. } | Test::Joined { .. } | Test::InUrl(..)) => continue,
             _ => {
-                by_scope.entry(scope_of(leaf)).or_default().push(test);
+                by_scope.entry(scope_of(leaf)).or_default().push(test.of_text());
                 continue;
             }
         });
@@ -139,6 +134,8 @@ fn scope_of(Leaf { field, test }: &Leaf) -> Scope {
     };
     let is_json_syntax = |c: char| "\"{}[]:,".contains(c) || c.is_whitespace();
     match (field, test) {
+        (Some(field), Test::Joined { first, mark, .. }) => Scope::Joined(first.clone(), *mark, field.clone()),
+        (Some(field), Test::InUrl(part, _)) => Scope::InUrl(field.clone(), *part),
         (Some(field), _) if anchored => Scope::Values(field.clone()),
         (Some(field), _) => Scope::Inside(field.clone()),
         (None, _) if anchored => Scope::Pieces,
@@ -187,7 +184,6 @@ impl Node {
             }
             Self::Exists(_) | Self::Null(_) | Self::Format(_) => 1,
             Self::FieldRef { .. } => 4,
-            Self::AfterPath { check, .. } => 4 + check.cost(),
         }
     }
 
@@ -229,8 +225,6 @@ impl Node {
                     others.any(|other| relates(value.bytes, *relation, other.bytes, *case_sensitive, buffer))
                 })
             }
-            Self::AfterPath { path, query, check } => split_url::joined(record, path, query)
-                .any(|url| check.passes(&mut Subject::new(&url, buffer), record)),
             Self::AsWritten(node) => {
                 record.is_decoded() && record.holds_as_written(|record| node.holds(record, buffer))
             }
@@ -252,6 +246,10 @@ impl Scope {
                 passes(record.text()) && (!spans_json || record.pieces().any(passes))
             }
             Self::Pieces => record.pieces().any(passes),
+            Self::Joined(first, mark, second) => {
+                joined::joined(record, first, *mark, second).any(|text| passes(&text))
+            }
+            Self::InUrl(field, part) => url_part::any_text(record, field, *part, passes),
             Self::Values(field) | Self::Inside(field) => {
                 let mut holds_object = false;
                 let found = record.get(field).any(|value| match value.kind {

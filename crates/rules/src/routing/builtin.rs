@@ -4,15 +4,15 @@ use spoor_query::{Edge, Expr, Pattern, Test};
 use spoor_records::FieldPath;
 
 use super::names::{Naming, Renames};
-use super::{Family, Route, has_any, has_each, is};
+use super::{CARRY_JSON, Family, Route, has_any, has_each, is};
 
 /// Public rules look for whole paths in `cs-uri-query`, so it stands for all of the URL.
 const ACCESS_LOG: Renames = &[
     ("c-ip", &["client_ip"]),
-    ("c-uri", &["uri"]),
-    ("cs-uri", &["uri"]),
-    ("c-uri-query", &["uri"]),
-    ("cs-uri-query", &["uri"]),
+    ("c-uri", &["uri/"]),
+    ("cs-uri", &["uri/"]),
+    ("c-uri-query", &["uri*"]),
+    ("cs-uri-query", &["uri*"]),
     ("cs-uri-stem", &["uri?"]),
     ("cs-method", &["method"]),
     ("cs-version", &["protocol"]),
@@ -39,9 +39,10 @@ const W3C: Renames = &[
 
 const LOAD_BALANCER: Renames = &[
     ("c-ip", &["client_ip"]),
-    ("c-uri", &["request_url"]),
-    ("cs-uri", &["request_url"]),
-    ("cs-uri-query", &["request_url"]),
+    ("c-uri", &["request_url/"]),
+    ("cs-uri", &["request_url/"]),
+    ("c-uri-query", &["request_url*"]),
+    ("cs-uri-query", &["request_url*"]),
     ("cs-uri-stem", &["request_url?"]),
     ("cs-method", &["request_verb"]),
     ("cs-host", &["domain_name"]),
@@ -54,10 +55,10 @@ const LOAD_BALANCER: Renames = &[
 const ZEEK_HTTP: Renames = &[
     ("src_ip", &["id.orig_h"]),
     ("dst_ip", &["id.resp_h"]),
-    ("c-uri", &["uri"]),
-    ("cs-uri", &["uri"]),
-    ("c-uri-query", &["uri"]),
-    ("cs-uri-query", &["uri"]),
+    ("c-uri", &["uri/"]),
+    ("cs-uri", &["uri/"]),
+    ("c-uri-query", &["uri*"]),
+    ("cs-uri-query", &["uri*"]),
     ("cs-uri-stem", &["uri?"]),
     ("cs-method", &["method"]),
     ("cs-host", &["host"]),
@@ -132,13 +133,13 @@ pub fn families() -> Vec<Family> {
         syslog.routes.push(route(&[&format!("linux//{service}")], is("program", programs), &[]));
     }
     vec![
-        family(&["json"], cloudtrail, &["aws", "aws//cloudtrail"], &[]),
-        family(&["json"], okta, &["okta", "okta//okta"], &[]),
-        family(&["json"], github, &["github", "github//audit"], &[]),
-        family(&["json"], &[&["auditType.action"]], &["bitbucket", "bitbucket//audit"], &[]),
-        family(&["json"], &[&["txid"], &["factor"], &["reason"]], &["cisco//duo"], &[]),
+        family(CARRY_JSON, cloudtrail, &["aws", "aws//cloudtrail"], &[]),
+        family(CARRY_JSON, okta, &["okta", "okta//okta"], &[]),
+        family(CARRY_JSON, github, &["github", "github//audit"], &[]),
+        family(CARRY_JSON, &[&["auditType.action"]], &["bitbucket", "bitbucket//audit"], &[]),
+        family(CARRY_JSON, &[&["txid"], &["factor"], &["reason"]], &["cisco//duo"], &[]),
         family(
-            &["json"],
+            CARRY_JSON,
             &[&["event_type_id"], &["account_id", "actor_user_id"]],
             &["onelogin//onelogin.events"],
             &[],
@@ -147,7 +148,11 @@ pub fn families() -> Vec<Family> {
         family(&[], &[&["logid"], &["cfgpath", "logdesc"]], &["fortigate//event", "fortios//sslvpnd"], &[]),
         zeek(),
         web(&["web-access"], &[], ACCESS_LOG),
-        web(&["w3c", "cloudfront", "json", "csv"], &[&["cs-uri-stem", "cs-uri-query", "cs-uri"]], W3C),
+        web(
+            &["w3c", "cloudfront", "json", "text", "syslog", "csv"],
+            &[&["cs-uri-stem", "cs-uri-query", "cs-uri"]],
+            W3C,
+        ),
         web(&["alb", "elb"], &[], LOAD_BALANCER),
         family(&["web-error"], &[], &["//apache", "//nginx"], &[]),
         family(&["auditd"], &[], &["linux", "linux//auditd"], &[]),
@@ -172,5 +177,5 @@ fn zeek() -> Family {
         });
     }
     let claim = has_any(&["id.orig_h", "certificate.serial", "_write_ts"]);
-    Family { formats: &["json", "zeek"], claim, routes }
+    Family { formats: &["json", "text", "syslog", "zeek"], claim, routes }
 }

@@ -3,7 +3,7 @@
 use spoor_query::Expr;
 
 use super::names::{Naming, Renames};
-use super::{Family, has_any, has_each, is, route};
+use super::{CARRY_JSON, Family, has_any, has_each, is, route};
 
 /// In an `exec` event, `process` is the program that is being replaced: the parent's, after a fork.
 const ESLOGGER_EXEC: Renames = &[
@@ -40,7 +40,7 @@ const FALCON: Renames = &[("Image", &["ImageFileName"]), ("ParentImage", &["/Par
 /// Each route is a kind, its condition and its names.
 fn family(claim: Expr, routes: impl IntoIterator<Item = (String, Expr, Renames)>) -> Family {
     let route = |(kind, when, renames): (String, _, _)| route(&[&kind], when, Naming::renaming(renames));
-    Family { formats: &["json"], claim, routes: routes.into_iter().map(route).collect() }
+    Family { formats: CARRY_JSON, claim, routes: routes.into_iter().map(route).collect() }
 }
 
 pub fn families() -> Vec<Family> {

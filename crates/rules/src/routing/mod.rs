@@ -2,6 +2,7 @@
 //!
 //! Every route is an expression, so live detection and a backtest recognise the same records.
 
+mod account;
 mod builtin;
 mod cloud;
 mod endpoints;
@@ -20,6 +21,9 @@ pub use router::{Memo, Router};
 use spoor_model::{LogSource, SourceSettings};
 use spoor_query::{Expr, Pattern, Test};
 use spoor_records::FieldPath;
+
+/// The formats of JSON, alone or after the prefix of a shipper, a container runtime or syslog.
+const CARRY_JSON: &[&str] = &["json", "text", "syslog"];
 
 /// Routes that one cheap test rules out together.
 #[derive(Clone)]

@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use spoor_query::text::Number;
-use spoor_query::{Comparison, Edge, Expr, Leaf, Part, Pattern, Test};
+use spoor_query::{Comparison, Edge, Expr, Leaf, Part, Pattern, Test, UrlPart};
 use spoor_records::FieldPath;
 
+use super::account;
 use super::split_url::{across, is_dash, regex_across};
 use super::windows_layout::Layout;
 
@@ -19,8 +20,10 @@ pub type Meanings = &'static [(&'static str, &'static str, &'static str)];
 #[derive(Clone, Copy, PartialEq)]
 enum Reach {
     Whole,
-    /// `name?`: up to the first question mark, as the path of a URL.
-    BeforeQuery,
+    /// `name?`: the path of a URL. `name/`: the request. `name*`: any part.
+    Url(UrlPart),
+    /// `@name`: this field of a process's creator, or the like one of the account that it was made for.
+    Account,
     /// `>name`: its last words.
     End,
     /// `~name`: any of its words.
@@ -59,7 +62,13 @@ impl Naming {
             ("/", name) => (name, Reach::BaseName),
             ("[", name) => (name, Reach::Arguments),
             ("?", name) => (name, Reach::AfterPath),
-            _ => marked.strip_suffix('?').map_or((*marked, Reach::Whole), |name| (name, Reach::BeforeQuery)),
+            ("@", name) => (name, Reach::Account),
+            _ => match marked.split_at(marked.len() - 1) {
+                (name, "?") => (name, Reach::Url(UrlPart::Path)),
+                (name, "/") => (name, Reach::Url(UrlPart::Request)),
+                (name, "*") => (name, Reach::Url(UrlPart::Any)),
+                _ => (*marked, Reach::Whole),
+            },
         };
         let names = renamed.map_or(vec![(name, Reach::Whole)], |(_, to)| to.iter().map(unmarked).collect());
         let paths = |name: &str| match self.layout {
@@ -153,28 +162,50 @@ impl Names {
     pub fn apply(&self, expr: &Expr) -> Expr {
         match expr {
             Expr::And(terms) => Expr::all(terms.iter().map(|term| self.apply(term))),
-            Expr::Or(terms) => Expr::any(terms.iter().map(|term| self.apply(term))),
+            Expr::Or(terms) => {
+                let of_one_field = |a: &Expr, b: &Expr| matches!((a, b), (Expr::Leaf(a), Expr::Leaf(b)) if a.field.is_some() && a.field == b.field);
+                Expr::any(terms.chunk_by(of_one_field).map(|run| match run {
+                    [Expr::Leaf(Leaf { field: Some(name), .. }), ..] => self.alternatives(name.as_str(), run),
+                    _ => self.apply(&run[0]),
+                }))
+            }
             Expr::Not(inner) => self.apply(inner).negated(),
             Expr::Leaf(Leaf { field: None, .. }) => expr.clone(),
-            Expr::Leaf(Leaf { field: Some(name), test }) => {
-                let leaves = self.marked_places(name.as_str()).into_iter().map(|(place, reach)| {
-                    let of_place = |test| Expr::field(place.clone(), test);
-                    let others = match test {
-                        Test::Pattern(pattern) if reach == Reach::Arguments => Vec::from_iter(
-                            arguments(pattern).map(|all| Expr::all(all.into_iter().map(of_place))),
-                        ),
-                        Test::Pattern(pattern) if reach == Reach::AfterPath => across(pattern, &place),
-                        Test::Regex(regex) if reach == Reach::AfterPath => vec![regex_across(regex, &place)],
-                        Test::Null if self.namings.iter().any(|it| it.dash_is_null) => vec![is_dash(&place)],
-                        _ => Vec::new(),
-                    };
-                    Expr::any(self.tests(test, reach).into_iter().map(of_place).chain(others))
-                });
-                let namings = self.namings.iter().filter(|_| self.mapped(name.as_str()).is_none());
-                let meanings = namings.filter_map(|naming| naming.meaning(name.as_str(), test));
-                if *test == Test::Null { Expr::all(leaves) } else { Expr::any(leaves.chain(meanings)) }
+            Expr::Leaf(Leaf { field: Some(name), .. }) => {
+                self.alternatives(name.as_str(), std::slice::from_ref(expr))
             }
         }
+    }
+
+    /// Leaves of one field go together, so that a list of accounts stays a list under one choice of account.
+    fn alternatives(&self, name: &str, leaves: &[Expr]) -> Expr {
+        let places = self.marked_places(name);
+        let tests =
+            leaves.iter().filter_map(|it| if let Expr::Leaf(leaf) = it { Some(&leaf.test) } else { None });
+        let of_values = Vec::from_iter(tests.clone().filter(|test| reads_a_value(test)));
+        let accounts = places.iter().filter(|(_, reach)| *reach == Reach::Account);
+        let accounts = accounts.map(|(place, _)| account::any_passes(place, &of_values));
+        Expr::any(tests.map(|test| self.leaf(name, &places, test)).chain(accounts))
+    }
+
+    fn leaf(&self, name: &str, places: &[(FieldPath, Reach)], test: &Test) -> Expr {
+        let places = places.iter().filter(|(_, reach)| *reach != Reach::Account || !reads_a_value(test));
+        let leaves = places.map(|&(ref place, reach)| {
+            let of_place = |test| Expr::field(place.clone(), test);
+            let others = match test {
+                Test::Pattern(pattern) if reach == Reach::Arguments => {
+                    Vec::from_iter(arguments(pattern).map(|all| Expr::all(all.into_iter().map(of_place))))
+                }
+                Test::Pattern(pattern) if reach == Reach::AfterPath => across(pattern, place),
+                Test::Regex(regex) if reach == Reach::AfterPath => vec![regex_across(regex, place)],
+                Test::Null if self.namings.iter().any(|it| it.dash_is_null) => vec![is_dash(place)],
+                _ => Vec::new(),
+            };
+            Expr::any(self.tests(test, reach).into_iter().map(of_place).chain(others))
+        });
+        let namings = self.namings.iter().filter(|_| self.mapped(name).is_none());
+        let meanings = namings.filter_map(|naming| naming.meaning(name, test));
+        if *test == Test::Null { Expr::all(leaves) } else { Expr::any(leaves.chain(meanings)) }
     }
 
     fn tests(&self, test: &Test, reach: Reach) -> Vec<Test> {
@@ -183,10 +214,8 @@ impl Names {
                 let others = self.places(other.as_str()).into_iter();
                 others.map(|other| Test::FieldRef { other, relation, case_sensitive }).collect()
             }
-            Test::Pattern(pattern) if reach == Reach::BeforeQuery && pattern.end == Edge::Value => {
-                let parts = pattern.parts.iter().cloned().chain([Part::Literal("?".into())]);
-                let before_query = Pattern::new(pattern.start, parts, Edge::Open);
-                vec![test.clone(), Test::Pattern(before_query.with_case(pattern.case_sensitive))]
+            Test::Pattern(_) | Test::Regex(_) if let Reach::Url(part) = reach => {
+                vec![Test::InUrl(part, Box::new(test.clone()))]
             }
             Test::Pattern(pattern) if matches!(reach, Reach::End | Reach::Words) => {
                 let loosened = |edge| if edge == Edge::Value { Edge::Word } else { edge };
@@ -202,6 +231,10 @@ impl Names {
             _ => vec![test.clone()],
         }
     }
+}
+
+fn reads_a_value(test: &Test) -> bool {
+    matches!(test, Test::Pattern(_) | Test::Regex(_) | Test::Compare(..))
 }
 
 /// What a command line's arguments must each pass, in any order, if the pattern can span several.

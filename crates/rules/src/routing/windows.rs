@@ -4,7 +4,7 @@ use spoor_query::Expr;
 
 use super::names::{Naming, Renames};
 use super::windows_layout::Layout;
-use super::{Family, Names, Route, has_any, is, kind};
+use super::{CARRY_JSON, Family, Names, Route, has_any, is, kind};
 
 const SYSMON: &str = "Microsoft-Windows-Sysmon/Operational";
 const LINUX_SYSMON: &str = "Linux-Sysmon/Operational";
@@ -109,8 +109,8 @@ const EVENT_4688: Renames = &[
     ("ProcessId", &["NewProcessId"]),
     ("ParentProcessId", &["ProcessId"]),
     ("IntegrityLevel", &["MandatoryLabel"]),
-    ("User", &["SubjectUserName"]),
-    ("LogonId", &["SubjectLogonId"]),
+    ("User", &["@SubjectUserName"]),
+    ("LogonId", &["@SubjectLogonId"]),
 ];
 
 /// Shippers that drop an event's unnamed values keep them in the rendered message.
@@ -146,9 +146,9 @@ pub fn families() -> [Family; 3] {
         let routes =
             routes(layout).into_iter().map(|route| Route { when: names.apply(&route.when), ..route });
         let formats: &[&str] = if layout == Layout::Flat {
-            &["json", "csv", "key-value", "windows-xml", "syslog"]
+            &["json", "csv", "key-value", "windows-xml", "syslog", "text"]
         } else {
-            &["json"]
+            CARRY_JSON
         };
         Family { formats, claim: names.apply(&claim), routes: routes.collect() }
     })

@@ -18,6 +18,9 @@ impl Layout {
             let section = ["", "Event.System.", "winlog."][self as usize];
             return names[self as usize].iter().map(|name| format!("{section}{name}")).collect();
         }
+        // What a shipper adds, such as `host.name`. Windows' own names are not sought there, or `User` would find its `user`.
+        let is_windows_own = name.starts_with(char::is_uppercase) && !name.contains('.');
+        let beside = (!is_windows_own).then(|| name.to_owned());
         match self {
             Self::Flat => vec![name.to_owned()],
             // A rule written for this very layout.
@@ -26,11 +29,16 @@ impl Layout {
             Self::Nested => {
                 let user_data = has_user_data.then(|| format!("{}{name}", FieldPath::IN_USER_DATA));
                 let unnamed = (name == "Data").then(|| "Event.EventData.Data.#text".to_owned());
-                [format!("Event.EventData.{name}")].into_iter().chain(unnamed).chain(user_data).collect()
+                [format!("Event.EventData.{name}")]
+                    .into_iter()
+                    .chain(unnamed)
+                    .chain(user_data)
+                    .chain(beside)
+                    .collect()
             }
             Self::Winlogbeat => {
                 let user_data = has_user_data.then(|| format!("winlog.user_data.{name}"));
-                [format!("winlog.event_data.{name}")].into_iter().chain(user_data).collect()
+                [format!("winlog.event_data.{name}")].into_iter().chain(user_data).chain(beside).collect()
             }
         }
     }

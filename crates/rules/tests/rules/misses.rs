@@ -40,7 +40,25 @@ fn a_web_rule_reads_a_request_alike_in_each_format() {
              2026-03-01 10:00:00 POST {path} {query} curl -\n"
         )
     };
+    let balancer = |uri| {
+        format!(
+            "2026-03-01T10:00:00.186641Z lb 192.0.2.1:2817 10.0.0.1:80 0.08 0.04 0.03 200 200 0 57 \
+             \"POST https://a.example:443{uri} HTTP/1.1\" \"curl\" - -\n"
+        )
+    };
     for (selection, uri, expected) in [
+        ("cs-uri-stem: /admin", "/admin?a=1", true),
+        ("cs-uri-stem|startswith: /admin", "/admin/users", true),
+        ("cs-uri-stem|endswith: .php", "/login?next=a.php", false),
+        ("cs-uri-stem|contains: /health", "/shell.php?/health", false),
+        ("cs-uri-stem|contains: example", "/", false),
+        ("cs-uri-stem|re: '^/a+$'", "/aa?b", true),
+        ("cs-uri-stem|endswith: /admin.php", "/x%3F/../%61dmin.php?a=1", true),
+        ("cs-uri-query|startswith: cmd=", "/helper.jsp?cmd=id", true),
+        ("cs-uri-query|startswith: cmd=", "/helper.jsp?a=1&cmd=id", false),
+        ("cs-uri-query|startswith: /helper", "/helper.jsp?cmd=id", true),
+        ("cs-uri-query|endswith: .jsp", "/helper.jsp?cmd=id", true),
+        ("c-uri-query|contains: a=1", "/admin?a=1", true),
         ("cs-uri-query|contains: '/t.aspx?cmd='", "/a/t.aspx?cmd=read", true),
         (r"cs-uri-query|contains: '/t.aspx\?cmd='", "/a/t.aspx?cmd=read", true),
         ("cs-uri-query|contains: '/t.aspx?cmd='", "/t.aspx/b?cmd=read", false),
@@ -56,11 +74,85 @@ fn a_web_rule_reads_a_request_alike_in_each_format() {
         (r"cs-uri-query|re: 'aspx\?cmd='", "/t.aspx?a=1&cmd=read", false),
         (r"cs-uri-query|re: 'aspx\?'", "/t.aspx", false),
         ("cs-referer: null", "/", true),
-        ("cs-referer: '-'", "/", true),
         ("cs-user-agent: null", "/", false),
     ] {
-        for log in [apache(uri), iis(uri)] {
+        for log in [apache(uri), iis(uri), balancer(uri)] {
             assert_eq!(fires("category: webserver", selection, &log), expected, "{selection} on {log}");
+        }
+    }
+    for log in [apache("/"), iis("/")] {
+        assert!(fires("category: webserver", "cs-referer: '-'", &log), "{log}");
+    }
+}
+
+#[test]
+fn a_windows_rule_sees_what_the_shipper_adds() {
+    let security = "product: windows, service: security";
+    for event in [
+        json!({"winlog": {"channel": "Security", "event_id": 4625}, "user": {"name": "ann"}}),
+        json!({"Event": {"System": {"Channel": "Security", "EventID": 4625}}, "user": {"name": "ann"}}),
+    ] {
+        let log = event.to_string();
+        assert!(fires(security, "user.name: ann", &log), "{log}");
+        assert!(!fires(security, "user.name: bob", &log), "{log}");
+        assert!(!fires(security, "User|contains: ann", &log), "{log}");
+    }
+}
+
+#[test]
+fn json_after_a_prefix_is_of_the_same_kind() {
+    let cloudtrail = json!({"eventVersion": "1.08", "eventSource": "a", "eventName": "StopLogging"});
+    let zeek = json!({"_path": "dns", "id.orig_h": "10.0.0.1", "query": "evil.example"});
+    let falcon =
+        json!({"event_platform": "Lin", "event_simpleName": "ProcessRollup2", "ImageFileName": "/nc"});
+    let windows = "product: windows, service: security";
+    for (logsource, selection, event) in [
+        ("product: aws, service: cloudtrail", "eventName: StopLogging", cloudtrail),
+        ("product: zeek, service: dns", "query: evil.example", zeek),
+        ("product: linux, category: process_creation", "Image: /nc", falcon),
+        ("category: webserver", "cs-uri-stem: /a", json!({"cs-uri-stem": "/a"})),
+        (windows, "EventID: 1102", json!({"EventID": 1102, "Channel": "Security"})),
+        (windows, "EventID: 1102", json!({"winlog": {"event_id": 1102, "channel": "Security"}})),
+    ] {
+        for prefix in [
+            "",
+            "2026-03-01T10:00:00+00:00\tsec.log\t",
+            "2026-03-01T10:00:00.000Z ",
+            "2026-03-01T10:00:00.000000001Z stdout F ",
+            "Mar  1 10:00:00 h app[1]: ",
+        ] {
+            assert!(fires(logsource, selection, &format!("{prefix}{event}\n")), "{prefix}{event}");
+        }
+    }
+}
+
+#[test]
+fn the_user_of_an_audited_process_is_its_own_with_its_domain() {
+    let made_for = |name: &str, domain: &str| {
+        json!({
+            "NewProcessName": "a.exe", "SubjectUserSid": "S-1-5-18", "SubjectUserName": "WS1$",
+            "SubjectDomainName": "CORP", "SubjectLogonId": "0x3e7",
+            "TargetUserName": name, "TargetDomainName": domain, "TargetLogonId": "0x5f3a1",
+        })
+    };
+    for (selection, as_system, as_bob) in [
+        ("User|contains: [AUTHORI, AUTORI]", true, false),
+        (r"User: 'NT AUTHORITY\SYSTEM'", true, false),
+        ("User|endswith: '$'", true, false),
+        ("LogonId: '0x3e7'", true, false),
+        (r"User: [ann, 'CORP\bob']", false, true),
+        ("User: bob", false, true),
+        ("User|re: '^CORP.b'", false, true),
+        ("User: null", false, false),
+    ] {
+        for (data, expected) in [(made_for("-", "-"), as_system), (made_for("bob", "CORP"), as_bob)] {
+            let beat = json!({"winlog": {"channel": "Security", "event_id": 4688, "event_data": data}});
+            let mut flat = data;
+            (flat["Channel"], flat["EventID"]) = ("Security".into(), 4688.into());
+            for log in [beat.to_string(), flat.to_string()] {
+                let fired = fires("product: windows, category: process_creation", selection, &log);
+                assert_eq!(fired, expected, "{selection} on {log}");
+            }
         }
     }
 }

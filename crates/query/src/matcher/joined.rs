@@ -1,0 +1,22 @@
+//! A value that is logged in two fields, such as a URL's path and query, put together again.
+
+use spoor_records::{FieldPath, Record};
+
+use super::has_text;
+
+/// Each field has one value. This leaves room for its readings, and bounds the work on arrays.
+const TEXTS_MAX: usize = 16;
+
+/// Each text of the first field, written or decoded, with each of the second.
+pub(super) fn joined<'a>(
+    record: &'a Record<'_>,
+    first: &'a FieldPath,
+    mark: u8,
+    second: &'a FieldPath,
+) -> impl Iterator<Item = Vec<u8>> {
+    let texts = move |field| {
+        let written = record.get(field).filter(has_text).map(|value| value.bytes);
+        written.chain(record.decoded(field)).take(TEXTS_MAX)
+    };
+    texts(first).flat_map(move |first| texts(second).map(move |second| [first, &[mark], second].concat()))
+}
