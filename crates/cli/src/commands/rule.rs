@@ -15,7 +15,7 @@ use super::scope::Scope;
 use super::search::Shown;
 use super::source::Settings;
 use crate::client::Client;
-use crate::output::{EXIT_NO_MATCH, EXIT_PARTIAL, Printer, cell, note, print_list, say, show_answer};
+use crate::output::{EXIT_NO_MATCH, EXIT_PARTIAL, Format, Printer, cell, note, print_list, say, show_answer};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -100,7 +100,12 @@ pub async fn run(command: Command, client: Client) -> Result<ExitCode> {
             note(&format!("{} rules; no source feeds {} of them", rules.len(), unfed.len()));
             note_missing_logsources(&unfed);
         }
-        Command::Show { id } => say(&cell(&client.get(&["rules", &id]).json().await?["text"]))?,
+        Command::Show { id } => {
+            let rule = client.get(&["rules", &id]).json().await?;
+            let mut printer = Printer::new(Format::Raw);
+            cell(&rule["text"]).lines().try_for_each(|line| printer.raw(line.as_bytes()))?;
+            printer.flush()?;
+        }
         Command::Remove { id } => drop(client.delete(&["rules", &id]).json().await?),
     }
     Ok(ExitCode::SUCCESS)

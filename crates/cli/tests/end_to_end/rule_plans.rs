@@ -61,3 +61,11 @@ async fn a_plan_of_too_many_rules_is_refused() {
     let refusal = format!("{:?}", planned.map(drop).unwrap_err());
     assert!(refusal.contains("at most 10000 rules"), "{refusal}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rule_that_is_shown_to_a_pipe_can_be_saved_again() {
+    let user = User::new().await;
+    let rule = "id: reversed\ndetection: {s: {name|contains: 'a\u{202e}fdp'}, condition: s}\n";
+    user.add_rules(rule).await;
+    assert_eq!(user.run(&["rule", "show", "reversed"]).await.out, rule);
+}

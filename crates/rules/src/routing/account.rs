@@ -22,9 +22,7 @@ pub fn any_passes(subject: &FieldPath, tests: &[&Test]) -> Expr {
         if name != "UserName" {
             return alone;
         }
-        let domain = FieldPath::new(field("DomainName"));
-        let after_domain =
-            |test: &Test| Test::Joined { first: domain.clone(), mark: b'\\', test: Box::new(test.clone()) };
+        let after_domain = |test: &Test| after_domain(&field("DomainName"), test);
         let named = matcher(&any("user", &Test::clone));
         let is_named = |(_, name): &&(&str, &str)| {
             let line = format!(r#"{{"user":"NT AUTHORITY\\{name}"}}"#);
@@ -43,4 +41,8 @@ pub fn any_passes(subject: &FieldPath, tests: &[&Test]) -> Expr {
         Expr::all([has_target.clone(), passes("Target")]),
         Expr::all([has_target.negated(), passes("Subject")]),
     ])
+}
+
+pub fn after_domain(domain: &str, test: &Test) -> Test {
+    Test::Joined { first: FieldPath::new(domain), mark: b'\\', test: Box::new(test.clone()) }
 }

@@ -148,6 +148,7 @@ pub fn families() -> Vec<Family> {
         family(&[], &[&["logid"], &["cfgpath", "logdesc"]], &["fortigate//event", "fortios//sslvpnd"], &[]),
         zeek(),
         web(&["web-access"], &[], ACCESS_LOG),
+        web(CARRY_JSON, &[&["client_ip"], &["method"], &["uri"], &["protocol"], &["status"]], ACCESS_LOG),
         web(
             &["w3c", "cloudfront", "json", "text", "syslog", "csv"],
             &[&["cs-uri-stem", "cs-uri-query", "cs-uri"]],

@@ -24,6 +24,8 @@ enum Reach {
     Url(UrlPart),
     /// `@name`: this field of a process's creator, or the like one of the account that it was made for.
     Account,
+    /// An account's name, with or without what `user.domain` holds.
+    AfterDomain,
     /// `>name`: its last words.
     End,
     /// `~name`: any of its words.
@@ -75,10 +77,11 @@ impl Naming {
             Some((layout, has_user_data)) => layout.places(name, has_user_data),
             None => self.parents.iter().map(|parent| format!("{parent}{name}")).collect(),
         };
-        names
-            .into_iter()
-            .flat_map(|(name, reach)| paths(name).into_iter().map(move |it| (it, reach)))
-            .collect()
+        let places =
+            names.into_iter().flat_map(|(name, reach)| paths(name).into_iter().map(move |it| (it, reach)));
+        // Winlogbeat's Sysmon module splits it. Only Sysmon's and PowerShell's channels have no `UserData`.
+        let is_split = self.layout == Some((Layout::Winlogbeat, false)) && name.eq_ignore_ascii_case("User");
+        places.chain(is_split.then(|| ("user.name".to_owned(), Reach::AfterDomain))).collect()
     }
 
     fn meaning(&self, name: &str, test: &Test) -> Option<Expr> {
@@ -216,6 +219,9 @@ impl Names {
             }
             Test::Pattern(_) | Test::Regex(_) if let Reach::Url(part) = reach => {
                 vec![Test::InUrl(part, Box::new(test.clone()))]
+            }
+            Test::Pattern(_) | Test::Regex(_) if reach == Reach::AfterDomain => {
+                vec![test.clone(), account::after_domain("user.domain", test)]
             }
             Test::Pattern(pattern) if matches!(reach, Reach::End | Reach::Words) => {
                 let loosened = |edge| if edge == Edge::Value { Edge::Word } else { edge };

@@ -2,7 +2,7 @@
 
 use spoor_query::Expr;
 
-use super::names::{Naming, Renames};
+use super::names::{Meanings, Naming, Renames};
 use super::windows_layout::Layout;
 use super::{CARRY_JSON, Family, Names, Route, has_any, is, kind};
 
@@ -129,6 +129,12 @@ const DEFENDER: Renames = &[
 /// Defender's detections under the names of antivirus rules.
 const ANTIVIRUS: Renames = &[("Signature", &["ThreatName", "Threat Name"]), ("Filename", &["Path"])];
 
+/// What Winlogbeat 7's Sysmon module makes of these.
+const WINLOGBEAT_SYSMON: Meanings = &[
+    ("Initiated", "true", "network.direction=outbound OR network.direction=egress"),
+    ("Initiated", "false", "network.direction=inbound OR network.direction=ingress"),
+];
+
 fn naming(layout: Layout, service: &str) -> Naming {
     let renames = match service {
         "application" | "powershell-classic" | "msexchange-management" => UNNAMED_DATA,
@@ -136,7 +142,8 @@ fn naming(layout: Layout, service: &str) -> Naming {
         _ => &[],
     };
     let has_user_data = !matches!(service, "sysmon" | "powershell" | "powershell-classic");
-    Naming { renames, layout: Some((layout, has_user_data)), ..Naming::SAME }
+    let meanings = if layout == Layout::Winlogbeat && service == "sysmon" { WINLOGBEAT_SYSMON } else { &[] };
+    Naming { renames, meanings, layout: Some((layout, has_user_data)), ..Naming::SAME }
 }
 
 pub fn families() -> [Family; 3] {

@@ -38,11 +38,44 @@ impl Layout {
             }
             Self::Winlogbeat => {
                 let user_data = has_user_data.then(|| format!("winlog.user_data.{name}"));
-                [format!("winlog.event_data.{name}")].into_iter().chain(user_data).chain(beside).collect()
+                let moved = MOVED_BY_MODULES
+                    .iter()
+                    .filter(|(names, _)| names.iter().any(|it| it.eq_ignore_ascii_case(name)));
+                let moved = moved.map(|(_, place)| (*place).to_owned());
+                [format!("winlog.event_data.{name}")]
+                    .into_iter()
+                    .chain(user_data)
+                    .chain(moved)
+                    .chain(beside)
+                    .collect()
             }
         }
     }
 }
+
+/// Where the Sysmon, Security and PowerShell modules of Winlogbeat 7 move an event's data.
+const MOVED_BY_MODULES: &[(&[&str], &str)] = &[
+    (&["Image", "SourceImage", "ProcessName", "NewProcessName"], "process.executable"),
+    (&["CommandLine"], "process.command_line"),
+    (&["CurrentDirectory"], "process.working_directory"),
+    (&["OriginalFileName"], "process.pe.original_file_name"),
+    (&["ProcessGuid"], "process.entity_id"),
+    (&["ParentImage", "ParentProcessName"], "process.parent.executable"),
+    (&["ParentCommandLine"], "process.parent.command_line"),
+    (&["ParentProcessGuid"], "process.parent.entity_id"),
+    (&["ParentProcessId"], "process.parent.pid"),
+    (&["TargetFilename", "ImageLoaded", "Device"], "file.path"),
+    (&["PipeName"], "file.name"),
+    (&["Protocol"], "network.transport"),
+    (&["SourceIp", "IpAddress"], "source.ip"),
+    (&["SourcePort", "IpPort"], "source.port"),
+    (&["SourceHostname", "WorkstationName"], "source.domain"),
+    (&["DestinationIp"], "destination.ip"),
+    (&["DestinationPort"], "destination.port"),
+    (&["DestinationHostname"], "destination.domain"),
+    (&["QueryName"], "dns.question.name"),
+    (&["ScriptBlockText"], "powershell.file.script_block_text"),
+];
 
 /// The fields of an event's `System` section: Sigma's name, then those of each layout.
 const SYSTEM_FIELDS: &[(&str, [&[&str]; 3])] = &[

@@ -158,6 +158,56 @@ fn the_user_of_an_audited_process_is_its_own_with_its_domain() {
 }
 
 #[test]
+fn a_request_inside_another_log_meets_web_rules() {
+    let line = r#"192.0.2.1 - - [01/Mar/2026:10:00:00 +0000] "GET /admin?a HTTP/1.1" 200 1 "-" "curl""#;
+    for log in
+        [format!("Mar  1 10:00:00 h nginx: {line}"), json!({"log": line, "stream": "stdout"}).to_string()]
+    {
+        assert!(fires("category: webserver", "cs-uri-stem: /admin, sc-status: 200", &log), "{log}");
+    }
+}
+
+fn after_winlogbeats_module(id: u32) -> String {
+    json!({
+        "winlog": {"channel": "Microsoft-Windows-Sysmon/Operational", "event_id": id},
+        "process": {"executable": r"C:\whoami.exe", "command_line": "whoami /priv"},
+        "user": {"domain": "NT AUTHORITY", "name": "SYSTEM"},
+        "destination": {"port": 4444}, "network": {"direction": "egress"}, "hash": {"md5": "0a1b"},
+    })
+    .to_string()
+}
+
+#[test]
+fn sysmons_data_is_found_where_winlogbeats_module_moves_it() {
+    for (category, id, selection, expected) in [
+        ("process_creation", 1, r"Image|endswith: '\whoami.exe', CommandLine|contains: /priv", true),
+        ("process_creation", 1, r"User: 'NT AUTHORITY\SYSTEM'", true),
+        ("process_creation", 1, "Image: null", false),
+        ("network_connection", 3, "Initiated: 'true', DestinationPort: 4444", true),
+        ("network_connection", 3, "Initiated: 'false'", false),
+    ] {
+        let logsource = format!("product: windows, category: {category}");
+        assert_eq!(fires(&logsource, selection, &after_winlogbeats_module(id)), expected, "{selection}");
+    }
+}
+
+#[test]
+#[ignore = "known issue: a rule on Hashes misses once Winlogbeat's Sysmon module has split them"]
+fn known_issue_hashes_split_by_winlogbeat() {
+    let logsource = "product: windows, category: process_creation";
+    assert!(fires(logsource, "Hashes|contains: MD5=0A1B", &after_winlogbeats_module(1)));
+}
+
+#[test]
+#[ignore = "known issue: rules do not see a Windows event's data if its JSON has it as a list of names and texts"]
+fn known_issue_event_data_as_a_list() {
+    let system = json!({"Channel": "Microsoft-Windows-Sysmon/Operational", "EventID": "1"});
+    let data = json!({"Data": [{"@Name": "Image", "#text": "a.exe"}, {"@Name": "User", "#text": "ann"}]});
+    let log = json!({"Event": {"System": system, "EventData": data}}).to_string();
+    assert!(fires("product: windows, category: process_creation", "Image: a.exe", &log));
+}
+
+#[test]
 fn user_data_is_read_in_every_channel_whatever_its_element_is_called() {
     for channel in ["Some-Vendor/Operational", "Security"] {
         let nested = |data: &str| {
