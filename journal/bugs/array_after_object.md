@@ -12,8 +12,8 @@
 
 **Second regression.** The same kind of tester found that `[]`, `;`, `[ {` or a written `\n` after an array then counted as text, so its events were one record. Brackets, separators and written line ends are now passed over before that is judged. Test: `what_joins_arrays_makes_no_text_of_them`.
 
-**Open.** An array that follows an object, or another array and a comma, in one line is not entered, so its events are counted as one: `known_issue_array_later_in_a_line_is_not_split`. No fix was tried.
+**Third regression.** The same kind of tester found that `[{...}], {ctx} text` was then split. Up to four further documents are now passed over whole, and anything else after them is text. Test: `text_after_an_array_and_a_brace_is_one_record`.
+
+**Later in a line.** An array after an object, or after another array and a comma, is entered too. That is decided by the same line alone, since a block may end after it. Tests: `an_array_later_in_a_line_is_a_list_of_records` and `documents_and_text_in_one_line_are_framed_alike_however_their_blocks_are_cut`.
 
 **Tests.** `an_array_after_an_object_is_a_list_of_records` in `records/tests/reading/mixed_files.rs`.
-
-**Also open**, found by a tester, a model: since arrays may be joined by a comma, `[{...}], {ctx} text` is split (`known_issue_text_after_an_array_and_a_brace_is_split`). No fix has been tried.

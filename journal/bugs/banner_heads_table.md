@@ -14,8 +14,8 @@
 
 **Second regression.** The same kind of tester found that `Starting up, please wait, loading` then headed Python's `10:07:00,123 - Login failed, user=root`, with 0 alerts of 6. Rows that part a time no longer count as fitting if most have an unquoted comma with a space after it. The cost is the header of a table that mixes both kinds of comma so, unless its first name is a time's. Test: `the_comma_of_a_time_and_that_of_a_sentence_make_no_table`.
 
-**Open.** Over undated lines with as many commas, such a banner is still a header: `known_issue_banner_heads_undated_lines`. It has the shape of `User, action, file` over its rows, and taking a capital for a sentence, as f3082ea did, cost that table its header.
+**Quoted commas.** The same kind of tester found that a banner still headed dated lines with `msg="failed, again"`. A comma that parts a text in quotes now counts as prose too. Test: `a_banner_heads_no_lines_that_quote_a_comma`.
+
+**Undated lines.** A banner over undated lines with as many commas has the shape of `User, action, file` over its rows, and taking a capital for a sentence, as f3082ea did, cost that table its header. Such a file is now read as both: it has its columns, and its rows' pairs under other names. The banner stays a header, which is found but does not alert. Tests: `undated_lines_under_a_banner_keep_their_pairs` and `a_table_that_may_be_a_log_has_its_columns_and_its_pairs`.
 
 **Tests.** `a_banner_with_a_comma_heads_no_table` and, against overreach, `a_table_whose_rows_resemble_log_lines_keeps_its_columns`, in `records/tests/reading/mixed_files.rs`.
-
-**Also open**, found by a tester, a model: a banner still heads dated lines that quote a comma (`known_issue_banner_heads_lines_that_quote_a_comma`). No fix has been tried.

@@ -8,8 +8,8 @@
 
 **Fix.** If the lines do not agree, the rows that the quotes make are tried. They count only if no joined line is a log's or a row of its own, or if three or more are joined and all rows are as wide as the header.
 
-**Wrong guess.** A first row that was still open counted too. A tester of the fixes, a model, showed that one stray quote in a log's second line then made the log a table, with 0 alerts of 9. That part is undone, so a header is missed if the file's first row is half written: `known_issue_header_above_half_a_row`.
+**Wrong guess.** A first row that was still open counted too. A tester of the fixes, a model, showed that one stray quote in a log's second line then made the log a table, with 0 alerts of 9.
 
-**Open.** A tester of the fixes, a model, found that the header is missed above one or two rows whose cells quote dated log lines: `known_issue_header_above_few_rows_that_quote_a_log`. They have the shape of a log with two stray quotes. f3082ea believed the quotes, and so made tables of such logs.
+**Second fix.** Undoing that missed the header above half a row, and above one or two rows whose cells quote dated log lines. Both have the shape of a log with stray quotes, so the names must vouch for them: one is a time's and stands above times, or all are quoted. Tests: `a_header_is_known_above_half_a_row` and `a_header_is_known_above_few_rows_that_quote_a_log`.
 
 **Tests.** `a_header_is_known_above_cells_of_many_lines` and `stray_quotes_make_no_table_of_a_log` in `records/tests/reading/mixed_files.rs`.

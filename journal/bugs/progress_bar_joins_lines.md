@@ -12,6 +12,6 @@
 
 **Regression.** A tester of the fixes, a model, found that an LF in a quoted cell then cut its row. The check for stray quotes split at CR alone, and so took the row for a whole line. It now splits at both. Test: `a_line_feed_in_a_quoted_cell_ends_no_row_of_a_table_with_returns`.
 
-**Open.** A file of CR line ends with an LF in its first 64 KiB is split only at LF: `known_issue_early_line_feed_joins_lines_that_end_in_returns`. Choosing the more frequent end would let a client's CRs split the lines of an ordinary log.
+**An early LF.** A table of CR line ends with an LF in its first 64 KiB was split only at LF. CR now ends its lines if its header and first row end so. Choosing the more frequent end would let a client's CRs split the lines of an ordinary log, so text that is no table is still split only at LF: its bytes are those of one line with a client's CRs. Tests: `an_early_line_feed_joins_no_rows_that_end_in_returns` and `returns_in_a_logs_first_line_split_no_line`.
 
 **Tests.** `a_line_feed_ends_a_line_after_any_number_of_returns` in `records/tests/reading/mixed_files.rs`.

@@ -1,12 +1,21 @@
 //! Tables with a row of column names, as programs and spreadsheets save them.
 
-use super::csv_header::{detect, is_blank, renamed, shape};
-use super::header::{CSV, Header, HeaderFormat, HeaderLine};
+use super::csv_header::{self, is_blank, renamed, shape};
+use super::header::{CSV, Head, Header, HeaderFormat, HeaderLine};
+use super::key_value;
 use super::split::{Quoting, cells, first_cell, split_once, with_name};
 use crate::edition::Edition;
 use crate::fields::Fields;
 
 pub(super) const FORMAT: HeaderFormat = HeaderFormat { name: CSV, detect, classify, parse, has_quotes: true };
+/// A table that may as well be a log under a banner. It is read as both, so that neither loses its fields.
+pub(super) const DOUBTFUL: HeaderFormat =
+    HeaderFormat { detect: csv_header::detect, parse: parse_with_pairs, ..FORMAT };
+
+fn detect(head: &Head<'_>, is_chosen: bool) -> Option<(Header, usize)> {
+    csv_header::detect(head, is_chosen)
+        .filter(|(header, start)| is_chosen || !csv_header::is_doubtful(head, header, *start))
+}
 
 /// Spreadsheets save an empty row as delimiters, and files that were joined repeat their names.
 fn classify(header: &Header, line: &[u8], edition: Edition) -> HeaderLine {
@@ -106,6 +115,16 @@ pub(super) fn parse(header: &Header, row: &[u8], fields: &mut Fields<'_>) {
             header.add(fields, position, cell.bytes);
         }
         length
+    });
+}
+
+/// A cell's text adds no value to a column.
+fn parse_with_pairs(header: &Header, row: &[u8], fields: &mut Fields<'_>) {
+    parse(header, row, fields);
+    key_value::each_pair(row, fields.table.edition, |key, value| {
+        if !header.columns.iter().any(|name| name.as_bytes().eq_ignore_ascii_case(key)) {
+            fields.add_pair(key, value.bytes);
+        }
     });
 }
 

@@ -4,7 +4,7 @@ use std::net::IpAddr;
 
 use super::header::{Head, Header};
 use super::split::{self, Cell, Quoting};
-use super::{is_log_line, starts_json};
+use super::{is_log_line, key_value, starts_json};
 use crate::edition::Edition;
 use crate::{limits, time};
 
@@ -56,7 +56,13 @@ pub(super) fn detect(head: &Head<'_>, is_chosen: bool) -> Option<(Header, usize)
             (is_expected || have_long_cells(&rows, line))
                 .then(|| rows_named_by(line, rows.into_iter(), is_expected))?
         };
-        if !is_logged && let Some(rows) = by_line().or_else(by_quotes) {
+        // The writer may have got no further than the middle of the first row.
+        let by_half_a_row = || {
+            let half = head.line(index + 1).filter(|it| opens_a_cell(it, delimiter))?;
+            (joined_rows(head, index + 1).is_empty() && is_vouched_for(line, &[half]))
+                .then(|| rows_named_by(line, [half].into_iter(), is_expected))?
+        };
+        if !is_logged && let Some(rows) = by_line().or_else(by_quotes).or_else(by_half_a_row) {
             let names = row(line, delimiter);
             let heads_wider_table = |first: usize| {
                 let mut above = (first + 1..index).filter_map(|at| head.line(at));
@@ -141,7 +147,43 @@ fn have_long_cells(rows: &[&[u8]], names: &[u8]) -> bool {
     };
     // A cell may quote a log, but then the table has no line that is no row.
     let is_regular = rows.iter().all(|row| cells(row, delimiter).count() == header.columns.len());
-    long().next().is_some() && long().all(|row| is_sure(row)) || long().count() >= 3 && is_regular
+    long().next().is_some()
+        && (long().all(|row| is_sure(row))
+            || is_regular && (long().count() >= 3 || is_vouched_for(names, rows)))
+}
+
+/// Whether a quote opens a cell that the line does not close.
+fn opens_a_cell(line: &[u8], delimiter: u8) -> bool {
+    memchr::memchr_iter(b'"', line).count() % 2 == 1
+        && (line.starts_with(b"\"") || line.windows(2).any(|pair| pair == [delimiter, b'"']))
+}
+
+/// Whether the names show a table by more than its shape, which a log with stray quotes may have too.
+fn is_vouched_for(names: &[u8], rows: &[&[u8]]) -> bool {
+    let delimiter = delimiter_of(names);
+    let are_quoted =
+        || names.split(|&byte| byte == delimiter).all(|name| matches!(name, [b'"', _, .., b'"']));
+    heads_times(&row(names, delimiter), &Vec::from_iter(rows.iter().map(|it| row(it, delimiter))))
+        || are_quoted()
+}
+
+/// Whether only its commas make a table of the file, whose rows from `start` on are text with pairs in it.
+pub(super) fn is_doubtful(head: &Head<'_>, header: &Header, start: usize) -> bool {
+    let lines = head.lines.iter().filter(|line| line.start as usize >= start).take(SAMPLE_ROWS);
+    let lines = Vec::from_iter(lines.map(|line| line.of(head.bytes)));
+    let names = Vec::from_iter(header.columns.iter().map(String::as_bytes));
+    let has_pairs = |line: &&[u8]| {
+        let mut found = false;
+        key_value::each_pair(line, Edition::default(), |_, _| found = true);
+        found
+    };
+    let has_quoted_cell = |line: &&[u8]| {
+        line.starts_with(b"\"") || line.windows(2).any(|pair| pair == [header.delimiter, b'"'])
+    };
+    !has_table_name(head)
+        && lines.iter().any(has_pairs)
+        && !lines.iter().any(has_quoted_cell)
+        && !heads_data(&names, &Vec::from_iter(lines.iter().map(|line| row(line, header.delimiter))))
 }
 
 /// Whether `line` only stands above a log, whose lines happen to hold the delimiter as it does.
@@ -170,7 +212,11 @@ fn is_banner(line: &[u8], below: &[&[u8]], delimiter: u8) -> bool {
         // A table that has no space after that comma has none after the others.
         let is_prose = |text: &[u8]| {
             let mut unquoted = text.split(|&byte| byte == b'"').step_by(2);
+            // Nor does it part a text in quotes.
             unquoted.any(is_spaced)
+                || cells(text, delimiter).any(|cell| {
+                    cell.escape.is_none() && memchr::memchr_iter(b'"', cell.bytes).count() % 2 == 1
+                })
         };
         return is_sentence || !(is_regular && !most(&is_prose) || time::is_name_of_time(names[0]));
     }

@@ -87,7 +87,7 @@ const LINE_FORMATS: &[LineFormat] = &[
 
 /// Blocks store positions in this list, so add only at the end.
 const HEADER_FORMATS: &[HeaderFormat] =
-    &[zeek::FORMAT, w3c::CLOUDFRONT, w3c::FORMAT, vpc_flow::FORMAT, csv::FORMAT, w3c::LOCAL];
+    &[zeek::FORMAT, w3c::CLOUDFRONT, w3c::FORMAT, vpc_flow::FORMAT, csv::FORMAT, w3c::LOCAL, csv::DOUBTFUL];
 
 const JSON: &str = "json";
 pub(crate) const TEXT: &str = "text";

@@ -9,6 +9,8 @@ use crate::formats::octet_count;
 const COUNT_BYTES_MAX: usize = 16;
 /// A priority and a header take this much, so a smaller count is more likely some number in a text.
 const MESSAGE_BYTES_MIN: usize = 16;
+/// Characters take time to count, so a larger count that covers more than ASCII is believed as it is.
+const CHARACTERS_MAX: usize = 64 << 10;
 
 /// Counts go wrong when a file is edited or converted. So a message also ends at a line end before another count,
 /// and goes on past its length until one.
@@ -30,12 +32,16 @@ pub(super) fn step(window: Window<'_>, position: usize) -> Result<Advance, NeedM
     let mut end = before_counted_line(window, start, bytes.len().min(start + length))?;
     // A count that is right is believed, since a client's text may look like another. So is one that may be of
     // characters and not of bytes.
-    if window.edition.since_third()
-        && bytes[start..end].is_ascii()
-        && !is_right(window, position)?
-        && let Some(next) = after_cut(window, start, end + COUNT_BYTES_MAX)?.filter(|&next| next < end)
-    {
-        return Ok(up_to(next));
+    if window.edition.since_third() && !is_right(window, position)? {
+        let is_ascii = bytes[start..end].is_ascii();
+        if !is_ascii && let Some(end) = end_by_characters(window, start, length)? {
+            return Ok(up_to(end));
+        }
+        if (is_ascii || length <= CHARACTERS_MAX)
+            && let Some(next) = after_cut(window, start, end + COUNT_BYTES_MAX)?.filter(|&next| next < end)
+        {
+            return Ok(up_to(next));
+        }
     }
     while end < bytes.len() && bytes[end - 1] != window.line_end && count_at(window, end)?.is_none() {
         end += 1;
@@ -68,7 +74,37 @@ fn is_right(window: Window<'_>, at: usize) -> Result<bool, NeedMore> {
     let Some((length, prefix)) = count_at(window, at)?.filter(|it| it.0 >= MESSAGE_BYTES_MIN) else {
         return Ok(false);
     };
-    let (start, end) = (at + prefix, at + prefix + length);
+    is_an_end(window, at + prefix, at + prefix + length)
+}
+
+/// Where the message ends if its sender counted characters, or units of UTF-16 as Java and .NET do.
+fn end_by_characters(window: Window<'_>, start: usize, length: usize) -> Result<Option<usize>, NeedMore> {
+    for widest in [1, 2].into_iter().filter(|_| length <= CHARACTERS_MAX) {
+        let mut count = 0;
+        let is_past = |&byte: &u8| {
+            count += match byte {
+                0x80..0xc0 => 0,
+                0xf0.. => widest,
+                _ => 1,
+            };
+            count > length
+        };
+        let head = window.up_to(start + 4 * length + 1);
+        let end = match head.bytes[start..].iter().position(is_past) {
+            Some(offset) => Some(start + offset),
+            None => head.require_whole().map(|()| (count == length).then_some(head.bytes.len()))?,
+        };
+        if let Some(end) = end.filter(|&end| end > start)
+            && is_an_end(window, start, end)?
+        {
+            return Ok(Some(end));
+        }
+    }
+    Ok(None)
+}
+
+/// Whether a message that starts at `start` can end at `end`.
+fn is_an_end(window: Window<'_>, start: usize, end: usize) -> Result<bool, NeedMore> {
     let is_an_end = match window.bytes.get(end - 1..=end) {
         Some(pair) => pair.iter().any(|byte| b"\r\n\0".contains(byte)) || count_at(window, end)?.is_some(),
         None => window.require_whole().map(|()| end == window.bytes.len())?,

@@ -16,6 +16,8 @@ const ENVELOPE_HEAD_BYTES: usize = 16 << 10;
 const PAGE_HEAD_BYTES: usize = 256 << 10;
 /// How long an array may be that starts a line of text.
 const ARRAY_IN_TEXT_BYTES: usize = 16 << 10;
+/// How many further documents may stand between it and the text.
+const DOCUMENTS_BEFORE_TEXT: usize = 4;
 /// An object that starts with one of these may be an envelope even among ordinary records.
 const ENVELOPE_FIRST_KEYS: [&[u8]; 4] = [b"\"Records\"", b"\"messageType\"", b"\"owner\"", b"\"logEvents\""];
 
@@ -93,6 +95,9 @@ impl State {
                 *self = Self::InArrayAmongValues;
                 return Ok(Advance::skip_to(start + 1));
             }
+            Some(b'[') if window.edition.since_third() && is_empty_before_array(window, start)? => {
+                return Ok(Advance::skip_to(start + b"[]".len()));
+            }
             None | Some(b'\n' | 0) if start > line_start + mark && window.edition.since_third() => {
                 return Ok(Advance::skip_to(start));
             }
@@ -134,6 +139,7 @@ impl State {
             Some(b'{') => after,
             Some(0) if window.edition.since_third() => after,
             Some(_) if has_line_end => after,
+            Some(b'[') if window.edition.since_third() && starts_later_array(window, after)? => after,
             Some(_) => return window.line(line_start),
             None => window.require_whole().map(|()| after)?,
         };
@@ -201,13 +207,16 @@ impl State {
         match window.bytes.get(start) {
             None => Ok(Advance::skip_to(start)),
             Some(b']') => {
+                let is_top =
+                    matches!(self, Self::InArray | Self::InArrayAmongValues) && window.edition.since_third();
+                let next = if is_top { after_array(window, start + 1)? } else { start + 1 };
                 *self = match *self {
                     Self::InEnvelope => Self::EnvelopeEnd,
                     Self::InArrayAmongValues => Self::Values,
                     Self::InPageList(depth) => Self::InPage(depth),
                     _ => Self::after_page(window),
                 };
-                Ok(Advance::skip_to(start + 1))
+                Ok(Advance::skip_to(next))
             }
             Some(&first) => match value_end(window, start)? {
                 Some(end) if first == b'{' || is_followed_by_separator(window, end)? => {
@@ -297,12 +306,58 @@ fn starts_text(window: Window<'_>, start: usize) -> Result<bool, NeedMore> {
     let line = line.of(window.bytes);
     let Extent::Closed { length, .. } = extent(line, window.edition) else { return Ok(false) };
     let mut after = &line[length..];
-    while let [b' ' | b'\t' | b'\r' | b',' | b';' | b'[' | b']', rest @ ..]
-    | [b'\\', b'n' | b'r', rest @ ..] = after
-    {
-        after = rest;
+    for _ in 0..DOCUMENTS_BEFORE_TEXT {
+        while let [b' ' | b'\t' | b'\r' | b',' | b';' | b']', rest @ ..] | [b'\\', b'n' | b'r', rest @ ..] =
+            after
+        {
+            after = rest;
+        }
+        let is_document = match after {
+            [] | [0 | 0x1e, ..] | [b'\\'] => return Ok(false),
+            [b'[', rest @ ..] => {
+                may_start_object(rest) || matches!(rest.trim_ascii_start(), [b'[' | b']', ..])
+            }
+            _ => may_start_object(after),
+        };
+        match is_document.then(|| extent(after, window.edition)) {
+            Some(Extent::Closed { length, .. }) => after = &after[length..],
+            found => return Ok(found.is_none()),
+        }
     }
-    Ok(!matches!(after, [] | [b'{' | 0 | 0x1e, ..]))
+    Ok(false)
+}
+
+/// For the rest of a line, which may be cut anywhere.
+fn may_start_object(text: &[u8]) -> bool {
+    match text.trim_ascii_start() {
+        [b'{', rest @ ..] => matches!(rest.trim_ascii_start(), [] | [b'"' | b'}', ..]),
+        other => other.is_empty(),
+    }
+}
+
+/// Whether an array of records starts here, after a document in the same line.
+#[cold]
+fn starts_later_array(window: Window<'_>, start: usize) -> Result<bool, NeedMore> {
+    let Some(line) = window.up_to(start + ARRAY_IN_TEXT_BYTES).line(start)?.record else { return Ok(false) };
+    Ok(may_start_object(&line.of(window.bytes)[1..]) && !starts_text(window, start)?)
+}
+
+#[cold]
+fn is_empty_before_array(window: Window<'_>, start: usize) -> Result<bool, NeedMore> {
+    const BOTH: &[u8] = b"[][{\"";
+    let head = window.up_to(start + BOTH.len());
+    head.require_whole()?;
+    Ok(head.bytes[start..] == *BOTH && !starts_text(window, start)?)
+}
+
+/// Passes over a comma or a semicolon that only joins the array before `position` to the next document.
+fn after_array(window: Window<'_>, position: usize) -> Result<usize, NeedMore> {
+    let next = skip(window.bytes, position, |byte| b" \t\r,;".contains(&byte));
+    match window.bytes.get(next) {
+        Some(b'[' | b'{' | b'\n') => Ok(next),
+        Some(_) => Ok(position),
+        None => window.require_whole().map(|()| next),
+    }
 }
 
 fn is_followed_by_separator(window: Window<'_>, end: usize) -> Result<bool, NeedMore> {

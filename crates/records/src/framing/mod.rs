@@ -208,6 +208,27 @@ pub(crate) fn split_lines(bytes: &[u8], line_end: u8, spans: &mut Vec<Span>) {
     end_line(bytes.len());
 }
 
+/// Whether the first lines end in CR alone. Before an LF, only a table's header and first row vouch for that, since a client's text in
+/// a log's first line may hold CRs too.
+fn starts_with_returns(bytes: &[u8], key: &str, format: Option<&str>) -> bool {
+    let Some(feed) = memchr(b'\n', bytes) else { return bytes.contains(&b'\r') };
+    let mut lines = Vec::new();
+    if bytes[..feed].trim_ascii().contains(&b'\r') {
+        split_lines(bytes, b'\r', &mut lines);
+    }
+    let [names, row, ..] = lines[..] else { return false };
+    let is_whole = |line: Span| {
+        let parts = || line.of(bytes).split(|&byte| byte == b'"');
+        parts().count() % 2 == 1
+            && !parts().step_by(2).any(|unquoted| unquoted.contains(&b'\n'))
+            && matches!(bytes[line.end as usize..], [b'\r'] | [b'\r', b' '..=u8::MAX, ..])
+    };
+    is_whole(names) && is_whole(row) && {
+        let (layout, preamble) = formats::detect(&formats::Head { bytes, lines: &lines, key }, format);
+        layout.header().is_some() && preamble <= row.start as usize
+    }
+}
+
 /// What the start of a file says about the rest.
 pub(crate) struct Detected {
     pub framer: Framer,
@@ -236,7 +257,7 @@ impl Framer {
                 .any(|at| bytes[at - 1] >= b' ' && matches!(bytes[at + 1..], [b'<', b'0'..=b'9', ..]));
         let line_end = if ends_with_zeros {
             0
-        } else if memchr(b'\n', bytes).is_none() && bytes.contains(&b'\r') {
+        } else if starts_with_returns(bytes, key, format) {
             b'\r'
         } else {
             b'\n'

@@ -57,8 +57,7 @@ fn a_header_is_known_above_cells_of_many_lines() {
 }
 
 #[test]
-#[ignore = "known issue: in a file not named as a table, a header is missed if the first row breaks off in a cell of many lines"]
-fn known_issue_header_above_half_a_row() {
+fn a_header_is_known_above_half_a_row() {
     let half = "time,command,user\n2026-03-01T10:07:00Z,\"Failed to log on.\n\nSubject:\n\tName: -\nthird\n";
     assert_eq!(read(half).aside_raws(), ["time,command,user"]);
 }
@@ -110,9 +109,10 @@ fn a_line_feed_in_a_quoted_cell_ends_no_row_of_a_table_with_returns() {
 }
 
 #[test]
-#[ignore = "known issue: a file of CR line ends with an LF in its first 64 KiB is split only at LF"]
-fn known_issue_early_line_feed_joins_lines_that_end_in_returns() {
+fn an_early_line_feed_joins_no_rows_that_end_in_returns() {
     assert_eq!(read(table_with_returns(30)).records.len(), 31);
+    assert_eq!(last_values(&table_with_returns(0), "user"), "root");
+    assert_eq!(read(table_with_returns(2) + "\n").records.len(), 3);
 }
 
 #[test]
@@ -194,8 +194,7 @@ fn a_count_of_characters_lets_no_client_split_its_message() {
 }
 
 #[test]
-#[ignore = "known issue: a counted message that is cut swallows later ones if its count covers more than ASCII"]
-fn known_issue_cut_message_swallows_others_beyond_ascii() {
+fn a_cut_message_swallows_no_others_beyond_ascii() {
     let whole = "27 <13>Mar  1 10:00:02 h a: é";
     assert_eq!(read(format!("{whole}927 <13>Mar  1 10:00:02 h a: cut{whole}{whole}")).records.len(), 4);
 }
@@ -223,13 +222,16 @@ fn what_joins_arrays_makes_no_text_of_them() {
 }
 
 #[test]
-#[ignore = "known issue: an array that follows an object, or another array and a comma, in one line is not split into its events"]
-fn known_issue_array_later_in_a_line_is_not_split() {
+fn an_array_later_in_a_line_is_a_list_of_records() {
     let (first, event) = (r#"{"user":"ann"}"#, r#"{"user":"root"}"#);
     let array = format!("[{event},{event}]");
-    let counts = [format!("{first}\n{array},{array}\n"), format!("{first}{array}")]
-        .map(|file| read(file).raws().iter().filter(|raw| **raw == event).count());
-    assert_eq!(counts, [4, 2]);
+    let counts = [
+        format!("{first}\n{array},{array}\n"),
+        format!("{first}{array}"),
+        format!("{first}\n{array}[]{array}"),
+    ]
+    .map(|file| read(file).raws().iter().filter(|raw| **raw == event).count());
+    assert_eq!(counts, [4, 2, 4]);
 }
 
 #[test]
@@ -251,8 +253,7 @@ fn the_comma_of_a_time_and_that_of_a_sentence_make_no_table() {
 }
 
 #[test]
-#[ignore = "known issue: a banner of three or more short parts makes a table of undated lines with as many commas"]
-fn known_issue_banner_heads_undated_lines() {
+fn undated_lines_under_a_banner_keep_their_pairs() {
     let lines = "INFO:auth:Login failed, user=root , ip=10.0.0.1\n".repeat(6);
     assert_eq!(last_values(&format!("Starting up, please wait, loading\n{lines}"), "user"), "root");
 }
@@ -270,8 +271,7 @@ fn a_short_syslog_header_takes_no_pair() {
 }
 
 #[test]
-#[ignore = "known issue: in a file not named as a table, a header is missed above one or two rows whose cells quote dated log lines"]
-fn known_issue_header_above_few_rows_that_quote_a_log() {
+fn a_header_is_known_above_few_rows_that_quote_a_log() {
     let at = "2026-03-01 10:07:00";
     let row = format!("{at},\"error:\n{}end\",root\n", format!("{at} ERROR a\n").repeat(4));
     let found = [1, 2, 3].map(|rows| last_values(&format!("time,msg,user\n{}", row.repeat(rows)), "user"));
@@ -347,15 +347,13 @@ fn known_issue_cut_message_joins_the_one_before() {
 }
 
 #[test]
-#[ignore = "known issue: a banner makes a table of dated lines that quote a comma"]
-fn known_issue_banner_heads_lines_that_quote_a_comma() {
+fn a_banner_heads_no_lines_that_quote_a_comma() {
     let lines = "2026-03-01 10:07:00,123 INFO msg=\"failed, again\" user=root\n".repeat(6);
     assert_eq!(last_values(&format!("Starting up, please wait, loading\n{lines}"), "user"), "root");
 }
 
 #[test]
-#[ignore = "known issue: in a JSON log, a line of text that starts with an array, a comma and a brace is split"]
-fn known_issue_text_after_an_array_and_a_brace_is_split() {
+fn text_after_an_array_and_a_brace_is_one_record() {
     assert_eq!(read("{\"a\":1}\n[{\"a\":2},{\"a\":3}], {ctx} text\n").raws().len(), 2);
 }
 
@@ -424,4 +422,59 @@ fn what_a_program_or_a_layout_adds_to_a_web_servers_line_keeps_its_fields() {
     ] {
         assert_eq!(last_values(&carried(&line)[1].0, name), expected, "{line}");
     }
+}
+
+#[test]
+fn a_table_that_may_be_a_log_has_its_columns_and_its_pairs() {
+    let file = format!("User, action, details\n{}", "root, login, ip=10.0.0.1 user=ann\n".repeat(6));
+    assert_eq!(["user", "User", "ip"].map(|name| last_values(&file, name)), ["", "root", "10.0.0.1"]);
+}
+
+#[test]
+fn returns_in_a_logs_first_line_split_no_line() {
+    let line = "2026-03-01 10:07:00 WARN bad name=a\rtime,user\r2026-03-01 10:07:00,root\rb";
+    assert_eq!(read(format!("{line}\n").repeat(3)).raws(), [line; 3]);
+}
+
+#[test]
+fn documents_and_text_in_one_line_are_framed_alike_however_their_blocks_are_cut() {
+    let parts = [
+        r#"{"a":1}"#,
+        r#"[{"b":2},{"b":3}]"#,
+        "[]",
+        "[",
+        "{",
+        "]",
+        ",",
+        ";",
+        " ",
+        "\n",
+        r"\n",
+        "{ctx}",
+        "text",
+    ];
+    for_seeds(3000, |random| {
+        let rest = String::from_iter((0..random.random_range(1..14)).map(|_| pick(random, &parts)));
+        let file = format!("{}{rest}", pick(random, &["{\"a\":0}\n", "{\"a\":0}", "[{\"a\":0}]"]));
+        let in_blocks = Reading { block_bytes: random.random_range(2..40), ..Reading::default() };
+        assert_eq!(in_blocks.run(file.as_bytes()).unwrap().raws(), read(&file).raws(), "{file:?}");
+    });
+}
+
+#[test]
+fn messages_beyond_ascii_are_framed_alike_however_they_are_counted_and_cut() {
+    for_seeds(3000, |random| {
+        let (mut file, unit) = (Vec::new(), random.random_range(0..3));
+        for index in 0..random.random_range(2..12) {
+            let parts = ["é", "😀", "日本語", " 2", "\n", " 17 <1>", "20 <13>Mar  1 10:00:00 "];
+            let text = String::from_iter((0..random.random_range(0..6)).map(|_| pick(random, &parts)));
+            let message = format!("<13>Mar  1 10:00:00 h a: {text}");
+            let count = [message.len(), message.chars().count(), message.encode_utf16().count()][unit];
+            let frame = format!("{count} {message}{}", pick(random, &["", "", "\n"])).into_bytes();
+            let is_cut = index > 0 && random.random_bool(0.3);
+            file.extend(&frame[..if is_cut { random.random_range(1..frame.len()) } else { frame.len() }]);
+        }
+        let in_blocks = Reading { block_bytes: random.random_range(2..200), ..Reading::default() };
+        assert_eq!(in_blocks.run(&file).unwrap().raws(), read(&file).raws(), "{}", file.escape_ascii());
+    });
 }
