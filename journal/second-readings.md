@@ -112,3 +112,5 @@ The product passes each as it now is.
 | records | `first_edition.rs`, `properties.rs` |
 | search | `faults.rs`, `resident.rs`, `snapshots.rs` |
 | store, upkeep | `testing.rs`, `merger.rs` |
+
+The four tests that c0b2f16 made strict again were read by a model that did not write that change. None lost a case or a limit, and the counting oracle's order within a second is the manual's.

@@ -77,7 +77,7 @@ impl Display for Leaf {
             }
             Test::Joined { first, mark, test } => {
                 let (first, test) = (name(first.as_str()), Self { field: None, test: (**test).clone() });
-                write!(f, "{}after({first}{}, {test})", head(":"), char::from(*mark))
+                write!(f, "{}after({first}{}, {test})", head(":"), String::from_iter(mark.map(char::from)))
             }
             Test::InUrl(part, test) => {
                 write!(f, "{}url({part:?}, {})", head(":"), Self { field: None, test: (**test).clone() })

@@ -144,10 +144,10 @@ pub enum Test {
         /// It was typed without marks, and so may as well be an account's or a container's ID.
         is_bare: bool,
     },
-    /// Another field's value, the mark and this value pass a test of text together.
+    /// Another field's value, any mark and this value pass a test of text together.
     Joined {
         first: FieldPath,
-        mark: u8,
+        mark: Option<u8>,
         test: Box<Test>,
     },
     /// The value is a URL, and this part of it passes a test of text.

@@ -11,12 +11,13 @@ const TEXTS_MAX: usize = 16;
 pub(super) fn joined<'a>(
     record: &'a Record<'_>,
     first: &'a FieldPath,
-    mark: u8,
+    mark: Option<u8>,
     second: &'a FieldPath,
 ) -> impl Iterator<Item = Vec<u8>> {
     let texts = move |field| {
         let written = record.get(field).filter(has_text).map(|value| value.bytes);
         written.chain(record.decoded(field)).take(TEXTS_MAX)
     };
-    texts(first).flat_map(move |first| texts(second).map(move |second| [first, &[mark], second].concat()))
+    texts(first)
+        .flat_map(move |first| texts(second).map(move |second| [first, mark.as_slice(), second].concat()))
 }

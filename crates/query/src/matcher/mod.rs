@@ -62,7 +62,7 @@ enum Scope {
     Values(FieldPath),
     /// The values, and the keys and values inside those that are objects.
     Inside(FieldPath),
-    Joined(FieldPath, u8, FieldPath),
+    Joined(FieldPath, Option<u8>, FieldPath),
     InUrl(FieldPath, UrlPart),
 }
 

@@ -44,5 +44,5 @@ pub fn any_passes(subject: &FieldPath, tests: &[&Test]) -> Expr {
 }
 
 pub fn after_domain(domain: &str, test: &Test) -> Test {
-    Test::Joined { first: FieldPath::new(domain), mark: b'\\', test: Box::new(test.clone()) }
+    Test::Joined { first: FieldPath::new(domain), mark: Some(b'\\'), test: Box::new(test.clone()) }
 }

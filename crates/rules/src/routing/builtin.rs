@@ -55,8 +55,9 @@ const LOAD_BALANCER: Renames = &[
 const ZEEK_HTTP: Renames = &[
     ("src_ip", &["id.orig_h"]),
     ("dst_ip", &["id.resp_h"]),
-    ("c-uri", &["uri/"]),
-    ("cs-uri", &["uri/"]),
+    ("c-uri", &["uri/", "+uri"]),
+    ("cs-uri", &["uri/", "+uri"]),
+    ("c-uri-extension", &[".uri"]),
     ("c-uri-query", &["uri*"]),
     ("cs-uri-query", &["uri*"]),
     ("cs-uri-stem", &["uri?"]),

@@ -24,6 +24,10 @@ enum Reach {
     Url(UrlPart),
     /// `@name`: this field of a process's creator, or the like one of the account that it was made for.
     Account,
+    /// `+name`: what `host` holds, and then this.
+    AfterHost,
+    /// `.name`: what follows the last dot of a URL's path.
+    Extension,
     /// An account's name, with or without what `user.domain` holds.
     AfterDomain,
     /// `>name`: its last words.
@@ -64,6 +68,8 @@ impl Naming {
             ("/", name) => (name, Reach::BaseName),
             ("[", name) => (name, Reach::Arguments),
             ("?", name) => (name, Reach::AfterPath),
+            ("+", name) => (name, Reach::AfterHost),
+            (".", name) => (name, Reach::Extension),
             ("@", name) => (name, Reach::Account),
             _ => match marked.split_at(marked.len() - 1) {
                 (name, "?") => (name, Reach::Url(UrlPart::Path)),
@@ -222,6 +228,17 @@ impl Names {
             }
             Test::Pattern(_) | Test::Regex(_) if reach == Reach::AfterDomain => {
                 vec![test.clone(), account::after_domain("user.domain", test)]
+            }
+            Test::Pattern(_) | Test::Regex(_) if reach == Reach::AfterHost => {
+                vec![Test::Joined { first: FieldPath::new("host"), mark: None, test: Box::new(test.clone()) }]
+            }
+            Test::Pattern(pattern) if reach == Reach::Extension => {
+                let dot = (pattern.start == Edge::Value).then(|| Part::Literal(".".into()));
+                let end = Pattern::new(Edge::Open, dot.into_iter().chain(pattern.parts.clone()), pattern.end);
+                vec![Test::InUrl(
+                    UrlPart::Path,
+                    Box::new(Test::Pattern(end.with_case(pattern.case_sensitive))),
+                )]
             }
             Test::Pattern(pattern) if matches!(reach, Reach::End | Reach::Words) => {
                 let loosened = |edge| if edge == Edge::Value { Edge::Word } else { edge };

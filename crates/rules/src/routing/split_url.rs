@@ -44,7 +44,7 @@ pub fn across(pattern: &Pattern, query: &FieldPath) -> Vec<Expr> {
 pub fn regex_across(regex: &str, query: &FieldPath) -> Expr {
     let test = Test::Joined {
         first: FieldPath::new(PATH),
-        mark: b'?',
+        mark: Some(b'?'),
         test: Box::new(Test::Regex(regex.to_owned())),
     };
     Expr::all([Expr::field(query.clone(), test), is_dash(query).negated()])

@@ -129,8 +129,15 @@ const DEFENDER: Renames = &[
 /// Defender's detections under the names of antivirus rules.
 const ANTIVIRUS: Renames = &[("Signature", &["ThreatName", "Threat Name"]), ("Filename", &["Path"])];
 
-/// What Winlogbeat 7's Sysmon module makes of these.
-const WINLOGBEAT_SYSMON: Meanings = &[
+/// Winlogbeat writes these in words.
+const WINLOGBEAT: Meanings = &[
+    ("Level", "1", "log.level=critical"),
+    ("Level", "2", "log.level=error"),
+    ("Level", "3", "log.level=warning"),
+    ("Level", "4", "log.level=information"),
+    ("Level", "5", "log.level=verbose"),
+    ("Keywords", "0x8010000000000000", r#"winlog.keywords="Audit Failure""#),
+    ("Keywords", "0x8020000000000000", r#"winlog.keywords="Audit Success""#),
     ("Initiated", "true", "network.direction=outbound OR network.direction=egress"),
     ("Initiated", "false", "network.direction=inbound OR network.direction=ingress"),
 ];
@@ -142,7 +149,7 @@ fn naming(layout: Layout, service: &str) -> Naming {
         _ => &[],
     };
     let has_user_data = !matches!(service, "sysmon" | "powershell" | "powershell-classic");
-    let meanings = if layout == Layout::Winlogbeat && service == "sysmon" { WINLOGBEAT_SYSMON } else { &[] };
+    let meanings = if layout == Layout::Winlogbeat { WINLOGBEAT } else { &[] };
     Naming { renames, meanings, layout: Some((layout, has_user_data)), ..Naming::SAME }
 }
 

@@ -16,7 +16,9 @@ impl Layout {
     pub fn places(self, name: &str, has_user_data: bool) -> Vec<String> {
         if let Some((_, names)) = SYSTEM_FIELDS.iter().find(|(sigma, _)| sigma.eq_ignore_ascii_case(name)) {
             let section = ["", "Event.System.", "winlog."][self as usize];
-            return names[self as usize].iter().map(|name| format!("{section}{name}")).collect();
+            let is_moved = self == Self::Winlogbeat && name.eq_ignore_ascii_case("Level");
+            let places = names[self as usize].iter().map(|name| format!("{section}{name}"));
+            return places.chain(is_moved.then(|| "log.level".to_owned())).collect();
         }
         // What a shipper adds, such as `host.name`. Windows' own names are not sought there, or `User` would find its `user`.
         let is_windows_own = name.starts_with(char::is_uppercase) && !name.contains('.');

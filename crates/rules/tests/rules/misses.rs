@@ -208,6 +208,35 @@ fn known_issue_event_data_as_a_list() {
 }
 
 #[test]
+fn zeeks_request_has_a_proxys_whole_url_and_extension() {
+    let log =
+        json!({"id.orig_h": "10.0.0.1", "host": "paste.example", "uri": "/raw/a.exe?b.vbs"}).to_string();
+    for (selection, expected) in [
+        ("c-uri|contains: paste.example/raw/", true),
+        ("c-uri|startswith: /raw/", true),
+        ("c-uri|contains: other.example/raw/", false),
+        ("c-uri-extension: exe", true),
+        ("c-uri-extension: [vbs, xe]", false),
+    ] {
+        assert_eq!(fires("category: proxy", selection, &log), expected, "{selection}");
+    }
+}
+
+#[test]
+fn winlogbeats_words_for_a_level_and_keywords_meet_their_numbers() {
+    let event = json!({"channel": "System", "event_id": "42", "keywords": ["Audit Failure"]});
+    let log = json!({"winlog": event, "log": {"level": "error"}}).to_string();
+    for (selection, expected) in [
+        ("Level: 2", true),
+        ("Level: Error", true),
+        ("Level: 4", false),
+        ("Keywords: '0x8010000000000000'", true),
+    ] {
+        assert_eq!(fires("product: windows, service: system", selection, &log), expected, "{selection}");
+    }
+}
+
+#[test]
 fn user_data_is_read_in_every_channel_whatever_its_element_is_called() {
     for channel in ["Some-Vendor/Operational", "Security"] {
         let nested = |data: &str| {
