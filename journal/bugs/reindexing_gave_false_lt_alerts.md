@@ -10,4 +10,4 @@
 
 **Cost.** Historical `lt` and average alerts come only when reindexing ends, and up to two minutes after.
 
-**Open.** An order for a time range leaves out the files beyond it, so a window at its edge may be counted in part: `known_issue_reindexed_range_cuts_a_window`. The catalog drops an order when it is done, which may be before counting reads its matches, so the range would have to be recorded with them. That was not tried.
+An order for a time range had [another cause](reindexed_range_cuts_a_window.md).

@@ -204,6 +204,7 @@ impl Counter {
                 usual,
                 longest,
                 is_reindexing: !state.reindexing.is_done(),
+                reindexed: state.reindexing.history().to_vec(),
             }
         });
         Horizon { lags: lags.collect(), ..Horizon::at(at) }

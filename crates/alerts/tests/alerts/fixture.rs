@@ -230,7 +230,10 @@ impl Node {
                         historical,
                         raw: raw.bytes,
                     };
-                    detector.detect(&record, |matched| {
+                    detector.detect(&record, |mut matched| {
+                        if historical && entry.is_some() {
+                            matched.tallies.iter_mut().for_each(spoor_rules::Tally::mark_old);
+                        }
                         let text = MatchedText::of(&matched.rule.id, &String::from_utf8_lossy(raw.bytes));
                         if *met.entry(text).and_modify(|count| *count += 1).or_insert(1) > earlier.count(text)
                         {

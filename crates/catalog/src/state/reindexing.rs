@@ -3,8 +3,14 @@
 //! No file is marked, since there may be hundreds of millions. An *order* names a commit and a time range, and a
 //! file is due for as long as its entry is older than an order for its times.
 
+use std::ops::RangeInclusive;
+
 use serde::{Deserialize, Serialize};
 use spoor_model::{Reading, Seq, TimeRange};
+
+use super::AlertPosition;
+
+const ORDERS_REMEMBERED: usize = 64;
 
 /// The default is that of format 1.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,6 +21,9 @@ pub struct Reindexing {
     orders: Vec<(Seq, TimeRange)>,
     /// Only for show. `None` until the ledger has been counted for the newest order.
     files: Option<u64>,
+    /// The times of the last orders, done or not, and the alert batches that were recorded while each ran.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    history: Vec<(TimeRange, RangeInclusive<AlertPosition>)>,
 }
 
 impl Reindexing {
@@ -27,24 +36,31 @@ impl Reindexing {
     }
 
     /// Before commit `seq` changes anything, so that the files which it brings are not taken for old ones.
-    pub(super) fn catch_up(&mut self, seq: Seq) {
+    pub(super) fn catch_up(&mut self, seq: Seq, alerts: AlertPosition) {
         if self.is_behind() {
             self.reading = Reading::VERSION;
-            self.order(seq, TimeRange::ALL);
+            self.order(seq, alerts, TimeRange::ALL);
         }
     }
 
-    pub(super) fn order(&mut self, seq: Seq, time: TimeRange) {
+    pub(super) fn order(&mut self, seq: Seq, alerts: AlertPosition, time: TimeRange) {
         self.orders.retain(|(_, earlier)| !time.covers(*earlier));
         self.orders.push((seq, time));
         self.files = None;
+        self.history.push((time, alerts + 1..=AlertPosition::MAX));
+        self.history.drain(..self.history.len().saturating_sub(ORDERS_REMEMBERED));
     }
 
     /// Files never become due without an order, so a count of none is final, however stale its ledger was.
-    pub(super) fn counted(&mut self, as_of: Seq, files: u64) {
+    pub(super) fn counted(&mut self, as_of: Seq, alerts: AlertPosition, files: u64) {
         match files {
             _ if self.newest_order().is_none_or(|order| order > as_of) => {}
-            0 => *self = Self::nothing(),
+            0 => {
+                let ended = |(time, batches): &(_, RangeInclusive<_>)| {
+                    (*time, *batches.start()..=alerts.min(*batches.end()))
+                };
+                *self = Self { history: self.history.iter().map(ended).collect(), ..Self::nothing() };
+            }
             _ => self.files = Some(files),
         }
     }
@@ -60,6 +76,10 @@ impl Reindexing {
 
     pub(super) fn count(&self) -> Option<u64> {
         self.files.filter(|_| !self.is_behind())
+    }
+
+    pub fn history(&self) -> &[(TimeRange, RangeInclusive<AlertPosition>)] {
+        &self.history
     }
 
     pub fn newest_order(&self) -> Option<Seq> {

@@ -2,6 +2,7 @@
 
 use futures::TryStreamExt;
 use object_store::ObjectStoreExt;
+use spoor_alerts::RuleFile;
 use spoor_catalog::Command;
 use spoor_model::{ObjectKind, TimeRange};
 use spoor_store::object_path;
@@ -34,6 +35,24 @@ async fn an_order_is_no_lag_and_outlives_every_node() {
     cluster.add_node(|_| {}).await;
     cluster.settle().await;
     assert_eq!((cluster.ledger().await.len(), cluster.alerts().await.len()), (51, 100));
+}
+
+/// It takes the two minutes for which such a verdict waits.
+#[tokio::test(flavor = "multi_thread")]
+async fn reindexing_some_times_judges_no_window_on_part_of_its_lines() {
+    let cluster = Cluster::of(1).await;
+    cluster.put("a.log", "2026-03-01T09:00:00Z ping host=quiet\n2026-03-01T10:00:00Z ping host=busy\n").await;
+    cluster.put("b.log", "2026-03-01T10:00:01Z ping host=busy\n").await;
+    let source = cluster.add_source().await.id;
+    cluster.settle().await;
+    let text = "id: lone\nwindow: 2s\nquery: 'ping | count by host | where count < 2'\n".into();
+    cluster.node().alerts.rules().add(vec![RuleFile { name: "rule.yml".into(), text }]).await.unwrap();
+    let time = TimeRange { to: "2026-03-01T10:00:01Z".parse().unwrap(), ..TimeRange::ALL };
+    assert_eq!(cluster.node().indexer.reindex(source, time).await.unwrap(), 1);
+    cluster.settle().await;
+    tokio::time::sleep(std::time::Duration::from_secs(120)).await;
+    eventually(async || !cluster.alerts().await.is_empty()).await;
+    assert_eq!(cluster.alerts().await, [("a.log".to_owned(), 1, true)]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -65,6 +65,8 @@ pub struct Event {
     /// It is another counting rule's finding.
     pub is_derived: bool,
     pub is_time_guessed: bool,
+    /// Its line was indexed again, and its neighbours in other files may not have been.
+    pub is_old: bool,
     /// An earlier version put it in its group, and took an empty value for a missing one.
     pub is_grouped_loosely: bool,
     pub progress: Progress,
@@ -88,6 +90,7 @@ impl Event {
             kind: Kind::Historical,
             is_derived: false,
             is_time_guessed: false,
+            is_old: false,
             is_grouped_loosely: false,
             progress: Progress::Fresh,
             reported: None,

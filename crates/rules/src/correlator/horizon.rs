@@ -1,5 +1,6 @@
 //! How far the matches that were observed are known to be all that there are.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,6 +18,8 @@ pub struct SourceLag {
     pub longest: Option<Duration>,
     /// Files are to be indexed again, which no lag shows. They may have historical matches that are new.
     pub is_reindexing: bool,
+    /// The times that were last ordered to be indexed again, each with the batches that were recorded meanwhile.
+    pub reindexed: Vec<(TimeRange, RangeInclusive<u64>)>,
 }
 
 #[derive(Clone, Debug)]

@@ -9,6 +9,7 @@ mod group;
 mod horizon;
 mod lookup;
 mod memory;
+mod reindexed;
 mod repeats;
 mod sequence;
 mod sliding;
@@ -27,6 +28,7 @@ pub use event::LinePlace;
 use event::{Event, Kind, short_hash};
 use group::{Finding, Stretch};
 pub use horizon::{Horizon, SourceLag};
+use reindexed::Reindexed;
 use serde::{Deserialize, Serialize};
 pub use spill::SpilledPage;
 use spill::{SpillRoom, Standing};
@@ -119,6 +121,7 @@ impl Correlator {
 
     fn add(&mut self, rules: &RuleSet, mut tally: Tally, event: Event) {
         let Some((shape, counting)) = rules.counting_of(&tally.rule, tally.shape) else { return };
+        let is_old = tally.take_old(counting) || event.is_old;
         let exact = tally.take_exact(counting).map(Box::new);
         let is_time_guessed = tally.take_time_guessed() || event.is_time_guessed;
         let is_grouped_loosely = tally.shape != shape;
@@ -130,6 +133,7 @@ impl Correlator {
         self.oldest_batch = self.oldest_batch.into_iter().chain(event.line.in_batch()).min();
         let state = self.rules.entry(rule).or_default();
         state.shape = shape;
+        state.first_old_batch = state.first_old_batch.or(event.line.in_batch().filter(|_| is_old));
         self.has_only_grown &= !state.take_over_loose_group(counting, &group);
         let (bare_bytes, mut grown) = (weight::bare_bytes(&group), 0);
         let group = state.groups.entry(group).or_insert_with(|| {
@@ -137,7 +141,7 @@ impl Correlator {
             group::Group::default()
         });
         let room = group.events.capacity();
-        group.push(Event { input, value, exact, is_time_guessed, is_grouped_loosely, ..event });
+        group.push(Event { input, value, exact, is_time_guessed, is_old, is_grouped_loosely, ..event });
         grown += (group.events.capacity() - room) * size_of::<Event>();
         state.unjudged_bytes += grown;
         self.grown += grown;
@@ -300,6 +304,7 @@ impl Correlator {
                         horizon.complete_at(rules, rule)
                     },
                     is_reindexing: horizon.is_reindexing(rules, rule),
+                    reindexed: Reindexed { sources: &horizon.lags, since: state.first_old_batch },
                     missing: &missing,
                     is_replay,
                     is_enabled: rule.is_enabled(),
@@ -369,6 +374,7 @@ impl Correlator {
             record: shown.record,
             kind: shown.kind,
             is_derived: true,
+            is_old: shown.is_old,
             is_time_guessed: finding.times_guessed,
             ..Event::new(finding.last, finding.at)
         };

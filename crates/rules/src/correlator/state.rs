@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use spoor_model::{SourceId, TimeRange, Timestamp};
 
 use super::group::{Finding, Group};
+use super::reindexed::Reindexed;
 use super::sliding::Slider;
 use super::spill::{Restored, Spilled};
 use super::unknown::{Forgotten, Unknown};
@@ -27,6 +28,8 @@ pub struct RuleState {
     pub overflow: u64,
     /// Verdicts that were not given, since matches may have been missing.
     pub doubted: u64,
+    /// That of the first match that indexing again has brought it.
+    pub first_old_batch: Option<u64>,
     /// What its groups have grown by since it was last judged.
     #[serde(skip)]
     pub unjudged_bytes: usize,
@@ -41,6 +44,7 @@ pub struct Session<'a> {
     pub complete_at: Timestamp,
     /// A source that it reads has files to be indexed again.
     pub is_reindexing: bool,
+    pub reindexed: Reindexed<'a>,
     /// Times that were not searched, or at which an input forgot matches.
     pub missing: &'a [TimeRange],
     /// The matches were judged once before, and the alerts that they gave are known.
@@ -134,7 +138,8 @@ impl Session<'_> {
         }
         if !rule.is_threshold() {
             let holds_historical = self.is_reindexing && rule.can_be_undone();
-            let closer = Closer { rule, unknown, delay, now, holds_historical, is_enabled, most };
+            let reindexed = Some(self.reindexed).filter(|_| rule.can_be_undone());
+            let closer = Closer { rule, unknown, reindexed, delay, now, holds_historical, is_enabled, most };
             let alerts = closer.alerts(group, doubted);
             group.changed = alerts.len() == most;
             return [alerts, Vec::new()];

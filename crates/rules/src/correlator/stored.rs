@@ -80,6 +80,7 @@ impl Correlator {
             let state = self.rules.entry(id).or_default();
             state.groups.extend(changed.groups);
             (state.shape, state.due, state.doubted) = (changed.shape, changed.due, changed.doubted);
+            state.first_old_batch = changed.first_old_batch;
         }
     }
 

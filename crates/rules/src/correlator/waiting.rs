@@ -10,6 +10,8 @@ use spoor_model::Timestamp;
 
 use super::event::{Event, Kind, Progress};
 use super::group::{Finding, Group, Stretches};
+use super::memory::MEMORY;
+use super::reindexed::Reindexed;
 use super::unknown::Unknown;
 use crate::counting::{Counting, Measure, decimal_of_float, nearest_float};
 
@@ -33,6 +35,8 @@ pub fn windows(mut events: &mut [Event], span: Duration) -> impl Iterator<Item =
 pub struct Closer<'a> {
     pub rule: &'a Counting,
     pub unknown: Unknown<'a>,
+    /// None if more matches could not undo a verdict.
+    pub reindexed: Option<Reindexed<'a>>,
     /// The rule's inputs may come this much later than the lines that they rest on.
     pub delay: Duration,
     /// Every match that had landed by then has been observed.
@@ -53,7 +57,8 @@ impl Closer<'_> {
             if window[0].progress == Progress::Opened && !window.iter().any(Event::is_fresh) {
                 continue;
             }
-            let due = self.due(window);
+            let is_cut = self.reindexed.is_some_and(|it| it.cuts(window, span));
+            let due = self.due(window, is_cut);
             if self.now < due {
                 window.iter_mut().for_each(|event| event.progress = Progress::Fresh);
                 group.due = Some(group.due.map_or(due, |earlier| earlier.min(due)));
@@ -61,7 +66,7 @@ impl Closer<'_> {
             }
             window.iter_mut().for_each(|event| event.progress = Progress::Judged);
             window[0].progress = Progress::Opened;
-            if self.unknown.meets(window[0].time, window[0].time.plus(span)) {
+            if is_cut || self.unknown.meets(window[0].time, window[0].time.plus(span)) {
                 *doubted += 1;
             } else if let Some(finding) = self.verdict(window, &group.alerted).filter(|_| self.is_enabled) {
                 group.alerted.add_finding(&finding, span);
@@ -74,12 +79,14 @@ impl Closer<'_> {
         found
     }
 
-    fn due(&self, window: &[Event]) -> Timestamp {
+    fn due(&self, window: &[Event], is_cut: bool) -> Timestamp {
         let arrivals = || window.iter().map(|event| event.arrived);
         // A match happened before it arrived, so a span later its window is over, whatever any clock says.
         let over = arrivals().fold(Timestamp::MAX, Timestamp::min).plus(self.rule.span);
         let due = arrivals().fold(over, Timestamp::max).plus(GRACE + self.delay);
-        if !self.holds_historical || window.iter().any(|event| event.kind == Kind::Live) {
+        // The next order may be for the rest of it.
+        let awaits_order = is_cut && self.now < due.plus(MEMORY);
+        if !(self.holds_historical || awaits_order) || window.iter().any(|event| event.kind == Kind::Live) {
             return due;
         }
         // All are looked at again together, so that no rule goes before one that it reads.

@@ -138,7 +138,7 @@ pub struct Tally {
     pub(crate) shape: u64,
     /// With [`GUESSED_TIME`] and [`GENERATION`].
     pub(crate) input: u16,
-    /// The `group-by` values, and then the number's digits if a double would round it.
+    /// The `group-by` values, and then the number's digits if a double would round it, and then [`OLD_LINE`] if so marked.
     pub(crate) group: Vec<String>,
     /// A number's bits or a text's hash, as the measure needs.
     pub(crate) value: u64,
@@ -149,8 +149,18 @@ const GUESSED_TIME: u16 = 1 << 15;
 /// Those that tell a file from the last 31 of its name, which is enough for the lines of one instant.
 const GENERATION: u16 = 0b11111 << 10;
 const _: () = assert!(MAX_INPUTS <= 1 << GENERATION.trailing_zeros());
+const OLD_LINE: &str = "old";
 
 impl Tally {
+    /// Its line had been indexed before, and is counted only now that its file is indexed again.
+    pub fn mark_old(&mut self) {
+        self.group.push(OLD_LINE.to_owned());
+    }
+
+    pub(crate) fn take_old(&mut self, rule: &Counting) -> bool {
+        self.group.len() > rule.group_by.len() && self.group.pop_if(|last| last == OLD_LINE).is_some()
+    }
+
     /// How often other text has taken the key of the match's file.
     pub fn mark_generation(&mut self, generation: u32) {
         self.input |= (generation as u16) << GENERATION.trailing_zeros() & GENERATION;

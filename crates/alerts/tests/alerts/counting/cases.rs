@@ -649,14 +649,42 @@ async fn a_historical_window_waits_for_the_files_that_are_still_to_be_indexed_ag
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known issue: reindexing a time range under a newer `lt` or average rule can record a false historical alert at the range's edge"]
-async fn known_issue_reindexed_range_cuts_a_window() {
+async fn a_window_that_a_reindexed_range_cuts_waits_for_an_order_for_the_rest() {
+    let edge = Timestamp::from_seconds(EPOCH + 35);
+    let early = a("busy", [30, 31]) + &a("quiet", [30]) + &a("inside", [-100]);
+    let halves = [
+        (TimeRange { from: Timestamp::MIN, to: edge }, "early.json", early),
+        (TimeRange { from: edge, to: Timestamp::MAX }, "late.json", a("busy", [40, 41, 42])),
+    ];
+    for orders in [&[0][..], &[0, 1], &[1, 0]] {
+        let mut rig = Rig::new("id: other\nquery: b=true\n").await;
+        for (_, key, text) in &halves {
+            rig.node.land(key, text).await;
+        }
+        assert!(rig.save(&count("< 3")).await);
+        for (time, key, text) in orders.iter().map(|at| &halves[*at]) {
+            order_reindexing(&rig, *time).await;
+            rig.node.land_in("logs", key, text, true).await;
+            // A backfill meanwhile is new to every rule.
+            rig.land_as(&a("backfilled", [9_000]), true).await;
+            finish_reindexing(&rig).await;
+            seconds(600.0).await;
+            rig.lose_windows().await;
+        }
+        seconds(25.0 * 3600.0).await;
+        let (all, not_judged) = (["backfilled 1h", "inside 1h", "quiet 1h"], rig.status().await.not_judged);
+        assert_eq!(rig.so_far().await, all[..orders.len() + 1], "{orders:?}");
+        assert_eq!(not_judged.get("r"), (orders.len() == 1).then_some(&2), "{orders:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known issue: an `lt` or average rule that is saved during a backfill can record a false historical alert where that had got to"]
+async fn known_issue_rule_saved_during_a_backfill_cuts_a_window() {
     let mut rig = Rig::new("id: other\nquery: b=true\n").await;
-    rig.land(&a("busy", [40, 41])).await;
+    rig.land_as(&a("busy", [40, 41]), true).await;
     assert!(rig.save(&count("< 3")).await);
-    order_reindexing(&rig, TimeRange { from: Timestamp::MIN, to: Timestamp::from_seconds(EPOCH + 35) }).await;
     rig.land_as(&a("busy", [30, 31]), true).await;
-    finish_reindexing(&rig).await;
     assert_eq!(rig.outcome().await, NONE);
 }
 

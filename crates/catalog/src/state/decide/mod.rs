@@ -161,13 +161,15 @@ impl<'a> Draft<'a> {
             }
             Command::Amend { source, files } => return self.amend(*source, files),
             &Command::Reindex { source, time } => {
+                let alerts = self.snapshot.alert_position();
                 return self.change_source(source, |state, seq| {
-                    state.reindexing.order(seq, time);
+                    state.reindexing.order(seq, alerts, time);
                     state.revised = seq;
                 });
             }
             &Command::CountReindexing { source, as_of, files } => {
-                return self.change_source(source, |state, _| state.reindexing.counted(as_of, files));
+                let alerts = self.snapshot.alert_position();
+                return self.change_source(source, |state, _| state.reindexing.counted(as_of, alerts, files));
             }
             &Command::BoundUnread { source, as_of, until } => {
                 return self.change_source(source, |SourceState { unread, .. }, _| {
@@ -292,7 +294,7 @@ impl<'a> Draft<'a> {
     ) -> Result<(), Stop> {
         let before = self.sources.get(&id).unwrap_or(self.source(id)?).clone();
         let mut state = before.clone();
-        state.reindexing.catch_up(self.seq);
+        state.reindexing.catch_up(self.seq, self.snapshot.alert_position());
         change(&mut state, self.seq);
         self.sources.insert(id, state.clone());
         if state != (SourceState { totals: state.totals, ..before.clone() }) {
