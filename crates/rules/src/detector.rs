@@ -57,7 +57,7 @@ impl Detector {
             if !matched.contains(&index) {
                 matched.push(index);
                 let read = |name: &str| {
-                    field_text(&rules.names_for(index, names).places(name), |place| {
+                    field_texts(&rules.names_for(index, names).places(name), |place| {
                         exact_field(place, record)
                     })
                 };
@@ -101,7 +101,7 @@ impl RuleSet {
     }
 
     /// None if nothing would come of the match.
-    pub(crate) fn match_of(&self, index: usize, read: impl Fn(&str) -> Option<String>) -> Option<Match<'_>> {
+    pub(crate) fn match_of(&self, index: usize, read: impl Fn(&str) -> Vec<String>) -> Option<Match<'_>> {
         let output = &self.linked.links[index].matches;
         let tallies: Vec<_> = output.feeds.iter().filter_map(|feed| feed.tally(&read)).collect();
         let rule = self.rules()[index].info();
@@ -109,15 +109,15 @@ impl RuleSet {
     }
 }
 
-/// What counting rules read of a field: the first of its places that has a value, an array's joined. `value` gives
+/// What counting rules read of a field: the values of the first of its places that has any. `value` gives
 /// what [`exact_field`] does, so that live detection and a backtest, which has only search results, cannot differ.
-pub(crate) fn field_text(places: &[FieldPath], value: impl Fn(&FieldPath) -> Value) -> Option<String> {
-    fn text(value: Value) -> String {
+pub(crate) fn field_texts(places: &[FieldPath], value: impl Fn(&FieldPath) -> Value) -> Vec<String> {
+    fn texts(value: Value) -> Vec<String> {
         match value {
-            Value::String(text) => text,
-            Value::Array(values) => values.into_iter().map(text).collect::<Vec<_>>().join(", "),
-            other => other.to_string(),
+            Value::String(text) => vec![text],
+            Value::Array(values) => values.into_iter().flat_map(texts).collect(),
+            other => vec![other.to_string()],
         }
     }
-    places.iter().map(value).find(|value| !value.is_null()).map(text)
+    places.iter().map(value).find(|value| !value.is_null()).map(texts).unwrap_or_default()
 }

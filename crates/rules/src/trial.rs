@@ -11,7 +11,7 @@ use spoor_query::Expr;
 use spoor_records::{FieldPath, FileSummary, Parser, ReadError, ReadOptions, read_file};
 
 use crate::correlator::GRACE;
-use crate::detector::field_text;
+use crate::detector::field_texts;
 use crate::routing::Names;
 use crate::{
     Correlator, CountedAlert, Detector, Horizon, Line, LinePlace, Match, Observed, Rule, RuleKind, RuleSet,
@@ -307,7 +307,7 @@ impl CountingBacktest {
         value: impl Fn(&FieldPath) -> Value,
     ) -> Result<(), TooLarge> {
         let (number, search) = (search, &self.searches[search]);
-        let read = |name: &str| field_text(&search.names.places(name), &value);
+        let read = |name: &str| field_texts(&search.names.places(name), &value);
         let Some(matched) = self.rules.match_of(search.base_rule, read) else { return Ok(()) };
         let alert = alert(&matched, search.source, line);
         if *self.counted.entry(alert.id).or_insert(number) == number {

@@ -122,10 +122,10 @@ impl Correlator {
     fn add(&mut self, rules: &RuleSet, mut tally: Tally, event: Event) {
         let Some((shape, counting)) = rules.counting_of(&tally.rule, tally.shape) else { return };
         let is_old = tally.take_old(counting) || event.is_old;
-        let exact = tally.take_exact(counting).map(Box::new);
+        let values = tally.take_values(counting);
         let is_time_guessed = tally.take_time_guessed() || event.is_time_guessed;
         let is_grouped_loosely = tally.shape != shape;
-        let Tally { rule, input, group, value, .. } = tally;
+        let Tally { rule, input, group, .. } = tally;
         if self.rules.get(&rule).is_some_and(|state| rules.counting_of(&rule, state.shape).is_none()) {
             self.rules.remove(&rule);
             self.has_only_grown = false;
@@ -141,7 +141,10 @@ impl Correlator {
             group::Group::default()
         });
         let room = group.events.capacity();
-        group.push(Event { input, value, exact, is_time_guessed, is_old, is_grouped_loosely, ..event });
+        let event = Event { input, is_time_guessed, is_old, is_grouped_loosely, ..event };
+        for (value, exact) in values {
+            group.push(Event { value, exact: exact.map(Box::new), ..event.clone() });
+        }
         grown += (group.events.capacity() - room) * size_of::<Event>();
         state.unjudged_bytes += grown;
         self.grown += grown;
@@ -365,7 +368,7 @@ impl Correlator {
     /// Makes a finding of `inner` a match of the rule that reads it.
     fn pass_on(&mut self, rules: &RuleSet, inner: &Counting, key: &[String], finding: &Finding, feed: &Feed) {
         let read = |field: &str| value_in_key(&key[inner.group_by.iter().position(|name| name == field)?]);
-        let Some(tally) = feed.tally(|field| read(field).map(str::to_owned)) else { return };
+        let Some(tally) = feed.tally(|field| Vec::from_iter(read(field).map(str::to_owned))) else { return };
         let Finding { shown, sources, .. } = finding;
         let mut event = Event {
             source: sources.as_ref().filter(|all| all.len() == 1).and_then(|all| all.first().copied()),

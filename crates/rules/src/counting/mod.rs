@@ -1,5 +1,6 @@
 //! Rules that judge many matches together, over a window of event time.
 
+mod measured;
 mod parse;
 
 use std::collections::BTreeMap;
@@ -10,7 +11,8 @@ pub use parse::{from_pipeline, from_sigma};
 use serde::{Deserialize, Serialize};
 use spoor_query::Comparison;
 use spoor_query::text::Number;
-use xxhash_rust::xxh3::Xxh3;
+
+use self::measured::Measured;
 
 pub(crate) const MAX_INPUTS: usize = 1000;
 /// A longer value of a group keeps [`KEPT_OF_VALUE`] bytes and a hash.
@@ -138,7 +140,7 @@ pub struct Tally {
     pub(crate) shape: u64,
     /// With [`GUESSED_TIME`] and [`GENERATION`].
     pub(crate) input: u16,
-    /// The `group-by` values, and then the number's digits if a double would round it, and then [`OLD_LINE`] if so marked.
+    /// The `group-by` values, then those of [`Measured::spelt`], and then [`OLD_LINE`] if so marked.
     pub(crate) group: Vec<String>,
     /// A number's bits or a text's hash, as the measure needs.
     pub(crate) value: u64,
@@ -194,9 +196,9 @@ impl Tally {
     }
 
     /// Leaves only the `group-by` values in `group`.
-    pub(crate) fn take_exact(&mut self, rule: &Counting) -> Option<Number> {
-        let digits = self.group.drain(rule.group_by.len().min(self.group.len())..).next()?;
-        Number::parse(digits.as_bytes())
+    pub(crate) fn take_values(&mut self, rule: &Counting) -> Vec<(u64, Option<Number>)> {
+        let spelt = self.group.drain(rule.group_by.len().min(self.group.len())..).next();
+        Measured { first: self.value, spelt }.values(rule.measure)
     }
 }
 
@@ -213,31 +215,21 @@ pub struct Feed {
 }
 
 impl Feed {
-    /// None when the match lacks what is measured.
-    pub fn tally(&self, read: impl Fn(&str) -> Option<String>) -> Option<Tally> {
+    /// None when the match lacks what is measured. `read` gives a field's values.
+    pub fn tally(&self, read: impl Fn(&str) -> Vec<String>) -> Option<Tally> {
         let part_of_key = |text: String| if text.is_empty() { EMPTY_VALUE.to_owned() } else { shorten(text) };
-        let mut digits = None;
-        let value = match self.measure {
-            Measure::Count => 0,
-            Measure::Inputs | Measure::InputsInOrder => self.input.into(),
-            Measure::Distinct | Measure::Share => {
-                let mut hash = Xxh3::new();
-                for field in &self.fields {
-                    let text = read(field)?;
-                    hash.update(&(text.len() as u64).to_le_bytes());
-                    hash.update(text.as_bytes());
-                }
-                hash.digest()
+        let whole = |field: &String| Some(read(field)).filter(|it| !it.is_empty()).map(|it| it.join(", "));
+        let Measured { first: value, spelt } = match (self.measure, &self.fields[..]) {
+            (Measure::Count, _) => Measured::only(0),
+            (Measure::Inputs | Measure::InputsInOrder, _) => Measured::only(self.input.into()),
+            (Measure::Distinct | Measure::Share, [field]) => Measured::texts(read(field).chunks(1))?,
+            (Measure::Distinct | Measure::Share, fields) => {
+                Measured::texts([&fields.iter().map(whole).collect::<Option<Vec<_>>>()?[..]])?
             }
-            _ => {
-                let number = Number::parse(read(self.fields.first()?)?.trim_ascii().as_bytes())?;
-                let float = Some(number.to_f64()).filter(|float| float.is_finite())?;
-                digits = (shortest(float) != number).then(|| number.to_string());
-                float.to_bits()
-            }
+            (measure, fields) => Measured::numbers(measure, &read(fields.first()?))?,
         };
-        let group = self.group_by.iter().map(|field| read(field).map(part_of_key).unwrap_or_default());
-        let group = group.chain(digits).collect();
+        let group = self.group_by.iter().map(|field| whole(field).map(part_of_key).unwrap_or_default());
+        let group = group.chain(spelt).collect();
         Some(Tally { rule: self.rule.clone(), shape: self.shape, input: self.input, group, value })
     }
 }

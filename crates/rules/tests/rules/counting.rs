@@ -22,7 +22,8 @@ type Event<'a> = (i64, &'a str, &'a str, &'a str);
 
 fn line((second, kind, user, value): Event<'_>) -> String {
     let time = Timestamp::from_seconds(EPOCH + second);
-    format!(r#"{{"time":"{time}","kind":"{kind}","user":"{user}","v":"{value}"}}"#)
+    let value = if value.starts_with('[') { value.to_owned() } else { format!(r#""{value}""#) };
+    format!(r#"{{"time":"{time}","kind":"{kind}","user":"{user}","v":{value}}}"#)
 }
 
 fn correlation(section: &str) -> RuleSet {
@@ -333,6 +334,40 @@ fn a_sum_is_met_once_a_refund_has_slid_out() {
     for (second, expected) in [(300, &[][..]), (301, &[("x", 120.0)])] {
         assert_windows(&set, &pays(&[&start[..], &[(second, "-50")]].concat()), expected);
     }
+}
+
+#[test]
+fn each_element_of_an_array_is_measured_as_in_a_search() {
+    let native = |measure: &str, condition: &str| {
+        rule_set(&format!(
+            "id: r\nwindow: 5m\nquery: kind=a | stats {measure} as n by user | where n {condition}"
+        ))
+    };
+    let lines = |values: &[&'static str]| Vec::from_iter((0..).zip(values).map(|(at, v)| (at, "a", "x", *v)));
+    let numbers = lines(&[r#"[50, "50", "-", 0.1]"#, "[0.2, 900, -1000, 1000]", "7"]);
+    for (measure, value) in
+        [("sum(v)", 1007.3), ("avg(v)", 125.9125), ("min(v)", -1000.0), ("max(v)", 1000.0)]
+    {
+        assert_windows(&native(measure, &format!("= {value}")), &numbers, &[("x", value)]);
+    }
+    assert_windows(&native("sum(v)", ">= 1000"), &numbers, &[("x", 1000.3)]);
+    let huge = lines(&["[9007199254740993, 1]", "[-9007199254740993, 0]"]);
+    assert_windows(&native("sum(v)", "= 1"), &huge, &[("x", 1.0)]);
+    assert_windows(&native("avg(v)", "= 0.25"), &huge, &[("x", 0.25)]);
+
+    let two = ["a", r#"["b"]"#, r#"["a", "b"]"#, r#"["b", "a", "b"]"#];
+    assert_windows(&native("distinct(v)", ">= 3"), &lines(&two), &[]);
+    assert_windows(
+        &native("distinct(v)", ">= 4"),
+        &lines(&[&two[..], &[r#"["c", "d"]"#]].concat()),
+        &[("x", 4.0)],
+    );
+    // Both inputs match each line.
+    let twice = rule_set(
+        "id: a\nquery: kind=a\n---\nid: b\nquery: user=x\n---\nid: r\ncorrelation: {group-by: [user], timespan: 5m, \
+        type: value_median, rules: [a, b], condition: {field: v, eq: 2}}",
+    );
+    assert_windows(&twice, &lines(&["[1, 1, 1]", "[3, 4, 9]"]), &[("x", 2.0)]);
 }
 
 #[test]
