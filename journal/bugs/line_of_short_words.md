@@ -12,7 +12,3 @@ which may be of any length, is made apart. Every term is still made, so the gene
 **Test.** `a_line_of_short_words_takes_a_few_times_its_size`, and `a_chunk_that_is_cut_into_windows_loses_no_term` for the cuts.
 
 **Cost.** A few spare terms at each cut.
-
-**Not changed.** On a line of 30 MB, the tester saw `stats` with 64 measures of `@raw`, or `sort` by 64 of them, take 2.0 to 2.1 GB before it failed.
-
-**Test of what is left.** `known_issue_many_measures_of_a_long_line_take_over_two_gigabytes` in `cli/tests/operation/memory.rs`.

@@ -11,7 +11,11 @@ revoked. No backtest was answered meanwhile.
 
 **Test.** `long_rule_tests_hold_up_no_other_principal_and_end_with_their_token`.
 
-**Cost.** One principal's tests, plans and the planning of its backtests run one at a time. Two authors who both stay
-connected can still take both turns, until one is revoked.
+**Cost.** One principal's tests, plans and the planning of its backtests run one at a time.
 
-**Test of what is left.** `known_issue_two_authors_hold_both_turns_for_work_on_rules`.
+**Two authors** could still take both turns, and on a node without tokens one test held up everyone. A test now gives up
+its turn every 200 ms while others wait. The turns were all that bounded its memory, so it is charged to the search memory
+while it is paused. It keeps its turn if that has no room, or if 8 of its principal's tests or 32 in all are paused.
+A lane for small requests was not chosen, since a short rule can expand to megabytes.
+
+**Test of that.** `long_rule_tests_of_two_authors_hold_up_nobody`.

@@ -8,7 +8,6 @@ use serde_json::{Value, json};
 use spoor_model::{Source, SourceId, SourceSettings, Timestamp};
 use spoor_rules::{Finding, MayHold, Rule, RuleKind, RuleSet, Trial};
 use spoor_search::Reservation;
-use tokio_util::sync::CancellationToken;
 
 /// Fitting rules together takes time that grows faster than their number.
 const DRAFTS_MAX: usize = 10_000;
@@ -83,9 +82,9 @@ impl RuleTrial {
         self.trial.limit_memory(within(memory));
     }
 
-    /// What it has found by then is of no use.
-    pub(crate) fn stop_at(&mut self, cancelled: CancellationToken) {
-        self.trial.stop_when(Box::new(move || cancelled.is_cancelled()));
+    /// It is asked after each record. What was found by then is of no use.
+    pub(crate) fn stop_when(&mut self, is_unwanted: impl Fn() -> bool + Send + 'static) {
+        self.trial.stop_when(Box::new(is_unwanted));
     }
 
     pub fn read(

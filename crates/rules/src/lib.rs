@@ -26,7 +26,7 @@ pub use correlator::{
 pub use counting::Tally;
 pub use detector::{Detector, Match};
 pub use id::{alert_id, in_generation};
-pub use rule::{Refusal, Rule, RuleKind, load, load_within};
+pub use rule::{Refusal, Rule, RuleKind, load, load_within, most_results};
 pub use set::RuleSet;
 pub use size::{Allowance, MAX_TOTAL_BYTES};
 pub use trial::{BacktestSearch, CountingBacktest, Finding, FoundLine, MayHold, TooLarge, Trial};

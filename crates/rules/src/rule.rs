@@ -7,7 +7,7 @@ use spoor_model::{Level, LogSource, RuleInfo};
 use spoor_query::Expr;
 
 use crate::counting::{self, Counting};
-use crate::size::{Allowance, Size, check_bytes};
+use crate::size::{Allowance, MAX_TOTAL_BYTES, Size, check_bytes};
 use crate::yaml::{self, Node};
 use crate::{routing, sigma};
 
@@ -46,6 +46,12 @@ pub fn load_within(yaml: &[u8], allowance: &Allowance) -> Vec<Result<Rule, Refus
         results.push(Rule::parse(document, lines_before, check_new, allowance));
     }
     results
+}
+
+/// How many results [`load`] can give for this text. It is quick.
+pub fn most_results(yaml: &str) -> usize {
+    let markers = yaml.matches("\n---").count() + yaml.matches("\n...").count();
+    markers.min(MAX_TOTAL_BYTES / LEAST_BYTES) + 2
 }
 
 /// Why a rule cannot be saved or run.

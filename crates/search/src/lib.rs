@@ -36,6 +36,7 @@ pub use context::value_bytes;
 pub use coordinator::Events;
 pub use metrics::{Metrics, QueryTotals};
 pub use protocol::Lane;
+pub use reading::Turn;
 pub use running::Queries;
 pub use searcher::{Reservation, Searcher};
 pub use worker::{

@@ -1,26 +1,72 @@
 //! Reads queries and lists away from the threads that serve, a few at a time, since one may take seconds.
 
-use crate::SearchError;
-use crate::schedule::fair::{FairQueue, Limits, QueueFull};
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::FutureExt;
+
+use crate::schedule::fair::{FairQueue, Limits, QueueFull, Slot};
+use crate::{Reservation, SearchError};
 
 /// With no regular expression, this takes less time than handing it to another thread.
 const MOST_BYTES_OF_A_QUICK_QUERY: usize = 1 << 10;
 
-pub struct Readers(FairQueue);
+/// Work that can pause does so this often while other work waits.
+const TURN: Duration = Duration::from_millis(200);
+/// Each keeps its thread.
+const PAUSED: Limits = Limits { slots: 32, slots_per_principal: 8, waiting_per_principal: 1 };
+
+pub struct Readers {
+    turns: FairQueue,
+    paused: FairQueue,
+}
+
+/// The turn of some work, for as long as it is kept.
+pub struct Turn {
+    readers: Arc<Readers>,
+    principal: String,
+    slot: Option<Slot>,
+    since: Instant,
+}
+
+impl Turn {
+    /// Blocks while others have their turn, if they have waited. Only the turns bound what work takes, so it goes on
+    /// instead unless `memory` can hold its `bytes` meanwhile.
+    pub fn give_way(&mut self, memory: &mut Reservation, bytes: usize) {
+        if self.since.elapsed() < TURN {
+            return;
+        }
+        let Readers { turns, paused } = &*self.readers;
+        if turns.waiting() > 0
+            && let Some(Ok(_place)) = paused.enter(&self.principal).now_or_never()
+            && memory.hold(bytes).is_ok()
+        {
+            // It joins the line first, which may be full.
+            let mut next = pin!(turns.enter(&self.principal));
+            if next.as_mut().now_or_never().is_none() {
+                self.slot = None;
+                self.slot = futures::executor::block_on(next).ok();
+            }
+            _ = memory.hold(0);
+        }
+        self.since = Instant::now();
+    }
+}
 
 impl Readers {
     pub fn new(cores: usize, waiting_per_principal: usize) -> Self {
         let slots_per_principal = cores.div_ceil(2);
-        Self(FairQueue::new(Limits {
-            slots: slots_per_principal + 2,
-            slots_per_principal,
-            waiting_per_principal,
-        }))
+        Self::within(Limits { slots: slots_per_principal + 2, slots_per_principal, waiting_per_principal })
+    }
+
+    fn within(limits: Limits) -> Self {
+        Self { turns: FairQueue::new(limits), paused: FairQueue::new(PAUSED) }
     }
 
     /// Two at most, since each may take much memory, and never both for one principal.
     pub fn of_rules(waiting_per_principal: usize) -> Self {
-        Self(FairQueue::new(Limits { slots: 2, slots_per_principal: 1, waiting_per_principal }))
+        Self::within(Limits { slots: 2, slots_per_principal: 1, waiting_per_principal })
     }
 
     pub fn is_quick(query: &str) -> bool {
@@ -30,12 +76,22 @@ impl Readers {
 
     /// The turn lasts as long as the work, even if the caller leaves.
     pub async fn run<T: Send + 'static>(
-        &self,
+        self: &Arc<Self>,
         principal: &str,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, SearchError> {
-        let turn = self.0.enter(principal).await.map_err(|QueueFull| SearchError::Overloaded)?;
-        let done = tokio::task::spawn_blocking(move || (work(), turn).0);
+        self.run_in_turns(principal, |turn| (work(), turn).0).await
+    }
+
+    pub async fn run_in_turns<T: Send + 'static>(
+        self: &Arc<Self>,
+        principal: &str,
+        work: impl FnOnce(Turn) -> T + Send + 'static,
+    ) -> Result<T, SearchError> {
+        let slot = Some(self.turns.enter(principal).await.map_err(|QueueFull| SearchError::Overloaded)?);
+        let turn =
+            Turn { readers: self.clone(), principal: principal.to_owned(), slot, since: Instant::now() };
+        let done = tokio::task::spawn_blocking(move || work(turn));
         done.await.map_err(|error| SearchError::Unavailable(error.to_string()))
     }
 }

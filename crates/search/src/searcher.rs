@@ -16,7 +16,7 @@ use crate::coordinator::{Cover, Events, Gather, Outlet, Question, answer};
 use crate::job::Goal;
 use crate::local_node::{LocalNode, SERVICE};
 use crate::metrics::Counters;
-use crate::reading::Readers;
+use crate::reading::{Readers, Turn};
 use crate::running::{Queries, Request, Running};
 use crate::schedule::memory::{Claim, OverBudget};
 use crate::seal::{seal, unseal};
@@ -113,6 +113,15 @@ impl Searcher {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, SearchError> {
         self.rule_readers.run(principal, work).await
+    }
+
+    /// The same for work that may take hours, and must [give way](Turn::give_way).
+    pub async fn work_long_on_rules<T: Send + 'static>(
+        &self,
+        principal: &str,
+        work: impl FnOnce(Turn) -> T + Send + 'static,
+    ) -> Result<T, SearchError> {
+        self.rule_readers.run_in_turns(principal, work).await
     }
 
     pub async fn sweep(&self, mut request: SweepRequest) -> Result<Events, SearchError> {

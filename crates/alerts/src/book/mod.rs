@@ -24,6 +24,8 @@ use crate::{FormerNames, Lineage, Recorded};
 pub(crate) const REGISTER: &str = "rules";
 /// A file's name is repeated for each of its documents, so of a longer one only the end is.
 const SHOWN_NAME_BYTES: usize = 512;
+/// Of a reason or a title. No ID is longer.
+const BRIEF_BYTES: usize = 200;
 
 /// The text of a YAML file, which may hold several rules.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +43,35 @@ pub struct SavedRule {
     pub id: Option<String>,
     #[serde(flatten)]
     pub outcome: SaveOutcome,
+}
+
+impl SavedRule {
+    /// About what it takes in memory.
+    pub fn bytes(&self) -> usize {
+        let text = match &self.outcome {
+            SaveOutcome::Updated { replaced: text, .. } | SaveOutcome::Refused { reason: text, .. } => {
+                text.len()
+            }
+            _ => 0,
+        };
+        size_of::<Self>() + self.file.len() + self.id.as_ref().map_or(0, String::len) + text
+    }
+
+    pub fn make_brief(&mut self) {
+        if let SaveOutcome::Updated { replaced: text, .. } | SaveOutcome::Refused { reason: text, .. } =
+            &mut self.outcome
+            && text.len() > BRIEF_BYTES
+        {
+            *text = format!("{}…", &text[..text.floor_char_boundary(BRIEF_BYTES)]);
+        }
+    }
+
+    /// What the outcomes of these files can take, once they are made brief.
+    pub fn most_bytes_in_brief(files: &[RuleFile]) -> usize {
+        let each =
+            |file: &RuleFile| size_of::<Self>() + file.name.len().min(SHOWN_NAME_BYTES) + 2 * BRIEF_BYTES;
+        files.iter().map(|file| spoor_rules::most_results(&file.text) * each(file)).sum()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

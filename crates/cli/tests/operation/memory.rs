@@ -117,6 +117,24 @@ async fn large_surroundings_come_whole_and_in_order_without_being_held_at_once()
     assert_peak_under(&cluster, 500);
 }
 
+async fn held_bytes(cluster: &Cluster) -> f64 {
+    let (_, metrics) = call(cluster, "GET /metrics", Value::Null).await;
+    let is_held = |line: &&str| !line.starts_with('#') && line.contains("node_query_memory_bytes");
+    metrics.lines().find(is_held).unwrap().rsplit(' ').next().unwrap().parse().unwrap()
+}
+
+#[tokio::test]
+async fn the_unread_outcomes_of_a_save_count_against_the_budget() {
+    let (_scratch, cluster) = start().await;
+    let file = json!({ "name": "n".repeat(200), "text": "a\n---\n".repeat(150_000) });
+    let url = format!("{}/api/v1/rules", cluster.client(0).url());
+    let client = crate::http().tls_certs_only([]).build().unwrap();
+    let unread = client.post(url).json(&json!({ "files": [file] })).send().await.unwrap();
+    let held = held_bytes(&cluster).await;
+    assert!(held > (30 * MIB) as f64, "{held}");
+    assert_eq!(unread.text().await.unwrap().lines().count(), 150_000);
+}
+
 #[tokio::test]
 async fn an_unread_reading_of_a_list_counts_against_the_budget() {
     let (_scratch, cluster) = start().await;
@@ -124,9 +142,7 @@ async fn an_unread_reading_of_a_list_counts_against_the_budget() {
     let url = format!("{}/api/v1/sweep-lists", cluster.client(0).url());
     let client = crate::http().tls_certs_only([]).build().unwrap();
     let unread = client.post(url).json(&json!({ "list": list })).send().await.unwrap();
-    let (_, metrics) = call(&cluster, "GET /metrics", Value::Null).await;
-    let is_held = |line: &&str| !line.starts_with('#') && line.contains("node_query_memory_bytes");
-    let held: f64 = metrics.lines().find(is_held).unwrap().rsplit(' ').next().unwrap().parse().unwrap();
+    let held = held_bytes(&cluster).await;
     assert!(held > (30 * MIB) as f64, "{held}");
     assert_eq!(unread.json::<Value>().await.unwrap()["indicators"].as_array().unwrap().len(), 20_000);
 }
@@ -203,8 +219,7 @@ async fn known_issue_a_backtest_of_many_short_values_takes_over_two_gigabytes() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: long rule tests of two authors hold up everyone else's work on rules"]
-async fn known_issue_two_authors_hold_both_turns_for_work_on_rules() {
+async fn long_rule_tests_of_two_authors_hold_up_nobody() {
     let (_scratch, cluster) = start().await;
     let admin = create_token(&cluster, &["ada", "--role=admin"]).await;
     let first = create_token(&cluster, &["bob", "--role=author", "--token", &admin]).await;
@@ -220,18 +235,19 @@ async fn known_issue_two_authors_hold_both_turns_for_work_on_rules() {
         let before = cluster.usage().cpu_seconds;
         let is_busy = || async { Ok((cluster.usage().cpu_seconds > before + 4.0).then_some(())) };
         wait_for("the tests to run", PATIENCE, is_busy).await.unwrap();
-        let short = test(&admin, json!({ "text": "id: a\nquery: x", "sample": "x" }));
-        timeout(Duration::from_secs(15), short).await.expect("a short test got no turn")
+        let short = |token| test(token, json!({ "text": "id: a\nquery: x", "sample": "x" }));
+        // On a node without tokens, everyone is as one author.
+        let both = join_all([&*admin, &*first].map(short));
+        timeout(Duration::from_secs(15), both).await.expect("a short test got no turn")
     };
     tokio::select! {
-        (status, text) = meanwhile => assert_eq!(status, 200, "{text}"),
+        answers = meanwhile => assert!(answers.iter().all(|(status, _)| *status == 200), "{answers:?}"),
         ended = long_ones => panic!("the long tests ended first: {ended:?}"),
     }
 }
 
 #[tokio::test]
-#[ignore = "known issue: 64 measures or sort keys of a line of 30 MB take a node of one core past 2 GB"]
-async fn known_issue_many_measures_of_a_long_line_take_over_two_gigabytes() {
+async fn many_measures_of_a_long_line_stay_under_two_gigabytes() {
     let scratch = tempfile::tempdir().unwrap();
     let setup = Setup { node_args: vec!["--cores=1".into()], ..setup(scratch.path()) };
     let cluster = Cluster::start(setup, 1).await.unwrap();

@@ -6,12 +6,14 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Path, State};
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use spoor_alerts::{AlertsError, RuleFile, SaveOutcome, SavedRule, Saving};
 use spoor_model::{Source, Timestamp};
 use spoor_rules::{Rule, RuleSet};
-use spoor_search::{Reservation, SearchRequest};
+use spoor_search::{Reservation, SearchError, SearchRequest, Turn};
 use tokio_util::sync::CancellationToken;
 
 use super::body::{self, Queued};
@@ -72,6 +74,13 @@ pub(super) async fn add(
 ) -> Reply {
     caller.require_rule_changes()?;
     let NewRules { files, replace, versions, replace_lost } = new;
+    // Once the rules are saved it is too late to refuse, and the answer may never be read.
+    let mut memory = node.searcher.reserve(&caller.name);
+    memory.hold(SavedRule::most_bytes_in_brief(&files)).map_err(|_| {
+        SearchError::TooLarge(
+            "the answer needs more memory than the node has left; save fewer rules at once".into(),
+        )
+    })?;
     let book = rule_scope::book_for(node.alerts.rules(), &caller);
     let (names, texts): (Vec<_>, Vec<_>) = files.iter().map(|file| (&file.name, &file.text)).unzip();
     let details = json!({ "replace": replace, "replace_lost": replace_lost, "files": names, "texts": texts });
@@ -82,7 +91,15 @@ pub(super) async fn add(
         };
         json!({ "offered": saved.len(), "rules": Vec::from_iter(saved.iter().filter(is_changed)) })
     };
-    Ok(body::list(change.make(book.save(files, Saving { replace, versions, replace_lost }), outcome).await?))
+    let mut saved =
+        change.make(book.save(files, Saving { replace, versions, replace_lost }), outcome).await?;
+    if memory.hold(saved.iter().map(SavedRule::bytes).sum()).is_err() {
+        saved.iter_mut().for_each(SavedRule::make_brief);
+    }
+    Ok(body::lines(stream::iter(saved).map(move |it| {
+        let _held_until_the_end = &memory;
+        Ok(it)
+    })))
 }
 
 pub(super) async fn remove(
@@ -109,17 +126,25 @@ pub(super) async fn test(State(node): Shared, caller: Caller, Queued(test, uploa
     let memory = node.searcher.reserve(&principal);
     let (cancelled, shared, asker) = (CancellationToken::new(), node.clone(), caller.clone());
     let _when_the_client_leaves = cancelled.clone().drop_guard();
-    let run = move || {
+    let run = move |turn: Turn| {
         drop(upload);
         let drafts = load_rules(test.text.as_bytes())?;
         let rules = with_drafts(&rule_scope::under_drafts(saved, &caller), &drafts)?;
+        // With their engines, and the sample as it is read.
+        let bytes = 2 * rules.rules().iter().map(Rule::bytes).sum::<usize>() + 3 * test.sample.len();
+        let turn = Arc::new(Mutex::new((turn, node.searcher.reserve(&principal))));
         let mut best: Option<Tested> = None;
         for source in worth_trying(&sources, &rules, &drafts, test.source.is_some()) {
             anyhow::ensure!(!cancelled.is_cancelled(), "nobody waits for the answer");
             let (name, settings) = source.map(|it| (it.name.clone(), it.settings.clone())).unzip();
             let mut trial =
                 RuleTrial::among(rules.clone(), drafts.clone(), name.clone(), settings.unwrap_or_default());
-            trial.stop_at(cancelled.clone());
+            let (turn, cancelled) = (turn.clone(), cancelled.clone());
+            trial.stop_when(move || {
+                let (turn, while_paused) = &mut *turn.lock();
+                turn.give_way(while_paused, bytes);
+                cancelled.is_cancelled()
+            });
             trial.limit_memory(node.searcher.reserve(&principal));
             let tested = Tested::of(trial, name, &test.sample, now, node.searcher.reserve(&principal))?;
             let merit = |it: &Tested| (it.count, Reverse(it.unfed.len()));
@@ -128,7 +153,7 @@ pub(super) async fn test(State(node): Shared, caller: Caller, Queued(test, uploa
         anyhow::Ok(body::json_within(&best, memory))
     };
     let outcome = tokio::select! {
-        outcome = shared.searcher.work_on_rules(&asker.name, run) => outcome?,
+        outcome = shared.searcher.work_long_on_rules(&asker.name, run) => outcome?,
         () = shared.tokens.lapse_of(&asker.pass) => return Err(ApiError::unavailable("the token is no longer valid")),
     };
     outcome.map_err(|error| ApiError::invalid(format!("{error:#}")))?

@@ -10,7 +10,7 @@ use spoor_records::Record;
 
 use super::cell::{Cell, Scalar};
 use super::measures::Column;
-use super::memory::{SLACK, allocation};
+use super::memory::{SLACK, allocation, fits};
 use super::{Origin, Table, TooLarge};
 use crate::{Aggregate, Function, Input, Key};
 
@@ -75,28 +75,24 @@ impl Groups {
     pub fn add(&mut self, record: &Record<'_>, origin: Origin<'_>, limit: usize) -> Result<(), TooLarge> {
         // Not only a short cut: comparing an empty key's dangling pointer is very slow with AVX-512.
         if self.aggregate.by.is_empty() {
-            self.measure(0, record, origin);
-            return Ok(());
+            return self.measure(0, record, origin, limit);
         }
         let mut scratch = self.scratch.take().unwrap_or_default();
         if let Some(group) = self.only_group(&mut scratch, record, origin) {
-            self.measure(group, record, origin);
             self.scratch = Some(scratch);
-            return Ok(());
+            return self.measure(group, record, origin, limit);
         }
-        scratch.read(&self.aggregate.by, record, origin);
+        scratch.read(&self.aggregate.by, record, origin, limit)?;
         let combinations =
             scratch.choices.iter().fold(1usize, |product, it| product.saturating_mul(it.len()));
         if combinations > MAX_GROUPS_PER_LINE {
             return Err(TooLarge::Combinations { limit: MAX_GROUPS_PER_LINE });
         }
         for combination in 0..combinations {
-            if self.bytes > limit {
-                return Err(TooLarge::Memory { limit });
-            }
+            fits(self.bytes, limit)?;
             let quoted = scratch.build_key(combination);
             let group = self.group(&scratch.key, quoted);
-            self.measure(group, record, origin);
+            self.measure(group, record, origin, limit)?;
         }
         self.scratch = Some(scratch);
         Ok(())
@@ -131,10 +127,19 @@ impl Groups {
     }
 
     #[inline]
-    fn measure(&mut self, group: usize, record: &Record<'_>, origin: Origin<'_>) {
+    fn measure(
+        &mut self,
+        group: usize,
+        record: &Record<'_>,
+        origin: Origin<'_>,
+        limit: usize,
+    ) -> Result<(), TooLarge> {
         for (column, measure) in self.columns.iter_mut().zip(&self.aggregate.measures) {
             column.add(group, &measure.function, (record, origin), &mut self.bytes);
+            // Each may keep a copy of a long line.
+            fits(self.bytes, limit)?;
         }
+        Ok(())
     }
 
     fn needs_no_lines(&self) -> bool {
@@ -209,7 +214,13 @@ impl Key {
 
 impl Scratch {
     #[inline]
-    fn read(&mut self, keys: &[Key], record: &Record<'_>, origin: Origin<'_>) {
+    fn read(
+        &mut self,
+        keys: &[Key],
+        record: &Record<'_>,
+        origin: Origin<'_>,
+        limit: usize,
+    ) -> Result<(), TooLarge> {
         let Self { encoded, values, choices, .. } = self;
         encoded.clear();
         values.clear();
@@ -232,7 +243,9 @@ impl Scratch {
                 values.append(&mut elements);
             }
             choices.push(first..values.len());
+            fits(encoded.len(), limit)?;
         }
+        Ok(())
     }
 
     /// Sets `key` to this combination of values, and returns which of them were quoted.

@@ -81,7 +81,7 @@ impl Partial {
     pub fn add(&mut self, record: &Record<'_>, origin: Origin<'_>) -> Result<(), TooLarge> {
         match &mut self.state {
             State::Groups(groups, _) => groups.add(record, origin, self.limit)?,
-            State::Sorted(lines) => lines.add(record, origin),
+            State::Sorted(lines) => lines.add(record, origin, self.limit)?,
         }
         self.check_size()
     }
@@ -119,7 +119,7 @@ impl Partial {
     }
 
     fn check_size(&self) -> Result<(), TooLarge> {
-        if self.memory_bytes() > self.limit { Err(TooLarge::Memory { limit: self.limit }) } else { Ok(()) }
+        memory::fits(self.memory_bytes(), self.limit)
     }
 }
 

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use spoor_records::Record;
 
 use super::cell::Cell;
-use super::memory::SLACK;
-use super::{Origin, Table};
+use super::memory::{SLACK, fits};
+use super::{Origin, Table, TooLarge};
 use crate::{Input, SortKey};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -40,18 +40,30 @@ impl SortedLines {
         self.bytes
     }
 
-    pub fn add(&mut self, record: &Record<'_>, origin: Origin<'_>) {
+    pub fn add(
+        &mut self,
+        record: &Record<'_>,
+        origin: Origin<'_>,
+        most_bytes: usize,
+    ) -> Result<(), TooLarge> {
         let read = |input| Cell::read(input, record, origin);
         if self.is_full {
             let against_last = self.order.iter().zip(&self.rows[self.limit - 1]).map(|(key, last)| {
                 read(&key.by).sort_key(key.descending).cmp(&last.sort_key(key.descending))
             });
             if against_last.into_iter().find(|ordering| ordering.is_ne()) == Some(Ordering::Greater) {
-                return;
+                return Ok(());
             }
         }
-        let row = self.order.iter().map(|key| &key.by).chain(&self.fields).map(read).collect();
+        let (mut row, mut bytes) = (Vec::with_capacity(self.order.len() + self.fields.len()), 0);
+        for cell in self.order.iter().map(|key| &key.by).chain(&self.fields).map(read) {
+            // Each may be a copy of a long line.
+            bytes += cell.memory_bytes();
+            fits(bytes, most_bytes)?;
+            row.push(cell);
+        }
         self.push(row);
+        Ok(())
     }
 
     pub fn merge(&mut self, other: Self) {
