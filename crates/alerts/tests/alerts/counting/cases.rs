@@ -671,7 +671,7 @@ async fn a_window_that_a_reindexed_range_cuts_waits_for_an_order_for_the_rest() 
             seconds(600.0).await;
             rig.lose_windows().await;
         }
-        seconds(25.0 * 3600.0).await;
+        seconds(if orders.len() == 1 { 25.0 * 3600.0 } else { 600.0 }).await;
         let (all, not_judged) = (["backfilled 1h", "inside 1h", "quiet 1h"], rig.status().await.not_judged);
         assert_eq!(rig.so_far().await, all[..orders.len() + 1], "{orders:?}");
         assert_eq!(not_judged.get("r"), (orders.len() == 1).then_some(&2), "{orders:?}");
