@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 
+use crate::SearchError;
 use crate::schedule::fair::{FairQueue, Limits, QueueFull, Slot};
-use crate::{Reservation, SearchError};
 
 /// With no regular expression, this takes less time than handing it to another thread.
 const MOST_BYTES_OF_A_QUICK_QUERY: usize = 1 << 10;
@@ -32,15 +32,15 @@ pub struct Turn {
 
 impl Turn {
     /// Blocks while others have their turn, if they have waited. Only the turns bound what work takes, so it goes on
-    /// instead unless `memory` can hold its `bytes` meanwhile.
-    pub fn give_way(&mut self, memory: &mut Reservation, bytes: usize) {
+    /// instead unless `reserve` finds room for it, which is held meanwhile.
+    pub fn give_way<T>(&mut self, reserve: impl FnOnce() -> Option<T>) {
         if self.since.elapsed() < TURN {
             return;
         }
         let Readers { turns, paused } = &*self.readers;
         if turns.waiting() > 0
             && let Some(Ok(_place)) = paused.enter(&self.principal).now_or_never()
-            && memory.hold(bytes).is_ok()
+            && let Some(_memory) = reserve()
         {
             // It joins the line first, which may be full.
             let mut next = pin!(turns.enter(&self.principal));
@@ -48,7 +48,6 @@ impl Turn {
                 self.slot = None;
                 self.slot = futures::executor::block_on(next).ok();
             }
-            _ = memory.hold(0);
         }
         self.since = Instant::now();
     }

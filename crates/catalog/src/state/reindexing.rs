@@ -8,8 +8,6 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 use spoor_model::{Reading, Seq, TimeRange};
 
-use super::AlertPosition;
-
 const ORDERS_REMEMBERED: usize = 64;
 
 /// The default is that of format 1.
@@ -21,9 +19,9 @@ pub struct Reindexing {
     orders: Vec<(Seq, TimeRange)>,
     /// Only for show. `None` until the ledger has been counted for the newest order.
     files: Option<u64>,
-    /// The times of the last orders, done or not, and the alert batches that were recorded while each ran.
+    /// The times of the last orders, done or not, and the positions of the alert batches that were recorded while each ran.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    history: Vec<(TimeRange, RangeInclusive<AlertPosition>)>,
+    history: Vec<(TimeRange, RangeInclusive<u64>)>,
 }
 
 impl Reindexing {
@@ -36,23 +34,23 @@ impl Reindexing {
     }
 
     /// Before commit `seq` changes anything, so that the files which it brings are not taken for old ones.
-    pub(super) fn catch_up(&mut self, seq: Seq, alerts: AlertPosition) {
+    pub(super) fn catch_up(&mut self, seq: Seq, alerts: u64) {
         if self.is_behind() {
             self.reading = Reading::VERSION;
             self.order(seq, alerts, TimeRange::ALL);
         }
     }
 
-    pub(super) fn order(&mut self, seq: Seq, alerts: AlertPosition, time: TimeRange) {
+    pub(super) fn order(&mut self, seq: Seq, alerts: u64, time: TimeRange) {
         self.orders.retain(|(_, earlier)| !time.covers(*earlier));
         self.orders.push((seq, time));
         self.files = None;
-        self.history.push((time, alerts + 1..=AlertPosition::MAX));
+        self.history.push((time, alerts + 1..=u64::MAX));
         self.history.drain(..self.history.len().saturating_sub(ORDERS_REMEMBERED));
     }
 
     /// Files never become due without an order, so a count of none is final, however stale its ledger was.
-    pub(super) fn counted(&mut self, as_of: Seq, alerts: AlertPosition, files: u64) {
+    pub(super) fn counted(&mut self, as_of: Seq, alerts: u64, files: u64) {
         match files {
             _ if self.newest_order().is_none_or(|order| order > as_of) => {}
             0 => {
@@ -78,7 +76,7 @@ impl Reindexing {
         self.files.filter(|_| !self.is_behind())
     }
 
-    pub fn history(&self) -> &[(TimeRange, RangeInclusive<AlertPosition>)] {
+    pub fn history(&self) -> &[(TimeRange, RangeInclusive<u64>)] {
         &self.history
     }
 

@@ -132,17 +132,20 @@ pub(super) async fn test(State(node): Shared, caller: Caller, Queued(test, uploa
         let rules = with_drafts(&rule_scope::under_drafts(saved, &caller), &drafts)?;
         // With their engines, and the sample as it is read.
         let bytes = 2 * rules.rules().iter().map(Rule::bytes).sum::<usize>() + 3 * test.sample.len();
-        let turn = Arc::new(Mutex::new((turn, node.searcher.reserve(&principal))));
+        let turn = Arc::new(Mutex::new(turn));
         let mut best: Option<Tested> = None;
         for source in worth_trying(&sources, &rules, &drafts, test.source.is_some()) {
             anyhow::ensure!(!cancelled.is_cancelled(), "nobody waits for the answer");
             let (name, settings) = source.map(|it| (it.name.clone(), it.settings.clone())).unzip();
             let mut trial =
                 RuleTrial::among(rules.clone(), drafts.clone(), name.clone(), settings.unwrap_or_default());
-            let (turn, cancelled) = (turn.clone(), cancelled.clone());
+            let (turn, cancelled, shared, user) =
+                (turn.clone(), cancelled.clone(), node.clone(), principal.clone());
             trial.stop_when(move || {
-                let (turn, while_paused) = &mut *turn.lock();
-                turn.give_way(while_paused, bytes);
+                turn.lock().give_way(|| {
+                    let mut memory = shared.searcher.reserve(&user);
+                    memory.hold(bytes).ok().map(|()| memory)
+                });
                 cancelled.is_cancelled()
             });
             trial.limit_memory(node.searcher.reserve(&principal));

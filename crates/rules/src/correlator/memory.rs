@@ -12,9 +12,6 @@ use super::waiting::windows;
 use super::weight::{bare_bytes, group_bytes};
 use crate::counting::Counting;
 
-/// How long past its rule's span a match is remembered, from its arrival, to be joined by late ones.
-pub const MEMORY: Duration = Duration::from_secs(24 * 3600);
-
 /// From the first to be pushed out to the last.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Worth {

@@ -418,10 +418,10 @@ impl Correlator {
         let input_delay = input_delays(rules);
         for (rule, counting, _) in rules.counting_in_order() {
             let Some(state) = self.rules.get_mut(&rule.info().id) else { continue };
-            state.forgotten.set_present(horizon.date.minus(counting.span + memory::MEMORY));
+            state.forgotten.set_present(horizon.date.minus(counting.span + waiting::MEMORY));
             if sweeps {
                 let all_read = horizon.behind(rules, rule, |lag| lag.longest);
-                let limit = all_read.minus(counting.span + input_delay(&rule.info().id) + memory::MEMORY);
+                let limit = all_read.minus(counting.span + input_delay(&rule.info().id) + waiting::MEMORY);
                 is_swept |= state.forget_old(counting, limit);
                 state.spilled.want_old(limit);
             }

@@ -10,13 +10,15 @@ use spoor_model::Timestamp;
 
 use super::event::{Event, Kind, Progress};
 use super::group::{Finding, Group, Stretches};
-use super::memory::MEMORY;
 use super::reindexed::Reindexed;
 use super::unknown::Unknown;
 use crate::counting::{Counting, Measure, decimal_of_float, nearest_float};
 
 /// How long a window that must be complete waits for files that are on their way.
 pub const GRACE: Duration = Duration::from_secs(120);
+
+/// How long past its rule's span a match is remembered, from its arrival, to be joined by late ones.
+pub const MEMORY: Duration = Duration::from_secs(24 * 3600);
 
 /// How much later than a window's last match its finding may come.
 pub fn delay_of(rule: &Counting) -> Duration {
