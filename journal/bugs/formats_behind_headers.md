@@ -12,3 +12,7 @@ first time and one word (`formats/exported.rs`), by formats that a message does 
 A time or a logger's header before a request gives no fields.
 
 **Tests.** `cef_and_leef_follow_a_tags_colon_or_a_byte_order_mark` and the three after it in `records/tests/reading/product_logs.rs`.
+
+**In JSON.** `product: linux` rules also missed `journalctl -o json`, and syslog in a shipper's `message`. Such a message now gives its program, under a name
+that wrapped JSON is unlikely to have, and rules go by that or by `SYSLOG_IDENTIFIER`. Test:
+`syslog_that_journald_or_a_shipper_wrapped_meets_its_programs_rules` in `cli/tests/end_to_end/reading.rs`.

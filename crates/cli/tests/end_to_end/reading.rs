@@ -205,3 +205,20 @@ async fn a_wrapped_web_servers_fields_are_found_and_only_they_excuse_its_line() 
     let counts = user.search(&["* | count by status"]).await;
     assert!(format!("{counts:?}").contains("403"), "{counts:?}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn syslog_that_journald_or_a_shipper_wrapped_meets_its_programs_rules() {
+    let user = User::new().await;
+    user.add_rules(
+        "title: t\nid: ssh\nlogsource: {product: linux, service: sshd}\ndetection:\n  k: [Failed]\n  condition: k\n",
+    )
+    .await;
+    let lines = ["other", "sshd"].map(|program| {
+        let shipped = json!({ "message": format!("Mar  1 10:07:00 h {program}[12]: Failed password") });
+        format!("{shipped}\n{}\n", json!({ "SYSLOG_IDENTIFIER": program, "MESSAGE": "Failed password" }))
+    });
+    user.land("shipped.log", lines.concat()).await;
+    let alerts = user.alerts("ssh", 2).await;
+    assert_eq!(alerts.len(), 2);
+    assert!(alerts.iter().all(|alert| !alert.to_string().contains("other")), "{alerts:?}");
+}

@@ -1,32 +1,10 @@
-//! A web server's line that syslog carries as its message, or that Docker or a shipper has wrapped in JSON.
+//! A web server's line inside another record, such as syslog's.
 
-use super::split::{is_escaped, is_number};
+use super::split::is_escaped;
 use super::web_client::is_address;
 use super::{key_value, web_access, web_error};
-use crate::FieldPath;
-use crate::decode::{adopt, move_under};
-use crate::fields::{Fields, Table, WebLine};
-use crate::nodes::Kind;
-
-/// All that the two formats give, but for columns that are named by position.
-const NAMES: &str = "client_ip client_port ident user vhost forwarded_for time request method uri protocol status \
-    bytes referer user_agent ssl_protocol ssl_cipher module level pid message server host";
-
-impl FieldPath {
-    /// Docker, Fluent Bit, Beats and journald put another program's whole record in such a field.
-    pub const WRAPPERS: [&str; 2] = ["log", "message"];
-
-    /// Whether a record may have this field from a line in one of its [`Self::WRAPPERS`], and so not spell it.
-    pub fn may_be_carried(&self) -> bool {
-        let is_position = |(word, number): (&str, &str)| {
-            word.eq_ignore_ascii_case("column") && is_number(number.as_bytes())
-        };
-        self.as_str().rsplit('.').next().is_some_and(|name| {
-            NAMES.split_whitespace().any(|known| known.eq_ignore_ascii_case(name))
-                || name.split_at_checked("column".len()).is_some_and(is_position)
-        })
-    }
-}
+use crate::decode::move_under;
+use crate::fields::{Fields, WebLine};
 
 /// For syslog's message, which is the last field so far. False if it is no web server's line.
 pub(super) fn add_from_syslog(message: &[u8], fields: &mut Fields<'_>) -> bool {
@@ -67,31 +45,8 @@ fn add_pairs(line: &[u8], web_line: WebLine, fields: &mut Fields<'_>) {
     fields.table.web_line = Some(web_line);
 }
 
-/// The fields stand under the wrapper, as those of JSON in it would. `copy` is only there to be reused.
-#[inline]
-pub(crate) fn add_from_wrapper(raw: &[u8], table: &mut Table, copy: &mut Vec<u8>) {
-    for name in FieldPath::WRAPPERS {
-        let view = table.view(raw, &[]);
-        let Some(owner) = view.find(name.as_bytes()).next() else { continue };
-        let node = view.table.nodes.all()[owner];
-        if node.kind != Kind::String {
-            continue;
-        }
-        copy.clear();
-        copy.extend_from_slice(node.value.of(view.text).trim_ascii_end());
-        let (line, time) = (copy.trim_ascii_start(), table.time);
-        let found = parse(line, &mut Fields::new(table, raw, copy, node.value.start as usize).within(line));
-        table.time = time;
-        if let Some(web_line) = found {
-            adopt(raw, table, web_line.nodes.start, Some(owner), false);
-            table.web_line = Some(WebLine { wrapper: Some(owner), ..web_line });
-            return;
-        }
-    }
-}
-
 /// The record keeps its carrier's time, and the habits of the carrier's file say nothing of this line.
-fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<WebLine> {
+pub(super) fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<WebLine> {
     let (first, time) = (fields.table.nodes.count(), fields.table.time);
     let habits = std::mem::take(&mut fields.table.habits);
     let gave = |fields: &Fields<'_>, name: &[u8]| {

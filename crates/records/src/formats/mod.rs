@@ -31,6 +31,7 @@ mod web_access;
 mod web_client;
 mod web_error;
 mod windows_xml;
+mod wrapped;
 mod zeek;
 
 use std::cell::Cell;
@@ -48,7 +49,6 @@ use crate::nodes::Span;
 use crate::vector::{CHUNK, Chunk};
 use header::HeaderFormat;
 
-pub(crate) use carried::add_from_wrapper;
 pub(crate) use cloudwatch::{Envelope, Envelopes, SharedMembers};
 pub(crate) use csv_header::{looks_like_table, next_table, unnamed_table};
 pub(crate) use escapes::hex;
@@ -58,6 +58,7 @@ pub(crate) use json::broken::add_fields as add_broken_json;
 pub(crate) use json::{Strings, decode_escape, parse_inner, starts_record as starts_json};
 pub(crate) use syslog::octet_count;
 pub(crate) use windows_xml::starts_event as starts_xml_event;
+pub(crate) use wrapped::add_from_wrapper;
 
 /// `parse` gives None for a line of another format. It should find that out quickly.
 struct LineFormat {

@@ -22,6 +22,19 @@ pub(super) fn parse_with_program(line: &[u8], fields: &mut Fields<'_>) -> Option
     add_message(message, fields)
 }
 
+/// The program that wrote a line of syslog, which gives no fields here.
+pub(super) fn program_of<'a>(line: &'a [u8], fields: &mut Fields<'_>) -> Option<&'a [u8]> {
+    let (first, mut program) = (fields.table.nodes.count(), None);
+    fields.attempt(|fields| {
+        header(line, fields, false)?;
+        program =
+            fields.table.nodes.all()[first..].iter().find(|it| fields.view().key(it) == b"program").copied();
+        None::<()>
+    });
+    let (span, start) = (program?.value, fields.span(line).start);
+    line.get(span.start.checked_sub(start)? as usize..(span.end - start) as usize)
+}
+
 fn add_message(message: &[u8], fields: &mut Fields<'_>) -> Option<()> {
     fields.add("message", message);
     let as_xml = |fields: &mut Fields<'_>| windows_xml::parse(message, fields);

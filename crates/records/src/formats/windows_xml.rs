@@ -41,6 +41,7 @@ pub(super) fn parse(event: &[u8], fields: &mut Fields<'_>) -> Option<()> {
     let (mut section, mut has_system, mut depth) = (&event[..0], false, 0usize);
     // The element that was opened last, while it holds no other: its field, and where its text starts.
     let mut leaf = None;
+    let first = fields.table.nodes.count();
     loop {
         let before = reader.buffer_position() as usize;
         let (tag, is_empty) = match reader.read_event() {
@@ -66,10 +67,8 @@ pub(super) fn parse(event: &[u8], fields: &mut Fields<'_>) -> Option<()> {
             _ => {
                 let name = add_attributes(event, &tag, section, fields)?;
                 if let Some(name) = name.or((!is_empty || section != b"System").then_some(element)) {
-                    leaf = Some((
-                        rendered_name(name).filter(|_| section == b"RenderingInfo").unwrap_or(name),
-                        end,
-                    ));
+                    let rendered = (section == b"RenderingInfo").then(|| rendered_name(name, first, fields));
+                    leaf = Some((rendered.flatten().unwrap_or(name), end));
                 }
                 if let Some((name, _)) = leaf.take_if(|_| is_empty) {
                     add(fields, name, &event[end..end]);
@@ -80,17 +79,24 @@ pub(super) fn parse(event: &[u8], fields: &mut Fields<'_>) -> Option<()> {
     }
 }
 
-/// `RenderingInfo` says in words what `System` says in numbers, under the same names.
-fn rendered_name(name: &[u8]) -> Option<&'static [u8]> {
-    Some(match name {
-        b"Level" => b"LevelName",
-        b"Task" => b"TaskName",
-        b"Opcode" => b"OpcodeName",
-        b"Channel" => b"ChannelName",
-        b"Provider" => b"ProviderName",
-        b"Keywords" => b"KeywordNames",
+/// `RenderingInfo` says in words what `System` says in numbers, under the same names. The event's data, which are among
+/// the fields from `first` on, may have taken the usual name for the words.
+fn rendered_name(name: &[u8], first: usize, fields: &Fields<'_>) -> Option<&'static [u8]> {
+    /// So that an event of many elements takes linear time.
+    const FIELDS_MAX: usize = 256;
+    let [usual, other] = match name {
+        b"Level" => ["LevelName", "RenderedLevel"],
+        b"Task" => ["TaskName", "RenderedTask"],
+        b"Opcode" => ["OpcodeName", "RenderedOpcode"],
+        b"Channel" => ["ChannelName", "RenderedChannel"],
+        b"Provider" => ["ProviderName", "RenderedProvider"],
+        b"Keywords" => ["KeywordNames", "RenderedKeywords"],
         _ => return None,
-    })
+    }
+    .map(str::as_bytes);
+    let mut own = fields.table.nodes.all()[first..].iter().take(FIELDS_MAX);
+    let is_taken = fields.table.edition.since_third() && own.any(|node| fields.view().key(node) == usual);
+    Some(if is_taken { other } else { usual })
 }
 
 /// Each becomes `Element_Attribute`, except the name of a `Data` element, which is given back.

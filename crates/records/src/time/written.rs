@@ -359,7 +359,7 @@ impl<'a> Scanner<'a> {
         }
         if self.one_of(b"Zz").is_some() {
             self.civil.offset = Some(0);
-        } else if !self.rest.is_empty() {
+        } else if !self.rest.is_empty() && !self.is_before_host() {
             if let Some(is_afternoon) = self.optional(Self::meridiem).filter(|_| hour <= 12) {
                 hour = hour % 12 + if is_afternoon { 12 } else { 0 };
             }
@@ -370,6 +370,29 @@ impl<'a> Scanner<'a> {
         // A leap second is read as the second before it.
         self.civil.second = hour * 3600 + minute * 60 + second.min(59);
         (hour < 24 && minute < 60 && second <= 60).then_some(())
+    }
+
+    /// After syslog's time with no year come a host, which may be called `JST-01` or `pm`, and a program's tag.
+    fn is_before_host(&self) -> bool {
+        const REACH: usize = 80;
+        if !self.edition.since_third() || self.civil.year.is_some() || self.civil.month == 0 {
+            return false;
+        }
+        let mut words = self.rest[..self.rest.len().min(REACH)].split(|&byte| byte == b' ');
+        let (Some([]), Some(host), Some([tag @ .., b':'])) = (words.next(), words.next(), words.next())
+        else {
+            return false;
+        };
+        let has_pid = matches!(tag, [b'A'..=b'Z' | b'a'..=b'z' | b'/', .., b'0'..=b'9', b']']);
+        match host {
+            b"am" | b"pm" => has_pid,
+            [b'A'..=b'Z', .., b'-', b'0'..=b'9'] | [b'A'..=b'Z', .., b'-', b'0'..=b'9', b'0'..=b'9'] => {
+                has_pid
+                    || tag.first().is_some_and(u8::is_ascii_lowercase)
+                        && !usual::starts_level(&tag.to_ascii_uppercase())
+            }
+            _ => false,
+        }
     }
 
     /// `10:07:00:123`, but not the start of an address.

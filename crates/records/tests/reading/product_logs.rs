@@ -270,3 +270,28 @@ fn a_header_is_found_under_the_legend_of_windowss_dhcp_log() {
     assert_eq!(Vec::from_iter(records.iter().flat_map(|it| values(it, "Host Name"))), ["kali"; 3]);
     assert_eq!((records.len(), records[0].time), (3, time("2026-03-21T10:07")));
 }
+
+#[test]
+fn a_syslog_host_is_no_zone_and_no_half_of_the_day() {
+    for (host, tag) in [("JST-01", "sshd[1]"), ("UTC-1", "kernel"), ("CET-02", "CRON[7]"), ("pm", "sshd[1]")]
+    {
+        let record = one(format!("Mar  1 10:07:00 {host} {tag}: hello"));
+        assert_eq!((record.time, values(&record, "host")), (time("2026-03-01T10:07"), vec![host]));
+    }
+    for (rest, clock) in [("GMT-5 h sshd[1]:", "15:07"), ("GMT-5 error:", "15:07"), ("pm app:", "22:07")] {
+        assert_eq!(one(format!("Mar  1 10:07:00 {rest} hello")).time, time(&format!("2026-03-01T{clock}")));
+    }
+}
+
+#[test]
+fn an_events_rendering_adds_no_value_to_its_data() {
+    let event = |data| {
+        format!(
+            "<Event><System><EventID>4698</EventID></System><EventData><Data Name='{data}'>Updater</Data></EventData>\
+            <RenderingInfo><Task>Other</Task></RenderingInfo></Event>"
+        )
+    };
+    let names = ["TaskName", "RenderedTask"];
+    assert_eq!(found(&event("TaskName"), &names), "windows-xml Updater Other");
+    assert_eq!(found(&event("User"), &names), "windows-xml Other ");
+}

@@ -97,6 +97,9 @@ const LINUX_SERVICES: &[(&str, &[&str])] = &[
     ("vsftpd", &["vsftpd"]),
 ];
 
+/// journald's name for the program, and that of a line of syslog in a shipper's wrapper.
+const SHIPPED_PROGRAMS: &[&str] = &["SYSLOG_IDENTIFIER", "message.syslog_program", "log.syslog_program"];
+
 /// The programs that write to `auth.log` or `secure`.
 const AUTH_PROGRAMS: &str = "sshd sshd-session sudo su login pkexec polkitd systemd-logind cron crond passwd \
     chpasswd chage useradd usermod userdel groupadd groupmod groupdel gpasswd unix_chkpwd";
@@ -119,6 +122,17 @@ fn web(formats: &'static [&str], fields: &[&[&str]], renames: Renames) -> Family
     }
 }
 
+/// `programs` are the fields that may name the line's program.
+fn linux(formats: &'static [&str], fields: &[&[&str]], programs: &[&str]) -> Family {
+    let mut linux = family(formats, fields, &["linux", "linux//syslog"], &[]);
+    let auth_programs: Vec<_> = AUTH_PROGRAMS.split_whitespace().collect();
+    for (service, names) in LINUX_SERVICES.iter().chain([&("auth", &auth_programs[..])]) {
+        let when = Expr::any(programs.iter().map(|field| is(field, names)));
+        linux.routes.push(route(&[&format!("linux//{service}")], when, &[]));
+    }
+    linux
+}
+
 pub fn families() -> Vec<Family> {
     let cloudtrail: &[&[&str]] =
         &[&["eventSource"], &["eventName"], &["eventVersion", "eventTime", "awsRegion", "userIdentity"]];
@@ -128,11 +142,6 @@ pub fn families() -> Vec<Family> {
         &["action"],
         &["org", "repo", "business", "_document_id", "actor_location", "created_at"],
     ];
-    let mut syslog = family(&["syslog"], &[], &["linux", "linux//syslog"], &[]);
-    let auth_programs: Vec<_> = AUTH_PROGRAMS.split_whitespace().collect();
-    for (service, programs) in LINUX_SERVICES.iter().chain([&("auth", &auth_programs[..])]) {
-        syslog.routes.push(route(&[&format!("linux//{service}")], is("program", programs), &[]));
-    }
     vec![
         family(CARRY_JSON, cloudtrail, &["aws", "aws//cloudtrail"], &[]),
         family(CARRY_JSON, okta, &["okta", "okta//okta"], &[]),
@@ -158,7 +167,8 @@ pub fn families() -> Vec<Family> {
         web(&["alb", "elb"], &[], LOAD_BALANCER),
         family(&["web-error"], &[], &["//apache", "//nginx"], &[]),
         family(&["auditd"], &[], &["linux", "linux//auditd"], &[]),
-        syslog,
+        linux(&["syslog"], &[], &["program"]),
+        linux(&["json"], &[SHIPPED_PROGRAMS], SHIPPED_PROGRAMS),
     ]
 }
 
