@@ -4,9 +4,9 @@
 
 **Cause.** Each line takes about 4 µs, and repeats do not count against the limit on indicators.
 
-**Fix.** Of a run of equal lines, the first 128 and the last are read. Repeats that alternate or hold a quote are still
-all read, since their neighbours give them their meaning. That takes one of the principal's own turns.
+**Fix.** Of up to 16 lines that repeat in a cycle, the first 128 rounds and the last are read. Repeats in no such order, or
+that hold a quote, are still all read, since their neighbours give them their meaning. That takes one of the principal's own turns.
 
-**Test.** `a_long_run_of_one_line_is_not_read_line_by_line`.
+**Test.** `a_long_run_of_one_line_is_not_read_line_by_line`, `nor_are_lines_that_repeat_in_turn`.
 
 **Cost.** Of such a run of rejected lines, only those are reported.

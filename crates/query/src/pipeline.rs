@@ -162,18 +162,24 @@ impl Aggregate {
 }
 
 impl Pipeline {
-    /// Whether this is the row that an aggregate with no `by` gives when no line matches.
+    /// Whether this is the row that an aggregate with no `by` gives when nothing reaches it.
     pub fn counted_nothing(&self, row: &Row) -> bool {
-        let Self::Aggregate { aggregate: Aggregate { by, measures }, .. } = self else { return false };
-        let is_empty = |(name, value): (&String, &Value)| {
-            measures.iter().find(|measure| measure.name == *name).is_some_and(|measure| {
-                match measure.function {
-                    Function::Count | Function::CountOf(_) | Function::Distinct(_) => *value == 0,
-                    _ => value.is_null(),
-                }
-            })
-        };
-        by.is_empty() && row.iter().all(is_empty)
+        let Self::Aggregate { aggregate: first, steps } = self else { return false };
+        let last = steps.iter().rev().find_map(|step| match step {
+            RowOperator::Aggregate(aggregate) => Some(aggregate),
+            _ => None,
+        });
+        [first].into_iter().chain(last).any(|Aggregate { by, measures }| {
+            let is_empty = |(name, value): (&String, &Value)| {
+                measures.iter().find(|measure| measure.name == *name).is_some_and(|measure| {
+                    match measure.function {
+                        Function::Count | Function::CountOf(_) | Function::Distinct(_) => *value == 0,
+                        _ => value.is_null(),
+                    }
+                })
+            };
+            by.is_empty() && row.iter().all(is_empty)
+        })
     }
 
     /// The columns of its rows, in order. Empty when it gives lines.

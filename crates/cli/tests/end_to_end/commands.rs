@@ -89,6 +89,8 @@ async fn exit_codes_tell_matches_from_none_and_from_errors() {
         (&["ann", "--since=1s"], 1),
         (&["nobody | count"], 1),
         (&["nobody | count by user"], 1),
+        (&["nobody | count by user | count"], 1),
+        (&["ann | count by user | count"], 0),
         (&["nobody | stats count as lines, sum(n)"], 1),
         (&["a b OR c"], 2),
         (&["file not found"], 2),
@@ -183,6 +185,18 @@ async fn a_sweep_reports_each_indicator_and_what_it_could_not_read() {
     for (list, code) in [("absent.example", 1), ("evil.com\n10.0.0.0/40", 3), (&too_long, 2)] {
         assert_eq!(user.run(&["sweep", &user.write("list.txt", list)]).await.code, code);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_list_that_a_spreadsheet_saved_in_windows_1252_is_swept() {
+    let user = User::new().await;
+    user.land("a.log", "opened Rechnung_März.exe and Größe.exe\n").await;
+    // The last line was added by another program.
+    let list =
+        user.write("list.csv", [b"filename\r\nRechnung_M\xe4rz.exe\r\n", "Größe.exe".as_bytes()].concat());
+    let ran = user.run(&["sweep", &list, "--output=csv"]).await;
+    assert!(ran.out.contains("Rechnung_März.exe,1,") && ran.out.contains("Größe.exe,1,"), "{}", ran.out);
+    assert!(ran.code == 0 && ran.err.contains("Windows-1252"), "{}", ran.err);
 }
 
 #[tokio::test]

@@ -9,11 +9,9 @@ use super::layout::{
     json_member, tidy,
 };
 use super::ranges::{End, Ends, across_lines};
+use super::runs::without_long_runs;
 use super::shorthand::are_all_neighbours;
 use super::spot::holds_any;
-
-/// More repeats of a line than this say nothing new, not even as the pieces of a hash.
-const LONGEST_RUN_READ: usize = 128;
 
 impl IndicatorList {
     /// Reads pasted text, tables, a hosts file or a JSON feed, in UTF-8 or UTF-16.
@@ -51,7 +49,7 @@ impl IndicatorList {
 
 fn read_lines(text: &str, builder: &mut Builder) -> Added {
     // A tab at either end stands for an empty cell.
-    let mut lines = text.split('\n').zip(1..).flat_map(|(line, number)| {
+    let lines = text.split('\n').zip(1..).flat_map(|(line, number)| {
         let parts = line.trim_end_matches('\r').split('\r');
         parts.map(move |it| (number, it.trim_matches(|c: char| c.is_whitespace() && c != '\t')))
     });
@@ -64,19 +62,11 @@ fn read_lines(text: &str, builder: &mut Builder) -> Added {
     });
     let (mut range_columns, mut member_ends) = (None, Ends::default());
     let (mut table, mut follows_gap, mut is_first) = (None::<Table>, true, true);
-    let mut run = ("", 0);
+    let mut lines = without_long_runs(lines);
     while let Some((number, line)) = lines.next() {
         let trimmed = line.trim();
         if trimmed.is_empty() {
             (follows_gap, builder.has_unmistakable) = (true, false);
-            continue;
-        }
-        run = (line, if run.0 == line { run.1 + 1 } else { 1 });
-        // The last of a run may begin something with the line after it, and so may a quote.
-        if run.1 > LONGEST_RUN_READ
-            && !line.contains('"')
-            && lines.clone().next().is_some_and(|it| it.1 == line)
-        {
             continue;
         }
         builder.line = number;
@@ -178,5 +168,18 @@ fn a_long_run_of_one_line_is_not_read_line_by_line() {
     let text = format!("10.0.0.1\n{}10.0.0.2\n", "# 10.9.9.9\n".repeat(2 * super::MAX_INDICATORS));
     let list = IndicatorList::read(text.as_bytes()).unwrap();
     assert_eq!(Vec::from_iter(list.indicators.iter().map(|it| &it.text)), ["10.0.0.1", "10.0.0.2"]);
-    assert_eq!(list.rejected.len(), LONGEST_RUN_READ + 1);
+    assert_eq!(list.rejected.len(), super::runs::REPEATS_READ + 1);
+}
+
+#[test]
+fn nor_are_lines_that_repeat_in_turn() {
+    let cycle = "# 10.9.9.9\n\nevil.com\n# 10.9.9.8\n";
+    let text = format!("10.0.0.1\n{}10.0.0.2\n# 10.9.9.7", cycle.repeat(super::MAX_INDICATORS));
+    let list = IndicatorList::read(text.as_bytes()).unwrap();
+    assert_eq!(
+        Vec::from_iter(list.indicators.iter().map(|it| &it.text)),
+        ["10.0.0.1", "evil.com", "10.0.0.2"]
+    );
+    assert_eq!(list.rejected.len(), 2 * (super::runs::REPEATS_READ + 1) + 1);
+    assert_eq!(list.rejected.last().unwrap().line, 4 * super::MAX_INDICATORS + 3);
 }

@@ -14,6 +14,7 @@ mod matcher;
 mod ranges;
 mod remarks;
 mod respellings;
+mod runs;
 mod shorthand;
 mod spot;
 mod stix;
