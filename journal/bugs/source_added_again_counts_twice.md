@@ -10,3 +10,9 @@
 
 **Also.** Dropping a source's matches at its removal was tried first. It lost the alerts of matches that were already recorded,
 and 7 of the simulation's 24 seeds failed.
+
+**Again.** A tester of the core, a model, added it again in another time zone, and four lines paged as five. So did an undated log that had grown,
+and one with a line put before. A match now keeps 16 bits of a hash of its line, and is known by any two of text, time and number. It takes the
+place of only one other. At a new time it is judged anew, as historical. A match still takes 80 bytes.
+
+**Test of that.** `it_also_counts_once_if_its_lines_have_other_times_or_numbers`, `a_line_that_is_read_again_stands_for_only_one_of_its_equals`.

@@ -79,11 +79,11 @@ impl Reading<'_> {
 
     fn observe(&mut self, at: &SectionRef, section: Section) {
         let (source, historical) = (at.label.source, at.label.historical);
-        for (Entry { file, record, time, tallies, counted, .. }, entry) in
+        for (Entry { file, record, time, raw, tallies, counted, .. }, entry) in
             section.entries.into_iter().zip(0..)
         {
             let line = LinePlace { batch: at.place.batch, section: at.place.section, entry };
-            let matched = Observed { line, source, file: &file, record, time, historical };
+            let matched = Observed { line, source, file: &file, record, text: &raw, time, historical };
             if let Counted::In(_, window)
             | Counted::AtGuessedTimes(_, window)
             | Counted::InUnknownSources(window) = counted

@@ -61,6 +61,10 @@ pub struct Event {
     pub file: u32,
     /// For a finding that is counted, the start of its window.
     pub record: u64,
+    /// A hash of the line, or 0 if there is none.
+    pub text: u16,
+    /// It has taken the place of a removed source's match.
+    pub is_read_again: bool,
     pub kind: Kind,
     /// It is another counting rule's finding.
     pub is_derived: bool,
@@ -87,6 +91,8 @@ impl Event {
             line: LinePlace::default(),
             file: 0,
             record: 0,
+            text: 0,
+            is_read_again: false,
             kind: Kind::Historical,
             is_derived: false,
             is_time_guessed: false,

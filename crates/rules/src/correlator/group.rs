@@ -1,12 +1,13 @@
 //! The matches of one group of one counting rule, and the alerts that it has had.
 
 use std::collections::{BTreeSet, HashMap};
+use std::hash::Hash;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use spoor_model::{SourceId, Timestamp};
 
-use super::event::{Event, Kind};
+use super::event::{Event, Kind, Progress};
 use super::repeats::RepeatTimes;
 use crate::counting::{Counting, Measure};
 
@@ -102,11 +103,22 @@ impl Group {
 
     /// A source that is added again has a higher ID, and each of its lines takes the place of its old self.
     pub fn drop_read_again(&mut self, is_removed: impl Fn(SourceId) -> bool) {
-        let line = |event: &Event| (event.time, event.record, event.input, event.value);
+        // Another setting or file date gives it another time, an edit another number, and a new reading other text.
+        self.drop_twins(&is_removed, |it| (it.text != 0).then_some((it.time, it.text)));
+        self.drop_twins(&is_removed, |it| (it.text != 0).then_some((it.record, it.text)));
+        self.drop_twins(&is_removed, |it| Some((it.time, it.record)));
+    }
+
+    fn drop_twins<K: Hash + Eq>(
+        &mut self,
+        is_removed: impl Fn(SourceId) -> bool,
+        known_by: fn(&Event) -> Option<K>,
+    ) {
+        let line = |event: &Event| Some((known_by(event)?, event.input, event.value));
         let mut orphans = HashMap::<_, Vec<usize>>::new();
         for (at, event) in self.events.iter().enumerate().filter(|(_, it)| it.source.is_some_and(&is_removed))
         {
-            orphans.entry(line(event)).or_default().push(at);
+            line(event).into_iter().for_each(|line| orphans.entry(line).or_default().push(at));
         }
         if orphans.is_empty() {
             return;
@@ -114,15 +126,18 @@ impl Group {
         let mut stays = vec![true; self.events.len()];
         for at in 0..self.events.len() {
             let event = &self.events[at];
-            let Some(twins) = orphans.get_mut(&line(event)).filter(|_| event.is_fresh()) else { continue };
+            let line = line(event).filter(|_| event.is_fresh() && !event.is_read_again);
+            let Some(twins) = line.and_then(|line| orphans.get_mut(&line)) else { continue };
             let Some(twin) = twins.iter().position(|&it| self.events[it].source < event.source) else {
                 continue;
             };
             let twin = twins.swap_remove(twin);
             stays[twin] = false;
-            let Event { kind, progress, reported, .. } = self.events[twin];
+            let Event { time, kind, progress, reported, .. } = self.events[twin];
             let event = &mut self.events[at];
-            if kind >= event.kind {
+            event.is_read_again = true;
+            // At another time it is judged anew, and must not page for what has been judged.
+            if kind >= event.kind && (time == event.time || progress == Progress::Fresh) {
                 (event.kind, event.progress, event.reported) = (kind, progress, reported);
             }
         }

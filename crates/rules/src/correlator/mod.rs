@@ -103,6 +103,7 @@ pub struct Observed<'a> {
     pub source: SourceId,
     pub file: &'a str,
     pub record: u64,
+    pub text: &'a str,
     pub time: Timestamp,
     pub historical: bool,
 }
@@ -110,9 +111,16 @@ pub struct Observed<'a> {
 impl Correlator {
     /// Takes one recorded match, once, in any order of event time. `now` is no earlier than it was recorded.
     pub fn observe(&mut self, rules: &RuleSet, matched: Observed<'_>, tallies: Vec<Tally>, now: Timestamp) {
-        let Observed { line, source, file, record, time, historical } = matched;
-        let event =
-            Event { source: Some(source), line, record, kind: Kind::of(historical), ..Event::new(time, now) };
+        let Observed { line, source, file, record, text, time, historical } = matched;
+        let text = (xxhash_rust::xxh3::xxh3_64(text.as_bytes()) as u16).max(1);
+        let event = Event {
+            source: Some(source),
+            line,
+            record,
+            text,
+            kind: Kind::of(historical),
+            ..Event::new(time, now)
+        };
         for mut tally in tallies {
             let file = short_hash(&(source, file, tally.take_generation()));
             self.add(rules, tally, Event { file, ..event.clone() });

@@ -375,20 +375,49 @@ async fn a_new_rule_cannot_take_the_place_of_one_that_a_correlation_names() {
     }
 }
 
+async fn add_the_source_again(rig: &Rig, settings: SourceSettings) {
+    let catalog = &rig.node.catalog;
+    let id = catalog.latest().source_named("logs").unwrap().source.id;
+    catalog.commit(Command::RemoveSource { id }).await.unwrap();
+    let (name, url) = ("logs".into(), "s3://logs".into());
+    catalog.commit(Command::AddSource { name, url, added_at: Timestamp(0), settings }).await.unwrap();
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_source_that_is_added_again_counts_once() {
     let mut rig = Rig::new(&count(">= 5")).await;
     rig.land(&a("ann", 0..3)).await;
-    let catalog = rig.node.catalog.clone();
-    let id = catalog.latest().source_named("logs").unwrap().source.id;
-    catalog.commit(Command::RemoveSource { id }).await.unwrap();
-    let (name, url) = ("logs".into(), "s3://logs".into());
-    let add = Command::AddSource { name, url, added_at: Timestamp(0), settings: Default::default() };
-    catalog.commit(add).await.unwrap();
+    add_the_source_again(&rig, Default::default()).await;
     rig.land_as(&a("ann", 0..3), true).await;
     assert_eq!(rig.so_far().await, NONE);
     rig.land(&a("ann", 3..5)).await;
     assert_eq!(rig.so_far().await, ["ann 5"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_also_counts_once_if_its_lines_have_other_times_or_numbers() {
+    let undated = r#"{"user":"ann","a":true}"#.to_owned() + "\n";
+    let dated = a("ann", [0, 0, 1]);
+    for (before, after) in [(undated.repeat(3), undated.repeat(3)), (dated.clone(), b("bob", 0) + &dated)] {
+        for (condition, expected) in [(">= 4", &NONE[..]), ("= 3", &["ann 3"])] {
+            let mut rig = Rig::new(&count(condition)).await;
+            rig.land(&before).await;
+            add_the_source_again(&rig, Default::default()).await;
+            rig.land_as(&after, true).await;
+            assert_eq!(rig.outcome().await, expected, "{condition} {after}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_line_that_is_read_again_stands_for_only_one_of_its_equals() {
+    let mut rig = Rig::new(&count("= 4")).await;
+    rig.land(&a("ann", [0])).await;
+    rig.land(&a("ann", [0, 0])).await;
+    add_the_source_again(&rig, Default::default()).await;
+    rig.land_as(&a("ann", [0]), true).await;
+    rig.land(&a("ann", [1])).await;
+    assert_eq!(rig.outcome().await, ["ann 4"]);
 }
 
 #[tokio::test(start_paused = true)]
