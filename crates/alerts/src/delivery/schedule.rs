@@ -73,7 +73,7 @@ pub(super) struct Schedule {
     in_flight: usize,
     open_at: Instant,
     /// Lanes that have failed share one wait, so that a thousand of them do not hammer a dead receiver.
-    /// A lane that has not failed ignores it, so that one rejected message holds up no other rule.
+    /// One that was only rejected has no part in it, since its receiver is alive.
     retry_at: Instant,
     failures_in_a_row: u32,
     /// How many lanes' messages in a row were answered as gone.
@@ -94,8 +94,16 @@ struct Turn {
     first_started: Instant,
     /// The last of them earned a long rest.
     is_rested: bool,
+    /// The last of them may be due to what the message holds.
+    is_rejected: bool,
     rejections: u32,
     hush: Duration,
+}
+
+impl Turn {
+    fn has_met_an_outage(&self) -> bool {
+        self.failures > 0 && !self.is_rejected
+    }
 }
 
 pub(super) enum Next {
@@ -133,7 +141,7 @@ impl Schedule {
         let is_at_its_limit = self.is_at_its_limit();
         let waiting = lanes.chain(aside).filter_map(|(queue, level)| {
             let turn = self.turns.get(&queue);
-            let retry_at = turn.filter(|turn| turn.failures > 0).map(|_| self.retry_at);
+            let retry_at = turn.filter(|turn| turn.has_met_an_outage()).map(|_| self.retry_at);
             let ready_at = [turn.map(|turn| turn.ready_at), retry_at]
                 .into_iter()
                 .flatten()
@@ -166,13 +174,16 @@ impl Schedule {
             failures: 0,
             first_started: now,
             is_rested: false,
+            is_rejected: false,
             rejections: 0,
             hush: Duration::ZERO,
         };
         let turn = self.turns.entry(key).or_insert(fresh);
         let was_quiet = now > turn.ready_at + self.pace.longest_hush;
+        let has_met_an_outage = turn.has_met_an_outage();
         *turn = Turn {
             is_sending: true,
+            is_rejected: false,
             last_started: now,
             first_started: if turn.failures == 0 { now } else { turn.first_started },
             hush: if was_quiet { fresh.hush } else { turn.hush },
@@ -180,7 +191,7 @@ impl Schedule {
         };
         self.in_flight += 1;
         self.is_eldest_next = false;
-        if turn.failures > 0 {
+        if has_met_an_outage {
             self.retry_at = now + self.backoff(self.failures_in_a_row);
         }
     }
@@ -197,7 +208,7 @@ impl Schedule {
     /// Notes a rejection, and says whether there have been enough to stop waiting for this message.
     pub fn is_hopeless(&mut self, key: Queue) -> bool {
         let turn = self.turns.get_mut(&key).expect("only a lane that was started is rejected");
-        turn.rejections = turn.rejections.saturating_add(1);
+        (turn.is_rejected, turn.rejections) = (true, turn.rejections.saturating_add(1));
         turn.rejections >= REJECTIONS_TO_SET_ASIDE
     }
 
@@ -233,7 +244,8 @@ impl Schedule {
     }
 
     pub fn failed(&mut self, key: Queue, rest: Rest, now: Instant) {
-        self.failures_in_a_row = self.failures_in_a_row.saturating_add(1);
+        self.failures_in_a_row =
+            self.failures_in_a_row.saturating_add((!self.turns[&key].is_rejected).into());
         let rest = self.rest(key, rest, now);
         let failures = self.turns[&key].failures.saturating_add(1);
         let ready_at = now + self.backoff(failures).max(rest);

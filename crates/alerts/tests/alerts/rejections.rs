@@ -405,3 +405,25 @@ async fn a_digest_is_cut_although_another_rule_is_always_told_to_wait() {
         assert_eq!(Vec::from_iter(left.into_iter().map(|alert| alert.id)), [poison], "{kind:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn many_rejected_rules_delay_neither_each_other_nor_a_rule_that_failed_once() {
+    let cluster = Cluster::new(5);
+    let node = cluster.start("a").await;
+    let words = Vec::from_iter((0..100).map(|number| format!("probe{number}")));
+    node.add_rules(words.iter().map(|word| word_rule(word)).chain([word_rule("grave")])).await;
+    node.add_destination("soc", Webhook).await;
+    reject_if_it_holds(&cluster, "passwd".into());
+    node.land("a.log", &String::from_iter(words.iter().map(|word| format!("{word} passwd\n")))).await;
+    seconds(20.0).await;
+    assert_eq!(pending(&node, "soc").await.len(), 0);
+
+    cluster.receiver.answer(|_| Outcome::Rejected { reason: "500".into() });
+    node.land("b.log", &words.join(" again\n")).await;
+    seconds(60.0).await;
+    node.land("c.log", "grave\n").await;
+    seconds(2.0).await;
+    reject_if_it_holds(&cluster, "probe".into());
+    seconds(5.0).await;
+    assert_eq!(pending(&node, "soc").await.len(), words.len());
+}
