@@ -10,22 +10,34 @@ use spoor_catalog::{
 };
 use spoor_model::{FileId, FileRef, Seq, SourceId};
 use spoor_segment::SegmentReader;
-use spoor_store::Reader;
+use spoor_store::{Reader, store_time};
 
 use crate::Error;
 use crate::node::Node;
+use crate::readable::is_damage;
 
 const LOOKUPS_AT_ONCE: usize = 64;
 
-/// To be called before the files are published. Those of a source whose bound had to move are then refused, and read anew.
-pub(crate) async fn allow_for_guesses(node: &Node, files: &[PublishedFile]) -> Result<(), Error> {
-    let (snapshot, mut sources) = (node.catalog.latest(), BTreeSet::new());
-    for PublishedFile { file, outcome, .. } in files.iter().filter(|new| new.facts.guessed_times > 0) {
+/// To be called before the files are published, so that no bound hides lines of theirs that are within the retention.
+/// Those of a source whose bound had to move are then refused, and read anew.
+pub(crate) async fn make_room_for(node: &Node, files: &[PublishedFile]) -> Result<(), Error> {
+    let (snapshot, mut below, mut guessed) = (node.catalog.latest(), BTreeSet::new(), BTreeSet::new());
+    for PublishedFile { file, outcome, facts, .. } in files {
         if let (FileOutcome::Indexed { time, .. }, Some(state)) = (outcome, snapshot.source(file.source)) {
-            sources.extend(state.may_hide_guesses(*time).then_some(file.source));
+            below.extend((time.from < state.retained_from).then_some(file.source));
+            guessed.extend((facts.guessed_times > 0 && state.may_hide_guesses(*time)).then_some(file.source));
         }
     }
-    for source in sources {
+    for state in below.into_iter().filter_map(|source| snapshot.source(source)) {
+        // A clock that is behind makes every bound look too late, so the store's must agree.
+        if Command::overdue_lengthening(state, node.environment.now()).is_some() {
+            let now = store_time(&node.config.index).await.map_err(Error::unavailable)?;
+            if let Some(command) = Command::overdue_lengthening(state, now.max(node.environment.now())) {
+                node.catalog.commit(command).await?;
+            }
+        }
+    }
+    for source in guessed {
         node.catalog.commit(Command::AllowForGuesses { source }).await?;
         finish(node, source).await?;
     }
@@ -69,8 +81,8 @@ async fn expired_in(
 ) -> Result<Vec<(FileId, Option<FileEntry>)>, Error> {
     let reader = SegmentReader::new(Reader::from(node.config.index.clone()), &segment.meta);
     let mut files = match async { reader?.files().await }.await {
-        // No search can read it either.
-        Err(_) if segment.damaged.is_some() => Vec::new(),
+        // Its floor hides what had expired, also from a rebuild.
+        Err(error) if segment.damaged.is_some() || is_damage(&error) => Vec::new(),
         files => files.map_err(Error::unavailable)?,
     };
     let hidden: HashSet<_> = segment.hidden.iter().collect();

@@ -1,6 +1,7 @@
-//! Asks the store whether a version of a log file can be read.
+//! Whether a log file or a segment can be read.
 
 use spoor_model::FileVersion;
+use spoor_segment::SegmentError;
 use spoor_store::{ReadError, Reader, object_path};
 
 /// An error if the store does not say.
@@ -13,4 +14,9 @@ pub(crate) async fn can_be_read(
         Err(error @ ReadError::Unavailable(_)) => Err(error),
         read => Ok(read.is_ok()),
     }
+}
+
+/// Whether reading the segment again would not help.
+pub(crate) fn is_damage(error: &SegmentError) -> bool {
+    matches!(error, SegmentError::Corrupt { .. } | SegmentError::Read(ReadError::Missing))
 }

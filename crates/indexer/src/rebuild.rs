@@ -8,14 +8,15 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use spoor_catalog::{Command, FileEntry, FileOutcome, Ledger, Segment};
 use spoor_model::{FileRef, SegmentId, SourceId, Timestamp};
-use spoor_segment::{SegmentError, SegmentReader};
-use spoor_store::{ReadError, Reader};
+use spoor_segment::SegmentReader;
+use spoor_store::Reader;
 use std::collections::hash_map::Entry;
 use tokio::time::{Instant, sleep};
 
 use crate::Error;
 use crate::discovery::{Order, order};
 use crate::node::Node;
+use crate::readable::is_damage;
 use crate::task::{Reason, Task};
 
 const DUTY: &str = "rebuild";
@@ -83,7 +84,7 @@ async fn is_sound(node: &Node, id: SegmentId) -> Result<bool, Error> {
     let reader = SegmentReader::new(Reader::from(node.config.index.clone()), &meta);
     match async { reader?.verify().await }.await {
         Ok(()) => Ok(true),
-        Err(SegmentError::Corrupt { .. } | SegmentError::Read(ReadError::Missing)) => Ok(false),
+        Err(error) if is_damage(&error) => Ok(false),
         Err(error) => Err(Error::unavailable(error)),
     }
 }
@@ -96,16 +97,14 @@ async fn current_files(node: &Node, id: SegmentId) -> Result<Vec<FileRef>, Error
     let reader = SegmentReader::new(Reader::from(node.config.index.clone()), &segment.meta);
     let mut files = match async { reader?.files().await }.await {
         Ok(files) => files.into_iter().map(Arc::unwrap_or_clone).collect(),
-        Err(SegmentError::Corrupt { .. } | SegmentError::Read(ReadError::Missing)) => {
-            from_ledger(&ledger, segment).await?
-        }
+        Err(error) if is_damage(&error) => from_ledger(&ledger, segment).await?,
         Err(error) => return Err(Error::unavailable(error)),
     };
     let hidden: HashSet<_> = segment.hidden.iter().collect();
     let kept_from = |source| {
         snapshot
             .source(source)
-            .map_or(Timestamp::MAX, |state| state.floor_of(id).unwrap_or(state.retained_from))
+            .map_or(Timestamp::MAX, |state| state.floor_of(id).unwrap_or(state.searchable_from()))
     };
     files
         .retain(|file: &FileRef| !hidden.contains(&file.id) && kept_from(file.source) < segment.meta.time.to);

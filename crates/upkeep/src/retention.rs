@@ -40,7 +40,7 @@ async fn advance(context: &Context, running: &mut Option<Running>) -> Result<()>
     let snapshot = context.catalog.latest();
     // The latest time that any clock has said, since one that is behind makes every bound look too late.
     let latest = context.environment.now().max(stored(&snapshot).time);
-    for command in snapshot.sources().filter_map(|state| overdue_lengthening(state, latest)) {
+    for command in snapshot.sources().filter_map(|state| Command::overdue_lengthening(state, latest)) {
         context.catalog.commit(command).await?;
     }
     let version = snapshot.register(REGISTER).map(|register| register.version);
@@ -115,13 +115,4 @@ fn due(state: &SourceState, now: Timestamp) -> Option<Timestamp> {
     let margin = if has_guesses { SourceState::GUESS_MARGIN } else { Duration::ZERO };
     let from = now.minus(DAY * state.source.settings.retention_days? + margin);
     (state.lengthening.is_none() && from.since(state.retained_from) >= STEP).then_some(from)
-}
-
-/// Earlier releases left the bound where it was when a retention was lengthened or removed.
-fn overdue_lengthening(state: &SourceState, now: Timestamp) -> Option<Command> {
-    let bound =
-        Some(state.retained_from).filter(|bound| *bound > Timestamp::MIN && state.lengthening.is_none())?;
-    let from_days = (now.since(bound).as_secs() / DAY.as_secs()) as u32;
-    let is_overdue = state.source.settings.retention_days.is_none_or(|days| days > from_days + 1);
-    is_overdue.then_some(Command::BeginLengthening { source: state.source.id, bound, from_days })
 }

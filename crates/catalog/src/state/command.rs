@@ -8,6 +8,7 @@ use spoor_model::{
 };
 
 use super::file::FileOutcome;
+use super::source::{DAY, SourceState};
 use super::{AlertPosition, FileEntry, FileFacts, Kept, Succession, as_json};
 
 /// Each takes effect whole or not at all. Upload the objects that it names first.
@@ -132,6 +133,17 @@ pub enum Command {
     AllowForGuesses {
         source: SourceId,
     },
+}
+
+impl Command {
+    /// Earlier releases left the bound where it was when a retention was lengthened or removed.
+    pub fn overdue_lengthening(state: &SourceState, now: Timestamp) -> Option<Self> {
+        let bound = Some(state.retained_from)
+            .filter(|bound| *bound > Timestamp::MIN && state.lengthening.is_none())?;
+        let from_days = (now.since(bound).as_secs() / DAY.as_secs()) as u32;
+        let is_overdue = state.source.settings.retention_days.is_none_or(|days| days > from_days + 1);
+        is_overdue.then_some(Self::BeginLengthening { source: state.source.id, bound, from_days })
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

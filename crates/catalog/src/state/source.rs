@@ -8,6 +8,8 @@ use spoor_model::{SegmentId, Seq, Source, SourceSettings, TimeRange, Timestamp};
 
 use super::{ExpiredPart, FileEntry, FileOutcome, Floor, Reindexing, as_json};
 
+pub(super) const DAY: Duration = Duration::from_hours(24);
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "StoredSource", into = "StoredSource")]
 pub struct SourceState {
@@ -114,7 +116,15 @@ impl SourceState {
             (0, cut) => format!("the end of {} could not be indexed", files(cut)),
             (failed, cut) => format!("{}, and the end of {cut} more, could not be indexed", files(failed)),
         };
-        Some((TimeRange { from: self.retained_from, to: self.unread.until }, reason))
+        Some((TimeRange { from: self.searchable_from(), to: self.unread.until }, reason))
+    }
+
+    /// The bound, or where a lengthening will put it: back by as much as the retention has grown, which needs no clock.
+    /// Its floor already hides what had expired.
+    pub fn searchable_from(&self) -> Timestamp {
+        let Some(Lengthening { from_days, .. }) = self.lengthening else { return self.retained_from };
+        let back = |days: u32| self.retained_from.minus(DAY * (days - from_days));
+        self.source.settings.retention_days.map_or(Timestamp::MIN, back)
     }
 
     /// Files and blocks that end by this time may be dropped.
@@ -152,12 +162,9 @@ impl SourceState {
         }
     }
 
-    /// Moves the bound back by as much as the retention has grown, which needs no clock.
     pub(super) fn lengthen(&mut self) {
-        let Some(Lengthening { from_days, .. }) = self.lengthening.take() else { return };
         self.once_retained_from = self.once_retained_from.max(Some(self.retained_from));
-        let back = |days: u32| self.retained_from.minus(Duration::from_hours(24) * (days - from_days));
-        self.retained_from = self.source.settings.retention_days.map_or(Timestamp::MIN, back);
+        (self.retained_from, self.lengthening) = (self.searchable_from(), None);
     }
 
     /// Keeps every sum and bound true when commit `seq` replaces an entry.

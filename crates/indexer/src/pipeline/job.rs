@@ -422,7 +422,7 @@ impl Job {
             false => Outcome::Done,
         };
         let outcomes = Vec::from_iter(files.iter().map(done));
-        lengthening::allow_for_guesses(&self.node, &files).await.map_err(trouble)?;
+        lengthening::make_room_for(&self.node, &files).await.map_err(trouble)?;
         let command = Command::Publish { files, segments, alerts };
         match (self.node.config.publish)(self.node.catalog.clone(), command).await {
             Ok(_) => {

@@ -9,11 +9,12 @@ use std::time::{Duration, SystemTime};
 use object_store::ObjectStoreExt;
 use serde_json::json;
 use spoor_catalog::Command;
-use spoor_model::{SourceSettings, Timestamp};
+use spoor_model::Timestamp;
 use spoor_store::Cloud;
 use spoor_store::testing::{Faults, FaultyStore};
 
-use crate::cluster::{Cluster, eventually};
+use crate::cluster::{Cluster, LOGS, eventually};
+use crate::retention::keeping;
 use crate::sources::with_held_commits;
 
 pub async fn add_folder(cluster: &Cluster, folder: &std::path::Path) {
@@ -141,7 +142,8 @@ async fn a_denied_file_that_is_deleted_unread_stays_a_gap_until_it_is_dismissed(
 #[tokio::test(flavor = "multi_thread")]
 async fn a_file_that_expired_by_the_wrong_time_is_read_again_with_the_right_one() {
     let cluster = Cluster::of(1).await;
-    let (source, node) = (cluster.add_source().await.id, cluster.node());
+    let (node, mut settings) = (cluster.node(), keeping(30));
+    let source = node.indexer.add_source("logs", LOGS, settings.clone()).await.unwrap().id;
     cluster.put("a", "{\"date\":\"2019-05-01T00:00:00Z\",\"seen\":\"2022-05-01T00:00:00Z\"}\n").await;
     node.catalog
         .commit(Command::Retain { source, from: "2020-01-01".parse::<Timestamp>().unwrap() })
@@ -150,7 +152,6 @@ async fn a_file_that_expired_by_the_wrong_time_is_read_again_with_the_right_one(
     cluster.settle().await;
     cluster.settle().await;
     assert_eq!(cluster.files_indexed().await, 0);
-    let mut settings = SourceSettings::default();
     settings.read.time_field = Some("seen".into());
     node.indexer.update_source("logs", settings).await.unwrap();
     cluster.settle().await;
@@ -245,7 +246,8 @@ async fn status_names_what_is_skipped_as_a_draft() {
 #[tokio::test(flavor = "multi_thread")]
 async fn an_empty_listing_alone_dismisses_nothing_and_makes_no_expired_file_new() {
     let cluster = Cluster::of(1).await;
-    let (source, node) = (cluster.add_source().await, cluster.node());
+    let node = cluster.node();
+    let source = node.indexer.add_source("logs", LOGS, keeping(30)).await.unwrap();
     cluster.put("expired", "2019-01-01T00:00:00Z evil\n").await;
     cluster.put("kept", "2021-01-01T00:00:00Z evil\n").await;
     node.catalog

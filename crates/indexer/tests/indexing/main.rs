@@ -14,6 +14,7 @@ mod overwrites;
 mod placement;
 mod queue;
 mod reindexing;
+mod retention;
 mod rotated_lag;
 mod rotations;
 mod shown;

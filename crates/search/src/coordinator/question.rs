@@ -274,7 +274,8 @@ impl Question {
             let source = &state.source;
             let filter =
                 self.filter_of_source.as_ref().map_or(Some(0), |filters| filters.get(&source.id).copied())?;
-            let time = self.scope.time.intersect(TimeRange { from: state.retained_from, to: Timestamp::MAX });
+            let time =
+                self.scope.time.intersect(TimeRange { from: state.searchable_from(), to: Timestamp::MAX });
             let floored = state.floors.iter().filter(|it| it.from > time.from).flat_map(|it| &it.segments);
             let floored = floored.filter(|id| snapshot.segment(**id).is_some());
             Some((

@@ -11,7 +11,7 @@ use crate::job::JobSource;
 /// The commit up to which the source's lines of this time have expired. The lower, the more of them it has.
 fn expired_through(state: &SourceState, time: Timestamp) -> Seq {
     let floors = state.floors.iter().filter(|floor| time < floor.from).map(|floor| floor.since);
-    if time < state.retained_from { Seq::MAX } else { floors.max().unwrap_or(0) }
+    if time < state.searchable_from() { Seq::MAX } else { floors.max().unwrap_or(0) }
 }
 
 pub(super) fn divide(snapshot: &Snapshot, sources: &mut BTreeMap<SourceId, JobSource>) {
@@ -21,7 +21,7 @@ pub(super) fn divide(snapshot: &Snapshot, sources: &mut BTreeMap<SourceId, JobSo
         }
         let bounds = [outer, inner]
             .into_iter()
-            .flat_map(|state| state.floors.iter().map(|floor| floor.from).chain([state.retained_from]));
+            .flat_map(|state| state.floors.iter().map(|floor| floor.from).chain([state.searchable_from()]));
         let bounds = Vec::from_iter(BTreeSet::from_iter(bounds.chain([Timestamp::MIN, Timestamp::MAX])));
         let (of_inner, of_outer): (Vec<_>, Vec<_>) = bounds
             .array_windows()

@@ -9,11 +9,16 @@ use spoor_search::*;
 use crate::logs::{BUSY, Entry, at, file, in_time_order, scan};
 use crate::rig::{Answer, Rig, log_path, request};
 
-async fn keep_for(rig: &Rig, days: u32) {
+async fn set_retention(rig: &Rig, days: u32) {
     let (id, catalog) = (rig.source("auth"), &rig.nodes[0].catalog);
     let replaces = catalog.latest().source(id).unwrap().source.settings.clone();
     let settings = SourceSettings { retention_days: Some(days), ..replaces.clone() };
     rig.commit(Command::UpdateSource { id, replaces: replaces.into(), settings }).await;
+}
+
+async fn keep_for(rig: &Rig, days: u32) {
+    set_retention(rig, days).await;
+    let (id, catalog) = (rig.source("auth"), &rig.nodes[0].catalog);
     if let Some(lengthening) = catalog.latest().source(id).unwrap().lengthening {
         rig.commit(Command::Lengthen { source: id, since: lengthening.since, expired: Vec::new() }).await;
     }
@@ -72,6 +77,19 @@ async fn lines_counts_and_sweeps_leave_out_what_had_expired_through_merges_and_a
     keep_for(&rig, 3).await;
     rig.merge(&new).await;
     rig.publish(vec![vec![file(14, 200, 0..1000)]]).await;
+    assert_all_agree(&rig).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_longer_retention_holds_for_a_new_file_before_the_bound_has_moved() {
+    let mut rig = Rig::with_own_reads(2).await;
+    let old = rig.publish([0, 2].map(|n| vec![file(n, 200, 0..1000), file(n + 4, 50, 0..500)]).into()).await;
+    keep_for(&rig, 1).await;
+    expire(&mut rig, 800).await;
+    set_retention(&rig, 2).await;
+    rig.publish(vec![vec![file(10, 200, 100..1000)]]).await;
+    assert_all_agree(&rig).await;
+    rig.merge(&old).await;
     assert_all_agree(&rig).await;
 }
 

@@ -1,0 +1,57 @@
+//! A retention that is made longer holds for the files that land afterwards.
+
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use object_store::ObjectStoreExt;
+use spoor_catalog::Command;
+use spoor_model::{Environment, SourceId, SourceSettings, Timestamp};
+
+use crate::cluster::{Cluster, LOGS};
+
+fn days_ago(days: u32) -> Timestamp {
+    Environment::system().now().minus(Duration::from_hours(24) * days)
+}
+
+pub fn keeping(days: u32) -> SourceSettings {
+    SourceSettings { retention_days: Some(days), ..Default::default() }
+}
+
+/// A source with one file, which lies across a bound of seven days.
+async fn with_a_bound(settings: SourceSettings) -> (Cluster, SourceId) {
+    let cluster = Cluster::of(1).await;
+    let source = cluster.node().indexer.add_source("logs", LOGS, settings).await.unwrap().id;
+    cluster.put("across", format!("{} expired\n{} kept\n", days_ago(12), days_ago(1))).await;
+    cluster.settle().await;
+    cluster.node().catalog.commit(Command::Retain { source, from: days_ago(7) }).await.unwrap();
+    (cluster, source)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_late_file_is_not_hidden_by_a_bound_that_an_earlier_release_left_ahead_of_its_setting() {
+    let (cluster, source) = with_a_bound(keeping(90)).await;
+    cluster.put("late", format!("{} late\n", days_ago(30))).await;
+    // The first has it indexed, and the second ends the lengthening.
+    cluster.settle().await;
+    cluster.settle().await;
+    let ledger = cluster.node().catalog.confirmed_ledger().await.unwrap();
+    let state = ledger.snapshot().source(source).unwrap();
+    assert!(state.retained_from < days_ago(89));
+    for (key, has_floor) in [("across", true), ("late", false)] {
+        let entry = ledger.file(source, key).await.unwrap().unwrap();
+        assert_eq!(state.floor_of(entry.segments[0]).is_some(), has_floor, "{key}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_missing_segment_does_not_hold_up_a_longer_retention() {
+    let (cluster, source) = with_a_bound(keeping(7)).await;
+    let objects: Vec<_> = cluster.index.list(Some(&"segments".into())).try_collect().await.unwrap();
+    assert!(!objects.is_empty());
+    for object in objects {
+        cluster.index.delete(&object.location).await.unwrap();
+    }
+    cluster.node().indexer.update_source("logs", keeping(90)).await.unwrap();
+    cluster.settle().await;
+    assert!(cluster.node().catalog.latest().source(source).unwrap().retained_from < days_ago(89));
+}
