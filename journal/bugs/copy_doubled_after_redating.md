@@ -6,10 +6,10 @@
 
 **Cause.** A copy was spared whenever its times lay apart from the new version's, although two readings had given them.
 
-**Fix.** If the readings differ, a first or last line in common shows a correction. An entry that has no hashes of those gets them from its copy.
+**Fix.** If the readings differ, old lines that have other times now show a correction. An entry that has no hashes of its lines gets them from its copy.
 
 **Test.** `a_copy_that_is_dated_otherwise_now_gives_way_to_its_correction_and_to_nothing_else` in `crates/indexer/tests/indexing/upgrades.rs`.
 
-**Cost.** Two blocks of the copy are read. A correction that changes both ends still stays beside the copy, since hiding that could lose it.
+**Cost.** The copy is read once.
 
-**Test of what is left.** `known_issue_redated_copy_stays_beside_a_correction_of_both_ends`. It shows only for an entry of an earlier release.
+**A correction of both ends** stayed beside the copy. A sketch is now drawn from the whole copy (`a_copy_that_is_dated_otherwise_now_is_replaced_by_a_correction_of_both_ends`).

@@ -21,5 +21,7 @@ place of one whose times it meets if it has that one's last lines, or has only n
 **New rows first.** Such an export, seen with only some of its old rows, paged for those again. A version with new matches is now compared with the matches of each earlier file
 whose times it meets, at the cost of one more read. Test: `an_export_with_its_new_rows_first_pages_for_no_old_one_however_much_of_it_is_seen`.
 
-**Limit.** Until it has the old first or last row, the rows that it repeats are counted twice. If those are all of the old last five minutes, it looks like the next log, and they page. Lines without times page again after any rewrite, as documented.
-`known_issue_half_seen_export_counts_repeated_rows_twice` and `known_issue_half_seen_export_pages_for_rows_of_the_last_minutes` in `crates/indexer/tests/indexing/overwrites.rs` show the first two.
+**Rows from the middle** were counted twice until the old first or last row came, and paged if all were of the last five minutes. Now [any two sketched lines](../overwrites.md) show them.
+Tests: `a_half_seen_export_counts_no_row_twice` and `a_half_seen_export_does_not_page_for_rows_of_the_last_minutes`.
+
+**Limit.** Lines without times page again after any rewrite, as documented.

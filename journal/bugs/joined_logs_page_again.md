@@ -1,4 +1,4 @@
-# Two logs that are joined page again for the second (open)
+# Two logs that are joined page again for the second
 
 **Found by** a tester of the latest fixes, a model.
 
@@ -6,6 +6,6 @@
 
 **Cause.** From reading only: the text extends A, so `rewritten` in `pipeline/lineage.rs` leaves out B, whose matches are then not compared.
 
-**Stands.** No fix has been tried.
+**Fix.** If a version extends an earlier file of its name, the one that it overwrites is searched for and compared like any other that stays.
 
-**Test.** `known_issue_joined_logs_page_again_for_the_second` in `indexer/tests/indexing/overwrites.rs`.
+**Test.** `two_logs_that_are_joined_page_for_neither_again` in `indexer/tests/indexing/overwrites.rs`.

@@ -22,5 +22,5 @@ ranges overlap. An object's text is compared with the marks of all earlier files
 many records, or starts at the same time. One that grows past that is asked again. Tests: `a_file_of_only_late_lines_hides_no_earlier_log_of_its_key`, `a_late_row_after_a_header_hides_no_earlier_table` and
 `a_correction_of_every_line_replaces_its_log_though_it_is_first_seen_with_one`. It costs that a correction which keeps at most half the lines, and neither end, stays beside the old version.
 
-**Limit.** Late lines that are more than half as many as an earlier log's look just like its correction, and pass for one.
-`known_issue_many_late_lines_replace_an_earlier_log` in `crates/indexer/tests/indexing/overwrites.rs` shows that, and `known_issue_short_correction_stays_beside_the_old_version` the correction that stays.
+**Since then,** [the old lines that a version has](../overwrites.md) decide in place of end lines and middles. That mended late lines that were over half as many as the log's (`many_late_lines_replace_no_earlier_log`), and
+short corrections (`a_correction_that_keeps_half_the_lines_and_neither_end_replaces_its_log`), both in `indexer/tests/indexing/overwrites.rs`.

@@ -1,4 +1,4 @@
-# A repeated end line erases the last log (open)
+# A repeated end line erases the last log
 
 **Found by** a developer from reading, and shown by a tester of the latest fixes. Both are models.
 
@@ -7,6 +7,6 @@ also under `--copy always`, in a bucket and in a directory. 698e884 loses them t
 
 **Cause.** `shares_an_end` in `pipeline/lineage.rs` takes one shared end line for proof of a rewrite, if the times overlap.
 
-**Stands.** No fix has been tried. The same evidence keeps a sliding export from doubling. Hiding only the old lines that the new text really holds would mend both.
+**Fix.** The decision rests on [the old lines that a version has](../overwrites.md), and only those are hidden.
 
-**Test.** `known_issue_next_log_with_an_old_end_line_erases_the_last` in `indexer/tests/indexing/overwrites.rs`.
+**Test.** `a_next_log_with_old_end_lines_takes_only_those_from_the_last` in `indexer/tests/indexing/overwrites.rs`. As a known issue it expected the repeated lines twice; now once.

@@ -12,5 +12,5 @@
 
 **Cost.** The rest of its batch is read again. Lines that such a version corrects are not found until it is whole; answers are partial meanwhile.
 
-**Limit.** A file without times, or a plain one that is cut short, still counts as rewritten.
-`known_issue_short_undated_upload_replaces_its_copy` and `known_issue_short_plain_upload_replaces_its_copy` in `crates/indexer/tests/indexing/overwrites.rs` show that.
+**Without times, or plain.** Every file now has its first line noted, and a sound version that is cut short takes only [the old lines that a version has](../overwrites.md).
+Tests: `an_undated_upload_that_is_cut_short_drops_no_copied_line` and `a_plain_upload_that_is_cut_short_drops_no_copied_line` in `indexer/tests/indexing/overwrites.rs`. Half a last line is in the file, so it is shown beside the whole one.

@@ -11,5 +11,5 @@ next log, then erased the whole earlier log and its copy in silence. Asking for 
 
 **Tests.** `a_line_that_is_sent_again_in_the_next_object_hides_no_earlier_one` in `crates/indexer/tests/indexing/streams.rs`.
 
-**Open.** `known_issue_uploaded_sliding_export_doubles`. A sound fix hides only the old lines that the new version has, and an entry is hidden as a whole.
-The same across an upgrade is `known_issue_sliding_export_doubles_across_an_upgrade` in `crates/indexer/tests/indexing/overwrites.rs`.
+**Fix.** Only [the old lines that a version has](../overwrites.md) are hidden. Tests: `an_uploaded_sliding_export_counts_and_alerts_its_overlap_once`, `a_sliding_export_counts_its_overlap_once_across_an_upgrade`
+and `lines_that_slide_out_of_an_export_without_a_copy_are_a_gap_until_they_are_dismissed`.

@@ -11,7 +11,7 @@
 **Tried, and undone.** One that grew part of the way had the saved end cut anew, by its length alone. A tester, a model, added another line to the rotated file, and the saved end
 was dropped (`another_line_in_a_rotated_log_leaves_its_saved_end`).
 
-**Open.** Until the file has all of a saved end, the part that it has is shown twice (`known_issue_partly_regained_end_doubles`). Not tried: comparing the added bytes with the copy before the commit.
+**Part of a saved end.** The lines that the file gains are taken out of the copy in the same commit, as with [the old lines that a version has](../overwrites.md).
 
 **Considered.** Waiting until the file stands still only moves the bug to longer pauses.
 

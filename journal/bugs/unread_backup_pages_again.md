@@ -14,4 +14,4 @@
 
 **Cost.** One more read of both files, and a hash of each old line in memory. If the draft is a moved log, and the next of the same instant has all its lines, those do not alert again.
 
-**Open.** With a row changed or removed, the folder is just as it is while a log is moved, and the rows page again (`known_issue_corrected_table_with_an_unread_backup_pages_again`).
+**A changed row.** Over half of the old lines now suffice (`a_corrected_table_with_an_unread_backup_does_not_page_again`). The cost above grows to a next log that has most of them.

@@ -7,7 +7,7 @@ use crate::nodes::Span;
 use crate::resume::Resume;
 use crate::{Block, OwnedBlock, Sections, narrow};
 
-/// These are for a block that [`crate::read_file`] gave. `indexes` must rise, and not be empty.
+/// `indexes` count from the block's first record. They must rise, and not be empty.
 impl Block<'_> {
     /// Like `info`, for a block that has only these of the records.
     pub fn info_of(&self, indexes: &[u32], time: TimeRange) -> BlockInfo {
@@ -19,7 +19,8 @@ impl Block<'_> {
         BlockInfo { resume: resume.encode(), ..self.info(time) }
     }
 
-    /// A block that has only these of the records, and only the sections that they lie in.
+    /// A block that has only these of the records, and only the sections that they lie in. It is for one that
+    /// [`crate::read_file`] gave.
     pub fn part(&self, indexes: &[u32]) -> OwnedBlock {
         let section_of = |index: u32| {
             self.section_starts().take_while(|&start| start <= self.first_record + u64::from(index)).count()

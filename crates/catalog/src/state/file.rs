@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use spoor_model::{FileRef, ObjectId, Reading, SegmentId, Seq, TimeRange, Timestamp};
 
 use super::floor::ExpiredPart;
-use super::succession::{DISPLACED, Original, Stream, Taken};
+use super::succession::{DISPLACED, Original, Stream, Taken, displaced_key};
 
 /// A line in a local time that names no zone can seem this much later than its file.
 const ZONES_AHEAD: Duration = Duration::from_hours(26);
@@ -64,6 +64,11 @@ impl FileEntry {
         self.file.key.contains(DISPLACED)
     }
 
+    /// The key that it has once it is displaced.
+    pub fn displaced_key(&self) -> String {
+        displaced_key(self.name(), self.stream_id())
+    }
+
     /// An entry from before there were streams is one by itself.
     pub fn stream_id(&self) -> u64 {
         self.facts.stream.as_ref().map_or(self.file.id.0, |stream| stream.id)
@@ -82,6 +87,13 @@ impl FileEntry {
             FileOutcome::Indexed { time, .. } if !time.is_empty() => time,
             FileOutcome::Indexed { .. } => {
                 TimeRange { from: Timestamp::MIN, to: self.file.version.written_by() }
+            }
+            FileOutcome::Failed { .. }
+                if let Some(rest) = self.facts.stream.as_ref().and_then(|it| it.rest)
+                    && self.facts.guessed_times == 0
+                    && self.facts.cut_short.is_none() =>
+            {
+                rest
             }
             _ => self.until_landed(),
         }

@@ -9,6 +9,7 @@ mod overlap;
 mod proviso;
 mod reindexing;
 pub mod rows;
+pub mod sketch;
 mod snapshot;
 mod source;
 pub(crate) mod succession;

@@ -5,6 +5,8 @@
 use serde::{Deserialize, Serialize};
 use spoor_model::{FileId, ObjectId, TimeRange};
 
+use super::sketch::Sketch;
+
 /// No file's name holds it, and it sorts an entry that was displaced right after its key's.
 pub(crate) const DISPLACED: char = '\0';
 
@@ -26,12 +28,11 @@ pub struct Stream {
     pub asides: u64,
     /// Of the records that state their own time.
     pub stated: TimeRange,
-    /// The same without the few that lie far from the rest, if there are any.
-    pub usual: Option<TimeRange>,
     /// Of those too.
     pub ends: Option<Ends>,
-    /// Of a local log, hashes of a few pairs of those that come shortly before its end.
-    pub near_end: Vec<u64>,
+    pub sketch: Sketch,
+    /// If its entry stands only for those of the text's lines that a later version lacks, the times that they state.
+    pub rest: Option<TimeRange>,
     /// Hashes of the IDs of the rules that have matched in it, sorted. They outlast the alerts.
     pub matched: Vec<u32>,
     /// The keys that the entry's alerts were raised under.

@@ -74,6 +74,11 @@ impl HeldBlocks {
         self.found.remove(&entry.file.id).unwrap_or_default()
     }
 
+    /// `None` if some may be in a damaged segment.
+    pub fn take_undamaged(&mut self, entry: &FileEntry) -> Option<Vec<Candidate>> {
+        (!self.unseen.contains_key(&entry.file.id)).then(|| self.take_rows(entry))
+    }
+
     pub fn take_whole(&mut self, entry: &FileEntry) -> Option<Vec<Candidate>> {
         whole(entry, self.found.remove(&entry.file.id)?)
     }

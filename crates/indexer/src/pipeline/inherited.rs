@@ -6,15 +6,14 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use spoor_catalog::{FileEntry, FileOutcome, Ledger};
 use spoor_model::{CopyPolicy, FileRef, Reading, Source};
-use spoor_records::{BlockReader, is_asides};
 use spoor_segment::Candidate;
 use spoor_store::{ReadError, Reader, object_path};
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::admit::{Admitted, trouble};
+use super::copied_rows;
 use super::held_blocks::{HeldBlocks, whole};
-use super::index_copy::{open, unless_damaged};
-use super::lineage::{is_dated, is_unmarked};
+use super::index_copy::open;
+use super::lineage::is_unmarked;
 use super::origin::Origin;
 use super::whole_copy;
 use crate::node::{Node, Place};
@@ -45,7 +44,7 @@ pub(super) async fn consult(
         if file.item.is_redone {
             return read_from_copy(&mut file, index, rows).await.map(|()| (false, file));
         }
-        file.kin.unmarked.ends = ends_of_copy(index, &rows).await?;
+        file.kin.unmarked.sketch = copied_rows::sketch(index, &rows).await?;
         let blocks = file.replaces.as_ref().filter(|_| may_be_retagged(&file)).and_then(|it| whole(it, rows));
         match blocks {
             Some(blocks) => Ok((holds_the_same(node, index, &file, &blocks).await?, file)),
@@ -72,13 +71,12 @@ async fn needs_its_blocks(node: &Node, admitted: &Admitted) -> Result<bool, Read
     let is_inherited = entry.facts.reading == Reading::default() && entry.is_listed();
     let has_older_copy =
         entry.facts.reading.version < Reading::VERSION && entry.facts.copied && is_unmarked(entry);
-    let has_unknown_ends = entry.facts.reading != admitted.descent().reading && !is_dated(entry);
     Ok(match (leased.task.reason, node.reader(Place::of(&item.source))) {
         (Reason::Reindex { .. }, Ok(logs)) if is_inherited || (has_older_copy && entry.is_listed()) => {
             !can_be_read(&logs, &file.key, &file.version).await?
         }
         _ if file.version.same_content(&item.file.version) => false,
-        _ => is_inherited || (entry.facts.copied && (is_unmarked(entry) || has_unknown_ends)),
+        _ => is_inherited || (entry.facts.copied && is_unmarked(entry)),
     })
 }
 
@@ -87,28 +85,6 @@ fn may_be_retagged(Admitted { replaces, item, .. }: &Admitted) -> bool {
         it.facts.reading == Reading::default() && it.file.version.size == item.file.version.size
     };
     replaces.as_ref().is_some_and(is_alike)
-}
-
-/// Hashes of the first and the last record of a copy.
-async fn ends_of_copy(index: &Reader, rows: &[Candidate]) -> Result<Vec<u64>, ReadError> {
-    let copies = || rows.iter().filter(|row| !is_asides(&row.info) && row.info.raw.is_empty());
-    let first = copies().min_by_key(|row| row.info.first_record);
-    let last = copies().max_by_key(|row| row.info.first_record + u64::from(row.info.records));
-    let mut ends = Vec::new();
-    for (row, is_first) in
-        first.map(|it| (it, true)).into_iter().chain(last.map(|it| (it, false))).collect::<Vec<_>>()
-    {
-        let Some(sidecar) = unless_damaged(row.sidecar.read(index).await)? else { continue };
-        let info = row.info.clone();
-        let hash = move || {
-            let mut reader = BlockReader::default();
-            let block = reader.open(&info, &[], &sidecar).ok()?;
-            let record = if is_first { block.records().next() } else { block.records().next_back() };
-            Some(xxh3_64(record?.bytes))
-        };
-        ends.extend(tokio::task::spawn_blocking(hash).await.ok().flatten());
-    }
-    Ok(ends)
 }
 
 async fn read_from_copy(file: &mut Admitted, index: &Reader, rows: Vec<Candidate>) -> Result<(), ReadError> {

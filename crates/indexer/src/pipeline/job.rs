@@ -27,6 +27,7 @@ use super::lineage::Text;
 use super::lost_end::{self, LostEnd};
 use super::origin::Origin;
 use super::pass::Findings;
+use super::rest;
 use super::stall_detector::StallDetector;
 use super::tools::Tools;
 use super::trace;
@@ -353,9 +354,8 @@ impl Job {
         // Its failure leaves the same gap, and hides no saved line.
         let damage = |(at, (admitted, result)): (usize, (&Admitted, &FileResult))| {
             let cause = result.read.as_ref().ok().filter(|_| !results.spoiled)?.unreadable.clone()?;
-            let FileResult { mark, findings, .. } = result;
             let has_no_news = !uploaded.alerts_of.contains_key(&admitted.item.file.id)
-                && admitted.descent().falls_short_of_copy(*mark, findings.ends(), findings.stated);
+                && admitted.descent().falls_short_of_copy(result.mark);
             has_no_news.then_some((at, cause))
         };
         if let Some((at, cause)) = self.to_read.iter().zip(&results.files).enumerate().find_map(damage) {
@@ -398,7 +398,7 @@ impl Job {
         indexed: Vec<(usize, PublishedFile)>,
         uploaded: Uploaded,
     ) -> Result<(), Outcome> {
-        let Uploaded { segments, alerts, .. } = uploaded;
+        let Uploaded { mut segments, alerts, .. } = uploaded;
         let totals = crate::Totals {
             files: indexed.len() as u64,
             records: segments.iter().map(|meta| meta.records).sum(),
@@ -423,6 +423,10 @@ impl Job {
         };
         let outcomes = Vec::from_iter(files.iter().map(done));
         lengthening::make_room_for(&self.node, &files).await.map_err(trouble)?;
+        let rests = rest::part(&self.node, &self.to_read, &mut files).await?;
+        let parted_from: HashMap<_, _> = rests.files.iter().map(|(new, rest)| (rest.file.id, *new)).collect();
+        files.extend(rests.files.into_iter().map(|(_, rest)| rest));
+        segments.extend(rests.segments);
         let command = Command::Publish { files, segments, alerts };
         match (self.node.config.publish)(self.node.catalog.clone(), command).await {
             Ok(_) => {
@@ -437,7 +441,8 @@ impl Job {
             }
             // The next lease of those finds out whether the ledger now has their version.
             Err(CommitError::Refused(Refusal::FilesChanged(refused))) if !refused.is_empty() => {
-                let refused = HashSet::<FileId>::from_iter(refused);
+                let refused =
+                    HashSet::<FileId>::from_iter(refused.iter().map(|id| *parted_from.get(id).unwrap_or(id)));
                 // A rotated file and its lost end go together.
                 let is_refused = |it: &&Admitted| refused.contains(&it.item.file.id);
                 let places: HashSet<_> =
@@ -515,9 +520,8 @@ fn note_misjudgement(admitted: &mut Admitted, FileResult { read, mark, findings,
         Arc::make_mut(&mut admitted.item).is_open = false;
         return true;
     }
-    admitted.kin.old_ends = findings.old_ends.clone();
-    admitted.kin.records = read.as_ref().map_or(0, |it| it.records);
-    let caught_up = admitted.descent().catches_up_with(findings.stated, findings.usual());
+    admitted.kin.seen = findings.seen(read.as_ref().map_or(0, |it| it.records));
+    let caught_up = admitted.descent().catches_up_with();
     if read.is_ok() && !caught_up.is_empty() {
         admitted.kin.caught_up.extend(caught_up);
         return true;
@@ -525,22 +529,21 @@ fn note_misjudgement(admitted: &mut Admitted, FileResult { read, mark, findings,
     if read.is_err() || !admitted.item.runs_rules {
         return false;
     }
-    let overlapped = admitted.descent().overlaps(findings.stated);
+    let overlapped = admitted.descent().overlaps();
     if !findings.matched.is_empty() && !overlapped.is_empty() {
         admitted.kin.overlapped.extend(overlapped);
         return true;
     }
     let past = &admitted.item.past;
     if past.counts_repeats() && past.old_bytes == 0 && !findings.matched.is_empty() {
-        let apart = admitted.descent().lies_apart_from(findings.stated);
+        let apart = admitted.descent().lies_apart_from();
         if !apart.is_empty() {
             admitted.kin.apart.extend(apart);
-            admitted.kin.stated = Some(findings.stated);
             return true;
         }
     }
     let is_recut = mark.bytes >= past.old_bytes && past.cut.is_some_and(|cut| !findings.was_cut_as(cut));
-    let is_successor = past.counts_repeats() && admitted.descent().only_follows(findings.stated);
+    let is_successor = past.counts_repeats() && admitted.descent().only_follows();
     admitted.kin.is_recut |= is_recut;
     admitted.kin.is_successor |= is_successor;
     is_recut || is_successor
@@ -559,16 +562,10 @@ fn indexed(
     result: FileResult,
     alerts: Vec<ObjectId>,
 ) -> PublishedFile {
-    let (ends, usual) = (result.findings.ends(), result.findings.usual());
-    let FileResult {
-        time,
-        findings: Findings { doubts, stated, asides, matched, cut, near_end, .. },
-        mark,
-        ..
-    } = result;
+    let FileResult { time, findings: Findings { doubts, asides, matched, cut, sketcher, .. }, mark, .. } =
+        result;
     let (records, log_bytes, warning) = (summary.records, summary.bytes, doubts.warning(&summary));
-    let text =
-        Text { mark, cut, asides, stated, usual, ends, near_end, matched, has_alerts: !alerts.is_empty() };
+    let text = Text { mark, cut, asides, ends: sketcher.ends(), matched, has_alerts: !alerts.is_empty() };
     let (mut succession, mut stream) = admitted.descent().conclude(text);
     if let Some((elsewhere, stream)) = admitted.moves_from.as_ref().zip(stream.as_mut()) {
         elsewhere.bequeath(&mut succession, stream);

@@ -5,14 +5,13 @@ use std::time::Duration;
 
 use spoor_alerts::Lineage;
 use spoor_catalog::{
-    Clue, Ends, FileEntry, FileOutcome, Former, LocalFile, Mark, Original, Stream, Succession,
+    Clue, Ends, FileEntry, FileOutcome, Former, LocalFile, Mark, Original, Sketch, Stream, Succession,
 };
 use spoor_model::{FileRef, ObjectId, Reading, TimeRange};
 
+use super::likeness::{DISORDER, Likeness, Seen, even_sketch};
 use super::past::{Past, Repeats, Review};
-
-/// A line may be written this long after the time that it states, such as the start of a request.
-const DISORDER: Duration = Duration::from_mins(5);
+use super::sketching::Sought;
 
 /// What was found out about a version before it is read.
 #[derive(Default)]
@@ -48,6 +47,8 @@ pub(super) struct Kin {
     /// Files without times that had its key, and whose text it says again. Its lines alert anew, and theirs would be
     /// read from it a second time. Also a lost end that it has regained.
     pub repeated: Vec<FileEntry>,
+    /// The saved end of a truncated log, of which it may have regained a part.
+    pub regains: Option<FileEntry>,
     /// It is the end of a log that was truncated, and must have so many records.
     pub lost_records: Option<u64>,
     pub unmarked: Unmarked,
@@ -61,12 +62,8 @@ pub(super) struct Kin {
     pub is_successor: bool,
     /// Those of these files that reading has shown to have wholly other times, so that an equal line is another event.
     pub apart: Vec<FileEntry>,
-    /// Its own times, once there are such files.
-    pub stated: Option<TimeRange>,
-    /// The hashes of those files' ends that reading has found in it.
-    pub old_ends: BTreeSet<u64>,
-    /// How many records reading has found in it.
-    pub records: u64,
+    /// Nothing until it has been read.
+    pub seen: Seen,
 }
 
 /// What releases without marks left of its log.
@@ -84,8 +81,8 @@ pub(super) struct Unmarked {
     pub is_reframed: bool,
     /// The index may have a copy of its key's entry.
     pub is_copied: bool,
-    /// Hashes of the first and the last record of that copy.
-    pub ends: Vec<u64>,
+    /// Of that copy.
+    pub sketch: Option<Sketch>,
     /// A file that will not take its key's entry over has that text.
     pub is_shown_elsewhere: bool,
 }
@@ -95,19 +92,24 @@ pub(super) struct Text {
     pub mark: Mark,
     pub cut: u64,
     pub asides: u64,
-    pub stated: TimeRange,
-    pub usual: TimeRange,
     pub ends: Option<Ends>,
-    pub near_end: Vec<u64>,
     pub matched: BTreeSet<u32>,
     pub has_alerts: bool,
+}
+
+/// An old version that may stay, and has lines that the new one has too.
+pub(super) struct Parting<'a> {
+    pub entry: &'a FileEntry,
+    pub likeness: Likeness<'a>,
+    /// If it has a copy, the identities of the new lines to take out of that.
+    pub of_copy: Option<[&'a [u64]; 2]>,
 }
 
 /// Of the lines that state their own times.
 fn stated(entry: &FileEntry) -> TimeRange {
     let facts = &entry.facts;
     match (&facts.stream, &entry.outcome) {
-        (Some(stream), _) => stream.stated,
+        (Some(stream), _) => stream.rest.unwrap_or(stream.stated),
         (None, FileOutcome::Indexed { time, .. })
             if facts.guessed_times == 0 && facts.reading.version > 0 =>
         {
@@ -117,27 +119,12 @@ fn stated(entry: &FileEntry) -> TimeRange {
     }
 }
 
-/// Hashes of its first and last lines, and of pairs of lines near its end.
-fn ends_of(entry: &FileEntry) -> impl Iterator<Item = u64> {
-    let own = |it: &Stream| it.ends.into_iter().flat_map(|ends| [ends.first, ends.last]);
-    entry.facts.stream.iter().flat_map(move |it| it.near_end.iter().copied().chain(own(it)))
-}
-
-fn holds_middle_of(outer: TimeRange, inner: TimeRange) -> bool {
-    outer.overlaps(TimeRange::at(inner.from.plus(inner.to.since(inner.from) / 2)))
-}
-
-fn usual_of(entry: &FileEntry) -> TimeRange {
-    entry.facts.stream.as_ref().and_then(|it| it.usual).unwrap_or(stated(entry))
-}
-
 fn records_of(entry: &FileEntry) -> u64 {
     if let FileOutcome::Indexed { records, .. } = entry.outcome { records } else { 0 }
 }
 
-/// Whether so few records among the entry's times are likelier to have come late than to correct it.
-fn are_stragglers(entry: &FileEntry, records: u64, times: TimeRange) -> bool {
-    records <= records_of(entry) / 2 && times.from != stated(entry).from
+fn is_rest(entry: &FileEntry) -> bool {
+    entry.facts.stream.as_ref().is_some_and(|it| it.rest.is_some())
 }
 
 pub(super) fn is_dated(entry: &FileEntry) -> bool {
@@ -165,15 +152,15 @@ pub(super) struct Descent<'a> {
     pub reading: Reading,
 }
 
-impl Descent<'_> {
+impl<'a> Descent<'a> {
     fn is_local(&self) -> bool {
         !self.kin.log.is_empty()
     }
 
     /// Whether the new lines may be the old ones, corrected. A log that is cut in two often has one second in both
     /// parts, and a local one may be read before it has any other.
-    fn times_meet(&self, entry: &FileEntry, new: TimeRange) -> bool {
-        let old = stated(entry);
+    fn times_meet(&self, entry: &FileEntry) -> bool {
+        let (old, new) = (stated(entry), self.kin.seen.stated);
         if old.is_empty() || new.is_empty() || !old.overlaps(new) {
             return false;
         }
@@ -184,25 +171,41 @@ impl Descent<'_> {
         let only_grazes = old.to.since(new.from) < DISORDER.min(new.from.since(old.from))
             && self.is_local()
             && entry.facts.stream.is_some()
-            && !self.shares_an_end(entry);
+            && !self.likeness(entry).shares_lines();
         !follows && !only_grazes
     }
 
-    fn shares_an_end(&self, entry: &FileEntry) -> bool {
-        let of_copy = self.kin.unmarked.ends.iter().copied().filter(|_| self.is_own(entry));
-        ends_of(entry).chain(of_copy).any(|hash| self.kin.old_ends.contains(&hash))
+    fn sketch_of(&self, entry: &FileEntry) -> Option<Sketch> {
+        let of_copy = self.kin.unmarked.sketch.as_ref().filter(|_| self.is_own(entry));
+        entry.facts.stream.as_ref().map(|it| &it.sketch).or(of_copy).cloned()
     }
 
-    /// Whether the new lines take the place of the entry's. A few late or misdated lines must not hide a log, so it takes
-    /// a line in common, or that most of the times are the same.
-    fn rewrites(&self, entry: &FileEntry, new: TimeRange, usual: TimeRange) -> bool {
-        let old_usual = usual_of(entry);
-        let has_its_times =
-            holds_middle_of(old_usual, usual) || (self.is_own(entry) && holds_middle_of(usual, old_usual));
-        self.times_meet(entry, new)
-            && (self.shares_an_end(entry)
-                || (is_unmarked(entry) && stated(entry).from == new.from)
-                || (has_its_times && !are_stragglers(entry, self.kin.records, new)))
+    fn likeness(&self, entry: &FileEntry) -> Likeness<'a> {
+        // A rest is judged as its whole text would be, so that it does not matter what was seen in between.
+        let stated = entry.facts.stream.as_ref().map_or_else(|| stated(entry), |it| it.stated);
+        let records = records_of(entry);
+        let old = self.sketch_of(entry).unwrap_or_else(|| even_sketch(stated, records));
+        // An earlier release noted no range of the lines that state their times, if some do not.
+        let sketched = || old.lines().map(|it| TimeRange::at(it.time)).fold(stated, TimeRange::hull);
+        let stated = if stated.is_empty() && old.dated > 0 { sketched() } else { stated };
+        Likeness {
+            records: records.max(old.dated),
+            old,
+            stated,
+            is_last: self.is_own(entry),
+            new: &self.kin.seen,
+        }
+    }
+
+    fn is_redated(&self, entry: &FileEntry) -> bool {
+        entry.facts.reading != self.reading && self.likeness(entry).is_redated()
+    }
+
+    /// Whether the new lines take the place of all the entry's.
+    fn rewrites(&self, entry: &FileEntry) -> bool {
+        let is_in_reach =
+            self.times_meet(entry) && (!is_rest(entry) || self.kin.seen.stated.covers(stated(entry)));
+        self.is_redated(entry) || (is_in_reach && self.likeness(entry).is_correction())
     }
 
     fn is_own(&self, entry: &FileEntry) -> bool {
@@ -246,7 +249,7 @@ impl Descent<'_> {
     }
 
     /// The entries whose matches it may have again, in other places.
-    fn rewritten(&self) -> impl Iterator<Item = &FileEntry> {
+    fn rewritten(&self) -> impl Iterator<Item = &'a FileEntry> {
         let own = self.own.filter(|_| !self.kin.has_moved);
         let displaced = self.kin.displaced.iter();
         let displaced = displaced.filter(|entry| entry.facts.stream.as_ref().is_none_or(|it| !it.has_moved));
@@ -256,64 +259,123 @@ impl Descent<'_> {
         all.chain(&self.kin.caught_up).filter(may_repeat)
     }
 
-    /// The predecessors that only reading has shown it to rewrite. Times alone show that only when they first appear,
-    /// or stop being too few.
-    pub fn catches_up_with(&self, times: TimeRange, usual: TimeRange) -> Vec<FileEntry> {
-        let was_undecided = |entry: &FileEntry| {
-            self.kin.continues.as_ref().is_none_or(|it| {
-                !is_dated(it)
-                    || (are_stragglers(entry, records_of(it), stated(it))
-                        && holds_middle_of(usual_of(entry), usual_of(it)))
-            })
-        };
-        let is_caught = |entry: &&FileEntry| {
-            (was_undecided(entry) || self.shares_an_end(entry))
-                && self.rewrites(entry, times, usual)
-                && !self.kin.caught_up.contains(entry)
-        };
-        self.kin.predecessors.iter().filter(is_caught).cloned().collect()
+    /// The files that stay under its name unless it rewrites them, and whose matches it is not compared with at first.
+    fn predecessors(&self) -> impl Iterator<Item = &'a FileEntry> {
+        let has_other_start =
+            self.extended().is_some_and(|it| !self.is_own(it) && it.name() == self.file.key);
+        self.kin.predecessors.iter().chain(self.own.filter(|_| has_other_start && !self.kin.has_moved))
+    }
+
+    /// The predecessors that only reading has shown it to rewrite.
+    pub fn catches_up_with(&self) -> Vec<FileEntry> {
+        let is_caught = |entry: &&FileEntry| !self.kin.caught_up.contains(entry) && self.rewrites(entry);
+        self.predecessors().filter(is_caught).cloned().collect()
     }
 
     /// The predecessors whose matches it may have again, and is not yet compared with.
-    pub fn overlaps(&self, times: TimeRange) -> Vec<FileEntry> {
+    pub fn overlaps(&self) -> Vec<FileEntry> {
         let is_overlapped = |entry: &&FileEntry| {
             !entry.alerts.is_empty()
-                && self.times_meet(entry, times)
+                && self.times_meet(entry)
                 && !self.kin.caught_up.contains(entry)
                 && !self.kin.overlapped.contains(entry)
         };
-        self.kin.predecessors.iter().filter(is_overlapped).cloned().collect()
+        self.predecessors().filter(is_overlapped).cloned().collect()
+    }
+
+    /// All whose lines it may have.
+    fn earlier(&self) -> Vec<&'a FileEntry> {
+        let own = self.own.filter(|own| !self.kin.has_moved && self.extended() != Some(own));
+        let all = own.into_iter().chain(self.rewritten()).chain(self.predecessors());
+        let mut known = BTreeSet::new();
+        all.chain(&self.kin.regains).filter(|entry| known.insert(entry.file.id)).collect()
+    }
+
+    fn sought(&self) -> Sought {
+        let mut sought = Sought::default();
+        for entry in self.earlier() {
+            let sketch = self.sketch_of(entry);
+            let lines = || sketch.iter().flat_map(Sketch::lines);
+            sought.lines.extend(lines());
+            sought.texts.extend(lines().map(|it| it.text).filter(|_| entry.facts.reading != self.reading));
+            sought.periods.insert(self.likeness(entry).stated);
+            if self.has_copy(entry) {
+                sought.copied = Some(entry.time().hull(sought.copied.unwrap_or(TimeRange::EMPTY)));
+            }
+        }
+        sought
+    }
+
+    /// Those that must lose some lines to it, unless they are hidden whole.
+    pub fn partings(&self) -> Vec<Parting<'a>> {
+        let Kin { seen, regains, longer, .. } = self.kin;
+        let is_in_reach = |entry: &&FileEntry| {
+            let has_moved =
+                entry.is_displaced() && entry.facts.stream.as_ref().is_some_and(|it| it.has_moved);
+            entry.is_listed() && longer.as_ref() != Some(entry) && !has_moved
+        };
+        let part = |entry: &'a FileEntry| {
+            let (likeness, is_regained) = (self.likeness(entry), regains.as_ref() == Some(entry));
+            let may_share = match (self.has_copy(entry), self.sketch_of(entry)) {
+                _ if is_regained => true,
+                (true, _) if is_dated(entry) => self.times_meet(entry),
+                (true, _) if is_unmarked(entry) && likeness.shares_lines() => true,
+                // A local log without times may well say the same again.
+                (true, _) if self.is_local() && entry.is_displaced() && !is_rest(entry) => false,
+                (true, _) => likeness.starts_alike(),
+                (false, Some(_)) => self.times_meet(entry) && likeness.shares_lines(),
+                // Nothing shows which lines it had. Once it is displaced, nothing shows that it has no copy either.
+                (false, None) => self.is_own(entry) && self.times_meet(entry) && likeness.within() > 1,
+            };
+            // The lines that it had before have been taken out already.
+            let has_grown = self.kin.continues.as_ref().is_some_and(|it| !is_rest(it));
+            let is_parted = has_grown && (is_rest(entry) || is_regained || seen.found.fresh.is_empty());
+            let lines = [&seen.found.fresh[..], if is_parted { &[] } else { &seen.found.old }];
+            let of_copy = self.has_copy(entry).then_some(lines);
+            (may_share && of_copy.is_none_or(|lines| lines.iter().any(|it| !it.is_empty())))
+                .then_some(Parting { entry, likeness, of_copy })
+        };
+        let earlier = self.earlier().into_iter();
+        earlier
+            .filter(|entry| is_in_reach(entry) || regains.as_ref() == Some(entry))
+            .filter_map(part)
+            .collect()
     }
 
     /// Whether it is a damaged upload of a text that the index has a longer copy of.
-    pub fn falls_short_of_copy(&self, mark: Mark, ends: Option<Ends>, times: TimeRange) -> bool {
-        let is_longer = |old: &Stream| {
-            old.ends.zip(ends).is_some_and(|(old, new)| old.first == new.first)
+    pub fn falls_short_of_copy(&self, mark: Mark) -> bool {
+        let is_longer = |entry: &FileEntry, old: &Stream| {
+            self.likeness(entry).starts_alike()
                 && mark.bytes < old.mark.bytes
-                && times.to <= old.stated.to
+                && self.kin.seen.stated.to <= old.stated.to
         };
         let mut copies = self.rewritten().filter(|entry| entry.facts.copied && entry.is_listed());
-        copies
-            .any(|entry| entry.name() == self.file.key && entry.facts.stream.as_ref().is_some_and(is_longer))
+        copies.any(|entry| {
+            entry.name() == self.file.key
+                && entry.facts.stream.as_ref().is_some_and(|it| is_longer(entry, it))
+        })
     }
 
     /// Whether it starts in the instant in which an earlier file ended, so that equal lines there are different events.
-    pub fn only_follows(&self, times: TimeRange) -> bool {
-        let is_apart = |entry: &FileEntry| is_dated(entry) && !self.times_meet(entry, times);
-        self.rewritten().any(|entry| stated(entry).overlaps(times)) && self.rewritten().all(is_apart)
+    pub fn only_follows(&self) -> bool {
+        let is_apart = |entry: &FileEntry| is_dated(entry) && !self.times_meet(entry);
+        self.rewritten().any(|entry| stated(entry).overlaps(self.kin.seen.stated))
+            && self.rewritten().all(is_apart)
     }
 
     /// The files whose matches it is still compared with, though it has none of their times. Another reading may date
     /// the same lines otherwise.
-    pub fn lies_apart_from(&self, times: TimeRange) -> Vec<FileEntry> {
+    pub fn lies_apart_from(&self) -> Vec<FileEntry> {
         let may_be_redated = |entry: &FileEntry| {
             let may_have_grown = self.kin.unmarked.is_unknown && self.has_outgrown_unmarked(entry);
+            let has_a_line =
+                self.likeness(entry).old.lines().any(|it| self.kin.seen.found.texts.contains(&it.text));
             entry.facts.reading != self.reading
-                && (times.is_empty() || self.shares_an_end(entry) || may_have_grown)
+                && (self.kin.seen.stated.is_empty() || has_a_line || may_have_grown)
         };
         let is_apart = |entry: &&FileEntry| {
             is_dated(entry)
-                && !self.times_meet(entry, times)
+                && !self.times_meet(entry)
                 && !may_be_redated(entry)
                 && !self.kin.apart.contains(entry)
         };
@@ -331,7 +393,7 @@ impl Descent<'_> {
         is_redone: bool,
         is_due: impl Fn(&FileEntry) -> bool,
     ) -> (Past, Lineage) {
-        let Unmarked { earlier, is_unknown, batches, names, is_reframed, ends, .. } = &self.kin.unmarked;
+        let Unmarked { earlier, is_unknown, batches, names, is_reframed, .. } = &self.kin.unmarked;
         let rotated_from = self.kin.rotated_from.as_ref().filter(|_| earlier.is_none());
         let stream = self.continued().or(rotated_from.and_then(|entry| entry.facts.stream.as_ref()));
         let repeats = if self.is_local() { Repeats::Dated } else { Repeats::Any };
@@ -381,12 +443,7 @@ impl Descent<'_> {
             matched: stream.map(|it| it.matched.clone()),
             generation: self.generation(),
             recorded: Default::default(),
-            old_ends: self
-                .rewritten()
-                .chain(&self.kin.predecessors)
-                .flat_map(ends_of)
-                .chain(ends.clone())
-                .collect(),
+            sought: self.sought(),
             expired: Vec::new(),
         };
         let (is_reframed, recounts) = (is_reframed || review == Review::Live, review == Review::Historical);
@@ -402,7 +459,7 @@ impl Descent<'_> {
                 entries.iter().filter(|entry| !self.kin.apart.contains(entry)).flat_map(|it| &it.alerts);
             let near = BTreeSet::from_iter(near.chain(batches.iter().filter(|_| !is_next_file)));
             let far = lineage.batches.iter().filter(|batch| !near.contains(batch));
-            lineage.within = far.filter_map(|batch| Some((*batch, self.kin.stated?))).collect();
+            lineage.within = far.map(|batch| (*batch, self.kin.seen.stated)).collect();
             lineage.names = entries.into_iter().flat_map(Self::names_of).collect();
             lineage.names.extend(names.clone());
         }
@@ -413,45 +470,51 @@ impl Descent<'_> {
         is_unmarked(own) && spoor_store::has_grown(&own.file.version.etag, &self.file.version.etag)
     }
 
-    /// Whether the entry had times that the new text lacks. Another reading may date the same lines otherwise, so then
-    /// the first or the last of them shows a rewrite.
-    fn has_other_times(&self, own: &FileEntry, text: &Text) -> bool {
-        if !is_dated(own) {
-            // Its range may reach to its file's date, far into the next log, so only its ends tell.
-            let (old, new) = (own.time(), text.stated);
-            let has_an_end = old.from == new.from || old.to == new.to;
-            let is_rewritten =
-                (old.overlaps(new) && has_an_end) || text.usual.overlaps(TimeRange::at(old.from));
-            return is_unmarked(own) && had_own_times(own) && !is_rewritten && !self.shares_an_end(own);
+    /// Whether the entry had times of which the new text is no correction.
+    fn has_other_times(&self, own: &FileEntry) -> bool {
+        if is_dated(own) {
+            return !self.rewrites(own);
         }
-        !self.rewrites(own, text.stated, text.usual)
-            && (own.facts.reading == self.reading || !self.shares_an_end(own))
+        if !is_unmarked(own) || !had_own_times(own) {
+            return false;
+        }
+        let (old, Seen { stated: new, usual, .. }) = (own.time(), &self.kin.seen);
+        if self.kin.unmarked.sketch.as_ref().is_some_and(|it| it.dated > 0) {
+            return !self.likeness(own).is_correction() && !self.is_redated(own);
+        }
+        // Its range may reach to its file's date, far into the next log, so only its ends tell.
+        let has_an_end = old.from == new.from || old.to == new.to;
+        !((old.overlaps(*new) && has_an_end) || usual.contains(old.from))
     }
 
     /// Whether the text under its key was another file's, whose lines must not vanish in silence.
     fn is_another_file(&self, own: &FileEntry, text: &Text) -> bool {
         let has_come_from_elsewhere = self.kin.duplicate_of.is_some()
             || self.extended().is_some_and(|entry| self.is_local() && entry.name() != self.file.key);
-        let was_deleted = self.is_local() && own.facts.gone && !self.rewrites(own, text.stated, text.usual);
+        let was_deleted = self.is_local() && own.facts.gone && !self.rewrites(own);
         self.kin.has_moved
             || has_come_from_elsewhere
             || text.mark.bytes == 0
-            || self.has_other_times(own, text)
+            || self.has_other_times(own)
             || was_deleted
     }
 
-    /// Whether hiding its key's entry would destroy a copy.
-    fn has_copy(&self, own: &FileEntry) -> bool {
-        if is_unmarked(own) { self.kin.unmarked.is_copied } else { own.facts.copied }
+    /// Whether hiding the entry would destroy a copy.
+    fn has_copy(&self, entry: &FileEntry) -> bool {
+        if is_unmarked(entry) && self.is_own(entry) {
+            self.kin.unmarked.is_copied
+        } else {
+            entry.facts.copied
+        }
     }
 
-    /// Whether its key's entry has a copy of lines that it does not correct. If another reading dated them, a line in common
-    /// shows that it does.
-    fn spares_copy(&self, own: &FileEntry, text: &Text) -> bool {
+    /// Whether its key's entry has a copy of lines that it does not correct.
+    fn spares_copy(&self, own: &FileEntry) -> bool {
+        let new = self.kin.seen.stated;
         let is_new = own.facts.gone && own.file.version.size != self.file.version.size;
-        let has_times = !text.stated.is_empty() || (is_unmarked(own) && had_own_times(own));
-        let is_redated = own.facts.reading != self.reading && self.shares_an_end(own);
-        self.has_copy(own) && !own.time().overlaps(text.stated) && !is_redated && (is_new || has_times)
+        let has_times = !new.is_empty() || (is_unmarked(own) && had_own_times(own));
+        let is_apart = !own.time().overlaps(new) && !self.is_redated(own) && (is_new || has_times);
+        self.has_copy(own) && (is_apart || self.likeness(own).is_cut_short())
     }
 
     /// For a version that has no lines of its own. `hides` is for one whose failure stands for the old lines too.
@@ -478,17 +541,17 @@ impl Descent<'_> {
             _ if self.extended().is_some_and(|entry| self.is_own(entry)) => Former::Replaced,
             Some(own) if own.facts.generation == self.generation() => Former::Replaced,
             _ if kin.unmarked.is_shown_elsewhere => Former::Remembered,
-            Some(own) if self.spares_copy(own, &text) => Former::Stays { has_moved: kin.has_moved },
+            Some(own) if self.spares_copy(own) => Former::Stays { has_moved: kin.has_moved },
             Some(own) if self.is_another_file(own, &text) => Former::Stays { has_moved: kin.has_moved },
             _ if self.is_local() => Former::Remembered,
             _ => Former::Replaced,
         };
-        let is_cut_off =
-            |entry: &FileEntry| !text.stated.is_empty() && stated(entry).from == text.stated.from;
+        let new = kin.seen.stated;
+        let is_cut_off = |entry: &FileEntry| !new.is_empty() && stated(entry).from == new.from;
         let is_superseded = |entry: &&FileEntry| match entry {
             _ if self.is_own(entry) => !matches!(former, Former::Stays { .. }),
             _ if kin.longer.as_ref() == Some(entry) => is_cut_off(entry),
-            _ => self.rewrites(entry, text.stated, text.usual) || (!entry.is_listed() && !is_dated(entry)),
+            _ => self.rewrites(entry) || (!entry.is_listed() && !is_dated(entry)),
         };
         let superseded = Vec::from_iter(self.rewritten().filter(is_superseded));
         let sources = Vec::from_iter(self.extended().into_iter().chain(superseded.iter().copied()));
@@ -503,6 +566,10 @@ impl Descent<'_> {
         let spent = kin.displaced.iter().filter(|_| former == Former::Remembered).filter(is_spent);
         taken.extend(spent.map(|entry| entry.taken(false)));
 
+        // The lines that it takes from a file that stays bring their matches along.
+        let parted = Vec::from_iter(self.partings().into_iter().filter(|it| it.likeness.shares_lines()));
+        let superseded = Vec::from_iter(superseded.into_iter().chain(parted.iter().map(|it| it.entry)));
+        let sources = Vec::from_iter(sources.into_iter().chain(parted.iter().map(|it| it.entry)));
         let alerts = sources.iter().flat_map(|entry| &entry.alerts).chain(&kin.unmarked.batches);
         let alerts = Vec::from_iter(BTreeSet::from_iter(alerts.copied()));
         let alerting = sources.iter().filter(|entry| !entry.alerts.is_empty());
@@ -518,10 +585,10 @@ impl Descent<'_> {
             mark: further.map_or(text.mark, |it| it.mark),
             cut: further.map_or(text.cut, |it| it.cut),
             asides: text.asides,
-            stated: text.stated,
-            usual: Some(text.usual).filter(|usual| *usual != text.stated),
+            stated: new,
             ends: text.ends,
-            near_end: if self.is_local() { text.near_end } else { Vec::new() },
+            sketch: kin.seen.sketch.clone(),
+            rest: None,
             matched: matched.into_iter().collect(),
             alerted_as: alerted_as.into_iter().collect(),
             is_rewrite: continued.is_some_and(|it| it.is_rewrite)

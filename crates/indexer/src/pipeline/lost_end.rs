@@ -119,7 +119,7 @@ pub(super) fn in_place_of(log: &FileEntry, mut end: PublishedFile) -> PublishedF
     let FileOutcome::Indexed { time, .. } = end.outcome else { return end };
     let failed = log.with_end_lost();
     end.replaces = log.is_displaced().then_some(log.file.id);
-    let stream = failed.facts.stream.clone().map(|stream| Stream { stated: time, usual: None, ..stream });
+    let stream = failed.facts.stream.clone().map(|stream| Stream { stated: time, ..stream });
     end.file.key = failed.file.key.clone();
     let facts = FileFacts { gone: true, generation: failed.facts.generation, stream, ..end.facts };
     PublishedFile { facts, log: Some(Default::default()), ..end }

@@ -100,13 +100,15 @@ pub(super) fn opening(head: &[u8]) -> Option<u64> {
     Some(xxh3_64_with_seed(line, 1))
 }
 
-/// Whether a stored file has each line of the first `bytes` of another's text, as often and in any order.
-pub(super) fn has_all_lines(stored: &mut dyn Read, other: &mut dyn Read, bytes: u64) -> bool {
+/// Whether a stored file has most lines of the first `bytes` of another's text, as often and in any order.
+pub(super) fn has_most_lines(stored: &mut dyn Read, other: &mut dyn Read, bytes: u64) -> bool {
     let (Ok(text), Ok(other)) = (text_of(stored), text_of(other)) else { return false };
     let mut lacking = HashMap::<u64, i64>::new();
-    each_line(other.take(bytes), |line| *lacking.entry(line).or_default() += 1).is_ok()
+    let is_read = each_line(other.take(bytes), |line| *lacking.entry(line).or_default() += 1).is_ok();
+    let lines: i64 = lacking.values().sum();
+    is_read
         && each_line(text, |line| _ = lacking.entry(line).and_modify(|count| *count -= 1)).is_ok()
-        && lacking.values().all(|count| *count <= 0)
+        && 2 * lacking.values().filter(|count| **count > 0).sum::<i64>() < lines
 }
 
 /// Gives their hashes. A very long line counts as several.

@@ -5,6 +5,7 @@
 
 mod admit;
 mod breadcrumbs;
+mod copied_rows;
 mod crew;
 mod doubts;
 mod download;
@@ -17,6 +18,7 @@ mod index_copy;
 mod inherited;
 mod input;
 mod job;
+mod likeness;
 mod lineage;
 mod local;
 mod lost_end;
@@ -29,8 +31,10 @@ mod pass;
 mod past;
 mod pending_blocks;
 mod pool;
+mod rest;
 mod rotation;
 mod sample;
+mod sketching;
 mod stall_detector;
 mod strays;
 mod tools;

@@ -1,27 +1,24 @@
 //! One thread's single pass over blocks: each record is parsed once, for the index and for the rules.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap};
 use std::sync::OnceLock;
-use std::time::Duration;
 
 use spoor_alerts::{BatchWriter, MatchedLine, MatchedText};
-use spoor_catalog::Ends;
 use spoor_model::{FileId, SourceId, TimeRange, Timestamp};
-use spoor_records::{Block, Parser, RawRecord, TimeDoubt};
+use spoor_records::{Block, Parser, RawRecord};
 use spoor_rules::{Detector, Match, RuleSet, Tally};
 use spoor_segment::{Builder, IndexedBlocks};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::admit::Item;
 use super::doubts::Doubts;
+use super::likeness::Seen;
 use super::past::{Line, Review, rule_hash};
+use super::sketching::{Found, Hashed, Sketcher};
 use super::strays;
 
 /// Slow rules can take minutes over a block, which is no hang.
 const RECORDS_PER_SIGN_OF_LIFE: usize = 16;
-/// Whoever trims a log misses the lines that are written meanwhile. So many before the last are pairs that it may keep.
-const LINES_BEFORE_END: [usize; 6] = [1, 4, 16, 64, 256, 1_024];
-const TIMES_SAMPLED_PER_BLOCK: usize = 16;
 
 /// Given each block's file key. Tests set it to stand for a record that panics or hangs.
 #[doc(hidden)]
@@ -39,14 +36,8 @@ pub(super) struct Findings {
     pub doubts: Doubts,
     /// Of the records that state their own time.
     pub stated: TimeRange,
-    /// The number and hash of the first and of the last of those.
-    first: Option<(u64, u64)>,
-    last: Option<(u64, u64)>,
-    pub near_end: Vec<u64>,
-    /// Those of [`Past::old_ends`](super::past::Past::old_ends) that it has.
-    pub old_ends: BTreeSet<u64>,
-    /// Some of their times, evenly spread over each block.
-    sampled: Vec<Timestamp>,
+    pub sketcher: Sketcher,
+    pub found: Found,
     pub asides: u64,
     pub matched: BTreeSet<u32>,
     /// Sums of a hash of each record's place and format: of all, and of those that had been judged.
@@ -61,11 +52,8 @@ impl Default for Findings {
         Self {
             doubts: Doubts::default(),
             stated: TimeRange::EMPTY,
-            first: None,
-            last: None,
-            near_end: Vec::new(),
-            old_ends: BTreeSet::new(),
-            sampled: Vec::new(),
+            sketcher: Sketcher::default(),
+            found: Found::default(),
             asides: 0,
             matched: BTreeSet::new(),
             cut: 0,
@@ -81,47 +69,14 @@ impl Findings {
         cut == self.old_cut || cut == self.old_cut.wrapping_add(self.begun_cut)
     }
 
-    pub fn ends(&self) -> Option<Ends> {
-        Some(Ends { first: self.first?.1, last: self.last?.1 })
-    }
-
-    /// The stated times without those that lie further from the middle half than that is wide.
-    pub fn usual(&self) -> TimeRange {
-        let mut times = self.sampled.clone();
-        times.sort_unstable();
-        let quarter = (times.len() + 1) / 4;
-        let Some((&low, &high)) = times.get(quarter).zip(times.iter().nth_back(quarter)) else {
-            return TimeRange::EMPTY;
-        };
-        let near = low.minus(high.since(low))..=high.plus(high.since(low));
-        let usual =
-            times.into_iter().chain([self.stated.from, self.stated.to.minus(Duration::from_nanos(1))]);
-        usual.filter(|time| near.contains(time)).map(TimeRange::at).fold(TimeRange::EMPTY, TimeRange::hull)
-    }
-
-    /// Takes the number and text of each of a block's records that states its time.
-    fn note_ends(&mut self, dated: &[(u64, &[u8])], old_ends: &HashSet<u64>) {
-        let hashed = |&(number, text): &(u64, &[u8])| (number, xxh3_64(text));
-        (self.first, self.last) = (dated.first().map(hashed), dated.last().map(hashed));
-        // A line that is said again and again may well be in the next log too.
-        let of_pair = |pair: &[(u64, &[u8])]| {
-            (pair[0].1 != pair[1].1).then(|| xxh3_64_with_seed(pair[1].1, xxh3_64(pair[0].1)))
-        };
-        let before_end = |lines: &usize| of_pair(dated.windows(2).nth_back(*lines)?);
-        self.near_end = LINES_BEFORE_END.iter().filter_map(before_end).collect();
-        let hashes = dated.iter().map(|it| hashed(it).1).chain(dated.windows(2).filter_map(of_pair));
-        if !old_ends.is_empty() {
-            self.old_ends.extend(hashes.filter(|hash| old_ends.contains(hash)));
-        }
+    pub fn seen(&self, records: u64) -> Seen {
+        let (usual, sketch) = (self.sketcher.usual(self.stated), self.sketcher.sketch());
+        Seen { stated: self.stated, usual, records, sketch, found: self.found.clone() }
     }
 
     pub fn add(&mut self, more: Self) {
-        self.first = self.first.into_iter().chain(more.first).min();
-        if more.last > self.last {
-            (self.last, self.near_end) = (more.last, more.near_end);
-        }
-        self.old_ends.extend(more.old_ends);
-        self.sampled.extend(more.sampled);
+        self.sketcher.add(more.sketcher);
+        self.found.add(more.found);
         self.doubts.add(more.doubts);
         self.stated = self.stated.hull(more.stated);
         self.asides += more.asides;
@@ -170,7 +125,7 @@ impl Pass {
         added.clear();
         let mut expired = Vec::new();
         builder.start_block(block);
-        let (mut dated, mut stated) = (Vec::new(), Vec::new());
+        let mut lines = Vec::new();
         for raw in block.records() {
             if times.len() % RECORDS_PER_SIGN_OF_LIFE == 0 {
                 is_alive();
@@ -190,18 +145,19 @@ impl Pass {
             let record = parser.parse(block, raw);
             let time = record.time();
             findings.doubts.note(&record);
+            let hashed = Hashed::of(&record);
+            findings.found.note(&past.sought, hashed, &record, is_old);
             if record.is_aside() {
                 findings.asides += 1;
             } else {
+                lines.push(hashed);
                 let cut = cut_of(record.format(), end, raw.bytes.len());
                 findings.cut = findings.cut.wrapping_add(cut);
                 findings.old_cut = findings.old_cut.wrapping_add(if is_old { cut } else { 0 });
             }
-            let is_dated = !record.is_aside() && record.time_doubt() != Some(TimeDoubt::FromFile);
+            let is_dated = hashed.time.is_some();
             if is_dated {
                 findings.stated = findings.stated.hull(TimeRange::at(time));
-                dated.push((raw.number, raw.bytes));
-                stated.push(time);
             }
             // A record that may be a stray waits until the times of all are known.
             if added.is_empty() || (range.from.minus(strays::GAP)..range.to.plus(strays::GAP)).contains(&time)
@@ -241,8 +197,8 @@ impl Pass {
                 alerts.push(matched, MatchedLine { source, file, generation, record, time, historical, raw });
             });
         }
-        findings.sampled.extend(stated.iter().step_by(stated.len() / TIMES_SAMPLED_PER_BLOCK + 1));
-        findings.note_ends(&dated, &past.old_ends);
+        findings.sketcher = Sketcher::of(&lines);
+        findings.found.count(&past.sought, &lines, findings.stated);
         if added.len() < times.len() || !expired.is_empty() {
             return (self.index_by_time(block, &expired), findings);
         }

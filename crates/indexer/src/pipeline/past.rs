@@ -1,12 +1,14 @@
 //! Which of a version's matches are new, so that each byte of a log is judged once.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use spoor_alerts::{MatchedText, Recorded};
 use spoor_catalog::{ExpiredPart, Mark};
 use spoor_model::{FIRST_ASIDE, Timestamp};
 use spoor_rules::Match;
 use xxhash_rust::xxh3::xxh3_64;
+
+use super::sketching::Sought;
 
 /// Which lines may be those of a version that was rewritten, and so are compared with its matches by their text.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -48,8 +50,7 @@ pub(super) struct Past {
     /// The rules that have matched in that part, if it is known.
     pub matched: Option<Vec<u32>>,
     pub generation: u32,
-    /// Hashes of the first and last lines, and of pairs of lines near the end, of the versions that it may rewrite.
-    pub old_ends: HashSet<u64>,
+    pub sought: Sought,
     pub expired: Vec<ExpiredPart>,
 }
 

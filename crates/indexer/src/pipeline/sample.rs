@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::folder::{Folder, Stat};
 use super::lineage::{Kin, is_dated};
 use super::local::explain;
-use super::marks::{Marker, first_line, has_all_lines, head};
+use super::marks::{Marker, first_line, has_most_lines, head};
 use super::old_logs::OldLog;
 use super::rotation::{archived_by_zeek, earlier_keys, previous_generation, uncompressed};
 
@@ -399,10 +399,10 @@ impl Sample {
         self.folder.latest_starting_with(local.first_line).iter().filter_map(copy).collect()
     }
 
-    /// Whether it has every line in so much of the other file's text.
+    /// Whether it has most lines in so much of the other file's text.
     fn has_lines_of(&self, key: &str, bytes: u64) -> bool {
         let Ok((mut other, _)) = self.folder.open(key) else { return false };
-        (&self.file).rewind().is_ok() && has_all_lines(&mut (&self.file).take(self.size), &mut other, bytes)
+        (&self.file).rewind().is_ok() && has_most_lines(&mut (&self.file).take(self.size), &mut other, bytes)
     }
 
     /// Times cannot tell a log of one instant or of none, rewritten, from the next such log. So its file is looked for
@@ -467,9 +467,9 @@ mod tests {
             cut: 0,
             asides: 0,
             stated: TimeRange::EMPTY,
-            usual: None,
             ends: None,
-            near_end: Vec::new(),
+            sketch: Default::default(),
+            rest: None,
             matched: Vec::new(),
             alerted_as: Vec::new(),
             is_rewrite: false,

@@ -206,8 +206,8 @@ async fn note_far_copy(ledger: &Ledger, sample: Sample, file: &mut Admitted) -> 
 }
 
 async fn note_predecessors(ledger: &Ledger, sample: Sample, file: &mut Admitted) -> Result<Sample, Untraced> {
-    let has_gone_files =
-        ledger.snapshot().source(file.item.file.source).is_some_and(|it| it.totals.files_gone > 0);
+    let totals = ledger.snapshot().source(file.item.file.source).map(|it| it.totals).unwrap_or_default();
+    let has_gone_files = totals.files_gone + totals.files_failed > 0;
     if file.kin.duplicate_of.is_none() && (has_gone_files || file.kin.continues.is_none()) {
         let entries = displaced(ledger, file).await?;
         note_displaced(file, entries);
@@ -221,8 +221,8 @@ async fn note_predecessors(ledger: &Ledger, sample: Sample, file: &mut Admitted)
     Ok(sample)
 }
 
-/// A rotated file that was seen while it arrived grows into the end that its log seemed to have lost. Only the
-/// whole text proves that, so the end stays until then.
+/// A rotated file that was seen while it arrived grows into the end that its log seemed to have lost. Until it
+/// has the whole text, the end stays, without the lines that have come.
 async fn note_lost_end(ledger: &Ledger, sample: Sample, file: &mut Admitted) -> Result<Sample, Untraced> {
     let Admitted { kin, item, .. } = file;
     let is_rotated = kin.log != item.file.key && kin.duplicate_of.is_none();
@@ -232,7 +232,10 @@ async fn note_lost_end(ledger: &Ledger, sample: Sample, file: &mut Admitted) -> 
         return Ok(sample);
     };
     let (has_it, end, sample) = blocking(move || Ok((sample.has_text_of(&end)?, end, sample))).await?;
-    kin.repeated.extend(has_it.then_some(end));
+    match has_it {
+        true => kin.repeated.push(end),
+        false => kin.regains = Some(end).filter(|end| end.facts.copied),
+    }
     Ok(sample)
 }
 

@@ -22,3 +22,4 @@ mod sources;
 mod streams;
 mod upgrades;
 mod vanishing;
+mod versions;

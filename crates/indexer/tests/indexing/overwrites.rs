@@ -1,11 +1,7 @@
-//! Overwrites in which a correction is taken for another file, or another file for a correction.
+//! Overwrites in which a correction is easily taken for another file, or another file for a correction.
 
 use std::fs;
-use std::sync::Arc;
 
-use futures::FutureExt;
-use spoor_catalog::Command;
-use spoor_indexer::Config;
 use spoor_model::{CopyPolicy, SourceSettings};
 
 use crate::cluster::{Cluster, LOGS, gzip};
@@ -15,41 +11,35 @@ fn rows(minutes: impl IntoIterator<Item = u32>) -> String {
     minutes.into_iter().map(|it| dated(it, "evil")).collect()
 }
 
-/// Leaves an object's entry without hashes of its latest lines, as earlier releases did.
-fn without_late_hashes(config: &mut Config) {
-    config.publish = Arc::new(|catalog, mut command| {
-        if let Command::Publish { files, .. } = &mut command {
-            files.iter_mut().flat_map(|it| &mut it.facts.stream).for_each(|it| it.near_end.clear());
-        }
-        async move { catalog.commit(command).await }.boxed()
-    });
-}
-
 /// The records of a key that has had these two contents, under `--copy always`.
 async fn saved_records(key: &str, old: &[u8], new: &[u8]) -> u64 {
+    saved_after(key, &[old, new]).await
+}
+
+async fn saved_after(key: &str, contents: &[&[u8]]) -> u64 {
     let (cluster, mut settings) = (Cluster::of(1).await, SourceSettings::default());
     settings.read.copy = CopyPolicy::Always;
     cluster.node().indexer.add_source("logs", LOGS, settings).await.unwrap();
-    for bytes in [old, new] {
+    for &bytes in contents {
         cluster.put(key, bytes).await;
         cluster.settle().await;
     }
     totals(&cluster).await.records
 }
 
-/// The records and alerts once a local export of minutes 0 to 20 is written anew, as far as these rows.
-async fn after_half_an_export(minutes: &[u32]) -> (u64, usize) {
+/// The records, failed files and alerts once a local export of minutes 0 to 20 is written anew, as far as these rows.
+async fn after_half_an_export(minutes: &[u32]) -> (u64, u64, usize) {
     let site = Site::new().await;
     for text in [rows((0..=20).rev()), rows(minutes.iter().copied())] {
         fs::write(site.path("report"), text).unwrap();
         site.cluster.settle().await;
     }
-    (totals(&site.cluster).await.records, site.alerts().await.len())
+    let totals = totals(&site.cluster).await;
+    (totals.records, totals.files_failed, site.alerts().await.len())
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: late lines that overwrite a log, and are more than half as many as its own, pass for its correction and drop its saved lines"]
-async fn known_issue_many_late_lines_replace_an_earlier_log() {
+async fn many_late_lines_replace_no_earlier_log() {
     for count in [5, 6] {
         let late = String::from_iter((0..count).map(|n| format!("2026-03-01T01:{}:30Z late\n", 25 + n)));
         let records = saved_records("latest", log_of_hour(1).as_bytes(), late.as_bytes()).await;
@@ -58,22 +48,21 @@ async fn known_issue_many_late_lines_replace_an_earlier_log() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a plain file that is uploaded again and cut short replaces its whole copy"]
-async fn known_issue_short_plain_upload_replaces_its_copy() {
+async fn a_plain_upload_that_is_cut_short_drops_no_copied_line() {
     let text = rows(0..60).into_bytes();
-    assert_eq!(saved_records("a.log", &text, &text[..text.len() / 2 - 3]).await, 60);
+    assert_eq!(saved_records("a.log", &text, &text[..text.len() / 2]).await, 60);
+    let with_half_a_line = saved_records("a.log", &text, &text[..text.len() / 2 - 3]).await;
+    assert_eq!(with_half_a_line, 61);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a compressed file without times that is uploaded again and cut short replaces its whole copy"]
-async fn known_issue_short_undated_upload_replaces_its_copy() {
+async fn an_undated_upload_that_is_cut_short_drops_no_copied_line() {
     let packed = gzip(&String::from_iter((0..6_000).map(|n| format!("line {n}\n"))));
     assert_eq!(saved_records("a.log.gz", &packed, &packed[..packed.len() / 2]).await, 6_000);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a correction that keeps at most half the lines and neither end, and starts at another time, stays beside the old version"]
-async fn known_issue_short_correction_stays_beside_the_old_version() {
+async fn a_correction_that_keeps_half_the_lines_and_neither_end_replaces_its_log() {
     for end in [16, 15] {
         let (records, gone, _) = after_overwrites(vec![rows(0..20), rows(5..end)]).await;
         assert_eq!((records, gone), (u64::from(end - 5), 0));
@@ -81,50 +70,46 @@ async fn known_issue_short_correction_stays_beside_the_old_version() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: an export that is seen half written counts its repeated rows twice until the old first or last row appears"]
-async fn known_issue_half_seen_export_counts_repeated_rows_twice() {
-    assert_eq!(after_half_an_export(&[33, 32, 31, 30, 12, 11]).await, (25, 25));
+async fn a_half_seen_export_counts_no_row_twice() {
+    let start = [33, 32, 31, 30, 12, 11];
+    assert_eq!(saved_records("report", rows((0..=20).rev()).as_bytes(), rows(start).as_bytes()).await, 25);
+    assert_eq!(after_half_an_export(&start).await, (6, 1, 25));
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: an export that is seen half written pages again for its repeated rows if all are of the old last five minutes"]
-async fn known_issue_half_seen_export_pages_for_rows_of_the_last_minutes() {
-    let (_, alerts) = after_half_an_export(&[33, 32, 31, 30, 19, 18]).await;
+async fn a_half_seen_export_does_not_page_for_rows_of_the_last_minutes() {
+    let (.., alerts) = after_half_an_export(&[33, 32, 31, 30, 19, 18]).await;
     assert_eq!(alerts, 25);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: an uploaded export of a sliding window can show its overlap twice if an earlier release indexed the one before"]
-async fn known_issue_sliding_export_doubles_across_an_upgrade() {
-    let export =
-        |start: u32| rows((0..20).map(|n| start + (n * 7 + 3) % 20)) + &dated(start + 20, "export done");
-    for is_old in [false, true] {
-        let mut cluster = Cluster::of(0).await;
-        cluster.add_node(if is_old { without_late_hashes } else { |_: &mut Config| {} }).await;
-        cluster.add_source().await;
-        cluster.put("latest", export(0)).await;
+async fn lines_that_slide_out_of_an_export_without_a_copy_are_a_gap_until_they_are_dismissed() {
+    let cluster = Cluster::of(1).await;
+    let source = cluster.add_source().await;
+    let gap_end = async || {
         cluster.settle().await;
-        cluster.kill(0);
-        cluster.put("latest", export(16)).await;
-        cluster.add_node(|_| {}).await;
-        let totals = totals(&cluster).await;
-        assert_eq!((totals.records, totals.files_gone), (21, 0), "is_old: {is_old}");
+        let snapshot = cluster.node().catalog.confirmed().await.unwrap();
+        snapshot.source(source.id).unwrap().gap().map(|(time, _)| time.to.seconds() / 60 % 60)
+    };
+    for (start, expected) in [(0, None), (2, Some(2)), (17, Some(17))] {
+        cluster.put("latest", rows(start..start + 20)).await;
+        assert_eq!((gap_end().await, totals(&cluster).await.records), (expected, 20));
     }
+    assert_eq!(cluster.node().indexer.dismiss_lost_files(&source).await.unwrap(), 2);
+    assert_eq!(gap_end().await, None);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: the next log under a name replaces the last, and its copy, if it repeats its first line or its last two"]
-async fn known_issue_next_log_with_an_old_end_line_erases_the_last() {
+async fn a_next_log_with_old_end_lines_takes_only_those_from_the_last() {
     let with = async |again: &[u32]| {
         let next = rows(again.iter().copied().chain(25..50));
         saved_records("latest", rows(0..25).as_bytes(), next.as_bytes()).await
     };
-    assert_eq!((with(&[0]).await, with(&[23, 24]).await), (51, 52));
+    assert_eq!((with(&[0]).await, with(&[23, 24]).await), (50, 50));
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a name that holds one log, then another, and then both alerts again for the second"]
-async fn known_issue_joined_logs_page_again_for_the_second() {
+async fn two_logs_that_are_joined_page_for_neither_again() {
     let site = Site::new().await;
     for text in [rows(0..5), rows(20..40), rows((0..5).chain(20..40))] {
         fs::write(site.path("report"), text).unwrap();
@@ -134,9 +119,51 @@ async fn known_issue_joined_logs_page_again_for_the_second() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a rewrite with unevenly spread times stays beside the old version, although most of them lie among the old"]
-async fn known_issue_rewrite_with_uneven_times_is_another_file() {
+async fn a_rewrite_with_uneven_times_replaces_its_log() {
     let new = String::from_iter((0..5).chain(20..28).map(|it| dated(it, "corrected")));
     let old = rows((20..26).chain(50..56));
     assert_eq!(saved_records("latest", old.as_bytes(), new.as_bytes()).await, 13);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_short_log_stays_if_the_next_begins_among_its_times() {
+    let next = String::from_iter([10, 12].into_iter().chain(14..40).map(|it| dated(it, "next")));
+    for old in [rows([11]), rows([9, 11, 13])] {
+        let expected = (old.lines().count() + next.lines().count()) as u64;
+        assert_eq!(saved_records("latest", old.as_bytes(), next.as_bytes()).await, expected);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_export_that_slides_back_shows_each_saved_line_once() {
+    let windows = [0..20, 10..35, 25..45, 0..20].map(rows);
+    assert_eq!(saved_after("latest", &windows.each_ref().map(String::as_bytes)).await, 45);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_undated_upload_that_is_cut_short_and_then_mended_shows_each_line_once() {
+    let text = |lines: u32| String::from_iter((0..lines).map(|n| format!("line {n}\n")));
+    let versions = [text(50), text(20), text(30), text(50).replace("line 7\n", "mended\n")];
+    assert_eq!(saved_after("a.log", &versions.each_ref().map(String::as_bytes)).await, 50);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_correction_that_is_first_seen_cut_short_ends_complete() {
+    let site = Site::new().await;
+    for text in [rows(0..50), rows(0..20)] {
+        fs::write(site.path("report"), text).unwrap();
+        site.cluster.settle().await;
+    }
+    assert_eq!(totals(&site.cluster).await.files_failed, 1);
+    fs::write(site.path("report"), rows(0..30) + &dated(30, "mended") + &rows(31..50)).unwrap();
+    let totals = totals(&site.cluster).await;
+    assert_eq!((totals.records, totals.files_failed, totals.files_gone), (50, 0, 0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_saved_lines_that_an_unsorted_export_lost_stay_when_it_slides_on() {
+    let unsorted = Vec::from_iter((0..20).map(|n| (n * 7 + 3) % 20));
+    let slid = unsorted[..15].iter().copied().filter(|it| *it > 1).chain(20..25);
+    let versions = [rows(unsorted.clone()), rows(unsorted[..15].to_vec()), rows(slid)];
+    assert_eq!(saved_after("latest", &versions.each_ref().map(String::as_bytes)).await, 25);
 }

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use spoor_model::FIRST_ASIDE;
-use spoor_records::BlockReader;
+use spoor_records::{BlockReader, own_records};
 use spoor_segment::SegmentReader;
 use spoor_store::Reader;
 
@@ -37,7 +37,7 @@ pub async fn shown(cluster: &Cluster, root: &Path) -> Shown {
                         .records()
                         .map(|it| (info.file.key.clone(), String::from_utf8_lossy(it.bytes).into())),
                 ),
-                Err(_) => shown.unreadable += info.records as usize,
+                Err(_) => shown.unreadable += own_records(info).unwrap() as usize,
             }
         }
     }

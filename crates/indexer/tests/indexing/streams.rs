@@ -37,7 +37,7 @@ async fn save_rule(cluster: &Cluster, text: &str) {
 }
 
 /// The text of each, sorted, with a mark before those that are historical.
-async fn alerts(cluster: &Cluster) -> Vec<String> {
+pub(crate) async fn alerts(cluster: &Cluster) -> Vec<String> {
     let listed = cluster.node().alerts.list(Default::default()).await.unwrap();
     let described = listed.map_ok(|it| format!("{}{}", if it.historical { "old: " } else { "" }, it.raw));
     let mut alerts: Vec<_> = described.try_collect().await.unwrap();
@@ -1533,8 +1533,7 @@ async fn a_late_row_after_a_header_hides_no_earlier_table() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: an uploaded export of a sliding window that has neither the first nor the last line of the one before shows their overlap twice"]
-async fn known_issue_uploaded_sliding_export_doubles() {
+async fn an_uploaded_sliding_export_counts_and_alerts_its_overlap_once() {
     let export = |start: u32| {
         let rows = (0..20).map(|n| start + (n * 7 + 3) % 20).map(|it| dated(it, "evil"));
         String::from_iter(rows) + &dated(start + 20, "export done")
@@ -1544,16 +1543,6 @@ async fn known_issue_uploaded_sliding_export_doubles() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_rotated_log_that_arrives_slowly_after_the_next_shows_each_line_once_and_ends_complete() {
-    arrive_slowly(false).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a rotated file that has regained only part of an end that the index saved shows that part twice"]
-async fn known_issue_partly_regained_end_doubles() {
-    arrive_slowly(true).await;
-}
-
-async fn arrive_slowly(forbids_doubles_midway: bool) {
     let arrive = async |copy: CopyPolicy| {
         let site = Site::without_source(|config| config.block_bytes = 256).await;
         let mut settings = SourceSettings::default();
@@ -1571,11 +1560,6 @@ async fn arrive_slowly(forbids_doubles_midway: bool) {
                 true => (41, 0),
                 false => (u64::from(minutes.end) + 1, 1),
             };
-            if copy == CopyPolicy::Always && [25, 30].contains(&minutes.end) && !forbids_doubles_midway {
-                // What has come since the first 15 lines is in the saved end too.
-                assert_eq!((totals.records, totals.files_failed), (41 + u64::from(minutes.end) - 15, 0));
-                continue;
-            }
             assert_eq!((totals.records, totals.files_failed), expected, "{copy:?} {minutes:?}");
         }
         let shown = shown(&site.cluster, site.folder.path()).await;
@@ -1749,7 +1733,6 @@ async fn a_table_with_an_unread_backup_pages_only_for_its_new_row() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a table of one instant that is replaced with a row changed or removed pages again if a backup has a hidden or temporary name"]
-async fn known_issue_corrected_table_with_an_unread_backup_pages_again() {
+async fn a_corrected_table_with_an_unread_backup_does_not_page_again() {
     assert_eq!(after_unread_backup(".table.bak", &["evil a", "mended", "evil b"]).await, (2, 0));
 }

@@ -12,6 +12,7 @@ use spoor_catalog::{Amend, Command, FileFacts, FileOutcome, Kept};
 use spoor_model::{CopyPolicy, Reading, Source, SourceSettings, TimeRange};
 
 use crate::cluster::{Cluster, LOGS, eventually, gzip};
+use crate::streams::{dated, totals};
 
 #[derive(Clone, Copy, Debug)]
 enum Style {
@@ -435,8 +436,7 @@ async fn known_issue_first_overwrite_after_upgrade_swallows_stack_traces() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: an earlier release's copy that is dated otherwise now stays beside a correction of both ends"]
-async fn known_issue_redated_copy_stays_beside_a_correction_of_both_ends() {
+async fn a_copy_that_is_dated_otherwise_now_is_replaced_by_a_correction_of_both_ends() {
     let log = |user: &str| {
         let between = String::from_iter((1..9).map(|at| format!("2026-03-01T10:00:0{at} step {at}\n")));
         format!("2026-03-01T10:00:00 {user} came\n{between}2026-03-01T10:00:09 {user} left\n")
@@ -481,4 +481,23 @@ async fn known_issue_copy_with_many_asides_keeps_its_old_reading() {
         let facts = ledger.file(site.source.id, "a.json").await.unwrap().unwrap().facts;
         assert_eq!((facts.kept, facts.reading.version), (None, Reading::VERSION), "{pages} pages");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sliding_export_counts_its_overlap_once_across_an_upgrade() {
+    let export = |start: u32| {
+        let rows = (0..20).map(|n| dated(start + (n * 7 + 3) % 20, "evil"));
+        String::from_iter(rows) + &dated(start + 20, "export done")
+    };
+    let run = async |copy: CopyPolicy| {
+        let mut site = Site::new(true, false, copy).await;
+        site.cluster.put("latest", export(0)).await;
+        site.cluster.settle().await;
+        site.cluster.kill(0);
+        site.cluster.put("latest", export(16)).await;
+        site.start().await;
+        let totals = totals(&site.cluster).await;
+        (totals.records, totals.files_failed, site.outcome().await.1)
+    };
+    assert_eq!(join_all(POLICIES.map(run)).await, [(21, 1, 36), (38, 0, 36)]);
 }

@@ -28,6 +28,11 @@ impl Record<'_> {
         self.time_doubt().is_some()
     }
 
+    /// False for a line that only continues another, as those of a stack trace do.
+    pub fn states_time(&self) -> bool {
+        !matches!(self.stated_time(), Stated::Nothing | Stated::Own(FoundTime::None))
+    }
+
     pub(crate) fn written_time(&self) -> Option<Written> {
         locate(self.view(), self.plain_line(), self.context).map(|located| located.written)
     }

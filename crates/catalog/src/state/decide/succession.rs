@@ -98,7 +98,7 @@ fn keys_of(taken: &Taken) -> [String; 2] {
 }
 
 fn displaced(mut entry: FileEntry) -> FileEntry {
-    entry.file.key = displaced_key(entry.name(), entry.stream_id());
+    entry.file.key = entry.displaced_key();
     entry
 }
 

@@ -1,0 +1,144 @@
+//! What a new text is to an old one of its name, by the old lines and times that it has. Policy with no I/O.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use spoor_catalog::{LinePrint, Sketch};
+use spoor_model::TimeRange;
+
+use super::sketching::{Found, SPREAD_LINES};
+
+/// A line may be written this long after the time that it states, such as the start of a request.
+pub(super) const DISORDER: Duration = Duration::from_mins(5);
+
+/// What reading a version has shown of its lines.
+#[derive(Clone)]
+pub(super) struct Seen {
+    /// Of the records that state their own time.
+    pub stated: TimeRange,
+    /// The same without the few that lie far from the rest.
+    pub usual: TimeRange,
+    pub records: u64,
+    pub sketch: Sketch,
+    pub found: Found,
+}
+
+impl Default for Seen {
+    fn default() -> Self {
+        let (records, sketch, found) = Default::default();
+        Self { stated: TimeRange::EMPTY, usual: TimeRange::EMPTY, records, sketch, found }
+    }
+}
+
+pub(super) struct Likeness<'a> {
+    pub old: Sketch,
+    /// Of the old records that state their own time.
+    pub stated: TimeRange,
+    /// How many old records there are, of any kind.
+    pub records: u64,
+    /// The old text is the one that the new text overwrites, and not an earlier one.
+    pub is_last: bool,
+    pub new: &'a Seen,
+}
+
+/// For a text of which only the range is known. No line is like these.
+pub(super) fn even_sketch(stated: TimeRange, dated: u64) -> Sketch {
+    if stated.is_empty() {
+        return Sketch::default();
+    }
+    let step = stated.to.since(stated.from) / (2 * SPREAD_LINES as u32);
+    let line = |steps: u32| LinePrint { time: stated.from.plus(step * steps), text: 0 };
+    let spread = (0..SPREAD_LINES as u32).map(|at| line(2 * at + 1)).collect();
+    Sketch { dated, first: line(0), last: line(2 * SPREAD_LINES as u32), spread, latest: Vec::new() }
+}
+
+fn is_half(lines: &[LinePrint], is_counted: impl Fn(LinePrint) -> bool) -> bool {
+    2 * lines.iter().filter(|line| is_counted(**line)).count() >= lines.len().max(1)
+}
+
+impl Likeness<'_> {
+    fn holds(&self, line: LinePrint) -> bool {
+        self.new.found.lines.contains(&line)
+    }
+
+    fn lacking(&self) -> impl Iterator<Item = LinePrint> {
+        self.old.lines().filter(|line| !self.holds(*line))
+    }
+
+    /// How many new records lie among the old times.
+    pub fn within(&self) -> u64 {
+        self.new.found.within.get(&self.stated).copied().unwrap_or_default()
+    }
+
+    /// A line that is said again and again may well be in the next log too, so it takes two, or an end.
+    pub fn shares_lines(&self) -> bool {
+        let held = HashSet::<_>::from_iter(self.old.lines().filter(|line| self.holds(*line)));
+        self.old.dated > 0 && (held.len() > 1 || self.holds(self.old.first) || self.holds(self.old.last))
+    }
+
+    /// Whether another reading has given the old lines other times.
+    pub fn is_redated(&self) -> bool {
+        let has_text = |line: LinePrint| self.new.found.texts.contains(&line.text) && !self.holds(line);
+        let is_kept = |line: LinePrint| has_text(line) && line != self.old.first;
+        is_half(&self.old.spread, has_text) || (has_text(self.old.first) && self.old.lines().any(is_kept))
+    }
+
+    pub fn starts_alike(&self) -> bool {
+        self.new.records > 0 && self.new.sketch.first == self.old.first
+    }
+
+    pub fn is_cut_short(&self) -> bool {
+        self.starts_alike()
+            && self.new.records < self.records
+            && self.new.stated.to <= self.stated.to
+            && !self.holds(self.old.last)
+    }
+
+    /// Whether it has dropped the old lines at one end, as a trimmed log or a sliding window does.
+    fn is_window(&self) -> bool {
+        let Seen { stated, usual, .. } = self.new;
+        let lacks_start = self.stated.from < stated.from || self.lacking().any(|it| it.time < usual.from);
+        let lacks_end = stated.to < self.stated.to || self.lacking().any(|it| it.time >= usual.to);
+        let has_moved_on = lacks_start && stated.to > self.stated.to;
+        let has_shrunk = lacks_start != lacks_end && self.within() < self.old.dated;
+        has_moved_on || has_shrunk || self.is_cut_short()
+    }
+
+    fn surrounds(&self) -> bool {
+        let usual = self.new.usual;
+        self.is_last && usual.from < self.stated.from.minus(DISORDER) && self.stated.to < usual.to
+    }
+
+    /// Whether it has most of the old period, and about as many lines for it. Late lines have too little of one or the other.
+    fn has_the_period(&self) -> bool {
+        let Seen { usual, sketch, .. } = self.new;
+        let lines = if self.surrounds() { sketch.dated } else { self.within() };
+        let are_enough = match self.shares_lines() {
+            true => 2 * lines >= self.old.dated,
+            false => 3 * lines >= 2 * self.old.dated,
+        };
+        are_enough && is_half(&self.old.spread, |line| self.holds(line) || usual.contains(line.time))
+    }
+
+    /// Whether the new lines take the place of all the old ones.
+    pub fn is_correction(&self) -> bool {
+        let Sketch { first, spread, .. } = &self.new.sketch;
+        if self.shares_lines() {
+            self.has_the_period() && !self.is_window()
+        } else if first.time == self.old.first.time {
+            // It tells the period anew from its first instant, however far it gets.
+            self.has_the_period() || is_half(spread, |line| self.stated.contains(line.time))
+        } else {
+            // The first lines of the next log may lie all over a short one.
+            self.has_the_period() && (self.surrounds() || is_half(spread, |line| line.time < self.stated.to))
+        }
+    }
+
+    /// The times of the old lines that the new text lacks, as far as a sample tells.
+    pub fn lacking_times(&self) -> TimeRange {
+        let new = self.new.stated;
+        let has_the_end = self.stated.to <= new.to && self.lacking().all(|it| it.time <= new.from);
+        let to = if has_the_end { TimeRange::at(new.from.max(self.stated.from)).to } else { self.stated.to };
+        TimeRange { to, ..self.stated }
+    }
+}

@@ -1,0 +1,214 @@
+//! Seeded series of versions under one name: no saved line vanishes or doubles, and a correction ends complete.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use futures::{StreamExt, stream};
+use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
+use spoor_model::{CopyPolicy, SourceSettings, Timestamp};
+
+use crate::cluster::{Cluster, LOGS};
+use crate::finding::land;
+use crate::shown::shown;
+use crate::streams::{alerts, totals};
+
+const SEEDS_IN_CI: Range<u64> = 0..48;
+const SEEDS_AT_ONCE: usize = 24;
+const NAME: &str = "export";
+/// 2026-03-01, at midnight.
+const START: i64 = 1_772_323_200;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Line {
+    second: i64,
+    serial: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Change {
+    AllCorrected,
+    SomeCorrected,
+    NextLog,
+    NextLogAfterResending,
+    OnlyLateLines,
+    CutShort,
+    Slid,
+    Trimmed,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Format {
+    Text,
+    Json,
+    Csv,
+    Undated,
+}
+
+struct Series {
+    random: SmallRng,
+    format: Format,
+    is_uneven: bool,
+    is_shuffled: bool,
+    serials: u32,
+    /// No line is later.
+    now: i64,
+}
+
+impl Series {
+    fn line(&mut self, second: i64) -> Line {
+        self.serials += 1;
+        Line { second, serial: self.serials }
+    }
+
+    fn later(&mut self, count: usize) -> Vec<Line> {
+        let next = |_| {
+            let pause = if self.is_uneven && self.random.random_ratio(1, 12) { 600 } else { 0 };
+            self.now += pause + self.random.random_range(2..20);
+            self.line(self.now)
+        };
+        (0..count).map(next).collect()
+    }
+
+    fn change(&mut self, change: Change, old: &[Line]) -> Vec<Line> {
+        let (count, mut by_time) = (old.len(), old.to_vec());
+        by_time.sort();
+        let (cut, some) = (self.random.random_range(1..count - 2), self.random.random_range(0..count));
+        let mut new = match change {
+            Change::AllCorrected => return old.iter().map(|it| self.line(it.second)).collect(),
+            Change::SomeCorrected => {
+                let mend =
+                    |(at, it): (usize, &Line)| if at % 5 == some % 5 { self.line(it.second) } else { *it };
+                return old.iter().enumerate().map(mend).collect();
+            }
+            Change::CutShort => return old[..cut].to_vec(),
+            Change::NextLog => [vec![self.line(old[some].second)], self.later(count)].concat(),
+            Change::NextLogAfterResending => {
+                let again = if some % 2 == 0 { &old[..1] } else { &by_time[count - 3..] };
+                [again, &self.later(count)].concat()
+            }
+            Change::OnlyLateLines => {
+                let late = |it: &Line| self.line(it.second + 1);
+                by_time[some.min(count - 2)..count - 1].iter().take(count * 6 / 10).map(late).collect()
+            }
+            Change::Slid => [&by_time[cut..], &self.later(cut)].concat(),
+            Change::Trimmed => by_time[cut..].to_vec(),
+        };
+        if self.is_shuffled {
+            new.shuffle(&mut self.random);
+        }
+        new
+    }
+
+    fn text_of(&self, Line { second, serial }: Line) -> String {
+        let (time, word) = (Timestamp::from_seconds(second), if serial % 3 == 0 { "evil" } else { "fine" });
+        match self.format {
+            Format::Text => format!("{time} {word} n{serial}"),
+            Format::Json => format!(r#"{{"ts":"{time}","msg":"{word} n{serial}"}}"#),
+            Format::Csv => format!("{time},{word},n{serial}"),
+            Format::Undated => format!("{word} n{serial}"),
+        }
+    }
+
+    fn file_of(&self, lines: &[Line]) -> String {
+        let lines = Vec::from_iter(lines.iter().map(|it| self.text_of(*it)));
+        match self.format {
+            Format::Json => format!("[{}]\n", lines.join(",\n")),
+            Format::Csv => format!("ts,msg,id\n{}\n", lines.join("\n")),
+            Format::Text | Format::Undated => lines.join("\n") + "\n",
+        }
+    }
+}
+
+async fn run(seed: u64) {
+    use Change::*;
+    let mut random = SmallRng::seed_from_u64(seed);
+    let format = [Format::Text, Format::Text, Format::Json, Format::Csv, Format::Undated][seed as usize % 5];
+    let is_undated = matches!(format, Format::Undated);
+    let (is_copied, is_local) = (is_undated || random.random(), !is_undated && random.random());
+    let (count, block_bytes) =
+        ([12, 30, 200, 3_000][random.random_range(0..4)], 1 << random.random_range(11..20));
+    let (is_uneven, is_shuffled) = (random.random(), random.random_ratio(1, 4));
+    let mut series = Series { random, format, is_uneven, is_shuffled, serials: 0, now: START };
+
+    let (mut cluster, folder, mut settings) =
+        (Cluster::of(0).await, tempfile::tempdir().unwrap(), SourceSettings::default());
+    cluster.add_node(|config| config.block_bytes = block_bytes).await;
+    cluster.add_rule("evil").await;
+    if is_copied {
+        settings.read.copy = CopyPolicy::Always;
+    }
+    let url = if is_local { folder.path().to_str().unwrap() } else { LOGS };
+    cluster.node().indexer.add_source("logs", url, settings).await.unwrap();
+
+    let mut story = format!("seed {seed}: {count} of {format:?}, copied: {is_copied}, local: {is_local}");
+    let (mut lines, mut is_only_corrected) = (series.later(count), true);
+    let (mut saved, mut written) = (BTreeSet::new(), BTreeSet::new());
+    for _ in 0..4 {
+        land(&folder.path().join(NAME), series.file_of(&lines));
+        if !is_local {
+            cluster.put(NAME, series.file_of(&lines)).await;
+        }
+        saved.extend(lines.clone());
+        written.extend(lines.iter().map(|it| series.text_of(*it)).filter(|it| it.contains("evil")));
+        let (counted, shown) = (totals(&cluster).await.records, shown(&cluster, folder.path()).await);
+        let snapshot = cluster.node().catalog.confirmed().await.unwrap();
+        let gap = snapshot.source_named("logs").unwrap().gap().map(|it| it.0);
+
+        let mut found = BTreeMap::<_, usize>::new();
+        shown.lines.iter().for_each(|(_, text)| *found.entry(text.clone()).or_default() += 1);
+        let expected = if is_copied { Vec::from_iter(saved.clone()) } else { lines.clone() };
+        let expected = BTreeMap::from_iter(expected.iter().map(|it| (series.text_of(*it), 1)));
+        let wrong = Vec::from_iter(found.iter().filter(|it| expected.get(it.0) != Some(it.1)).take(3));
+        assert_eq!((found.len(), wrong), (expected.len(), Vec::new()), "{story}");
+        assert_eq!(counted as usize, shown.lines.len() + shown.unreadable, "{story}");
+        assert!(counted as usize <= saved.len(), "lines are counted twice; {story}");
+        let is_in_gap = |it: &&Line| gap.is_some_and(|gap| gap.contains(Timestamp::from_seconds(it.second)));
+        let missed = saved.iter().filter(|it| !is_in_gap(it) && !found.contains_key(&series.text_of(**it)));
+        assert!(missed.count() <= shown.unreadable, "lines have vanished; {story}");
+        if is_copied || is_only_corrected {
+            assert_eq!((gap, shown.unreadable), (None, 0), "{story}");
+        }
+        assert!(alerts(&cluster).await.iter().eq(&written), "each match alerts once; {story}");
+
+        // A correction of a part of an earlier version's period, or late lines over a few, could be anything.
+        let is_whole = lines.len() >= count && !story.ends_with("NextLog") && !story.ends_with("Resending");
+        let changes: &[Change] = match (is_undated, is_whole) {
+            _ if lines.len() < 8 => break,
+            (true, _) if is_only_corrected => &[SomeCorrected, CutShort],
+            (true, _) => break,
+            (false, false) => &[NextLog, NextLogAfterResending, CutShort, Slid, Trimmed],
+            (false, true) => &[
+                AllCorrected,
+                SomeCorrected,
+                NextLog,
+                NextLogAfterResending,
+                OnlyLateLines,
+                CutShort,
+                Slid,
+                Trimmed,
+            ],
+        };
+        let change = changes[series.random.random_range(0..changes.len())];
+        let new = series.change(change, &lines);
+        match change {
+            AllCorrected | SomeCorrected => lines.iter().for_each(|it| _ = saved.remove(it)),
+            _ => is_only_corrected = false,
+        }
+        story += &format!(", {} lines by {change:?}", new.len());
+        lines = new;
+    }
+    cluster.kill(0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn saved_lines_stay_once_unless_they_are_corrected() {
+    let seeds = std::env::var("SPOOR_VERSION_SEEDS").map_or(SEEDS_IN_CI, |range| {
+        let (from, to) = range.split_once("..").expect("a range such as 1000..2000");
+        from.parse().unwrap()..to.parse().unwrap()
+    });
+    let runs = stream::iter(seeds).map(async |seed| tokio::spawn(run(seed)).await.is_err().then_some(seed));
+    let failed: Vec<_> = runs.buffer_unordered(SEEDS_AT_ONCE).filter_map(std::future::ready).collect().await;
+    assert_eq!(failed, [0u64; 0], "these seeds failed");
+}
