@@ -82,6 +82,8 @@ pub(super) struct Schedule {
     is_accepting: bool,
     /// It has run into a limit, so what has failed for longest goes next. In plain turns, one lane may get every slot.
     is_eldest_next: bool,
+    /// Every other turn goes by level, so that a storm of lesser rules holds up no grave one, nor the other way round.
+    is_gravest_next: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -127,6 +129,7 @@ impl Schedule {
             gone_in_a_row: 0,
             is_accepting: false,
             is_eldest_next: false,
+            is_gravest_next: false,
         }
     }
 
@@ -153,7 +156,9 @@ impl Schedule {
                 true => turn.first_started,
                 false => turn.last_started,
             };
-            let order = (ready_at, stands_back, queue.key.historical, turn.map(waits_since), Reverse(level));
+            let rank = (self.is_gravest_next && !self.is_eldest_next).then_some(Reverse(level));
+            let order =
+                (ready_at, stands_back, queue.key.historical, rank, turn.map(waits_since), Reverse(level));
             turn.is_none_or(|turn| !turn.is_sending).then_some((order, queue))
         });
         match waiting.min() {
@@ -190,7 +195,7 @@ impl Schedule {
             ..*turn
         };
         self.in_flight += 1;
-        self.is_eldest_next = false;
+        (self.is_eldest_next, self.is_gravest_next) = (false, !self.is_gravest_next);
         if has_met_an_outage {
             self.retry_at = now + self.backoff(self.failures_in_a_row);
         }

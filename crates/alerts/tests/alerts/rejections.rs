@@ -427,3 +427,23 @@ async fn many_rejected_rules_delay_neither_each_other_nor_a_rule_that_failed_onc
     seconds(5.0).await;
     assert_eq!(pending(&node, "soc").await.len(), words.len());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_grave_rule_that_has_sent_before_passes_a_storm_of_lesser_ones() {
+    let cluster = Cluster::new(6);
+    let node = cluster.start("a").await;
+    let words = Vec::from_iter((0..120).map(|number| format!("probe{number}")));
+    let grave = "id: grave\nlevel: critical\nquery: grave\n".to_owned();
+    node.add_rules(words.iter().map(|word| word_rule(word)).chain([grave])).await;
+    node.add_destination("soc", Slack).await;
+    node.land("a.log", "grave\n").await;
+    seconds(10.0).await;
+    node.land("b.log", &words.join("\n")).await;
+    seconds(2.0).await;
+    node.land("c.log", "grave again\n").await;
+    seconds(4.0).await;
+    let last = node.list(AlertFilter::default()).await.pop().unwrap();
+    assert_eq!(last.delivery["soc"], DeliveryState::Delivered);
+    assert!(pending(&node, "soc").await.len() > 100);
+    assert_eq!(node.drained("soc").await.delivered, 122);
+}
