@@ -483,8 +483,7 @@ impl<'a> Descent<'a> {
             return !self.likeness(own).is_correction() && !self.is_redated(own);
         }
         // Its range may reach to its file's date, far into the next log, so only its ends tell.
-        let has_an_end = old.from == new.from || old.to == new.to;
-        !((old.overlaps(*new) && has_an_end) || usual.contains(old.from))
+        !(usual.contains(old.from) || old.to == new.to)
     }
 
     /// Whether the text under its key was another file's, whose lines must not vanish in silence.

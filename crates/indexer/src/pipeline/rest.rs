@@ -91,8 +91,8 @@ pub(super) async fn part(
             match (old.is_displaced(), &rest) {
                 (false, Some(_)) => succession.former = Former::Replaced,
                 (false, None) => succession.former = Former::Remembered,
-                (true, Some(_)) => {}
-                (true, None) => succession.taken.push(old.taken(false)),
+                (true, Some(rest)) if rest.replaces.is_some() => {}
+                (true, _) => succession.taken.push(old.taken(false)),
             }
             rests.files.extend(rest.map(|rest| (admitted.item.file.id, rest)));
         }
@@ -101,9 +101,11 @@ pub(super) async fn part(
 }
 
 fn in_place_of(old: &FileEntry, file: FileRef, outcome: FileOutcome, facts: FileFacts) -> PublishedFile {
+    // An entry without a stream is displaced under its own ID, so its rest has another key.
+    let key = FileEntry { file: file.clone(), ..old.clone() }.displaced_key();
     PublishedFile {
-        file: FileRef { key: old.displaced_key(), ..file },
-        replaces: old.is_displaced().then_some(old.file.id),
+        replaces: (key == old.file.key).then_some(old.file.id),
+        file: FileRef { key, ..file },
         outcome,
         facts: FileFacts { gone: true, unfinished: false, ..facts },
         alerts: Vec::new(),

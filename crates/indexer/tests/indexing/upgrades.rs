@@ -501,3 +501,30 @@ async fn a_sliding_export_counts_its_overlap_once_across_an_upgrade() {
     };
     assert_eq!(join_all(POLICIES.map(run)).await, [(21, 1, 36), (38, 0, 36)]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_rest_of_an_earlier_releases_copy_gives_up_more_lines_and_then_all() {
+    let rows = |minutes: std::ops::Range<u32>| String::from_iter(minutes.map(|it| dated(it, "evil")));
+    let mut site = Site::new(true, false, CopyPolicy::Always).await;
+    site.cluster.put("latest", rows(0..30)).await;
+    site.cluster.settle().await;
+    site.cluster.kill(0);
+    site.start().await;
+    for (minutes, gone) in [(20..40, 1), (15..40, 1), (0..40, 0)] {
+        site.cluster.put("latest", rows(minutes.clone())).await;
+        let totals = totals(&site.cluster).await;
+        assert_eq!((totals.records, totals.files_gone), (40, gone), "{minutes:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_late_line_of_its_first_instant_does_not_erase_a_log_that_an_earlier_release_dated_in_part() {
+    let log = |minutes: Vec<u32>, word| String::from_iter(minutes.into_iter().map(|it| dated(it, word)));
+    let mut site = Site::new(true, false, CopyPolicy::Auto).await;
+    site.cluster.put("latest", "log opened\n".to_owned() + &log((0..25).collect(), "first")).await;
+    site.cluster.settle().await;
+    site.cluster.kill(0);
+    site.start().await;
+    site.cluster.put("latest", log([0].into_iter().chain(25..50).collect(), "next")).await;
+    assert_eq!(totals(&site.cluster).await.files_gone, 1);
+}
