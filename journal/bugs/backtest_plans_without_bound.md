@@ -12,8 +12,3 @@ and the terms past that rule out no block. The same backtest is answered in full
 **Test.** `a_list_too_long_to_look_up_leaves_the_rest_of_the_filter_to_the_index` in `segment/tests/memory.rs`.
 
 **Cost.** A backtest past that many lookups may be a scan, to which the scan limit applies. A node with much search memory admitted more before.
-
-**Open.** 8 rules of 190,000 short values are answered, but the node and its workers peak at 2.0 to 2.2 GB on one core, and their own peaks add up to 3.1 GB in
-`known_issue_a_backtest_of_many_short_values_takes_over_two_gigabytes`. Going from 1.5 million lookups to one did not help.
-By reading, the filter is reserved once but held by the drafts, the question, the job and each worker. Reserving it three times was not chosen:
-it is already counted for each source, so that would refuse backtests that fit.

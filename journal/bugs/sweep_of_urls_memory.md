@@ -9,5 +9,5 @@ so at once.
 
 **Test.** `a_sweep_of_long_urls_is_held_by_only_as_many_workers_as_the_budget_allows` in `crates/search/tests/cluster/bounds.rs`.
 
-**Also.** The node reckoned a sweep at four times its text, while a URL takes ten, and held nothing for a list that waited to be read. Both are now
+**Also.** The node reckoned a sweep at four times its text, while a URL then took ten, and held nothing for a list that waited to be read. Both are now
 charged (`a_sweep_holds_as_much_of_the_budget_as_its_urls_take`).

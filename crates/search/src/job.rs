@@ -81,7 +81,23 @@ pub enum Fields {
     Exactly(Vec<Input>),
 }
 
+const MOST_BYTES_OF_A_USUAL_JOB: usize = 2 << 20;
+/// From a sweep's job to its indicators, plans and matcher.
+const GROWTH_OF_A_SWEEP: usize = 12;
+/// The same for a filter of short values.
+const GROWTH_OF_A_FILTER: usize = 24;
+
 impl Goal {
+    /// What a worker takes for the encoded job that has this goal, if that is far more than usual.
+    pub fn compiled_bytes(&self, job: &[u8]) -> usize {
+        let (implied, growth) = match self {
+            Self::Sweep(all) => (all.iter().map(Indicator::implied_bytes).sum(), GROWTH_OF_A_SWEEP),
+            _ => (0, GROWTH_OF_A_FILTER),
+        };
+        let bytes = job.len() + implied;
+        if bytes > MOST_BYTES_OF_A_USUAL_JOB { growth * bytes } else { 0 }
+    }
+
     pub fn limit(&self) -> Option<u64> {
         if let Self::Lines(goal) = self { goal.limit } else { None }
     }

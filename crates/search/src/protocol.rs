@@ -43,16 +43,14 @@ const MOST_QUICK_WEIGHT: u64 = 320 * LOOKUP_WEIGHT;
 /// Twice the largest hunt that is promised a quick answer. What goes on after this is a scan in all but name.
 const MOST_LARGE_WEIGHT: u64 = 20 << 30;
 
-const MOST_BYTES_OF_A_USUAL_JOB: usize = 2 << 20;
-/// From a sweep's job to its indicators, plans and matcher.
-const COMPILED_GROWTH: usize = 12;
-
 /// What all slices of a query share.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Terms {
     /// An encoded `Job`, which only workers need to read. It is left out between nodes if it is large.
     pub job: Bytes,
     pub large_job: Option<LargeJob>,
+    /// What a worker takes to make the job ready, if that is far more than usual.
+    pub compiled_bytes: usize,
     pub principal: Arc<str>,
     pub lane: Lane,
     pub hedging: bool,
@@ -101,8 +99,7 @@ impl Task {
 
     /// The memory that its worker may take, if that is far more than usual.
     pub fn appetite(&self) -> usize {
-        let job = Some(self.terms.job.len()).filter(|&bytes| bytes > MOST_BYTES_OF_A_USUAL_JOB);
-        COMPILED_GROWTH * job.unwrap_or(0) + self.pieces.iter().map(Piece::appetite).max().unwrap_or(0)
+        self.terms.compiled_bytes + self.pieces.iter().map(Piece::appetite).max().unwrap_or(0)
     }
 
     pub fn weight(&self) -> u64 {

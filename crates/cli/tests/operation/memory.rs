@@ -180,30 +180,28 @@ async fn long_rule_tests_hold_up_no_other_principal_and_end_with_their_token() {
     assert_eq!(timeout(PATIENCE, ask(&again, "POST /api/v1/rule-tests", short())).await.unwrap().0, 200);
 }
 
-async fn sweep_of_long_urls_on_one_core() -> (u16, String) {
+async fn sweep_of_long_urls_with(node_args: &[&str]) -> (u16, String) {
     let scratch = tempfile::tempdir().unwrap();
-    let setup = Setup { node_args: vec!["--cores=1".into()], ..setup(scratch.path()) };
-    let cluster = Cluster::start(setup, 1).await.unwrap();
+    let node_args = node_args.iter().map(|&arg| arg.into()).collect();
+    let cluster = Cluster::start(Setup { node_args, ..setup(scratch.path()) }, 1).await.unwrap();
     let urls = Vec::from_iter((0..8_000).map(|at| format!("http://e{at}.com/{}", "a".repeat(7_000))));
     call(&cluster, "POST /api/v1/sweep", json!({ "indicators": urls })).await
 }
 
 #[tokio::test]
 async fn a_sweep_that_can_never_fit_is_not_told_to_try_again() {
-    let (status, text) = sweep_of_long_urls_on_one_core().await;
+    let (status, text) = sweep_of_long_urls_with(&["--cores=1", "--search-memory=245MB"]).await;
     assert!(status == 422 && text.contains("fewer indicators"), "{status} {text:.200}");
 }
 
 #[tokio::test]
-#[ignore = "known issue: a node of one core refuses a sweep of more than about 40 MB of URLs"]
-async fn known_issue_sweep_of_long_urls_is_refused() {
-    let (status, text) = sweep_of_long_urls_on_one_core().await;
+async fn a_node_of_one_core_takes_a_sweep_of_long_urls() {
+    let (status, text) = sweep_of_long_urls_with(&["--cores=1"]).await;
     assert_eq!(status, 200, "{text:.200}");
 }
 
 #[tokio::test]
-#[ignore = "known issue: a backtest of over a million listed values takes a node and its workers past 2 GB"]
-async fn known_issue_a_backtest_of_many_short_values_takes_over_two_gigabytes() {
+async fn a_backtest_of_many_short_values_stays_under_two_gigabytes() {
     let (_scratch, cluster) = start().await;
     let value = |number: u64| format!("x{:010x}", number.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 24);
     add_log(&cluster, "web", &format!("{}\n", json!({ "f": value(1) }))).await;

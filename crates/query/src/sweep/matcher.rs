@@ -37,6 +37,8 @@ pub(super) struct Finder {
 }
 
 const NONE: u32 = u32::MAX;
+/// Each takes an entry. Longer indicators that start alike are told apart by their text.
+const MOST_TOKENS_IN_A_PATH: usize = 12;
 
 /// One for each indicator. They hold no allocation of their own, which would be most of the cost of building.
 #[derive(Default)]
@@ -60,6 +62,8 @@ impl Finder {
     pub fn new(indicators: &[&Target]) -> Self {
         let networks = indicators.iter().filter(|it| matches!(it, Target::Network(_))).count();
         let texts = indicators.len() - networks;
+        let length =
+            |it: &&Target| if let Target::Domain(text) | Target::Word(text) = it { text.len() } else { 0 };
         let mut matcher = Self {
             networks: HashMap::with_capacity(networks),
             prefixes: Vec::new(),
@@ -69,7 +73,7 @@ impl Finder {
             first_tokens: Bloom::for_keys(texts),
             anchors: Anchors::new(texts),
             entries: Vec::with_capacity(indicators.len()),
-            texts: Vec::new(),
+            texts: Vec::with_capacity(indicators.iter().map(length).sum()),
         };
         let mut tokens = Tokens::default();
         for (indicator, position) in indicators.iter().zip(0..) {
@@ -103,7 +107,7 @@ impl Finder {
         let Some(first) = tokens.iter().next() else { return Entry::default() };
         self.anchors.add(text);
         self.first_tokens.add(key_of_token(text, &first));
-        let path = tokens.iter().fold(0, |path, token| {
+        let path = tokens.iter().take(MOST_TOKENS_IN_A_PATH).fold(0, |path, token| {
             let path = extend(path, &text[token]);
             self.paths.entry(path).or_insert(NONE);
             path

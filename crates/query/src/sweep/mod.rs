@@ -82,6 +82,11 @@ impl Indicator {
         size_of::<(String, Option<Doubt>)>() + self.text.len() + self.target.memory_bytes()
     }
 
+    /// The text that matching it adds to that.
+    pub fn implied_bytes(&self) -> usize {
+        if let Target::Url(url) = &self.target { url.implied_bytes() } else { 0 }
+    }
+
     /// The search that finds the same lines.
     pub fn to_expr(&self) -> Expr {
         self.target.to_expr()
@@ -113,7 +118,7 @@ impl Target {
         size_of::<Self>()
             + match self {
                 Self::Domain(text) | Self::Word(text) => text.len(),
-                Self::Url(url) => size_of::<Url>() + url.parts().map(Self::memory_bytes).sum::<usize>(),
+                Self::Url(url) => url.memory_bytes(),
                 Self::Network(_) | Self::Mac(..) => 0,
             }
     }

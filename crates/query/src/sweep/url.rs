@@ -23,8 +23,10 @@ const SCHEMES: &str = "http https ftp ftps sftp ws wss tcp udp tls ldap ldaps rm
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Url {
     hosts: Vec<Target>,
-    /// The path by itself, and after the host with each port that may be written. Empty if it has no word.
-    paths: Vec<Target>,
+    /// Empty if the path has no word.
+    paths: Vec<String>,
+    /// What may stand before it: nothing, or the host with each port that may be written.
+    before_paths: Vec<String>,
     queries: Vec<Target>,
 }
 
@@ -79,17 +81,42 @@ impl Url {
             return host;
         }
         let hosts = [host].into_iter().chain(others.into_iter().map(Target::Domain)).collect();
-        Target::Url(Self { hosts, paths: Vec::new(), queries: Vec::new() }.into())
+        Target::Url(Self { hosts, paths: Vec::new(), before_paths: Vec::new(), queries: Vec::new() }.into())
     }
 
-    pub(super) fn parts(&self) -> impl Iterator<Item = &Target> {
-        self.hosts.iter().chain(&self.paths).chain(&self.queries)
+    /// Each spelling. They are made when needed, since a long path would be kept five times.
+    fn spelt_paths(&self) -> impl Iterator<Item = Target> {
+        self.paths
+            .iter()
+            .flat_map(|path| self.before_paths.iter().map(move |it| Target::Word([&**it, path].concat())))
+    }
+
+    /// What its spellings take beyond what it keeps.
+    pub(super) fn implied_bytes(&self) -> usize {
+        self.paths.iter().map(String::len).sum::<usize>() * self.before_paths.len().saturating_sub(1)
+    }
+
+    pub(super) fn memory_bytes(&self) -> usize {
+        let texts = self.paths.iter().chain(&self.before_paths).map(|it| size_of::<String>() + it.len());
+        size_of::<Self>()
+            + texts.chain(self.hosts.iter().chain(&self.queries).map(Target::memory_bytes)).sum::<usize>()
     }
 
     /// As text, and as a target that is found wherever the URL is.
     pub(super) fn host(&self) -> (String, Target) {
         let text = self.hosts.first().and_then(name_of).unwrap_or_default();
-        (text, Target::Url(Self { hosts: self.hosts.clone(), paths: Vec::new(), queries: Vec::new() }.into()))
+        (
+            text,
+            Target::Url(
+                Self {
+                    hosts: self.hosts.clone(),
+                    paths: Vec::new(),
+                    before_paths: Vec::new(),
+                    queries: Vec::new(),
+                }
+                .into(),
+            ),
+        )
     }
 
     pub(super) fn is_only_host(&self) -> bool {
@@ -131,16 +158,16 @@ impl Url {
             before.extend(ports.iter().map(|port| format!("{name}:{port}")));
         }
         let word = |text: &str| Target::Word(fold(text));
-        let paths =
-            spellings(path).flat_map(|path| before.iter().map(move |it| word(&[it, &*path].concat())));
+        let paths = Vec::from_iter(spellings(path).map(|path| fold(&path)));
+        let before_paths = before.iter().filter(|_| !paths.is_empty()).map(|it| fold(it)).collect();
         let queries = spellings(query.trim_end_matches('*')).map(|query| word(&query));
         let hosts = [host.clone()].into_iter().chain(others.into_iter().map(Target::Domain));
-        let url = Self { hosts: hosts.collect(), paths: paths.collect(), queries: queries.collect() };
+        let url = Self { hosts: hosts.collect(), paths, before_paths, queries: queries.collect() };
         Some(if url.is_only_host() { Self::of_host(host, authority) } else { Target::Url(url.into()) })
     }
 
     pub(super) fn to_expr(&self) -> Expr {
-        self.with_paths(self.paths.iter().map(|path| match is_bare(path) {
+        self.with_paths(self.spelt_paths().map(|path| match is_bare(&path) {
             true => Expr::all([path.to_expr(), stands_apart(&self.hosts)]),
             false => path.to_expr(),
         }))
@@ -148,12 +175,8 @@ impl Url {
 
     /// Every spelling of a path ends in the path by itself.
     pub(super) fn to_index_expr(&self) -> Expr {
-        self.with_paths(self.paths.iter().filter_map(|path| match path {
-            Target::Word(path) if path.starts_with('/') => {
-                Some(Expr::anywhere(Test::Pattern(Pattern { start: Edge::Open, ..Pattern::word(path) })))
-            }
-            _ => None,
-        }))
+        let open = |path: &String| Pattern { start: Edge::Open, ..Pattern::word(path) };
+        self.with_paths(self.paths.iter().map(|path| Expr::anywhere(Test::Pattern(open(path)))))
     }
 
     fn with_paths(&self, paths: impl Iterator<Item = Expr>) -> Expr {
@@ -215,8 +238,12 @@ impl IndicatorMatcher {
     pub fn new(indicators: &[Indicator]) -> Self {
         let (mut first, mut plain, mut urls) = (Vec::new(), Vec::new(), HashMap::<_, Vec<_>>::default());
         let (mut hosts, mut parts) = (Distinct::default(), Distinct::default());
+        let spelt = Vec::from_iter(indicators.iter().map(|it| match &it.target {
+            Target::Url(url) => url.spelt_paths().collect(),
+            _ => Vec::new(),
+        }));
         let mut apart = Vec::new();
-        for (Indicator { target, .. }, position) in indicators.iter().zip(0..) {
+        for ((Indicator { target, .. }, spelt_paths), position) in indicators.iter().zip(&spelt).zip(0..) {
             let url = match target {
                 Target::Url(url) if !url.is_only_host() => url,
                 _ => {
@@ -226,8 +253,8 @@ impl IndicatorMatcher {
                     continue;
                 }
             };
-            let [paths, queries] =
-                [&url.paths, &url.queries].map(|list| Vec::from_iter(list.iter().map(|it| parts.number(it))));
+            let [paths, queries] = [spelt_paths, &url.queries]
+                .map(|list| Vec::from_iter(list.iter().map(|it| parts.number(it))));
             for host in url.hosts.iter().map(|host| hosts.number(host)) {
                 if host as usize == apart.len() {
                     apart.push(Apart(url.hosts.clone(), OnceLock::new()));

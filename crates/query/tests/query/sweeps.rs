@@ -276,3 +276,14 @@ fn a_listed_mac_is_found_in_any_spelling() {
     for_each_record(log, |record| found.push(sweep.find(record, &mut buffers).to_vec()));
     assert_eq!(found, [vec![0, 1], vec![2], vec![]]);
 }
+
+#[test]
+fn long_indicators_that_start_alike_are_told_apart() {
+    let url = |end: &str| format!("http://evil.com/{}{end}", "a/b/".repeat(20));
+    let list = IndicatorList::from_items(["one", "two", "one/more"].map(url)).unwrap();
+    let (sweep, mut buffers, mut found) =
+        (IndicatorMatcher::new(&list.indicators), SweepBuffers::default(), Vec::new());
+    let log = ["two", "one/more", "ones", ""].map(url).join("\n");
+    for_each_record(log.as_bytes(), |record| found.push(sweep.find(record, &mut buffers).to_vec()));
+    assert_eq!(found, [vec![1], vec![0, 2], vec![], vec![]]);
+}

@@ -152,6 +152,7 @@ impl Gather {
             terms: Terms {
                 job: selection.job.clone(),
                 large_job: LargeJob::of(&selection.job),
+                compiled_bytes: question.goal.compiled_bytes(&selection.job),
                 principal: question.principal.as_str().into(),
                 lane: question.lane,
                 hedging: question.tuning.hedging,

@@ -39,6 +39,8 @@ pub struct Busy {
     /// As the worker was last told.
     pub window: Option<u64>,
     pub is_reusable: bool,
+    /// It is ended if its slice is called off. While it finished, another would take as much memory again.
+    pub has_large_job: bool,
     pub worker: Option<Worker>,
 }
 
@@ -113,7 +115,7 @@ impl Drop for Busy {
         else {
             return;
         };
-        if !self.is_reusable {
+        if !self.is_reusable || self.has_large_job {
             return;
         }
         let (pool, lane) = (self.pool.clone(), self.lane);

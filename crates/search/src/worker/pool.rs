@@ -35,6 +35,7 @@ pub struct Pool {
     lanes: [Workers; Lane::ALL.len()],
     /// Mebibytes, for the slices that take far more memory than usual. The last to enter may overdraw it.
     memory: Line,
+    memory_bytes: usize,
     /// What the smallest slice in a process counts as.
     least_requests: usize,
     /// Longer than any parent waits for a silent worker, unless its hedge is stuck in the queue.
@@ -124,6 +125,7 @@ impl Pool {
                 _ => workers(requests, requests / 4),
             }),
             memory: Line::new((config.memory_bytes >> 20).max(1)),
+            memory_bytes: config.memory_bytes,
             least_requests: config.hunt_requests_per_core.div_ceil(config.hunt_workers_per_core),
             longest_silence: config.patience * 2,
             right_of_way: Mutex::new(RightOfWay::new(cores, background_workers)),
@@ -137,7 +139,10 @@ impl Pool {
     pub async fn run(self: Arc<Self>, task: Task, vitals: Vitals) -> Reply {
         let (lane, resident) = (task.terms.lane, self.resident.as_ref().filter(|_| Resident::takes(&task)));
         let refused = || Reply::Refused("too many slices are waiting".into());
-        let _memory = match task.appetite().div_ceil(1 << 20) {
+        // Two jobs that each take over half of the budget would overdraw it by far, and a hedge is such a second.
+        let is_huge = 2 * task.terms.compiled_bytes > self.memory_bytes;
+        let _memory = match task.appetite().max(if is_huge { self.memory_bytes } else { 0 }).div_ceil(1 << 20)
+        {
             0 => None,
             mebibytes => match self.memory.wait_for(&task.terms.principal, mebibytes, &vitals).await {
                 Ok(memory) => Some(memory),
@@ -182,6 +187,7 @@ impl Pool {
         let window = (lane == Lane::Background).then(|| self.window_after(&[]));
         // A process keeps the buffers that it has grown.
         let is_reusable = task.pieces.iter().all(|piece| piece.appetite() == 0);
+        let has_large_job = task.terms.compiled_bytes > 0;
         let (order, idle, mut spent) =
             (Order::Run(task.into(), window), &self.lane(lane).idle, Stats::default());
         loop {
@@ -198,7 +204,8 @@ impl Pool {
                 .map_err(|error| format!("cannot pass the slice to a worker: {error}"))?;
 
             let may_replace = hedging && spent.retries < MOST_REPLACEMENTS;
-            let mut busy = Busy { pool: self.clone(), lane, window, is_reusable, worker: Some(worker) };
+            let mut busy =
+                Busy { pool: self.clone(), lane, window, is_reusable, has_large_job, worker: Some(worker) };
             match busy.follow(&mut place, vitals, &mut spent, may_replace).await {
                 Ending::Done { outcome, worker } => {
                     return Ok(Reply::Done { outcome, spent, workers: vec![worker] });

@@ -141,6 +141,6 @@ async fn a_sweep_holds_as_much_of_the_budget_as_its_urls_take() {
     let listed: usize = indicators.iter().map(String::len).sum();
     let searcher = &rig.nodes[0].searcher;
     let _unread = searcher.sweep(SweepRequest { indicators, ..Default::default() }).await.unwrap();
-    // Each has its text and four spellings of its path, in the question and again in the job.
-    assert!(searcher.metrics().memory_held_bytes > 9 * listed);
+    // Each has its text and its path, in the question and again in the job.
+    assert!(searcher.metrics().memory_held_bytes > 4 * listed);
 }
