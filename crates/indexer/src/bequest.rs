@@ -9,7 +9,7 @@ use spoor_model::{FileId, FileRef, Seq, Source};
 
 use crate::Error;
 use crate::node::Node;
-use crate::pipeline::keepsake;
+use crate::pipeline::{divisions, keepsake};
 
 const FILES_PER_COMMIT: usize = 1_000;
 const LOOKUPS_AT_ONCE: usize = 64;
@@ -18,7 +18,7 @@ const LOOKUPS_AT_ONCE: usize = 64;
 pub(crate) async fn leave(node: &Node, source: &Source, after: Seq) -> Result<Seq, Error> {
     let ledger = node.catalog.confirmed_ledger().await?;
     let shares = |pair: &Overlap| [pair.outer, pair.inner].iter().any(|state| state.source.id == source.id);
-    for pair in ledger.snapshot().overlaps().into_iter().filter(|pair| pair.is_division() && shares(pair)) {
+    for pair in divisions(node, ledger.snapshot()).into_iter().filter(shares) {
         let mut groups = ledger.files(source.id, (Unbounded, Unbounded)).try_chunks(FILES_PER_COMMIT);
         while let Some(mut entries) = groups.try_next().await.map_err(|failed| failed.1)? {
             entries.retain(|entry| entry.seq > after && !entry.is_displaced() && !entry.facts.gone);

@@ -4,15 +4,17 @@
 
 use std::collections::BTreeSet;
 use std::future::ready;
+use std::ops::Bound::Unbounded;
 use std::time::Duration;
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use spoor_catalog::{Amend, Amendment, Command, FileEntry, FileOutcome, Ledger};
-use spoor_model::Source;
-use spoor_store::Reader;
+use spoor_model::{FileVersion, Source};
+use spoor_store::{Reader, has_grown, inode_of};
 use tokio::time::timeout;
 
 use crate::discovery::Lister;
+use crate::exclusions::Exclusions;
 use crate::node::Place;
 use crate::pipeline::HeldBlocks;
 use crate::recheck::tighten_gap;
@@ -27,6 +29,7 @@ impl Indexer {
     /// All that failed, were cut short, or are gone and have no copy. Gives how many there were.
     pub async fn dismiss_lost_files(&self, source: &Source) -> Result<usize, Error> {
         let _ = timeout(CATCH_UP_PATIENCE, self.catch_up(source)).await;
+        self.note_excluded_losses(source).await?;
         let ledger = &self.node.catalog.confirmed_ledger().await?;
         let unread = ledger.troubled_files(source.id).err_into().try_filter_map(|entry| {
             ready(Ok((entry.is_unread() && !entry.facts.gone).then(|| entry.amend(Amend::Dismiss))))
@@ -41,6 +44,29 @@ impl Indexer {
             count += self.amend(source, stream::iter(amendments).map(Ok)).await?;
         }
         Ok(count)
+    }
+
+    /// Listings do not see what becomes of a file that was excluded after it was indexed. A bucket's ledger can be too
+    /// long to walk, so its objects must be named.
+    async fn note_excluded_losses(&self, source: &Source) -> Result<(), Error> {
+        if source.settings.exclude.is_empty() || source.url.starts_with("s3:") {
+            return Ok(());
+        }
+        let ledger = self.node.catalog.confirmed_ledger().await?;
+        let exclusions = Exclusions::of(ledger.snapshot(), source).map_err(Error::Invalid)?;
+        let lister = &Lister::new(&self.node, Place::of(source), &[]).map_err(Error::Unavailable)?;
+        let if_lost = |entry: FileEntry| async move {
+            let old = &entry.file.version;
+            let is_another =
+                |now: &FileVersion| inode_of(&now.etag) != inode_of(&old.etag) || now.size < old.size;
+            let now = lister.file(&entry.file.key).await;
+            let is_lost = now.is_ok_and(|now| now.is_none_or(|it| is_another(&it.version)));
+            Ok(is_lost.then(|| entry.amend(Amend::Gone(true))))
+        };
+        let files = ledger.files(source.id, (Unbounded, Unbounded)).err_into();
+        let excluded = files.try_filter(|it| ready(!it.facts.gone && exclusions.contain(&it.file.key)));
+        let lost = excluded.map_ok(if_lost).try_buffered(REQUESTS_AT_ONCE).try_filter_map(|it| ready(Ok(it)));
+        self.amend(source, lost).await.map(drop)
     }
 
     /// Those of which the index may have a copy, and the others. It asks the index itself, since neither an entry nor
@@ -61,6 +87,7 @@ impl Indexer {
         let ledger = &self.node.catalog.confirmed_ledger().await?;
         // Without the source's exclusions, which would make a file that is there look gone.
         let lister = &Lister::new(&self.node, Place::of(source), &[]).map_err(Error::Unavailable)?;
+        let exclusions = &Exclusions::of(ledger.snapshot(), source).map_err(Error::Invalid)?;
         let judge = |key: String| async move {
             let mut gone = ledger.displaced(source.id, &key).await?;
             gone.retain(FileEntry::is_listed);
@@ -68,9 +95,19 @@ impl Indexer {
             let refusal = match ledger.file(source.id, &key).await?.filter(FileEntry::is_listed) {
                 None => format!("{} has no file `{key}`", source.name),
                 Some(entry) => {
+                    // No new version of an excluded file will take its place.
+                    let is_another = |now: &FileVersion| {
+                        let old = &entry.file.version;
+                        exclusions.contain(&key) && !old.same_content(now) && !has_grown(&old.etag, &now.etag)
+                    };
                     if matches!(entry.outcome, FileOutcome::Failed { .. }) {
                         amendments.push(entry.amend(Amend::Dismiss));
-                    } else if lister.file(&key).await.map_err(Error::unavailable)?.is_none() {
+                    } else if lister
+                        .file(&key)
+                        .await
+                        .map_err(Error::unavailable)?
+                        .is_none_or(|it| is_another(&it.version))
+                    {
                         gone.push(entry);
                     } else if entry.facts.cut_short.is_some() {
                         amendments.push(entry.amend(Amend::Dismiss));

@@ -17,8 +17,13 @@ pub struct Overlap<'a> {
 }
 
 impl Snapshot {
-    /// Goes by the URLs alone, so exclusions may keep a pair apart.
+    /// Exclusions may keep a pair apart.
     pub fn overlaps(&self) -> Vec<Overlap<'_>> {
+        self.nestings().into_iter().filter(Overlap::is_reached_alike).collect()
+    }
+
+    /// Goes by the URLs alone, so a pair may be on two servers.
+    pub fn nestings(&self) -> Vec<Overlap<'_>> {
         let theirs = || self.sources().filter(|state| !state.source.is_internal());
         let mut by_place: HashMap<&Path, Vec<&SourceState>> = HashMap::new();
         theirs().for_each(|state| by_place.entry(Path::new(&state.source.url)).or_default().push(state));
@@ -26,20 +31,21 @@ impl Snapshot {
         for inner in theirs() {
             let places = Path::new(&inner.source.url).ancestors();
             let outers = places.filter_map(|place| by_place.get(place)).flatten();
-            overlaps.extend(outers.map(|&outer| Overlap { outer, inner }).filter(Overlap::is_real));
+            overlaps.extend(outers.map(|&outer| Overlap { outer, inner }).filter(Overlap::is_nested));
         }
         overlaps
     }
 }
 
 impl Overlap<'_> {
-    fn is_real(&self) -> bool {
-        let (outer, inner) = (&self.outer.source, &self.inner.source);
-        // Either may lead to another server, with a bucket of the same name.
+    /// An endpoint or a profile may lead to another server, with a bucket of the same name.
+    fn is_reached_alike(&self) -> bool {
         let server = |it: &Source| (it.settings.access.endpoint.clone(), it.settings.access.profile.clone());
-        if server(outer) != server(inner) {
-            return false;
-        }
+        server(&self.outer.source) == server(&self.inner.source)
+    }
+
+    fn is_nested(&self) -> bool {
+        let (outer, inner) = (&self.outer.source, &self.inner.source);
         match inner.url.strip_prefix(outer.url.trim_end_matches('/')) {
             Some("") => outer.id < inner.id,
             Some(rest) => {

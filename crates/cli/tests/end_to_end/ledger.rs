@@ -269,6 +269,7 @@ async fn reindexing_applies_new_settings_and_rules_to_a_range_and_nothing_alerts
     user.ok(&["source", "reindex", "logs"]).await;
     let totals = user.settled().await;
     assert_eq!([&totals["files_indexed"], &totals["files_kept"], &totals["files_to_reindex"]], [3, 1, 0]);
+    assert!(user.ok(&["files", "--state=kept"]).await.contains("2026-05-01.csv"));
     assert_eq!(user.search(&["user=ann", "--to=2026-05-01"]).await.len(), 4);
     assert_eq!(user.gaps(&["evil"]).await.len(), 1, "the deleted file's lines are still missed");
 

@@ -47,6 +47,8 @@ const UNREADABLE_SAMPLE: usize = 32;
 const OLD_STARTS_PER_PAGE: usize = 1_000;
 /// A file whose reads hang must not keep its source from being listed.
 const CLOCK_PATIENCE: Duration = Duration::from_secs(5);
+/// A local log that has expired is remembered so long after it has gone, since it may turn up under another name.
+const EXPIRED_MISSED_FOR: Duration = Duration::from_hours(1);
 
 pub(super) struct Reconciler {
     node: Arc<Node>,
@@ -55,6 +57,7 @@ pub(super) struct Reconciler {
     reader: Reader,
     baseline: Baseline,
     absences: Mutex<Absences>,
+    expired_absences: Mutex<Absences>,
     mapped: Arc<MappedLogs>,
     /// Every wait goes through this, but for listings, which the lister watches.
     stalls: Stalls,
@@ -106,6 +109,7 @@ impl Reconciler {
             reader,
             baseline,
             absences: Mutex::new(Absences::new(patience)),
+            expired_absences: Mutex::new(Absences::new(EXPIRED_MISSED_FOR)),
             stalls,
         })
     }
@@ -358,7 +362,16 @@ impl Reconciler {
                 && !entry.file.version.etag.is_empty()
                 && is_addressable(key)
                 && !self.lister.excludes(key);
-            let change = change.filter(|change| !(is_lost && *change == Amend::Forget));
+            let may_have_moved = || {
+                self.is_local()
+                    && entry.outcome == FileOutcome::Expired
+                    && !self.expired_absences.lock().has_lasted(entry.file.id.0, Instant::now())
+            };
+            let change = change.filter(|change| !(*change == Amend::Forget && (is_lost || may_have_moved())));
+            // Excluding a cut file accepts the loss of its end, as it does that of a failed one.
+            let is_excused =
+                entry.facts.cut_short.is_some() && entry.is_unread() && self.lister.excludes(key);
+            let change = if is_excused { Some(Amend::Dismiss) } else { change };
             // A listing may be older than the file, or a bucket's may lie. Forgetting a failed file ends its gap, an
             // expired one would come back as new, and one that is gone may be dismissed.
             let needs_proof = match (&change, &entry.outcome) {

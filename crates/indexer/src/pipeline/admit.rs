@@ -120,6 +120,7 @@ pub(super) async fn admit(
         });
     }
     let (sources, overlaps) = (&sources, &ledger.snapshot().overlaps());
+    let divisions = &moves::divisions(node, ledger.snapshot());
     let admit_one = |(position, leased): (usize, LeasedFile)| async move {
         let (task, (source, origin, exclusions, folder)) =
             (&leased.task, sources[&leased.task.source].clone()?);
@@ -146,7 +147,7 @@ pub(super) async fn admit(
             None => check_version(node, &leased, &mut item, replaces.as_ref(), folder.clone()).await?,
         }
         let moves_from =
-            moves::find(ledger, overlaps, &item.file, replaces.is_none()).await.map_err(trouble)?;
+            moves::find(ledger, divisions, &item.file, replaces.is_none()).await.map_err(trouble)?;
         item.historical |= moves_from.as_ref().is_some_and(|it| it.is_judged);
         let (item, kin) = (Arc::new(item), Kin::default());
         Ok(Admitted { position, leased, item, origin, replaces, moves_from, folder, kin })

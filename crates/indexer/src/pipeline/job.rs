@@ -25,6 +25,7 @@ use super::inherited;
 use super::input::FileInput;
 use super::lineage::Text;
 use super::lost_end::{self, LostEnd};
+use super::moves;
 use super::origin::Origin;
 use super::pass::Findings;
 use super::rest;
@@ -132,7 +133,8 @@ impl Job {
         self.try_suspects(ledger.snapshot()).await?;
         let mut duplicates = Vec::new();
         let (index, files) = (self.node.config.index.clone().into(), std::mem::take(&mut self.to_read));
-        for (admitted, traced) in trace::trace(&ledger, &self.tools, index, files).await {
+        let divisions = moves::divisions(&self.node, ledger.snapshot());
+        for (admitted, traced) in trace::trace(&ledger, &self.tools, index, &divisions, files).await {
             match traced {
                 Err(Untraced(error)) => self.give_up(admitted, Fault::Store(error)),
                 Ok(()) if admitted.kin.duplicate_of.is_some() => {
@@ -428,6 +430,7 @@ impl Job {
         files.extend(rests.files.into_iter().map(|(_, rest)| rest));
         segments.extend(rests.segments);
         let command = Command::Publish { files, segments, alerts };
+        let command = moves::with_handovers(&self.node.catalog.latest(), &self.to_read, command);
         match (self.node.config.publish)(self.node.catalog.clone(), command).await {
             Ok(_) => {
                 for (at, outcome) in positions.into_iter().zip(outcomes) {

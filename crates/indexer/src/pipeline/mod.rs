@@ -53,7 +53,7 @@ pub(crate) use held_blocks::HeldBlocks;
 pub(crate) use input::FileInput;
 pub(crate) use local::open;
 pub(crate) use marks::head;
-pub(crate) use moves::keepsake;
+pub(crate) use moves::{divisions, keepsake};
 pub(crate) use old_logs::{OldLogs, has_drafts_name};
 pub(crate) use origin::Origin;
 pub use pass::BEFORE_EACH_BLOCK;

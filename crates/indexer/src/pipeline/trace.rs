@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
-use spoor_catalog::{CatalogError, Clue, FileEntry, Ledger, Original};
+use spoor_catalog::{CatalogError, Clue, FileEntry, Ledger, Original, Overlap};
 use spoor_store::{Reader, has_grown};
 
 use super::admit::{Admitted, trouble};
@@ -12,7 +12,7 @@ use super::folder::Folder;
 use super::lineage::Kin;
 use super::lost_end::{is_end_of, is_lost_end};
 use super::marks::{Marker, opening};
-use super::moves::Elsewhere;
+use super::moves::{self, Elsewhere};
 use super::old_logs::OldLogs;
 use super::origin::Origin;
 use super::rotation::former_names;
@@ -34,6 +34,7 @@ pub(super) async fn trace(
     ledger: &Ledger,
     tools: &Tools,
     index: Reader,
+    divisions: &[Overlap<'_>],
     files: Vec<Admitted>,
 ) -> Vec<(Admitted, Result<(), Untraced>)> {
     let mut old_logs = HashMap::new();
@@ -50,6 +51,8 @@ pub(super) async fn trace(
             _ => trace_object(ledger, tools, &mut file).await,
         };
         let traced = if traced.is_ok() { unmarked.trace(&mut file).await } else { traced };
+        let traced =
+            if traced.is_ok() { moves::trace(ledger, tools, divisions, &mut file).await } else { traced };
         (file, traced)
     };
     stream::iter(files).map(trace_one).buffered(FILES_AT_ONCE).collect().await

@@ -122,7 +122,7 @@ pub(super) async fn dated_generations(
     ledger: &Ledger,
     FileRef { source, key, .. }: &FileRef,
 ) -> Result<Vec<FileEntry>, CatalogError> {
-    let mut entries = generations_of(ledger, *source, key, false).await?;
+    let mut entries = remembered_generations_of(ledger, *source, key, false).await?;
     entries.retain(|entry| entry.name() != key && is_dated(entry));
     Ok(entries)
 }
@@ -130,6 +130,18 @@ pub(super) async fn dated_generations(
 /// The entries of the logs that a file with this key may have been rotated from. Only a local file is followed when it
 /// is merely compressed.
 pub(super) async fn generations_of(
+    ledger: &Ledger,
+    source: SourceId,
+    key: &str,
+    is_local: bool,
+) -> Result<Vec<FileEntry>, CatalogError> {
+    let mut entries = remembered_generations_of(ledger, source, key, is_local).await?;
+    entries.retain(FileEntry::is_listed);
+    Ok(entries)
+}
+
+/// Also those whose lines have expired or left the index.
+async fn remembered_generations_of(
     ledger: &Ledger,
     source: SourceId,
     key: &str,
@@ -293,7 +305,7 @@ async fn generations<'a>(
     let (stem, mut entries) = (name.rsplit_once('.').map_or(name, |it| it.0), Vec::new());
     for folder in BTreeSet::from_iter(folders.chain([folder])) {
         let (first, end) = (format!("{folder}{stem}"), format!("{folder}{stem}/"));
-        let named = ledger.files(log.source, (Included(&first), Excluded(&end))).take(GENERATIONS_MAX);
+        let named = ledger.entries(log.source, (Included(&first), Excluded(&end))).take(GENERATIONS_MAX);
         entries.extend(named.try_collect::<Vec<_>>().await?);
     }
     let is_rotated =

@@ -3,10 +3,11 @@
 use std::fs;
 
 use object_store::ObjectStoreExt;
+use spoor_catalog::Command;
 use spoor_model::{CopyPolicy, SourceSettings};
 use spoor_store::object_path;
 
-use crate::cluster::{Cluster, gzip};
+use crate::cluster::{Cluster, LOGS, gzip};
 use crate::streams::{Site, dated, totals};
 
 /// Puts a file in place at once.
@@ -93,4 +94,54 @@ async fn a_rotated_log_whose_transfer_breaks_off_and_is_made_again_shows_each_li
     };
     let cases = [CopyPolicy::Auto, CopyPolicy::Always].map(|copy| [(copy, false), (copy, true)]);
     futures::future::join_all(cases.into_iter().flatten().map(transfer)).await;
+}
+
+fn keeping_a_while() -> SourceSettings {
+    SourceSettings { retention_days: Some(30_000), ..Default::default() }
+}
+
+async fn expire_all(cluster: &Cluster) {
+    let (catalog, from) = (&cluster.node().catalog, "2026-04-01".parse().unwrap());
+    let source = catalog.latest().source_named("logs").unwrap().source.id;
+    catalog.commit(Command::Retain { source, from }).await.unwrap();
+    assert_eq!(totals(cluster).await.files_indexed, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_expired_log_that_is_compressed_or_moved_pages_nobody() {
+    let site = Site::without_source(|_| {}).await;
+    site.add_source(keeping_a_while()).await;
+    ["a.log", "b.log"].iter().for_each(|name| land(&site, name, dated(1, &format!("odd {name}"))));
+    site.cluster.settle().await;
+    expire_all(&site.cluster).await;
+    site.cluster.add_rule("odd").await;
+    fs::remove_file(site.path("a.log")).unwrap();
+    fs::rename(site.path("b.log"), site.path("moving.part")).unwrap();
+    site.cluster.settle().await;
+    land(&site, "a.log.gz", gzip(&dated(1, "odd a.log")));
+    fs::rename(site.path("moving.part"), site.path("archive/b.log")).unwrap();
+    assert_eq!(site.alerts().await, [""; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn expired_generations_that_are_synchronised_to_a_bucket_alert_once() {
+    let synchronise = async |is_oldest_first: bool| {
+        let cluster = Cluster::of(1).await;
+        cluster.add_rule("evil").await;
+        cluster.node().indexer.add_source("logs", LOGS, keeping_a_while()).await.unwrap();
+        for night in 1..5 {
+            let mut numbers = Vec::from_iter(0..=night);
+            if is_oldest_first {
+                numbers.reverse();
+            }
+            for number in numbers {
+                let key = if number == 0 { "app.log".into() } else { format!("app.log.{number}") };
+                cluster.put(&key, dated((night - number) * 10, "evil")).await;
+                cluster.settle().await;
+            }
+            expire_all(&cluster).await;
+            assert_eq!(cluster.alerts().await.len(), night as usize + 1, "{is_oldest_first}");
+        }
+    };
+    tokio::join!(synchronise(true), synchronise(false));
 }

@@ -92,7 +92,10 @@ impl Draft<'_> {
         let (retained_from, mut replaced, mut forgotten) =
             (self.source(source)?.retained_from, Vec::new(), Vec::new());
         for (Amendment { id, change, .. }, entry) in files.iter().zip(entries) {
-            let Some(old) = entry.filter(|entry| entry.file.id == *id) else { continue };
+            let Some(old) = entry.filter(|entry| entry.file.id == *id && self.amended.insert((source, *id)))
+            else {
+                continue;
+            };
             let is_spared = self.source(source)?.lengthening.is_some_and(|it| old.seq > it.since);
             let retained_from = if is_spared { Timestamp::MIN } else { retained_from };
             let new = amended(old.clone(), change, retained_from, self.seq);

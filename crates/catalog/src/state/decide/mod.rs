@@ -53,8 +53,8 @@ pub enum Decision {
 
 pub fn decide(state: &State, facts: &Facts, request: &Request, now: Timestamp) -> Decision {
     let seq = state.seq() + 1;
-    let (changes, sources) = Default::default();
-    let mut draft = Draft { state, snapshot: &state.snapshot, facts, seq, now, changes, sources };
+    let (changes, sources, amended) = Default::default();
+    let mut draft = Draft { state, snapshot: &state.snapshot, facts, seq, now, changes, sources, amended };
     let outcome = match draft.earlier_verdict(request.id) {
         Ok(Some(verdict)) => return Decision::Decided(verdict, None),
         Ok(None) => draft.request(request),
@@ -114,6 +114,8 @@ struct Draft<'a> {
     changes: Vec<Change>,
     /// Those that `changes` change, as they will be.
     sources: HashMap<SourceId, SourceState>,
+    /// An entry is amended once in a commit, since a second amendment would not see the first.
+    amended: BTreeSet<(SourceId, FileId)>,
 }
 
 impl<'a> Draft<'a> {

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use spoor_model::{FileRef, SourceId};
+use spoor_model::{FileRef, SourceId, TimeRange};
+use spoor_store::has_grown;
 
 use super::{Draft, Stop};
 use crate::state::rows::Table;
@@ -24,19 +25,45 @@ impl Draft<'_> {
             return Err(Refusal::FilesChanged(outdated).into());
         }
         let indexed = files.iter().filter(|new| matches!(new.outcome, FileOutcome::Indexed { .. }));
-        self.forget(indexed.flat_map(|new| elsewhere(&new.file)).collect())
+        self.hand_over(
+            indexed.flat_map(|new| elsewhere(&new.file).into_iter().map(move |it| (it, new))).collect(),
+        )
     }
 
-    fn forget(&mut self, files: Vec<(SourceId, String)>) -> Result<(), Stop> {
-        let keys: Vec<_> = files.iter().map(|(source, key)| Table::Files.file_key(*source, key)).collect();
+    fn hand_over(&mut self, files: Vec<((SourceId, String), &PublishedFile)>) -> Result<(), Stop> {
+        let keys: Vec<_> =
+            files.iter().map(|((source, key), _)| Table::Files.file_key(*source, key)).collect();
         let mut by_source = BTreeMap::<_, Vec<_>>::new();
-        for (((source, _), key), row) in files.into_iter().zip(&keys).zip(self.read(&keys)?) {
+        for ((((source, _), new), key), row) in files.into_iter().zip(&keys).zip(self.read(&keys)?) {
             let entry = row.map(|row| FileEntry::decode(source, key, row)).transpose()?;
             // One that was deleted is another file than this.
             if let Some(entry) = entry.filter(|entry| entry.is_listed() && !entry.facts.gone) {
-                by_source.entry(source).or_default().push(entry.amend(Amend::Forget));
+                by_source.entry(source).or_default().push(entry.amend(entry.giving_way_to(new)));
             }
         }
         by_source.into_iter().try_for_each(|(source, amendments)| self.amend(source, &amendments))
+    }
+}
+
+impl FileEntry {
+    /// What becomes of it once another source has indexed its key. If that has other times now, its lines stay, as they
+    /// would in one source.
+    pub fn giving_way_to(&self, new: &PublishedFile) -> Amend {
+        let (old_version, version) = (&self.file.version, &new.file.version);
+        let is_rewritten = match (&self.facts.stream, new.facts.stream.as_ref().map(|it| it.stated)) {
+            (_, None) => new.facts.duplicate_of.is_some() && has_grown(&old_version.etag, &version.etag),
+            (None, Some(times)) => times.is_empty() || times.overlaps(self.time()),
+            (Some(old), Some(times)) if old.stated.is_empty() => times.is_empty(),
+            (Some(old), Some(times)) => {
+                let TimeRange { from, to } = old.stated;
+                times.from == from || times.overlaps(TimeRange::at(from.plus(to.since(from) / 2)))
+            }
+        };
+        let has_lines = matches!(self.outcome, FileOutcome::Indexed { records: 1.., .. });
+        if has_lines && !is_rewritten && !old_version.same_content(version) {
+            Amend::Gone(true)
+        } else {
+            Amend::Forget
+        }
     }
 }

@@ -1,0 +1,141 @@
+//! Logs that change while they are excluded, or on their way from one source to another.
+
+use std::fs;
+
+use spoor_catalog::Command;
+use spoor_model::{CopyPolicy, SourceSettings, Timestamp};
+
+use crate::cluster::{Cluster, LOGS, gzip};
+use crate::streams::dated;
+
+fn settings(excluded: &[&str]) -> SourceSettings {
+    let mut settings = SourceSettings::default();
+    (settings.exclude, settings.read.copy) =
+        (excluded.iter().map(|&it| it.into()).collect(), CopyPolicy::Always);
+    settings
+}
+
+/// The records of all sources, the files that are gone, and the alerts.
+async fn outcome(cluster: &Cluster) -> (u64, u64, usize) {
+    cluster.settle().await;
+    let snapshot = cluster.node().catalog.confirmed().await.unwrap();
+    let sum = |(records, gone), it: &spoor_catalog::SourceState| {
+        (records + it.totals.records, gone + it.totals.files_gone)
+    };
+    let (records, gone) = snapshot.sources().fold((0, 0), sum);
+    (records, gone, cluster.alerts().await.len())
+}
+
+fn log(minutes: std::ops::Range<u32>) -> String {
+    String::from_iter(minutes.map(|it| dated(it, "evil")))
+}
+
+/// `web/a.log` has `log(0..4)` when its folder is excluded, and these are put there before that becomes a source.
+async fn split_bucket(meanwhile: &[(&str, String)], inner: SourceSettings) -> (u64, u64, usize) {
+    let cluster = Cluster::of(1).await;
+    let indexer = &cluster.node().indexer;
+    cluster.add_rule("evil").await;
+    indexer.add_source("logs", LOGS, settings(&[])).await.unwrap();
+    cluster.put("web/a.log", log(0..4)).await;
+    cluster.settle().await;
+    indexer.update_source("logs", settings(&["web/*"])).await.unwrap();
+    for (key, text) in meanwhile {
+        cluster.put(&format!("web/{key}"), text.clone()).await;
+    }
+    // With no list of old files, nothing but the move keeps its lines from paging.
+    let (url, added_at) = (format!("{LOGS}/web"), Timestamp::from_seconds(1));
+    let add = Command::AddSource { name: "web".into(), url, added_at, settings: inner };
+    cluster.node().catalog.commit(add).await.unwrap();
+    outcome(&cluster).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_object_that_changes_on_its_way_to_another_source_loses_and_doubles_no_line() {
+    let cases = [
+        (vec![("a.log", log(30..32))], (6, 1, 6)),
+        (vec![("a.log", String::new())], (4, 1, 4)),
+        (vec![("a.log", log(0..6))], (6, 0, 6)),
+        (vec![("a.log", log(1..4))], (3, 0, 4)),
+        (vec![("a.log", log(30..32)), ("a.log.1", log(0..5))], (7, 0, 7)),
+    ];
+    let split = async |(meanwhile, expected): &(Vec<_>, _)| {
+        assert_eq!(split_bucket(meanwhile, settings(&[])).await, *expected, "{meanwhile:?}");
+    };
+    futures::future::join_all(cases.iter().map(split)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_object_moves_to_a_source_that_reaches_its_bucket_with_another_profile() {
+    let mut inner = settings(&[]);
+    inner.access.profile = Some("web".into());
+    assert_eq!(split_bucket(&[], inner.clone()).await, (4, 0, 4));
+    assert_eq!(split_bucket(&[("a.log", log(1..5))], inner.clone()).await, (4, 0, 5));
+    assert_eq!(split_bucket(&[("a.log", log(30..32))], inner).await, (6, 1, 6));
+}
+
+/// Renames and compresses `web/app.log` and its generations, and starts it anew.
+fn rotate(web: &std::path::Path, text: impl Fn(u32) -> String) {
+    fs::write(web.join("app.log.2.gz"), gzip(&text(0))).unwrap();
+    let date = fs::metadata(web.join("app.log.1")).unwrap().modified().unwrap();
+    fs::File::open(web.join("app.log.2.gz")).unwrap().set_modified(date).unwrap();
+    fs::rename(web.join("app.log"), web.join("app.log.1")).unwrap();
+    fs::write(web.join("app.log"), text(2)).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_is_rotated_on_its_way_to_another_source_is_shown_and_alerts_once() {
+    let split = async |(has_times, is_way_back): (bool, bool)| {
+        let (cluster, folder) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
+        let (indexer, url, web) =
+            (&cluster.node().indexer, folder.path().to_str().unwrap(), folder.path().join("web"));
+        let text =
+            |it| if has_times { log(it * 20..it * 20 + 2) } else { format!("evil {it}\nevil too {it}\n") };
+        let add_inner =
+            async || indexer.add_source("web", web.to_str().unwrap(), settings(&[])).await.unwrap();
+        fs::create_dir(&web).unwrap();
+        cluster.add_rule("evil").await;
+        indexer.add_source("logs", url, settings(if is_way_back { &["web/*"] } else { &[] })).await.unwrap();
+        if is_way_back {
+            add_inner().await;
+        }
+        fs::write(web.join("app.log.1"), text(0)).unwrap();
+        fs::write(web.join("app.log"), text(1)).unwrap();
+        cluster.settle().await;
+        if is_way_back {
+            indexer.remove_source("web").await.unwrap();
+            rotate(&web, text);
+            indexer.update_source("logs", settings(&[])).await.unwrap();
+        } else {
+            indexer.update_source("logs", settings(&["web/*"])).await.unwrap();
+            rotate(&web, text);
+            add_inner().await;
+        }
+        assert_eq!(outcome(&cluster).await, (6, 0, 6), "{has_times} {is_way_back}");
+    };
+    futures::future::join_all([(true, false), (false, false), (true, true), (false, true)].map(split)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_gap_of_an_excluded_file_ends() {
+    let (cluster, folder) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
+    let (indexer, path) = (&cluster.node().indexer, |name: &str| folder.path().join(name));
+    let packed = gzip(&crate::cluster::lines(5_000));
+    fs::write(path("cut.gz"), &packed[..packed.len() / 2]).unwrap();
+    let logs = ["deleted", "grown", "named", "rotated", "unchanged"];
+    logs.iter().for_each(|name| fs::write(path(name), format!("{name}\n")).unwrap());
+    indexer.add_source("logs", folder.path().to_str().unwrap(), Default::default()).await.unwrap();
+    cluster.settle().await;
+    let excluding_all = SourceSettings { exclude: vec!["*".into()], ..Default::default() };
+    let source = indexer.update_source("logs", excluding_all).await.unwrap();
+    assert_eq!(crate::streams::totals(&cluster).await.files_cut_short, 0);
+
+    fs::rename(path("rotated"), path("rotated.1")).unwrap();
+    for (name, text) in [("rotated", "the next log\n"), ("named", "other\n"), ("grown", "grown\nmore\n")] {
+        fs::write(path(name), text).unwrap();
+    }
+    fs::remove_file(path("deleted")).unwrap();
+    assert_eq!(indexer.dismiss_files(&source, &["named".into()]).await.unwrap(), 1);
+    assert!(indexer.dismiss_files(&source, &["unchanged".into()]).await.is_err());
+    assert_eq!(indexer.dismiss_lost_files(&source).await.unwrap(), 2);
+    assert!(cluster.ledger().await.into_keys().eq(["cut.gz", "grown", "unchanged"]));
+}

@@ -1,0 +1,13 @@
+# A log that had passed its retention paged when it was rotated
+
+**Found by** a tester of the operator's tools, a model.
+
+**Showed.** Compressing or moving an expired local log paged for its old lines. Expired generations that were synchronised to a bucket paged again each night.
+
+**Cause.** The listing that missed the old name dropped the log's entry before the new name was traced. In a bucket, only generations that were still shown were compared.
+
+**Fix.** An expired local log is remembered for an hour after it has gone. An object is compared with remembered generations too.
+
+**Tests.** `an_expired_log_that_is_compressed_or_moved_pages_nobody` and `expired_generations_that_are_synchronised_to_a_bucket_alert_once` in `indexer/tests/indexing/archiving.rs`.
+
+**Cost.** Such rows stay an hour longer, and the hour starts again when discovery moves. If the new name waits longer than that, a log that never alerted can still page.

@@ -1,0 +1,22 @@
+# A log that changed while its source was split lost or doubled lines
+
+**Found by** a tester of the operator's tools, a model.
+
+**Showed.** A folder was excluded from one source and added as another.
+
+- An object was overwritten meanwhile. Its old lines and their copy vanished, and answers were complete.
+- A log was rotated meanwhile. A compressed generation was shown twice, and every match was recorded again. On the way back, the oldest generation paged.
+- The new source had a `--profile` of its own. Every line was shown twice.
+
+**Cause.** A move went by the key alone, and only between sources with equal endpoints and profiles.
+
+**Fix.** A file without a past in its own source is compared with what the other source has given up under its key, its log's names, its inode and its first line
+(`pipeline/moves.rs`). If it starts with such a text, its commit has the other source forget that. An entry whose key has other times now stays as a gone file
+(`FileEntry::giving_way_to`). Nodes compare the servers that two sources' settings lead to. A removed source leaves clues with its memories.
+
+**Tests.** `indexer/tests/indexing/splitting.rs`.
+
+**Cost.** In a pair of nested sources, a new local file takes two more look-ups, and a file with such relatives is read once more, as far as they go.
+
+**Limits.** Across a move, a rewrite is told by its times alone: it must start with the old lines' first time or hold their middle one. Otherwise both versions stay, which loses nothing.
+Between sources with different profiles, a file that neither excludes is still in both.
