@@ -14,6 +14,13 @@
 (`pipeline/moves.rs`). If it starts with such a text, its commit has the other source forget that. An entry whose key has other times now stays as a gone file
 (`FileEntry::giving_way_to`). Nodes compare the servers that two sources' settings lead to. A removed source leaves clues with its memories.
 
+**Of the same kind.** Three more finds came of going by today's exclusions and not by what was indexed.
+
+- Indexing the old source again took its files back from the new one, or doubled them for good if one batch had both readings. A file that is leaving is now not indexed again.
+- An exclusion on the outer source of a pair from 0.2.0 doubled every shared line, since no commit moved them. A full listing now lets go of what the other source has.
+  Until then they count twice.
+- Two sources that had divided a folder passed for such a pair once their exclusions were alike, and searches left one out. The catalog now notes the division (`has_divided`).
+
 **Tests.** `indexer/tests/indexing/splitting.rs`.
 
 **Cost.** In a pair of nested sources, a new local file takes two more look-ups, and a file with such relatives is read once more, as far as they go.

@@ -8,8 +8,9 @@ use spoor_catalog::{Command, CommitError, FileEntry, Ledger, Overlap, PublishedF
 use spoor_model::{FileId, FileRef, Seq, Source};
 
 use crate::Error;
+use crate::divisions::divisions;
 use crate::node::Node;
-use crate::pipeline::{divisions, keepsake};
+use crate::pipeline::keepsake;
 
 const FILES_PER_COMMIT: usize = 1_000;
 const LOOKUPS_AT_ONCE: usize = 64;

@@ -14,6 +14,7 @@ mod config;
 mod discovery;
 mod dismiss;
 mod dispatch;
+mod divisions;
 mod error;
 mod exclusions;
 mod failure;

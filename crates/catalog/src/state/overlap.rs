@@ -81,7 +81,8 @@ impl Overlap<'_> {
     pub fn is_repeat(&self) -> bool {
         let (outer, inner) = (&self.outer.source, &self.inner.source);
         let (outside, inside) = (&outer.settings, &inner.settings);
-        outside.exclude.iter().all(|glob| outer.url == inner.url && inside.exclude.contains(glob))
+        let is_alike = outer.url == inner.url && !self.inner.has_divided;
+        outside.exclude.iter().all(|glob| is_alike && inside.exclude.contains(glob))
             && (&outside.read, &outside.logsource, &outside.field_map) == (&inside.read, &inside.logsource, &inside.field_map)
             // The older one may have copies of files that were gone before the other came.
             && (inside.read.copy != CopyPolicy::Always || outer.id < inner.id)

@@ -28,6 +28,8 @@ pub struct SourceState {
     pub floors: Vec<Floor>,
     /// Guessed times have come near its bound, so it keeps [`Self::GUESS_MARGIN`] whatever its totals say.
     pub allows_for_guesses: bool,
+    /// It has divided its folder with an older source, so each has files that the other lacks, whatever they exclude now.
+    pub has_divided: bool,
 }
 
 /// A longer retention was set, and the bound has yet to move back. Nothing more expires meanwhile.
@@ -257,6 +259,8 @@ struct Described {
     floors: Vec<Floor>,
     #[serde(default)]
     allows_for_guesses: bool,
+    #[serde(default)]
+    has_divided: bool,
 }
 
 impl From<StoredSource> for SourceState {
@@ -271,6 +275,7 @@ impl From<StoredSource> for SourceState {
             once_retained_from,
             floors,
             allows_for_guesses,
+            has_divided,
         } = described;
         Self {
             source,
@@ -283,6 +288,7 @@ impl From<StoredSource> for SourceState {
             once_retained_from,
             floors,
             allows_for_guesses,
+            has_divided,
         }
     }
 }
@@ -300,6 +306,7 @@ impl From<SourceState> for StoredSource {
             once_retained_from,
             floors,
             allows_for_guesses,
+            has_divided,
         } = state;
         Self(
             Described {
@@ -312,6 +319,7 @@ impl From<SourceState> for StoredSource {
                 once_retained_from,
                 floors,
                 allows_for_guesses,
+                has_divided,
             },
             FirstTotals::default(),
             retained_from,

@@ -13,7 +13,7 @@ use spoor_catalog::{
     Amend, Amendment, CatalogError, Command, CommitError, FileEntry, FileOutcome, Former, Ledger,
     PublishedFile, Succession,
 };
-use spoor_model::{FileId, FileRef, FileVersion, Source, Timestamp};
+use spoor_model::{FileId, FileRef, FileVersion, Source, SourceId, Timestamp};
 use spoor_store::{ReadError, Reader, has_grown, is_addressable};
 use tokio::time::{Instant, timeout};
 
@@ -29,6 +29,7 @@ use super::review::Review;
 use super::series::Series;
 use super::stalls::Stalls;
 use super::waiting;
+use crate::divisions::Takers;
 use crate::exclusions::Exclusions;
 use crate::failure::{Failure, Need, facts_under, failed_in_earlier_release, need, was_unreadable};
 use crate::node::{Node, Place};
@@ -335,7 +336,10 @@ impl Reconciler {
         keys: (Bound<&str>, Bound<&str>),
         review: Review,
     ) -> Result<Vec<Pair>, String> {
-        let mut entries = self.ledger().await?.entries(self.source.id, keys);
+        let ledger = self.ledger().await?;
+        let takers = Takers::of(&self.node, ledger.snapshot(), &self.source)?;
+        let mut entries = ledger.entries(self.source.id, keys);
+        let mut given_up = Vec::new();
         let mut pairs: Vec<Pair> = files.into_iter().map(|file| (file, None)).collect();
         let (mut at, mut amendments) = (0, Vec::new());
         while let Some(entry) = self.stalls.watch(entries.try_next()).await.map_err(text)? {
@@ -386,15 +390,52 @@ impl Reconciler {
                     .filter(|change| !is_only_unseen(change))
                     .map(|change| (entry.amend(change), needs_proof)),
             );
-            if let Some((_, found)) = pair {
-                *found = Some(entry);
+            match (pair, takers.find(key)) {
+                (Some((_, found)), _) => *found = Some(entry),
+                (None, Some(taker)) if entry.is_listed() && !entry.is_displaced() => {
+                    given_up.push((entry, taker))
+                }
+                _ => {}
+            }
+            if given_up.len() == AMENDMENTS_PER_COMMIT {
+                self.let_go(&ledger, std::mem::take(&mut given_up)).await?;
             }
             if amendments.len() == AMENDMENTS_PER_COMMIT {
                 self.amend(std::mem::take(&mut amendments)).await?;
             }
         }
         self.amend(amendments).await?;
+        self.let_go(&ledger, given_up).await?;
         Ok(pairs)
+    }
+
+    /// Takes entries with the places of their files in other sources. Those that an earlier release let both sources
+    /// index are moved by no commit.
+    async fn let_go(
+        &self,
+        ledger: &Ledger,
+        given_up: Vec<(FileEntry, (SourceId, String))>,
+    ) -> Result<(), String> {
+        let if_taken = |(entry, (taker, key)): (FileEntry, (SourceId, String))| async move {
+            let there = self.stalls.watch(ledger.file(taker, &key)).await.map_err(text)?;
+            let there = there.filter(|it| matches!(it.outcome, FileOutcome::Indexed { .. }));
+            let change =
+                there.and_then(|FileEntry { file, facts, .. }| match entry.facts.gone || facts.gone {
+                    false => Some(entry.giving_way_to(&file.version, &facts)),
+                    // The copy of a deleted file is all that there is.
+                    true => (file.version.same_content(&entry.file.version)
+                        && facts.copied >= entry.facts.copied)
+                        .then_some(Amend::Forget),
+                });
+            Ok::<_, String>(change.map(|change| entry.amend(change)))
+        };
+        let taken: Vec<_> =
+            stream::iter(given_up).map(if_taken).buffered(REQUESTS_AT_ONCE).try_collect().await?;
+        let files = Vec::from_iter(taken.into_iter().flatten());
+        if files.is_empty() {
+            return Ok(());
+        }
+        self.commit(Command::Amend { source: self.source.id, files }).await
     }
 
     /// Takes each with whether the store must confirm that its file is not there.

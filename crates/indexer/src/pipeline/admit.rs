@@ -19,6 +19,7 @@ use super::local::explain;
 use super::moves::{self, Elsewhere};
 use super::origin::Origin;
 use super::past::Past;
+use crate::divisions::{Takers, divisions};
 use crate::exclusions::Exclusions;
 use crate::failure::{Need, facts_under, need};
 use crate::node::{Node, Place};
@@ -39,6 +40,8 @@ pub(super) struct Item {
     pub historical: bool,
     /// This version is indexed already.
     pub is_redone: bool,
+    /// It is to be redone, but is on its way to another source, from which that would take it back.
+    pub is_leaving: bool,
     /// Its writer may be in the middle of a record.
     pub is_open: bool,
     pub runs_rules: bool,
@@ -59,6 +62,7 @@ impl Item {
             also_in,
             historical: false,
             is_redone: false,
+            is_leaving: false,
             is_open: false,
             runs_rules: true,
             past,
@@ -120,7 +124,7 @@ pub(super) async fn admit(
         });
     }
     let (sources, overlaps) = (&sources, &ledger.snapshot().overlaps());
-    let divisions = &moves::divisions(node, ledger.snapshot());
+    let divisions = &divisions(node, ledger.snapshot());
     let admit_one = |(position, leased): (usize, LeasedFile)| async move {
         let (task, (source, origin, exclusions, folder)) =
             (&leased.task, sources[&leased.task.source].clone()?);
@@ -145,6 +149,13 @@ pub(super) async fn admit(
                 check_redone(ledger, &mut item, task.reason, replaces.as_ref().filter(|it| it.file.id == id))?
             }
             None => check_version(node, &leased, &mut item, replaces.as_ref(), folder.clone()).await?,
+        }
+        if item.is_redone
+            && exclusions.contain(&task.key)
+            && replaces.as_ref().is_some_and(|it| !it.facts.gone)
+        {
+            item.is_leaving =
+                Takers::of(node, ledger.snapshot(), &source).map_err(trouble)?.find(&task.key).is_some();
         }
         let moves_from =
             moves::find(ledger, divisions, &item.file, replaces.is_none()).await.map_err(trouble)?;

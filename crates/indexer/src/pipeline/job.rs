@@ -21,11 +21,11 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use super::admit::{Admitted, admit, trouble};
 use super::crew::{self, Fault, FileResult, Plan, Product, ReadResults};
+use super::handover;
 use super::inherited;
 use super::input::FileInput;
 use super::lineage::Text;
 use super::lost_end::{self, LostEnd};
-use super::moves;
 use super::origin::Origin;
 use super::pass::Findings;
 use super::rest;
@@ -35,6 +35,7 @@ use super::trace;
 use super::trial::{Setup, Trial, Verdict};
 use super::untraced::Untraced;
 use super::uploaded_rotation;
+use crate::divisions::divisions;
 use crate::failure::{Failure, damage_is_dismissed, facts_under};
 use crate::lengthening;
 use crate::node::Node;
@@ -116,6 +117,10 @@ impl Job {
                     let kept = Kept { cause: "replaced".into(), may_pass: false };
                     self.amend(&admitted, Amend::Keep { kept, gone: true }, Outcome::Done);
                 }
+                Ok(admitted) if admitted.item.is_leaving => {
+                    let kept = Kept { cause: "it belongs to another source now".into(), may_pass: false };
+                    self.amend(&admitted, Amend::Keep { kept, gone: false }, Outcome::Done);
+                }
                 Ok(admitted) => self.to_read.push(admitted),
                 Err(outcome) => self.outcomes[position] = Some(outcome),
             }
@@ -133,7 +138,7 @@ impl Job {
         self.try_suspects(ledger.snapshot()).await?;
         let mut duplicates = Vec::new();
         let (index, files) = (self.node.config.index.clone().into(), std::mem::take(&mut self.to_read));
-        let divisions = moves::divisions(&self.node, ledger.snapshot());
+        let divisions = divisions(&self.node, ledger.snapshot());
         for (admitted, traced) in trace::trace(&ledger, &self.tools, index, &divisions, files).await {
             match traced {
                 Err(Untraced(error)) => self.give_up(admitted, Fault::Store(error)),
@@ -430,7 +435,7 @@ impl Job {
         files.extend(rests.files.into_iter().map(|(_, rest)| rest));
         segments.extend(rests.segments);
         let command = Command::Publish { files, segments, alerts };
-        let command = moves::with_handovers(&self.node.catalog.latest(), &self.to_read, command);
+        let command = handover::with_handovers(&self.node.catalog.latest(), &self.to_read, command);
         match (self.node.config.publish)(self.node.catalog.clone(), command).await {
             Ok(_) => {
                 for (at, outcome) in positions.into_iter().zip(outcomes) {

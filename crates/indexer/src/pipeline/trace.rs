@@ -9,10 +9,11 @@ use spoor_store::{Reader, has_grown};
 
 use super::admit::{Admitted, trouble};
 use super::folder::Folder;
+use super::handover;
 use super::lineage::Kin;
 use super::lost_end::{is_end_of, is_lost_end};
 use super::marks::{Marker, opening};
-use super::moves::{self, Elsewhere};
+use super::moves::Elsewhere;
 use super::old_logs::OldLogs;
 use super::origin::Origin;
 use super::rotation::former_names;
@@ -52,7 +53,7 @@ pub(super) async fn trace(
         };
         let traced = if traced.is_ok() { unmarked.trace(&mut file).await } else { traced };
         let traced =
-            if traced.is_ok() { moves::trace(ledger, tools, divisions, &mut file).await } else { traced };
+            if traced.is_ok() { handover::trace(ledger, tools, divisions, &mut file).await } else { traced };
         (file, traced)
     };
     stream::iter(files).map(trace_one).buffered(FILES_AT_ONCE).collect().await

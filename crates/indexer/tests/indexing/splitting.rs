@@ -3,9 +3,10 @@
 use std::fs;
 
 use spoor_catalog::Command;
-use spoor_model::{CopyPolicy, SourceSettings, Timestamp};
+use spoor_model::{CopyPolicy, SourceSettings, TimeRange, Timestamp};
 
-use crate::cluster::{Cluster, LOGS, gzip};
+use crate::cluster::{Cluster, LOGS, eventually, gzip};
+use crate::sources::with_held_commits;
 use crate::streams::dated;
 
 fn settings(excluded: &[&str]) -> SourceSettings {
@@ -30,6 +31,19 @@ fn log(minutes: std::ops::Range<u32>) -> String {
     String::from_iter(minutes.map(|it| dated(it, "evil")))
 }
 
+/// Adds the folder `web` as an earlier release could.
+async fn add_unchecked(cluster: &Cluster, settings: SourceSettings) {
+    let (url, added_at) = (format!("{LOGS}/web"), Timestamp::from_seconds(1));
+    let add = Command::AddSource { name: "web".into(), url, added_at, settings };
+    cluster.node().catalog.commit(add).await.unwrap();
+}
+
+async fn records_by_source(cluster: &Cluster) -> [u64; 2] {
+    cluster.settle().await;
+    let snapshot = cluster.node().catalog.confirmed().await.unwrap();
+    ["logs", "web"].map(|name| snapshot.source_named(name).unwrap().totals.records)
+}
+
 /// `web/a.log` has `log(0..4)` when its folder is excluded, and these are put there before that becomes a source.
 async fn split_bucket(meanwhile: &[(&str, String)], inner: SourceSettings) -> (u64, u64, usize) {
     let cluster = Cluster::of(1).await;
@@ -43,9 +57,7 @@ async fn split_bucket(meanwhile: &[(&str, String)], inner: SourceSettings) -> (u
         cluster.put(&format!("web/{key}"), text.clone()).await;
     }
     // With no list of old files, nothing but the move keeps its lines from paging.
-    let (url, added_at) = (format!("{LOGS}/web"), Timestamp::from_seconds(1));
-    let add = Command::AddSource { name: "web".into(), url, added_at, settings: inner };
-    cluster.node().catalog.commit(add).await.unwrap();
+    add_unchecked(&cluster, inner).await;
     outcome(&cluster).await
 }
 
@@ -138,4 +150,58 @@ async fn the_gap_of_an_excluded_file_ends() {
     assert!(indexer.dismiss_files(&source, &["unchanged".into()]).await.is_err());
     assert_eq!(indexer.dismiss_lost_files(&source).await.unwrap(), 2);
     assert!(cluster.ledger().await.into_keys().eq(["cut.gz", "grown", "unchanged"]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn indexing_again_takes_no_file_back_from_the_source_that_it_moves_to() {
+    let (cluster, gate) = with_held_commits().await;
+    let (indexer, catalog) = (&cluster.node().indexer, &cluster.node().catalog);
+    gate.send_replace(Some(false));
+    cluster.add_rule("evil").await;
+    let outer = indexer.add_source("logs", LOGS, settings(&[])).await.unwrap().id;
+    cluster.put("web/a.log", log(0..2)).await;
+    cluster.settle().await;
+    indexer.update_source("logs", settings(&["web/*"])).await.unwrap();
+    gate.send_replace(None);
+    add_unchecked(&cluster, settings(&[])).await;
+    eventually(async || *gate.borrow() == Some(true)).await;
+
+    // The new source's commit waits, and the old source must not make one that could follow it.
+    indexer.reindex(outer, TimeRange::ALL).await.unwrap();
+    let state = || catalog.latest().source(outer).unwrap().clone();
+    eventually(async || state().files_to_reindex() == 0).await;
+    assert_eq!((state().totals.files_kept, state().totals.records), (1, 2));
+    gate.send_replace(Some(false));
+    assert_eq!(records_by_source(&cluster).await, [0, 2]);
+    assert_eq!((state().totals.files_kept, cluster.alerts().await.len()), (0, 2));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_exclusion_leaves_each_file_of_an_earlier_releases_pair_in_one_source() {
+    for glob in ["web/*", "*.tmp"] {
+        let cluster = Cluster::of(1).await;
+        cluster.node().indexer.add_source("logs", LOGS, settings(&[])).await.unwrap();
+        add_unchecked(&cluster, settings(&[])).await;
+        cluster.put("db/a.log", log(0..1)).await;
+        cluster.put("web/a.log", log(0..2)).await;
+        assert_eq!(records_by_source(&cluster).await, [3, 2]);
+        cluster.node().indexer.update_source("logs", settings(&[glob])).await.unwrap();
+        assert_eq!(records_by_source(&cluster).await, [1, 2], "{glob}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sources_that_have_divided_a_folder_never_answer_for_each_other() {
+    let cluster = Cluster::of(1).await;
+    let indexer = &cluster.node().indexer;
+    cluster.put("db-1", log(0..1)).await;
+    cluster.put("web-1", log(0..2)).await;
+    indexer.add_source("logs", LOGS, settings(&["web-*"])).await.unwrap();
+    indexer.add_source("web", LOGS, settings(&["db-*"])).await.unwrap();
+    cluster.settle().await;
+    for name in ["web", "logs"] {
+        indexer.update_source(name, settings(&["db-*", "web-*"])).await.unwrap();
+        assert_eq!(records_by_source(&cluster).await, [1, 2]);
+        assert!(!cluster.node().catalog.latest().overlaps()[0].is_repeat(), "{name}");
+    }
 }

@@ -193,6 +193,7 @@ impl<'a> Draft<'a> {
             }
             Command::UpdateSource { id, replaces, settings } => {
                 self.require_settings(*id, replaces)?;
+                self.note_divisions(*id)?;
                 return self.change_retention(*id, |state, seq| state.set(settings.clone(), seq));
             }
             Command::RequireSettings { id, settings } => return Ok(self.require_settings(*id, settings)?),
@@ -286,6 +287,7 @@ impl<'a> Draft<'a> {
             once_retained_from: None,
             floors: Vec::new(),
             allows_for_guesses: false,
+            has_divided: false,
         })))
     }
 

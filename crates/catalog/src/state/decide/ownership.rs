@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use spoor_model::{FileRef, SourceId, TimeRange};
+use spoor_model::{FileRef, FileVersion, SourceId, TimeRange};
 use spoor_store::has_grown;
 
 use super::{Draft, Stop};
 use crate::state::rows::Table;
-use crate::state::{Amend, FileEntry, FileOutcome, Overlap, PublishedFile, Refusal};
+use crate::state::{Amend, FileEntry, FileFacts, FileOutcome, Overlap, PublishedFile, Refusal};
 
 impl Draft<'_> {
     pub(super) fn settle_ownership(&mut self, files: &[PublishedFile]) -> Result<(), Stop> {
@@ -24,10 +24,23 @@ impl Draft<'_> {
         if !outdated.is_empty() {
             return Err(Refusal::FilesChanged(outdated).into());
         }
-        let indexed = files.iter().filter(|new| matches!(new.outcome, FileOutcome::Indexed { .. }));
+        let indexed =
+            files.iter().filter(|new| matches!(new.outcome, FileOutcome::Indexed { .. }) && !new.facts.gone);
         self.hand_over(
             indexed.flat_map(|new| elsewhere(&new.file).into_iter().map(move |it| (it, new))).collect(),
         )
+    }
+
+    /// Before a source's exclusions change, since they may then no longer show it.
+    pub(super) fn note_divisions(&mut self, id: SourceId) -> Result<(), Stop> {
+        for pair in
+            self.snapshot.overlaps().into_iter().filter(|pair| pair.is_division() && pair.prefix().is_empty())
+        {
+            if [pair.outer, pair.inner].iter().any(|state| state.source.id == id) {
+                self.change_source(pair.inner.source.id, |state, _| state.has_divided = true)?;
+            }
+        }
+        Ok(())
     }
 
     fn hand_over(&mut self, files: Vec<((SourceId, String), &PublishedFile)>) -> Result<(), Stop> {
@@ -38,7 +51,10 @@ impl Draft<'_> {
             let entry = row.map(|row| FileEntry::decode(source, key, row)).transpose()?;
             // One that was deleted is another file than this.
             if let Some(entry) = entry.filter(|entry| entry.is_listed() && !entry.facts.gone) {
-                by_source.entry(source).or_default().push(entry.amend(entry.giving_way_to(new)));
+                by_source
+                    .entry(source)
+                    .or_default()
+                    .push(entry.amend(entry.giving_way_to(&new.file.version, &new.facts)));
             }
         }
         by_source.into_iter().try_for_each(|(source, amendments)| self.amend(source, &amendments))
@@ -48,10 +64,10 @@ impl Draft<'_> {
 impl FileEntry {
     /// What becomes of it once another source has indexed its key. If that has other times now, its lines stay, as they
     /// would in one source.
-    pub fn giving_way_to(&self, new: &PublishedFile) -> Amend {
-        let (old_version, version) = (&self.file.version, &new.file.version);
-        let is_rewritten = match (&self.facts.stream, new.facts.stream.as_ref().map(|it| it.stated)) {
-            (_, None) => new.facts.duplicate_of.is_some() && has_grown(&old_version.etag, &version.etag),
+    pub fn giving_way_to(&self, version: &FileVersion, facts: &FileFacts) -> Amend {
+        let old_version = &self.file.version;
+        let is_rewritten = match (&self.facts.stream, facts.stream.as_ref().map(|it| it.stated)) {
+            (_, None) => facts.duplicate_of.is_some() && has_grown(&old_version.etag, &version.etag),
             (None, Some(times)) => times.is_empty() || times.overlaps(self.time()),
             (Some(old), Some(times)) if old.stated.is_empty() => times.is_empty(),
             (Some(old), Some(times)) => {

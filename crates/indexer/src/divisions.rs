@@ -1,0 +1,46 @@
+//! Nested sources that divide their files between them.
+
+use spoor_catalog::{Overlap, Snapshot, SourceState};
+use spoor_model::{Source, SourceId};
+
+use crate::exclusions::Exclusions;
+use crate::node::Node;
+
+/// The pairs of sources between which files move. Only a node knows which server a profile leads to.
+pub(crate) fn divisions<'a>(node: &Node, snapshot: &'a Snapshot) -> Vec<Overlap<'a>> {
+    let server = |it: &SourceState| node.config.cloud.server_of(&it.source.settings.access);
+    let mut pairs = snapshot.nestings();
+    pairs.retain(|pair| pair.is_division() && server(pair.outer) == server(pair.inner));
+    pairs
+}
+
+/// The sources to which one has given up some of its keys.
+pub(crate) struct Takers<'a> {
+    source: SourceId,
+    own: Exclusions,
+    others: Vec<(Overlap<'a>, Exclusions)>,
+}
+
+impl<'a> Takers<'a> {
+    pub fn of(node: &Node, snapshot: &'a Snapshot, source: &Source) -> Result<Self, String> {
+        let mut others = Vec::new();
+        for pair in divisions(node, snapshot) {
+            let (outer, inner) = (&pair.outer.source, &pair.inner.source);
+            for (_, other) in
+                [(outer, inner), (inner, outer)].into_iter().filter(|(own, _)| own.id == source.id)
+            {
+                others.push((pair, Exclusions::of(snapshot, other)?));
+            }
+        }
+        Ok(Self { source: source.id, own: Exclusions::of(snapshot, source)?, others })
+    }
+
+    /// The source that reads this file now, with its key there, unless that is its own.
+    pub fn find(&self, key: &str) -> Option<(SourceId, String)> {
+        let taken = |(pair, excluded): &(Overlap, Exclusions)| {
+            pair.counterpart(self.source, key)
+                .filter(|(_, there)| self.own.contain(key) && !excluded.contain(there))
+        };
+        self.others.iter().find_map(taken)
+    }
+}
