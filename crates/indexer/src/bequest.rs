@@ -4,7 +4,7 @@
 use std::ops::Bound::Unbounded;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use spoor_catalog::{Command, CommitError, FileEntry, Ledger, Overlap, PublishedFile, Refusal};
+use spoor_catalog::{Command, CommitError, FileEntry, FileOutcome, Ledger, Overlap, PublishedFile, Refusal};
 use spoor_model::{FileId, FileRef, Seq, Source};
 
 use crate::Error;
@@ -20,8 +20,9 @@ pub(crate) async fn leave(node: &Node, source: &Source, after: Seq) -> Result<Se
     let ledger = node.catalog.confirmed_ledger().await?;
     let shares = |pair: &Overlap| [pair.outer, pair.inner].iter().any(|state| state.source.id == source.id);
     for pair in divisions(node, ledger.snapshot()).into_iter().filter(shares) {
-        let mut groups = ledger.files(source.id, (Unbounded, Unbounded)).try_chunks(FILES_PER_COMMIT);
+        let mut groups = ledger.entries(source.id, (Unbounded, Unbounded)).try_chunks(FILES_PER_COMMIT);
         while let Some(mut entries) = groups.try_next().await.map_err(|failed| failed.1)? {
+            entries.retain(|entry| entry.is_listed() || entry.outcome == FileOutcome::Expired);
             entries.retain(|entry| entry.seq > after && !entry.is_displaced() && !entry.facts.gone);
             commit(node, source, pair, entries).await?;
         }

@@ -55,6 +55,14 @@ impl Directory {
     /// A log may be named like a staged file, which `LocalFileSystem` refuses to open.
     async fn get_any(&self, location: &Path, options: GetOptions) -> Result<GetResult> {
         let Some(name) = location.filename().filter(|name| is_staged(name)) else {
+            // A device has no version, and opening a pipe would wait for ever.
+            let path = self.0.path_to_filesystem(location)?;
+            if tokio::fs::metadata(&path).await.is_ok_and(|it| !it.is_file()) {
+                return Err(Error::NotFound {
+                    path: path.display().to_string(),
+                    source: "it is no file".into(),
+                });
+            }
             return self.0.get_opts(location, options).await;
         };
         let path = self.0.path_to_filesystem(&Path::parse(format!("{location}_"))?)?.with_file_name(name);

@@ -25,6 +25,7 @@ use super::mapped::MappedLogs;
 use super::page::ListedFile;
 use super::pending::Lost;
 use super::ranges::Scan;
+use super::remote::{Order, order};
 use super::review::Review;
 use super::series::Series;
 use super::stalls::Stalls;
@@ -48,6 +49,7 @@ const UNREADABLE_SAMPLE: usize = 32;
 const OLD_STARTS_PER_PAGE: usize = 1_000;
 /// A file whose reads hang must not keep its source from being listed.
 const CLOCK_PATIENCE: Duration = Duration::from_secs(5);
+const OUTER_PATIENCE: Duration = Duration::from_secs(2);
 /// A local log that has expired is remembered so long after it has gone, since it may turn up under another name.
 const EXPIRED_MISSED_FOR: Duration = Duration::from_hours(1);
 
@@ -673,7 +675,19 @@ impl Reconciler {
         if !sample.is_empty() {
             tasks.extend(sample.into_iter().chain(self.readable(others).await));
         }
+        self.tell_outer_sources(&tasks).await;
         self.note_starts(tasks).await
+    }
+
+    /// A source that has all this one's files too saves each first, and may take hours to find it by itself.
+    async fn tell_outer_sources(&self, tasks: &[Task]) {
+        let (snapshot, fresh) =
+            (self.node.catalog.latest(), || tasks.iter().filter(|it| it.reason == Reason::Fresh));
+        let pairs = if fresh().next().is_some() { snapshot.overlaps() } else { Vec::new() };
+        for pair in pairs.into_iter().filter(|it| it.inner.source.id == self.source.id && it.is_repeat()) {
+            let keys = Order::Inspect(fresh().map(|task| pair.prefix() + &task.key).collect());
+            let _ = timeout(OUTER_PATIENCE, order(&self.node, pair.outer.source.id, keys)).await;
+        }
     }
 
     async fn note_starts(&self, mut tasks: Vec<Task>) -> Vec<Task> {

@@ -8,9 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use spoor_catalog::{FileEntry, FileOutcome, Ledger};
-use spoor_model::{FileId, FileRef, Source, SourceId, Timestamp};
-use spoor_store::ReadError;
+use spoor_catalog::{FileEntry, FileOutcome, Ledger, Overlap};
+use spoor_model::{FileId, FileRef, FileVersion, Source, SourceId, Timestamp};
+use spoor_store::{ReadError, has_grown};
 
 use super::filled::{is_filled_further, may_be_mapped};
 use super::folder::{Folder, Stat};
@@ -24,6 +24,7 @@ use crate::exclusions::Exclusions;
 use crate::failure::{Need, facts_under, need};
 use crate::node::{Node, Place};
 use crate::protocol::LeasedFile;
+use crate::readable::can_be_read;
 use crate::task::{Outcome, Reason};
 
 const LOOKUPS_AT_ONCE: usize = 64;
@@ -40,7 +41,7 @@ pub(super) struct Item {
     pub historical: bool,
     /// This version is indexed already.
     pub is_redone: bool,
-    /// It is to be redone, but is on its way to another source, from which that would take it back.
+    /// It is to be redone, but is excluded: a link, or on its way to another source, from which that would take it back.
     pub is_leaving: bool,
     /// Its writer may be in the middle of a record.
     pub is_open: bool,
@@ -133,9 +134,9 @@ pub(super) async fn admit(
         }
         let replaces = ledger.file(task.source, &task.key).await.map_err(trouble)?;
         let (id, key) = (FileId(node.environment.random()), task.key.to_string());
-        let outers = overlaps.iter().filter(|pair| pair.inner.source.id == source.id && pair.is_repeat());
+        let outers = || overlaps.iter().filter(|pair| pair.inner.source.id == source.id && pair.is_repeat());
         let mut item = Item {
-            also_in: outers.map(|repeat| repeat.outer.source.name.clone()).collect(),
+            also_in: outers().map(|repeat| repeat.outer.source.name.clone()).collect(),
             historical: task.reason == Reason::Historical,
             ..Item::alone(
                 Arc::new(FileRef { id, source: task.source, key, version: task.version.clone() }),
@@ -148,6 +149,8 @@ pub(super) async fn admit(
             Some(id) => {
                 check_redone(ledger, &mut item, task.reason, replaces.as_ref().filter(|it| it.file.id == id))?
             }
+            // No listing would ever bring its entry up to date.
+            None if task.reason.redoes().is_some() && exclusions.contain(&task.key) => item.is_leaving = true,
             None => check_version(node, &leased, &mut item, replaces.as_ref(), folder.clone()).await?,
         }
         if item.is_redone
@@ -157,6 +160,9 @@ pub(super) async fn admit(
             item.is_leaving =
                 Takers::of(node, ledger.snapshot(), &source).map_err(trouble)?.find(&task.key).is_some();
         }
+        for pair in outers().filter(|_| task.reason == Reason::Fresh) {
+            wait_for_outer(node, ledger, pair, &task.version, &item.file).await?;
+        }
         let moves_from =
             moves::find(ledger, divisions, &item.file, replaces.is_none()).await.map_err(trouble)?;
         item.historical |= moves_from.as_ref().is_some_and(|it| it.is_judged);
@@ -164,6 +170,38 @@ pub(super) async fn admit(
         Ok(Admitted { position, leased, item, origin, replaces, moves_from, folder, kin })
     };
     stream::iter(files.into_iter().enumerate()).map(admit_one).buffered(LOOKUPS_AT_ONCE).collect().await
+}
+
+/// Queries and rules that cover both sources of such a pair take the file from the outer one, so it must be saved there
+/// first. `seen` is the version that was found, which a local log may have outgrown.
+async fn wait_for_outer(
+    node: &Node,
+    ledger: &Ledger,
+    pair: &Overlap<'_>,
+    seen: &FileVersion,
+    file: &FileRef,
+) -> Result<(), Outcome> {
+    let (outer, key) = (pair.outer, pair.prefix() + &file.key);
+    let is_as_new = |it: &FileVersion| {
+        it.same_content(seen)
+            || it.same_content(&file.version)
+            || has_grown(&seen.etag, &it.etag)
+            || it.modified > seen.modified
+    };
+    let entry = ledger.file(outer.source.id, &key).await.map_err(trouble)?;
+    if entry.is_some_and(|it| is_as_new(&it.file.version))
+        || Some(seen.modified) <= outer.once_retained_from.max(Some(outer.retained_from))
+        || Exclusions::of(ledger.snapshot(), &outer.source).map_err(trouble)?.contain(&key)
+    {
+        return Ok(());
+    }
+    let logs = node.reader(Place::of(&pair.inner.source)).map_err(trouble)?;
+    // If it has gone, the outer source will never have it, and reading it will say so.
+    match can_be_read(&logs, &file.key, &file.version).await {
+        Ok(true) => Err(Outcome::Unfinished),
+        Err(error @ ReadError::Unavailable(_)) => Err(trouble(error)),
+        _ => Ok(()),
+    }
 }
 
 fn check_redone(

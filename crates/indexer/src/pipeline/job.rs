@@ -118,7 +118,8 @@ impl Job {
                     self.amend(&admitted, Amend::Keep { kept, gone: true }, Outcome::Done);
                 }
                 Ok(admitted) if admitted.item.is_leaving => {
-                    let kept = Kept { cause: "it belongs to another source now".into(), may_pass: false };
+                    let kept =
+                        Kept { cause: "it is no longer one of this source's files".into(), may_pass: false };
                     self.amend(&admitted, Amend::Keep { kept, gone: false }, Outcome::Done);
                 }
                 Ok(admitted) => self.to_read.push(admitted),

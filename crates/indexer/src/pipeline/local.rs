@@ -69,7 +69,8 @@ impl LocalFile {
 
 pub(crate) fn open(path: &Path) -> io::Result<File> {
     // A pipe may have taken the file's place, and opening that would wait for ever.
-    File::options().read(true).custom_flags(libc::O_NONBLOCK).open(path)
+    let file = File::options().read(true).custom_flags(libc::O_NONBLOCK).open(path)?;
+    if file.metadata()?.is_file() { Ok(file) } else { Err(io::ErrorKind::NotFound.into()) }
 }
 
 pub(super) fn explain(error: io::Error) -> ReadError {

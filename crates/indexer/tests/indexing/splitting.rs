@@ -1,6 +1,8 @@
 //! Logs that change while they are excluded, or on their way from one source to another.
 
 use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use spoor_catalog::Command;
 use spoor_model::{CopyPolicy, SourceSettings, TimeRange, Timestamp};
@@ -204,4 +206,77 @@ async fn sources_that_have_divided_a_folder_never_answer_for_each_other() {
         assert_eq!(records_by_source(&cluster).await, [1, 2]);
         assert!(!cluster.node().catalog.latest().overlaps()[0].is_repeat(), "{name}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_inner_source_of_an_earlier_releases_pair_saves_no_file_before_the_outer_one() {
+    let (mut cluster, outer_commits) = (Cluster::of(0).await, Arc::new(AtomicUsize::new(0)));
+    let (counted, hold_outer) = (outer_commits.clone(), tokio::sync::watch::Sender::new(true));
+    let gate = hold_outer.clone();
+    let hold = |config: &mut spoor_indexer::Config| {
+        config.publish = Arc::new(move |catalog, command| {
+            let is_outer = matches!(&command, Command::Publish { files, .. } if files.iter().any(|it| it.file.key.starts_with("web/")));
+            let (mut gate, _) = (gate.subscribe(), counted.fetch_add(is_outer.into(), SeqCst));
+            Box::pin(async move {
+                drop(gate.wait_for(|is_held| !is_held || !is_outer).await);
+                catalog.commit(command).await
+            })
+        });
+    };
+    cluster.add_node(hold).await;
+    let indexer = &cluster.node().indexer;
+    cluster.add_rule("evil").await;
+    indexer.add_source("logs", LOGS, settings(&[])).await.unwrap();
+    cluster.put("web/a.log", log(0..1)).await;
+    eventually(async || outer_commits.load(SeqCst) > 0).await;
+    add_unchecked(&cluster, settings(&[])).await;
+    let saved = || cluster.node().catalog.latest().source_named("web").unwrap().totals.files_indexed;
+    let has_waited = |it: &spoor_indexer::SourceStatus| it.oldest_pending_seconds > Some(2.0);
+    eventually(async || saved() > 0 || indexer.status().await.sources.iter().all(has_waited)).await;
+    assert_eq!(saved(), 0);
+
+    indexer.remove_source("logs").await.unwrap();
+    hold_outer.send_replace(false);
+    assert_eq!(outcome(&cluster).await, (1, 0, 1));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_expired_files_of_a_removed_source_do_not_page_in_the_source_around_it() {
+    let cluster = Cluster::of(1).await;
+    let (indexer, from) = (&cluster.node().indexer, "2026-04-01".parse().unwrap());
+    cluster.add_rule("evil").await;
+    indexer.add_source("logs", LOGS, settings(&["web/*"])).await.unwrap();
+    let keeping = SourceSettings { retention_days: Some(30_000), ..settings(&[]) };
+    let source = indexer.add_source("web", &format!("{LOGS}/web/"), keeping).await.unwrap().id;
+    cluster.put("web/a.log", log(0..1)).await;
+    cluster.settle().await;
+    cluster.node().catalog.commit(Command::Retain { source, from }).await.unwrap();
+    assert_eq!(outcome(&cluster).await, (0, 0, 1));
+    indexer.remove_source("web").await.unwrap();
+    indexer.update_source("logs", settings(&[])).await.unwrap();
+    assert_eq!(outcome(&cluster).await, (1, 0, 1));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn indexing_again_ends_though_a_log_is_no_file_any_more_or_an_excluded_link_is_deleted() {
+    let (cluster, folder) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
+    let (indexer, path) = (&cluster.node().indexer, |name: &str| folder.path().join(name));
+    fs::create_dir(path("folder")).unwrap();
+    ["a", "null", "pipe", "folder/log"]
+        .iter()
+        .for_each(|name| fs::write(path(name), format!("{name}\n")).unwrap());
+    let source = indexer.add_source("logs", folder.path().to_str().unwrap(), settings(&[])).await.unwrap().id;
+    cluster.settle().await;
+    fs::hard_link(path("a"), path("link")).unwrap();
+    cluster.settle().await;
+    indexer.update_source("logs", settings(&["link"])).await.unwrap();
+    ["link", "null", "pipe"].iter().for_each(|name| fs::remove_file(path(name)).unwrap());
+    fs::remove_dir_all(path("folder")).unwrap();
+    fs::write(path("folder"), "").unwrap();
+    std::os::unix::fs::symlink("/dev/null", path("null")).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(path("pipe")).status().unwrap().success());
+    cluster.settle().await;
+    indexer.reindex(source, TimeRange::ALL).await.unwrap();
+    assert_eq!(outcome(&cluster).await, (4, 3, 0));
+    assert_eq!(cluster.node().catalog.latest().source(source).unwrap().files_to_reindex(), 0);
 }
