@@ -9,4 +9,8 @@ are neither indexed nor alerted on twice.
 
 **Test.** `crates/cli/tests/operation/audit.rs`, `the_audit_log_follows_an_index_that_is_moved`.
 
+**Later.** A tester of the operator's tools, a model, found that the old place was read until that first record. After a restore its later files were indexed and then
+were a lasting gap, and if it was lost, `status --wait` failed. A node now moves the source before its indexer starts
+(`the_audit_log_of_a_moved_index_is_read_at_the_new_place_before_its_first_record`).
+
 **Also.** Doing it in `catalog import` would miss a plain copy of the bucket. Removing and adding the source would raise every old alert again.

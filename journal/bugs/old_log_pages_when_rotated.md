@@ -16,6 +16,9 @@ may say the same again, and that must page.
 renamed, as each numbered generation is. The list of old files now has a fingerprint of their inode, date and size too, at 8 bytes a file
 (`an_old_file_of_many_that_is_renamed_before_it_is_read_pages_nobody`).
 
-**Open.** Such a file still pages if it grows, or is copied or compressed, before its turn (`known_issue_old_file_of_many_pages_when_compressed`). Knowing its text would
-take a read of every file within `source add`. Going by name and date would take a new generation with a copied date for an old one, and a missed page is worse than one too many.
+Compressors and logrotate keep a file's date, so a blob of another 8 bytes a file has its name, date and length together (`pipeline/older_files.rs`,
+`an_old_file_of_many_that_is_compressed_with_its_date_pages_nobody`). In such a source, a new compressed file that is dated before `source add` is decoded once more.
+
+**Open.** Such a file still pages if it grows, is copied, or is compressed through a pipe, before its turn (`known_issue_old_file_of_many_pages_when_compressed`). Name and length alone
+also fit the next generation of a log with lines of one width, and a missed page is worse than one too many. Only its bytes tell, and those are gone unless `source add` reads every file.
 A log in UTF-16 is known when it is copied or renamed, but not when it is compressed, since only decoding all of it would give its text's length.

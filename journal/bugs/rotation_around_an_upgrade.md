@@ -26,3 +26,4 @@ While a local source is being indexed again, or has deleted files, a batch with 
 
 **Limits.** Beyond those entries, a log is followed only to a rotated name. 0.2.0 kept nothing of a file that it failed, so all lines of one that grows before its turn page
 (`known_issue_log_that_0_2_0_failed_pages_if_it_grows`). Its inode and size could stand in, but then a log that was emptied and filled anew would not page.
+No other evidence exists: 0.2.0 leaves the same entry for any two texts of one length, so a log that grew and one that was refilled with the same bytes leave the same index and the same file.

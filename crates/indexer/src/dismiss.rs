@@ -40,7 +40,7 @@ impl Indexer {
             let (mut copied, lost) = self.split_by_copy(ledger, gone).await?;
             copied.retain(FileEntry::is_unread);
             let mut amendments = Vec::from_iter(copied.iter().map(|entry| entry.amend(Amend::Dismiss)));
-            amendments.extend(lost.iter().map(|entry| entry.amend(Amend::Forget)));
+            amendments.extend(lost.iter().map(|entry| entry.amend(Amend::ForgetIfGone)));
             count += self.amend(source, stream::iter(amendments).map(Ok)).await?;
         }
         Ok(count)
@@ -115,13 +115,26 @@ impl Indexer {
                     format!("`{key}` is indexed, and still there")
                 }
             };
-            let (copied, lost) = self.split_by_copy(ledger, gone).await?;
-            let forgotten = if lost.is_empty() && amendments.is_empty() { copied } else { lost };
-            amendments.extend(forgotten.iter().map(|entry| entry.amend(Amend::Forget)));
-            if amendments.is_empty() { Err(Error::Invalid(refusal)) } else { Ok(amendments) }
+            if amendments.is_empty() && gone.is_empty() {
+                Err(Error::Invalid(refusal))
+            } else {
+                Ok((amendments, gone))
+            }
         };
         let judged = stream::iter(BTreeSet::from_iter(keys.to_vec())).map(judge).buffered(REQUESTS_AT_ONCE);
-        let amendments: Vec<_> = judged.try_concat().await?;
+        let judged: Vec<_> = judged.try_collect().await?;
+        // Asking the index takes a while, and a listing can then say that a file is back.
+        let unnoted = judged.iter().flat_map(|(_, gone)| gone).filter(|it| !it.facts.gone);
+        let unnoted = Vec::from_iter(unnoted.map(|entry| Ok(entry.amend(Amend::Gone(true)))));
+        self.amend(source, stream::iter(unnoted)).await?;
+        let choose = |(mut amendments, gone): (Vec<Amendment>, Vec<FileEntry>)| async move {
+            let (copied, lost) = self.split_by_copy(ledger, gone).await?;
+            let forgotten = if lost.is_empty() && amendments.is_empty() { copied } else { lost };
+            amendments.extend(forgotten.iter().map(|entry| entry.amend(Amend::ForgetIfGone)));
+            Ok::<_, Error>(amendments)
+        };
+        let amendments: Vec<_> =
+            stream::iter(judged).map(choose).buffered(REQUESTS_AT_ONCE).try_concat().await?;
         self.amend(source, stream::iter(amendments).map(Ok)).await
     }
 

@@ -20,7 +20,7 @@ use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 use crate::access::Tokens;
-use crate::audit::{Audit, former_index};
+use crate::audit::{Audit, follow_index, former_index};
 use crate::identity::{self, Identity};
 use crate::server::{Server, descriptors};
 use crate::state::Node;
@@ -110,6 +110,7 @@ impl RunningNode {
             let excluded = spoor_indexer::exclude_former_index(&catalog, &indexing.cloud, &area).await;
             excluded
                 .with_context(|| format!("cannot leave {area}, where the index was, out of the sources"))?;
+            follow_index(&catalog, &index_url).await.context("cannot move the audit log's source")?;
         }
         let indexer = Indexer::start(
             catalog.clone(),

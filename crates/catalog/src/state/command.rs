@@ -168,6 +168,13 @@ pub enum Amend {
     Expire,
     /// Takes it out of the ledger and hides its lines. One that has alerted stays as [`FileOutcome::Forgotten`].
     Forget,
+    /// Likewise, unless its file has come back.
+    ForgetIfGone,
+    /// As `Retag`, for a local file that may be another inode, as after a restore. It is followed by this identity now.
+    RetagLocal {
+        etag: String,
+        identity: u64,
+    },
 }
 
 impl FileEntry {

@@ -224,6 +224,18 @@ async fn the_audit_log_follows_an_index_that_is_moved() {
     assert_eq!(audited(&moved, &admin, "action=token.create").await.len(), 2);
 }
 
+#[tokio::test]
+async fn the_audit_log_of_a_moved_index_is_read_at_the_new_place_before_its_first_record() {
+    let scratch = tempfile::tempdir().unwrap();
+    let (old, admin) = start(&scratch).await;
+    old.run(&["status", "--wait", "--token", &admin]).await.unwrap();
+    old.nodes[0].process.terminate().await.unwrap();
+    let setup = Setup { index: scratch.path().join("moved").display().to_string(), ..old.setup.clone() };
+    std::fs::rename(&old.setup.index, &setup.index).unwrap();
+    let moved = Cluster { nodes: vec![spoor_lab::harness::Node::start(&setup).await.unwrap()], setup };
+    assert_eq!(audited(&moved, &admin, "action=token.create").await.len(), 1);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_password_in_a_url_that_is_refused_is_not_recorded() {
     let site = Site::new().await;

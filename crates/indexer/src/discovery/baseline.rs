@@ -25,7 +25,7 @@ use super::page::ListedFile;
 use super::stalls::Stalls;
 use crate::Error;
 use crate::node::{Node, Place};
-use crate::pipeline::{OldLogs, has_drafts_name};
+use crate::pipeline::{OldLogs, has_drafts_name, older_file_fingerprint};
 use crate::task::Reason;
 
 const FINGERPRINTS_MAX: usize = 1_000_000;
@@ -159,7 +159,7 @@ pub(crate) async fn note_baseline(
             }
         }
     };
-    let old_logs = note_old_logs(snapshot, name, url, newest).await?;
+    let old_logs = note_old_logs(node, snapshot, name, url, newest).await?;
     let name = register_name(name);
     let value = serde_json::to_vec(&stored).map_err(Error::unavailable)?.into();
     let expected = snapshot.register(&name).map(|register| register.version);
@@ -182,8 +182,9 @@ pub(super) async fn note_skipped_logs(
     }
     let mut found = Newest::default();
     list_all(lister, node.config.baseline_listing_limit, &mut found).await?;
-    found.files.retain(|(_, key, _)| has_drafts_name(key));
-    let noted = note_old_logs(&snapshot, &source.name, &source.url, found).await;
+    found.files.retain(|(_, key, ..)| has_drafts_name(key));
+    found.older.clear();
+    let noted = note_old_logs(node, &snapshot, &source.name, &source.url, found).await;
     let registers = Vec::from_iter(noted.map_err(|error| error.to_string())?);
     match stalls.watch(node.catalog.commit(Command::Transact { registers, alerts: Vec::new() })).await {
         Ok(_) | Err(CommitError::Refused(_)) => Ok(()),
@@ -193,29 +194,34 @@ pub(super) async fn note_skipped_logs(
 
 #[derive(Default)]
 struct Newest {
-    /// Keys, by when their files were written, each with its fingerprint under any name.
-    files: BTreeSet<(Timestamp, String, Option<u64>)>,
+    /// Keys, by when their files were written, each with its size and its fingerprint under any name.
+    files: BTreeSet<(Timestamp, String, u64, Option<u64>)>,
+    /// Fingerprints of the other local files, by which they are known once they are compressed.
+    older: Vec<u64>,
     /// Some may be logs that have not lasted long enough to show it.
     skipped: Vec<String>,
 }
 
 /// Every directory gets the register, which shows that it has been done.
 async fn note_old_logs(
+    node: &Node,
     snapshot: &Snapshot,
     name: &str,
     url: &str,
-    Newest { files, skipped }: Newest,
+    Newest { files, mut older, skipped }: Newest,
 ) -> Result<Option<RegisterUpdate>, Error> {
     let Ok(Location::Directory(root)) = Location::parse(url) else { return Ok(None) };
     let note = move || {
         let skipped = skipped.into_iter().filter(|key| may_be_log(&root.join(key))).take(SKIPPED_LOGS_MAX);
-        OldLogs::note(&root, files.into_iter().map(|(_, key, _)| key).chain(skipped))
+        OldLogs::note(&root, files.into_iter().map(|(_, key, ..)| key).chain(skipped))
     };
     let logs = tokio::task::spawn_blocking(note).await.map_err(Error::unavailable)?;
     let (name, value) =
         (OldLogs::register_name(name), postcard::to_stdvec(&logs).map_err(Error::unavailable)?);
     let expected = snapshot.register(&name).map(|register| register.version);
-    Ok(Some(RegisterUpdate::set(name, expected, value)))
+    older.sort_unstable();
+    let blobs = if older.is_empty() { Vec::new() } else { vec![put_fingerprints(node, &older).await?.0] };
+    Ok(Some(RegisterUpdate { name, expected, change: RegisterChange::Set { value: value.into(), blobs } }))
 }
 
 /// `None` if the source is too large.
@@ -231,9 +237,12 @@ async fn list_all(lister: &Lister, limit: Duration, newest: &mut Newest) -> Resu
         fingerprints.extend(page.files.iter().map(ListedFile::fingerprint));
         for file in page.files {
             let print = file.fingerprint_under_any_name();
-            newest.files.insert((file.version.modified, file.key, print));
-            if newest.files.len() > OldLogs::MOST {
-                older.extend(newest.files.pop_first().and_then(|(.., print)| print));
+            newest.files.insert((file.version.modified, file.key, file.version.size, print));
+            if newest.files.len() > OldLogs::MOST
+                && let Some((modified, key, size, Some(print))) = newest.files.pop_first()
+            {
+                older.push(print);
+                newest.older.push(older_file_fingerprint(&key, modified, size));
             }
         }
         newest.skipped.extend(page.skipped.into_iter().filter(|key| has_drafts_name(key)));

@@ -26,6 +26,7 @@ use super::inherited;
 use super::input::FileInput;
 use super::lineage::Text;
 use super::lost_end::{self, LostEnd};
+use super::older_files;
 use super::origin::Origin;
 use super::pass::Findings;
 use super::rest;
@@ -154,6 +155,7 @@ impl Job {
         let is_same_log = |file: &Admitted| file.descent().is_same_log();
         self.pass_over_repeats(|file| file.folder.is_some() && is_same_log(file)).await?;
         trace::leave_out_rivals(&mut self.to_read);
+        older_files::recognise(&self.node, ledger.snapshot(), &self.tools, &mut self.to_read).await?;
         trace::recall(&self.node, &ledger, self.to_read.iter_mut().collect()).await?;
         drop(ledger);
         let mut tried_all = false;
@@ -227,7 +229,13 @@ impl Job {
     }
 
     fn retag(&mut self, admitted: &Admitted) {
-        self.amend(admitted, Amend::Retag(admitted.item.file.version.etag.clone()), Outcome::Done);
+        let etag = admitted.item.file.version.etag.clone();
+        let known = admitted.replaces.as_ref().and_then(|entry| entry.facts.stream.as_ref()?.local);
+        let change = match admitted.kin.local.zip(known).filter(|(new, old)| new.identity != old.identity) {
+            Some((new, _)) => Amend::RetagLocal { etag, identity: new.identity },
+            None => Amend::Retag(etag),
+        };
+        self.amend(admitted, change, Outcome::Done);
     }
 
     fn amend(&mut self, admitted: &Admitted, change: Amend, outcome: Outcome) {

@@ -9,7 +9,9 @@ use std::ops::Bound::{Excluded, Included};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use spoor_catalog::{CatalogError, Clue, FileEntry, FileOutcome, Former, Ledger, PublishedFile, Stream};
+use spoor_catalog::{
+    CatalogError, Clue, FileEntry, FileFacts, FileOutcome, Former, Ledger, PublishedFile, Stream,
+};
 use spoor_model::{FileRef, SourceId};
 use spoor_store::ReadError;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -20,6 +22,7 @@ use super::marks::Marker;
 use super::origin::Origin;
 use super::rotation::{earlier_keys, uncompressed};
 use super::tools::Tools;
+use crate::exclusions::Exclusions;
 use crate::task::Outcome;
 
 const LOGS_AT_ONCE: usize = 32;
@@ -224,7 +227,9 @@ impl Batch<'_> {
         }
         let (clues, mut entries) = self.follow_clues(ledger, log, members).await.map_err(trouble)?;
         let displaced = Vec::from_iter(members.iter().filter_map(|&at| self.displaced_by(at)));
+        let globs = &self.admitted[members[0]].item.source.settings.exclude;
         if !displaced.is_empty()
+            || !globs.is_empty()
             || ledger.snapshot().source(log.source).is_some_and(|it| it.totals.files_gone > 0)
         {
             let folders = members.iter().map(|&at| split(&self.files[at].file.key).0);
@@ -233,11 +238,9 @@ impl Batch<'_> {
         let replaced: HashSet<_> = self.files.iter().filter_map(|it| it.replaces).collect();
         entries.retain(|entry| entry.is_listed() && !replaced.contains(&entry.file.id));
         let (gone, present): (Vec<_>, Vec<_>) = entries.iter().partition(|entry| entry.facts.gone);
-        let published = members.iter().map(|&at| (&self.files[at].file, &self.files[at].facts));
-        let holders = present.iter().map(|it| (&it.file, &it.facts)).chain(published);
-        let holders = holders.filter(|(file, _)| file.key != log.key);
-        let holders =
-            Vec::from_iter(holders.filter_map(|(file, facts)| Some((file, facts.stream.as_ref()?))));
+        let published =
+            Vec::from_iter(members.iter().map(|&at| (&self.files[at].file, &self.files[at].facts)));
+        let holders = Vec::from_iter(present.iter().map(|it| (&it.file, &it.facts)).chain(published.clone()));
         let (origin, mut repeats) = (&self.admitted[members[0]].origin, Vec::new());
         for old in gone.into_iter().chain(displaced) {
             let Some(text) = &old.facts.stream else {
@@ -255,13 +258,18 @@ impl Batch<'_> {
                 }
                 continue;
             };
-            for &(file, new) in &holders {
-                let may_have_grown = old.name() == log.key && starts_alike_and_is_longer(new, text);
-                if new.mark == text.mark || (may_have_grown && starts_with(tools, origin, file, text).await?)
-                {
-                    repeats.push((members[0], old.clone()));
-                    break;
-                }
+            if is_held(tools, origin, log, (old, text), &holders).await? {
+                repeats.push((members[0], old.clone()));
+            }
+        }
+        // No listing will show that an excluded object was overwritten or deleted. An earlier generation without
+        // times may only say the same.
+        let exclusions = Exclusions::of_globs(globs).map_err(trouble)?;
+        for old in present.into_iter().filter(|it| exclusions.contain(&it.file.key)) {
+            if let Some(text) = old.facts.stream.as_ref().filter(|_| old.name() == log.key || is_dated(old))
+                && is_held(tools, origin, log, (old, text), &published).await?
+            {
+                repeats.push((members[0], old.clone()));
             }
         }
         Ok(Findings { clues, repeats })
@@ -312,6 +320,24 @@ async fn generations<'a>(
         |name: &str| earlier_keys(name).contains(&log.key) || rotated_from(name).any(|it| it == log.key);
     entries.retain(|entry| entry.name() == log.key || is_rotated(entry.name()));
     Ok(entries)
+}
+
+/// Whether one of these objects, under a rotated name, has the entry's text.
+async fn is_held(
+    tools: &Tools,
+    origin: &Origin,
+    log: &Log,
+    (old, text): (&FileEntry, &Stream),
+    holders: &[(&FileRef, &FileFacts)],
+) -> Result<bool, Outcome> {
+    for &(file, facts) in holders {
+        let Some(new) = facts.stream.as_ref().filter(|_| file.key != log.key) else { continue };
+        let may_have_grown = old.name() == log.key && starts_alike_and_is_longer(new, text);
+        if new.mark == text.mark || (may_have_grown && starts_with(tools, origin, file, text).await?) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 fn starts_alike_and_is_longer(new: &Stream, old: &Stream) -> bool {

@@ -55,3 +55,25 @@ async fn a_missing_segment_does_not_hold_up_a_longer_retention() {
     cluster.settle().await;
     assert!(cluster.node().catalog.latest().source(source).unwrap().retained_from < days_ago(89));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: an object that is past the retention pages for its old lines if it is copied over itself"]
+async fn known_issue_expired_object_pages_when_copied_in_place() {
+    // Unlike one in memory, this bucket lets an object be old.
+    let (bucket, line) = (tempfile::tempdir().unwrap(), format!("{} evil\n", days_ago(30)));
+    let mut cluster = Cluster::empty(spoor_store::open(bucket.path().to_str().unwrap()).unwrap());
+    cluster.add_node(|_| {}).await;
+    cluster.put("old", line.clone()).await;
+    let written = std::time::SystemTime::now() - Duration::from_hours(24 * 30);
+    std::fs::File::open(bucket.path().join("logs/old")).unwrap().set_modified(written).unwrap();
+    let source = cluster.node().indexer.add_source("logs", LOGS, keeping(7)).await.unwrap().id;
+    cluster.node().catalog.commit(Command::Retain { source, from: days_ago(7) }).await.unwrap();
+    // It is indexed, expires, and is forgotten.
+    for _ in 0..3 {
+        cluster.settle().await;
+    }
+    cluster.add_rule("evil").await;
+    cluster.put("old", line).await;
+    cluster.settle().await;
+    assert_eq!(cluster.alerts().await, []);
+}

@@ -1002,7 +1002,58 @@ async fn an_old_file_of_many_that_is_renamed_before_it_is_read_pages_nobody() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a file that is not among the 1,000 newest pages if it is compressed before its backfill reads it"]
+async fn an_old_file_of_many_that_is_compressed_with_its_date_pages_nobody() {
+    for packed in ["app.log.1.gz", "app.log.2.gz"] {
+        let rotate = |site: &Site| {
+            site.compress_to("app.log.1", packed);
+            // These have its date too, but another name or another length.
+            let date = fs::metadata(site.path(packed)).unwrap().modified().unwrap();
+            for (name, text) in [("web.log.1.gz", "EVIL\n"), ("app.log.1.zst", "evil too\n")] {
+                site.append("next.tmp", gzip(text));
+                set_date(site.path("next.tmp"), date);
+                site.rename("next.tmp", name);
+            }
+        };
+        assert_eq!(
+            alerts_of_an_old_file_of_many(rotate).await,
+            ["EVIL", "evil too", "old: evil"],
+            "{packed}"
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_without_times_is_followed_to_any_name_after_it_was_restored_from_a_copy() {
+    let site = Site::new().await;
+    site.append("plain.log", "evil\n");
+    site.cluster.settle().await;
+    site.append("next.tmp", "evil\n");
+    site.rename("next.tmp", "plain.log");
+    site.assert_shown(&["plain.log"], 0).await;
+    site.rename("plain.log", "archive/january.txt");
+    site.assert_shown(&["archive/january.txt"], 0).await;
+    assert_eq!(site.alerts().await, ["evil"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_uploaded_log_that_is_excluded_gives_way_to_the_rotated_object_with_its_lines() {
+    for added in [String::new(), dated(2, "evil two")] {
+        let cluster = Cluster::of(1).await;
+        cluster.add_source().await;
+        cluster.put("app.log", dated(1, "evil one")).await;
+        cluster.settle().await;
+        let settings = SourceSettings { exclude: vec!["app.log".into()], ..Default::default() };
+        cluster.node().indexer.update_source("logs", settings).await.unwrap();
+        cluster.put("app.log.2", dated(0, "another generation")).await;
+        assert_eq!(totals(&cluster).await.records, 2);
+        cluster.put("app.log.1", dated(1, "evil one") + &added).await;
+        cluster.put("app.log", dated(3, "excluded")).await;
+        assert_eq!(totals(&cluster).await.records, 2 + added.lines().count() as u64);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a file that is not among the 1,000 newest pages if it is compressed and loses its date before its backfill reads it"]
 async fn known_issue_old_file_of_many_pages_when_compressed() {
     assert_eq!(alerts_of_an_old_file_of_many(|site| site.compress("app.log.1")).await, ["old: evil"]);
 }

@@ -1,9 +1,11 @@
 //! Files that leave their names while they wait. Only those whose lines are lost are gaps.
 
 use std::fs;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use object_store::ObjectStoreExt;
+use object_store::limit::LimitStore;
 use spoor_catalog::{Command, FileOutcome, PublishedFile, RegisterUpdate};
 use spoor_model::{FileId, FileRef, FileVersion, TimeRange, Timestamp};
 
@@ -304,6 +306,39 @@ async fn a_file_that_has_waited_and_is_deleted_while_every_node_is_down_is_a_gap
         assert_eq!(cluster.ledger().await.into_values().flatten().sum::<u64>(), 3);
         until_noted(&cluster, false).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slow_dismissal_spares_a_file_that_was_put_back_meanwhile() {
+    let dismiss = async |is_named: bool| {
+        let (mut cluster, folder) = (Cluster::of(0).await, tempfile::tempdir().unwrap());
+        let (log, away) = (folder.path().join("logs/a.log"), folder.path().join("away"));
+        fs::create_dir(folder.path().join("logs")).unwrap();
+        let index = Arc::new(LimitStore::new(cluster.index.clone(), 1));
+        cluster.add_node(|config| config.index = index.clone()).await;
+        add_folder(&cluster, &folder.path().join("logs")).await;
+        land(&log, "a line\n");
+        cluster.settle().await;
+        fs::rename(&log, &away).unwrap();
+        cluster.settle().await;
+        let indexer = &cluster.node().indexer;
+        let source = cluster.node().catalog.latest().source_named("logs").unwrap().source.clone();
+        // While its body is unread, the node can ask the index nothing.
+        let only_request = index.get(&"catalog/head".into()).await.unwrap();
+        let mut dismissal = std::pin::pin!(async {
+            match is_named {
+                true => indexer.dismiss_files(&source, &["a.log".into()]).await.map(drop).ok(),
+                false => indexer.dismiss_lost_files(&source).await.map(drop).ok(),
+            }
+        });
+        assert!(tokio::time::timeout(Duration::from_secs(2), &mut dismissal).await.is_err());
+        fs::rename(&away, &log).unwrap();
+        cluster.settle().await;
+        drop(only_request);
+        dismissal.await;
+        cluster.files_indexed().await
+    };
+    assert_eq!(tokio::join!(dismiss(false), dismiss(true)), (1, 1));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -12,11 +12,11 @@ use std::time::Duration;
 use serde_json::{Value, json};
 use spoor_catalog::Catalog;
 use spoor_model::Environment;
-use spoor_store::Store;
+use spoor_store::{Location, Store};
 use tokio::time::{sleep, timeout};
 
-use self::source::OwnSource;
 pub(crate) use self::source::allowed_settings;
+use self::source::{OwnSource, correction};
 use self::uploads::{Upload, Uploads};
 use crate::access::{AUDIT_SOURCE, Caller};
 use crate::error::ApiError;
@@ -50,9 +50,25 @@ pub(crate) fn former_index(catalog: &Catalog, index_url: &str) -> Option<String>
     url.strip_suffix(FOLDER)?.strip_suffix('/').filter(|area| *area != index_url).map(str::to_owned)
 }
 
+/// Points the source at an index that was moved. Call it before the indexer starts, which would read the former place.
+pub(crate) async fn follow_index(catalog: &Catalog, index_url: &str) -> anyhow::Result<()> {
+    // A folder that is not there could not be listed.
+    if let Location::Directory(index) = Location::parse(index_url)? {
+        tokio::fs::create_dir_all(index.join(FOLDER)).await?;
+    }
+    if let Some(command) = correction(catalog, folder_of(index_url)) {
+        catalog.commit(command).await?;
+    }
+    Ok(())
+}
+
+fn folder_of(index_url: &str) -> String {
+    format!("{index_url}/{FOLDER}")
+}
+
 impl Audit {
     pub fn start(catalog: Catalog, store: Store, index_url: &str, environment: Environment) -> Self {
-        let source = OwnSource::start(catalog.clone(), format!("{index_url}/{FOLDER}"));
+        let source = OwnSource::start(catalog.clone(), folder_of(index_url));
         Self {
             uploads: Uploads::new(store, environment.clone(), source.clone()),
             source,

@@ -52,29 +52,29 @@ impl Place {
     async fn set(&self) -> bool {
         let mut is_set = self.is_set.lock().await;
         if !*is_set {
-            if let Some(command) = self.correction() {
+            if let Some(command) = correction(&self.catalog, self.url.clone()) {
                 // Another node may have got there first, so only the catalog tells whether it is done.
                 let _ = self.catalog.commit(command).await;
             }
-            *is_set = self.correction().is_none();
+            *is_set = correction(&self.catalog, self.url.clone()).is_none();
         }
         *is_set
     }
+}
 
-    fn correction(&self) -> Option<Command> {
-        let (snapshot, url) = (self.catalog.latest(), self.url.clone());
-        let Some(source) = snapshot.source_named(AUDIT_SOURCE).map(|state| &state.source) else {
-            // No record is history, not even the first, which is stored before the source is added.
-            let (name, added_at) = (AUDIT_SOURCE.to_owned(), Timestamp::default());
-            return Some(Command::AddSource { name, url, settings: SourceSettings::default(), added_at });
-        };
-        let settings = allowed_settings(&source.settings);
-        (source.url != url || source.settings != settings).then_some(Command::MoveSource {
-            id: source.id,
-            url,
-            settings,
-        })
-    }
+pub(super) fn correction(catalog: &Catalog, url: String) -> Option<Command> {
+    let snapshot = catalog.latest();
+    let Some(source) = snapshot.source_named(AUDIT_SOURCE).map(|state| &state.source) else {
+        // No record is history, not even the first, which is stored before the source is added.
+        let (name, added_at) = (AUDIT_SOURCE.to_owned(), Timestamp::default());
+        return Some(Command::AddSource { name, url, settings: SourceSettings::default(), added_at });
+    };
+    let settings = allowed_settings(&source.settings);
+    (source.url != url || source.settings != settings).then_some(Command::MoveSource {
+        id: source.id,
+        url,
+        settings,
+    })
 }
 
 /// Any setting but the retention could hide records, or their fields and times.

@@ -8,6 +8,7 @@ use super::{Draft, Stop, distinct, require};
 use crate::codec;
 use crate::state::change::Change;
 use crate::state::rows::Table;
+use crate::state::succession::Clue;
 use crate::state::{Amend, Amendment, FileEntry, FileFacts, FileOutcome, PublishedFile, Refusal};
 
 /// A key's entry before and after.
@@ -91,6 +92,7 @@ impl Draft<'_> {
         let entries = self.entries(files.iter().map(|file| (source, file.key.as_str())))?;
         let (retained_from, mut replaced, mut forgotten) =
             (self.source(source)?.retained_from, Vec::new(), Vec::new());
+        let mut clues = Vec::new();
         for (Amendment { id, change, .. }, entry) in files.iter().zip(entries) {
             let Some(old) = entry.filter(|entry| entry.file.id == *id && self.amended.insert((source, *id)))
             else {
@@ -99,11 +101,16 @@ impl Draft<'_> {
             let is_spared = self.source(source)?.lengthening.is_some_and(|it| old.seq > it.since);
             let retained_from = if is_spared { Timestamp::MIN } else { retained_from };
             let new = amended(old.clone(), change, retained_from, self.seq);
+            if let Amend::RetagLocal { identity, .. } = *change {
+                clues.push((old.file.clone(), old.stream_id(), Clue { hash: identity, newest: None }));
+            }
             if new.as_ref() != Some(&old) {
-                forgotten.extend((*change == Amend::Forget).then(|| old.clone()));
+                let forgets = matches!(change, Amend::Forget | Amend::ForgetIfGone);
+                forgotten.extend(forgets.then(|| old.clone()));
                 replaced.push((Some(old), new));
             }
         }
+        self.leave(Vec::from_iter(clues.iter().map(|(file, stream, clue)| (file, *stream, clue))))?;
         self.hide(forgotten.iter())?;
         self.replace(source, &replaced, None)
     }
@@ -166,6 +173,13 @@ fn amended(mut entry: FileEntry, change: &Amend, retained_from: Timestamp, seq: 
     match change {
         // Its time stays, since times that were guessed from it must.
         Amend::Retag(etag) => (entry.file.version.etag, entry.facts.gone) = (etag.clone(), false),
+        Amend::RetagLocal { etag, identity } => {
+            entry.facts.stream.iter_mut().flat_map(|it| &mut it.local).for_each(|it| it.identity = *identity);
+            return amended(entry, &Amend::Retag(etag.clone()), retained_from, seq);
+        }
+        Amend::ForgetIfGone if entry.facts.gone || entry.is_displaced() => {
+            return amended(entry, &Amend::Forget, retained_from, seq);
+        }
         Amend::Gone(true) if entry.facts.duplicate_of.is_some() => {
             return amended(entry, &Amend::Forget, retained_from, seq);
         }
@@ -182,7 +196,7 @@ fn amended(mut entry: FileEntry, change: &Amend, retained_from: Timestamp, seq: 
             return None;
         }
         Amend::Forget => entry = memory(entry, FileOutcome::Forgotten),
-        Amend::Keep { .. } | Amend::Expire => {}
+        Amend::Keep { .. } | Amend::Expire | Amend::ForgetIfGone => {}
     }
     Some(entry)
 }

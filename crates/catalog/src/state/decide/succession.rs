@@ -8,7 +8,7 @@ use super::files::{Replacement, memory};
 use super::{Draft, Stop};
 use crate::codec;
 use crate::state::rows::clue_key;
-use crate::state::succession::displaced_key;
+use crate::state::succession::{Clue, displaced_key};
 use crate::state::{
     FileEntry, FileFacts, FileOutcome, Former, Lead, Original, PublishedFile, Refusal, Taken,
 };
@@ -160,18 +160,22 @@ impl Draft<'_> {
     fn leave_clues(&mut self, files: &[PublishedFile]) -> Result<Vec<FileId>, Stop> {
         let stream_id = |new: &PublishedFile| new.facts.stream.as_ref().map_or(new.file.id.0, |it| it.id);
         let streams = files.iter().filter_map(|new| Some((new, stream_id(new), new.log.as_ref()?)));
-        let clues = Vec::from_iter(
-            streams.flat_map(|(new, stream, it)| it.clues.iter().map(move |clue| (new, stream, clue))),
-        );
-        let keys = Vec::from_iter(clues.iter().map(|(new, _, clue)| clue_key(new.file.source, clue.hash)));
+        let clues =
+            streams.flat_map(|(new, stream, it)| it.clues.iter().map(move |clue| (&new.file, stream, clue)));
+        self.leave(clues.collect())
+    }
+
+    /// Likewise, for clues that each lead to a file and its stream.
+    pub(super) fn leave(&mut self, clues: Vec<(&FileRef, u64, &Clue)>) -> Result<Vec<FileId>, Stop> {
+        let keys = Vec::from_iter(clues.iter().map(|(file, _, clue)| clue_key(file.source, clue.hash)));
         let (mut lists, mut overtaken) = (BTreeMap::new(), Vec::new());
-        for (((new, stream, clue), key), row) in clues.into_iter().zip(&keys).zip(self.read(&keys)?) {
+        for (((file, stream, clue), key), row) in clues.into_iter().zip(&keys).zip(self.read(&keys)?) {
             let stored: Vec<Lead> = row.map(|row| codec::decode(row)).transpose()?.unwrap_or_default();
             if clue.newest.is_some_and(|newest| newest != stored.first().map_or(0, |lead| lead.stream)) {
-                overtaken.push(new.file.id);
+                overtaken.push(file.id);
             }
             let leads = lists.entry(key.clone()).or_insert(stored);
-            let lead = Lead { name: new.file.key.clone(), stream };
+            let lead = Lead { name: file.key.clone(), stream };
             // One that came to the front again would hide from a guard that others have begun since.
             match leads.iter_mut().find(|known| known.stream == stream) {
                 Some(known) => *known = lead,
