@@ -20,6 +20,8 @@ pub struct LinePrint {
 pub struct Sketch {
     /// How many records state their time.
     pub dated: u64,
+    /// The sum of a hash of each of those, with its time.
+    pub sum: u64,
     /// The first and the last of those, or of all if there are none.
     pub first: LinePrint,
     pub last: LinePrint,
@@ -39,6 +41,7 @@ impl Sketch {
 #[derive(Serialize, Deserialize)]
 struct Packed {
     dated: u64,
+    sum: [u8; 8],
     earliest: i64,
     unit: u64,
     ends: [PackedLine; 2],
@@ -57,6 +60,7 @@ impl From<Sketch> for Packed {
         let pack = |line: LinePrint| (line.time.0.abs_diff(earliest) / unit, line.text.to_le_bytes());
         Self {
             dated: sketch.dated,
+            sum: sketch.sum.to_le_bytes(),
             earliest,
             unit,
             ends: [sketch.first, sketch.last].map(pack),
@@ -67,7 +71,7 @@ impl From<Sketch> for Packed {
 }
 
 impl From<Packed> for Sketch {
-    fn from(Packed { dated, earliest, unit, ends, spread, latest }: Packed) -> Self {
+    fn from(Packed { dated, sum, earliest, unit, ends, spread, latest }: Packed) -> Self {
         let unpack = |(units, text): PackedLine| LinePrint {
             time: Timestamp(earliest.saturating_add_unsigned(units.saturating_mul(unit))),
             text: u32::from_le_bytes(text),
@@ -75,7 +79,7 @@ impl From<Packed> for Sketch {
         let [first, last] = ends.map(unpack);
         let (spread, latest) =
             (spread.into_iter().map(unpack).collect(), latest.into_iter().map(unpack).collect());
-        Self { dated, first, last, spread, latest }
+        Self { dated, sum: u64::from_le_bytes(sum), first, last, spread, latest }
     }
 }
 
@@ -89,13 +93,13 @@ mod tests {
         let of_times = |times: Vec<i64>| {
             let lines = Vec::from_iter(times.iter().map(|&it| LinePrint { time: Timestamp(it), text: !0 }));
             let (spread, latest) = (lines[..16].to_vec(), lines[16..].to_vec());
-            Sketch { dated: 5_000, first: lines[0], last: lines[27], spread, latest }
+            Sketch { dated: 5_000, sum: !0, first: lines[0], last: lines[27], spread, latest }
         };
         let five_minutes =
             |unit: i64| (0..28).map(move |n| (1_800_000_000 + n * 10) * 1_000_000_000 + n % 2 * unit);
         let extremes = [i64::MIN, i64::MAX - 1].repeat(14);
         for (times, most) in
-            [(five_minutes(0).collect(), 190), (five_minutes(1_000_000).collect(), 225), (extremes, 350)]
+            [(five_minutes(0).collect(), 198), (five_minutes(1_000_000).collect(), 233), (extremes, 358)]
         {
             let sketch = of_times(times);
             let stored = codec::encode(&sketch);

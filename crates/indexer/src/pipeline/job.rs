@@ -551,6 +551,11 @@ fn note_misjudgement(admitted: &mut Admitted, FileResult { read, mark, findings,
         admitted.kin.overlapped.extend(overlapped);
         return true;
     }
+    let old_periods = admitted.descent().repeats_periods(&findings.matched);
+    if !old_periods.is_empty() {
+        admitted.kin.old_periods.extend(old_periods);
+        return true;
+    }
     let past = &admitted.item.past;
     if past.counts_repeats() && past.old_bytes == 0 && !findings.matched.is_empty() {
         let apart = admitted.descent().lies_apart_from();

@@ -36,6 +36,8 @@ pub(super) struct Likeness<'a> {
     pub stated: TimeRange,
     /// How many old records there are, of any kind.
     pub records: u64,
+    /// False if the sketch is made up, so that the new text may have any of the old lines.
+    pub knows_lines: bool,
     /// The old text is the one that the new text overwrites, and not an earlier one.
     pub is_last: bool,
     pub new: &'a Seen,
@@ -49,7 +51,7 @@ pub(super) fn even_sketch(stated: TimeRange, dated: u64) -> Sketch {
     let step = stated.to.since(stated.from) / (2 * SPREAD_LINES as u32);
     let line = |steps: u32| LinePrint { time: stated.from.plus(step * steps), text: 0 };
     let spread = (0..SPREAD_LINES as u32).map(|at| line(2 * at + 1)).collect();
-    Sketch { dated, first: line(0), last: line(2 * SPREAD_LINES as u32), spread, latest: Vec::new() }
+    Sketch { dated, sum: 0, first: line(0), last: line(2 * SPREAD_LINES as u32), spread, latest: Vec::new() }
 }
 
 fn is_half(lines: &[LinePrint], is_counted: impl Fn(LinePrint) -> bool) -> bool {
@@ -67,7 +69,12 @@ impl Likeness<'_> {
 
     /// How many new records lie among the old times.
     pub fn within(&self) -> u64 {
-        self.new.found.within.get(&self.stated).copied().unwrap_or_default()
+        self.new.found.within.get(&self.stated).map_or(0, |(count, _)| *count)
+    }
+
+    /// Whether its lines of the old period are just the old ones, in any order.
+    pub fn has_the_same_lines(&self) -> bool {
+        self.new.found.within.get(&self.stated) == Some(&(self.old.dated, self.old.sum))
     }
 
     /// A line that is said again and again may well be in the next log too, so it takes two, or an end.
@@ -104,6 +111,12 @@ impl Likeness<'_> {
         has_moved_on || has_shrunk || self.is_cut_short()
     }
 
+    /// The same by times and counts alone.
+    fn may_be_window(&self) -> bool {
+        let (old, new) = (self.stated, self.new.stated);
+        (old.from < new.from && old.to < new.to) || (self.new.records < self.records && !new.covers(old))
+    }
+
     fn surrounds(&self) -> bool {
         let usual = self.new.usual;
         self.is_last && usual.from < self.stated.from.minus(DISORDER) && self.stated.to < usual.to
@@ -123,7 +136,9 @@ impl Likeness<'_> {
     /// Whether the new lines take the place of all the old ones.
     pub fn is_correction(&self) -> bool {
         let Sketch { first, spread, .. } = &self.new.sketch;
-        if self.shares_lines() {
+        if !self.knows_lines && self.may_be_window() {
+            false
+        } else if self.shares_lines() {
             self.has_the_period() && !self.is_window()
         } else if first.time == self.old.first.time {
             // It tells the period anew from its first instant, however far it gets.

@@ -62,6 +62,8 @@ pub(super) struct Kin {
     pub is_successor: bool,
     /// Those of these files that reading has shown to have wholly other times, so that an equal line is another event.
     pub apart: Vec<FileEntry>,
+    /// The periods in which reading has shown it to have just the lines of such a file.
+    pub old_periods: Vec<TimeRange>,
     /// Nothing until it has been read.
     pub seen: Seen,
 }
@@ -184,12 +186,15 @@ impl<'a> Descent<'a> {
         // A rest is judged as its whole text would be, so that it does not matter what was seen in between.
         let stated = entry.facts.stream.as_ref().map_or_else(|| stated(entry), |it| it.stated);
         let records = records_of(entry);
-        let old = self.sketch_of(entry).unwrap_or_else(|| even_sketch(stated, records));
+        let sketch = self.sketch_of(entry);
+        let knows_lines = sketch.is_some();
+        let old = sketch.unwrap_or_else(|| even_sketch(stated, records));
         // An earlier release noted no range of the lines that state their times, if some do not.
         let sketched = || old.lines().map(|it| TimeRange::at(it.time)).fold(stated, TimeRange::hull);
         let stated = if stated.is_empty() && old.dated > 0 { sketched() } else { stated };
         Likeness {
             records: records.max(old.dated),
+            knows_lines,
             old,
             stated,
             is_last: self.is_own(entry),
@@ -283,6 +288,20 @@ impl<'a> Descent<'a> {
         self.predecessors().filter(is_overlapped).cloned().collect()
     }
 
+    /// The further periods of which it has just the old lines, if one of the rules that have `matched` may be news to those.
+    pub fn repeats_periods(&self, matched: &BTreeSet<u32>) -> Vec<TimeRange> {
+        let period = |entry: &FileEntry| {
+            let old = entry
+                .facts
+                .stream
+                .as_ref()
+                .filter(|old| matched.iter().any(|it| !old.matched.contains(it)))?;
+            let is_repeated = self.times_meet(entry) && self.likeness(entry).has_the_same_lines();
+            (is_repeated && !self.kin.old_periods.contains(&old.stated)).then_some(old.stated)
+        };
+        self.rewritten().filter_map(period).collect()
+    }
+
     /// All whose lines it may have.
     fn earlier(&self) -> Vec<&'a FileEntry> {
         let own = self.own.filter(|own| !self.kin.has_moved && self.extended() != Some(own));
@@ -325,7 +344,7 @@ impl<'a> Descent<'a> {
                 (true, _) => likeness.starts_alike(),
                 (false, Some(_)) => self.times_meet(entry) && likeness.shares_lines(),
                 // Nothing shows which lines it had. Once it is displaced, nothing shows that it has no copy either.
-                (false, None) => self.is_own(entry) && self.times_meet(entry) && likeness.within() > 1,
+                (false, None) => self.is_own(entry) && self.times_meet(entry) && likeness.within() > 0,
             };
             // The lines that it had before have been taken out already.
             let has_grown = self.kin.continues.as_ref().is_some_and(|it| !is_rest(it));
@@ -419,6 +438,7 @@ impl<'a> Descent<'a> {
             cut: stream.map(|it| it.cut).filter(|_| review == Review::None),
             review,
             historical_bytes: self.kin.historical_bytes,
+            old_periods: self.kin.old_periods.clone(),
             repeats: match stream {
                 Some(stream) if stream.is_rewrite || !self.kin.caught_up.is_empty() => repeats,
                 Some(_) if !self.kin.overlapped.is_empty() => Repeats::Dated,
@@ -471,7 +491,7 @@ impl<'a> Descent<'a> {
     }
 
     /// Whether the entry had times of which the new text is no correction.
-    fn has_other_times(&self, own: &FileEntry) -> bool {
+    fn has_other_times(&self, own: &FileEntry, text: &Text) -> bool {
         if is_dated(own) {
             return !self.rewrites(own);
         }
@@ -483,7 +503,9 @@ impl<'a> Descent<'a> {
             return !self.likeness(own).is_correction() && !self.is_redated(own);
         }
         // Its range may reach to its file's date, far into the next log, so only its ends tell.
-        !(usual.contains(old.from) || old.to == new.to)
+        let has_shrunk = matches!(own.outcome, FileOutcome::Indexed { records, log_bytes, .. }
+            if self.kin.seen.records < records && text.mark.bytes < log_bytes);
+        has_shrunk || !(usual.contains(old.from) || old.to == new.to)
     }
 
     /// Whether the text under its key was another file's, whose lines must not vanish in silence.
@@ -494,7 +516,7 @@ impl<'a> Descent<'a> {
         self.kin.has_moved
             || has_come_from_elsewhere
             || text.mark.bytes == 0
-            || self.has_other_times(own)
+            || self.has_other_times(own, text)
             || was_deleted
     }
 

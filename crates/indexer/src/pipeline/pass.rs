@@ -192,7 +192,7 @@ impl Pass {
                     matched.tallies.iter_mut().for_each(Tally::mark_old);
                 }
                 let (generation, historical) =
-                    (past.generation, *historical || past.is_historical(&line, end));
+                    (past.generation, *historical || past.is_historical(&line, end, time));
                 let (record, raw) = (raw.number, raw.bytes);
                 alerts.push(matched, MatchedLine { source, file, generation, record, time, historical, raw });
             });

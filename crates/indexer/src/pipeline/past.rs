@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use spoor_alerts::{MatchedText, Recorded};
 use spoor_catalog::{ExpiredPart, Mark};
-use spoor_model::{FIRST_ASIDE, Timestamp};
+use spoor_model::{FIRST_ASIDE, TimeRange, Timestamp};
 use spoor_rules::Match;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -43,6 +43,8 @@ pub(super) struct Past {
     pub review: Review,
     /// This much was there when the source was added.
     pub historical_bytes: u64,
+    /// All its lines that state these times were in a version that it rewrites.
+    pub old_periods: Vec<TimeRange>,
     pub repeats: Repeats,
     /// Up to this number, records may be old ones that were numbered, cut or joined otherwise.
     pub reframed_through: u64,
@@ -86,10 +88,11 @@ impl Past {
     }
 
     /// `end` is where the record ends in the text.
-    pub fn is_historical(&self, line: &Line<'_>, end: u64) -> bool {
+    pub fn is_historical(&self, line: &Line<'_>, end: u64, time: Timestamp) -> bool {
         let is_before_source =
             self.historical_bytes > 0 && (end <= self.historical_bytes || line.number >= FIRST_ASIDE);
-        is_before_source || (line.is_old && self.review == Review::Historical)
+        let is_written_anew = line.is_dated && self.old_periods.iter().any(|it| it.contains(time));
+        is_before_source || is_written_anew || (line.is_old && self.review == Review::Historical)
     }
 
     /// Whether it had passed a retention that has since been made longer. `end` is where it ends in the text.

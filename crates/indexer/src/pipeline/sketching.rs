@@ -48,6 +48,7 @@ impl Hashed {
 #[derive(Default)]
 pub(super) struct Sketcher {
     dated: u64,
+    sum: u64,
     /// The first and the last line of each block. Only those that may be the text's are kept.
     ends: Vec<Hashed>,
     /// Those with the least identities.
@@ -65,6 +66,7 @@ impl Sketcher {
         let times = dated.iter().filter_map(|it| it.time);
         let mut sketcher = Self {
             dated: dated.len() as u64,
+            sum: dated.iter().map(|it| it.identity()).fold(0, u64::wrapping_add),
             ends: ends.first().into_iter().chain(ends.last()).copied().collect(),
             least: dated.iter().map(|it| (it.identity(), it.print())).collect(),
             sampled: times.step_by(dated.len() / TIMES_SAMPLED_PER_BLOCK + 1).collect(),
@@ -77,6 +79,7 @@ impl Sketcher {
 
     pub fn add(&mut self, more: Self) {
         self.dated += more.dated;
+        self.sum = self.sum.wrapping_add(more.sum);
         self.sampled.extend(more.sampled);
         self.least.extend(more.least);
         keep_least(&mut self.least, WHOLE_LINES);
@@ -121,7 +124,7 @@ impl Sketcher {
         let spread = Vec::from_iter(least.into_iter().map(|it| it.1));
         let latest = LATEST_RANKS.iter().filter_map(|&rank| Some(ranked.get(rank)?.0.print()));
         let latest = latest.filter(|line| *line != last && !spread.contains(line)).collect();
-        Sketch { dated: self.dated, first, last, spread, latest }
+        Sketch { dated: self.dated, sum: self.sum, first, last, spread, latest }
     }
 }
 
@@ -148,11 +151,15 @@ pub(super) struct Sought {
 pub(super) struct Found {
     pub lines: HashSet<LinePrint>,
     pub texts: HashSet<u32>,
-    /// How many of its records lie in each period.
-    pub within: HashMap<TimeRange, u64>,
+    /// How many of its records lie in each period, and the sum of their identities.
+    pub within: HashMap<TimeRange, (u64, u64)>,
     /// The identities of the lines that a copy may have too: of those that had been judged, and of the others.
     pub old: Vec<u64>,
     pub fresh: Vec<u64>,
+}
+
+fn add((count, sum): &mut (u64, u64), more: (u64, u64)) {
+    (*count, *sum) = (*count + more.0, sum.wrapping_add(more.1));
 }
 
 impl Found {
@@ -172,15 +179,16 @@ impl Found {
     /// `stated` holds the times of the lines.
     pub fn count(&mut self, sought: &Sought, lines: &[Hashed], stated: TimeRange) {
         for period in sought.periods.iter().filter(|period| period.overlaps(stated)) {
-            let within = lines.iter().filter_map(|it| it.time).filter(|time| period.contains(*time));
-            self.within.insert(*period, within.count() as u64);
+            let within = lines.iter().filter(|it| it.time.is_some_and(|time| period.contains(time)));
+            let total = self.within.entry(*period).or_default();
+            within.for_each(|line| add(total, (1, line.identity())));
         }
     }
 
     pub fn add(&mut self, more: Self) {
         self.lines.extend(more.lines);
         self.texts.extend(more.texts);
-        more.within.into_iter().for_each(|(period, count)| *self.within.entry(period).or_default() += count);
+        more.within.into_iter().for_each(|(period, more)| add(self.within.entry(period).or_default(), more));
         if self.old.len() + self.fresh.len() < SHARED_LINES_MAX {
             self.old.extend(more.old);
             self.fresh.extend(more.fresh);

@@ -167,3 +167,28 @@ async fn the_saved_lines_that_an_unsorted_export_lost_stay_when_it_slides_on() {
     let versions = [rows(unsorted.clone()), rows(unsorted[..15].to_vec()), rows(slid)];
     assert_eq!(saved_after("latest", &versions.each_ref().map(String::as_bytes)).await, 25);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a sliding export pages once for old entries that a newer rule matches"]
+async fn known_issue_sliding_export_pages_for_old_lines() {
+    assert_eq!(pages_of_a_newer_rule(rows(10..22)).await, 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_late_line_in_a_regenerated_export_pages_for_a_newer_rule() {
+    let late = dated(5, "evil and late");
+    assert_eq!(pages_of_a_newer_rule(rows(20..22) + &rows(0..20)).await, 2);
+    assert!(pages_of_a_newer_rule(late + &rows(0..20)).await > 0);
+}
+
+/// The live alerts of a rule that is saved between an export of minutes 0 to 19 and this one.
+async fn pages_of_a_newer_rule(text: String) -> usize {
+    let cluster = Cluster::of(1).await;
+    cluster.add_source().await;
+    cluster.put("latest", rows(0..20)).await;
+    cluster.settle().await;
+    cluster.add_rule("evil").await;
+    cluster.put("latest", text).await;
+    cluster.settle().await;
+    cluster.alerts().await.into_iter().filter(|(.., is_historical)| !is_historical).count()
+}

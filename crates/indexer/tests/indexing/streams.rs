@@ -1710,8 +1710,7 @@ async fn a_small_log_without_line_feeds_that_grows_and_is_copied_away_alerts_onc
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a file that is written anew with more entries pages for old ones that a newer rule matches"]
-async fn known_issue_regenerated_export_pages_for_old_lines() {
+async fn a_regenerated_export_does_not_page_a_newer_rule_for_old_lines() {
     let cluster = Cluster::of(1).await;
     cluster.add_source().await;
     let row = |minute| format!(r#"{{"ts":"2026-03-01T10:0{minute}:00Z","m":"evil"}}"#);

@@ -37,7 +37,7 @@ fn day(day: u32, word: &str) -> String {
 }
 
 /// It leaves entries as an earlier release did, if it `is_old`.
-async fn add_node(cluster: &mut Cluster, is_old: bool, block_bytes: usize) {
+pub(crate) async fn add_node(cluster: &mut Cluster, is_old: bool, block_bytes: usize) {
     cluster
         .add_node(|config| {
             config.block_bytes = block_bytes;

@@ -13,6 +13,7 @@ use crate::cluster::{Cluster, LOGS};
 use crate::finding::land;
 use crate::shown::shown;
 use crate::streams::{alerts, totals};
+use crate::upgrades::add_node;
 
 const SEEDS_IN_CI: Range<u64> = 0..48;
 const SEEDS_AT_ONCE: usize = 24;
@@ -130,11 +131,12 @@ async fn run(seed: u64) {
     let (count, block_bytes) =
         ([12, 30, 200, 3_000][random.random_range(0..4)], 1 << random.random_range(11..20));
     let (is_uneven, is_shuffled) = (random.random(), random.random_ratio(1, 4));
+    let is_upgraded = seed % 4 == 3 && !is_undated;
     let mut series = Series { random, format, is_uneven, is_shuffled, serials: 0, now: START };
 
     let (mut cluster, folder, mut settings) =
         (Cluster::of(0).await, tempfile::tempdir().unwrap(), SourceSettings::default());
-    cluster.add_node(|config| config.block_bytes = block_bytes).await;
+    add_node(&mut cluster, is_upgraded, block_bytes).await;
     cluster.add_rule("evil").await;
     if is_copied {
         settings.read.copy = CopyPolicy::Always;
@@ -145,7 +147,7 @@ async fn run(seed: u64) {
     let mut story = format!("seed {seed}: {count} of {format:?}, copied: {is_copied}, local: {is_local}");
     let (mut lines, mut is_only_corrected) = (series.later(count), true);
     let (mut saved, mut written) = (BTreeSet::new(), BTreeSet::new());
-    for _ in 0..4 {
+    for step in 0..4 {
         land(&folder.path().join(NAME), series.file_of(&lines));
         if !is_local {
             cluster.put(NAME, series.file_of(&lines)).await;
@@ -171,6 +173,12 @@ async fn run(seed: u64) {
             assert_eq!((gap, shown.unreadable), (None, 0), "{story}");
         }
         assert!(alerts(&cluster).await.iter().eq(&written), "each match alerts once; {story}");
+
+        if is_upgraded && step == 0 {
+            cluster.kill(0);
+            add_node(&mut cluster, false, block_bytes).await;
+            story += ", an upgrade";
+        }
 
         // A correction of a part of an earlier version's period, or late lines over a few, could be anything.
         let is_whole = lines.len() >= count && !story.ends_with("NextLog") && !story.ends_with("Resending");
@@ -199,7 +207,7 @@ async fn run(seed: u64) {
         story += &format!(", {} lines by {change:?}", new.len());
         lines = new;
     }
-    cluster.kill(0);
+    cluster.kill(cluster.nodes.len() - 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]
