@@ -145,6 +145,7 @@ pub enum Test {
         is_bare: bool,
     },
     /// Another field's value, any mark and this value pass a test of text together.
+    /// With no mark, this value must start with a slash, as a URL's path after its host does.
     Joined {
         first: FieldPath,
         mark: Option<u8>,

@@ -67,6 +67,20 @@ impl Required {
         }
     }
 
+    /// For text that lies in two values, which meet at one of these marks.
+    fn cut_at(self, mark: char) -> Self {
+        match self {
+            Self::All(terms) => Self::all(terms.into_iter().map(|it| it.cut_at(mark))),
+            Self::Any(terms) => Self::any(terms.into_iter().map(|it| it.cut_at(mark))),
+            Self::Literal(Literal { text, starts_word, ends_word }) => {
+                let last = text.matches(mark).count();
+                let piece = |(at, piece)| Self::literal(piece, starts_word || at > 0, ends_word || at < last);
+                Self::all(text.split(mark).enumerate().map(piece))
+            }
+            Self::Network(_) => Self::NOTHING,
+        }
+    }
+
     fn literal(text: &str, starts_word: bool, ends_word: bool) -> Self {
         match text {
             "" => Self::NOTHING,
@@ -113,11 +127,11 @@ impl Test {
             Self::Domain(name) => Required::literal(name, true, true),
             Self::AsWritten(inner) => inner.required(),
             Self::InUrl(_, test) => test.required().after_anything(),
+            Self::Joined { mark, test, .. } => test.required().cut_at(mark.unwrap_or(b'/').into()),
             Self::Compare(..)
             | Self::Exists
             | Self::Null
             | Self::FieldRef { .. }
-            | Self::Joined { .. }
             | Self::TimePart { .. }
             | Self::Format(_) => Required::NOTHING,
         }

@@ -18,6 +18,6 @@ pub(super) fn joined<'a>(
         let written = record.get(field).filter(has_text).map(|value| value.bytes);
         written.chain(record.decoded(field)).take(TEXTS_MAX)
     };
-    texts(first)
-        .flat_map(move |first| texts(second).map(move |second| [first, mark.as_slice(), second].concat()))
+    let seconds = move || texts(second).filter(move |text| mark.is_some() || text.starts_with(b"/"));
+    texts(first).flat_map(move |first| seconds().map(move |second| [first, mark.as_slice(), second].concat()))
 }

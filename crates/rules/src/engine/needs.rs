@@ -98,6 +98,8 @@ impl<'a> Need<'a> {
             Test::Compare(Comparison::Equal, number) if field.is_some() => {
                 Self::Clue(field, Clue::Number(*number))
             }
+            // Some of what it requires is in the other field.
+            Test::Joined { .. } => Self::NOTHING,
             _ => Self::of_required(field, test.required()),
         };
         if need.is_nothing() && field.is_some() { Self::Clue(field, Clue::Present) } else { need }

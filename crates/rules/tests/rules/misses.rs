@@ -213,12 +213,40 @@ fn zeeks_request_has_a_proxys_whole_url_and_extension() {
         json!({"id.orig_h": "10.0.0.1", "host": "paste.example", "uri": "/raw/a.exe?b.vbs"}).to_string();
     for (selection, expected) in [
         ("c-uri|contains: paste.example/raw/", true),
+        ("c-uri|contains: ample/ra", true),
         ("c-uri|startswith: /raw/", true),
         ("c-uri|contains: other.example/raw/", false),
         ("c-uri-extension: exe", true),
         ("c-uri-extension: [vbs, xe]", false),
     ] {
         assert_eq!(fires("category: proxy", selection, &log), expected, "{selection}");
+    }
+}
+
+#[test]
+fn a_value_that_may_lie_in_two_fields_still_narrows_a_backtest() {
+    for (logsource, selection) in [
+        ("category: proxy", "c-uri: /dl/rare123abc.exe"),
+        ("category: proxy", "c-uri|contains: paste.example/raw/"),
+        ("product: windows, category: process_creation", "User: rare123abc"),
+        ("product: windows, category: process_creation", r"User|endswith: 'CORP\rare123abc'"),
+    ] {
+        let rule =
+            format!("id: r\nlogsource: {{{logsource}}}\ndetection: {{s: {{{selection}}}, condition: s}}");
+        let (set, source) = (crate::rule_set(&rule), crate::source("s"));
+        let filter = set.backtest_filter(set.get("r").unwrap(), &source).unwrap();
+        assert!(requires(&filter.required(), &["rare123abc", "raw"]), "{selection}");
+    }
+}
+
+/// Whether no record can meet it without one of the words.
+fn requires(required: &spoor_query::Required, words: &[&str]) -> bool {
+    use spoor_query::Required::{All, Any, Literal, Network};
+    match required {
+        All(terms) => terms.iter().any(|term| requires(term, words)),
+        Any(terms) => terms.iter().all(|term| requires(term, words)),
+        Literal(literal) => words.iter().any(|word| literal.text.contains(word)),
+        Network(_) => false,
     }
 }
 
