@@ -15,4 +15,5 @@ before the log was deleted. In a bucket, `app.log.gz` that became `app.log.1.gz`
 
 **Cost.** A new object with a date in its name and a compression's ending takes up to twice as many look-ups in the ledger.
 
-**Limit.** A log without times still alerts again under a `dateformat` with letters in it, or an added extension other than `.old`, `.bak`, `.log` and `.txt`.
+**Limit.** A log without times still alerts again under a `dateformat` with letters in it, or an added extension other than `.old`, `.bak`, `.log` and `.txt`
+(`known_issue_undated_log_under_a_months_name_alerts_again`). Taking any longer name for a rotation would let `app.log.errors` swallow equal lines of `app.log`.

@@ -145,3 +145,14 @@ async fn expired_generations_that_are_synchronised_to_a_bucket_alert_once() {
     };
     tokio::join!(synchronise(true), synchronise(false));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a log without times alerts again if it is copied or compressed to a name whose date has letters"]
+async fn known_issue_undated_log_under_a_months_name_alerts_again() {
+    let site = Site::new().await;
+    land(&site, "app.log", "evil one\n");
+    site.cluster.settle().await;
+    land(&site, "app.log-01Mar2026.gz", gzip("evil one\n"));
+    fs::write(site.path("app.log"), "").unwrap();
+    assert_eq!(outcome(&site.cluster).await, (1, 0, 1));
+}

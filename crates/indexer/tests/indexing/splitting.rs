@@ -280,3 +280,20 @@ async fn indexing_again_ends_though_a_log_is_no_file_any_more_or_an_excluded_lin
     assert_eq!(outcome(&cluster).await, (4, 3, 0));
     assert_eq!(cluster.node().catalog.latest().source(source).unwrap().files_to_reindex(), 0);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a file that neither of two nested sources excludes is in both if their profiles or endpoints differ"]
+async fn known_issue_shared_file_of_two_profiles_doubles() {
+    let (cluster, mut inner) = (Cluster::of(1).await, settings(&[]));
+    inner.access.profile = Some("web".into());
+    cluster.node().indexer.add_source("logs", LOGS, settings(&["web/*.log"])).await.unwrap();
+    add_unchecked(&cluster, inner).await;
+    cluster.put("web/a.txt", log(0..1)).await;
+    assert_eq!(records_by_source(&cluster).await, [0, 1]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: an export that slides by over half its times on its way to another source shows the overlap twice"]
+async fn known_issue_sliding_export_doubles_across_a_move() {
+    assert_eq!(split_bucket(&[("a.log", log(3..7))], settings(&[])).await, (4, 0, 7));
+}
