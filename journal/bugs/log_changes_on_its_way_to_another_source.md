@@ -27,4 +27,3 @@
 
 **Limits.** Across a move, a rewrite is told by its times alone: it must start with the old lines' first time or hold their middle one. Otherwise both versions stay, which loses nothing
 (`known_issue_sliding_export_doubles_across_a_move`).
-Between sources with different profiles, a file that neither excludes is still in both (`known_issue_shared_file_of_two_profiles_doubles`).

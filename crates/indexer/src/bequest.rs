@@ -8,7 +8,7 @@ use spoor_catalog::{Command, CommitError, FileEntry, FileOutcome, Ledger, Overla
 use spoor_model::{FileId, FileRef, Seq, Source};
 
 use crate::Error;
-use crate::divisions::divisions;
+use crate::exclusions::divisions;
 use crate::node::Node;
 use crate::pipeline::keepsake;
 

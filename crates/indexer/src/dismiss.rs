@@ -53,7 +53,7 @@ impl Indexer {
             return Ok(());
         }
         let ledger = self.node.catalog.confirmed_ledger().await?;
-        let exclusions = Exclusions::of(ledger.snapshot(), source).map_err(Error::Invalid)?;
+        let exclusions = Exclusions::of(&self.node, ledger.snapshot(), source).map_err(Error::Invalid)?;
         let lister = &Lister::new(&self.node, Place::of(source), &[]).map_err(Error::Unavailable)?;
         let if_lost = |entry: FileEntry| async move {
             let old = &entry.file.version;
@@ -87,7 +87,7 @@ impl Indexer {
         let ledger = &self.node.catalog.confirmed_ledger().await?;
         // Without the source's exclusions, which would make a file that is there look gone.
         let lister = &Lister::new(&self.node, Place::of(source), &[]).map_err(Error::Unavailable)?;
-        let exclusions = &Exclusions::of(ledger.snapshot(), source).map_err(Error::Invalid)?;
+        let exclusions = &Exclusions::of(&self.node, ledger.snapshot(), source).map_err(Error::Invalid)?;
         let judge = |key: String| async move {
             let mut gone = ledger.displaced(source.id, &key).await?;
             gone.retain(FileEntry::is_listed);

@@ -1,18 +1,10 @@
 //! Nested sources that divide their files between them.
 
-use spoor_catalog::{Overlap, Snapshot, SourceState};
+use spoor_catalog::{Overlap, Snapshot};
 use spoor_model::{Source, SourceId};
 
-use crate::exclusions::Exclusions;
+use crate::exclusions::{Exclusions, divisions};
 use crate::node::Node;
-
-/// The pairs of sources between which files move. Only a node knows which server a profile leads to.
-pub(crate) fn divisions<'a>(node: &Node, snapshot: &'a Snapshot) -> Vec<Overlap<'a>> {
-    let server = |it: &SourceState| node.config.cloud.server_of(&it.source.settings.access);
-    let mut pairs = snapshot.nestings();
-    pairs.retain(|pair| pair.is_division() && server(pair.outer) == server(pair.inner));
-    pairs
-}
 
 /// The sources to which one has given up some of its keys.
 pub(crate) struct Takers<'a> {
@@ -29,10 +21,10 @@ impl<'a> Takers<'a> {
             for (_, other) in
                 [(outer, inner), (inner, outer)].into_iter().filter(|(own, _)| own.id == source.id)
             {
-                others.push((pair, Exclusions::of(snapshot, other)?));
+                others.push((pair, Exclusions::of(node, snapshot, other)?));
             }
         }
-        Ok(Self { source: source.id, own: Exclusions::of(snapshot, source)?, others })
+        Ok(Self { source: source.id, own: Exclusions::of(node, snapshot, source)?, others })
     }
 
     /// The source that reads this file now, with its key there, unless that is its own.

@@ -1,12 +1,22 @@
 //! The keys that are not a source's own: those that it excludes, and those that belong to a source within it.
 
 use globset::{Glob, GlobSet};
-use spoor_catalog::{Overlap, Snapshot};
+use spoor_catalog::{Overlap, Snapshot, SourceState};
 use spoor_model::Source;
+
+use crate::node::Node;
 
 pub(crate) fn compile_globs(globs: &[String]) -> Result<GlobSet, String> {
     let globs: Result<Vec<_>, _> = globs.iter().map(|glob| Glob::new(glob)).collect();
     globs.and_then(GlobSet::new).map_err(|error| error.to_string())
+}
+
+/// The pairs of sources between which files move. Only a node knows which server a profile leads to.
+pub(crate) fn divisions<'a>(node: &Node, snapshot: &'a Snapshot) -> Vec<Overlap<'a>> {
+    let server = |it: &SourceState| node.config.cloud.server_of(&it.source.settings.access);
+    let mut pairs = snapshot.nestings();
+    pairs.retain(|pair| pair.is_division() && server(pair.outer) == server(pair.inner));
+    pairs
 }
 
 pub(crate) struct Exclusions {
@@ -21,9 +31,13 @@ impl Exclusions {
     }
 
     /// A file that neither of two sources excludes is the deeper one's, or in one place the older one's.
-    pub fn of(snapshot: &Snapshot, source: &Source) -> Result<Self, String> {
+    pub fn of(node: &Node, snapshot: &Snapshot, source: &Source) -> Result<Self, String> {
+        Self::among(&divisions(node, snapshot), source)
+    }
+
+    pub fn among(divisions: &[Overlap<'_>], source: &Source) -> Result<Self, String> {
         let mut exclusions = Self::of_globs(&source.settings.exclude)?;
-        for pair in snapshot.overlaps().into_iter().filter(Overlap::is_division) {
+        for pair in divisions {
             let prefix = pair.prefix();
             let (first, second) =
                 if prefix.is_empty() { (pair.outer, pair.inner) } else { (pair.inner, pair.outer) };

@@ -95,7 +95,7 @@ impl Lister {
 
     /// It also leaves out the files that belong to other sources now.
     pub fn of(node: &Node, source: &Source) -> Result<Self, String> {
-        let excluded = Exclusions::of(&node.catalog.latest(), source)?;
+        let excluded = Exclusions::of(node, &node.catalog.latest(), source)?;
         Ok(Self { excluded, ..Self::new(node, Place::of(source), &source.settings.exclude)? })
     }
 

@@ -530,7 +530,7 @@ impl Reconciler {
         if !self.is_local() {
             return Ok(tasks);
         }
-        let exclusions = Exclusions::of(ledger.snapshot(), &self.source).map_err(text)?;
+        let exclusions = Exclusions::of(&self.node, ledger.snapshot(), &self.source).map_err(text)?;
         let (source, all) = (self.source.clone(), tasks.clone());
         let is_skipped = self.lister.skipped_keys();
         let sift = move || without_heirs(Path::new(&source.url), exclusions, is_skipped, tasks);

@@ -80,7 +80,7 @@ impl Supervisor {
         let mut running = self.running.lock();
         let snapshot = self.node.catalog.latest();
         let mut before = std::mem::take(&mut *running);
-        let overlaps = snapshot.overlaps();
+        let overlaps = snapshot.nestings();
         for source in snapshot.sources().map(|state| &state.source) {
             if self.node.catalog.owns(&duty(source.id)) {
                 let pairs = overlaps.iter().map(|pair| [&pair.outer.source, &pair.inner.source]);

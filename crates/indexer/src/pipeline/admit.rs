@@ -19,8 +19,8 @@ use super::local::explain;
 use super::moves::{self, Elsewhere};
 use super::origin::Origin;
 use super::past::Past;
-use crate::divisions::{Takers, divisions};
-use crate::exclusions::Exclusions;
+use crate::divisions::Takers;
+use crate::exclusions::{Exclusions, divisions};
 use crate::failure::{Need, facts_under, need};
 use crate::node::{Node, Place};
 use crate::protocol::LeasedFile;
@@ -116,7 +116,7 @@ pub(super) async fn admit(
         sources.entry(id).or_insert_with(|| {
             let source = ledger.snapshot().source(id).ok_or(Outcome::Stale)?.source.clone();
             let origin = Origin::of(node, Place::of(&source)).map_err(trouble)?;
-            let exclusions = Arc::new(Exclusions::of(ledger.snapshot(), &source).map_err(trouble)?);
+            let exclusions = Arc::new(Exclusions::of(node, ledger.snapshot(), &source).map_err(trouble)?);
             let folder = match &origin {
                 Origin::Directory(root) => Some(Folder::new(root.clone(), exclusions.clone())),
                 _ => None,
@@ -191,7 +191,7 @@ async fn wait_for_outer(
     let entry = ledger.file(outer.source.id, &key).await.map_err(trouble)?;
     if entry.is_some_and(|it| is_as_new(&it.file.version))
         || Some(seen.modified) <= outer.once_retained_from.max(Some(outer.retained_from))
-        || Exclusions::of(ledger.snapshot(), &outer.source).map_err(trouble)?.contain(&key)
+        || Exclusions::of(node, ledger.snapshot(), &outer.source).map_err(trouble)?.contain(&key)
     {
         return Ok(());
     }

@@ -12,12 +12,13 @@ use super::moves::Elsewhere;
 use super::tools::Tools;
 use super::untraced::Untraced;
 use super::uploaded_rotation::generations_of;
-use crate::exclusions::Exclusions;
+use crate::exclusions::{Exclusions, divisions};
+use crate::node::Node;
 
 /// Whether its source no longer follows its file.
-fn is_given_up(snapshot: &Snapshot, entry: &FileEntry) -> bool {
+fn is_given_up(snapshot: &Snapshot, divisions: &[Overlap<'_>], entry: &FileEntry) -> bool {
     let exclusions =
-        snapshot.source(entry.file.source).and_then(|it| Exclusions::of(snapshot, &it.source).ok());
+        snapshot.source(entry.file.source).and_then(|it| Exclusions::among(divisions, &it.source).ok());
     exclusions.is_some_and(|it| it.contain(entry.name()))
 }
 
@@ -36,7 +37,7 @@ pub(super) async fn trace(
     let mut entries = Vec::from_iter(file.moves_from.iter().map(|it| it.entry.clone()));
     for pair in divisions {
         if let Some((other, key)) = pair.counterpart(file.item.file.source, &file.item.file.key) {
-            entries.extend(earlier_selves(ledger, other, &key, file).await?);
+            entries.extend(earlier_selves(ledger, divisions, other, &key, file).await?);
         }
     }
     let marked =
@@ -62,6 +63,7 @@ pub(super) async fn trace(
 /// What the other source has given up that may have become this file, which it would call `key`.
 async fn earlier_selves(
     ledger: &Ledger,
+    divisions: &[Overlap<'_>],
     other: SourceId,
     key: &str,
     Admitted { item, kin, .. }: &Admitted,
@@ -78,13 +80,16 @@ async fn earlier_selves(
         let has_its_date = entry.file.version.modified == item.file.version.modified;
         entry.name() != key && locals.is_some_and(|(own, old)| own.identity == old.identity || has_its_date)
     };
-    entries.retain(|entry| (is_dated(entry) || is_renamed(entry)) && is_given_up(ledger.snapshot(), entry));
+    entries.retain(|entry| {
+        (is_dated(entry) || is_renamed(entry)) && is_given_up(ledger.snapshot(), divisions, entry)
+    });
     Ok(entries)
 }
 
 /// Adds to the commit of these files that other sources let go of what they have taken over.
-pub(super) fn with_handovers(snapshot: &Snapshot, admitted: &[Admitted], publish: Command) -> Command {
+pub(super) fn with_handovers(node: &Node, admitted: &[Admitted], publish: Command) -> Command {
     let Command::Publish { files, .. } = &publish else { return publish };
+    let snapshot = &node.catalog.latest();
     let handover = |(admitted, new): (&Admitted, &PublishedFile)| {
         let Elsewhere { entry, is_continued, .. } = admitted.moves_from.as_ref()?;
         let source = entry.file.source;
@@ -92,7 +97,8 @@ pub(super) fn with_handovers(snapshot: &Snapshot, admitted: &[Admitted], publish
         let change =
             if *is_continued { Amend::Forget } else { entry.giving_way_to(&new.file.version, &new.facts) };
         let is_redone = files.iter().any(|it| it.replaces == Some(entry.file.id));
-        (is_due && !is_redone && is_given_up(snapshot, entry)).then(|| (source, entry.amend(change)))
+        (is_due && !is_redone && is_given_up(snapshot, &divisions(node, snapshot), entry))
+            .then(|| (source, entry.amend(change)))
     };
     let mut handovers = Vec::from_iter(admitted.iter().zip(files).filter_map(handover));
     // Only an entry's first amendment counts, and a file that has its text goes before one that has its key.

@@ -36,7 +36,7 @@ use super::trace;
 use super::trial::{Setup, Trial, Verdict};
 use super::untraced::Untraced;
 use super::uploaded_rotation;
-use crate::divisions::divisions;
+use crate::exclusions::divisions;
 use crate::failure::{Failure, damage_is_dismissed, facts_under};
 use crate::lengthening;
 use crate::node::Node;
@@ -444,7 +444,7 @@ impl Job {
         files.extend(rests.files.into_iter().map(|(_, rest)| rest));
         segments.extend(rests.segments);
         let command = Command::Publish { files, segments, alerts };
-        let command = handover::with_handovers(&self.node.catalog.latest(), &self.to_read, command);
+        let command = handover::with_handovers(&self.node, &self.to_read, command);
         match (self.node.config.publish)(self.node.catalog.clone(), command).await {
             Ok(_) => {
                 for (at, outcome) in positions.into_iter().zip(outcomes) {

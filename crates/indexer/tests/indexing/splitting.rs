@@ -282,8 +282,7 @@ async fn indexing_again_ends_though_a_log_is_no_file_any_more_or_an_excluded_lin
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a file that neither of two nested sources excludes is in both if their profiles or endpoints differ"]
-async fn known_issue_shared_file_of_two_profiles_doubles() {
+async fn a_file_that_neither_source_excludes_is_the_inner_ones_whatever_their_profiles() {
     let (cluster, mut inner) = (Cluster::of(1).await, settings(&[]));
     inner.access.profile = Some("web".into());
     cluster.node().indexer.add_source("logs", LOGS, settings(&["web/*.log"])).await.unwrap();
