@@ -9,8 +9,11 @@ and missed the line, for good.
 
 **Guessed wrongly.** That a header's line end is in the first block, as it was in 0.2.0. A comparison of 17 kinds of file, deleted and not, showed each table's first row joined to its header.
 
-**Left.** A file stays as it was, and is counted as kept, if some of its rows have expired or it has over 64 MiB of asides.
+**Later.** Asides were held in memory, so a file with over 64 MiB of them was kept as it was. They are now fetched after its text and streamed, and only their hashes are held
+(`a_deleted_file_with_much_text_outside_its_records_is_read_again_from_its_copy` in `indexer/tests/indexing/upgrades.rs`).
+
+**Left.** A file stays as it was, and is counted as kept, if it has over 7 million asides or some of its rows have expired. Reading only the rest would give its lines other numbers.
 
 **Test.** `a_deleted_file_is_indexed_again_from_its_copy_and_loses_nothing` in `crates/cli/tests/operation/stored.rs`.
 
-**Test of what is left.** `known_issue_copy_with_many_asides_keeps_its_old_reading`. None shows the case of expired rows.
+**Test of what is left.** `known_issue_partly_expired_copy_keeps_its_old_reading`.

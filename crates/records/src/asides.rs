@@ -7,6 +7,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use spoor_model::{BlockInfo, FIRST_ASIDE, FileRef, TimeRange, Timestamp};
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::OwnedBlock;
 use crate::block::Context;
@@ -24,8 +25,8 @@ pub(crate) struct Asides {
     /// Files that were joined repeat their header, and once is enough to find it.
     seen: HashSet<Vec<u8>>,
     given: u64,
-    /// Of an earlier reading, and not met in this one so far.
-    unmet: HashSet<Vec<u8>>,
+    /// Hashes of all that were met, if those of an earlier reading are to follow.
+    met: Option<HashSet<u128>>,
 }
 
 /// The asides in the text of one of their blocks.
@@ -34,12 +35,12 @@ pub fn split_asides(text: &[u8]) -> impl Iterator<Item = &[u8]> {
 }
 
 impl Asides {
-    pub fn expecting(earlier: &[Vec<u8>]) -> Self {
-        Self { unmet: earlier.iter().cloned().collect(), ..Self::default() }
+    pub fn new(expects_earlier: bool) -> Self {
+        Self { met: expects_earlier.then(HashSet::new), ..Self::default() }
     }
 
     pub fn add_if_unmet(&mut self, aside: &[u8]) {
-        if self.unmet.contains(aside) {
+        if self.met.as_ref().is_some_and(|met| !met.contains(&xxh3_128(aside))) {
             self.add(&[aside]);
         }
     }
@@ -52,7 +53,9 @@ impl Asides {
             && !self.seen.contains(&aside)
         {
             self.text.extend(aside.iter().chain(&[Framer::ASIDE_END]));
-            self.unmet.remove(&aside);
+            if let Some(met) = &mut self.met {
+                met.insert(xxh3_128(&aside));
+            }
             self.seen.insert(aside);
         }
     }

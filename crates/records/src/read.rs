@@ -1,6 +1,6 @@
 //! Streaming a whole file as blocks at indexing time.
 
-use std::io::Read;
+use std::io::{BufRead, BufReader, Read};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -67,8 +67,9 @@ pub struct Following<'a> {
     /// Is given all the text in order, up to a record that is left out, and only the start of an open file's fill.
     /// A block's text comes after the block.
     pub on_text: &'a mut dyn FnMut(&[u8]),
-    /// Those of the file that the input is a copy of. Any that the copy lacks are given too.
-    pub earlier_asides: &'a [Vec<u8>],
+    /// The text of the blocks of asides of the file that the input is a copy of. Any that the copy lacks are given too.
+    /// It is read only after all of the input, and its errors are the caller's to notice.
+    pub earlier_asides: Option<&'a mut dyn Read>,
 }
 
 /// Refuses an unknown format, time zone or time layout. Call it when a source is saved.
@@ -94,7 +95,7 @@ pub fn read_file(
     options: ReadOptions,
     mut sink: impl FnMut(&Block<'_>) -> ControlFlow<()>,
 ) -> Result<FileSummary, ReadError> {
-    let following = Following { is_open: false, on_text: &mut |_| {}, earlier_asides: &[] };
+    let following = Following { is_open: false, on_text: &mut |_| {}, earlier_asides: None };
     follow_file(&mut input, file, settings, options, following, &mut sink)
 }
 
@@ -117,7 +118,7 @@ pub fn follow_file(
         content.end_before_fill();
     }
     skip_zeros(&mut content, on_text)?;
-    let mut asides = Asides::expecting(earlier_asides);
+    let mut asides = Asides::new(earlier_asides.is_some());
     let head = read_head(&mut content)?;
     let Detected { mut framer, preamble, is_unnamed_table } =
         Framer::detect(head, &file.key, settings.format.as_deref(), &mut asides);
@@ -189,11 +190,14 @@ pub fn follow_file(
             flow = asides.take(&file, &context, first_time).map_or(flow, |block| sink(&block.as_block()));
         }
     }
-    for aside in earlier_asides {
+    let earlier = earlier_asides.filter(|_| flow.is_continue() && content.damage().is_none());
+    for aside in
+        earlier.into_iter().flat_map(|it| BufReader::new(it).split(Framer::ASIDE_END)).map_while(Result::ok)
+    {
         if flow.is_continue() && asides.is_full() {
             flow = asides.take(&file, &context, first_time).map_or(flow, |block| sink(&block.as_block()));
         }
-        asides.add_if_unmet(aside);
+        asides.add_if_unmet(&aside);
     }
     let too_long = first_oversized.map(|number| {
         let mebibytes = limits::RECORD_BYTES >> 20;

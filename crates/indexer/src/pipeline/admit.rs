@@ -47,8 +47,6 @@ pub(super) struct Item {
     pub is_open: bool,
     pub runs_rules: bool,
     pub past: Arc<Past>,
-    /// Those that the index has of a file that is read from its copy.
-    pub earlier_asides: Vec<Vec<u8>>,
     /// If it is read from its only copy, the fewest records and asides that may replace that.
     pub fewest_records: Option<u64>,
 }
@@ -56,7 +54,7 @@ pub(super) struct Item {
 impl Item {
     /// A new, finished file with no past.
     pub fn alone(file: Arc<FileRef>, source: Arc<Source>) -> Self {
-        let (also_in, past, earlier_asides) = Default::default();
+        let (also_in, past) = Default::default();
         Self {
             file,
             source,
@@ -67,7 +65,6 @@ impl Item {
             is_open: false,
             runs_rules: true,
             past,
-            earlier_asides,
             fewest_records: None,
         }
     }

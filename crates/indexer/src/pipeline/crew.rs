@@ -206,10 +206,10 @@ impl Crew {
             text.add(bytes);
             offset.update(|offset| offset + bytes.len() as u64);
         };
-        let (settings, following) = (
-            &item.source.settings.read,
-            Following { is_open: item.is_open, on_text, earlier_asides: &item.earlier_asides },
-        );
+        let mut asides = input.asides.take();
+        let earlier_asides = asides.as_deref_mut().map(|it| it as &mut dyn std::io::Read);
+        let (settings, following) =
+            (&item.source.settings.read, Following { is_open: item.is_open, on_text, earlier_asides });
         let read = contain(|| {
             follow_file(&mut input, item.file.clone(), settings, self.plan.options, following, &mut sink)
         });
@@ -219,7 +219,7 @@ impl Crew {
             input.skip_the_rest();
         }
         let read = read.and_then(|read| read.map_err(|error| Fault::Content(error.to_string())));
-        let read = match input.take_error() {
+        let read = match input.take_error().or_else(|| asides?.take_error()) {
             Some(error) => Err(Fault::Store(error)),
             None => as_of_its_version(read, item, &text, input.has_grown()),
         };

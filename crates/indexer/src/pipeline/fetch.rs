@@ -51,25 +51,26 @@ impl Fetcher {
     pub fn start(&self, files: impl IntoIterator<Item = (Origin, Arc<FileRef>)>) -> Vec<FileInput> {
         let (mut downloads, mut timeouts) = (Vec::new(), HashMap::<_, CancellationToken>::new());
         let growth_left = Arc::new(AtomicUsize::new(WINDOW_BYTES_MAX - WINDOW_BYTES));
-        let input = |(origin, file): (Origin, Arc<FileRef>)| {
-            let parts = match origin {
-                Origin::Directory(root) => return FileInput::local(root, file),
-                Origin::Bucket(reader) => {
-                    ranges_of(reader, file.clone(), timeouts.entry(file.source).or_default().clone())
-                }
-                Origin::Copy(copy) => blocks_of(copy),
-            };
+        let mut download = |parts, file| {
             let (sender, ranges) = mpsc::unbounded_channel();
             downloads.push((parts, sender));
-            FileInput::downloaded(
-                Download {
-                    ranges,
-                    current: Bytes::new(),
-                    growth_left: growth_left.clone(),
-                    scheduler: self.scheduler.clone(),
-                },
+            let (growth_left, scheduler) = (growth_left.clone(), self.scheduler.clone());
+            FileInput::downloaded(Download { ranges, current: Bytes::new(), growth_left, scheduler }, file)
+        };
+        let input = |(origin, mut file): (Origin, Arc<FileRef>)| match origin {
+            Origin::Directory(root) => FileInput::local(root, file),
+            Origin::Bucket(reader) => download(
+                ranges_of(reader, file.clone(), timeouts.entry(file.source).or_default().clone()),
                 file,
-            )
+            ),
+            Origin::Copy(copy) => {
+                let mut input = download(blocks_of(copy.clone()), file.clone());
+                if let Some(asides) = copy.of_asides() {
+                    Arc::make_mut(&mut file).version.size = asides.bytes();
+                    input.asides = Some(download(blocks_of(asides.into()), file).into());
+                }
+                input
+            }
         };
         let inputs = files.into_iter().map(input).collect();
         tokio::spawn(self.clone().download(downloads));

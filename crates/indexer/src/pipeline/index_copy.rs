@@ -15,12 +15,26 @@ pub(crate) struct IndexCopy {
     pub skipped: usize,
     /// In order.
     pub blocks: Vec<Candidate>,
+    /// Likewise. Some of their text lies in no block of records.
+    pub asides: Vec<Candidate>,
 }
 
 impl IndexCopy {
     pub fn bytes(&self) -> u64 {
         let in_blocks: u64 = self.blocks.iter().map(|block| u64::from(block.info.bytes)).sum();
         in_blocks + self.preamble.len() as u64 - self.skipped as u64
+    }
+
+    /// Its asides as a file of their own, if it has any.
+    pub fn of_asides(&self) -> Option<Self> {
+        let (index, blocks) = (self.index.clone(), self.asides.clone());
+        (!blocks.is_empty()).then(|| Self {
+            index,
+            preamble: String::new(),
+            skipped: 0,
+            blocks,
+            asides: Vec::new(),
+        })
     }
 
     /// The text of one block, with what goes before it.

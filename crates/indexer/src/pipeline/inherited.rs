@@ -90,10 +90,10 @@ fn may_be_retagged(Admitted { replaces, item, .. }: &Admitted) -> bool {
 async fn read_from_copy(file: &mut Admitted, index: &Reader, rows: Vec<Candidate>) -> Result<(), ReadError> {
     let Some(entry) = &file.replaces else { return Ok(()) };
     let whole = whole_copy::assemble(index, entry, rows).await?;
-    let Some(((copy, asides), item)) = whole.zip(Arc::get_mut(&mut file.item)) else { return Ok(()) };
+    let Some((copy, item)) = whole.zip(Arc::get_mut(&mut file.item)) else { return Ok(()) };
     let mut source = Source::clone(&item.source);
     source.settings.read.copy = CopyPolicy::Always;
-    (item.source, item.earlier_asides) = (Arc::new(source), asides);
+    item.source = Arc::new(source);
     item.fewest_records = Some(match entry.outcome {
         // 0.1.0 and 0.2.0 cut many a record into its lines.
         FileOutcome::Indexed { records, .. } if entry.facts.reading != Reading::default() => records,

@@ -29,6 +29,8 @@ pub(crate) struct FileInput {
     error: Option<ReadError>,
     stall_detector: StallDetector,
     given: Box<Xxh3Default>,
+    /// Of a copy. They arrive only once its own bytes have been read.
+    pub(super) asides: Option<Box<FileInput>>,
 }
 
 impl FileInput {
@@ -48,11 +50,13 @@ impl FileInput {
             error: None,
             stall_detector: StallDetector::default(),
             given: Box::default(),
+            asides: None,
         }
     }
 
     pub(super) fn watched_by(self, stall_detector: &StallDetector) -> Self {
-        Self { stall_detector: stall_detector.clone(), ..self }
+        let asides = self.asides.map(|it| it.watched_by(stall_detector).into());
+        Self { stall_detector: stall_detector.clone(), asides, ..self }
     }
 
     /// Whether the file is still being written, so that it may only look damaged.

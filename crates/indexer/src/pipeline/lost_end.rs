@@ -92,7 +92,7 @@ impl LostEnd {
             if wanted == 0 {
                 let mut preamble = preamble_of(&blocks[0].info);
                 preamble.extend((!preamble.is_empty()).then_some('\n'));
-                return Ok(Some(IndexCopy { index, preamble, skipped, blocks }));
+                return Ok(Some(IndexCopy { index, preamble, skipped, blocks, asides: Vec::new() }));
             }
         }
         Ok(None)

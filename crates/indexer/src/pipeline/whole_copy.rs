@@ -9,39 +9,39 @@ use spoor_store::{ReadError, Reader};
 
 use super::index_copy::{IndexCopy, open};
 
-/// They are held in memory while the file is read.
-const ASIDE_BYTES_MAX: u64 = 64 << 20;
+/// A hash of each is held while the file is read.
+const ASIDES_MAX: u64 = 7_000_000;
 
-/// With its asides, some of which lie in no block of records. `None` unless all of the file is there.
+/// `None` unless all of the file is there.
 pub(super) async fn assemble(
     index: &Reader,
     entry: &FileEntry,
     rows: Vec<Candidate>,
-) -> Result<Option<(IndexCopy, Vec<Vec<u8>>)>, ReadError> {
+) -> Result<Option<IndexCopy>, ReadError> {
     let (mut of_asides, rows): (Vec<_>, Vec<_>) = rows.into_iter().partition(|row| is_asides(&row.info));
     // A row that has expired leaves its text in the others, and must not come back.
     let held: Option<u64> = rows.iter().map(|row| own_records(&row.info)).sum();
     let is_whole = matches!(entry.outcome, FileOutcome::Indexed { records, .. } if Some(records) == held)
         && rows.iter().all(|row| row.info.raw.is_empty())
-        && of_asides.iter().map(|row| u64::from(row.info.bytes)).sum::<u64>() <= ASIDE_BYTES_MAX;
+        && of_asides.iter().map(|row| u64::from(row.info.records)).sum::<u64>() <= ASIDES_MAX;
     let Some(blocks) = without_overlaps(rows).filter(|blocks| is_whole && !blocks.is_empty()) else {
         return Ok(None);
     };
     of_asides.sort_by_key(|row| row.info.first_record);
-    let mut asides = Vec::new();
-    for row in &of_asides {
-        let Some(text) = open(index, row, Bytes::new()).await? else { return Ok(None) };
-        asides.extend(split_asides(&text).map(<[u8]>::to_vec));
-    }
     let mut preamble = preamble_of(&blocks[0].info);
     if !preamble.is_empty() {
         let Some(body) = open(index, &blocks[0], Bytes::new()).await? else { return Ok(None) };
+        let mut asides = Vec::new();
+        if let Some(row) = of_asides.first() {
+            let Some(text) = open(index, row, Bytes::new()).await? else { return Ok(None) };
+            asides.extend(split_asides(&text).map(<[u8]>::to_vec));
+        }
         let line_end = line_end_of(&blocks[0].info);
         preamble = as_written(preamble, &asides, line_end);
         // Only 0.1.0 and 0.2.0 put the header's line end in the first block.
         preamble.extend((!matches!(body[..], [b'\r' | b'\n', ..])).then_some(char::from(line_end)));
     }
-    Ok(Some((IndexCopy { index: index.clone(), preamble, skipped: 0, blocks }, asides)))
+    Ok(Some(IndexCopy { index: index.clone(), preamble, skipped: 0, blocks, asides: of_asides }))
 }
 
 /// Records with stray times have rows of their own, which share sections with the block's other rows.

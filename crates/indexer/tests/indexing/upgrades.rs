@@ -8,8 +8,9 @@ use std::sync::Arc;
 use futures::future::join_all;
 use futures::{FutureExt, TryStreamExt};
 use object_store::ObjectStoreExt;
-use spoor_catalog::{Amend, Command, FileFacts, FileOutcome, Kept};
-use spoor_model::{CopyPolicy, Reading, Source, SourceSettings, TimeRange};
+use spoor_catalog::{Amend, Command, FileFacts, FileOutcome, Kept, Segment};
+use spoor_model::{CopyPolicy, Environment, Reading, Source, SourceSettings, TimeRange};
+use spoor_segment::{MergeInput, MergePlan};
 
 use crate::cluster::{Cluster, LOGS, eventually, gzip};
 use crate::streams::{dated, totals};
@@ -459,8 +460,7 @@ async fn a_copy_that_is_dated_otherwise_now_is_replaced_by_a_correction_of_both_
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a deleted file whose copy has over 64 MiB of text outside its records keeps its old reading"]
-async fn known_issue_copy_with_many_asides_keeps_its_old_reading() {
+async fn a_deleted_file_with_much_text_outside_its_records_is_read_again_from_its_copy() {
     let page = |at| {
         let note = format!("{at} {}", ("w".repeat(999) + " ").repeat(500));
         format!(
@@ -480,6 +480,10 @@ async fn known_issue_copy_with_many_asides_keeps_its_old_reading() {
         let ledger = site.cluster.node().catalog.confirmed_ledger().await.unwrap();
         let facts = ledger.file(site.source.id, "a.json").await.unwrap().unwrap().facts;
         assert_eq!((facts.kept, facts.reading.version), (None, Reading::VERSION), "{pages} pages");
+        // The hidden reading's segments are still there, and the new one has as much.
+        let (old, new) = ledger.snapshot().segments().partition::<Vec<_>, _>(|it| !it.hidden.is_empty());
+        let bytes = |segments: Vec<&Segment>| segments.iter().map(|it| it.meta.log_bytes).sum::<u64>();
+        assert!(bytes(new) >= bytes(old), "{pages} pages");
     }
 }
 
@@ -527,4 +531,24 @@ async fn a_late_line_of_its_first_instant_does_not_erase_a_log_that_an_earlier_r
     site.start().await;
     site.cluster.put("latest", log([0].into_iter().chain(25..50).collect(), "next")).await;
     assert_eq!(totals(&site.cluster).await.files_gone, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a deleted file keeps its old reading if a merge has dropped an expired part of its copy"]
+async fn known_issue_partly_expired_copy_keeps_its_old_reading() {
+    let mut site = Site::new(true, false, CopyPolicy::Always).await;
+    site.cluster.put("a.log", day(1, "expired") + &day(9, "kept")).await;
+    site.cluster.settle().await;
+    let (catalog, index) = (&site.cluster.node().catalog, site.cluster.index.clone().into());
+    let (meta, born) = (catalog.latest().segments().next().unwrap().meta.clone(), catalog.latest().seq());
+    let whole = vec![MergeInput { meta: (*meta).clone(), hidden: Vec::new() }];
+    let bound = [(site.source.id, "2026-03-05".parse().unwrap())];
+    let plan = MergePlan::new(&index, whole, &bound, u64::MAX, born).await.unwrap();
+    let output = plan.finish(vec![plan.run(0, &index, &Environment::system()).await.unwrap()]);
+    catalog.commit(Command::Merge { inputs: vec![meta.id], output, dropped: Vec::new() }).await.unwrap();
+    site.cluster.kill(0);
+    site.cluster.bucket.delete(&"logs/a.log".into()).await.unwrap();
+    site.start().await;
+    site.cluster.node().indexer.reindex(site.source.id, TimeRange::ALL).await.unwrap();
+    assert_eq!(totals(&site.cluster).await.files_kept, 0);
 }

@@ -20,7 +20,7 @@ fn read_open(mut text: &[u8], block_bytes: usize) -> (Vec<String>, bool) {
     };
     let (file, following) = (
         loose_file(KEY, Timestamp::default()),
-        Following { is_open: true, on_text: &mut |_| {}, earlier_asides: &[] },
+        Following { is_open: true, on_text: &mut |_| {}, earlier_asides: None },
     );
     let options = ReadOptions { block_bytes };
     let summary = follow_file(&mut text, file, &ReadSettings::default(), options, following, &mut sink);
