@@ -27,3 +27,6 @@ raise a false alert. Only the user knows which it is, and a rename or a link say
 copies of every log, and an index may have a hidden folder as a source of its own inside another, whose lines would then show twice.
 Nothing in a file tells `.pm2/out.log` from `.snapshot/1/out.log`, a copy of a log that has since been rotated away, or from a job's output in `.staging`. A list of names
 could, for the folders that it knows. Adding the hidden folder as a source reads it today, and would then have to be refused as an overlap.
+
+Going by bytes was weighed for both: read such a file only if no other file of the source starts like it. Once the original has been rotated away and has expired,
+the source knows nothing of its text, so a snapshot or a dead transfer would then be read and page for old lines. Reading all of `.pm2` would also index `dump.pm2`, which holds each program's environment.
