@@ -449,7 +449,7 @@ impl Discoverer {
             }
             // A newer version takes no more room, and in a full queue of stale ones it would wait for ever.
             if (if fresh { room.fresh } else { room.backfill }) > 0 || self.pending.has(&task.key) {
-                self.pending.add(task, age, now);
+                self.pending.add_seen(task, age, missing.as_of, now);
             } else {
                 let oldest = Some(Age::new(age, now));
                 unqueued.add(

@@ -25,8 +25,8 @@ struct Entry {
     rotated_in: Option<Age>,
     /// Those who began to wait before this do not wait for the file.
     entered: Instant,
-    /// When a newer version took the place of the one that the dispatcher has.
-    superseded: Option<Instant>,
+    /// When a newer version took the place of the one that the dispatcher has, and the age of what it added.
+    superseded: Option<(Instant, Age)>,
     /// The version on offer was not there, so the key is being looked at again.
     stale: bool,
     /// How many versions before it in a row had changed before they were read.
@@ -35,7 +35,8 @@ struct Entry {
     committed: bool,
     /// It was found in that way, and holds up those who waited for the version before it.
     inherited: bool,
-    added: Instant,
+    /// What this version lacks has landed since.
+    seen: Instant,
     troubled: bool,
     /// A file with its bytes was found under another name, and is a gap in its place if it goes too.
     has_heir: bool,
@@ -115,6 +116,11 @@ impl Pending {
     }
 
     pub fn add(&mut self, task: Task, age: Duration, now: Instant) {
+        self.add_seen(task, age, now, now);
+    }
+
+    /// For a version that was `seen` a while ago, as when the ledger was slow to answer.
+    pub fn add_seen(&mut self, task: Task, age: Duration, seen: Instant, now: Instant) {
         let key = task.key.clone();
         let mut entry = Entry {
             task,
@@ -126,7 +132,7 @@ impl Pending {
             stale_reads: 0,
             committed: false,
             inherited: false,
-            added: now,
+            seen,
             troubled: false,
             has_heir: false,
             twin: None,
@@ -140,7 +146,7 @@ impl Pending {
         match self.remove(&key) {
             Some(before) if before.task.reason.redoes().is_some() => entry.entered = before.entered,
             Some(before) if before.committed => {
-                entry.age = Age::new(age.min(now - before.added), now);
+                entry.age = Age::new(age.min(now - before.seen), now);
                 if !before.inherited {
                     (entry.entered, entry.inherited) = (before.entered, true);
                 }
@@ -154,7 +160,8 @@ impl Pending {
                 }
             }
             Some(before) => {
-                let superseded = before.superseded.or(Some(now)).filter(|_| !before.stale);
+                let added = Age::new(age.min(now - before.seen), now);
+                let superseded = before.superseded.or(Some((now, added))).filter(|_| !before.stale);
                 let Entry { age, entered, rotated_in, stale_reads, .. } = before;
                 entry = Entry { age, entered, rotated_in, stale_reads, superseded, ..entry };
             }
@@ -296,7 +303,7 @@ impl Pending {
             Outcome::Trouble(cause) => (entry.troubled, self.last_trouble) = (true, Some(cause)),
             Outcome::Done | Outcome::Stale if !entry.task.same_work(&task) => {
                 if let (Outcome::Done, Some(superseded)) = (outcome, entry.superseded.take()) {
-                    (entry.entered, entry.age) = (superseded, Age::new(Duration::ZERO, superseded));
+                    (entry.entered, entry.age) = superseded;
                     let is_another = inode_of(&task.version.etag) != inode_of(&entry.task.version.etag);
                     if let Some(age) = entry.rotated_in.take().filter(|_| is_another) {
                         entry.take_on(age, now);
@@ -411,6 +418,24 @@ mod tests {
         assert_eq!(pending.totals(now + SECOND * 3).oldest, Some(SECOND * 2));
         pending.hear(new, Outcome::Done, now + SECOND * 4);
         assert_eq!((pending.totals(now).files, pending.room(5).fresh), (0, 5));
+    }
+
+    #[test]
+    fn lines_that_landed_while_a_listing_waited_for_the_ledger_keep_their_age() {
+        for is_committed_first in [false, true] {
+            let (mut pending, listed) = (Pending::default(), Instant::now());
+            let old = Task { overwrites: true, ..example(1, "a", 1, Reason::Fresh) };
+            let now = listed + SECOND * 5;
+            pending.add_seen(old.clone(), SECOND * 6, listed, now);
+            if is_committed_first {
+                pending.hear(old.clone(), Outcome::Done, now);
+            }
+            pending.add(example(1, "a", 2, Reason::Fresh), SECOND * 4, now);
+            if !is_committed_first {
+                pending.hear(old, Outcome::Done, now);
+            }
+            assert_eq!(pending.totals(now).oldest, Some(SECOND * 4), "{is_committed_first}");
+        }
     }
 
     #[test]
