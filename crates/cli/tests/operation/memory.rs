@@ -34,6 +34,19 @@ fn peak_if_alive(process: impl std::fmt::Display) -> Option<u64> {
     Some((kib?.parse::<u64>().unwrap() << 10) / MIB)
 }
 
+/// The most that the peaks of the node and its workers added up to. A worker that is ended takes its peak with it.
+async fn with_peak_mib<T>(cluster: &Cluster, work: impl Future<Output = T>) -> (T, u64) {
+    let now = || cluster.nodes[0].process.family().into_iter().filter_map(peak_if_alive).sum::<u64>();
+    let (mut work, mut peak) = (std::pin::pin!(work), 0);
+    loop {
+        let outcome = timeout(Duration::from_millis(5), &mut work).await;
+        peak = peak.max(now());
+        if let Ok(outcome) = outcome {
+            return (outcome, peak);
+        }
+    }
+}
+
 /// Of the node without its workers.
 fn assert_peak_under(cluster: &Cluster, mib: u64) {
     let peak = peak_mib(cluster.nodes[0].process.family()[0]);
@@ -210,9 +223,9 @@ async fn a_backtest_of_many_short_values_stays_under_two_gigabytes() {
         format!("id: r{id}\ndetection: {{s: {{f|contains: [{values}]}}, condition: s}}\n")
     };
     let text = Vec::from_iter((0..8).map(rule)).join("---\n");
-    let (status, text) = call(&cluster, "POST /api/v1/backtests", json!({ "text": text })).await;
-    assert!(matches!(status, 200 | 422), "{status} {text:.200}");
-    let peaks: u64 = cluster.nodes[0].process.family().into_iter().map(peak_mib).sum();
+    let backtest = call(&cluster, "POST /api/v1/backtests", json!({ "text": text }));
+    let ((status, text), peaks) = with_peak_mib(&cluster, backtest).await;
+    assert_eq!(status, 200, "{text:.200}");
     assert!(peaks * MIB < 2_000_000_000, "they took {peaks} MiB");
 }
 
@@ -253,19 +266,8 @@ async fn many_measures_of_a_long_line_stay_under_two_gigabytes() {
     cluster.wait_until_indexed().await.unwrap();
     let measures = Vec::from_iter((0..64).map(|at| format!("max(@raw) as m{at}"))).join(",");
     for stage in [format!("stats {measures}"), format!("sort {}", vec!["@raw"; 64].join(","))] {
-        // A worker that is ended takes its peak with it.
-        let mut peak = 0;
-        let watch = async {
-            loop {
-                peak =
-                    peak.max(cluster.nodes[0].process.family().into_iter().filter_map(peak_if_alive).sum());
-                tokio::time::sleep(Duration::from_millis(5)).await;
-            }
-        };
-        tokio::select! {
-            _ = call(&cluster, "POST /api/v1/search", json!({ "query": format!("needle | {stage}") })) => {}
-            () = watch => {}
-        }
+        let search = call(&cluster, "POST /api/v1/search", json!({ "query": format!("needle | {stage}") }));
+        let (_, peak) = with_peak_mib(&cluster, search).await;
         assert!(peak * MIB < 2_000_000_000, "{stage:.20} took {peak} MiB");
     }
 }
