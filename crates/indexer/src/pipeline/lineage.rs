@@ -47,7 +47,7 @@ pub(super) struct Kin {
     /// Files without times that had its key, and whose text it says again. Its lines alert anew, and theirs would be
     /// read from it a second time. Also a lost end that it has regained.
     pub repeated: Vec<FileEntry>,
-    /// The saved end of a truncated log, of which it may have regained a part.
+    /// A truncated log of which it may have a part: the saved end, or the entry of an earlier release.
     pub regains: Option<FileEntry>,
     /// It is the end of a log that was truncated, and must have so many records.
     pub lost_records: Option<u64>,
@@ -336,7 +336,7 @@ impl<'a> Descent<'a> {
         let part = |entry: &'a FileEntry| {
             let (likeness, is_regained) = (self.likeness(entry), regains.as_ref() == Some(entry));
             let may_share = match (self.has_copy(entry), self.sketch_of(entry)) {
-                _ if is_regained => true,
+                _ if is_regained => !is_unmarked(entry) || stated(entry).from == seen.stated.from,
                 (true, _) if is_dated(entry) => self.times_meet(entry),
                 (true, _) if is_unmarked(entry) && likeness.shares_lines() => true,
                 // A local log without times may well say the same again.
@@ -571,7 +571,7 @@ impl<'a> Descent<'a> {
         let is_cut_off = |entry: &FileEntry| !new.is_empty() && stated(entry).from == new.from;
         let is_superseded = |entry: &&FileEntry| match entry {
             _ if self.is_own(entry) => !matches!(former, Former::Stays { .. }),
-            _ if kin.longer.as_ref() == Some(entry) => is_cut_off(entry),
+            _ if kin.longer.as_ref() == Some(entry) => is_cut_off(entry) || self.is_redated(entry),
             _ => self.rewrites(entry) || (!entry.is_listed() && !is_dated(entry)),
         };
         let superseded = Vec::from_iter(self.rewritten().filter(is_superseded));

@@ -1,7 +1,7 @@
 //! An old version that stays must not show the lines that the new one has too. So the commit puts its *rest* in its place:
 //! the other lines of its copy, or, if it has none, a failure that makes answers partial for their times.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use spoor_catalog::{FileEntry, FileFacts, FileOutcome, Former, Ledger, PublishedFile, Stream, Succession};
@@ -57,16 +57,11 @@ pub(super) async fn part(
     files: &mut [PublishedFile],
 ) -> Result<Rests, Outcome> {
     let (mut rests, ledger) = (Rests::default(), node.catalog.ledger());
+    let mut parted = HashSet::new();
     for (at, admitted) in admitted.iter().enumerate() {
         for parting in admitted.descent().partings() {
             let old = parting.entry;
-            let mut taken = files.iter().flat_map(|it| &it.log).flat_map(|it| &it.taken);
-            let stays = files[at].log.as_ref().is_some_and(|it| matches!(it.former, Former::Stays { .. }));
-            let is_succeeded = taken.any(|it| it.id == old.file.id)
-                || files
-                    .iter()
-                    .any(|it| it.file.source == old.file.source && it.file.key == old.displaced_key());
-            if is_succeeded || !(old.is_displaced() || stays) {
+            if !stays(old, files) || parted.contains(&old.file.id) {
                 continue;
             }
             let file =
@@ -87,17 +82,29 @@ pub(super) async fn part(
             {
                 log.alerts.drain(..log.alerts.len().saturating_sub(ALERT_BATCHES_KEPT));
             }
+            parted.insert(old.file.id);
+            let is_own = files[at].replaces == Some(old.file.id);
             let succession = files[at].log.get_or_insert_default();
-            match (old.is_displaced(), &rest) {
-                (false, Some(_)) => succession.former = Former::Replaced,
-                (false, None) => succession.former = Former::Remembered,
-                (true, Some(rest)) if rest.replaces.is_some() => {}
-                (true, _) => succession.taken.push(old.taken(false)),
+            match (is_own, &rest) {
+                (true, Some(_)) => succession.former = Former::Replaced,
+                (true, None) => succession.former = Former::Remembered,
+                (false, Some(rest)) if rest.replaces.is_some() => {}
+                (false, _) => succession.taken.push(old.taken(false)),
             }
             rests.files.extend(rest.map(|rest| (admitted.item.file.id, rest)));
         }
     }
     Ok(rests)
+}
+
+/// Whether the commit of these files would leave the entry's lines visible.
+fn stays(old: &FileEntry, files: &[PublishedFile]) -> bool {
+    files.iter().all(|new| {
+        let (former, taken) =
+            new.log.as_ref().map_or((Former::Replaced, &[][..]), |it| (it.former, &it.taken));
+        let is_replaced = new.replaces == Some(old.file.id) && !matches!(former, Former::Stays { .. });
+        !is_replaced && taken.iter().all(|it| it.id != old.file.id)
+    })
 }
 
 fn in_place_of(old: &FileEntry, file: FileRef, outcome: FileOutcome, facts: FileFacts) -> PublishedFile {

@@ -17,7 +17,7 @@ use super::admit::Admitted;
 use super::folder::Folder;
 use super::held_blocks::HeldBlocks;
 use super::imprint::{Imprint, lengths_in, lengths_in_file};
-use super::lineage::{had_own_times, is_unmarked};
+use super::lineage::{had_own_times, is_dated, is_unmarked};
 use super::marks::Marker;
 use super::origin::Origin;
 use super::rotation::earlier_keys;
@@ -235,6 +235,11 @@ impl<'a> Search<'a> {
             file.replaces.as_ref().is_some_and(|own| matches!(own.outcome, FileOutcome::Failed { .. }));
         let look = move || {
             let mut found = Vec::from_iter(suspects.iter().zip(lengths));
+            let is_truncated = |it: &&Suspect| {
+                let is_log = it.entry.name() == log && log != version.key && it.imprint.is_some();
+                is_log && is_dated(&it.entry) && it.own_file(&folder).is_none() && it.heir(&folder).is_none()
+            };
+            let truncated = suspects.iter().filter(|_| is_new).find(is_truncated).map(|it| it.entry.clone());
             let own = found.iter().find(|(it, _)| it.entry.file.key == version.key).copied();
             let fate = own.map(|(own, length)| fate_of(own, length.is_some(), &version, &folder));
             let is_its_text = |Suspect { entry, .. }: &Suspect, is_in_own_file: &dyn Fn() -> bool| {
@@ -254,9 +259,12 @@ impl<'a> Search<'a> {
                 (*length, is_same_inode(old, new), old.modified == new.modified)
             };
             let earlier = found.into_iter().max_by_key(likeness);
-            Ok((earlier.and_then(|(it, length)| Some((it.entry.clone(), length?))), fate))
+            Ok((earlier.and_then(|(it, length)| Some((it.entry.clone(), length?))), fate, truncated))
         };
-        let (earlier, fate) = blocking(look).await?;
+        let (earlier, fate, truncated) = blocking(look).await?;
+        if earlier.is_none() && truncated.is_some() {
+            file.kin.regains = truncated;
+        }
         file.kin.unmarked.earlier = earlier;
         let is_rotated = file.kin.log != file.item.file.key;
         match fate {

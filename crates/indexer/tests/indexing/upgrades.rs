@@ -552,3 +552,48 @@ async fn known_issue_partly_expired_copy_keeps_its_old_reading() {
     site.cluster.node().indexer.reindex(site.source.id, TimeRange::ALL).await.unwrap();
     assert_eq!(totals(&site.cluster).await.files_kept, 0);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_truncation_that_loses_a_line_doubles_none_after_an_upgrade_or_a_new_zone() {
+    let log = |hours: std::ops::Range<u32>| {
+        String::from_iter(hours.map(|it| format!("2026-03-01T0{it}:00:00 evil\n")))
+    };
+    let run = async |(is_old, is_copy_late): (bool, bool)| {
+        let mut site = Site::new(is_old, true, CopyPolicy::Always).await;
+        site.append("app.log", &log(0..4));
+        site.cluster.settle().await;
+        if !is_old {
+            let mut settings = site.source.settings.clone();
+            settings.read.timezone = Some("Asia/Tokyo".into());
+            site.cluster.node().indexer.update_source("logs", settings).await.unwrap();
+        }
+        site.cluster.kill(0);
+        site.append(if is_copy_late { "next.tmp" } else { "app.log.1" }, &log(0..3));
+        fs::write(site.path("app.log"), log(5..6)).unwrap();
+        site.start().await;
+        if is_copy_late {
+            site.cluster.settle().await;
+            fs::rename(site.path("next.tmp"), site.path("app.log.1")).unwrap();
+        }
+        let totals = totals(&site.cluster).await;
+        (totals.records, totals.files_failed, site.outcome().await.1)
+    };
+    let cases = [(false, false), (false, true), (true, false), (true, true)];
+    assert_eq!(join_all(cases.map(run)).await, [(5, 0, 5); 4]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a file that an earlier release indexed without a copy pages again, and leaves a gap, if it is corrected after a new time zone was set"]
+async fn known_issue_correction_under_a_new_zone_pages_across_an_upgrade() {
+    let log = String::from_iter((0..4).map(|it| format!("2026-03-01T0{it}:00:00 evil {it}\n")));
+    let mut site = Site::new(true, false, CopyPolicy::Auto).await;
+    site.cluster.put("a.log", log.clone()).await;
+    site.cluster.settle().await;
+    let mut settings = site.source.settings.clone();
+    settings.read.timezone = Some("Asia/Tokyo".into());
+    site.cluster.node().indexer.update_source("logs", settings).await.unwrap();
+    site.cluster.kill(0);
+    site.cluster.put("a.log", log.replace("evil 1", "evil mended")).await;
+    site.start().await;
+    assert_eq!((totals(&site.cluster).await.files_gone, site.outcome().await.1), (0, 5));
+}
