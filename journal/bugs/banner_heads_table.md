@@ -19,3 +19,5 @@
 **Undated lines.** A banner over undated lines with as many commas has the shape of `User, action, file` over its rows, and taking a capital for a sentence, as f3082ea did, cost that table its header. Such a file is now read as both: it has its columns, and its rows' pairs under other names. The banner stays a header, which is found but does not alert. Tests: `undated_lines_under_a_banner_keep_their_pairs` and `a_table_that_may_be_a_log_has_its_columns_and_its_pairs`.
 
 **Tests.** `a_banner_with_a_comma_heads_no_table` and, against overreach, `a_table_whose_rows_resemble_log_lines_keeps_its_columns`, in `records/tests/reading/mixed_files.rs`.
+
+**Open.** That the banner over undated lines does not alert: `known_issue_banner_over_undated_lines_is_no_record`. Making it a record would count the header of each such table as a row.

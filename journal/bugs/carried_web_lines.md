@@ -25,3 +25,5 @@ just as a program's own message may. It gives that field, as it does in any line
 `a_clients_json_adds_nothing_to_an_error_lines_fields`, `no_text_of_a_client_speaks_for_the_server_however_its_line_is_carried`, and against
 overreach `what_a_program_or_a_layout_adds_to_a_web_servers_line_keeps_its_fields`. In `cli/tests/end_to_end/reading.rs`:
 `a_wrapped_web_servers_fields_are_found_and_only_they_excuse_its_line`.
+
+**Open.** The user's name above has a test: `known_issue_json_in_a_users_name_gives_fields`. Dropping JSON there would cost PHP's and Lua's own messages their fields.

@@ -15,3 +15,5 @@
 **What the bytes cannot tell.** With no line ends, a stump shorter than a priority joins the message before it. Two cut messages in a row are one record. A cut count that leads by chance to a later count, or into its digits, is believed. See `known_issue_cut_message_joins_the_one_before`.
 
 **Tests.** `a_counted_message_that_is_cut_swallows_no_other` and `counted_messages_are_framed_alike_however_they_and_their_blocks_are_cut` in `records/tests/reading/mixed_files.rs`.
+
+**Open.** A count of over 64 KiB that covers more than ASCII is believed: `known_issue_long_cut_message_swallows_others_beyond_ascii`. Without that bound, a file of large wrong counts would be counted through once for each of them.

@@ -13,3 +13,5 @@
 **Second fix.** Undoing that missed the header above half a row, and above one or two rows whose cells quote dated log lines. Both have the shape of a log with stray quotes, so the names must vouch for them: one is a time's and stands above times, or all are quoted. Tests: `a_header_is_known_above_half_a_row` and `a_header_is_known_above_few_rows_that_quote_a_log`.
 
 **Tests.** `a_header_is_known_above_cells_of_many_lines` and `stray_quotes_make_no_table_of_a_log` in `records/tests/reading/mixed_files.rs`.
+
+**Regression.** A tester of the fixes, a model, found that `start time,level,message` above one line with a stray quote then made a table of a log, with 0 alerts of 5. Half a row now counts only if no line under it has a time or fields. The cost: while the first row is half written and quotes a log, the file is read as text. Test: `a_logs_first_lines_make_no_table_of_it`.

@@ -59,7 +59,8 @@ pub(super) fn detect(head: &Head<'_>, is_chosen: bool) -> Option<(Header, usize)
         // The writer may have got no further than the middle of the first row.
         let by_half_a_row = || {
             let half = head.line(index + 1).filter(|it| opens_a_cell(it, delimiter))?;
-            (joined_rows(head, index + 1).is_empty() && is_vouched_for(line, &[half]))
+            let is_log = || (index + 2..).map_while(|at| head.line(at)).any(has_fields_or_time);
+            (joined_rows(head, index + 1).is_empty() && is_vouched_for(line, &[half]) && !is_log())
                 .then(|| rows_named_by(line, [half].into_iter(), is_expected))?
         };
         if !is_logged && let Some(rows) = by_line().or_else(by_quotes).or_else(by_half_a_row) {
@@ -167,21 +168,41 @@ fn is_vouched_for(names: &[u8], rows: &[&[u8]]) -> bool {
         || are_quoted()
 }
 
+fn has_pairs(line: &[u8]) -> bool {
+    let mut found = false;
+    key_value::each_pair(line, Edition::default(), |_, _| found = true);
+    found
+}
+
+/// Whether a line has something to lose by being taken for a row.
+fn has_fields_or_time(line: &[u8]) -> bool {
+    has_pairs(line) || is_log_line(line)
+}
+
+/// Whether a log's line stands between LFs under rows that end in CR, which then are a meter that redraws itself.
+pub(crate) fn has_log_after_feed(head: &Head<'_>, header: &Header) -> bool {
+    let mut is_quoted = false;
+    let is_logs = |line: &[u8]| {
+        let (starts_quoted, line) = (is_quoted, line.trim_ascii());
+        is_quoted ^= memchr::memchr_iter(b'"', line).count() % 2 == 1;
+        !starts_quoted
+            && !line.contains(&b'\r')
+            && cells(line, header.delimiter).count() != header.columns.len()
+            && has_fields_or_time(line)
+    };
+    !has_table_name(head) && head.bytes.split(|&byte| byte == b'\n').any(is_logs)
+}
+
 /// Whether only its commas make a table of the file, whose rows from `start` on are text with pairs in it.
 pub(super) fn is_doubtful(head: &Head<'_>, header: &Header, start: usize) -> bool {
     let lines = head.lines.iter().filter(|line| line.start as usize >= start).take(SAMPLE_ROWS);
     let lines = Vec::from_iter(lines.map(|line| line.of(head.bytes)));
     let names = Vec::from_iter(header.columns.iter().map(String::as_bytes));
-    let has_pairs = |line: &&[u8]| {
-        let mut found = false;
-        key_value::each_pair(line, Edition::default(), |_, _| found = true);
-        found
-    };
     let has_quoted_cell = |line: &&[u8]| {
         line.starts_with(b"\"") || line.windows(2).any(|pair| pair == [header.delimiter, b'"'])
     };
     !has_table_name(head)
-        && lines.iter().any(has_pairs)
+        && lines.iter().any(|line| has_pairs(line))
         && !lines.iter().any(has_quoted_cell)
         && !heads_data(&names, &Vec::from_iter(lines.iter().map(|line| row(line, header.delimiter))))
 }

@@ -50,7 +50,7 @@ use crate::vector::{CHUNK, Chunk};
 use header::HeaderFormat;
 
 pub(crate) use cloudwatch::{Envelope, Envelopes, SharedMembers};
-pub(crate) use csv_header::{looks_like_table, next_table, unnamed_table};
+pub(crate) use csv_header::{has_log_after_feed, looks_like_table, next_table, unnamed_table};
 pub(crate) use escapes::hex;
 pub(crate) use habits::{LineHabits, learn_line_habits};
 pub(crate) use header::{Head, Header, HeaderLine};

@@ -224,8 +224,10 @@ fn starts_with_returns(bytes: &[u8], key: &str, format: Option<&str>) -> bool {
             && matches!(bytes[line.end as usize..], [b'\r'] | [b'\r', b' '..=u8::MAX, ..])
     };
     is_whole(names) && is_whole(row) && {
-        let (layout, preamble) = formats::detect(&formats::Head { bytes, lines: &lines, key }, format);
-        layout.header().is_some() && preamble <= row.start as usize
+        let head = formats::Head { bytes, lines: &lines, key };
+        let (layout, preamble) = formats::detect(&head, format);
+        layout.header().is_some_and(|header| format.is_some() || !formats::has_log_after_feed(&head, header))
+            && preamble <= row.start as usize
     }
 }
 

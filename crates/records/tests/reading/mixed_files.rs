@@ -478,3 +478,47 @@ fn messages_beyond_ascii_are_framed_alike_however_they_are_counted_and_cut() {
         assert_eq!(in_blocks.run(&file).unwrap().raws(), read(&file).raws(), "{}", file.escape_ascii());
     });
 }
+
+#[test]
+fn a_logs_first_lines_make_no_table_of_it() {
+    let at = "2026-03-01 10:07:00";
+    let half = format!("start time,level,message\n{at},123 INFO said,\"hello\n");
+    let meter = |redraws| format!("Epoch\tLoss\tAcc{}\n", "\r1\t0.5\t0.9".repeat(redraws));
+    for start in [meter(2), meter(500), half] {
+        for line in [&format!("{at} INFO user=root"), "INFO user=root", r#"{"user":"root"}"#] {
+            for end in ["\n", "\r\n"] {
+                let file = format!("{start}{}", format!("{line}\n").repeat(5)).replace('\n', end);
+                assert_eq!(last_values(&file, "user"), "root", "{file:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_table_with_returns_may_quote_a_log_and_go_on_with_line_feeds() {
+    let at = "2026-03-01 10:07:00";
+    for rest in [format!("{at},\"a\n{at} INFO b=c\nd\",root\r"), format!("{at},b=c,root\n").repeat(3)] {
+        assert_eq!(last_values(&format!("time,msg,user\r{at},abc,ann\r{rest}"), "user"), "root", "{rest:?}");
+    }
+}
+
+#[test]
+#[ignore = "known issue: a banner with as many commas as the undated lines under it is a header, so it cannot alert"]
+fn known_issue_banner_over_undated_lines_is_no_record() {
+    let lines = "INFO:auth:Login failed, user=root , ip=10.0.0.1\n".repeat(6);
+    assert_eq!(read(format!("Starting up, please wait, loading\n{lines}")).records.len(), 7);
+}
+
+#[test]
+#[ignore = "known issue: text that is no table, ends its lines in CR and has an early LF is split only at LF"]
+fn known_issue_early_line_feed_joins_text_that_ends_in_returns() {
+    let lines = "2026-03-01 10:07:00 INFO login user=root\r".repeat(5);
+    assert_eq!(read(format!("{lines}\n{lines}")).records.len(), 10);
+}
+
+#[test]
+#[ignore = "known issue: a cut message whose count is over 64 KiB swallows the next ones if they are not all ASCII"]
+fn known_issue_long_cut_message_swallows_others_beyond_ascii() {
+    let whole = "27 <13>Mar  1 10:00:02 h a: é";
+    assert_eq!(read(format!("{whole}70000 <13>Mar  1 10:00:02 h a: cut{whole}{whole}")).records.len(), 4);
+}

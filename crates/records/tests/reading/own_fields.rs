@@ -245,3 +245,12 @@ fn a_path_that_is_plainly_escaped_is_not_also_a_servers() {
         assert!(says(&format!(r#"cmd="{written}""#), "cmd", written), "{written}");
     }
 }
+
+#[test]
+#[ignore = "known issue: JSON in a user's name in a web server's error gives fields under names that the server does not use"]
+fn known_issue_json_in_a_users_name_gives_fields() {
+    assert_fields(
+        r#"[Sun Mar 01 10:07:00.1 2026] [auth_basic:error] [pid 7] [client 203.0.113.9:4711] AH01618: user {"role":"admin"} not found: /a"#,
+        &[("role", &[])],
+    );
+}
