@@ -201,12 +201,22 @@ impl<'a> Deliverer<'a> {
                         cursor.aside.accepted(key, start);
                         (cursor.delivered, cursor.last_delivered_at) =
                             (cursor.delivered + start.alerts, Some(now));
-                        return self.schedule.failed(
-                            queue,
-                            Rest::Asked(retry_after.unwrap_or_default()),
-                            Instant::now(),
-                        );
                     }
+                }
+                if let Some(rest) = retry_after.filter(|rest| !rest.is_zero())
+                    && self.schedule.came_too_late(queue, rest, Instant::now())
+                {
+                    if !queue.is_aside {
+                        cursor.lanes.entry(key).and_modify(|lane| lane.attempt = attempt);
+                    }
+                    return self.schedule.postponed(queue, rest, Instant::now());
+                }
+                if queue.is_aside && accepted.is_some() {
+                    return self.schedule.failed(
+                        queue,
+                        Rest::Asked(retry_after.unwrap_or_default()),
+                        Instant::now(),
+                    );
                 }
                 let rest = match blame {
                     Blame::Gone(_) => Rest::Gone,
@@ -214,7 +224,7 @@ impl<'a> Deliverer<'a> {
                 };
                 let (rejected, is_hopeless) = match blame {
                     Blame::None => (None, false),
-                    Blame::Likely(turn) => (Some(turn), self.schedule.is_hopeless(queue)),
+                    Blame::Likely(turn) => (Some(turn), self.schedule.is_hopeless(queue, Instant::now())),
                     Blame::Gone(turn) => (Some(turn), true),
                     Blame::Unlikely(turn) => {
                         // A rest holds up every rule.

@@ -23,6 +23,8 @@ const REJECTIONS_TO_SET_ASIDE: u32 = 6;
 const LONGEST_HOLD_UP: Duration = Duration::from_secs(15);
 /// A message that earns such a rest is set aside, although nothing waits behind it yet.
 pub(super) const LONG_REST: Duration = Duration::from_secs(5);
+/// The others wait no longer than this for the answer to a first chance, which may never come.
+const HEAD_START: Duration = Duration::from_secs(1);
 const FIRST_REST_WHEN_GONE: Duration = Duration::from_secs(1);
 const LONGEST_REST_WHEN_GONE: Duration = Duration::from_secs(3600);
 
@@ -73,7 +75,7 @@ pub(super) struct Schedule {
     in_flight: usize,
     open_at: Instant,
     /// Lanes that have failed share one wait, so that a thousand of them do not hammer a dead receiver.
-    /// One that was only rejected has no part in it, since its receiver is alive.
+    /// A rejection ends it, since the receiver is alive.
     retry_at: Instant,
     failures_in_a_row: u32,
     /// How many lanes' messages in a row were answered as gone.
@@ -84,6 +86,13 @@ pub(super) struct Schedule {
     is_eldest_next: bool,
     /// Every other turn goes by level, so that a storm of lesser rules holds up no grave one, nor the other way round.
     is_gravest_next: bool,
+    /// A message that was told to wait has since been accepted as it was. So the receiver is known to have a limit
+    /// on its rate, until then.
+    limited_until: Instant,
+    /// What is being sent alone and right after a rest, so that no other message can use up a limit before it.
+    first_chance: Option<Queue>,
+    /// Under a limit, every other first chance goes by level.
+    is_gravest_first: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -100,9 +109,17 @@ struct Turn {
     is_rejected: bool,
     rejections: u32,
     hush: Duration,
+    /// The rest that its message was last told to take, if that will be sent again as it was.
+    told: Option<Duration>,
+    /// The rests that its first chances have earned since its last message was accepted.
+    rested_for_it: Duration,
 }
 
 impl Turn {
+    fn was_refused(&self) -> bool {
+        self.failures > 0 || self.told.is_some()
+    }
+
     fn has_met_an_outage(&self) -> bool {
         self.failures > 0 && !self.is_rejected
     }
@@ -130,18 +147,33 @@ impl Schedule {
             is_accepting: false,
             is_eldest_next: false,
             is_gravest_next: false,
+            limited_until: now,
+            first_chance: None,
+            is_gravest_first: false,
         }
     }
 
     /// Live alerts go before replayed ones; then the lane that has waited longest, the graver first.
     pub fn next(&mut self, cursor: &Cursor, now: Instant) -> Next {
+        // Only a second try can show a limit, so the first sign of one earns that try its chance.
+        let is_limited = now < self.limited_until;
+        let is_first_chance = if is_limited { !self.is_accepting } else { self.is_eldest_next };
         if self.in_flight >= self.pace.in_flight {
             return Next::Idle;
+        }
+        let head_start = self.first_chance.map(|queue| self.turns[&queue].last_started + HEAD_START);
+        if let Some(end) = head_start.filter(|&end| now < end) {
+            return Next::WaitUntil(end);
         }
         let lanes = cursor.lanes.iter().filter(|(_, lane)| lane.pending > 0);
         let lanes = lanes.map(|(&key, lane)| (Queue { key, is_aside: false }, lane.level));
         let aside = cursor.aside.lanes().map(|(key, level)| (Queue { key, is_aside: true }, level));
-        let is_at_its_limit = self.is_at_its_limit();
+        let is_at_its_limit = is_limited || self.is_at_its_limit();
+        let goes_by_level = if is_first_chance {
+            is_limited && self.is_gravest_first
+        } else {
+            self.is_gravest_next && !self.is_eldest_next
+        };
         let waiting = lanes.chain(aside).filter_map(|(queue, level)| {
             let turn = self.turns.get(&queue);
             let retry_at = turn.filter(|turn| turn.has_met_an_outage()).map(|_| self.retry_at);
@@ -152,26 +184,26 @@ impl Schedule {
             // Right after a rest, what was refused before must not earn the next one ahead of the others.
             // If those are refused too, the receiver has a limit, and whatever stood back would never be sent.
             let stands_back = queue.is_aside && !self.is_accepting && !is_at_its_limit;
-            let waits_since = |turn: &Turn| match self.is_eldest_next && turn.failures > 0 {
+            let waits_since = |turn: &Turn| match self.is_eldest_next && turn.was_refused() {
                 true => turn.first_started,
                 false => turn.last_started,
             };
-            let rank = (self.is_gravest_next && !self.is_eldest_next).then_some(Reverse(level));
-            let order =
-                (ready_at, stands_back, queue.key.historical, rank, turn.map(waits_since), Reverse(level));
+            let rank = goes_by_level.then_some(Reverse(level));
+            let since = turn.map(waits_since).or((is_first_chance && !is_limited).then_some(now));
+            let order = (ready_at, stands_back, queue.key.historical, rank, since, Reverse(level));
             turn.is_none_or(|turn| !turn.is_sending).then_some((order, queue))
         });
         match waiting.min() {
             None => Next::Idle,
             Some(((ready_at, ..), _)) if ready_at > now => Next::WaitUntil(ready_at),
             Some((_, key)) => {
-                self.start(key, now);
+                self.start(key, is_first_chance, now);
                 Next::Send(key)
             }
         }
     }
 
-    fn start(&mut self, key: Queue, now: Instant) {
+    fn start(&mut self, key: Queue, is_first_chance: bool, now: Instant) {
         let fresh = Turn {
             is_sending: false,
             last_started: now,
@@ -182,6 +214,8 @@ impl Schedule {
             is_rejected: false,
             rejections: 0,
             hush: Duration::ZERO,
+            told: None,
+            rested_for_it: Duration::ZERO,
         };
         let turn = self.turns.entry(key).or_insert(fresh);
         let was_quiet = now > turn.ready_at + self.pace.longest_hush;
@@ -190,11 +224,13 @@ impl Schedule {
             is_sending: true,
             is_rejected: false,
             last_started: now,
-            first_started: if turn.failures == 0 { now } else { turn.first_started },
+            first_started: if turn.was_refused() { turn.first_started } else { now },
             hush: if was_quiet { fresh.hush } else { turn.hush },
             ..*turn
         };
         self.in_flight += 1;
+        self.first_chance = is_first_chance.then_some(key);
+        self.is_gravest_first ^= is_first_chance;
         (self.is_eldest_next, self.is_gravest_next) = (false, !self.is_gravest_next);
         if has_met_an_outage {
             self.retry_at = now + self.backoff(self.failures_in_a_row);
@@ -211,7 +247,8 @@ impl Schedule {
     }
 
     /// Notes a rejection, and says whether there have been enough to stop waiting for this message.
-    pub fn is_hopeless(&mut self, key: Queue) -> bool {
+    pub fn is_hopeless(&mut self, key: Queue, now: Instant) -> bool {
+        (self.failures_in_a_row, self.retry_at) = (0, now);
         let turn = self.turns.get_mut(&key).expect("only a lane that was started is rejected");
         (turn.is_rejected, turn.rejections) = (true, turn.rejections.saturating_add(1));
         turn.rejections >= REJECTIONS_TO_SET_ASIDE
@@ -223,23 +260,53 @@ impl Schedule {
 
     /// Part of the turn was accepted, so the message that has failed now is not the one that failed before.
     pub fn got_further(&mut self, key: Queue, now: Instant) {
-        (self.failures_in_a_row, self.retry_at) = (0, now);
+        self.accepted(key, now);
+        self.first_chance.take_if(|queue| *queue == key);
         self.turns
             .entry(key)
             .and_modify(|turn| (turn.failures, turn.rejections, turn.first_started) = (0, 0, now));
+    }
+
+    fn accepted(&mut self, key: Queue, now: Instant) {
+        (self.failures_in_a_row, self.retry_at) = (0, now);
+        let turn = self.turns.get_mut(&key).expect("only a lane that was started is accepted");
+        turn.rested_for_it = Duration::ZERO;
+        if let Some(told) = turn.told.take() {
+            self.limited_until = now + LONGEST_HOLD_UP + 2 * told;
+        }
+    }
+
+    /// Whether being told to wait only means that other messages have used up the receiver's limit.
+    /// A receiver may ask for less rest than it needs, so a first chance that fails is not believed at once.
+    pub fn came_too_late(&self, key: Queue, rest: Duration, now: Instant) -> bool {
+        let turn = &self.turns[&key];
+        now < self.limited_until && (self.first_chance != Some(key) || turn.rested_for_it + rest < LONG_REST)
+    }
+
+    /// It is no failure, so the message keeps its place in line and waits no longer than it was told.
+    pub fn postponed(&mut self, key: Queue, rest: Duration, now: Instant) {
+        self.rest_all(rest, now);
+        self.is_eldest_next = true;
+        let earned = if self.first_chance == Some(key) { rest } else { Duration::ZERO };
+        let turn = self.end(key, now);
+        turn.rested_for_it += earned;
+        (turn.ready_at, turn.told) = (now + rest, Some(rest));
     }
 
     /// The alerts behind those that were set aside have not failed yet.
     pub fn moved_on(&mut self, key: Queue, rest: Rest, now: Instant) {
         self.rest(key, rest, now);
         let turn = self.end(key, now);
-        (turn.failures, turn.ready_at) = (0, now + FIRST_HUSH);
+        (turn.failures, turn.ready_at, turn.told) = (0, now + FIRST_HUSH, None);
     }
 
     /// If text had to be left out, the second rejection is believed. The first may come from one bad server of two.
     pub fn succeeded(&mut self, key: Queue, left_out_text: bool, now: Instant) {
-        (self.failures_in_a_row, self.retry_at) = (0, now);
-        (self.gone_in_a_row, self.is_accepting) = (0, true);
+        self.accepted(key, now);
+        // What was sent beside it may have been told to wait already, and that rest is still to come.
+        let is_resting = self.open_at > now + self.pace.gap;
+        self.is_eldest_next |= is_resting;
+        (self.gone_in_a_row, self.is_accepting) = (0, !is_resting);
         // What was set aside is late already, and no sign of a rule that keeps firing.
         let longest_hush = if key.is_aside { Duration::ZERO } else { self.pace.longest_hush };
         let turn = self.end(key, now);
@@ -249,13 +316,20 @@ impl Schedule {
     }
 
     pub fn failed(&mut self, key: Queue, rest: Rest, now: Instant) {
-        self.failures_in_a_row =
-            self.failures_in_a_row.saturating_add((!self.turns[&key].is_rejected).into());
+        if !self.turns[&key].is_rejected {
+            self.failures_in_a_row = self.failures_in_a_row.saturating_add(1);
+        }
+        // What is set aside may be cut before its next try.
+        let told = match rest {
+            Rest::Asked(rest) if !rest.is_zero() && !key.is_aside => Some(rest),
+            _ => None,
+        };
         let rest = self.rest(key, rest, now);
         let failures = self.turns[&key].failures.saturating_add(1);
         let ready_at = now + self.backoff(failures).max(rest);
         let turn = self.end(key, now);
         (turn.failures, turn.ready_at, turn.is_rested) = (failures, ready_at, rest >= LONG_REST);
+        turn.told = told;
     }
 
     /// How long this queue rests. The others do too, unless it was set aside and may be the only one that is refused.
@@ -272,9 +346,13 @@ impl Schedule {
                 when_gone(self.gone_in_a_row - 1)
             }
         };
+        self.rest_all(rest, now);
+        rest
+    }
+
+    fn rest_all(&mut self, rest: Duration, now: Instant) {
         self.is_eldest_next |= self.is_accepting;
         (self.open_at, self.is_accepting) = (self.open_at.max(now + rest), false);
-        rest
     }
 
     /// Whether being told to wait says nothing of this message. Not always, as the others may be refused for themselves.
@@ -288,18 +366,19 @@ impl Schedule {
     }
 
     pub fn is_failing(&self) -> bool {
-        self.turns.values().any(|turn| turn.failures > 0)
+        self.turns.values().any(Turn::was_refused)
     }
 
     /// New settings deserve a try at once.
     pub fn forgive(&mut self, now: Instant) {
         (self.failures_in_a_row, self.retry_at, self.open_at) = (0, now, now + self.pace.gap);
         self.gone_in_a_row = 0;
-        self.turns.values_mut().filter(|turn| turn.failures > 0).for_each(|turn| turn.ready_at = now);
+        self.turns.values_mut().filter(|turn| turn.was_refused()).for_each(|turn| turn.ready_at = now);
     }
 
     fn end(&mut self, key: Queue, now: Instant) -> &mut Turn {
         self.in_flight -= 1;
+        self.first_chance.take_if(|queue| *queue == key);
         self.open_at = self.open_at.max(now + self.pace.gap);
         let turn = self.turns.get_mut(&key).expect("only a lane that was started ends");
         turn.is_sending = false;

@@ -10,4 +10,5 @@ mod half_broken;
 mod http;
 mod lies;
 mod listing;
+mod rate_limits;
 mod rejections;

@@ -447,3 +447,20 @@ async fn a_grave_rule_that_has_sent_before_passes_a_storm_of_lesser_ones() {
     assert!(pending(&node, "soc").await.len() > 100);
     assert_eq!(node.drained("soc").await.delivered, 122);
 }
+
+#[tokio::test(start_paused = true)]
+async fn rules_that_are_rejected_after_an_outage_do_not_keep_the_others_taking_turns() {
+    let cluster = Cluster::new(5);
+    let node = cluster.start("a").await;
+    let words = Vec::from_iter((0..20).map(|number| format!("probe{number}")));
+    node.add_rules(words.iter().map(|word| word_rule(word)).chain([word_rule("grave")])).await;
+    node.add_destination("soc", Webhook).await;
+    cluster.receiver.answer(|_| Outcome::Doubtful { reason: "503".into(), retry_after: None });
+    node.land("a.log", &words.join("\n")).await;
+    seconds(10.0).await;
+    node.land("b.log", "grave\n").await;
+    seconds(10.0).await;
+    reject_if_it_holds(&cluster, "probe".into());
+    seconds(16.0).await;
+    assert_eq!(pending(&node, "soc").await.len(), words.len());
+}
