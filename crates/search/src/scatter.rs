@@ -15,7 +15,7 @@ use crate::local_node::LocalNode;
 use crate::outcome::{Cause, Outcome};
 use crate::protocol::{Lane, Reply, Task, Terms, Vitals};
 use crate::schedule::hedging::{Action, AttemptId, Kind, Role, SliceId, Watch};
-use crate::schedule::placement::{Assignment, Neighbours};
+use crate::schedule::placement::{Assignment, Neighbours, Reads};
 
 const TICK: Duration = Duration::from_millis(10);
 /// Workers die for many reasons. A slice that kills this many is taken to be the cause.
@@ -235,9 +235,19 @@ impl Scatter {
             News::Done { outcome, spent, workers } => {
                 slice.attempts[index].spent = spent;
                 self.workers.extend(workers);
-                // The node may be the only one that cannot reach the store.
-                if outcome.done.store_failures > 0 && slice.task.workers == 1 {
-                    self.local.placement.avoid(&slice.attempts[index].assignment.node);
+                let (winner, is_direct) = (&slice.attempts[index].assignment, slice.task.workers == 1);
+                if is_direct && outcome.done.store_failures > 0 {
+                    // The node may be the only one that cannot reach the store.
+                    self.local.placement.avoid(&winner.node);
+                } else if is_direct && spent.store_requests > 0 {
+                    let ids = self.watch.stalled_beside(slice_id, attempt_id);
+                    let stalled = slice.attempts.iter().filter(|it| ids.contains(&it.id));
+                    let reads = if spent.raw_bytes > 0 { Reads::Logs } else { Reads::Index };
+                    self.local.placement.finished(
+                        winner,
+                        reads,
+                        &Vec::from_iter(stalled.map(|it| &it.assignment)),
+                    );
                 }
                 self.watch.finished(slice_id, attempt_id);
                 self.vitals.note_progress(true);

@@ -159,6 +159,18 @@ impl Watch {
         leads
     }
 
+    /// The attempts that have long stood still, and did so all the while that `winner` ran.
+    pub fn stalled_beside(&self, slice: SliceId, winner: AttemptId) -> Vec<AttemptId> {
+        let attempts = self.slices.get(&slice).map_or(&[][..], |slice| &slice.attempts);
+        let Some(winner) = attempts.iter().find(|known| known.id == winner) else { return Vec::new() };
+        let has_stalled = |it: &&Attempt| {
+            // Silence may be due to this node's own link.
+            let is_alive = it.heard > it.progressed && self.now - it.heard < LEAST_SILENCE;
+            is_alive && it.progressed <= winner.started && self.now - it.progressed > LEAST_STALL
+        };
+        attempts.iter().filter(has_stalled).map(|it| it.id).collect()
+    }
+
     pub fn failed(&mut self, slice: SliceId, attempt: AttemptId) {
         if let Some(slice) = self.slices.get_mut(&slice) {
             slice.attempts.retain(|known| known.id != attempt);

@@ -18,6 +18,10 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 pub const FAN_OUT: usize = 100;
 const LARGEST_GROUP: usize = 64;
 const AVOIDED_FOR: Duration = Duration::from_secs(10);
+/// Fewer slices that stall on a node, while it finishes none, may be bad luck with workers or requests.
+const STALLS_TO_AVOID: u32 = 3;
+/// Longer than a node is avoided, so that the first slice to stall after that is enough.
+const STALLS_KEPT_FOR: Duration = Duration::from_secs(60);
 /// A reply that takes this long can make a sound node seem silent.
 const SLOW_ROUND_TRIP: Duration = Duration::from_millis(150);
 const ROUND_TRIP_KEPT_FOR: Duration = Duration::from_secs(30);
@@ -79,9 +83,44 @@ struct Record {
     avoided_until: Option<Instant>,
     /// A slow round trip, and until when it counts.
     slow: Option<(Duration, Instant)>,
+    /// For each of `Reads`.
+    stalls: [Stalls; 2],
+}
+
+/// What a slice has read. The logs may be out of a node's reach while the index is not.
+#[derive(Clone, Copy)]
+pub enum Reads {
+    Index,
+    Logs,
+}
+
+/// The slices that stood still on a node while another node did them, since it last finished one.
+#[derive(Default)]
+struct Stalls {
+    count: u32,
+    latest: Option<Instant>,
+    last_finished: Option<Instant>,
+}
+
+impl Stalls {
+    fn are_within(&self, time: Duration, now: Instant) -> bool {
+        lasts(self.latest.map(|latest| latest + time), now)
+    }
 }
 
 impl Record {
+    fn is_avoided(&self, now: Instant) -> bool {
+        lasts(self.avoided_until, now)
+            || self.stalls.iter().any(|it| it.count >= STALLS_TO_AVOID && it.are_within(AVOIDED_FOR, now))
+    }
+
+    fn is_worth_keeping(&self, now: Instant) -> bool {
+        self.workers > 0
+            || self.is_avoided(now)
+            || self.round_trip(now).is_some()
+            || self.stalls.iter().any(|it| it.are_within(STALLS_KEPT_FOR, now))
+    }
+
     fn round_trip(&self, now: Instant) -> Option<Duration> {
         self.slow.filter(|&(_, until)| now < until).map(|(round_trip, _)| round_trip)
     }
@@ -95,6 +134,7 @@ fn lasts(until: Option<Instant>, now: Instant) -> bool {
 pub struct Assignment {
     pub node: NodeAddress,
     workers: usize,
+    made: Instant,
     placement: Placement,
 }
 
@@ -106,9 +146,9 @@ impl Placement {
         let now = Instant::now();
         let records = self.0.lock();
         let fault = |peer: &Peer| {
-            let avoided = records.get(&peer.address).and_then(|record| record.avoided_until);
+            let is_avoided = records.get(&peer.address).is_some_and(|record| record.is_avoided(now));
             let tries = tried.iter().filter(|node| **node == peer.address).count();
-            tries + if lasts(avoided, now) { 2 } else { 0 }
+            tries + if is_avoided { 2 } else { 0 }
         };
         let rank = |peer: &&Peer| {
             let record = records.get(&peer.address).filter(|_| workers > 0);
@@ -127,13 +167,29 @@ impl Placement {
 
     pub fn assign_to(&self, node: NodeAddress, workers: usize) -> Assignment {
         self.0.lock().entry(node.clone()).or_default().workers += workers;
-        Assignment { node, workers, placement: self.clone() }
+        Assignment { node, workers, made: Instant::now(), placement: self.clone() }
     }
 
     /// False if it was avoided already.
     pub fn avoid(&self, node: &NodeAddress) -> bool {
         let (now, mut records) = (Instant::now(), self.0.lock());
         !lasts(records.entry(node.clone()).or_default().avoided_until.replace(now + AVOIDED_FOR), now)
+    }
+
+    /// `winner` has done a slice that stood still on `stalled`. A node whose reads hang shows in no other way, since
+    /// it pulses, and its attempts are cancelled before they fail. What hangs or is slow for all blames none: either
+    /// there is no winner, or the others finish slices too.
+    pub fn finished(&self, winner: &Assignment, reads: Reads, stalled: &[&Assignment]) {
+        let (now, mut records) = (Instant::now(), self.0.lock());
+        records.entry(winner.node.clone()).or_default().stalls[reads as usize] =
+            Stalls { last_finished: Some(now), ..Stalls::default() };
+        for loser in stalled {
+            let stalls = &mut records.entry(loser.node.clone()).or_default().stalls[reads as usize];
+            if stalls.last_finished <= Some(loser.made) {
+                let earlier = if stalls.are_within(STALLS_KEPT_FOR, now) { stalls.count } else { 0 };
+                (stalls.count, stalls.latest) = (earlier.saturating_add(1), Some(now));
+            }
+        }
     }
 
     /// A node that seemed silent has answered. If most are as slow, this node's own link is, and they are not to blame.
@@ -161,10 +217,8 @@ impl Placement {
     pub fn avoided(&self) -> usize {
         let now = Instant::now();
         let mut records = self.0.lock();
-        let is_avoided = |record: &Record| lasts(record.avoided_until, now);
-        records
-            .retain(|_, record| record.workers > 0 || is_avoided(record) || record.round_trip(now).is_some());
-        records.values().filter(|record| is_avoided(record)).count()
+        records.retain(|_, record| record.is_worth_keeping(now));
+        records.values().filter(|record| record.is_avoided(now)).count()
     }
 }
 

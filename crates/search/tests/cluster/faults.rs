@@ -419,3 +419,59 @@ async fn hedges_that_only_repeat_the_first_reads_do_not_renew_the_patience() {
         }
     }
 }
+
+async fn four_nodes_with_many_files() -> Rig {
+    let mut rig = Rig::new(4).await;
+    rig.publish(vec![(0..200).map(|n| file(n, 20, 0..1000)).collect()]).await;
+    sleep(Duration::from_secs(5)).await;
+    rig
+}
+
+/// The median seconds of a minute's scans, and the most nodes that were avoided after one.
+async fn scan_for_a_minute(rig: &Rig) -> (f64, usize) {
+    let (began, mut waits, mut avoided) = (tokio::time::Instant::now(), Vec::new(), 0);
+    while began.elapsed() < Duration::from_secs(60) {
+        let answer = rig.search(request("/./ | count")).await;
+        assert_eq!(answer.rows, [json!({"count": rig.entries.len()})]);
+        waits.push(answer.summary.stats.elapsed_seconds);
+        avoided = avoided.max(rig.nodes[3].searcher.metrics().nodes_avoided as usize);
+        sleep(Duration::from_millis(500)).await;
+    }
+    waits.sort_by(f64::total_cmp);
+    println!("{waits:.1?}");
+    (waits[waits.len() / 2], avoided)
+}
+
+fn hanging(keys: &'static str) -> Option<Broken> {
+    Some(Broken { verb: Verb::Get, keys, after: Duration::from_secs(3_600) })
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_whose_reads_hang_is_avoided_until_they_work() {
+    for (node, keys) in [(1, ".log"), (3, ".log"), (1, "")] {
+        let rig = four_nodes_with_many_files().await;
+        let (sound, _) = scan_for_a_minute(&rig).await;
+        rig.nodes[node].worker_store.set_faults(Faults { broken: hanging(keys), ..Faults::default() });
+        let (hung, avoided) = scan_for_a_minute(&rig).await;
+        assert!(hung < 1.5 * sound && avoided == 1, "{hung} s against {sound} s, {avoided} avoided");
+        rig.nodes[node].worker_store.set_faults(Faults::default());
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(scan_for_a_minute(&rig).await.1, 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_node_is_blamed_for_a_slow_store_or_a_hung_object() {
+    let rig = four_nodes_with_many_files().await;
+    let slow = Faults { read_latency: Duration::from_millis(500), ..Faults::s3() };
+    let fitful = Faults { stall_rate: 0.02, stall: Duration::from_secs(3), ..Faults::s3() };
+    for faults in [slow, fitful] {
+        rig.faulty.set_faults(faults);
+        assert_eq!(scan_for_a_minute(&rig).await.1, 0, "{faults:?}");
+    }
+    rig.faulty.set_faults(Faults { broken: hanging("00007.log"), ..Faults::s3() });
+    for _ in 0..4 {
+        assert_eq!(rig.search(request("/./ | count")).await.summary.status, Status::Partial);
+        assert_eq!(rig.nodes[3].searcher.metrics().nodes_avoided, 0);
+    }
+}

@@ -50,6 +50,8 @@ pub struct Node {
     pub searcher: Searcher,
     /// Its catalog's way to the bucket.
     pub catalog_store: FaultyStore,
+    /// Its workers' way to `Rig::faulty`.
+    pub worker_store: FaultyStore,
     /// The service and the size of each call that it has made to another node.
     pub calls: Calls,
 }
@@ -231,12 +233,13 @@ impl Rig {
                 Default::default(),
             );
             let catalog = catalog.await.unwrap();
-            let launcher = Arc::new(Tasks { store: faulty.clone(), mishaps: mishaps.clone() });
+            let worker_store = FaultyStore::new(Arc::new(faulty.clone()), 0, Faults::default());
+            let launcher = Arc::new(Tasks { store: worker_store.clone(), mishaps: mishaps.clone() });
             let calls = Arc::<Mutex<_>>::default();
             let transport = Arc::new(Tap(transport, calls.clone()));
             let searcher =
                 Searcher::start(catalog.clone(), transport, &services, "index", launcher, config.clone());
-            Node { address, catalog, searcher, catalog_store, calls }
+            Node { address, catalog, searcher, catalog_store, worker_store, calls }
         };
         let mut started = vec![start(0).await];
         started.extend(join_all((1..nodes).map(start)).await);
