@@ -190,7 +190,11 @@ impl<'a> Session<'a> {
                     }
                 });
             } else if is_page {
-                return Err(Halt::Refused(SearchError::CursorExpired));
+                // What was lost is a gap in the cursor's snapshot, whether or not it has been rebuilt for later ones.
+                let mut retired = snapshot.retired().filter_map(|retired| retired.segment.as_ref());
+                if !retired.any(|it| it.meta.id == segment && it.damaged.is_some()) {
+                    return Err(Halt::Refused(SearchError::CursorExpired));
+                }
             } else if self.sent == 0 && self.tries < MOST_TRIES {
                 return Err(Halt::StartAgain);
             } else {

@@ -149,3 +149,21 @@ async fn an_answer_whose_segments_are_collected_after_its_first_lines_fails_and_
     );
     rig.search(asked).await.assert_exact(&scan(&rig.entries, |_| true));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_cursor_outlives_the_rebuilding_of_a_lost_segment() {
+    let mut rig = Rig::new(2).await;
+    let lost = rig.publish((0..4).map(|n| vec![file(n, 40, 0..1000)]).collect()).await.remove(0);
+    let expected = scan(&rig.entries, |entry| entry.address == BUSY);
+    let cursor = rig.search(page(30, None)).await.summary.cursor;
+    for object in lost.objects {
+        object_store::ObjectStoreExt::delete(&rig.bucket, &crate::rig::index_path(object)).await.unwrap();
+    }
+    rig.commit(Command::MarkDamaged { segment: lost.id, cause: "a test".into() }).await;
+    rig.publish(vec![vec![file(0, 40, 0..1000)]]).await;
+    rig.commit(Command::Merge { inputs: vec![lost.id], output: None, dropped: Vec::new() }).await;
+    let rest = rig.search(page(100, cursor)).await;
+    rest.assert_honestly_partial(&expected[30..]);
+    assert!(rest.lines.len() >= 30);
+    rig.search(page(100, None)).await.assert_exact(&expected);
+}
