@@ -29,7 +29,7 @@ mod worker;
 
 pub use api::{
     ContextRequest, Cost, Event, Explanation, IndicatorReport, Line, Progress, QueryState, RunningQuery,
-    SearchError, SearchRequest, Stats, Status, Summary, SweepRequest, Tuning, Uncovered,
+    SearchError, SearchRequest, Stats, Status, Summary, SweepRequest, Tuning, Uncovered, some_sources,
 };
 pub use config::{Config, OwnReads};
 pub use context::value_bytes;

@@ -28,3 +28,19 @@ async fn a_request_of_millions_of_items_is_refused_before_it_is_parsed() {
     let no_list = json!({ "query": "x", "sources": null });
     assert_eq!(request(server, None, "POST /api/v1/search", no_list).await.0, 200);
 }
+
+#[tokio::test]
+async fn an_empty_list_of_sources_is_refused() {
+    let scratch = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(setup(scratch.path()), 1).await.unwrap();
+    add_log(&cluster, "web", "2026-03-01T00:00:00Z 10.1.2.3\n").await;
+    for (call, body) in [
+        ("POST /api/v1/search", json!({ "query": "10.1.2.3", "sources": [] })),
+        ("POST /api/v1/explain", json!({ "query": "10.1.2.3", "sources": [] })),
+        ("POST /api/v1/sweep", json!({ "indicators": ["10.1.2.3"], "sources": [] })),
+        ("POST /api/v1/backtests", json!({ "text": "id: a\nquery: 10.1.2.3", "sources": [] })),
+    ] {
+        let (status, text) = request(cluster.client(0).url(), None, call, body).await;
+        assert!(status == 400 && text.contains("`sources` is empty"), "{call}: {status} {text}");
+    }
+}

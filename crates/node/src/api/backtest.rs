@@ -52,6 +52,7 @@ pub(super) struct Backtest {
     text: Option<String>,
     from: Option<Timestamp>,
     to: Option<Timestamp>,
+    #[serde(default, deserialize_with = "spoor_search::some_sources")]
     sources: Option<Vec<String>>,
     limit: Option<u64>,
     /// From the summary of the page before.

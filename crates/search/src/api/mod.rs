@@ -7,4 +7,4 @@ pub use event::{
     Cost, Event, Explanation, IndicatorReport, Line, Progress, QueryState, RunningQuery, Stats, Status,
     Summary, Uncovered,
 };
-pub use request::{ContextRequest, Scope, SearchError, SearchRequest, SweepRequest, Tuning};
+pub use request::{ContextRequest, Scope, SearchError, SearchRequest, SweepRequest, Tuning, some_sources};

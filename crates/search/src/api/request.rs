@@ -15,7 +15,8 @@ pub struct SearchRequest {
     pub query: String,
     pub from: Option<Timestamp>,
     pub to: Option<Timestamp>,
-    /// Names. None means the default sources, and an empty list means no source.
+    /// Names. None means the default sources. An empty list means no source, and no client may send one.
+    #[serde(deserialize_with = "some_sources")]
     pub sources: Option<Vec<String>>,
     /// Names, of which unknown ones are ignored. None means every source. One that starts with `_` must be named.
     /// They are all that the caller may see, so the answer tells nothing of any other.
@@ -51,6 +52,7 @@ pub struct SweepRequest {
     pub list: Option<String>,
     pub from: Option<Timestamp>,
     pub to: Option<Timestamp>,
+    #[serde(deserialize_with = "some_sources")]
     pub sources: Option<Vec<String>>,
     /// As in a search.
     #[serde(skip)]
@@ -106,6 +108,16 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self { workers: None, hedging: true, routing: true }
+    }
+}
+
+/// Refuses an empty list, whose complete answer with no lines would pass for "not in the logs".
+pub fn some_sources<'de, D: serde::Deserializer<'de>>(input: D) -> Result<Option<Vec<String>>, D::Error> {
+    match Option::<Vec<String>>::deserialize(input)? {
+        Some(names) if names.is_empty() => {
+            Err(serde::de::Error::custom("`sources` is empty; leave it out to search them all"))
+        }
+        names => Ok(names),
     }
 }
 
