@@ -434,7 +434,7 @@ async fn scan_for_a_minute(rig: &Rig) -> (f64, usize) {
         let answer = rig.search(request("/./ | count")).await;
         assert_eq!(answer.rows, [json!({"count": rig.entries.len()})]);
         waits.push(answer.summary.stats.elapsed_seconds);
-        avoided = avoided.max(rig.nodes[3].searcher.metrics().nodes_avoided as usize);
+        avoided = avoided.max(rig.nodes[3].searcher.metrics().nodes_avoided);
         sleep(Duration::from_millis(500)).await;
     }
     waits.sort_by(f64::total_cmp);
