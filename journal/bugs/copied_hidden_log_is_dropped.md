@@ -6,7 +6,10 @@
 
 **Cause.** A dot file that starts like its final name is taken for a draft of it.
 
-**Fix.** Not if it was made before that file, and is longer or was written since. A draft of an existing file is made after it, and a stalled one is neither.
+**Fix.** Not if it was made before that file, is longer, and was changed last. A draft of an existing file is made after it, and a stalled one is not longer.
+
+**What failed.** At first it was enough to be longer or written since. A second tester showed that a backup was then read once `sed -i` had shortened its log, and so was a staging file.
+`a_hidden_backup_stays_unread_when_its_log_is_made_anew` shows the first.
 
 **Test.** `a_hidden_log_that_goes_on_after_it_was_copied_to_its_final_name_is_still_read` in `indexer/tests/indexing/finding.rs`.
 

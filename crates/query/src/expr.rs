@@ -144,7 +144,7 @@ pub enum Test {
         /// It was typed without marks, and so may as well be an account's or a container's ID.
         is_bare: bool,
     },
-    /// Another field's value, any mark and this value pass a test of text together.
+    /// This value passes a test of text, alone or after another field's value and any mark.
     /// With no mark, this value must start with a slash, as a URL's path after its host does.
     Joined {
         first: FieldPath,
@@ -162,6 +162,8 @@ pub enum UrlPart {
     Request,
     /// Either of those, or its query.
     Any,
+    /// What follows the last dot of the path's last name.
+    Extension,
 }
 
 impl Test {

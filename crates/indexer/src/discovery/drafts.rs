@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::fs::{self, File, Metadata};
 use std::io::Read;
+use std::os::unix::fs::MetadataExt;
 use std::panic::catch_unwind;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -117,6 +118,10 @@ fn starts_alike(draft: &Path, other: &Path) -> bool {
 /// Whether it was there before the other file and has gone on, which makes that one its copy.
 fn outlives(draft: &Path, other: &Path) -> Option<bool> {
     let (own, other) = (fs::metadata(draft).ok()?, fs::metadata(other).ok()?);
-    let copied = other.created().ok()?;
-    Some(own.created().ok()? < copied && (own.modified().ok()? > copied || own.len() > other.len()))
+    let changed = |file: &fs::Metadata| (file.ctime(), file.ctime_nsec());
+    Some(
+        own.created().ok()? < other.created().ok()?
+            && own.len() > other.len()
+            && changed(&own) >= changed(&other),
+    )
 }

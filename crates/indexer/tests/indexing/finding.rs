@@ -479,6 +479,23 @@ async fn a_hidden_log_that_goes_on_after_it_was_copied_to_its_final_name_is_stil
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_hidden_backup_stays_unread_when_its_log_is_made_anew() {
+    let (cluster, folder) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
+    let path = |name: &str| folder.path().join(name);
+    let line = |minute| format!("2026-03-01T10:0{minute}:00Z fine\n");
+    write_long_ago(&path(".a.log"), line(0) + &line(1));
+    let made = std::fs::metadata(path(".a.log")).unwrap().created().unwrap();
+    while !std::fs::metadata(path("a.log"))
+        .is_ok_and(|it| it.created().unwrap() > made + Duration::from_millis(50))
+    {
+        land(&path("a.log"), line(0));
+    }
+    add_folder(&cluster, folder.path()).await;
+    cluster.settle().await;
+    assert_eq!(Vec::from_iter(cluster.ledger().await.into_keys()), ["a.log"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn only_the_new_lines_of_a_hidden_log_page_if_it_was_skipped_when_its_source_was_added() {
     for by_earlier_release in [false, true] {
         let (cluster, folder) = (Cluster::of(1).await, tempfile::tempdir().unwrap());

@@ -7,7 +7,7 @@ use super::has_text;
 /// Each field has one value. This leaves room for its readings, and bounds the work on arrays.
 const TEXTS_MAX: usize = 16;
 
-/// Each text of the first field, written or decoded, with each of the second.
+/// Each text of the second field, written or decoded, alone and after each of the first.
 pub(super) fn joined<'a>(
     record: &'a Record<'_>,
     first: &'a FieldPath,
@@ -19,5 +19,6 @@ pub(super) fn joined<'a>(
         written.chain(record.decoded(field)).take(TEXTS_MAX)
     };
     let seconds = move || texts(second).filter(move |text| mark.is_some() || text.starts_with(b"/"));
-    texts(first).flat_map(move |first| seconds().map(move |second| [first, mark.as_slice(), second].concat()))
+    let after = move |first| seconds().map(move |second| [first, mark.as_slice(), second].concat());
+    texts(second).map(<[u8]>::to_vec).chain(texts(first).flat_map(after))
 }

@@ -1,6 +1,6 @@
 //! The parts of a URL that is logged whole.
 
-use memchr::{memchr, memchr_iter, memchr2};
+use memchr::{memchr, memchr_iter, memchr2, memrchr2};
 use spoor_records::{FieldPath, Record};
 
 use super::has_text;
@@ -17,9 +17,18 @@ pub(super) fn any_text(
         let request = without_origin(url);
         let cut = memchr_iter(b'?', request).nth(marks_in_path);
         let path = &request[..cut.unwrap_or(request.len())];
-        (part != UrlPart::Path && (passes(url) || passes(request)))
-            || (part != UrlPart::Request && passes(path))
-            || (part == UrlPart::Any && cut.is_some_and(|at| passes(&request[at + 1..])))
+        match part {
+            UrlPart::Path => passes(path),
+            UrlPart::Request => passes(url) || passes(request),
+            UrlPart::Any => {
+                passes(url)
+                    || passes(request)
+                    || cut.is_some_and(|at| passes(path) || passes(&request[at + 1..]))
+            }
+            UrlPart::Extension => {
+                memrchr2(b'.', b'/', path).is_some_and(|at| path[at] == b'.' && passes(&path[at + 1..]))
+            }
+        }
     };
     let written = || record.get(field).filter(has_text).map(|value| value.bytes);
     if written().any(|url| check(url, 0)) {

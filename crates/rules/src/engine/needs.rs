@@ -98,20 +98,24 @@ impl<'a> Need<'a> {
             Test::Compare(Comparison::Equal, number) if field.is_some() => {
                 Self::Clue(field, Clue::Number(*number))
             }
-            // Some of what it requires is in the other field.
-            Test::Joined { .. } => Self::NOTHING,
-            _ => Self::of_required(field, test.required()),
+            Test::Joined { first, .. } => Self::of_required(&[field, Some(first)], test.required()),
+            _ => Self::of_required(&[field], test.required()),
         };
         if need.is_nothing() && field.is_some() { Self::Clue(field, Clue::Present) } else { need }
     }
 
-    fn of_required(field: Option<&'a FieldPath>, required: Required) -> Self {
-        let each = |terms: Vec<Required>| terms.into_iter().map(move |term| Self::of_required(field, term));
+    /// Each literal is in one of the fields.
+    fn of_required(fields: &[Option<&'a FieldPath>], required: Required) -> Self {
+        let each = |terms: Vec<Required>| terms.into_iter().map(move |term| Self::of_required(fields, term));
         match required {
             Required::All(terms) => Self::all(each(terms)),
             Required::Any(terms) => Self::any(each(terms)),
-            Required::Literal(literal) => Self::of_pattern(field, &Pattern::substring(&literal.text)),
-            Required::Network(network) => Self::Clue(field, Clue::Address(network)),
+            Required::Literal(literal) => Self::any(
+                fields.iter().map(|&field| Self::of_pattern(field, &Pattern::substring(&literal.text))),
+            ),
+            Required::Network(network) => {
+                Self::any(fields.iter().map(|&field| Self::Clue(field, Clue::Address(network))))
+            }
         }
     }
 

@@ -18,9 +18,8 @@ pub fn any_passes(subject: &FieldPath, tests: &[&Test]) -> Expr {
     };
     let passes = |whose: &str| {
         let field = |name: &str| format!("{section}{whose}{name}");
-        let alone = any(&field(name), &Test::clone);
         if name != "UserName" {
-            return alone;
+            return any(&field(name), &Test::clone);
         }
         let after_domain = |test: &Test| after_domain(&field("DomainName"), test);
         let named = matcher(&any("user", &Test::clone));
@@ -29,7 +28,7 @@ pub fn any_passes(subject: &FieldPath, tests: &[&Test]) -> Expr {
             named.matches(&Parser::default().parse_line(line.as_bytes()))
         };
         let sids = Vec::from_iter(BUILT_IN.iter().filter(is_named).map(|(sid, _)| *sid));
-        Expr::any([alone, any(&field(name), &after_domain), is(&field("UserSid"), &sids)])
+        Expr::any([any(&field(name), &after_domain), is(&field("UserSid"), &sids)])
     };
     let target = format!("{section}TargetUserName");
     let is_not_empty = Test::Pattern(Pattern::new(Edge::Value, [Part::AnyChar], Edge::Open));

@@ -20,14 +20,12 @@ pub type Meanings = &'static [(&'static str, &'static str, &'static str)];
 #[derive(Clone, Copy, PartialEq)]
 enum Reach {
     Whole,
-    /// `name?`: the path of a URL. `name/`: the request. `name*`: any part.
+    /// `name?`: the path of a URL. `name/`: the request. `name*`: any part. `.name`: its extension.
     Url(UrlPart),
     /// `@name`: this field of a process's creator, or the like one of the account that it was made for.
     Account,
     /// `+name`: what `host` holds, and then this.
     AfterHost,
-    /// `.name`: what follows the last dot of a URL's path.
-    Extension,
     /// An account's name, with or without what `user.domain` holds.
     AfterDomain,
     /// `>name`: its last words.
@@ -69,7 +67,7 @@ impl Naming {
             ("[", name) => (name, Reach::Arguments),
             ("?", name) => (name, Reach::AfterPath),
             ("+", name) => (name, Reach::AfterHost),
-            (".", name) => (name, Reach::Extension),
+            (".", name) => (name, Reach::Url(UrlPart::Extension)),
             ("@", name) => (name, Reach::Account),
             _ => match marked.split_at(marked.len() - 1) {
                 (name, "?") => (name, Reach::Url(UrlPart::Path)),
@@ -85,8 +83,10 @@ impl Naming {
         };
         let places =
             names.into_iter().flat_map(|(name, reach)| paths(name).into_iter().map(move |it| (it, reach)));
-        // Winlogbeat's Sysmon module splits it. Only Sysmon's and PowerShell's channels have no `UserData`.
-        let is_split = self.layout == Some((Layout::Winlogbeat, false)) && name.eq_ignore_ascii_case("User");
+        // Winlogbeat's Sysmon module splits it. Its channel has no `UserData`.
+        let is_split = self.layout == Some((Layout::Winlogbeat, false))
+            && renamed.is_none()
+            && name.eq_ignore_ascii_case("User");
         places.chain(is_split.then(|| ("user.name".to_owned(), Reach::AfterDomain))).collect()
     }
 
@@ -201,6 +201,11 @@ impl Names {
         let places = places.iter().filter(|(_, reach)| *reach != Reach::Account || !reads_a_value(test));
         let leaves = places.map(|&(ref place, reach)| {
             let of_place = |test| Expr::field(place.clone(), test);
+            if reach == Reach::Url(UrlPart::Extension) && matches!(test, Test::Exists | Test::Null) {
+                let anything = Test::Pattern(Pattern::substring(""));
+                let exists = of_place(Test::InUrl(UrlPart::Extension, Box::new(anything)));
+                return if *test == Test::Null { exists.negated() } else { exists };
+            }
             let others = match test {
                 Test::Pattern(pattern) if reach == Reach::Arguments => {
                     Vec::from_iter(arguments(pattern).map(|all| Expr::all(all.into_iter().map(of_place))))
@@ -227,18 +232,10 @@ impl Names {
                 vec![Test::InUrl(part, Box::new(test.clone()))]
             }
             Test::Pattern(_) | Test::Regex(_) if reach == Reach::AfterDomain => {
-                vec![test.clone(), account::after_domain("user.domain", test)]
+                vec![account::after_domain("user.domain", test)]
             }
             Test::Pattern(_) | Test::Regex(_) if reach == Reach::AfterHost => {
                 vec![Test::Joined { first: FieldPath::new("host"), mark: None, test: Box::new(test.clone()) }]
-            }
-            Test::Pattern(pattern) if reach == Reach::Extension => {
-                let dot = (pattern.start == Edge::Value).then(|| Part::Literal(".".into()));
-                let end = Pattern::new(Edge::Open, dot.into_iter().chain(pattern.parts.clone()), pattern.end);
-                vec![Test::InUrl(
-                    UrlPart::Path,
-                    Box::new(Test::Pattern(end.with_case(pattern.case_sensitive))),
-                )]
             }
             Test::Pattern(pattern) if matches!(reach, Reach::End | Reach::Words) => {
                 let loosened = |edge| if edge == Edge::Value { Edge::Word } else { edge };

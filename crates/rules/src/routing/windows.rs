@@ -187,7 +187,8 @@ fn routes(layout: Layout) -> Vec<Route> {
     };
     let not_linux = is("Channel", &[LINUX_SYSMON]).negated();
     let mut audited_process = category("process_creation", "security", &["4688"], Expr::TRUE);
-    audited_process.names = Names::from(Naming { renames: EVENT_4688, ..naming(layout, "") });
+    audited_process.names =
+        Names::from(Naming { renames: EVENT_4688, layout: Some((layout, false)), ..naming(layout, "") });
     let mut routes = vec![
         Route::new(vec![kind("windows")], not_linux, naming(layout, "")),
         audited_process,

@@ -218,9 +218,28 @@ fn zeeks_request_has_a_proxys_whole_url_and_extension() {
         ("c-uri|contains: other.example/raw/", false),
         ("c-uri-extension: exe", true),
         ("c-uri-extension: [vbs, xe]", false),
+        ("c-uri-extension|contains: raw", false),
+        ("c-uri-extension|re: '^exe$'", true),
+        ("c-uri-extension: null", false),
     ] {
         assert_eq!(fires("category: proxy", selection, &log), expected, "{selection}");
     }
+    assert!(fires("category: proxy", "c-uri-extension: null", &log.replace("a.exe", "v1.2/a")));
+}
+
+#[test]
+fn a_backtest_holds_a_list_of_users_little_more_often_than_any_other() {
+    let leaves = |field: &str| {
+        let names = Vec::from_iter((0..1000).map(|number| format!("user{number}")));
+        let logsource = "product: windows, category: process_creation";
+        let set = rule_set(&format!(
+            "id: r\nlogsource: {{{logsource}}}\ndetection: {{s: {{{field}: {names:?}}}, condition: s}}"
+        ));
+        let mut leaves = 0;
+        set.backtest_filter(&set.rules()[0], &source("s")).unwrap().for_each_leaf(&mut |_| leaves += 1);
+        leaves
+    };
+    assert!(leaves("User") < 12_000, "{} beside {}", leaves("User"), leaves("CommandLine"));
 }
 
 #[test]
