@@ -9,3 +9,6 @@
 **Not chosen.** Refusing the list. One stray byte in a feed's comment would then stop a sweep that works.
 
 **Test.** `a_list_that_a_spreadsheet_saved_in_windows_1252_is_swept`.
+
+**What failed.** That reading alone made Mac Roman's quotes, or Chinese text, letters of the domain beside them, as a second tester showed. Such lines are now also swept with those bytes replaced,
+and finding nothing is partial. `a_list_in_another_code_page_finds_its_ascii_and_is_no_all_clear` shows both.

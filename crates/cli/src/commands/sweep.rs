@@ -1,6 +1,5 @@
 //! `spoor sweep`.
 
-use std::borrow::Cow;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -11,7 +10,7 @@ use serde_json::json;
 use super::scope::Scope;
 use super::search::Shown;
 use crate::client::Client;
-use crate::output::{note, show_answer};
+use crate::output::{EXIT_NO_MATCH, EXIT_PARTIAL, note, show_answer};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -26,24 +25,31 @@ pub struct Args {
 pub async fn run(args: Args, client: Client) -> Result<ExitCode> {
     let path = if args.file.as_os_str() == "-" { "/dev/stdin".into() } else { args.file };
     let list = std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
-    let request = args.scope.apply(json!({ "list": text_of(&list) }));
-    let events = client.post(&["sweep"], &request).lines().await?;
-    show_answer(events, "", args.shown.output, args.shown.stats).await
+    let (text, encoding, is_malformed) = UTF_8.decode(&list);
+    let is_guessed = is_malformed && encoding == UTF_8;
+    if is_guessed {
+        note(
+            "Lines that are not UTF-8 were read as Windows-1252. If they are in another code page, save the list as UTF-8.",
+        );
+    }
+    let text = if is_guessed { in_both_readings(&list).into() } else { text };
+    let events = client.post(&["sweep"], &args.scope.apply(json!({ "list": text }))).lines().await?;
+    let code = show_answer(events, "", args.shown.output, args.shown.stats).await?;
+    Ok(if is_guessed && code == EXIT_NO_MATCH.into() { EXIT_PARTIAL.into() } else { code })
 }
 
-/// Spreadsheets save in the system's code page. A name with a letter replaced would be found nowhere.
-fn text_of(list: &[u8]) -> Cow<'_, str> {
-    let (text, encoding, is_malformed) = UTF_8.decode(list);
-    if !is_malformed || encoding != UTF_8 {
-        return text;
+/// Spreadsheets save in the system's code page, which is most often Windows-1252. In another, a quote may be read as
+/// a letter of the name beside it, so such lines follow again with their unknown bytes replaced.
+fn in_both_readings(list: &[u8]) -> String {
+    let (mut text, mut again) = (String::new(), String::new());
+    for line in list.split_inclusive(|byte| b"\r\n".contains(byte)) {
+        match UTF_8.decode_with_bom_removal(line) {
+            (read, false) => text += &read,
+            (read, true) => {
+                text += &WINDOWS_1252.decode_without_bom_handling(line).0;
+                again += &read;
+            }
+        }
     }
-    note(
-        "Lines that are not UTF-8 were read as Windows-1252. If they are in another code page, save the list as UTF-8.",
-    );
-    let lines = list.split_inclusive(|byte| b"\r\n".contains(byte));
-    let read = |line| match UTF_8.decode_with_bom_removal(line) {
-        (text, false) => text,
-        _ => WINDOWS_1252.decode_without_bom_handling(line).0,
-    };
-    String::from_iter(lines.map(read)).into()
+    format!("{text}\n{again}")
 }

@@ -199,6 +199,17 @@ async fn a_list_that_a_spreadsheet_saved_in_windows_1252_is_swept() {
     assert!(ran.code == 0 && ran.err.contains("Windows-1252"), "{}", ran.err);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_list_in_another_code_page_finds_its_ascii_and_is_no_all_clear() {
+    let user = User::new().await;
+    user.land("a.log", "get evil.com and März.exe\n").await;
+    let in_mac_roman = user.write("quoted.txt", b"\xd2evil.com\xd3");
+    let ran = user.run(&["sweep", &in_mac_roman, "--output=csv"]).await;
+    assert!(ran.out.contains("\nevil.com,1,"), "{}", ran.out);
+    let ran = user.run(&["sweep", &user.write("name.txt", b"M\x84rz.exe\n")]).await;
+    assert!(ran.code == 3 && ran.err.contains("UTF-8"), "{} {}", ran.code, ran.err);
+}
+
 #[tokio::test]
 async fn a_scan_shows_its_cost_keeps_to_its_limit_and_can_be_cancelled() {
     let user = User::new().await;
