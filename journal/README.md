@@ -14,6 +14,7 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [event-times](event-times.md) | The time of any record: unknown fields, zones, stack traces, and blocks of earlier releases |
 | [third-edition](third-edition.md) | Mending times and fields while old blocks read as before |
 | [streams](streams.md) | Knowing a log by its text, through growth and rotation |
+| [overwrites](overwrites.md) | Telling a correction from another file, by the lines that it has |
 | [asides](asides.md) | Searching titles and headers without counting them; pages, depth, and files cut short |
 | [strays](strays.md) | Keeping a line from 2099 out of every search |
 | [decoding](decoding.md) | Finding text behind any encoding, and what negation means then |

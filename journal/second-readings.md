@@ -114,3 +114,4 @@ The product passes each as it now is.
 | store, upkeep | `testing.rs`, `merger.rs` |
 
 The four tests that c0b2f16 made strict again were read by a model that did not write that change. None lost a case or a limit, and the counting oracle's order within a second is the manual's.
+The lag test that 120c59e replaced asks more than the old one, which wanted a bound that can be too low. The two tests in `finding.rs` that gained a retention keep their assertions.
