@@ -1,6 +1,6 @@
 //! Takes notifications from an SQS queue, and deletes each only once its files are committed.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -12,7 +12,9 @@ use serde_json::{Value, json};
 use spoor_model::Access;
 use spoor_store::{Cloud, Refusal, http_client};
 use tokio::sync::watch;
+use tokio::task::JoinError;
 use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
 
 use super::remote::announce;
 use super::sns;
@@ -78,6 +80,10 @@ impl Queue {
         Ok(Self { url: url.to_owned(), endpoint, region, cloud, access, client })
     }
 
+    fn is_in_use(&self, node: &Node) -> bool {
+        node.catalog.latest().sources().any(|it| it.source.settings.sqs_queue_url.as_ref() == Some(&self.url))
+    }
+
     async fn call(&self, action: &str, mut request: Value) -> Result<Value, AnyError> {
         request["QueueUrl"] = self.url.as_str().into();
         let mut request = http::Request::post(&self.endpoint)
@@ -131,20 +137,34 @@ pub(super) async fn consume(node: Arc<Node>, url: String, access: Access, health
         Ok(queue) => queue,
         Err(cause) => return health.lock().error = Some(cause.to_string()),
     };
-    let (queue, health, has_backlog) = (&queue, &*health, &watch::Sender::new(false));
+    // The queue may give messages to a poll that was dropped, and then hides them. So polls outlive their discoverer.
+    let stop = CancellationToken::new();
+    let polling = tokio::spawn(poll(Arc::downgrade(&node), queue, health, stop.clone()));
+    let _stop_when_dropped = stop.drop_guard();
+    if let Err(Ok(panic)) = polling.await.map_err(JoinError::try_into_panic) {
+        std::panic::resume_unwind(panic);
+    }
+}
+
+/// After `stop` it begins no poll, and handles what those under way bring.
+async fn poll(node: Weak<Node>, queue: Queue, health: Arc<Mutex<QueueHealth>>, stop: CancellationToken) {
+    let (queue, health, stop, has_backlog) = (&queue, &*health, &stop, &watch::Sender::new(false));
     let receive = |receiver: usize| async move {
         // An empty reply is charged like any other, so one receiver waits alone until there is more to do.
-        let _ = has_backlog.subscribe().wait_for(|&has_backlog| has_backlog || receiver == 0).await;
+        let turn =
+            async { _ = has_backlog.subscribe().wait_for(|&has_backlog| has_backlog || receiver == 0).await };
+        stop.run_until_cancelled(turn).await?;
         let received = queue.receive().await;
         health.lock().error = received.as_ref().err().cloned();
         has_backlog.send_replace(received.as_ref().is_ok_and(|messages| !messages.is_empty()));
         if received.is_err() {
             sleep(PAUSE_AFTER_ERROR).await;
         }
-        received.unwrap_or_default()
+        Some((received.unwrap_or_default(), receiver))
     };
-    let receivers = (0..RECEIVERS).map(|receiver| stream::repeat(receiver).then(receive).boxed());
+    let receivers = (0..RECEIVERS).map(|receiver| stream::unfold(receiver, receive).boxed());
     let handle = |messages: Vec<Message>| async {
+        let Some(node) = node.upgrade().filter(|node| queue.is_in_use(node)) else { return };
         if let Err(cause) = handle(&node, queue, messages, health).await {
             health.lock().error = Some(cause);
         }

@@ -177,3 +177,24 @@ async fn a_fifo_queue_is_not_held_up_by_files_that_wait() {
     uploads.set_faults(Faults::default());
     eventually(async || cluster.files_indexed().await == 12).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs SPOOR_TEST_MOTO"]
+async fn a_change_to_a_source_leaves_no_message_hidden() {
+    let moto = Moto::start().await;
+    let (cluster, _) = moto.cluster().await;
+    let queue =
+        moto.sqs("CreateQueue", json!({"QueueName": "logs"})).await["QueueUrl"].as_str().unwrap().to_owned();
+    let settings = SourceSettings { sqs_queue_url: Some(queue.clone()), ..Default::default() };
+    cluster.node().indexer.add_source("logs", LOGS, settings.clone()).await.unwrap();
+    // Each change leaves a poll waiting, which may be given one of the next messages.
+    for round in 0..6 {
+        moto.sqs("SendMessage", json!({"QueueUrl": queue, "MessageBody": "no known shape"})).await;
+        let deleted = eventually(async || moto.messages(&queue).await == (0, 0));
+        let before_it_comes_back = std::time::Duration::from_secs(100);
+        tokio::time::timeout(before_it_comes_back, deleted).await.expect("a message is hidden");
+        let changed = SourceSettings { exclude: vec![format!("{round}")], ..settings.clone() };
+        cluster.node().indexer.update_source("logs", changed).await.unwrap();
+        cluster.settle().await;
+    }
+}
