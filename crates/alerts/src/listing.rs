@@ -30,6 +30,8 @@ pub struct AlertFilter {
     pub rule: Option<String>,
     /// By name, removed sources included. An empty list allows none.
     pub sources: Option<Vec<String>>,
+    /// Leaves out the alerts of a removed source whose name another has now. Rights to the name are to that other.
+    pub without_namesakes: bool,
     pub min_level: Option<Level>,
     pub historical: Option<bool>,
     /// Recorded at this time or later.
@@ -147,6 +149,8 @@ struct Selection {
     rule: Option<RuleKey>,
     /// Sources known not to be wanted. The name of any other is only in its sections, as it may have been removed.
     other_sources: BTreeSet<SourceId>,
+    /// For each name, the earliest source that is wanted. IDs rise, so one added while alerts are followed passes.
+    earliest: BTreeMap<String, SourceId>,
     /// Both included, but for `skipped`.
     first: Mark,
     last: Mark,
@@ -171,9 +175,12 @@ impl Selection {
         }
         let others = snapshot.sources().filter(|state| !filter.allows_source(&state.source.name));
         let other_sources = others.map(|state| state.source.id).collect();
+        let current = snapshot.sources().filter(|_| filter.without_namesakes);
+        let earliest = current.map(|state| (state.source.name.clone(), state.source.id)).collect();
         Ok(Self {
             rule: filter.rule.as_deref().map(RuleKey::of),
             other_sources,
+            earliest,
             first,
             last,
             skipped,
@@ -199,7 +206,8 @@ impl Selection {
     }
 
     fn alerts(&self, at: SectionRef, section: Section, destinations: &[Stored]) -> Vec<ListedAlert> {
-        if !self.filter.allows_source(&section.source) {
+        let is_namesake = self.earliest.get(&section.source).is_some_and(|&id| at.label.source < id);
+        if is_namesake || !self.filter.allows_source(&section.source) {
             return Vec::new();
         }
         let delivery = |entry: u64| {

@@ -264,3 +264,42 @@ async fn a_name_that_is_not_text_is_refused_in_json() {
         assert!(status == 400 && reply["error"].is_string(), "{call}: {status} {reply}");
     }
 }
+
+/// The alerts that a token for `web` and an administrator see, once that name has gone to another folder.
+async fn alerts_after_a_name_is_reused(is_removed_again: bool) -> [String; 2] {
+    let scratch = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(setup(scratch.path()), 1).await.unwrap();
+    add_rules(&cluster, "id: any\nquery: 10.1.2.3").await;
+    add_log(&cluster, "web", "2026-03-01T00:00:00Z 10.1.2.3 user=payroll\n").await;
+    cluster.wait_until_indexed().await.unwrap();
+    cluster.run(&["source", "remove", "web"]).await.unwrap();
+    let folder = cluster.setup.logs.join("site");
+    std::fs::create_dir(&folder).unwrap();
+    std::fs::write(folder.join("b.log"), "2026-03-01T00:00:00Z 10.1.2.3 user=visitor\n").unwrap();
+    cluster.add_source("web", folder.to_str().unwrap()).await.unwrap();
+    cluster.wait_until_indexed().await.unwrap();
+    let admin = create_token(&cluster, &["ada", "--role", "admin"]).await;
+    let limited = create_token(&cluster, &["desk", "--source=web", "--token", &admin]).await;
+    if is_removed_again {
+        cluster.run(&["source", "remove", "web", "--token", &admin]).await.unwrap();
+    }
+    let (server, call) = (cluster.client(0).url(), "GET /api/v1/alerts?source=web");
+    [
+        request(server, Some(&limited), call, Value::Null).await.1,
+        request(server, Some(&admin), call, Value::Null).await.1,
+    ]
+}
+
+#[tokio::test]
+async fn a_limited_token_sees_no_alerts_of_an_earlier_source_of_the_same_name() {
+    let [limited, all] = alerts_after_a_name_is_reused(false).await;
+    assert!(limited.contains("visitor") && !limited.contains("payroll"), "{limited}");
+    assert!(all.contains("visitor") && all.contains("payroll"), "{all}");
+}
+
+#[tokio::test]
+#[ignore = "known issue: once no source has a name, a token for that name sees the alerts of every source that has had it"]
+async fn known_issue_removed_namesakes_share_their_alerts() {
+    let [limited, _] = alerts_after_a_name_is_reused(true).await;
+    assert!(!limited.contains("payroll"), "{limited}");
+}

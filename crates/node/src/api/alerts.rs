@@ -110,6 +110,7 @@ pub(super) async fn list(State(node): Shared, caller: Caller, Params(params): Pa
     let filter = AlertFilter {
         rule,
         sources,
+        without_namesakes: is_limited,
         min_level,
         historical,
         since,
