@@ -11,7 +11,7 @@ that resends its last batch look alike. Neither whole answer is right for them.
 | Hide ranges of records in searches | Every count from the index would need to know of them |
 | **A sketch to decide by, and the old version's rest in the same commit** | Chosen |
 
-**The sketch** has the time and a 32-bit hash of the first and last line, of the 16 lines with the least hashes (all, up to 32), and of the 1st, 2nd, 3rd, 5th … 1,025th latest.
+**The sketch** has the time and a 32-bit hash of the first and the last two lines, of the 16 lines with the least hashes (all, up to 32), and of the 1st, 2nd, 3rd, 5th … 1,025th latest.
 While a version is read, it is searched for those, and its records in the old period are counted. `pipeline/likeness.rs` decides from that.
 An earlier release's entry gets a sketch from its copy. Without a copy its times are taken to be even, and no line is known, so a version that has moved on, or has shrunk at an end, is no correction.
 
@@ -22,7 +22,7 @@ A rest keeps the whole text's sketch, so a correction that is first seen half wr
 **What changes for users.** Lines that are trimmed from a log, or slide out of an export, used to vanish from complete answers. They now stay, or are a gap until dismissed.
 
 **Costs.**
-- A sketch takes 198 bytes at most with times in seconds and 233 in milliseconds, for a file of five minutes. At 2 million files a day that is about 0.4 GB a day of ledger.
+- A sketch takes 206 bytes at most with times in seconds and 242 in milliseconds, for a file of five minutes. At 2 million files a day that is about 0.4 GB a day of ledger.
 - Every record is hashed. A version that meets a copy's times has the rows of those times read, and the copy indexed again if they share a line.
 - Each upload of a sliding export leaves one entry. Without a copy it is a failed one, and counts of earlier times are partial.
 - The first overwrite of an earlier release's copy reads all of it.

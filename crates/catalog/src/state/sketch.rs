@@ -18,14 +18,16 @@ pub struct LinePrint {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Packed", into = "Packed")]
 pub struct Sketch {
-    /// How many records state their time.
+    pub records: u64,
+    /// How many of them state their time.
     pub dated: u64,
     /// The sum of a hash of each of those, with its time.
     pub sum: u64,
     /// The first and the last of those, or of all if there are none.
     pub first: LinePrint,
     pub last: LinePrint,
-    /// A fair sample of those.
+    pub before_last: LinePrint,
+    /// A fair sample of the same.
     pub spread: Vec<LinePrint>,
     /// Some more with the latest times, which a trimmed log or a sliding window keeps.
     pub latest: Vec<LinePrint>,
@@ -33,18 +35,21 @@ pub struct Sketch {
 
 impl Sketch {
     pub fn lines(&self) -> impl Iterator<Item = LinePrint> {
-        [self.first, self.last].into_iter().chain(self.spread.iter().chain(&self.latest).copied())
+        [self.first, self.last, self.before_last]
+            .into_iter()
+            .chain(self.spread.iter().chain(&self.latest).copied())
     }
 }
 
 /// Every file has a sketch, so its times are stored as small numbers.
 #[derive(Serialize, Deserialize)]
 struct Packed {
+    records: u64,
     dated: u64,
     sum: [u8; 8],
     earliest: i64,
     unit: u64,
-    ends: [PackedLine; 2],
+    ends: [PackedLine; 3],
     spread: Vec<PackedLine>,
     latest: Vec<PackedLine>,
 }
@@ -59,11 +64,12 @@ impl From<Sketch> for Packed {
         let unit = UNITS.into_iter().find(divides).unwrap_or(1);
         let pack = |line: LinePrint| (line.time.0.abs_diff(earliest) / unit, line.text.to_le_bytes());
         Self {
+            records: sketch.records,
             dated: sketch.dated,
             sum: sketch.sum.to_le_bytes(),
             earliest,
             unit,
-            ends: [sketch.first, sketch.last].map(pack),
+            ends: [sketch.first, sketch.last, sketch.before_last].map(pack),
             spread: sketch.spread.into_iter().map(pack).collect(),
             latest: sketch.latest.into_iter().map(pack).collect(),
         }
@@ -71,15 +77,15 @@ impl From<Sketch> for Packed {
 }
 
 impl From<Packed> for Sketch {
-    fn from(Packed { dated, sum, earliest, unit, ends, spread, latest }: Packed) -> Self {
+    fn from(Packed { records, dated, sum, earliest, unit, ends, spread, latest }: Packed) -> Self {
         let unpack = |(units, text): PackedLine| LinePrint {
             time: Timestamp(earliest.saturating_add_unsigned(units.saturating_mul(unit))),
             text: u32::from_le_bytes(text),
         };
-        let [first, last] = ends.map(unpack);
+        let [first, last, before_last] = ends.map(unpack);
         let (spread, latest) =
             (spread.into_iter().map(unpack).collect(), latest.into_iter().map(unpack).collect());
-        Self { dated, sum: u64::from_le_bytes(sum), first, last, spread, latest }
+        Self { records, dated, sum: u64::from_le_bytes(sum), first, last, before_last, spread, latest }
     }
 }
 
@@ -93,13 +99,22 @@ mod tests {
         let of_times = |times: Vec<i64>| {
             let lines = Vec::from_iter(times.iter().map(|&it| LinePrint { time: Timestamp(it), text: !0 }));
             let (spread, latest) = (lines[..16].to_vec(), lines[16..].to_vec());
-            Sketch { dated: 5_000, sum: !0, first: lines[0], last: lines[27], spread, latest }
+            Sketch {
+                records: 5_000,
+                dated: 5_000,
+                before_last: lines[26],
+                sum: !0,
+                first: lines[0],
+                last: lines[27],
+                spread,
+                latest,
+            }
         };
         let five_minutes =
             |unit: i64| (0..28).map(move |n| (1_800_000_000 + n * 10) * 1_000_000_000 + n % 2 * unit);
         let extremes = [i64::MIN, i64::MAX - 1].repeat(14);
         for (times, most) in
-            [(five_minutes(0).collect(), 198), (five_minutes(1_000_000).collect(), 233), (extremes, 358)]
+            [(five_minutes(0).collect(), 206), (five_minutes(1_000_000).collect(), 242), (extremes, 375)]
         {
             let sketch = of_times(times);
             let stored = codec::encode(&sketch);

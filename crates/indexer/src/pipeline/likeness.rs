@@ -6,7 +6,7 @@ use std::time::Duration;
 use spoor_catalog::{LinePrint, Sketch};
 use spoor_model::TimeRange;
 
-use super::sketching::{Found, SPREAD_LINES};
+use super::sketching::{Found, SPREAD_LINES, Within, rank};
 
 /// A line may be written this long after the time that it states, such as the start of a request.
 pub(super) const DISORDER: Duration = Duration::from_mins(5);
@@ -34,8 +34,6 @@ pub(super) struct Likeness<'a> {
     pub old: Sketch,
     /// Of the old records that state their own time.
     pub stated: TimeRange,
-    /// How many old records there are, of any kind.
-    pub records: u64,
     /// False if the sketch is made up, so that the new text may have any of the old lines.
     pub knows_lines: bool,
     /// The old text is the one that the new text overwrites, and not an earlier one.
@@ -51,7 +49,8 @@ pub(super) fn even_sketch(stated: TimeRange, dated: u64) -> Sketch {
     let step = stated.to.since(stated.from) / (2 * SPREAD_LINES as u32);
     let line = |steps: u32| LinePrint { time: stated.from.plus(step * steps), text: 0 };
     let spread = (0..SPREAD_LINES as u32).map(|at| line(2 * at + 1)).collect();
-    Sketch { dated, sum: 0, first: line(0), last: line(2 * SPREAD_LINES as u32), spread, latest: Vec::new() }
+    let (first, last) = (line(0), line(2 * SPREAD_LINES as u32));
+    Sketch { records: dated, dated, sum: 0, first, last, before_last: last, spread, latest: Vec::new() }
 }
 
 fn is_half(lines: &[LinePrint], is_counted: impl Fn(LinePrint) -> bool) -> bool {
@@ -67,20 +66,28 @@ impl Likeness<'_> {
         self.old.lines().filter(|line| !self.holds(*line))
     }
 
-    /// How many new records lie among the old times.
-    pub fn within(&self) -> u64 {
-        self.new.found.within.get(&self.stated).map_or(0, |(count, _)| *count)
+    /// The new records that lie among the old times.
+    pub fn within(&self) -> Within {
+        self.new.found.within.get(&self.stated).copied().unwrap_or_default()
     }
 
     /// Whether its lines of the old period are just the old ones, in any order.
     pub fn has_the_same_lines(&self) -> bool {
-        self.new.found.within.get(&self.stated) == Some(&(self.old.dated, self.old.sum))
+        (self.within().count, self.within().sum) == (self.old.dated, self.old.sum)
+    }
+
+    fn holds_several(&self) -> bool {
+        HashSet::<_>::from_iter(self.old.lines().filter(|line| self.holds(*line))).len() > 1
     }
 
     /// A line that is said again and again may well be in the next log too, so it takes two, or an end.
     pub fn shares_lines(&self) -> bool {
-        let held = HashSet::<_>::from_iter(self.old.lines().filter(|line| self.holds(*line)));
-        self.old.dated > 0 && (held.len() > 1 || self.holds(self.old.first) || self.holds(self.old.last))
+        self.old.dated > 0
+            && (self.holds_several() || self.holds(self.old.first) || self.holds(self.old.last))
+    }
+
+    pub fn repeats_the_end(&self) -> bool {
+        self.holds(self.old.last) && self.holds_several()
     }
 
     /// Whether another reading has given the old lines other times.
@@ -94,27 +101,34 @@ impl Likeness<'_> {
         self.new.records > 0 && self.new.sketch.first == self.old.first
     }
 
+    /// Whether nothing shows that it is not the start of the old text. Its last line may be half of one.
     pub fn is_cut_short(&self) -> bool {
+        let (old, new) = (&self.old, &self.new.sketch);
+        let highest = old.spread.iter().map(|it| rank(*it)).max();
+        let is_foreign = |line: &LinePrint| Some(rank(*line)) < highest && !old.spread.contains(line);
         self.starts_alike()
-            && self.new.records < self.records
-            && self.new.stated.to <= self.stated.to
-            && !self.holds(self.old.last)
+            && self.new.records < old.records
+            && !self.holds(old.last)
+            && (!self.holds(old.before_last) || new.last == old.before_last)
+            && !new.spread.iter().filter(|line| **line != new.last).any(is_foreign)
     }
 
     /// Whether it has dropped the old lines at one end, as a trimmed log or a sliding window does.
     fn is_window(&self) -> bool {
-        let Seen { stated, usual, .. } = self.new;
-        let lacks_start = self.stated.from < stated.from || self.lacking().any(|it| it.time < usual.from);
-        let lacks_end = stated.to < self.stated.to || self.lacking().any(|it| it.time >= usual.to);
-        let has_moved_on = lacks_start && stated.to > self.stated.to;
-        let has_shrunk = lacks_start != lacks_end && self.within() < self.old.dated;
-        has_moved_on || has_shrunk || self.is_cut_short()
+        let (Seen { stated, usual, .. }, Within { count, times, .. }) = (self.new, self.within());
+        let lacks_start = self.stated.from < times.from || self.lacking().any(|it| it.time < usual.from);
+        let lacks_end = times.to < self.stated.to || self.lacking().any(|it| it.time >= usual.to);
+        let has_fewer = count < self.old.dated;
+        let has_moved_on =
+            stated.to > self.stated.to && lacks_start && (has_fewer || !self.holds(self.old.first));
+        has_moved_on || (has_fewer && lacks_start != lacks_end) || self.is_cut_short()
     }
 
     /// The same by times and counts alone.
     fn may_be_window(&self) -> bool {
         let (old, new) = (self.stated, self.new.stated);
-        (old.from < new.from && old.to < new.to) || (self.new.records < self.records && !new.covers(old))
+        (old.from < new.from && old.to < new.to)
+            || (self.within().count < self.old.records && !self.within().times.covers(old))
     }
 
     fn surrounds(&self) -> bool {
@@ -125,7 +139,7 @@ impl Likeness<'_> {
     /// Whether it has most of the old period, and about as many lines for it. Late lines have too little of one or the other.
     fn has_the_period(&self) -> bool {
         let Seen { usual, sketch, .. } = self.new;
-        let lines = if self.surrounds() { sketch.dated } else { self.within() };
+        let lines = if self.surrounds() { sketch.dated } else { self.within().count };
         let are_enough = match self.shares_lines() {
             true => 2 * lines >= self.old.dated,
             false => 3 * lines >= 2 * self.old.dated,
@@ -145,7 +159,9 @@ impl Likeness<'_> {
             self.has_the_period() || is_half(spread, |line| self.stated.contains(line.time))
         } else {
             // The first lines of the next log may lie all over a short one.
-            self.has_the_period() && (self.surrounds() || is_half(spread, |line| line.time < self.stated.to))
+            let is_next = self.stated.to.since(self.new.usual.from) < DISORDER
+                && !is_half(spread, |line| line.time < self.stated.to);
+            self.has_the_period() && !is_next
         }
     }
 

@@ -125,7 +125,7 @@ fn records_of(entry: &FileEntry) -> u64 {
     if let FileOutcome::Indexed { records, .. } = entry.outcome { records } else { 0 }
 }
 
-fn is_rest(entry: &FileEntry) -> bool {
+pub(super) fn is_rest(entry: &FileEntry) -> bool {
     entry.facts.stream.as_ref().is_some_and(|it| it.rest.is_some())
 }
 
@@ -168,7 +168,8 @@ impl<'a> Descent<'a> {
         }
         let follows = old.from < new.from
             && old.to <= new.from.plus(Duration::from_nanos(1))
-            && (self.is_local() || old.to < new.to);
+            && (self.is_local() || old.to < new.to)
+            && (is_rest(entry) || !self.likeness(entry).repeats_the_end());
         // A log that was trimmed to its last minutes has the old last line, and the next log does not.
         let only_grazes = old.to.since(new.from) < DISORDER.min(new.from.since(old.from))
             && self.is_local()
@@ -192,14 +193,7 @@ impl<'a> Descent<'a> {
         // An earlier release noted no range of the lines that state their times, if some do not.
         let sketched = || old.lines().map(|it| TimeRange::at(it.time)).fold(stated, TimeRange::hull);
         let stated = if stated.is_empty() && old.dated > 0 { sketched() } else { stated };
-        Likeness {
-            records: records.max(old.dated),
-            knows_lines,
-            old,
-            stated,
-            is_last: self.is_own(entry),
-            new: &self.kin.seen,
-        }
+        Likeness { knows_lines, old, stated, is_last: self.is_own(entry), new: &self.kin.seen }
     }
 
     fn is_redated(&self, entry: &FileEntry) -> bool {
@@ -208,6 +202,9 @@ impl<'a> Descent<'a> {
 
     /// Whether the new lines take the place of all the entry's.
     fn rewrites(&self, entry: &FileEntry) -> bool {
+        if is_rest(entry) && self.likeness(entry).old.dated == 0 {
+            return self.likeness(entry).starts_alike() && !self.likeness(entry).is_cut_short();
+        }
         let is_in_reach =
             self.times_meet(entry) && (!is_rest(entry) || self.kin.seen.stated.covers(stated(entry)));
         self.is_redated(entry) || (is_in_reach && self.likeness(entry).is_correction())
@@ -258,7 +255,8 @@ impl<'a> Descent<'a> {
         let own = self.own.filter(|_| !self.kin.has_moved);
         let displaced = self.kin.displaced.iter();
         let displaced = displaced.filter(|entry| entry.facts.stream.as_ref().is_none_or(|it| !it.has_moved));
-        let may_repeat = |entry: &&FileEntry| !self.is_local() || is_dated(entry) || is_unmarked(entry);
+        let may_repeat =
+            |entry: &&FileEntry| !self.is_local() || is_dated(entry) || is_unmarked(entry) || is_rest(entry);
         let all = own.into_iter().chain(displaced).chain(&self.kin.longer);
         let all = all.filter(|_| self.extended().is_none() && !self.kin.is_successor);
         all.chain(&self.kin.caught_up).filter(may_repeat)
@@ -344,7 +342,7 @@ impl<'a> Descent<'a> {
                 (true, _) => likeness.starts_alike(),
                 (false, Some(_)) => self.times_meet(entry) && likeness.shares_lines(),
                 // Nothing shows which lines it had. Once it is displaced, nothing shows that it has no copy either.
-                (false, None) => self.is_own(entry) && self.times_meet(entry) && likeness.within() > 0,
+                (false, None) => self.is_own(entry) && self.times_meet(entry) && likeness.within().count > 0,
             };
             // The lines that it had before have been taken out already.
             let has_grown = self.kin.continues.as_ref().is_some_and(|it| !is_rest(it));
@@ -586,10 +584,15 @@ impl<'a> Descent<'a> {
         let is_spent = |entry: &&FileEntry| !entry.is_listed() && !sources.contains(entry);
         let spent = kin.displaced.iter().filter(|_| former == Former::Remembered).filter(is_spent);
         taken.extend(spent.map(|entry| entry.taken(false)));
+        // A commit that takes an entry twice is refused.
+        let mut known = BTreeSet::new();
+        taken.retain(|it| known.insert(it.id));
 
         // The lines that it takes from a file that stays bring their matches along.
-        let parted = Vec::from_iter(self.partings().into_iter().filter(|it| it.likeness.shares_lines()));
-        let superseded = Vec::from_iter(superseded.into_iter().chain(parted.iter().map(|it| it.entry)));
+        let parted =
+            Vec::from_iter(self.partings().into_iter().filter(|it| {
+                it.of_copy.is_none() || it.likeness.shares_lines() || it.likeness.starts_alike()
+            }));
         let sources = Vec::from_iter(sources.into_iter().chain(parted.iter().map(|it| it.entry)));
         let alerts = sources.iter().flat_map(|entry| &entry.alerts).chain(&kin.unmarked.batches);
         let alerts = Vec::from_iter(BTreeSet::from_iter(alerts.copied()));
@@ -613,6 +616,7 @@ impl<'a> Descent<'a> {
             matched: matched.into_iter().collect(),
             alerted_as: alerted_as.into_iter().collect(),
             is_rewrite: continued.is_some_and(|it| it.is_rewrite)
+                || parted.iter().any(|it| !it.entry.alerts.is_empty())
                 || superseded.iter().any(|entry| !is_unmarked(entry) && !entry.alerts.is_empty()),
             has_moved: false,
             local: kin.local,

@@ -82,6 +82,12 @@ pub(super) async fn part(
             {
                 log.alerts.drain(..log.alerts.len().saturating_sub(ALERT_BATCHES_KEPT));
             }
+            if let Some((rest, state)) = rest.as_mut().zip(ledger.snapshot().source(old.file.source)) {
+                // A commit is refused for a file that was read before its source was last set.
+                let bytes = old.facts.stream.as_ref().map_or(u64::MAX, |it| it.mark.bytes);
+                rest.facts.expired = state.expired_parts(old, bytes);
+                rest.facts.read_as_of = files[at].facts.read_as_of;
+            }
             parted.insert(old.file.id);
             let is_own = files[at].replaces == Some(old.file.id);
             let succession = files[at].log.get_or_insert_default();

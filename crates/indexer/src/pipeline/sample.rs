@@ -12,7 +12,7 @@ use spoor_store::{ReadError, has_grown, inode_of, is_draft, without_draft_suffix
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::folder::{Folder, Stat};
-use super::lineage::{Kin, is_dated};
+use super::lineage::{Kin, is_dated, is_rest};
 use super::local::explain;
 use super::marks::{Marker, first_line, has_most_lines, head};
 use super::old_logs::OldLog;
@@ -237,6 +237,11 @@ impl Sample {
             .or_else(|| same_log.iter().chain(&same_start).filter(holds).find(|entry| self.has_left(entry)));
         kin.continues = continued.cloned();
         kin.repeated = emptied.iter().filter(holds).filter(|_| continued.is_none()).cloned().collect();
+        if continued.is_some_and(is_rest) {
+            // The shorter version that the rest was parted from is a start of this text too.
+            let is_start = |it: &&FileEntry| Some(*it) != continued && is_dated(it) && self.has_left(it);
+            kin.repeated.extend(same_log.iter().filter(holds).filter(is_start).cloned());
+        }
         if continued.is_some() {
             // The stream's entry guards it, and new files of its log must not hold it up. The inode's clue comes first.
             kin.clues.iter_mut().skip(1).for_each(|clue| clue.newest = None);
@@ -250,6 +255,7 @@ impl Sample {
         };
         let is_cut_off = |entry: &&FileEntry| {
             entry.name() == kin.log
+                && !is_rest(entry)
                 && is_in_place(entry)
                 && is_dated(entry)
                 && !may_end_in_first_line(entry)

@@ -7,7 +7,7 @@ use std::time::Duration;
 use spoor_catalog::{Ends, LinePrint, Sketch};
 use spoor_model::{TimeRange, Timestamp};
 use spoor_records::{Record, TimeDoubt};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// A text of so few lines is sketched whole.
 const WHOLE_LINES: usize = 32;
@@ -47,12 +47,13 @@ impl Hashed {
 /// Takes the blocks of a text in any order.
 #[derive(Default)]
 pub(super) struct Sketcher {
+    records: u64,
     dated: u64,
     sum: u64,
-    /// The first and the last line of each block. Only those that may be the text's are kept.
+    /// The first and the last two lines of each block. Only those that may be the text's are kept.
     ends: Vec<Hashed>,
-    /// Those with the least identities.
-    least: Vec<(u64, LinePrint)>,
+    /// Those of the least rank, and before them all that state their time.
+    least: Vec<(bool, u64, LinePrint)>,
     latest: Vec<Reverse<Hashed>>,
     /// Some of the times, evenly spread over each block.
     sampled: Vec<Timestamp>,
@@ -65,10 +66,11 @@ impl Sketcher {
         let ends = if dated.is_empty() { lines } else { &dated };
         let times = dated.iter().filter_map(|it| it.time);
         let mut sketcher = Self {
+            records: lines.len() as u64,
             dated: dated.len() as u64,
             sum: dated.iter().map(|it| it.identity()).fold(0, u64::wrapping_add),
-            ends: ends.first().into_iter().chain(ends.last()).copied().collect(),
-            least: dated.iter().map(|it| (it.identity(), it.print())).collect(),
+            ends: ends.first().into_iter().chain(ends.iter().rev().take(2)).copied().collect(),
+            least: ends.iter().map(|it| (it.time.is_none(), rank(it.print()), it.print())).collect(),
             sampled: times.step_by(dated.len() / TIMES_SAMPLED_PER_BLOCK + 1).collect(),
             latest: dated.into_iter().map(Reverse).collect(),
         };
@@ -78,6 +80,7 @@ impl Sketcher {
     }
 
     pub fn add(&mut self, more: Self) {
+        self.records += more.records;
         self.dated += more.dated;
         self.sum = self.sum.wrapping_add(more.sum);
         self.sampled.extend(more.sampled);
@@ -86,16 +89,19 @@ impl Sketcher {
         self.latest.extend(more.latest);
         keep_least(&mut self.latest, LATEST_LINES);
         self.ends.extend(more.ends);
-        self.ends = self.first_and_last().into_iter().flatten().collect();
+        self.ends = self.end_lines().into_iter().flatten().collect();
     }
 
-    fn first_and_last(&self) -> Option<[Hashed; 2]> {
+    /// The first, the last, and the one before that.
+    fn end_lines(&self) -> Option<[Hashed; 3]> {
         let ends = || self.ends.iter().copied().filter(|it| it.time.is_some() || self.dated == 0);
-        Some([ends().min_by_key(|it| it.number)?, ends().max_by_key(|it| it.number)?])
+        let last = ends().max_by_key(|it| it.number)?;
+        let before_last = ends().filter(|it| *it != last).max_by_key(|it| it.number).unwrap_or(last);
+        Some([ends().min_by_key(|it| it.number)?, last, before_last])
     }
 
     pub fn ends(&self) -> Option<Ends> {
-        let [first, last] = self.first_and_last().filter(|_| self.dated > 0)?;
+        let [first, last, _] = self.end_lines().filter(|_| self.dated > 0)?;
         Some(Ends { first: first.text, last: last.text })
     }
 
@@ -114,18 +120,35 @@ impl Sketcher {
     }
 
     pub fn sketch(&self) -> Sketch {
-        let [first, last] = self.first_and_last().map(|ends| ends.map(Hashed::print)).unwrap_or_default();
+        let [first, last, before_last] =
+            self.end_lines().map(|ends| ends.map(Hashed::print)).unwrap_or_default();
         let (mut least, mut ranked) = (self.least.clone(), self.latest.clone());
         least.sort_unstable();
         ranked.sort_unstable();
-        if self.dated > WHOLE_LINES as u64 {
+        least.retain(|(is_undated, ..)| !is_undated || self.dated == 0);
+        if self.records > WHOLE_LINES as u64 {
             least.truncate(SPREAD_LINES);
         }
-        let spread = Vec::from_iter(least.into_iter().map(|it| it.1));
+        let spread = Vec::from_iter(least.into_iter().map(|it| it.2));
         let latest = LATEST_RANKS.iter().filter_map(|&rank| Some(ranked.get(rank)?.0.print()));
-        let latest = latest.filter(|line| *line != last && !spread.contains(line)).collect();
-        Sketch { dated: self.dated, sum: self.sum, first, last, spread, latest }
+        let latest =
+            latest.filter(|line| ![last, before_last].contains(line) && !spread.contains(line)).collect();
+        Sketch {
+            records: self.records,
+            dated: self.dated,
+            sum: self.sum,
+            first,
+            last,
+            before_last,
+            spread,
+            latest,
+        }
     }
+}
+
+/// A sketch's fair sample has the lines for which this is least.
+pub(super) fn rank(line: LinePrint) -> u64 {
+    xxh3_64_with_seed(&line.text.to_le_bytes(), line.time.0 as u64)
 }
 
 fn keep_least<T: Ord>(items: &mut Vec<T>, count: usize) {
@@ -151,15 +174,35 @@ pub(super) struct Sought {
 pub(super) struct Found {
     pub lines: HashSet<LinePrint>,
     pub texts: HashSet<u32>,
-    /// How many of its records lie in each period, and the sum of their identities.
-    pub within: HashMap<TimeRange, (u64, u64)>,
+    pub within: HashMap<TimeRange, Within>,
     /// The identities of the lines that a copy may have too: of those that had been judged, and of the others.
     pub old: Vec<u64>,
     pub fresh: Vec<u64>,
 }
 
-fn add((count, sum): &mut (u64, u64), more: (u64, u64)) {
-    (*count, *sum) = (*count + more.0, sum.wrapping_add(more.1));
+/// A text's records in one period.
+#[derive(Clone, Copy)]
+pub(super) struct Within {
+    pub count: u64,
+    /// Of their identities.
+    pub sum: u64,
+    pub times: TimeRange,
+}
+
+impl Default for Within {
+    fn default() -> Self {
+        Self { count: 0, sum: 0, times: TimeRange::EMPTY }
+    }
+}
+
+impl Within {
+    fn add(&mut self, Self { count, sum, times }: Self) {
+        *self = Self {
+            count: self.count + count,
+            sum: self.sum.wrapping_add(sum),
+            times: self.times.hull(times),
+        };
+    }
 }
 
 impl Found {
@@ -179,16 +222,19 @@ impl Found {
     /// `stated` holds the times of the lines.
     pub fn count(&mut self, sought: &Sought, lines: &[Hashed], stated: TimeRange) {
         for period in sought.periods.iter().filter(|period| period.overlaps(stated)) {
-            let within = lines.iter().filter(|it| it.time.is_some_and(|time| period.contains(time)));
             let total = self.within.entry(*period).or_default();
-            within.for_each(|line| add(total, (1, line.identity())));
+            for line in lines {
+                if let Some(time) = line.time.filter(|time| period.contains(*time)) {
+                    total.add(Within { count: 1, sum: line.identity(), times: TimeRange::at(time) });
+                }
+            }
         }
     }
 
     pub fn add(&mut self, more: Self) {
         self.lines.extend(more.lines);
         self.texts.extend(more.texts);
-        more.within.into_iter().for_each(|(period, more)| add(self.within.entry(period).or_default(), more));
+        more.within.into_iter().for_each(|(period, more)| self.within.entry(period).or_default().add(more));
         if self.old.len() + self.fresh.len() < SHARED_LINES_MAX {
             self.old.extend(more.old);
             self.fresh.extend(more.fresh);

@@ -1,6 +1,6 @@
 //! Works out what each admitted file is to the entries before it, and so how it is to be judged.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
@@ -10,7 +10,7 @@ use spoor_store::{Reader, has_grown};
 use super::admit::{Admitted, trouble};
 use super::folder::Folder;
 use super::handover;
-use super::lineage::Kin;
+use super::lineage::{Kin, is_rest};
 use super::lost_end::{is_end_of, is_lost_end};
 use super::marks::{Marker, opening};
 use super::moves::Elsewhere;
@@ -215,6 +215,18 @@ async fn note_predecessors(ledger: &Ledger, sample: Sample, file: &mut Admitted)
     if file.kin.duplicate_of.is_none() && (has_gone_files || file.kin.continues.is_none()) {
         let entries = displaced(ledger, file).await?;
         note_displaced(file, entries);
+    }
+    let Admitted { kin, item, .. } = &mut *file;
+    if has_gone_files && kin.duplicate_of.is_none() && !item.is_redone {
+        // The lines that a log lacked for a while may turn up only once it has been rotated.
+        let names = BTreeSet::from_iter(kin.continues.iter().map(FileEntry::name).chain([kin.log.as_str()]));
+        let continued = kin.continues.as_ref().map(FileEntry::stream_id);
+        for name in Vec::from_iter(names.into_iter().filter(|name| *name != item.file.key)) {
+            let mut rests = ledger.displaced(item.file.source, name).await?;
+            rests.retain(|it| is_rest(it) && it.is_listed() && Some(it.stream_id()) != continued);
+            rests.retain(|it| it.facts.stream.as_ref().is_some_and(|it| !it.has_moved));
+            kin.predecessors.extend(rests);
+        }
     }
     if file.kin.predecessors.is_empty() || file.kin.continues.is_none() {
         return Ok(sample);

@@ -4,7 +4,8 @@ use std::fs;
 
 use spoor_model::{CopyPolicy, SourceSettings};
 
-use crate::cluster::{Cluster, LOGS, gzip};
+use crate::cluster::{Cluster, LOGS, eventually, gzip};
+use crate::finding::land;
 use crate::streams::{Site, after_overwrites, dated, log_of_hour, totals};
 
 fn rows(minutes: impl IntoIterator<Item = u32>) -> String {
@@ -191,4 +192,86 @@ async fn pages_of_a_newer_rule(text: String) -> usize {
     cluster.put("latest", text).await;
     cluster.settle().await;
     cluster.alerts().await.into_iter().filter(|(.., is_historical)| !is_historical).count()
+}
+
+/// The records, failed files and alerts of a directory once each step's files have been written.
+async fn after_steps(copy: CopyPolicy, steps: &[&[(&str, String)]]) -> (u64, u64, usize) {
+    let (site, mut settings) = (Site::without_source(|_| {}).await, SourceSettings::default());
+    settings.read.copy = copy;
+    site.add_source(settings).await;
+    for step in steps {
+        step.iter().for_each(|(name, text)| land(&site.path(name), text.clone()));
+        site.cluster.settle().await;
+    }
+    let totals = totals(&site.cluster).await;
+    (totals.records, totals.files_failed, site.alerts().await.len())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_slides_on_after_its_source_was_set_otherwise() {
+    for (copy, records) in [(CopyPolicy::Always, 30), (CopyPolicy::Auto, 20)] {
+        let (cluster, mut settings) = (Cluster::of(1).await, SourceSettings::default());
+        settings.read.copy = copy;
+        cluster.node().indexer.add_source("logs", LOGS, settings.clone()).await.unwrap();
+        cluster.put("latest", rows(0..20)).await;
+        cluster.settle().await;
+        settings.exclude.push("other/**".into());
+        cluster.node().indexer.update_source("logs", settings).await.unwrap();
+        cluster.put("latest", rows(10..30)).await;
+        eventually(async || cluster.ledger().await.len() == 2).await;
+        assert_eq!(totals(&cluster).await.records, records);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rest_goes_when_its_lines_turn_up_under_a_rotated_name() {
+    let log = |text| [("a.log", text)];
+    for copy in [CopyPolicy::Always, CopyPolicy::Auto] {
+        let rotated = [("a.log.1", rows(0..45)), ("a.log", rows(50..55))];
+        let steps: [&[_]; 3] = [&log(rows(0..40)), &log(rows(0..20)), &rotated];
+        assert_eq!(after_steps(copy, &steps).await, (50, 0, 50), "{copy:?}");
+    }
+    let steps: [&[_]; 3] = [&log(rows(0..40)), &log(rows(30..40)), &[("a.log.1", rows(0..30))]];
+    assert_eq!(after_steps(CopyPolicy::Always, &steps).await, (40, 0, 40));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_shorter_file_without_times_replaces_one_whose_start_it_is_not() {
+    let text = |word: &str, lines: u32| String::from_iter((0..lines).map(|n| format!("{word} {n}\n")));
+    let (old, new) = ("title\n".to_owned() + &text("old", 99), "title\n".to_owned() + &text("new", 50));
+    assert_eq!(saved_records("a", old.as_bytes(), new.as_bytes()).await, 51);
+    let mended = text("line", 100).replace("line 70\n", "mended\n");
+    let versions = [text("line", 100), text("line", 50), mended];
+    assert_eq!(saved_after("a", &versions.each_ref().map(String::as_bytes)).await, 100);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_correction_that_drops_no_end_replaces_its_log() {
+    let redacted = rows((0..39).filter(|it| *it != 20)) + &dated(39, "redacted");
+    assert_eq!(saved_records("a", rows(0..40).as_bytes(), redacted.as_bytes()).await, 39);
+    let misdated = rows(0..20) + "2020-03-01T10:20:00Z evil\n" + &rows(21..40);
+    assert_eq!(saved_records("a", misdated.as_bytes(), rows(0..50).as_bytes()).await, 50);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_is_cut_back_and_goes_on_keeps_its_saved_end() {
+    let versions = [rows(0..40), rows(0..25), rows((0..25).chain(42..59))];
+    assert_eq!(saved_after("a", &versions.each_ref().map(String::as_bytes)).await, 57);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_export_that_repeats_the_lines_of_its_last_instant_shows_and_alerts_them_once() {
+    let last = dated(20, "evil a") + &dated(20, "evil b");
+    let steps: [&[_]; 2] = [&[("a", rows(0..20) + &last)], &[("a", last.clone() + &rows(21..40))]];
+    assert_eq!(after_steps(CopyPolicy::Always, &steps).await, (41, 0, 41));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a rewrite whose lines and times are all new, and which meets under half of the old times, stays beside the old version"]
+async fn known_issue_rewrite_with_scattered_times_stays_beside_the_old() {
+    let log = |days: [u32; 6], word: &str| {
+        String::from_iter(days.map(|day| format!("2026-03-0{day}T10:00:00Z {word}\n")))
+    };
+    let (old, new) = (log([5, 3, 3, 1, 1, 2], "old"), log([8, 7, 7, 6, 5, 4], "new"));
+    assert_eq!(saved_records("a", old.as_bytes(), new.as_bytes()).await, 6);
 }

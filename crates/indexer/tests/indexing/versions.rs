@@ -31,10 +31,13 @@ struct Line {
 enum Change {
     AllCorrected,
     SomeCorrected,
+    /// One line is removed, and the last is edited.
+    Redacted,
     NextLog,
     NextLogAfterResending,
     OnlyLateLines,
     CutShort,
+    CutBackAndGrown,
     Slid,
     Trimmed,
 }
@@ -83,10 +86,16 @@ impl Series {
                     |(at, it): (usize, &Line)| if at % 5 == some % 5 { self.line(it.second) } else { *it };
                 return old.iter().enumerate().map(mend).collect();
             }
+            Change::Redacted => {
+                return [&old[..cut], &old[cut + 1..count - 1], &[self.line(old[count - 1].second)]].concat();
+            }
+            Change::CutBackAndGrown => [&by_time[..cut], &self.later(count / 2)].concat(),
             Change::CutShort => return old[..cut].to_vec(),
             Change::NextLog => [vec![self.line(old[some].second)], self.later(count)].concat(),
             Change::NextLogAfterResending => {
-                let again = if some % 2 == 0 { &old[..1] } else { &by_time[count - 3..] };
+                // One equal line in the instant in which a log is cut counts as another event.
+                let is_first = some % 2 == 0 && old[0] != by_time[count - 1];
+                let again = if is_first { &old[..1] } else { &by_time[count - 3..] };
                 [again, &self.later(count)].concat()
             }
             Change::OnlyLateLines => {
@@ -142,7 +151,7 @@ async fn run(seed: u64) {
         settings.read.copy = CopyPolicy::Always;
     }
     let url = if is_local { folder.path().to_str().unwrap() } else { LOGS };
-    cluster.node().indexer.add_source("logs", url, settings).await.unwrap();
+    cluster.node().indexer.add_source("logs", url, settings.clone()).await.unwrap();
 
     let mut story = format!("seed {seed}: {count} of {format:?}, copied: {is_copied}, local: {is_local}");
     let (mut lines, mut is_only_corrected) = (series.later(count), true);
@@ -181,15 +190,19 @@ async fn run(seed: u64) {
         }
 
         // A correction of a part of an earlier version's period, or late lines over a few, could be anything.
-        let is_whole = lines.len() >= count && !story.ends_with("NextLog") && !story.ends_with("Resending");
+        let is_whole = lines.len() >= count
+            && !story.ends_with("NextLog")
+            && !story.ends_with("Resending")
+            && !story.ends_with("Grown");
         let changes: &[Change] = match (is_undated, is_whole) {
             _ if lines.len() < 8 => break,
-            (true, _) if is_only_corrected => &[SomeCorrected, CutShort],
+            (true, _) if is_only_corrected => &[SomeCorrected, Redacted, CutShort],
             (true, _) => break,
             (false, false) => &[NextLog, NextLogAfterResending, CutShort, Slid, Trimmed],
             (false, true) => &[
                 AllCorrected,
                 SomeCorrected,
+                CutBackAndGrown,
                 NextLog,
                 NextLogAfterResending,
                 OnlyLateLines,
@@ -198,10 +211,15 @@ async fn run(seed: u64) {
                 Trimmed,
             ],
         };
+        if series.random.random_ratio(1, 4) {
+            settings.exclude.push(format!("other-{step}/**"));
+            cluster.node().indexer.update_source("logs", settings.clone()).await.unwrap();
+            story += ", a new setting";
+        }
         let change = changes[series.random.random_range(0..changes.len())];
         let new = series.change(change, &lines);
         match change {
-            AllCorrected | SomeCorrected => lines.iter().for_each(|it| _ = saved.remove(it)),
+            AllCorrected | SomeCorrected | Redacted => lines.iter().for_each(|it| _ = saved.remove(it)),
             _ => is_only_corrected = false,
         }
         story += &format!(", {} lines by {change:?}", new.len());
