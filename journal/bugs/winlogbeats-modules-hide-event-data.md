@@ -11,4 +11,3 @@ Found by a tester of the clients and connectors, a model, on 1f39d0f.
 **Test.** `sysmons_data_is_found_where_winlogbeats_module_moves_it`.
 
 **Still open.** `Hashes`, which the module splits into a field for each kind (`known_issue_hashes_split_by_winlogbeat`).
-Also XML that a generic converter made into `Data: [{"@Name", "#text"}]` (`known_issue_event_data_as_a_list`): no path names such a value, so it needs a change to reading.

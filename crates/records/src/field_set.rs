@@ -75,9 +75,9 @@ impl FieldSet {
     pub fn find(&self, record: &Record<'_>, mut visit: impl FnMut(Sighted)) {
         self.find_in(record.view(), 0, &mut visit);
         self.find_in_user_data(record.view(), 0, &mut visit);
-        if let Some(inner) = record.view().unwrapped() {
-            self.find_in(inner, 4, &mut visit);
-            self.find_in_user_data(inner, 4, &mut visit);
+        for (inner, depth) in record.view().unwrapped().zip(1..) {
+            self.find_in(inner, 4 * depth, &mut visit);
+            self.find_in_user_data(inner, 4 * depth, &mut visit);
         }
     }
 

@@ -45,6 +45,14 @@ impl WebLine {
     }
 }
 
+/// A node whose fields also answer to names at the top, where the record lacks them.
+#[derive(Clone, Copy)]
+pub(crate) struct Wrapper {
+    pub node: usize,
+    /// The length of the first JSON in it, if there is one.
+    pub json_bytes: Option<usize>,
+}
+
 pub(crate) struct Table {
     pub nodes: Nodes,
     /// Empty while the record's text is its raw bytes.
@@ -59,10 +67,12 @@ pub(crate) struct Table {
     pub own_nodes: usize,
     /// Where in the text the JSON starts that the format took for fields of the line.
     pub inner_json_at: Option<u32>,
-    /// The node whose JSON also answers to names at the top, where the record lacks them.
-    pub wrapper: Option<usize>,
-    /// The length of the first JSON in the wrapper, if there is one.
-    pub wrapped_bytes: Option<usize>,
+    /// The line is text, but only a header and JSON.
+    pub is_json_after_header: bool,
+    /// Outermost first. Each lies right inside the one before.
+    pub wrappers: Vec<Wrapper>,
+    /// The node whose line of text gave fields.
+    pub line_wrapper: Option<usize>,
     pub web_line: Option<WebLine>,
     pub wants_readings: bool,
     pub readings: Vec<Reading>,
@@ -95,8 +105,9 @@ impl Default for Table {
             json_nodes: None,
             own_nodes: 0,
             inner_json_at: None,
-            wrapper: None,
-            wrapped_bytes: None,
+            is_json_after_header: false,
+            wrappers: Vec::new(),
+            line_wrapper: None,
             web_line: None,
             wants_readings: true,
             readings: Vec::new(),
@@ -121,14 +132,20 @@ impl Table {
         self.names.clear();
         self.json_nodes = None;
         self.inner_json_at = None;
-        self.wrapper = None;
-        self.wrapped_bytes = None;
+        self.is_json_after_header = false;
+        self.wrappers.clear();
+        self.line_wrapper = None;
         self.web_line = None;
         self.readings.clear();
         self.written_values.clear();
         self.is_past_limits = false;
         self.has_inner_record = false;
         self.plain_line = None;
+    }
+
+    /// What a further wrapper's node must have as its parent.
+    pub fn innermost_root(&self) -> u32 {
+        self.wrappers.last().map_or(0, |wrapper| wrapper.node as u32 + 1)
     }
 
     #[inline]
@@ -235,7 +252,7 @@ impl<'a> Fields<'a> {
     }
 
     #[inline(always)]
-    fn add_span(&mut self, name: &[u8], value: Span) {
+    pub fn add_span(&mut self, name: &[u8], value: Span) {
         let names = &mut self.table.names;
         let key = Span::new(names.len(), names.len() + name.len());
         names.extend_from_slice(name);

@@ -178,7 +178,7 @@ impl<'a> Record<'a> {
     /// Whether [`Self::holds_as_written`] may answer otherwise.
     #[inline]
     pub fn is_decoded(&self) -> bool {
-        self.has_readings() || self.view().table.wrapper.is_some()
+        self.has_readings() || !self.view().table.wrappers.is_empty()
     }
 
     /// Whether a condition holds with nothing decoded beyond what the record's format prescribes.
@@ -191,7 +191,7 @@ impl<'a> Record<'a> {
         if holds(&as_written(Wrapped::IfARecord)) {
             return true;
         }
-        if view.table.wrapper.is_none() || !holds(&as_written(Wrapped::Never)) {
+        if view.table.wrappers.is_empty() || !holds(&as_written(Wrapped::Never)) {
             return false;
         }
         let Some((key, text)) = view.wrapper() else { return false };
@@ -312,15 +312,25 @@ fn find<'a, 'p>(view: View<'a>, path: &'p FieldPath, wrapped: Wrapped) -> Matche
         && matches.is_empty()
         && let Some(inner) = path.strip_prefix(b"message.")
     {
-        return view.find(inner);
+        let matches = view.find(inner);
+        if !matches.is_empty() || !view.table.edition.since_third() {
+            return matches;
+        }
     }
-    let answers = |inner: View<'_>| match wrapped {
+    if !matches.is_empty() || view.table.wrappers.is_empty() {
+        return matches;
+    }
+    find_wrapped(view, path, wrapped).unwrap_or(matches)
+}
+
+/// The outermost wrapper that has the path answers for it.
+fn find_wrapped<'a, 'p>(view: View<'a>, path: &'p [u8], wrapped: Wrapped) -> Option<Matches<'a, 'p>> {
+    let mut inside = view.unwrapped().map(|inner| inner.find(path)).enumerate();
+    let (depth, matches) = inside.find(|(_, matches)| !matches.is_empty())?;
+    let answers = match wrapped {
         Wrapped::Always => true,
-        Wrapped::IfARecord => inner.find(path).next().is_some_and(|index| view.is_of_wrapped_record(index)),
+        Wrapped::IfARecord => view.is_of_wrapped_record(depth, matches.clone().next()?),
         Wrapped::Never => false,
     };
-    match view.unwrapped() {
-        Some(inner) if matches.is_empty() && answers(inner) => inner.find(path),
-        _ => matches,
-    }
+    answers.then_some(matches)
 }

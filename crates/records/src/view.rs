@@ -4,10 +4,10 @@ use std::ops::Range;
 
 use crate::FieldPath;
 use crate::decode::Reading;
-use crate::fields::{Table, Value, WebLine};
+use crate::fields::{Table, Value, Wrapper};
 use crate::nodes::{KeyHome, Kind, LANES, Node, Span, signature, signature_of};
 use crate::vector::ones;
-use crate::wrapping::{is_only_a_record, is_shipped};
+use crate::wrapping::{has_names, is_only_a_record, is_shipped};
 
 /// A scalar and its place in the record.
 #[derive(Clone, Copy)]
@@ -45,35 +45,50 @@ pub(crate) struct View<'a> {
 }
 
 impl<'a> View<'a> {
-    /// A view whose paths start inside the table's wrapper.
+    /// Views whose paths start inside each of the table's wrappers.
     #[inline]
-    pub fn unwrapped(self) -> Option<Self> {
-        let wrapper = self.table.wrapper?;
-        let root_signature = signature(self.key(&self.table.nodes.all()[wrapper]).len() + 1, 0) & 0xff00;
-        Some(Self { root: wrapper as u32 + 1, root_signature, ..self })
+    pub fn unwrapped(self) -> impl Iterator<Item = Self> {
+        self.table.wrappers.iter().map(move |wrapper| {
+            let path = self.table.nodes.signatures()[wrapper.node] & 0xff00;
+            Self { root: wrapper.node as u32 + 1, root_signature: path.wrapping_add(1 << 8), ..self }
+        })
     }
 
-    /// Whether a shipper's wrapping vouches for this node under the wrapper.
-    pub fn is_of_wrapped_record(self, index: usize) -> bool {
-        let (Some(wrapper), nodes) = (self.table.wrapper, self.table.nodes.all()) else { return false };
-        let beside = nodes.iter().enumerate().filter(|(at, node)| node.parent == 0 && *at != wrapper);
-        (self.wrapped_web_line().is_some_and(|line| line.nodes.contains(&index)) || self.wraps_only_json())
-            && is_shipped(self.key(&nodes[wrapper]), beside.map(|(_, node)| self.key(node)))
+    /// Whether shippers' wrappings vouch for this node under the wrapper at this depth.
+    pub fn is_of_wrapped_record(self, depth: usize, index: usize) -> bool {
+        let nodes = self.table.nodes.all();
+        self.table.wrappers[..=depth].iter().all(|&wrapper| {
+            let own = &nodes[wrapper.node];
+            // What syslog's header or a CloudWatch event says is no part of the JSON that it carries.
+            let is_of_carrier = |at: usize, node: &Node| {
+                !self.is_records_own(wrapper)
+                    && (node.key_home != KeyHome::Text || at < self.table.json_nodes.unwrap_or(0))
+            };
+            let beside = nodes.iter().enumerate().filter(|&(at, node)| {
+                node.parent == own.parent && at != wrapper.node && !is_of_carrier(at, node)
+            });
+            let web_line = self.table.web_line.as_ref().filter(|line| line.wrapper == Some(wrapper.node));
+            // Only the record's own wrapper can be tried again without the names before its JSON.
+            let is_plain = || self.is_records_own(wrapper) || !has_names(self.value(wrapper.node).bytes);
+            (web_line.is_some_and(|line| line.nodes.contains(&index))
+                || self.wraps_only_json(wrapper) && is_plain())
+                && is_shipped(self.key(own), beside.map(|(_, node)| self.key(node)))
+        })
     }
 
-    fn wrapped_web_line(self) -> Option<&'a WebLine> {
-        self.table.web_line.as_ref().filter(|line| line.wrapper == self.table.wrapper)
+    fn is_records_own(self, wrapper: Wrapper) -> bool {
+        self.table.json_nodes.is_some_and(|count| wrapper.node < count)
     }
 
-    fn wraps_only_json(self) -> bool {
-        let wrapped = self.table.wrapper.zip(self.table.wrapped_bytes);
-        wrapped.is_some_and(|(wrapper, length)| is_only_a_record(self.value(wrapper).bytes, length))
+    pub fn wraps_only_json(self, wrapper: Wrapper) -> bool {
+        wrapper.json_bytes.is_some_and(|length| is_only_a_record(self.value(wrapper.node).bytes, length))
     }
 
-    /// The wrapper's key and text, if JSON is what it wraps.
+    /// The key and text of the record's own wrapper, if JSON is what it wraps.
     pub fn wrapper(self) -> Option<(&'a [u8], &'a [u8])> {
-        let wrapper = self.table.wrapper.filter(|_| self.wraps_only_json())?;
-        Some((self.key(&self.table.nodes.all()[wrapper]), self.value(wrapper).bytes))
+        let first = self.table.wrappers.first();
+        let node = first.filter(|&&it| self.is_records_own(it) && self.wraps_only_json(it))?.node;
+        Some((self.key(&self.table.nodes.all()[node]), self.value(node).bytes))
     }
 
     /// A view whose paths start where [`FieldPath::IN_USER_DATA`] ends.
@@ -257,6 +272,7 @@ impl Found {
     }
 }
 
+#[derive(Clone)]
 pub(crate) struct Matches<'a, 'p> {
     view: View<'a>,
     path: &'p [u8],

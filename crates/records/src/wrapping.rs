@@ -44,6 +44,10 @@ pub(crate) fn with_and_without_names(
     (!names.is_empty()).then(|| [header.to_string(), format!("{syslogs}{}", others.join(" "))])
 }
 
+pub(crate) fn has_names(text: &[u8]) -> bool {
+    with_and_without_names(text, |_| None).is_some()
+}
+
 /// Times, levels and names such as `app:` or `[main]`, and no sentence. A host may stand between a time and a tag.
 fn is_a_header(text: &[u8]) -> bool {
     let text = String::from_utf8_lossy(text);

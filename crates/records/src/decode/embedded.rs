@@ -3,14 +3,17 @@
 use memchr::memchr_iter;
 
 use super::allowance;
-use crate::fields::{Fields, Table};
-use crate::formats::{add_broken_json, parse_inner, starts_json};
+use crate::fields::{Fields, Table, Wrapper};
+use crate::formats::{add_broken_json, add_wrapped_line, parse_inner, starts_json};
 use crate::framing::brackets::{Extent, extent};
 use crate::nodes::{KeyHome, Kind, NO_CHARACTER, Node, Span, signature};
+use crate::wrapping::is_only_a_record;
 use crate::{FieldPath, limits};
 
 /// The second edition looked for so many objects in one text.
 const SECOND_EDITION_TRIES: usize = 3;
+/// Such as Docker's inside Filebeat's inside Logstash's.
+const WRAPPERS_MAX: usize = 3;
 const SHORTEST_OBJECT: usize = r#"{"":0}"#.len();
 
 /// `copy` is only there to be reused.
@@ -23,7 +26,7 @@ pub(super) fn add_fields(raw: &[u8], is_row: bool, table: &mut Table, copy: &mut
         add(raw, table.plain_line.unwrap_or(Span::new(0, raw.len())), None, table, copy, &mut left);
     }
     // What is added is looked into in its turn.
-    let mut index = 0;
+    let (mut index, mut lines_left) = (0, WRAPPERS_MAX * FieldPath::WRAPPERS.len());
     while let Some(node) = table.nodes.all().get(index) {
         let is_parsed = index < table.own_nodes
             && parsed_at.is_some_and(|at| (node.value.start..node.value.end).contains(&at));
@@ -32,7 +35,12 @@ pub(super) fn add_fields(raw: &[u8], is_row: bool, table: &mut Table, copy: &mut
                 // Whoever writes one value must not be able to hide another's fields.
                 left = left.max(limits::DECODED_OWN_RATIO * (node.value.end - node.value.start) as usize);
             }
-            add(raw, node.value, Some(index), table, copy, &mut left);
+            let (value, is_carried) = (node.value, index >= table.json_nodes.unwrap_or(0));
+            if is_carried && table.line_wrapper.is_none() && lines_left > 0 && is_wrapper(raw, table, index) {
+                add_wrapped_line(raw, table, index, copy);
+                lines_left -= 1;
+            }
+            add(raw, value, Some(index), table, copy, &mut left);
         }
         index += 1;
     }
@@ -98,8 +106,12 @@ fn parse(raw: &[u8], start: usize, owner: Option<usize>, table: &mut Table, text
             let length = length?;
             let first = table.nodes.count();
             parse_inner(&text[opener..][..length], &mut Fields::new(table, raw, text, start))?;
-            if table.wrapper.is_none() && owner.is_some_and(|index| is_wrapper(raw, table, index)) {
-                (table.wrapper, table.wrapped_bytes) = (owner, Some(length));
+            match owner {
+                Some(node) if is_wrapper(raw, table, node) => {
+                    table.wrappers.push(Wrapper { node, json_bytes: Some(length) });
+                }
+                None if from == 0 => table.is_json_after_header = is_only_a_record(text, length),
+                _ => {}
             }
             adopt(raw, table, first, owner, opener != brace);
             drop_clients_members(raw, table, first, owner, start + opener);
@@ -111,11 +123,17 @@ fn parse(raw: &[u8], start: usize, owner: Option<usize>, table: &mut Table, text
     }
 }
 
+/// Whether the node may be the next wrapper. JSON that is only a part of some text may be a client's, and has none.
 fn is_wrapper(raw: &[u8], table: &Table, index: usize) -> bool {
-    let node = &table.nodes.all()[index];
-    let is_named = |name: &&str| table.view(raw, &[]).key(node).eq_ignore_ascii_case(name.as_bytes());
-    table.json_nodes.is_some_and(|count| index < count)
-        && node.parent == 0
+    let (view, node) = (table.view(raw, &[]), &table.nodes.all()[index]);
+    let is_named = |name: &&str| view.key(node).eq_ignore_ascii_case(name.as_bytes());
+    let is_in_a_record = || match table.wrappers.last() {
+        Some(&outer) => table.wrappers.len() < WRAPPERS_MAX && view.wraps_only_json(outer),
+        None => table.is_json_after_header || table.inner_json_at.is_some() && index < table.own_nodes,
+    };
+    node.parent == table.innermost_root()
+        && (table.json_nodes.is_some_and(|count| index < count) && node.parent == 0
+            || table.edition.since_third() && node.key_home == KeyHome::Text && is_in_a_record())
         && FieldPath::WRAPPERS.iter().any(is_named)
 }
 

@@ -22,7 +22,7 @@ use std::mem;
 
 use self::layers::Layers;
 use self::signs::{Encoding, Sign, find_signs, is_in_journald_name};
-use crate::fields::Table;
+use crate::fields::{Table, Wrapper};
 use crate::nodes::{KeyHome, Kind, Node, Span};
 use crate::{formats, limits};
 
@@ -76,7 +76,14 @@ pub(crate) fn add_readings(raw: &[u8], is_row: bool, table: &mut Table, add_shar
         embedded::add_fields(raw, is_row, table, &mut copy);
     }
     table.decoding.copy = copy;
-    table.wrapper = table.wrapper.or_else(|| table.web_line.as_ref()?.wrapper);
+    if let Some(node) =
+        table.line_wrapper.filter(|&it| table.nodes.all()[it].parent == table.innermost_root())
+    {
+        table.wrappers.push(Wrapper { node, json_bytes: None });
+    }
+    if table.edition.since_third() && !is_row {
+        formats::name_windows_data(raw, table);
+    }
     add_shared(table);
     if !table.wants_readings {
         return;

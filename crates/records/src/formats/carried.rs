@@ -58,6 +58,10 @@ pub(super) fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<WebLine> {
         if is_error {
             // Any program may start a message with a time and a level.
             (gave(fields, b"pid") || gave(fields, b"client_ip")).then_some(())?;
+            // The record keeps its carrier's format, so rules know an error by this.
+            let level = fields.table.nodes.all()[first..].iter().find(|it| fields.view().key(it) == b"level");
+            fields.add_span(b"web_error_level", level?.value);
+            fields.table.web_line.iter_mut().for_each(|line| line.nodes.end += 1);
         } else {
             starts_as_request(line).then(|| (web_access::FORMAT.parse)(line, fields))??;
             gave(fields, b"status").then_some(())?;

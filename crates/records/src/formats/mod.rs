@@ -30,6 +30,7 @@ mod w3c;
 mod web_access;
 mod web_client;
 mod web_error;
+mod windows_json;
 mod windows_xml;
 mod wrapped;
 mod zeek;
@@ -57,8 +58,9 @@ pub(crate) use header::{Head, Header, HeaderLine};
 pub(crate) use json::broken::add_fields as add_broken_json;
 pub(crate) use json::{Strings, decode_escape, parse_inner, starts_record as starts_json};
 pub(crate) use syslog::octet_count;
+pub(crate) use windows_json::name_data as name_windows_data;
 pub(crate) use windows_xml::starts_event as starts_xml_event;
-pub(crate) use wrapped::add_from_wrapper;
+pub(crate) use wrapped::{add_from_wrapper, add_wrapped_line};
 
 /// `parse` gives None for a line of another format. It should find that out quickly.
 struct LineFormat {
@@ -87,8 +89,16 @@ const LINE_FORMATS: &[LineFormat] = &[
 ];
 
 /// Blocks store positions in this list, so add only at the end.
-const HEADER_FORMATS: &[HeaderFormat] =
-    &[zeek::FORMAT, w3c::CLOUDFRONT, w3c::FORMAT, vpc_flow::FORMAT, csv::FORMAT, w3c::LOCAL, csv::DOUBTFUL];
+const HEADER_FORMATS: &[HeaderFormat] = &[
+    zeek::FORMAT,
+    w3c::CLOUDFRONT,
+    w3c::FORMAT,
+    vpc_flow::FORMAT,
+    csv::FORMAT,
+    w3c::LOCAL,
+    csv::DOUBTFUL,
+    w3c::TOMCAT,
+];
 
 const JSON: &str = "json";
 pub(crate) const TEXT: &str = "text";

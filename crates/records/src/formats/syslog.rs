@@ -43,8 +43,24 @@ fn add_message(message: &[u8], fields: &mut Fields<'_>) -> Option<()> {
             && (auditd::add_carried(message, fields) || carried::add_from_syslog(message, fields)))
     {
         key_value::add_pairs(message, fields);
+        if message.starts_with(b"date=") && fields.table.edition.since_third() {
+            fields.set_time(fortigates_time(fields));
+        }
     }
     Some(())
+}
+
+/// A header with no zone may be by the device's clock or by a relay's, so the event's own time is the surer.
+fn fortigates_time(fields: &Fields<'_>) -> Option<Written> {
+    let view = fields.view();
+    let value = |name: &[u8]| Some(view.find(name).first_value()?.bytes);
+    let has_zone = |time: &Written| matches!(time, Written::Civil(civil) if civil.states_zone());
+    // It names no program, and what follows one may be a client's text.
+    let is_its_own = value(b"logid").is_some() && value(b"program").is_none();
+    (is_its_own && fields.table.time.is_some_and(|time| !has_zone(&time))).then_some(())?;
+    let (date, _) = time::scan(value(b"date")?, Edition::Third)?;
+    let local = time::scan_date_and_clock(date, value(b"time")?, Edition::Third)?;
+    Some(time::in_stated_zone(view, local)).filter(has_zone)
 }
 
 /// [`add_prefix`] for a format whose name must start a word. It may follow a tag's colon, or RFC 5424's byte-order mark.

@@ -14,7 +14,11 @@ pub(super) const CLOUDFRONT: HeaderFormat =
 /// What a log turns into when it says that its times are local, as Windows Firewall's does.
 pub(super) const LOCAL: HeaderFormat = HeaderFormat { detect: |_, _| None, parse: parse_local, ..FORMAT };
 const LOCAL_POSITION: u8 = 5;
-const _: () = assert!(HEADER_FORMATS.len() > LOCAL_POSITION as usize);
+/// And when it says that Tomcat wrote it, which may put a header's value in single quotes.
+pub(super) const TOMCAT: HeaderFormat = HeaderFormat { parse: parse_tomcats, ..LOCAL };
+const TOMCAT_POSITION: u8 = 7;
+const USUAL_POSITION: u8 = 2;
+const _: () = assert!(HEADER_FORMATS.len() > TOMCAT_POSITION as usize);
 
 const FIELDS: &[u8] = b"#Fields:";
 
@@ -53,6 +57,17 @@ fn classify(header: &Header, line: &[u8], edition: Edition) -> HeaderLine {
         {
             HeaderLine::Changes(Header { format: LOCAL_POSITION, ..header.clone() })
         }
+        None if edition.since_third() && line.starts_with(b"#Software:") => {
+            match (header.format, line.starts_with(b"#Software: Apache Tomcat")) {
+                (USUAL_POSITION, true) => {
+                    HeaderLine::Changes(Header { format: TOMCAT_POSITION, ..header.clone() })
+                }
+                (TOMCAT_POSITION, false) => {
+                    HeaderLine::Changes(Header { format: USUAL_POSITION, ..header.clone() })
+                }
+                _ => HeaderLine::Ignored,
+            }
+        }
         None if line.starts_with(b"#") => HeaderLine::Ignored,
         None => HeaderLine::Record,
     }
@@ -82,6 +97,36 @@ fn parse_local(header: &Header, line: &[u8], fields: &mut Fields<'_>) {
         }
         header.add_all(fields, Words::of(line));
     }
+    set_time(header, line, fields);
+}
+
+fn parse_tomcats(header: &Header, line: &[u8], fields: &mut Fields<'_>) {
+    if fields.attempt(|fields| add_single_quoted(header, line, fields)).is_none() {
+        return parse(header, line, fields);
+    }
+    set_time(header, line, fields);
+    fields.table.time = fields.table.time.map(Written::in_utc);
+}
+
+/// None if the line does not fit the header so. Only columns such as `cs(Referer)` are quoted, with inner quotes doubled.
+fn add_single_quoted(header: &Header, line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
+    let (mut rest, mut has_quotes) = (Some(line), false);
+    for (position, name) in header.columns.iter().enumerate() {
+        let text = rest?;
+        let is_quoted = name.ends_with(')') && text.starts_with(b"'");
+        let mut is_open = false;
+        let ends = |&byte: &u8| {
+            is_open ^= is_quoted && byte == b'\'';
+            byte == b' ' && !is_open
+        };
+        let word = &text[..text.iter().position(ends).unwrap_or(text.len())];
+        header.add(fields, position, if is_quoted { word[1..].strip_suffix(b"'")? } else { word });
+        (rest, has_quotes) = (text.get(word.len() + 1..), has_quotes || is_quoted);
+    }
+    (has_quotes && rest.is_none()).then_some(())
+}
+
+fn set_time(header: &Header, line: &[u8], fields: &mut Fields<'_>) {
     if header.columns.first().is_some_and(|name| name == "date") {
         let time = time::scan(line, fields.table.edition).filter(|(civil, _)| civil.has_clock);
         fields.set_time(time.map(|(civil, _)| Written::Civil(civil)));

@@ -295,3 +295,40 @@ fn an_events_rendering_adds_no_value_to_its_data() {
     assert_eq!(found(&event("TaskName"), &names), "windows-xml Updater Other");
     assert_eq!(found(&event("User"), &names), "windows-xml Other ");
 }
+
+#[test]
+fn tomcats_values_in_single_quotes_move_no_column() {
+    let header = "#Fields: date time cs-uri-query cs(User-Agent) cs(Referer) sc-status\n#Version: 2.0\n";
+    for (software, written, expected) in [
+        ("Apache Tomcat/8.5", "a=b 'Mozilla/5.0 (Windows NT)' -", ["a=b", "Mozilla/5.0 (Windows NT)", "-"]),
+        ("Apache Tomcat/8.5", "'a 'curl' ''", ["'a", "curl", ""]),
+        ("Apache Tomcat/8.5", "- 'a'' 500 ''' 'b c'", ["-", "a'' 500 ''", "b c"]),
+        ("Apache Tomcat/9.0", "- \"a 'b' c\" -", ["-", "a 'b' c", "-"]),
+        ("Microsoft Internet Information Services 10.0", "- 'a' -", ["-", "'a'", "-"]),
+    ] {
+        let earlier = "#Software: Apache Tomcat/7\n";
+        let record =
+            one(format!("{header}{earlier}#Software: {software}\n2026-03-01 10:07:00 {written} 200"));
+        let found = ["cs-uri-query", "cs(User-Agent)", "cs(Referer)"].map(|it| values(&record, it).join("|"));
+        assert_eq!(found, expected);
+        assert_eq!((values(&record, "sc-status"), record.time), (vec!["200"], time("2026-03-01T10:07:00Z")));
+    }
+}
+
+#[test]
+fn fortigates_zone_counts_behind_a_header_that_has_none() {
+    let event = r#"date=2026-03-01 time=13:07:00 devname="a" logid="0100032002" tz="+0300" action="login""#;
+    for (header, expected) in [
+        ("<189>Mar  1 13:07:00 fw", "10:07:00"),
+        ("Mar  1 10:07:01 192.0.2.1", "10:07:00"),
+        ("2026-03-01T10:07:01Z fw sshd[7]:", "10:07:01"),
+        ("Mar  1 10:07:01 h app[7]:", "10:07:01"),
+        ("Mar  1 10:07:01 h Invalid user", "10:07:01"),
+    ] {
+        assert_eq!(
+            one(format!("{header} {event}")).time,
+            time(&format!("2026-03-01T{expected}Z")),
+            "{header}"
+        );
+    }
+}

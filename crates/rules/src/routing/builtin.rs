@@ -166,9 +166,10 @@ pub fn families() -> Vec<Family> {
         ),
         web(&["alb", "elb"], &[], LOAD_BALANCER),
         family(&["web-error"], &[], &["//apache", "//nginx"], &[]),
+        family(CARRY_JSON, &[&["web_error_level"]], &["//apache", "//nginx"], &[]),
         family(&["auditd"], &[], &["linux", "linux//auditd"], &[]),
         linux(&["syslog"], &[], &["program"]),
-        linux(&["json"], &[SHIPPED_PROGRAMS], SHIPPED_PROGRAMS),
+        linux(CARRY_JSON, &[SHIPPED_PROGRAMS], SHIPPED_PROGRAMS),
     ]
 }
 

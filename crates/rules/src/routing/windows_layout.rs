@@ -93,7 +93,7 @@ const SYSTEM_FIELDS: &[(&str, [&[&str]; 3])] = &[
         "Provider_Name",
         [
             &["Provider_Name", "ProviderName", "SourceName"],
-            &["Provider.#attributes.Name", "Provider_attributes.Name", "Provider.Name"],
+            &["Provider.#attributes.Name", "Provider_attributes.Name", "Provider.Name", "Provider.@Name"],
             &["provider_name"],
         ],
     ),

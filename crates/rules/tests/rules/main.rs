@@ -10,6 +10,7 @@ mod nesting;
 mod pcre;
 mod public_rules;
 mod routing;
+mod shipped;
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
