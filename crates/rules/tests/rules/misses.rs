@@ -199,8 +199,7 @@ fn known_issue_hashes_split_by_winlogbeat() {
 }
 
 #[test]
-#[ignore = "known issue: rules do not see a Windows event's data if its JSON has it as a list of names and texts"]
-fn known_issue_event_data_as_a_list() {
+fn event_data_may_be_a_list() {
     let system = json!({"Channel": "Microsoft-Windows-Sysmon/Operational", "EventID": "1"});
     let data = json!({"Data": [{"@Name": "Image", "#text": "a.exe"}, {"@Name": "User", "#text": "ann"}]});
     let log = json!({"Event": {"System": system, "EventData": data}}).to_string();
