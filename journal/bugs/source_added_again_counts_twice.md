@@ -16,3 +16,12 @@ and one with a line put before. A match now keeps 16 bits of a hash of its line,
 place of only one other. At a new time it is judged anew, as historical. A match still takes 80 bytes.
 
 **Test of that.** `it_also_counts_once_if_its_lines_have_other_times_or_numbers`, `a_line_that_is_read_again_stands_for_only_one_of_its_equals`.
+
+**What that broke.** A tester of fixes, a model, removed a source with three undated lines. Three like them then landed in another source, took their places, and an alert was lost.
+A live line landed after its source was added, so it now takes a place only if text, time and number are all the same. Test: `a_live_line_takes_the_place_of_no_other_of_a_removed_source`.
+A historical line of another source is still known by two of them, since its folder may be the old one, moved.
+
+**After an upgrade.** The same tester found that matches counted by 698e884 were counted twice. That release kept neither the number nor the text of a judged match, so those are known by time alone.
+Test: `a_match_of_an_earlier_version_counts_once_if_its_source_is_added_again`.
+
+**Open.** Nothing is left to know such a match by if it also gets another time. Letting any historical line take its place would lose alerts. `known_issue_a_match_of_an_earlier_version_counts_twice_at_another_time`.

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use spoor_model::{SourceId, Timestamp};
 use spoor_query::text::Number;
 
-use crate::counting::{Counting, Measure, decimal, decimal_of_float, nearest_float};
+use crate::counting::{Counting, Exact, Measure, decimal, decimal_of_float, nearest_float};
 
 /// Where the caller can find a match's line again.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -54,8 +54,8 @@ pub struct Event {
     pub input: u16,
     /// A number's bits or a text's hash, as the measure needs.
     pub value: u64,
-    /// The number, if a double would round it.
-    pub exact: Option<Box<Number>>,
+    /// If a double would round the number, or it stands for several.
+    pub exact: Option<Box<Exact>>,
     pub line: LinePlace,
     /// A hash of the source, key and generation. For a finding that is counted, of its rule and group.
     pub file: u32,
@@ -109,7 +109,19 @@ impl Event {
     }
 
     pub fn number(&self) -> BigDecimal {
-        self.exact.as_deref().map_or_else(|| decimal_of_float(f64::from_bits(self.value)), |it| decimal(*it))
+        self.exact
+            .as_deref()
+            .map_or_else(|| decimal_of_float(f64::from_bits(self.value)), |it| decimal(it.number))
+    }
+
+    /// How many values of its line it stands for.
+    pub fn count(&self) -> u64 {
+        self.exact.as_deref().map_or(1, |it| it.count)
+    }
+
+    /// An earlier version counted it, and kept neither its line's number nor a hash of it.
+    pub fn is_inherited(&self) -> bool {
+        self.text == 0 && !self.is_derived
     }
 
     /// Whether it makes a sum smaller.
@@ -133,8 +145,8 @@ impl Event {
     /// Adds the other's number to its own, if the sum can be held.
     pub fn absorb(&mut self, other: &Self) -> bool {
         let sum = self.number() + other.number();
-        let Some(exact) = Number::parse(sum.to_string().as_bytes()) else { return false };
-        (self.value, self.exact) = (nearest_float(&sum).to_bits(), Some(exact.into()));
+        let Some(number) = Number::parse(sum.to_string().as_bytes()) else { return false };
+        (self.value, self.exact) = (nearest_float(&sum).to_bits(), Some(Exact { number, count: 1 }.into()));
         self.arrived = self.arrived.max(other.arrived);
         true
     }

@@ -103,22 +103,28 @@ impl Group {
 
     /// A source that is added again has a higher ID, and each of its lines takes the place of its old self.
     pub fn drop_read_again(&mut self, is_removed: impl Fn(SourceId) -> bool) {
+        let is_orphan = |it: &Event| it.source.is_some_and(&is_removed);
+        self.drop_twins(is_orphan, Kind::Live, |it| (it.time, it.record, it.text));
         // Another setting or file date gives it another time, an edit another number, and a new reading other text.
-        self.drop_twins(&is_removed, |it| (it.text != 0).then_some((it.time, it.text)));
-        self.drop_twins(&is_removed, |it| (it.text != 0).then_some((it.record, it.text)));
-        self.drop_twins(&is_removed, |it| Some((it.time, it.record)));
+        // A live line landed after its source was added, so one that is only alike is another line.
+        let has_text = |it: &Event| is_orphan(it) && it.text != 0;
+        self.drop_twins(has_text, Kind::Historical, |it| (it.time, it.text));
+        self.drop_twins(has_text, Kind::Historical, |it| (it.record, it.text));
+        self.drop_twins(is_orphan, Kind::Historical, |it| (it.time, it.record));
+        self.drop_twins(|it| is_orphan(it) && it.is_inherited(), Kind::Historical, |it| it.time);
     }
 
+    /// Only a match up to the kind `most` takes an orphan's place.
     fn drop_twins<K: Hash + Eq>(
         &mut self,
-        is_removed: impl Fn(SourceId) -> bool,
-        known_by: fn(&Event) -> Option<K>,
+        is_orphan: impl Fn(&Event) -> bool,
+        most: Kind,
+        known_by: fn(&Event) -> K,
     ) {
-        let line = |event: &Event| Some((known_by(event)?, event.input, event.value));
+        let line = |event: &Event| (known_by(event), event.input, event.value);
         let mut orphans = HashMap::<_, Vec<usize>>::new();
-        for (at, event) in self.events.iter().enumerate().filter(|(_, it)| it.source.is_some_and(&is_removed))
-        {
-            line(event).into_iter().for_each(|line| orphans.entry(line).or_default().push(at));
+        for (at, event) in self.events.iter().enumerate().filter(|(_, it)| is_orphan(it)) {
+            orphans.entry(line(event)).or_default().push(at);
         }
         if orphans.is_empty() {
             return;
@@ -126,8 +132,8 @@ impl Group {
         let mut stays = vec![true; self.events.len()];
         for at in 0..self.events.len() {
             let event = &self.events[at];
-            let line = line(event).filter(|_| event.is_fresh() && !event.is_read_again);
-            let Some(twins) = line.and_then(|line| orphans.get_mut(&line)) else { continue };
+            let may_be_twin = event.is_fresh() && !event.is_read_again && event.kind <= most;
+            let Some(twins) = orphans.get_mut(&line(event)).filter(|_| may_be_twin) else { continue };
             let Some(twin) = twins.iter().position(|&it| self.events[it].source < event.source) else {
                 continue;
             };
@@ -143,6 +149,17 @@ impl Group {
         }
         let mut stays = stays.into_iter();
         self.retain(|_| stays.next().unwrap_or(true));
+    }
+
+    /// Earlier versions kept an array as one value. `arrays` has the elements of some such values.
+    pub fn part_inherited(&mut self, arrays: &HashMap<u64, Vec<u64>>) {
+        for at in 0..self.events.len() {
+            let event = &mut self.events[at];
+            let elements = event.is_inherited().then(|| arrays.get(&event.value)?.split_first());
+            let Some((&first, others)) = elements.flatten() else { continue };
+            event.value = first;
+            others.iter().for_each(|&value| self.push(Event { value, ..self.events[at].clone() }));
+        }
     }
 
     /// Also gives back the room of those that go.

@@ -39,7 +39,7 @@ use unknown::joined;
 pub use verdict::{CountedAlert, Line, Verdict, Window};
 pub(crate) use waiting::GRACE;
 
-use crate::counting::{Counting, Feed, Tally, value_in_key};
+use crate::counting::{Counting, Feed, Measure, Tally, value_in_key};
 use crate::{Rule, RuleSet};
 
 /// Looking for old matches takes a pass over all of them.
@@ -133,7 +133,7 @@ impl Correlator {
         let values = tally.take_values(counting);
         let is_time_guessed = tally.take_time_guessed() || event.is_time_guessed;
         let is_grouped_loosely = tally.shape != shape;
-        let Tally { rule, input, group, .. } = tally;
+        let Tally { rule, input, group, value: whole, .. } = tally;
         if self.rules.get(&rule).is_some_and(|state| rules.counting_of(&rule, state.shape).is_none()) {
             self.rules.remove(&rule);
             self.has_only_grown = false;
@@ -143,6 +143,9 @@ impl Correlator {
         state.shape = shape;
         state.first_old_batch = state.first_old_batch.or(event.line.in_batch().filter(|_| is_old));
         self.has_only_grown &= !state.take_over_loose_group(counting, &group);
+        if counting.measure == Measure::Distinct && values.iter().all(|(value, _)| *value != whole) {
+            state.arrays.insert(whole, values.iter().map(|(value, _)| *value).collect());
+        }
         let (bare_bytes, mut grown) = (weight::bare_bytes(&group), 0);
         let group = state.groups.entry(group).or_insert_with(|| {
             grown += bare_bytes;

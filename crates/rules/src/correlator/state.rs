@@ -1,6 +1,6 @@
 //! The groups of one counting rule.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -33,6 +33,9 @@ pub struct RuleState {
     /// What its groups have grown by since it was last judged.
     #[serde(skip)]
     pub unjudged_bytes: usize,
+    /// The elements of the arrays that have come since then, by the hash of each whole.
+    #[serde(skip)]
+    pub arrays: HashMap<u64, Vec<u64>>,
 }
 
 /// How one rule is judged in one round.
@@ -81,6 +84,7 @@ impl RuleState {
             if (group.changed && self.spilled.want(key)) || (is_due && room == 0) {
                 findings.is_unfinished = true;
             } else if is_due {
+                group.part_inherited(&self.arrays);
                 let unknown = match rule.can_be_undone() {
                     true => Unknown { forgotten: self.forgotten.of(key), missing },
                     false => Unknown::default(),
@@ -96,6 +100,9 @@ impl RuleState {
             self.due = self.due.into_iter().chain(group.due).min();
         }
         findings.is_unfinished |= self.spilled.wanted().is_some();
+        if !findings.is_unfinished {
+            self.arrays = HashMap::new();
+        }
         findings
     }
 

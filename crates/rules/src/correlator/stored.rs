@@ -58,7 +58,13 @@ impl Correlator {
             let groups = changed.map(|(key, group)| (key.clone(), group.clone())).collect();
             (
                 id.clone(),
-                RuleState { groups, spilled: Default::default(), forgotten: Default::default(), ..*state },
+                RuleState {
+                    groups,
+                    spilled: Default::default(),
+                    forgotten: Default::default(),
+                    arrays: Default::default(),
+                    ..*state
+                },
             )
         };
         let sizes = self.groups().map(|group| (group.events.len() + 1, group.is_stored));

@@ -140,11 +140,14 @@ fn measure_if_met(rule: &Counting, window: &[&Event]) -> Option<(BigDecimal, Opt
         Measure::Sum => numbers().sum(),
         // Rounded once, as a search rounds it.
         Measure::Average => {
-            decimal_of_float((numbers().sum::<BigDecimal>() / BigDecimal::from(size)).to_f64()?)
+            let count: u64 = window.iter().map(|event| event.count()).sum();
+            decimal_of_float((numbers().sum::<BigDecimal>() / BigDecimal::from(count)).to_f64()?)
         }
         Measure::Min => numbers().min()?,
         Measure::Max => numbers().max()?,
-        Measure::Percentile(percent) => percentile(numbers().collect(), percent)?,
+        Measure::Percentile(percent) => {
+            percentile(window.iter().map(|it| (it.number(), it.count())).collect(), percent)?
+        }
         Measure::Share => {
             let counts = counts();
             let share = |value| (decimal_of_float(counts[&value] * 100.0 / size as f64), Some(value));
@@ -154,12 +157,18 @@ fn measure_if_met(rule: &Counting, window: &[&Event]) -> Option<(BigDecimal, Opt
     rule.holds(&value).then_some((value, None))
 }
 
-/// Interpolates between the two nearest ranks.
-fn percentile(mut numbers: Vec<BigDecimal>, percent: f64) -> Option<BigDecimal> {
+/// Interpolates between the two nearest ranks. Each number comes with how often it occurs.
+fn percentile(mut numbers: Vec<(BigDecimal, u64)>, percent: f64) -> Option<BigDecimal> {
     numbers.sort();
-    let rank = decimal_of_float(percent) * BigDecimal::from(numbers.len() as u64 - 1) / BigDecimal::from(100);
-    let whole = rank.to_usize()?;
-    let below = numbers.get(whole)?;
-    let above = numbers.get(whole + 1).unwrap_or(below);
-    Some(below + (above - below) * (rank - BigDecimal::from(whole as u64)))
+    let mut size = 0;
+    for (_, count) in &mut numbers {
+        size += *count;
+        *count = size;
+    }
+    let at = |rank| numbers.get(numbers.partition_point(|(_, so_far)| *so_far <= rank)).map(|it| &it.0);
+    let rank = decimal_of_float(percent) * BigDecimal::from(size - 1) / BigDecimal::from(100);
+    let whole = rank.to_u64()?;
+    let below = at(whole)?;
+    let above = at(whole + 1).unwrap_or(below);
+    Some(below + (above - below) * (rank - BigDecimal::from(whole)))
 }

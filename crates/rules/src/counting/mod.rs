@@ -6,12 +6,13 @@ mod parse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bigdecimal::{BigDecimal, ToPrimitive};
+use bigdecimal::BigDecimal;
 pub use parse::{from_pipeline, from_sigma};
 use serde::{Deserialize, Serialize};
 use spoor_query::Comparison;
 use spoor_query::text::Number;
 
+pub(crate) use self::measured::Exact;
 use self::measured::Measured;
 
 pub(crate) const MAX_INPUTS: usize = 1000;
@@ -81,9 +82,9 @@ pub fn decimal_of_float(float: f64) -> BigDecimal {
     decimal(shortest(float))
 }
 
-/// JSON has no infinity.
+/// JSON has no infinity. `BigDecimal::to_f64` can be several steps off.
 pub fn nearest_float(number: &BigDecimal) -> f64 {
-    number.to_f64().unwrap_or_default().clamp(f64::MIN, f64::MAX)
+    number.to_scientific_notation().parse::<f64>().unwrap_or_default().clamp(f64::MIN, f64::MAX)
 }
 
 pub fn stable_hash(of: &impl Serialize) -> u64 {
@@ -196,7 +197,7 @@ impl Tally {
     }
 
     /// Leaves only the `group-by` values in `group`.
-    pub(crate) fn take_values(&mut self, rule: &Counting) -> Vec<(u64, Option<Number>)> {
+    pub(crate) fn take_values(&mut self, rule: &Counting) -> Vec<(u64, Option<Exact>)> {
         let spelt = self.group.drain(rule.group_by.len().min(self.group.len())..).next();
         Measured { first: self.value, spelt }.values(rule.measure)
     }
@@ -222,9 +223,9 @@ impl Feed {
         let Measured { first: value, spelt } = match (self.measure, &self.fields[..]) {
             (Measure::Count, _) => Measured::only(0),
             (Measure::Inputs | Measure::InputsInOrder, _) => Measured::only(self.input.into()),
-            (Measure::Distinct | Measure::Share, [field]) => Measured::texts(read(field).chunks(1))?,
+            (Measure::Distinct | Measure::Share, [field]) => Measured::elements(&read(field))?,
             (Measure::Distinct | Measure::Share, fields) => {
-                Measured::texts([&fields.iter().map(whole).collect::<Option<Vec<_>>>()?[..]])?
+                Measured::together(&fields.iter().map(whole).collect::<Option<Vec<_>>>()?)
             }
             (measure, fields) => Measured::numbers(measure, &read(fields.first()?))?,
         };

@@ -77,12 +77,14 @@ struct Live {
     lines: Vec<Line>,
     /// Otherwise each line is in a file of its own, so nothing orders those of one second.
     is_one_file: bool,
+    /// The lines are of a source that was added in the place of the first.
+    is_added_again: bool,
 }
 
 impl Live {
     fn new(set: RuleSet) -> Self {
         let state = postcard::to_stdvec(&Correlator::default()).unwrap();
-        Self { set, state, lines: Vec::new(), is_one_file: true }
+        Self { set, state, lines: Vec::new(), is_one_file: true, is_added_again: false }
     }
 
     fn correlator(&self) -> Correlator {
@@ -95,8 +97,13 @@ impl Live {
 
     /// Only what was recorded by `all_read` is known to have been read.
     fn land_behind(&mut self, events: &[Event<'_>], second: i64, all_read: i64) -> Vec<CountedAlert> {
-        let (mut correlator, source, now) =
+        let (mut correlator, mut source, now) =
             (self.correlator(), source("s"), Timestamp::from_seconds(EPOCH + second));
+        let historical = self.is_added_again;
+        if historical {
+            source.id.0 += 1;
+            correlator.set_sources([source.id].into());
+        }
         let (mut detector, mut parser) = (Detector::new(&self.set, &source), Parser::default());
         for &event in events {
             let (raw, time) = (line(event), Timestamp::from_seconds(EPOCH + event.0));
@@ -105,8 +112,7 @@ impl Live {
             let id = alert_id("", source, &file, record, raw.as_bytes());
             detector.detect(&parser.parse_line(raw.as_bytes()), |matched| {
                 let line = LinePlace { batch: record, ..LinePlace::default() };
-                let observed =
-                    Observed { line, source, file: &file, record, text: &raw, time, historical: false };
+                let observed = Observed { line, source, file: &file, record, text: &raw, time, historical };
                 correlator.observe(&self.set, observed, matched.tallies, now);
             });
             self.lines.push(Line { id, source, file, record, time, raw });
@@ -369,6 +375,86 @@ fn each_element_of_an_array_is_measured_as_in_a_search() {
         type: value_median, rules: [a, b], condition: {field: v, eq: 2}}",
     );
     assert_windows(&twice, &lines(&["[1, 1, 1]", "[3, 4, 9]"]), &[("x", 2.0)]);
+}
+
+#[test]
+fn a_sum_is_shown_as_the_nearest_double() {
+    let set = correlation("type: value_sum, rules: [a], condition: {field: v, gte: 1}");
+    assert_windows(&set, &[(0, "a", "x", "[1e300, 1e-300]")], &[("x", 1e300)]);
+}
+
+/// One line, with the numbers up to 1,000 modulo `different`.
+fn assert_takes_little_room(measure: &str, different: usize, expected: f64) {
+    let values = format!("{:?}", Vec::from_iter((0..1_000).map(|it| it % different)));
+    let mut live =
+        Live::new(correlation(&format!("type: {measure}, rules: [a], condition: {{field: v, gt: 0}}")));
+    live.land(&[(0, "a", "x", &values)], 0);
+    let bytes = live.correlator().bytes();
+    assert_eq!(live.land(&[], 1_000)[0].window.value, expected);
+    assert!(bytes < values.len(), "{measure} takes {bytes} bytes");
+}
+
+#[test]
+fn an_average_and_equal_elements_take_less_room_than_their_line() {
+    assert_takes_little_room("value_avg", 1_000, 499.5);
+    assert_takes_little_room("value_median", 10, 4.5);
+    assert_takes_little_room("value_median", 3, 1.0);
+}
+
+#[test]
+#[ignore = "known issue: under a percentile or distinct count, wide arrays of unequal values slow all counting"]
+fn known_issue_unequal_elements_take_more_room_than_their_line() {
+    assert_takes_little_room("value_median", 1_000, 499.5);
+}
+
+/// A threshold with matches of the user `x` that an earlier version has judged, by their second and value.
+fn upgraded(section: &str, matches: &[(i64, u64)]) -> Live {
+    let set = correlation(section);
+    let event = |&(second, value): &(i64, u64)| {
+        let time = Timestamp::from_seconds(EPOCH + second);
+        (time, time, Some(source("s").id), 0u16, value, None::<u8>)
+    };
+    let group = (vec!["x"], Vec::from_iter(matches.iter().map(event)), [0u8; 0].to_vec(), false, None::<u8>);
+    let (measure, fields) = if section.contains("value_count") { (1u8, vec!["v"]) } else { (0, vec![]) };
+    let parts = (vec!["a"], vec!["user"], 0u8, measure, fields, None::<u8>);
+    let shape = xxhash_rust::xxh3::xxh3_64(&postcard::to_stdvec(&parts).unwrap());
+    let old = postcard::to_stdvec(&vec![("r", shape, vec![group], 0u64)]).unwrap();
+    let upgraded = postcard::from_bytes::<SettledCorrelator>(&old).unwrap().upgrade(&set);
+    Live { state: postcard::to_stdvec(&upgraded).unwrap(), ..Live::new(set) }
+}
+
+#[test]
+fn a_match_of_an_earlier_version_counts_once_if_its_source_is_added_again() {
+    let mut live = Live { is_added_again: true, ..upgraded(THREE, &[(0, 0), (1, 0)]) };
+    assert_eq!(live.land(&at(&[0, 1], "x"), 5), []);
+    assert_eq!(live.land(&at(&[1], "x"), 6)[0].window.value, 3.0);
+}
+
+#[test]
+#[ignore = "known issue: a match counted before the upgrade counts twice if its source is added again in another zone"]
+fn known_issue_a_match_of_an_earlier_version_counts_twice_at_another_time() {
+    let mut live = Live { is_added_again: true, ..upgraded(THREE, &[(0, 0), (1, 0)]) };
+    assert_eq!(live.land(&at(&[60, 61], "x"), 65), []);
+}
+
+/// An earlier version has counted `["a", "b"]`, and the rule is met by three values.
+fn upgraded_with_an_array() -> Live {
+    let joined = xxhash_rust::xxh3::xxh3_64(&[&4u64.to_le_bytes()[..], b"a, b"].concat());
+    upgraded("type: value_count, rules: [a], condition: {field: v, gte: 3}", &[(0, joined)])
+}
+
+#[test]
+fn an_array_that_an_earlier_version_joined_is_parted_when_it_comes_again() {
+    let mut live = upgraded_with_an_array();
+    assert_eq!(live.land(&[(200, "a", "x", r#"["a", "b"]"#)], 200), []);
+    // Only the earlier version's match is near enough.
+    assert_eq!(live.land(&[(-200, "a", "x", "c")], 201)[0].window.value, 3.0);
+}
+
+#[test]
+#[ignore = "known issue: an array counted before the upgrade is one more distinct value until the same array comes again"]
+fn known_issue_an_array_that_an_earlier_version_joined_is_a_value_beside_its_elements() {
+    assert_eq!(upgraded_with_an_array().land(&[(1, "a", "x", r#"["b", "a"]"#)], 1), []);
 }
 
 #[test]

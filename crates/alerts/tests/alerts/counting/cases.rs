@@ -410,6 +410,20 @@ async fn it_also_counts_once_if_its_lines_have_other_times_or_numbers() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_live_line_takes_the_place_of_no_other_of_a_removed_source() {
+    let undated = r#"{"user":"ann","a":true}"#.to_owned() + "\n";
+    let dated = a("ann", 0..3);
+    for (before, after) in [(undated.repeat(3), undated.repeat(3)), (dated.clone(), dated.replace('{', "{ "))]
+    {
+        let mut rig = Rig::new(&count("= 6")).await;
+        rig.land(&before).await;
+        add_the_source_again(&rig, Default::default()).await;
+        rig.land(&after).await;
+        assert_eq!(rig.outcome().await, ["ann 6"], "{after}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_line_that_is_read_again_stands_for_only_one_of_its_equals() {
     let mut rig = Rig::new(&count("= 4")).await;
     rig.land(&a("ann", [0])).await;
