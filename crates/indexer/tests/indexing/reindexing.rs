@@ -37,8 +37,7 @@ async fn an_order_is_no_lag_and_outlives_every_node() {
     assert_eq!((cluster.ledger().await.len(), cluster.alerts().await.len()), (51, 100));
 }
 
-/// It takes the two minutes for which such a verdict waits.
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test]
 async fn reindexing_some_times_judges_no_window_on_part_of_its_lines() {
     let cluster = Cluster::of(1).await;
     cluster.put("a.log", "2026-03-01T09:00:00Z ping host=quiet\n2026-03-01T10:00:00Z ping host=busy\n").await;
@@ -50,7 +49,10 @@ async fn reindexing_some_times_judges_no_window_on_part_of_its_lines() {
     let time = TimeRange { to: "2026-03-01T10:00:01Z".parse().unwrap(), ..TimeRange::ALL };
     assert_eq!(cluster.node().indexer.reindex(source, time).await.unwrap(), 1);
     cluster.settle().await;
+    // Such a verdict waits two minutes. Files are indexed on other threads, so only this wait is simulated.
+    tokio::time::pause();
     tokio::time::sleep(std::time::Duration::from_secs(120)).await;
+    tokio::time::resume();
     eventually(async || !cluster.alerts().await.is_empty()).await;
     assert_eq!(cluster.alerts().await, [("a.log".to_owned(), 1, true)]);
 }
