@@ -13,11 +13,13 @@
 | Mending one far time in a growing log left the wrong line | The outlier passed for a dropped start | A window must have lost lines, or its first |
 | A log that was cut back and went on lost its saved end | Its later lines covered the hole | Only its times within the old period count |
 | An export that repeats its last second doubled and paged for it | One shared instant meant the next log | Not if it has the last line and another |
+| A slide or trim within one second erased saved lines | Its times were the old ones | A lacking first line shows it, if the text has shrunk or gone on |
 
 **Tests.** The last ones in `crates/indexer/tests/indexing/overwrites.rs` and `upgrades.rs`. The seeded series in `versions.rs` now have upgrades, new settings, redactions and logs that are cut back.
 
-**Limits.** One equal line in the instant of a cut still counts as two events. Without a copy, a trimmed log's gap stays although its start is then archived, as does that of an earlier release's
-file that was seen half written.
+**Limits.** One equal line in the instant of a cut still counts as two events (`known_issue_one_repeated_last_line_is_another_event`), since a log that is emptied may well say it again.
+Without a copy, a trimmed log's gap stays although its start is then archived (`known_issue_archived_start_leaves_a_gap`), as does that of an earlier release's
+file that was seen half written (`known_issue_half_seen_rewrite_leaves_a_gap_across_an_upgrade`). No fix has been tried for these two.
 
 **Open.** A rewrite whose lines and times are all new, and which meets under half of the old times, is just like the next log with late lines, so the old version stays
 (`known_issue_rewrite_with_scattered_times_stays_beside_the_old`). Wider fences were tried on a model. They lower the share, and let one stray line erase a log again.

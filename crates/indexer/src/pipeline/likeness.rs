@@ -121,7 +121,13 @@ impl Likeness<'_> {
         let has_fewer = count < self.old.dated;
         let has_moved_on =
             stated.to > self.stated.to && lacks_start && (has_fewer || !self.holds(self.old.first));
-        has_moved_on || (has_fewer && lacks_start != lacks_end) || self.is_cut_short()
+        // Times do not show a cut within the first instant.
+        let Sketch { first, last, .. } = self.new.sketch;
+        let starts_further_on = first.time == self.old.first.time
+            && !self.holds(self.old.first)
+            && self.holds(self.old.last)
+            && (has_fewer || (last != self.old.last && last.time == self.old.last.time));
+        starts_further_on || has_moved_on || (has_fewer && lacks_start != lacks_end) || self.is_cut_short()
     }
 
     /// The same by times and counts alone.

@@ -7,6 +7,7 @@ use spoor_model::{CopyPolicy, SourceSettings};
 use crate::cluster::{Cluster, LOGS, eventually, gzip};
 use crate::finding::land;
 use crate::streams::{Site, after_overwrites, dated, log_of_hour, totals};
+use crate::upgrades::add_node;
 
 fn rows(minutes: impl IntoIterator<Item = u32>) -> String {
     minutes.into_iter().map(|it| dated(it, "evil")).collect()
@@ -274,4 +275,44 @@ async fn known_issue_rewrite_with_scattered_times_stays_beside_the_old() {
     };
     let (old, new) = (log([5, 3, 3, 1, 1, 2], "old"), log([8, 7, 7, 6, 5, 4], "new"));
     assert_eq!(saved_records("a", old.as_bytes(), new.as_bytes()).await, 6);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_slides_or_is_trimmed_within_one_instant_keeps_its_saved_lines() {
+    let log = |lines: std::ops::Range<u32>| String::from_iter(lines.map(|n| dated(1, &format!("line {n}"))));
+    for (new, records) in [(20..120, 120), (20..100, 100)] {
+        assert_eq!(saved_records("a", log(0..100).as_bytes(), log(new).as_bytes()).await, records);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: an export that repeats only the one line of its last instant shows it twice, and pages for it again"]
+async fn known_issue_one_repeated_last_line_is_another_event() {
+    let steps: [&[_]; 2] = [&[("a", rows(0..21))], &[("a", rows(20..40))]];
+    assert_eq!(after_steps(CopyPolicy::Always, &steps).await, (40, 0, 40));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: without a copy, the gap of a trimmed log stays although its start is then archived under a rotated name"]
+async fn known_issue_archived_start_leaves_a_gap() {
+    let steps: [&[_]; 3] =
+        [&[("a.log", rows(0..40))], &[("a.log", rows(30..40))], &[("a.log.1", rows(0..30))]];
+    assert_eq!(after_steps(CopyPolicy::Auto, &steps).await, (40, 0, 40));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: an earlier release's file without a copy leaves a gap if its next version is first seen half written"]
+async fn known_issue_half_seen_rewrite_leaves_a_gap_across_an_upgrade() {
+    let mut cluster = Cluster::of(0).await;
+    add_node(&mut cluster, true, 1 << 20).await;
+    cluster.add_source().await;
+    cluster.put("a", rows(0..40)).await;
+    cluster.settle().await;
+    cluster.kill(0);
+    cluster.add_node(|_| {}).await;
+    for text in [rows(0..20), rows(0..50)] {
+        cluster.put("a", text).await;
+        cluster.settle().await;
+    }
+    assert_eq!(totals(&cluster).await.files_failed, 0);
 }
