@@ -12,6 +12,6 @@ Only its refusal can count as a failure, and only once its rests add up to 5 s. 
 **Wrong guess.** Waiting for such a second try to come by itself: rules that had never sent went first, and under rests of a minute the others were set aside before it came.
 
 **Cost and limits.** Under a limit, a message that is always told to wait can rest the whole destination for up to 4 s before it is believed. A receiver that needs over 5 s more rest than it asks for
-still gets messages set aside and cut.
+still gets messages set aside and cut (`known_issue_understated_rest_cuts_messages_up`).
 
 **Tests.** `a_storm_takes_as_long_as_the_limit_demands_and_is_not_cut_up`, `a_lasting_limit_starves_no_rule_and_lets_a_grave_one_pass`.

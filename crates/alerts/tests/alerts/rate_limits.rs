@@ -78,3 +78,15 @@ async fn a_lasting_limit_starves_no_rule_and_lets_a_grave_one_pass() {
     }
     assert_eq!(is_delivered(&node, "evil").await[..3], [false, true, true]);
 }
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known issue: a receiver that needs far more rest than it asks for gets its alerts late, and cut into more messages"]
+async fn known_issue_understated_rest_cuts_messages_up() {
+    let cluster = Cluster::new(3);
+    let (node, storm) = with_rules(&cluster, Webhook, 20).await;
+    limit(&cluster, 20, 1);
+    node.land("a.log", &storm).await;
+    seconds(600.0).await;
+    let accepted = cluster.receiver.requests("soc").iter().filter(|it| it.accepted).count();
+    assert_eq!((node.status_of("soc").await.backlog, accepted), (0, 20));
+}
