@@ -4,7 +4,7 @@ use std::fs;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
-use spoor_catalog::Command;
+use spoor_catalog::{Command, CommitError, Refusal};
 use spoor_model::{CopyPolicy, SourceSettings, TimeRange, Timestamp};
 
 use crate::cluster::{Cluster, LOGS, eventually, gzip};
@@ -48,11 +48,19 @@ async fn records_by_source(cluster: &Cluster) -> [u64; 2] {
 
 /// `web/a.log` has `log(0..4)` when its folder is excluded, and these are put there before that becomes a source.
 async fn split_bucket(meanwhile: &[(&str, String)], inner: SourceSettings) -> (u64, u64, usize) {
+    split_bucket_with(log(0..4), meanwhile, inner).await
+}
+
+async fn split_bucket_with(
+    first: String,
+    meanwhile: &[(&str, String)],
+    inner: SourceSettings,
+) -> (u64, u64, usize) {
     let cluster = Cluster::of(1).await;
     let indexer = &cluster.node().indexer;
     cluster.add_rule("evil").await;
     indexer.add_source("logs", LOGS, settings(&[])).await.unwrap();
-    cluster.put("web/a.log", log(0..4)).await;
+    cluster.put("web/a.log", first).await;
     cluster.settle().await;
     indexer.update_source("logs", settings(&["web/*"])).await.unwrap();
     for (key, text) in meanwhile {
@@ -289,6 +297,199 @@ async fn a_file_that_neither_source_excludes_is_the_inner_ones_whatever_their_pr
     add_unchecked(&cluster, inner).await;
     cluster.put("web/a.txt", log(0..1)).await;
     assert_eq!(records_by_source(&cluster).await, [0, 1]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn dismissing_spares_an_excluded_file_that_was_restored() {
+    let (cluster, folder) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
+    let (indexer, path) = (&cluster.node().indexer, |name: &str| folder.path().join(name));
+    let restored = [("grown", "grown\nmore\n"), ("other", "OTHER\n"), ("same", "same\n")];
+    restored.iter().for_each(|(name, _)| fs::write(path(name), format!("{name}\n")).unwrap());
+    indexer.add_source("logs", folder.path().to_str().unwrap(), Default::default()).await.unwrap();
+    cluster.settle().await;
+    let excluding_all = SourceSettings { exclude: vec!["*".into()], ..Default::default() };
+    let source = indexer.update_source("logs", excluding_all).await.unwrap();
+    restored.iter().for_each(|(name, text)| fs::write(path(&format!("{name}.new")), text).unwrap());
+    restored.iter().for_each(|(name, _)| fs::rename(path(&format!("{name}.new")), path(name)).unwrap());
+    assert_eq!(indexer.dismiss_lost_files(&source).await.unwrap(), 1);
+    assert!(indexer.dismiss_files(&source, &["same".into()]).await.is_err());
+    assert!(cluster.ledger().await.into_keys().eq(["grown", "same"]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cut_file_that_is_included_again_is_a_gap_again() {
+    let (cluster, packed) = (Cluster::of(1).await, gzip(&crate::cluster::lines(5_000)));
+    cluster.put("cut.gz", packed[..packed.len() / 2].to_vec()).await;
+    cluster.node().indexer.add_source("logs", LOGS, settings(&[])).await.unwrap();
+    cluster.settle().await;
+    for (glob, cut) in [("*.gz", 0), ("*.tmp", 1)] {
+        cluster.node().indexer.update_source("logs", settings(&[glob])).await.unwrap();
+        assert_eq!(crate::streams::totals(&cluster).await.files_cut_short, cut, "{glob}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_unrelated_exclusion_keeps_the_copies_that_only_the_outer_source_has() {
+    let cluster = Cluster::of(1).await;
+    cluster.node().indexer.add_source("logs", LOGS, settings(&[])).await.unwrap();
+    add_unchecked(&cluster, SourceSettings::default()).await;
+    cluster.put("web/a.log", log(0..2)).await;
+    assert_eq!(records_by_source(&cluster).await, [2, 2]);
+    for (glob, records) in [("*.tmp", [2, 2]), ("web/*", [0, 2])] {
+        cluster.node().indexer.update_source("logs", settings(&[glob])).await.unwrap();
+        assert_eq!(records_by_source(&cluster).await, records, "{glob}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_object_that_is_rewritten_on_its_way_to_a_source_in_another_zone_is_shown_once() {
+    let local = |text: String| text.replace('Z', "");
+    let mut inner = settings(&[]);
+    inner.read.timezone = Some("Europe/Berlin".into());
+    let cases = [(local(log(0..5)).replacen("evil", "evil!", 1), 5, 0), (local(log(30..32)), 6, 1)];
+    for (text, records, gone) in cases {
+        let outcome = split_bucket_with(local(log(0..4)), &[("a.log", text)], inner.clone()).await;
+        assert_eq!((outcome.0, outcome.1), (records, gone));
+    }
+}
+
+/// A folder `web` in the sources `logs` and `web`, as an earlier release could leave it. The commits of the one that is
+/// named in the channel are refused.
+struct OldPair {
+    cluster: Cluster,
+    folder: tempfile::TempDir,
+    held: tokio::sync::watch::Sender<&'static str>,
+}
+
+impl OldPair {
+    async fn new() -> Self {
+        let (mut cluster, folder) = (Cluster::of(0).await, tempfile::tempdir().unwrap());
+        let held = tokio::sync::watch::Sender::new("");
+        let gate = held.clone();
+        let hold = |config: &mut spoor_indexer::Config| {
+            config.publish = Arc::new(move |catalog, command| {
+                let source = catalog.latest().source_named(*gate.borrow()).map(|it| it.source.id);
+                let is_held = matches!(&command, Command::Publish { files, .. } if files.iter().any(|it| Some(it.file.source) == source));
+                Box::pin(async move {
+                    match command {
+                        Command::Publish { files, .. } if is_held => {
+                            let files = files.iter().map(|it| it.file.id).collect();
+                            Err(CommitError::Refused(Refusal::FilesChanged(files)))
+                        }
+                        command => catalog.commit(command).await,
+                    }
+                })
+            });
+        };
+        cluster.add_node(hold).await;
+        cluster.add_rule("evil").await;
+        let url = folder.path().to_str().unwrap();
+        fs::create_dir(folder.path().join("web")).unwrap();
+        cluster.node().indexer.add_source("logs", url, settings(&[])).await.unwrap();
+        let (url, added_at) = (format!("{url}/web"), Timestamp::from_seconds(1));
+        let add = Command::AddSource { name: "web".into(), url, added_at, settings: settings(&[]) };
+        cluster.node().catalog.commit(add).await.unwrap();
+        let pair = Self { cluster, folder, held };
+        pair.append(0..2);
+        assert_eq!(records_by_source(&pair.cluster).await, [2, 2]);
+        pair
+    }
+
+    fn path(&self, name: &str) -> std::path::PathBuf {
+        self.folder.path().join("web").join(name)
+    }
+
+    fn append(&self, minutes: std::ops::Range<u32>) {
+        let mut file = fs::File::options().create(true).append(true).open(self.path("a.log")).unwrap();
+        std::io::Write::write_all(&mut file, log(minutes).as_bytes()).unwrap();
+    }
+
+    async fn until(&self, source: &str, records: u64) {
+        let saved = || self.cluster.node().catalog.latest().source_named(source).unwrap().totals.records;
+        eventually(async || saved() >= records).await;
+    }
+
+    /// Leaves the outer source one line ahead.
+    async fn hold_inner(&self) {
+        self.held.send_replace("web");
+        self.append(2..3);
+        self.until("logs", 3).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_inner_source_of_an_earlier_releases_pair_reads_a_log_no_further_than_the_outer_one() {
+    let pair = OldPair::new().await;
+    pair.hold_inner().await;
+    pair.held.send_replace("logs");
+    pair.append(3..4);
+    // The line that both have may wait for the one that only the inner source could have.
+    let has_waited = |it: &spoor_indexer::SourceStatus| it.oldest_pending_seconds > Some(2.0);
+    let saved = || pair.cluster.node().catalog.latest().source_named("web").unwrap().totals.records;
+    let indexer = &pair.cluster.node().indexer;
+    eventually(async || saved() > 3 || indexer.status().await.sources.iter().all(has_waited)).await;
+    indexer.remove_source("logs").await.unwrap();
+    let (records, _, alerts) = outcome(&pair.cluster).await;
+    assert!(records == 4 && alerts >= 4, "{records} {alerts}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lines_that_only_the_outer_source_had_read_do_not_alert_again_after_an_exclusion() {
+    let pair = OldPair::new().await;
+    fs::write(pair.path("b.log"), log(30..31)).unwrap();
+    assert_eq!(records_by_source(&pair.cluster).await, [3, 3]);
+    // The inner source cannot read the line before the outer one's listing, which lets go of `b.log`.
+    let catalog = &pair.cluster.node().catalog;
+    pair.held.send_replace("web");
+    pair.append(2..3);
+    pair.until("logs", 4).await;
+    pair.cluster.node().indexer.update_source("logs", settings(&["web/*"])).await.unwrap();
+    eventually(async || catalog.latest().source_named("logs").unwrap().totals.records < 4).await;
+    pair.held.send_replace("");
+    assert_eq!(outcome(&pair.cluster).await, (4, 0, 4));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_is_rotated_as_an_earlier_releases_pair_is_divided_is_shown_once() {
+    let pair = OldPair::new().await;
+    let (indexer, catalog) = (&pair.cluster.node().indexer, &pair.cluster.node().catalog);
+    // So that the outer source does not hold the inner one back, and does not see the rotated file.
+    let mut apart = settings(&[]);
+    apart.logsource = Some(Default::default());
+    indexer.update_source("web", apart).await.unwrap();
+    pair.held.send_replace("logs");
+    fs::rename(pair.path("a.log"), pair.path("a.log.1")).unwrap();
+    pair.append(30..31);
+    eventually(async || catalog.latest().source_named("web").unwrap().totals.files_indexed == 2).await;
+    pair.until("web", 3).await;
+    indexer.update_source("logs", settings(&["web/*"])).await.unwrap();
+    assert_eq!(records_by_source(&pair.cluster).await, [0, 3]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: removing the outer source of a pair from 0.2.0 alerts again for lines that only it had read"]
+async fn known_issue_removing_the_outer_source_of_an_old_pair_repeats_its_last_alerts() {
+    let pair = OldPair::new().await;
+    pair.hold_inner().await;
+    pair.cluster.node().indexer.remove_source("logs").await.unwrap();
+    pair.held.send_replace("");
+    assert_eq!(outcome(&pair.cluster).await, (3, 0, 3));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: after an exclusion on a pair from 0.2.0, shared lines count twice until the next full listing ends"]
+async fn known_issue_shared_lines_count_twice_just_after_an_exclusion() {
+    let cluster = Cluster::of(1).await;
+    let source = cluster.node().indexer.add_source("logs", LOGS, settings(&[])).await.unwrap();
+    add_unchecked(&cluster, settings(&[])).await;
+    cluster.put("web/a.log", log(0..2)).await;
+    assert_eq!(records_by_source(&cluster).await, [2, 2]);
+    let catalog = &cluster.node().catalog;
+    let (id, replaces) = (source.id, source.settings.into());
+    catalog.commit(Command::UpdateSource { id, replaces, settings: settings(&["web/*"]) }).await.unwrap();
+    let snapshot = catalog.latest();
+    let records: u64 = snapshot.sources().map(|it| it.totals.records).sum();
+    assert!(records == 2 || snapshot.overlaps()[0].is_repeat(), "a search would count {records}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
