@@ -4,7 +4,9 @@
 
 use std::collections::BTreeSet;
 use std::future::ready;
+use std::io::Read;
 use std::ops::Bound::Unbounded;
+use std::path::Path;
 use std::time::Duration;
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -16,7 +18,7 @@ use tokio::time::timeout;
 use crate::discovery::Lister;
 use crate::exclusions::Exclusions;
 use crate::node::Place;
-use crate::pipeline::HeldBlocks;
+use crate::pipeline::{HeldBlocks, digest_and_end, open};
 use crate::recheck::tighten_gap;
 use crate::{Error, Indexer};
 
@@ -24,6 +26,15 @@ const FILES_PER_COMMIT: usize = 1_000;
 const REQUESTS_AT_ONCE: usize = 64;
 /// A large source, or one with a backlog, is judged by what its last listings found.
 const CATCH_UP_PATIENCE: Duration = Duration::from_secs(5);
+
+/// Whether a local file starts with what was indexed, as a restored one does. `None` if nothing tells.
+async fn has_indexed_bytes(source: &Source, entry: &FileEntry) -> Option<bool> {
+    let indexed = entry.facts.digest.filter(|_| !source.url.starts_with("s3:"))?;
+    let (path, size) = (Path::new(&source.url).join(&entry.file.key), entry.file.version.size);
+    let read = move || open(&path).and_then(|file| digest_and_end(file.take(size)));
+    let (digest, _) = tokio::task::spawn_blocking(read).await.ok()?.ok()?;
+    Some(digest == indexed)
+}
 
 impl Indexer {
     /// All that failed, were cut short, or are gone and have no copy. Gives how many there were.
@@ -57,10 +68,15 @@ impl Indexer {
         let lister = &Lister::new(&self.node, Place::of(source), &[]).map_err(Error::Unavailable)?;
         let if_lost = |entry: FileEntry| async move {
             let old = &entry.file.version;
-            let is_another =
-                |now: &FileVersion| inode_of(&now.etag) != inode_of(&old.etag) || now.size < old.size;
             let now = lister.file(&entry.file.key).await;
-            let is_lost = now.is_ok_and(|now| now.is_none_or(|it| is_another(&it.version)));
+            let is_lost = match now {
+                Ok(None) => true,
+                Ok(Some(it)) if it.version.size < old.size => true,
+                Ok(Some(it)) if inode_of(&it.version.etag) != inode_of(&old.etag) => {
+                    has_indexed_bytes(source, &entry).await == Some(false)
+                }
+                _ => false,
+            };
             Ok(is_lost.then(|| entry.amend(Amend::Gone(true))))
         };
         let files = ledger.files(source.id, (Unbounded, Unbounded)).err_into();
@@ -107,6 +123,7 @@ impl Indexer {
                         .await
                         .map_err(Error::unavailable)?
                         .is_none_or(|it| is_another(&it.version))
+                        && has_indexed_bytes(source, &entry).await != Some(true)
                     {
                         gone.push(entry);
                     } else if entry.facts.cut_short.is_some() {

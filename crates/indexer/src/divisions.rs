@@ -1,7 +1,8 @@
 //! Nested sources that divide their files between them.
 
-use spoor_catalog::{Overlap, Snapshot};
+use spoor_catalog::{Amend, CatalogError, FileEntry, FileOutcome, Ledger, Overlap, Snapshot};
 use spoor_model::{Source, SourceId};
+use spoor_store::has_grown;
 
 use crate::exclusions::{Exclusions, divisions};
 use crate::node::Node;
@@ -35,4 +36,45 @@ impl<'a> Takers<'a> {
         };
         self.others.iter().find_map(taken)
     }
+
+    /// What becomes of an entry whose file the taker has indexed by itself, under `key` or rotated.
+    pub async fn release(
+        &self,
+        ledger: &Ledger,
+        entry: &FileEntry,
+        taker: SourceId,
+        key: &str,
+    ) -> Result<Option<Amend>, CatalogError> {
+        let is_indexed = |it: &FileEntry| matches!(it.outcome, FileOutcome::Indexed { .. });
+        // A copy goes only if its file is there, and its owner has asked for the move.
+        let keeps_lines = |there: &FileEntry| {
+            there.facts.copied >= entry.facts.copied
+                || (self.own.name(entry.name()) && !entry.facts.gone && !there.facts.gone)
+        };
+        let there = ledger.file(taker, key).await?.filter(|it| is_indexed(it) && !entry.is_displaced());
+        if let Some(there) = there.as_ref().filter(|it| it.file.version.same_content(&entry.file.version)) {
+            return Ok(keeps_lines(there).then_some(Amend::Forget));
+        }
+        if let Some(local) = entry.facts.stream.as_ref().and_then(|it| it.local) {
+            for lead in ledger.leads(taker, local.first_line).await? {
+                let rotated = ledger.follow(taker, &lead).await?.filter(is_indexed);
+                if let Some(rotated) = rotated.filter(|it| goes_on_from(it, entry)) {
+                    return Ok(keeps_lines(&rotated).then_some(Amend::Forget));
+                }
+            }
+        }
+        // The commit that catches up moves it, and needs its matches until then.
+        let is_behind = |it: &FileEntry| has_grown(&it.file.version.etag, &entry.file.version.etag);
+        let there = there.filter(|it| !entry.facts.gone && !it.facts.gone && !is_behind(it));
+        Ok(there.filter(keeps_lines).map(|it| entry.giving_way_to(&it.file.version, &it.facts)))
+    }
+}
+
+/// Whether two sources' entries are of one local log, and the first has read at least as much of it.
+fn goes_on_from(new: &FileEntry, old: &FileEntry) -> bool {
+    new.facts.stream.as_ref().zip(old.facts.stream.as_ref()).is_some_and(|(new, old)| {
+        let starts_alike = old.ends.is_some() && new.sketch.first == old.sketch.first;
+        let is_longer = new.mark.bytes > old.mark.bytes && new.stated.covers(old.stated);
+        starts_alike && new.rest.is_none() && (new.mark == old.mark || is_longer)
+    })
 }

@@ -175,6 +175,8 @@ pub enum Amend {
         etag: String,
         identity: u64,
     },
+    /// Sets [`FileFacts::excused`].
+    Excuse(bool),
 }
 
 impl FileEntry {

@@ -44,6 +44,8 @@ pub struct FileFacts {
     pub records_read_in_part: u64,
     /// What was left out of it, having expired before its source's retention was made longer.
     pub expired: Vec<ExpiredPart>,
+    /// It was cut short, which is no gap while its source excludes it.
+    pub excused: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -106,7 +108,7 @@ impl FileEntry {
     /// Whether answers lack some of its lines, and must say so.
     pub fn is_unread(&self) -> bool {
         let failed = matches!(self.outcome, FileOutcome::Failed { .. });
-        (failed || self.facts.cut_short.is_some()) && !self.facts.dismissed
+        (failed || (self.facts.cut_short.is_some() && !self.facts.excused)) && !self.facts.dismissed
     }
 
     /// Whether it is an indexed or a failed file, and not only the memory of one.

@@ -375,9 +375,9 @@ impl Reconciler {
             };
             let change = change.filter(|change| !(*change == Amend::Forget && (is_lost || may_have_moved())));
             // Excluding a cut file accepts the loss of its end, as it does that of a failed one.
-            let is_excused =
-                entry.facts.cut_short.is_some() && entry.is_unread() && self.lister.excludes(key);
-            let change = if is_excused { Some(Amend::Dismiss) } else { change };
+            let is_excused = entry.facts.cut_short.is_some() && self.lister.excludes(key);
+            let change =
+                if is_excused == entry.facts.excused { change } else { Some(Amend::Excuse(is_excused)) };
             // A listing may be older than the file, or a bucket's may lie. Forgetting a failed file ends its gap, an
             // expired one would come back as new, and one that is gone may be dismissed.
             let needs_proof = match (&change, &entry.outcome) {
@@ -392,22 +392,20 @@ impl Reconciler {
                     .filter(|change| !is_only_unseen(change))
                     .map(|change| (entry.amend(change), needs_proof)),
             );
-            match (pair, takers.find(key)) {
+            match (pair, takers.find(entry.name())) {
                 (Some((_, found)), _) => *found = Some(entry),
-                (None, Some(taker)) if entry.is_listed() && !entry.is_displaced() => {
-                    given_up.push((entry, taker))
-                }
+                (None, Some(taker)) if entry.is_listed() => given_up.push((entry, taker)),
                 _ => {}
             }
             if given_up.len() == AMENDMENTS_PER_COMMIT {
-                self.let_go(&ledger, std::mem::take(&mut given_up)).await?;
+                self.let_go(&ledger, &takers, std::mem::take(&mut given_up)).await?;
             }
             if amendments.len() == AMENDMENTS_PER_COMMIT {
                 self.amend(std::mem::take(&mut amendments)).await?;
             }
         }
         self.amend(amendments).await?;
-        self.let_go(&ledger, given_up).await?;
+        self.let_go(&ledger, &takers, given_up).await?;
         Ok(pairs)
     }
 
@@ -416,19 +414,12 @@ impl Reconciler {
     async fn let_go(
         &self,
         ledger: &Ledger,
+        takers: &Takers<'_>,
         given_up: Vec<(FileEntry, (SourceId, String))>,
     ) -> Result<(), String> {
         let if_taken = |(entry, (taker, key)): (FileEntry, (SourceId, String))| async move {
-            let there = self.stalls.watch(ledger.file(taker, &key)).await.map_err(text)?;
-            let there = there.filter(|it| matches!(it.outcome, FileOutcome::Indexed { .. }));
             let change =
-                there.and_then(|FileEntry { file, facts, .. }| match entry.facts.gone || facts.gone {
-                    false => Some(entry.giving_way_to(&file.version, &facts)),
-                    // The copy of a deleted file is all that there is.
-                    true => (file.version.same_content(&entry.file.version)
-                        && facts.copied >= entry.facts.copied)
-                        .then_some(Amend::Forget),
-                });
+                self.stalls.watch(takers.release(ledger, &entry, taker, &key)).await.map_err(text)?;
             Ok::<_, String>(change.map(|change| entry.amend(change)))
         };
         let taken: Vec<_> =

@@ -158,7 +158,7 @@ pub(super) async fn admit(
                 Takers::of(node, ledger.snapshot(), &source).map_err(trouble)?.find(&task.key).is_some();
         }
         for pair in outers().filter(|_| task.reason == Reason::Fresh) {
-            wait_for_outer(node, ledger, pair, &task.version, &item.file).await?;
+            wait_for_outer(node, ledger, pair, &task.version, replaces.as_ref(), &mut item).await?;
         }
         let moves_from =
             moves::find(ledger, divisions, &item.file, replaces.is_none()).await.map_err(trouble)?;
@@ -176,8 +176,10 @@ async fn wait_for_outer(
     ledger: &Ledger,
     pair: &Overlap<'_>,
     seen: &FileVersion,
-    file: &FileRef,
+    own: Option<&FileEntry>,
+    item: &mut Item,
 ) -> Result<(), Outcome> {
+    let file = item.file.clone();
     let (outer, key) = (pair.outer, pair.prefix() + &file.key);
     let is_as_new = |it: &FileVersion| {
         it.same_content(seen)
@@ -186,6 +188,21 @@ async fn wait_for_outer(
             || it.modified > seen.modified
     };
     let entry = ledger.file(outer.source.id, &key).await.map_err(trouble)?;
+    // What lies beyond would meet no rule if the outer source were removed or made to exclude it now.
+    let is_behind = |it: &&FileEntry| {
+        matches!(it.outcome, FileOutcome::Indexed { .. })
+            && has_grown(&it.file.version.etag, &file.version.etag)
+    };
+    if let Some(saved) =
+        entry.as_ref().filter(is_behind).map(|it| &it.file.version).filter(|it| is_as_new(it))
+    {
+        let own = own.map(|it| &it.file.version);
+        if own.is_some_and(|own| own.same_content(saved) || has_grown(&saved.etag, &own.etag)) {
+            return Err(Outcome::Done);
+        }
+        (Arc::make_mut(&mut item.file).version, item.is_open) = (saved.clone(), true);
+        return Ok(());
+    }
     if entry.is_some_and(|it| is_as_new(&it.file.version))
         || Some(seen.modified) <= outer.once_retained_from.max(Some(outer.retained_from))
         || Exclusions::of(node, ledger.snapshot(), &outer.source).map_err(trouble)?.contain(&key)

@@ -1,6 +1,5 @@
 //! Tells whether a log that is made at full size has been filled further, which its size and date may not show.
 
-use std::fs::File;
 use std::io::{self, Read};
 use std::path::Path;
 use std::time::Duration;
@@ -25,9 +24,9 @@ pub(crate) fn may_be_mapped(key: &str, version: &FileVersion, now: Timestamp) ->
 }
 
 /// The digest of a file as the ledger has it, and where its last byte that is not zero ends.
-pub(crate) fn digest_and_end(file: &File) -> io::Result<(u64, u64)> {
+pub(crate) fn digest_and_end(mut file: impl Read) -> io::Result<(u64, u64)> {
     let (mut digest, mut chunk, mut read, mut end) = (Xxh3Default::new(), Vec::new(), 0, 0);
-    while file.take(CHUNK_BYTES).read_to_end(&mut chunk)? > 0 {
+    while file.by_ref().take(CHUNK_BYTES).read_to_end(&mut chunk)? > 0 {
         digest.update(&chunk);
         end = chunk.iter().rposition(|byte| *byte != 0).map_or(end, |last| read + last as u64 + 1);
         read += chunk.len() as u64;

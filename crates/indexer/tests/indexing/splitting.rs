@@ -369,14 +369,16 @@ impl OldPair {
         let hold = |config: &mut spoor_indexer::Config| {
             config.publish = Arc::new(move |catalog, command| {
                 let source = catalog.latest().source_named(*gate.borrow()).map(|it| it.source.id);
-                let is_held = matches!(&command, Command::Publish { files, .. } if files.iter().any(|it| Some(it.file.source) == source));
+                let publish =
+                    if let Command::Together(all) = &command { &all[all.len() - 1] } else { &command };
+                let files = if let Command::Publish { files, .. } = publish { &files[..] } else { &[] };
+                let held = Vec::from_iter(
+                    files.iter().filter(|it| Some(it.file.source) == source).map(|it| it.file.id),
+                );
                 Box::pin(async move {
-                    match command {
-                        Command::Publish { files, .. } if is_held => {
-                            let files = files.iter().map(|it| it.file.id).collect();
-                            Err(CommitError::Refused(Refusal::FilesChanged(files)))
-                        }
-                        command => catalog.commit(command).await,
+                    match held.is_empty() {
+                        true => catalog.commit(command).await,
+                        false => Err(CommitError::Refused(Refusal::FilesChanged(held))),
                     }
                 })
             });

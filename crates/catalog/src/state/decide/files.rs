@@ -187,7 +187,8 @@ fn amended(mut entry: FileEntry, change: &Amend, retained_from: Timestamp, seq: 
         Amend::Keep { kept, gone } if is_indexed => {
             (entry.facts.kept, entry.facts.gone, entry.seq) = (Some(kept.clone()), *gone, seq);
         }
-        Amend::Dismiss => entry.facts.dismissed |= entry.is_unread(),
+        Amend::Dismiss => entry.facts.dismissed |= entry.is_unread() || entry.facts.excused,
+        Amend::Excuse(excused) => entry.facts.excused = *excused,
         // No search or merge looks at blocks that old, so they need not be hidden.
         Amend::Expire if entry.is_listed() && entry.time().to <= retained_from => {
             entry = memory(entry, FileOutcome::Expired)
