@@ -18,12 +18,15 @@
 
 - Indexing the old source again took its files back from the new one, or doubled them for good if one batch had both readings. A file that is leaving is now not indexed again.
 - An exclusion on the outer source of a pair from 0.2.0 doubled every shared line, since no commit moved them. A full listing now lets go of what the other source has.
-  Until then they count twice.
+  Until then they count twice (`known_issue_shared_lines_count_twice_just_after_an_exclusion`).
 - Two sources that had divided a folder passed for such a pair once their exclusions were alike, and searches left one out. The catalog now notes the division (`has_divided`).
 
 **Tests.** `indexer/tests/indexing/splitting.rs`.
 
 **Cost.** In a pair of nested sources, a new local file takes two more look-ups, and a file with such relatives is read once more, as far as they go.
 
-**Limits.** Across a move, a rewrite is told by its times alone: it must start with the old lines' first time or hold their middle one. Otherwise both versions stay, which loses nothing
-(`known_issue_sliding_export_doubles_across_a_move`).
+**Regressions.** The first fix told a rewrite by its times alone. So a sliding export showed its overlap twice, and so did a rewritten file whose new source had another `--timezone`.
+The other source's dated version is now one of the file's predecessors: it is corrected, or leaves a rest in its own source, as within one source (`pipeline/handover.rs`).
+That also keeps the lines that a trimmed file has lost, which a move used to drop. A corrected file is read twice.
+
+**Limits.** A version that an earlier release indexed has no sketch, and is still judged by its times. See also `old_pair_is_divided_while_logs_grow.md`.

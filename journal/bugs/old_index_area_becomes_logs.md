@@ -8,7 +8,8 @@
 A tester of the fixes then found that any `source set --exclude` dropped it, and that it missed a name with a backslash. Now a change keeps each exclusion of a folder that has a `catalog/head`.
 
 **Later.** A source that was added over the old area after the move still read it. The areas are now noted in the register `former-indexes`, and `source add` excludes
-those that still have a `catalog/head`. A move that an earlier release made is not noted. Replacing an exclusion `k.log/**` also failed if `k.log` was a file, because
+those that still have a `catalog/head`. A move that an earlier release made is not noted
+(`known_issue_index_moved_by_an_earlier_release_is_taken_for_logs`): nothing records its old place, so listings would have to recognise an index. Replacing an exclusion `k.log/**` also failed if `k.log` was a file, because
 "not a directory" counted as an outage. It now means that the object is missing.
 
 **Tests.** `what_is_left_of_an_index_inside_a_source_is_not_taken_for_logs` and `a_source_that_is_added_after_a_move_leaves_the_old_index_out` in `cli/tests/operation/moving.rs`.

@@ -1,8 +1,11 @@
 //! Finds the text of a file that has come from another source, and has that source let go of it.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
-use spoor_catalog::{Amend, CatalogError, Command, FileEntry, Ledger, Overlap, PublishedFile, Snapshot};
+use spoor_catalog::{
+    Amend, CatalogError, Command, FileEntry, FileOutcome, Ledger, Overlap, PublishedFile, Snapshot,
+};
 use spoor_model::SourceId;
 
 use super::admit::Admitted;
@@ -34,6 +37,36 @@ pub(super) async fn trace(
     if is_known || file.item.is_redone || file.moves_from.as_ref().is_some_and(|it| it.is_judged) {
         return Ok(());
     }
+    trace_text(ledger, tools, divisions, file).await?;
+    for pair in divisions {
+        let Some((other, key)) = pair.counterpart(file.item.file.source, &file.item.file.key) else {
+            continue;
+        };
+        let is_earlier_version = |it: &FileEntry| {
+            let is_continued =
+                file.moves_from.as_ref().is_some_and(|from| from.is_continued && from.entry == *it);
+            let is_shown = matches!(it.outcome, FileOutcome::Indexed { .. }) && !it.facts.gone;
+            let has_changed = !it.file.version.same_content(&file.item.file.version);
+            let is_comparable = it.facts.stream.is_some() && is_dated(it);
+            is_shown
+                && has_changed
+                && is_comparable
+                && !is_continued
+                && is_given_up(ledger.snapshot(), divisions, it)
+        };
+        // So it is corrected, or loses the lines that both have, as it would had it stayed.
+        let earlier = ledger.file(other, &key).await?.filter(is_earlier_version);
+        file.kin.predecessors.extend(earlier);
+    }
+    Ok(())
+}
+
+async fn trace_text(
+    ledger: &Ledger,
+    tools: &Tools,
+    divisions: &[Overlap<'_>],
+    file: &mut Admitted,
+) -> Result<(), Untraced> {
     let mut entries = Vec::from_iter(file.moves_from.iter().map(|it| it.entry.clone()));
     for pair in divisions {
         if let Some((other, key)) = pair.counterpart(file.item.file.source, &file.item.file.key) {
@@ -86,21 +119,52 @@ async fn earlier_selves(
     Ok(entries)
 }
 
+/// The versions that other sources have of the file.
+fn versions_elsewhere(Admitted { kin, item, .. }: &Admitted) -> impl Iterator<Item = &FileEntry> {
+    kin.predecessors.iter().filter(|it| it.file.source != item.file.source)
+}
+
+/// Marks as taken the versions in other sources that these files correct or another continues, so that they get no rest.
+pub(super) fn take_superseded(admitted: &[Admitted], files: &mut [PublishedFile]) {
+    let continued = admitted.iter().flat_map(|it| &it.moves_from).filter(|it| it.is_continued);
+    let continued = HashSet::<_>::from_iter(continued.map(|it| it.entry.file.id));
+    for (admitted, new) in admitted.iter().zip(files) {
+        let is_superseded =
+            |it: &&FileEntry| admitted.kin.caught_up.contains(it) || continued.contains(&it.file.id);
+        let superseded = versions_elsewhere(admitted).filter(is_superseded);
+        if let Some(log) = &mut new.log {
+            log.taken.extend(superseded.map(|it| it.taken(false)));
+        }
+    }
+}
+
 /// Adds to the commit of these files that other sources let go of what they have taken over.
-pub(super) fn with_handovers(node: &Node, admitted: &[Admitted], publish: Command) -> Command {
-    let Command::Publish { files, .. } = &publish else { return publish };
+pub(super) fn with_handovers(node: &Node, admitted: &[Admitted], mut publish: Command) -> Command {
+    let Command::Publish { files, .. } = &mut publish else { return publish };
+    let mut handovers = Vec::new();
+    for (admitted, new) in admitted.iter().zip(files.iter_mut()) {
+        for entry in versions_elsewhere(admitted) {
+            // A commit takes entries only from a file's own source.
+            let taken =
+                new.log.as_mut().map(|log| log.taken.extract_if(.., |it| it.id == entry.file.id).count());
+            let change = if taken > Some(0) { Amend::Forget } else { Amend::Gone(true) };
+            handovers.push((entry.file.source, entry.amend(change)));
+        }
+    }
+    let files = &*files;
     let snapshot = &node.catalog.latest();
     let handover = |(admitted, new): (&Admitted, &PublishedFile)| {
         let Elsewhere { entry, is_continued, .. } = admitted.moves_from.as_ref()?;
         let source = entry.file.source;
         let is_due = source != new.file.source && entry.is_listed() && (*is_continued || !entry.facts.gone);
+        let is_due = is_due && versions_elsewhere(admitted).all(|it| it != entry);
         let change =
             if *is_continued { Amend::Forget } else { entry.giving_way_to(&new.file.version, &new.facts) };
         let is_redone = files.iter().any(|it| it.replaces == Some(entry.file.id));
         (is_due && !is_redone && is_given_up(snapshot, &divisions(node, snapshot), entry))
             .then(|| (source, entry.amend(change)))
     };
-    let mut handovers = Vec::from_iter(admitted.iter().zip(files).filter_map(handover));
+    handovers.extend(admitted.iter().zip(files).filter_map(handover));
     // Only an entry's first amendment counts, and a file that has its text goes before one that has its key.
     handovers.sort_by_key(|(_, amendment)| amendment.change != Amend::Forget);
     if handovers.is_empty() {

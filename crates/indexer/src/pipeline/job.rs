@@ -439,6 +439,7 @@ impl Job {
         };
         let outcomes = Vec::from_iter(files.iter().map(done));
         lengthening::make_room_for(&self.node, &files).await.map_err(trouble)?;
+        handover::take_superseded(&self.to_read, &mut files);
         let rests = rest::part(&self.node, &self.to_read, &mut files).await?;
         let parted_from: HashMap<_, _> = rests.files.iter().map(|(new, rest)| (rest.file.id, *new)).collect();
         files.extend(rests.files.into_iter().map(|(_, rest)| rest));

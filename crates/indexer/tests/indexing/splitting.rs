@@ -77,7 +77,7 @@ async fn an_object_that_changes_on_its_way_to_another_source_loses_and_doubles_n
         (vec![("a.log", log(30..32))], (6, 1, 6)),
         (vec![("a.log", String::new())], (4, 1, 4)),
         (vec![("a.log", log(0..6))], (6, 0, 6)),
-        (vec![("a.log", log(1..4))], (3, 0, 4)),
+        (vec![("a.log", log(1..4))], (4, 1, 4)),
         (vec![("a.log", log(30..32)), ("a.log.1", log(0..5))], (7, 0, 7)),
     ];
     let split = async |(meanwhile, expected): &(Vec<_>, _)| {
@@ -91,7 +91,7 @@ async fn an_object_moves_to_a_source_that_reaches_its_bucket_with_another_profil
     let mut inner = settings(&[]);
     inner.access.profile = Some("web".into());
     assert_eq!(split_bucket(&[], inner.clone()).await, (4, 0, 4));
-    assert_eq!(split_bucket(&[("a.log", log(1..5))], inner.clone()).await, (4, 0, 5));
+    assert_eq!(split_bucket(&[("a.log", log(1..5))], inner.clone()).await, (5, 1, 5));
     assert_eq!(split_bucket(&[("a.log", log(30..32))], inner).await, (6, 1, 6));
 }
 
@@ -446,7 +446,9 @@ async fn lines_that_only_the_outer_source_had_read_do_not_alert_again_after_an_e
     pair.append(2..3);
     pair.until("logs", 4).await;
     pair.cluster.node().indexer.update_source("logs", settings(&["web/*"])).await.unwrap();
-    eventually(async || catalog.latest().source_named("logs").unwrap().totals.records < 4).await;
+    let outer_records = || catalog.latest().source_named("logs").unwrap().totals.records;
+    eventually(async || outer_records() < 4).await;
+    assert_eq!(outer_records(), 3, "the line that only it has must stay");
     pair.held.send_replace("");
     assert_eq!(outcome(&pair.cluster).await, (4, 0, 4));
 }
@@ -495,7 +497,6 @@ async fn known_issue_shared_lines_count_twice_just_after_an_exclusion() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: an export that slides by over half its times on its way to another source shows the overlap twice"]
-async fn known_issue_sliding_export_doubles_across_a_move() {
-    assert_eq!(split_bucket(&[("a.log", log(3..7))], settings(&[])).await, (4, 0, 7));
+async fn an_export_that_slides_on_its_way_to_another_source_shows_each_line_once() {
+    assert_eq!(split_bucket(&[("a.log", log(3..7))], settings(&[])).await, (7, 1, 7));
 }
