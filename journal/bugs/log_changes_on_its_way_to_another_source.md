@@ -29,4 +29,5 @@
 The other source's dated version is now one of the file's predecessors: it is corrected, or leaves a rest in its own source, as within one source (`pipeline/handover.rs`).
 That also keeps the lines that a trimmed file has lost, which a move used to drop. A corrected file is read twice.
 
-**Limits.** A version that an earlier release indexed has no sketch, and is still judged by its times. See also `old_pair_is_divided_while_logs_grow.md`.
+**Limits.** As within one source, a single shared line in the instant of a cut counts as two events (`known_issue_sliding_export_doubles_its_only_shared_line`).
+A version that an earlier release indexed has no sketch, and is still judged by its times. See also `old_pair_is_divided_while_logs_grow.md`.
