@@ -203,7 +203,16 @@ async fn wait_for_outer(
         (Arc::make_mut(&mut item.file).version, item.is_open) = (saved.clone(), true);
         return Ok(());
     }
-    if entry.is_some_and(|it| is_as_new(&it.file.version))
+    // The log has been rotated since it was found.
+    let is_former_log = |it: &FileEntry| {
+        let is_indexed = matches!(it.outcome, FileOutcome::Indexed { .. });
+        let saved = &it.file.version;
+        is_indexed
+            && !seen.same_content(&file.version)
+            && !saved.same_content(&file.version)
+            && saved.modified < file.version.modified
+    };
+    if entry.is_some_and(|it| is_as_new(&it.file.version) && !is_former_log(&it))
         || Some(seen.modified) <= outer.once_retained_from.max(Some(outer.retained_from))
         || Exclusions::of(node, ledger.snapshot(), &outer.source).map_err(trouble)?.contain(&key)
     {

@@ -421,18 +421,33 @@ impl OldPair {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_inner_source_of_an_earlier_releases_pair_reads_a_log_no_further_than_the_outer_one() {
+    futures::future::join_all([false, true].map(remove_outer_source_that_is_behind)).await;
+}
+
+async fn remove_outer_source_that_is_behind(is_rotated: bool) {
     let pair = OldPair::new().await;
     pair.hold_inner().await;
     pair.held.send_replace("logs");
-    pair.append(3..4);
+    if is_rotated {
+        fs::write(pair.path(".next"), log(3..4)).unwrap();
+        fs::rename(pair.path(".next"), pair.path("a.log")).unwrap();
+    } else {
+        pair.append(3..4);
+    }
     // The line that both have may wait for the one that only the inner source could have.
     let has_waited = |it: &spoor_indexer::SourceStatus| it.oldest_pending_seconds > Some(2.0);
-    let saved = || pair.cluster.node().catalog.latest().source_named("web").unwrap().totals.records;
+    let latest = || pair.cluster.node().catalog.latest().source_named("web").unwrap().totals;
     let indexer = &pair.cluster.node().indexer;
-    eventually(async || saved() > 3 || indexer.status().await.sources.iter().all(has_waited)).await;
+    eventually(async || {
+        latest().records > 3
+            || latest().files_gone > 0
+            || indexer.status().await.sources.iter().all(has_waited)
+    })
+    .await;
     indexer.remove_source("logs").await.unwrap();
+    // The inner source may have read the third line only now, which then alerts again, or have missed it.
     let (records, _, alerts) = outcome(&pair.cluster).await;
-    assert!(records == 4 && alerts >= 4, "{records} {alerts}");
+    assert!((records == 4 || is_rotated) && alerts >= 4, "{is_rotated} {records} {alerts}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
