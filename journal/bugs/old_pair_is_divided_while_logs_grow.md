@@ -15,4 +15,5 @@
 
 **Open.** Removing the outer source alerts again for the lines that only it had read (`known_issue_removing_the_outer_source_of_an_old_pair_repeats_its_last_alerts`).
 Its ledger goes with it. Advancing the inner entry's mark was considered, but rules that read only the inner source would then miss those lines.
-An exclusion first, and the removal after `status --wait`, avoids it.
+An exclusion first, and the removal after `status --wait`, avoids it, unless a log is rotated before the inner source has caught up
+(`known_issue_rotation_as_an_old_pair_is_divided_repeats_its_last_alerts`): a file that continues its own source's text is not looked for in the other.

@@ -375,8 +375,11 @@ impl OldPair {
                 let held = Vec::from_iter(
                     files.iter().filter(|it| Some(it.file.source) == source).map(|it| it.file.id),
                 );
+                // A refusal that names no file brings a pause. Without it, the outer source would keep the only worker.
+                let must_pause = held.len() == files.len() && *gate.borrow() == "logs";
                 Box::pin(async move {
                     match held.is_empty() {
+                        false if must_pause => Err(CommitError::Refused(Refusal::FilesChanged(Vec::new()))),
                         true => catalog.commit(command).await,
                         false => Err(CommitError::Refused(Refusal::FilesChanged(held))),
                     }
@@ -491,6 +494,17 @@ async fn known_issue_removing_the_outer_source_of_an_old_pair_repeats_its_last_a
     let pair = OldPair::new().await;
     pair.hold_inner().await;
     pair.cluster.node().indexer.remove_source("logs").await.unwrap();
+    pair.held.send_replace("");
+    assert_eq!(outcome(&pair.cluster).await, (3, 0, 3));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a log that is rotated as a pair from 0.2.0 is divided alerts again for lines that only the outer source had read"]
+async fn known_issue_rotation_as_an_old_pair_is_divided_repeats_its_last_alerts() {
+    let pair = OldPair::new().await;
+    pair.hold_inner().await;
+    pair.cluster.node().indexer.update_source("logs", settings(&["web/*"])).await.unwrap();
+    fs::rename(pair.path("a.log"), pair.path("a.log.1")).unwrap();
     pair.held.send_replace("");
     assert_eq!(outcome(&pair.cluster).await, (3, 0, 3));
 }
