@@ -115,3 +115,23 @@ The product passes each as it now is.
 
 The four tests that c0b2f16 made strict again were read by a model that did not write that change. None lost a case or a limit, and the counting oracle's order within a second is the manual's.
 The lag test that 120c59e replaced asks more than the old one, which wanted a bound that can be too low. The two tests in `finding.rs` that gained a retention keep their assertions.
+
+## The changes since 1f39d0f
+
+A further model, which had written none of them, read every test that has lost or changed a line since, and ran the old form of each doubtful one.
+Each `known_issue_` test that became an ordinary one has its old input and expectation, or more, unless it is named here.
+
+| File | Verdict | The change, and why |
+|---|---|---|
+| indexer, `streams.rs`, `splitting.rs` | Looser, and strict again | No line had changed, but a count of gone files no longer showed every gap, since lost lines are now [a failed file](overwrites.md). Three tests, the sliding export's among them, passed with gaps that they seemed to forbid. Those gaps are right (P3, P28) and are now stated. The other tests forbid any |
+| indexer, `upgrades.rs` | Looser, and strict again | The sliding export counts gone files again. Its gap is right, as above |
+| indexer, `overwrites.rs`: the short plain upload | Looser, and partly open | It expected 60 records and now 61, with the half line. No line is lost, but the half also alerts again, so the strict form is [a known issue](bugs/short_upload_drops_copied_lines.md) |
+| cli, `audit.rs` | Looser, and strict again | Searches are rightly refused until the queue has room (P76), but a second wait had doubled the time allowed. There is one again |
+| indexer, `overwrites.rs`: the half seen export | The right behaviour changed | Without a copy it has 6 records and a gap, where 25 were expected of which 19 could not be read. With one it has the 25. P3, P28, [entry](overwrites.md) |
+| indexer, `overwrites.rs`: old end lines | The right behaviour changed | Lines that the next log repeats are counted once, not twice. P2, [entry](bugs/old_end_line_erases_the_last_log.md) |
+| alerts, `cases.rs`, `fixture.rs`; indexer, `reindexing.rs` | Replaced, and partly open | The old test of a reindexed range still fails. Its second file was new, so it showed a backfill, and that stays [a known issue](bugs/reindexed_range_cuts_a_window.md). The new ones index a file again. The fixture marks matches itself, and the indexer's test covers the real mark, with the same two minutes simulated |
+| cli, `memory.rs` | Stricter | The sweep that was refused must now succeed, so the refusal needs a smaller budget. The backtest may no longer be refused, and ended workers count for its peak |
+| search, `bounds.rs` | The right behaviour changed | A URL is held four times, not ten. P70, [entry](bugs/sweep_of_long_urls_is_refused.md) |
+| alerts, `model.rs` | Stricter | Ordered rules may no longer overlap an alert |
+| records, `mixed_files.rs`; rules, `misses.rs`; cli, `moving.rs` | As strict, or stricter | The old inputs and assertions, and more |
+| indexer, `finding.rs`, `shown.rs`, `sample.rs`; records, `open_files.rs`; rules, `counting.rs`; search, `lengthened.rs`, `rig.rs` | Adapted | |

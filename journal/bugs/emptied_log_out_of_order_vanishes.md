@@ -8,7 +8,7 @@ little older than the last old one. All the old lines left the index, and answer
 **Fix.** A local file whose times meet only the last five minutes of the old ones, and less than half of them, is another file. A log that
 was trimmed to its end looks the same, but has the old last line, so each stream now keeps a hash of that.
 
-**Test.** `a_log_whose_lines_come_a_little_out_of_order_is_not_hidden_by_the_next_but_a_trimmed_one_is` in
+**Test.** `a_log_whose_lines_come_a_little_out_of_order_is_not_hidden_by_the_next_and_a_trimmed_one_is_a_gap` in
 `indexer/tests/indexing/streams.rs`.
 
 **Note.** In a bucket the rule is unchanged, since overwriting there is mostly correcting: one misdated line makes a corrected object look

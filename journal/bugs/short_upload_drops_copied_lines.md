@@ -13,4 +13,7 @@
 **Cost.** The rest of its batch is read again. Lines that such a version corrects are not found until it is whole; answers are partial meanwhile.
 
 **Without times, or plain.** Every file now has its first line noted, and a sound version that is cut short takes only [the old lines that a version has](../overwrites.md).
-Tests: `an_undated_upload_that_is_cut_short_drops_no_copied_line` and `a_plain_upload_that_is_cut_short_drops_no_copied_line` in `indexer/tests/indexing/overwrites.rs`. Half a last line is in the file, so it is shown beside the whole one.
+Tests: `an_undated_upload_that_is_cut_short_drops_no_copied_line` and `a_plain_upload_that_is_cut_short_drops_no_copied_line` in `indexer/tests/indexing/overwrites.rs`.
+
+**Open.** If a plain upload is cut in the middle of a line, that half is counted beside the saved line, and alerts again if it still matches (P2, P36):
+`known_issue_half_of_a_saved_line_is_another_event`. A second reader, a model, found the alert. No fix has been tried. The half could be known as the start of the next saved line.

@@ -165,10 +165,13 @@ async fn alerts_that_are_listed_while_searches_fill_the_queue_are_recorded() {
     assert_eq!(status("GET /api/v1/alerts?limit=7", Value::Null).await, 200);
     site.set_faults(Faults::default()).await;
     let search = json!({ "query": "x".repeat(1_000), "sources": ["web"] });
-    let has_room =
-        || async { Ok((status("POST /api/v1/search", search.clone()).await != 429).then_some(())) };
-    wait_for("room for a search's record", PATIENCE, has_room).await.unwrap();
-    let late = || async { Ok(audited(&cluster, &admin, "action=alerts details.limit=7").await.pop()) };
+    let late = || async {
+        // Searches are refused until the queue has room for their own records.
+        if status("POST /api/v1/search", search.clone()).await == 429 {
+            return Ok(None);
+        }
+        Ok(audited(&cluster, &admin, "action=alerts details.limit=7").await.pop())
+    };
     wait_for("the record of the listing", PATIENCE, late).await.unwrap();
 }
 

@@ -58,6 +58,21 @@ async fn a_plain_upload_that_is_cut_short_drops_no_copied_line() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: if a plain upload is cut in the middle of a saved line, that half is counted and alerts beside the whole line"]
+async fn known_issue_half_of_a_saved_line_is_another_event() {
+    let (cluster, mut settings) = (Cluster::of(1).await, SourceSettings::default());
+    settings.read.copy = CopyPolicy::Always;
+    cluster.add_rule("evil").await;
+    cluster.node().indexer.add_source("logs", LOGS, settings).await.unwrap();
+    let text = String::from_iter((0..60).map(|it| dated(it, "evil deed")));
+    for length in [text.len(), text.len() / 2 - 3] {
+        cluster.put("a.log", text[..length].to_owned()).await;
+        cluster.settle().await;
+    }
+    assert_eq!((totals(&cluster).await.records, cluster.alerts().await.len()), (60, 60));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_undated_upload_that_is_cut_short_drops_no_copied_line() {
     let packed = gzip(&String::from_iter((0..6_000).map(|n| format!("line {n}\n"))));
     assert_eq!(saved_records("a.log.gz", &packed, &packed[..packed.len() / 2]).await, 6_000);

@@ -50,6 +50,13 @@ pub(crate) async fn totals(cluster: &Cluster) -> spoor_catalog::SourceTotals {
     cluster.node().catalog.confirmed().await.unwrap().source_named("logs").unwrap().totals
 }
 
+/// Lost lines are a gap as a failed file too, so a count of the gone ones means little without this.
+async fn totals_without_failures(cluster: &Cluster) -> spoor_catalog::SourceTotals {
+    let totals = totals(cluster).await;
+    assert_eq!(totals.files_failed, 0, "failed files");
+    totals
+}
+
 impl Site {
     pub async fn without_source(configure: impl FnOnce(&mut Config)) -> Self {
         let mut cluster = Cluster::of(0).await;
@@ -142,7 +149,10 @@ async fn a_compressed_log_takes_the_place_of_the_deleted_one_with_or_without_cop
         site.assert_shown(&["app.log-20260301"], 0).await;
         site.compress("app.log-20260301");
         site.assert_shown(&["app.log-20260301.gz"], 0).await;
-        assert_eq!((site.alerts().await.len(), totals(&site.cluster).await.files_gone), (1, 0));
+        assert_eq!(
+            (site.alerts().await.len(), totals_without_failures(&site.cluster).await.files_gone),
+            (1, 0)
+        );
     }
 }
 
@@ -253,7 +263,7 @@ async fn a_file_that_is_emptied_or_gets_other_times_stays_as_a_deleted_one_and_a
     let source = cluster.add_source().await;
     let saved = dated(1, "evil") + &dated(3, "fine");
     let counts = async || {
-        let totals = totals(&cluster).await;
+        let totals = totals_without_failures(&cluster).await;
         (totals.records, totals.files_gone, alerts(&cluster).await.len())
     };
     for (text, expected) in [
@@ -624,23 +634,23 @@ async fn an_object_that_is_corrected_down_to_its_last_instant_is_replaced() {
         (dated(2, "the next part") + &dated(3, "of a log"), (4, 1)),
     ] {
         cluster.put("a.log", text.clone()).await;
-        let totals = totals(&cluster).await;
+        let totals = totals_without_failures(&cluster).await;
         assert_eq!((totals.records, totals.files_gone), expected, "{text}");
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_log_whose_lines_come_a_little_out_of_order_is_not_hidden_by_the_next_but_a_trimmed_one_is() {
+async fn a_log_whose_lines_come_a_little_out_of_order_is_not_hidden_by_the_next_and_a_trimmed_one_is_a_gap() {
     let site = Site::new().await;
     for (text, expected) in [
-        (dated(0, "fine") + &dated(19, "evil") + &dated(20, "last"), (3, 0, 1)),
-        (dated(19, "evil") + &dated(20, "last") + &dated(40, "after the trimming"), (3, 0, 1)),
-        (dated(39, "evil and slow") + &dated(41, "in the next log"), (5, 1, 2)),
+        (dated(0, "fine") + &dated(19, "evil") + &dated(20, "last"), (3, 0, 0, 1)),
+        (dated(19, "evil") + &dated(20, "last") + &dated(40, "after the trimming"), (3, 0, 1, 1)),
+        (dated(39, "evil and slow") + &dated(41, "in the next log"), (5, 1, 1, 2)),
     ] {
         site.append("next.tmp", &text);
         site.rename("next.tmp", "access.log");
-        let totals = totals(&site.cluster).await;
-        assert_eq!((totals.records, totals.files_gone, site.alerts().await.len()), expected, "{text}");
+        let (it, alerts) = (totals(&site.cluster).await, site.alerts().await.len());
+        assert_eq!((it.records, it.files_gone, it.files_failed, alerts), expected, "{text}");
     }
 }
 
@@ -668,12 +678,12 @@ async fn upload_rotations_to(folder: &str) {
                 cluster.settle().await;
             }
         }
-        let totals = totals(&cluster).await;
+        let totals = totals_without_failures(&cluster).await;
         assert_eq!((totals.records, totals.files_gone), (u64::from(day) * 2 + 1, 0), "day {day}");
     }
     cluster.put("app.log.9", dated(6, "another log") + &dated(7, "of the same time")).await;
     cluster.put("app.log", "").await;
-    assert_eq!(totals(&cluster).await.files_gone, 1);
+    assert_eq!(totals_without_failures(&cluster).await.files_gone, 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -790,9 +800,9 @@ async fn a_deleted_object_is_not_forgotten_for_a_sibling_that_only_starts_alike(
     object_store::ObjectStoreExt::delete(&cluster.bucket, &"logs/export-2026-03-01.log".into())
         .await
         .unwrap();
-    assert_eq!(totals(&cluster).await.files_gone, 1);
+    assert_eq!(totals_without_failures(&cluster).await.files_gone, 1);
     cluster.put("export.log", dated(30, "latest") + &dated(31, "grown")).await;
-    let totals = totals(&cluster).await;
+    let totals = totals_without_failures(&cluster).await;
     assert_eq!((totals.records, totals.files_gone), (7, 1));
 }
 
@@ -804,7 +814,7 @@ async fn an_overwritten_log_is_not_forgotten_for_a_longer_sibling_that_only_star
     cluster.put("export-2026-03-02.log", dated(1, "started") + &dated(2, "other") + &dated(3, "more")).await;
     cluster.settle().await;
     cluster.put("export.log", dated(30, "latest")).await;
-    let totals = totals(&cluster).await;
+    let totals = totals_without_failures(&cluster).await;
     assert_eq!((totals.records, totals.files_gone), (6, 1));
 }
 
@@ -874,7 +884,7 @@ async fn the_two_halves_of_an_uploaded_rotation_do_not_pass_each_other() {
         cluster.put(quick, text(quick)).await;
         eventually(async || cluster.node().indexer.totals().files > indexed).await;
         is_held.store(false, SeqCst);
-        let totals = totals(&cluster).await;
+        let totals = totals_without_failures(&cluster).await;
         assert_eq!((totals.records, totals.files_gone), (2 + next as u64, 0), "{slow}");
     }
 }
@@ -918,7 +928,7 @@ async fn an_object_that_is_deleted_after_its_compressed_form_was_indexed_is_not_
     for key in ["logs/app.log-20260301", "logs/app.log-20260302"] {
         cluster.bucket.delete(&key.into()).await.unwrap();
     }
-    let totals = totals(&cluster).await;
+    let totals = totals_without_failures(&cluster).await;
     assert_eq!((totals.records, totals.files_gone), (4, 1));
 }
 
@@ -935,7 +945,7 @@ async fn two_generations_with_one_text_that_are_deleted_together_are_not_forgott
         cluster.bucket.delete(&key.into()).await.unwrap();
     }
     cluster.add_node(|_| {}).await;
-    assert_eq!(totals(&cluster).await.files_gone, 2);
+    assert_eq!(totals_without_failures(&cluster).await.files_gone, 2);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -1389,6 +1399,11 @@ pub(crate) fn log_of_hour(hour: u32) -> String {
 
 /// The records, gone files and alerts of a key that has had these texts.
 pub(crate) async fn after_overwrites(texts: Vec<String>) -> (u64, u64, usize) {
+    after_overwrites_that_lose(0, texts).await
+}
+
+/// So many of the versions lose lines to the next, and are left as failed files.
+async fn after_overwrites_that_lose(failed: u64, texts: Vec<String>) -> (u64, u64, usize) {
     let cluster = Cluster::of(1).await;
     cluster.add_rule("evil").await;
     cluster.add_source().await;
@@ -1396,8 +1411,9 @@ pub(crate) async fn after_overwrites(texts: Vec<String>) -> (u64, u64, usize) {
         cluster.put("latest", text).await;
         cluster.settle().await;
     }
-    let totals = totals(&cluster).await;
-    (totals.records, totals.files_gone, alerts(&cluster).await.len())
+    let it = totals(&cluster).await;
+    assert_eq!(it.files_failed, failed, "failed files");
+    (it.records, it.files_gone, alerts(&cluster).await.len())
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -1430,13 +1446,13 @@ async fn an_uploaded_export_that_once_has_only_its_start_counts_and_alerts_each_
     let export = |rows: std::ops::Range<usize>| {
         "ts,msg\n".to_owned() + &String::from_iter(rows.map(|it| table(it).replace("ts,msg\n", "")))
     };
-    let upload = async |versions: &[std::ops::Range<usize>]| {
-        after_overwrites(versions.iter().cloned().map(export).collect()).await
+    let upload = async |failed, versions: &[std::ops::Range<usize>]| {
+        after_overwrites_that_lose(failed, versions.iter().cloned().map(export).collect()).await
     };
     let found = tokio::join!(
-        upload(&[0..20, 0..0, 5..25]),
-        upload(&[0..20, 0..0, 0..10, 0..20]),
-        upload(&[0..20, 10..40, 0..10, 0..20])
+        upload(1, &[0..20, 0..0, 5..25]),
+        upload(0, &[0..20, 0..0, 0..10, 0..20]),
+        upload(1, &[0..20, 10..40, 0..10, 0..20])
     );
     assert_eq!(found, ((20, 0, 25), (20, 0, 20), (20, 0, 40)));
 }
@@ -1533,7 +1549,7 @@ async fn a_log_of_one_second_that_has_an_indexed_backup_is_replaced_by_its_corre
     let alerts = site.alerts().await;
     site.append("next.tmp", dated(1, "a correction") + &dated(1, "evil"));
     site.rename("next.tmp", "app.log");
-    assert_eq!((site.alerts().await, totals(&site.cluster).await.files_gone), (alerts, 0));
+    assert_eq!((site.alerts().await, totals_without_failures(&site.cluster).await.files_gone), (alerts, 0));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -1589,7 +1605,7 @@ async fn an_uploaded_sliding_export_counts_and_alerts_its_overlap_once() {
         let rows = (0..20).map(|n| start + (n * 7 + 3) % 20).map(|it| dated(it, "evil"));
         String::from_iter(rows) + &dated(start + 20, "export done")
     };
-    assert_eq!(after_overwrites([0, 16, 32].map(export).into()).await, (21, 0, 52));
+    assert_eq!(after_overwrites_that_lose(2, [0, 16, 32].map(export).into()).await, (21, 0, 52));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -1768,7 +1784,7 @@ async fn after_unread_backup(backup: &str, new: &[&str]) -> (usize, u64) {
     site.append(backup, old);
     site.append("next.tmp", rows(new));
     site.rename("next.tmp", "table");
-    (site.alerts().await.len(), totals(&site.cluster).await.files_gone)
+    (site.alerts().await.len(), totals_without_failures(&site.cluster).await.files_gone)
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -501,9 +501,9 @@ async fn a_sliding_export_counts_its_overlap_once_across_an_upgrade() {
         site.cluster.put("latest", export(16)).await;
         site.start().await;
         let totals = totals(&site.cluster).await;
-        (totals.records, totals.files_failed, site.outcome().await.1)
+        (totals.records, totals.files_gone, totals.files_failed, site.outcome().await.1)
     };
-    assert_eq!(join_all(POLICIES.map(run)).await, [(21, 1, 36), (38, 0, 36)]);
+    assert_eq!(join_all(POLICIES.map(run)).await, [(21, 0, 1, 36), (38, 1, 0, 36)]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
