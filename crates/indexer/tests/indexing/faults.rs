@@ -147,7 +147,8 @@ async fn a_denied_file_is_failed_and_is_indexed_once_it_can_be_read() {
 fn set_traps() {
     spoor_indexer::BEFORE_EACH_BLOCK.get_or_init(|| {
         |key| match key {
-            "b-panics" => panic!("trapped"),
+            // With no hook, since printing a backtrace can outlast the limit on stalls.
+            "b-panics" => std::panic::resume_unwind(Box::new("trapped")),
             "b-hangs" => std::thread::sleep(Duration::MAX),
             _ => {}
         }
