@@ -6,6 +6,7 @@
 |---|---|---|
 | P2, P34, P36 | Stronger: a local log is followed to any name. Only a file that is renamed in a bucket is new | [streams](streams.md) |
 | P3, P5, P27, P28 | Stronger: a file that is emptied, or overwritten with lines of other times, stays as a deleted one. So a key can show an earlier file beside its present one | Lines vanished from complete answers |
+| P3, P27 | Stronger and narrower: lines that are trimmed or slide out stay, from a copy or as a gap. So other bytes under a key replace the old version only if they correct it | The two rows contradict each other for such a file, and P3 is the brief's: [overwrites](overwrites.md) |
 | P8 | Stronger: each indicator of a list is searched for or reported | [sweep-lists](sweep-lists.md) |
 | P14 | Stronger: an overlong record costs only itself | [huge_line_silences_its_file](bugs/huge_line_silences_its_file.md) |
 | P17 | Stronger: a search whose segments were collected under it starts again or fails, and names no gap | [The gap was false](bugs/judge_excused_collected_segments.md) |

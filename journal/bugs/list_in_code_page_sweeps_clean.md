@@ -12,3 +12,4 @@
 
 **What failed.** That reading alone made Mac Roman's quotes, or Chinese text, letters of the domain beside them, as a second tester showed. Such lines are now also swept with those bytes replaced,
 and finding nothing is partial. `a_list_in_another_code_page_finds_its_ascii_and_is_no_all_clear` shows both.
+A third tester showed that the second reading spoilt a list in JSON, which now gets none.

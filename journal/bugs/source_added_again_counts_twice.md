@@ -25,3 +25,5 @@ A historical line of another source is still known by two of them, since its fol
 Test: `a_match_of_an_earlier_version_counts_once_if_its_source_is_added_again`.
 
 **Open.** Nothing is left to know such a match by if it also gets another time. Letting any historical line take its place would lose alerts. `known_issue_a_match_of_an_earlier_version_counts_twice_at_another_time`.
+
+**Limit.** A tester showed that lines which land again as live ones, at another time or number, count twice. They cannot be told from the new lines of another source that repeat them, whose alert would be lost.

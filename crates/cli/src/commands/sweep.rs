@@ -51,5 +51,6 @@ fn in_both_readings(list: &[u8]) -> String {
             }
         }
     }
-    format!("{text}\n{again}")
+    // JSON has its own quotes, and would be none with more text after it.
+    if serde_json::from_str::<serde_json::Value>(&text).is_ok() { text } else { format!("{text}\n{again}") }
 }

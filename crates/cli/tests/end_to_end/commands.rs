@@ -206,6 +206,9 @@ async fn a_list_in_another_code_page_finds_its_ascii_and_is_no_all_clear() {
     let in_mac_roman = user.write("quoted.txt", b"\xd2evil.com\xd3");
     let ran = user.run(&["sweep", &in_mac_roman, "--output=csv"]).await;
     assert!(ran.out.contains("\nevil.com,1,"), "{}", ran.out);
+    let json = user.write("list.json", b"[\"a.example\",\n\"caf\xe9.example\"]");
+    let ran = user.run(&["sweep", &json, "--output=csv"]).await;
+    assert_eq!(ran.out.lines().count(), 3, "{}", ran.out);
     let ran = user.run(&["sweep", &user.write("name.txt", b"M\x84rz.exe\n")]).await;
     assert!(ran.code == 3 && ran.err.contains("UTF-8"), "{} {}", ran.code, ran.err);
 }
