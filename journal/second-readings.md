@@ -130,6 +130,7 @@ Each `known_issue_` test that became an ordinary one has its old input and expec
 | indexer, `overwrites.rs`: the half seen export | The right behaviour changed | Without a copy it has 6 records and a gap, where 25 were expected of which 19 could not be read. With one it has the 25. P3, P28, [entry](overwrites.md) |
 | indexer, `overwrites.rs`: old end lines | The right behaviour changed | Lines that the next log repeats are counted once, not twice. P2, [entry](bugs/old_end_line_erases_the_last_log.md) |
 | alerts, `cases.rs`, `fixture.rs`; indexer, `reindexing.rs` | Replaced, and partly open | The old test of a reindexed range still fails. Its second file was new, so it showed a backfill, and that stays [a known issue](bugs/reindexed_range_cuts_a_window.md). The new ones index a file again. The fixture marks matches itself, and the indexer's test covers the real mark, with the same two minutes simulated |
+| indexer, `splitting.rs` | The right behaviour changed, and partly open | A file that is trimmed on its way to another source keeps its saved lines (P3, P92). The sliding export passes with two shared lines. With its old input, of one, it is still [a known issue](bugs/log_changes_on_its_way_to_another_source.md) |
 | cli, `memory.rs` | Stricter | The sweep that was refused must now succeed, so the refusal needs a smaller budget. The backtest may no longer be refused, and ended workers count for its peak |
 | search, `bounds.rs` | The right behaviour changed | A URL is held four times, not ten. P70, [entry](bugs/sweep_of_long_urls_is_refused.md) |
 | alerts, `model.rs` | Stricter | Ordered rules may no longer overlap an alert |

@@ -23,6 +23,7 @@ async fn outcome(cluster: &Cluster) -> (u64, u64, usize) {
     cluster.settle().await;
     let snapshot = cluster.node().catalog.confirmed().await.unwrap();
     let sum = |(records, gone), it: &spoor_catalog::SourceState| {
+        assert_eq!(it.totals.files_failed, 0, "failed files");
         (records + it.totals.records, gone + it.totals.files_gone)
     };
     let (records, gone) = snapshot.sources().fold((0, 0), sum);
