@@ -133,6 +133,7 @@ Each `known_issue_` test that became an ordinary one has its old input and expec
 | indexer, `splitting.rs` | The right behaviour changed, and partly open | A file that is trimmed on its way to another source keeps its saved lines (P3, P92). The sliding export passes with two shared lines. With its old input, of one, it is still [a known issue](bugs/log_changes_on_its_way_to_another_source.md) |
 | cli, `memory.rs` | Stricter | The sweep that was refused must now succeed, so the refusal needs a smaller budget. The backtest may no longer be refused, and ended workers count for its peak |
 | search, `bounds.rs` | The right behaviour changed | A URL is held four times, not ten. P70, [entry](bugs/sweep_of_long_urls_is_refused.md) |
+| indexer, `faults.rs` | As strict | The trap still unwinds with its message, under the same limits. Only [the printing of a backtrace](bugs/test-of-a-panic-took-it-for-a-hang.md) is gone |
 | alerts, `model.rs` | Stricter | Ordered rules may no longer overlap an alert |
 | records, `mixed_files.rs`; rules, `misses.rs`; cli, `moving.rs` | As strict, or stricter | The old inputs and assertions, and more |
 | indexer, `finding.rs`, `shown.rs`, `sample.rs`; records, `open_files.rs`; rules, `counting.rs`; search, `lengthened.rs`, `rig.rs` | Adapted | |
