@@ -126,11 +126,12 @@ Each `known_issue_` test that became an ordinary one has its old input and expec
 | indexer, `streams.rs`, `splitting.rs` | Looser, and strict again | No line had changed, but a count of gone files no longer showed every gap, since lost lines are now [a failed file](overwrites.md). Three tests, the sliding export's among them, passed with gaps that they seemed to forbid. Those gaps are right (P3, P28) and are now stated. The other tests forbid any |
 | indexer, `upgrades.rs` | Looser, and strict again | The sliding export counts gone files again. Its gap is right, as above |
 | indexer, `overwrites.rs`: the short plain upload | Looser, and partly open | It expected 60 records and now 61, with the half line. No line is lost, but the half also alerts again, so the strict form is [a known issue](bugs/short_upload_drops_copied_lines.md) |
+| indexer, `versions.rs` | Looser, and strict again | After seed 3135 failed, it no longer drew a next log that repeats the latest line alone. It does again, and that seed is [a known issue](bugs/rests_regressions.md). The 48 seeds of CI pass, and 699 of 700 others |
 | cli, `audit.rs` | Looser, and strict again | Searches are rightly refused until the queue has room (P76), but a second wait had doubled the time allowed. There is one again |
 | indexer, `overwrites.rs`: the half seen export | The right behaviour changed | Without a copy it has 6 records and a gap, where 25 were expected of which 19 could not be read. With one it has the 25. P3, P28, [entry](overwrites.md) |
 | indexer, `overwrites.rs`: old end lines | The right behaviour changed | Lines that the next log repeats are counted once, not twice. P2, [entry](bugs/old_end_line_erases_the_last_log.md) |
 | alerts, `cases.rs`, `fixture.rs`; indexer, `reindexing.rs` | Replaced, and partly open | The old test of a reindexed range still fails. Its second file was new, so it showed a backfill, and that stays [a known issue](bugs/reindexed_range_cuts_a_window.md). The new ones index a file again. The fixture marks matches itself, and the indexer's test covers the real mark, with the same two minutes simulated |
-| indexer, `splitting.rs` | The right behaviour changed, and partly open | A file that is trimmed on its way to another source keeps its saved lines (P3, P92). The sliding export passes with two shared lines. With its old input, of one, it is still [a known issue](bugs/log_changes_on_its_way_to_another_source.md) |
+| indexer, `splitting.rs` | The right behaviour changed, and partly open | A file that is trimmed on its way to another source keeps its saved lines (P3, P92). The harness holds the same commits back, now with a pause. The sliding export passes with two shared lines. With its old input, of one, it is still [a known issue](bugs/log_changes_on_its_way_to_another_source.md) |
 | cli, `memory.rs` | Stricter | The sweep that was refused must now succeed, so the refusal needs a smaller budget. The backtest may no longer be refused, and ended workers count for its peak |
 | search, `bounds.rs` | The right behaviour changed | A URL is held four times, not ten. P70, [entry](bugs/sweep_of_long_urls_is_refused.md) |
 | indexer, `faults.rs` | As strict | The trap still unwinds with its message, under the same limits. Only [the printing of a backtrace](bugs/test-of-a-panic-took-it-for-a-hang.md) is gone |

@@ -17,7 +17,7 @@
 
 **Tests.** The last ones in `crates/indexer/tests/indexing/overwrites.rs` and `upgrades.rs`. The seeded series in `versions.rs` now have upgrades, new settings, redactions and logs that are cut back.
 
-**Limits.** One equal line in the instant of a cut still counts as two events (`known_issue_one_repeated_last_line_is_another_event`), since a log that is emptied may well say it again.
+**Limits.** One equal line in the instant of a cut still counts as two events (`known_issue_one_repeated_last_line_is_another_event`, `known_issue_series_repeats_one_last_line`), since a log that is emptied may well say it again.
 Without a copy, a trimmed log's gap stays although its start is then archived (`known_issue_archived_start_leaves_a_gap`), as does that of an earlier release's
 file that was seen half written (`known_issue_half_seen_rewrite_leaves_a_gap_across_an_upgrade`). No fix has been tried for these two.
 

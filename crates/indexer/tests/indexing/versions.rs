@@ -93,9 +93,7 @@ impl Series {
             Change::CutShort => return old[..cut].to_vec(),
             Change::NextLog => [vec![self.line(old[some].second)], self.later(count)].concat(),
             Change::NextLogAfterResending => {
-                // One equal line in the instant in which a log is cut counts as another event.
-                let is_first = some % 2 == 0 && old[0] != by_time[count - 1];
-                let again = if is_first { &old[..1] } else { &by_time[count - 3..] };
+                let again = if some % 2 == 0 { &old[..1] } else { &by_time[count - 3..] };
                 [again, &self.later(count)].concat()
             }
             Change::OnlyLateLines => {
@@ -237,4 +235,10 @@ async fn saved_lines_stay_once_unless_they_are_corrected() {
     let runs = stream::iter(seeds).map(async |seed| tokio::spawn(run(seed)).await.is_err().then_some(seed));
     let failed: Vec<_> = runs.buffer_unordered(SEEDS_AT_ONCE).filter_map(std::future::ready).collect().await;
     assert_eq!(failed, [0u64; 0], "these seeds failed");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a next log that repeats only the latest line of the last shows it twice"]
+async fn known_issue_series_repeats_one_last_line() {
+    run(3135).await;
 }
