@@ -185,7 +185,9 @@ impl Reconciler {
             let listed = listed.ok().filter(|file| file.version.same_content(&entry.file.version));
             let (file, original) = listed.zip(entry.facts.duplicate_of)?;
             let now = self.file(&original.key).await.ok().flatten();
-            let has_changed = now.is_none_or(|now| now.version.etag != original.etag);
+            // An earlier release could take a log for a link to itself.
+            let has_changed =
+                now.is_none_or(|now| now.version.etag != original.etag) || original.key == file.key;
             let rechecks = Some(entry.file.id);
             has_changed.then(|| Task { rechecks, ..Task::of(entry.file, self.baseline.reason_for(file)) })
         };

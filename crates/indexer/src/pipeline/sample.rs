@@ -297,7 +297,8 @@ impl Sample {
     }
 
     fn link_to(&self, entry: &FileEntry) -> Option<Original> {
-        let is_shown = entry.outcome != FileOutcome::Forgotten && !entry.facts.gone;
+        // Whatever has a displaced entry's name is a later text, and may be this very one. Expiry clears `gone`.
+        let is_shown = entry.outcome != FileOutcome::Forgotten && !entry.facts.gone && !entry.is_displaced();
         let stat =
             self.folder.find(entry.name()).filter(|it| is_shown && it.identity == self.stat.identity)?;
         Some(Original { key: entry.name().to_owned(), etag: stat.version.etag })
@@ -307,7 +308,7 @@ impl Sample {
     fn original_among(&self, keys: Vec<String>) -> Result<Option<Original>, ReadError> {
         let Some(local) = self.local else { return Ok(None) };
         let mut whole = None;
-        for key in keys {
+        for key in keys.into_iter().filter(|key| *key != self.key) {
             let Some(stat) = self.folder.find(&key).filter(|stat| self.stat.may_be_copy_of(stat)) else {
                 continue;
             };

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use object_store::ObjectStoreExt;
-use spoor_catalog::Command;
-use spoor_model::{Environment, SourceId, SourceSettings, Timestamp};
+use spoor_catalog::{Command, FileFacts, FileOutcome, Original, PublishedFile};
+use spoor_model::{CopyPolicy, Environment, FileId, FileRef, SourceId, SourceSettings, TimeRange, Timestamp};
 
-use crate::cluster::{Cluster, LOGS};
+use crate::cluster::{Cluster, LOGS, eventually};
+use crate::streams::{Site, dated, totals};
 
 fn days_ago(days: u32) -> Timestamp {
     Environment::system().now().minus(Duration::from_hours(24) * days)
@@ -54,6 +55,57 @@ async fn a_missing_segment_does_not_hold_up_a_longer_retention() {
     cluster.node().indexer.update_source("logs", keeping(90)).await.unwrap();
     cluster.settle().await;
     assert!(cluster.node().catalog.latest().source(source).unwrap().retained_from < days_ago(89));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_is_rewritten_in_place_after_its_rest_has_expired() {
+    let lines = Vec::from_iter((1..=20).rev().map(|day| format!("{} evil\n", days_ago(day))));
+    for copy in [CopyPolicy::Always, CopyPolicy::Auto] {
+        let (site, mut settings) = (Site::without_source(|_| {}).await, keeping(7));
+        settings.read.copy = copy;
+        let (source, cluster) = (site.add_source(settings).await.id, &site.cluster);
+        for window in [0..15, 6..17] {
+            std::fs::write(site.path("a.log"), lines[window].concat()).unwrap();
+            cluster.settle().await;
+        }
+        cluster.node().catalog.commit(Command::Retain { source, from: days_ago(7) }).await.unwrap();
+        eventually(async || {
+            cluster.settle().await;
+            let ledger = cluster.node().catalog.confirmed_ledger().await.unwrap();
+            ledger
+                .displaced(source, "a.log")
+                .await
+                .unwrap()
+                .iter()
+                .any(|it| it.outcome == FileOutcome::Expired)
+        })
+        .await;
+        std::fs::write(site.path("a.log"), lines[8..].concat()).unwrap();
+        assert_eq!((totals(cluster).await.files_duplicate, site.alerts().await.len()), (0, 20), "{copy:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_an_earlier_release_took_for_its_own_duplicate_is_indexed() {
+    let site = Site::new().await;
+    std::fs::write(site.path("a.log"), dated(0, "fine")).unwrap();
+    site.cluster.settle().await;
+    let ledger = site.cluster.node().catalog.confirmed_ledger().await.unwrap();
+    let source = ledger.snapshot().source_named("logs").unwrap().source.id;
+    let entry = ledger.file(source, "a.log").await.unwrap().unwrap();
+    let itself = Original { key: "a.log".into(), etag: entry.file.version.etag.clone() };
+    let files = vec![PublishedFile {
+        replaces: Some(entry.file.id),
+        file: FileRef { id: FileId(1), ..entry.file },
+        outcome: FileOutcome::Indexed { records: 0, log_bytes: 0, time: TimeRange::EMPTY, warning: None },
+        facts: FileFacts { reading: entry.facts.reading, duplicate_of: Some(itself), ..FileFacts::default() },
+        alerts: Vec::new(),
+        log: None,
+    }];
+    let publish = Command::Publish { files, segments: Vec::new(), alerts: Vec::new() };
+    site.cluster.node().catalog.commit(publish).await.unwrap();
+    let totals = totals(&site.cluster).await;
+    assert_eq!((totals.records, totals.files_duplicate), (1, 0));
 }
 
 #[tokio::test(flavor = "multi_thread")]
