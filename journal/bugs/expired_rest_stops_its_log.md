@@ -6,7 +6,7 @@
 `spoor files` said of the next one that "its lines are shown under" its own name. No new line was found or alerted, and answers were complete.
 
 **Cause.** A displaced entry keeps its inode, and only `gone` told it from a link's entry. Expiry clears `gone`. So the file under its name, which was the new
-version itself, passed for another link. Before there were rests this cost one version, since the expired entry was soon forgotten.
+version itself, passed for another link. Before there were rests, it lasted until the log next grew.
 
 **Fix.** A displaced entry is never a link's original, and no search for an original looks at the file's own key. An entry that is recorded as its own
 duplicate is looked at again by the next sweep. The other tests of `gone` in the indexer and the catalog also ask for a listed entry or for one that is not displaced, or read a key's own entry.

@@ -331,3 +331,88 @@ async fn known_issue_half_seen_rewrite_leaves_a_gap_across_an_upgrade() {
     }
     assert_eq!(totals(&cluster).await.files_failed, 0);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: late lines that number two thirds of a log's own and are spread over its period pass for its correction, so its saved lines go"]
+async fn known_issue_many_late_lines_pass_for_a_correction() {
+    let late = (1..59).filter(|it| it % 4 != 0).map(|it| format!("2026-03-01T10:{it:02}:30Z late\n"));
+    let late = String::from_iter(late);
+    assert_eq!(saved_records("a", rows(0..60).as_bytes(), late.as_bytes()).await, 60 + 44);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a mirror's rotated logs are counted and alert again if each is seen half copied over the generation before it"]
+async fn known_issue_mirrored_generations_that_are_seen_half_copied_double() {
+    let mut steps = Vec::new();
+    for newest in 0..4 {
+        for (age, name) in (0..=newest).zip(["a.log", "a.log.1", "a.log.2", "a.log.3"]) {
+            let start = 14 * (newest - age);
+            steps.extend([7, 14].map(|lines| [(name, rows(start..start + lines))]));
+        }
+    }
+    let steps = Vec::from_iter(steps.iter().map(|it| &it[..]));
+    assert_eq!(after_steps(CopyPolicy::Always, &steps).await, (56, 0, 56));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: an export without offsets that slides by over half just after a new time zone was set shows the shared lines twice"]
+async fn known_issue_slide_after_a_new_zone_doubles_shared_lines() {
+    let (cluster, mut settings) = (Cluster::of(1).await, SourceSettings::default());
+    settings.read.copy = CopyPolicy::Always;
+    cluster.node().indexer.add_source("logs", LOGS, settings.clone()).await.unwrap();
+    cluster.put("a", rows(0..30).replace('Z', "")).await;
+    cluster.settle().await;
+    settings.read.timezone = Some("Europe/Berlin".into());
+    cluster.node().indexer.update_source("logs", settings).await.unwrap();
+    cluster.put("a", rows(21..51).replace('Z', "")).await;
+    assert_eq!(totals(&cluster).await.records, 51);
+}
+
+/// The records of a bucket once `a.log` has had minutes 0 to 50, and these have been uploaded.
+async fn after_archiving(uploads: [(&str, String); 2]) -> u64 {
+    let (cluster, mut settings) = (Cluster::of(1).await, SourceSettings::default());
+    settings.read.copy = CopyPolicy::Always;
+    cluster.node().indexer.add_source("logs", LOGS, settings).await.unwrap();
+    for (key, text) in [("a.log", rows(0..50))].into_iter().chain(uploads) {
+        cluster.put(key, text).await;
+        cluster.settle().await;
+    }
+    totals(&cluster).await.records
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: the saved start of a trimmed object is shown twice if it is also uploaded under a rotated name"]
+async fn known_issue_archived_start_of_an_object_doubles() {
+    let (start, end) = (("a.log.1", rows(0..30)), ("a.log", rows(30..50)));
+    assert_eq!(
+        (after_archiving([start.clone(), end.clone()]).await, after_archiving([end, start]).await),
+        (50, 50)
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a correction that edits the first line and removes another passes for a trim, so both old lines stay"]
+async fn known_issue_redacted_first_line_stays() {
+    let redacted = dated(0, "redacted") + &rows((1..40).filter(|it| *it != 20));
+    assert_eq!(saved_records("a", rows(0..40).as_bytes(), redacted.as_bytes()).await, 39);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: if a log moves to another source while a rewrite of it is half done, the end of its old version stays and is shown twice"]
+async fn known_issue_rest_stays_behind_when_its_log_moves() {
+    let (cluster, mut settings) = (Cluster::of(1).await, SourceSettings::default());
+    settings.read.copy = CopyPolicy::Always;
+    let indexer = &cluster.node().indexer;
+    indexer.add_source("logs", LOGS, settings.clone()).await.unwrap();
+    for text in [rows(0..40), rows(0..20)] {
+        cluster.put("web/a.log", text).await;
+        cluster.settle().await;
+    }
+    let outer = SourceSettings { exclude: vec!["web/**".into()], ..settings.clone() };
+    indexer.update_source("logs", outer).await.unwrap();
+    indexer.add_source("web", &format!("{LOGS}/web"), settings).await.unwrap();
+    cluster.settle().await;
+    cluster.put("web/a.log", rows(0..50)).await;
+    cluster.settle().await;
+    assert_eq!(totals(&cluster).await.records, 0);
+}
