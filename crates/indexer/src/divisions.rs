@@ -58,7 +58,7 @@ impl<'a> Takers<'a> {
         if let Some(local) = entry.facts.stream.as_ref().and_then(|it| it.local) {
             for lead in ledger.leads(taker, local.first_line).await? {
                 let rotated = ledger.follow(taker, &lead).await?.filter(is_indexed);
-                if let Some(rotated) = rotated.filter(|it| goes_on_from(it, entry)) {
+                if let Some(rotated) = rotated.filter(|it| goes_on_from(it, entry, key)) {
                     return Ok(keeps_lines(&rotated).then_some(Amend::Forget));
                 }
             }
@@ -71,10 +71,13 @@ impl<'a> Takers<'a> {
 }
 
 /// Whether two sources' entries are of one local log, and the first has read at least as much of it.
-fn goes_on_from(new: &FileEntry, old: &FileEntry) -> bool {
+/// `key` is the second's in the source of the first.
+fn goes_on_from(new: &FileEntry, old: &FileEntry, key: &str) -> bool {
     new.facts.stream.as_ref().zip(old.facts.stream.as_ref()).is_some_and(|(new, old)| {
         let starts_alike = old.ends.is_some() && new.sketch.first == old.sketch.first;
-        let is_longer = new.mark.bytes > old.mark.bytes && new.stated.covers(old.stated);
+        // Other logs may start alike, and a rest has just the lines that its log has dropped.
+        let is_its_log = old.rest.is_none() && new.logs.iter().any(|log| log == key);
+        let is_longer = is_its_log && new.mark.bytes > old.mark.bytes && new.stated.covers(old.stated);
         starts_alike && new.rest.is_none() && (new.mark == old.mark || is_longer)
     })
 }

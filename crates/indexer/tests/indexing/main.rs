@@ -19,6 +19,7 @@ mod rotated_lag;
 mod rotations;
 mod shown;
 mod sources;
+mod split_copies;
 mod splitting;
 mod streams;
 mod upgrades;

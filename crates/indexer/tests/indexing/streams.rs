@@ -1754,6 +1754,14 @@ async fn a_line_that_is_sent_again_in_the_next_object_hides_no_earlier_one() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: without a copy, counts have a middle line twice if the next file of that name repeats it"]
+async fn known_issue_resent_middle_line_counts_twice() {
+    let text = |minutes: std::ops::Range<u32>| String::from_iter(minutes.map(|it| dated(it, "fine")));
+    let (records, ..) = after_overwrites(vec![text(0..25), dated(8, "fine") + &text(25..50)]).await;
+    assert!(records <= 50, "{records}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn another_line_in_a_rotated_log_leaves_its_saved_end() {
     let add = async |line: String| {
         let site = Site::without_source(|_| {}).await;

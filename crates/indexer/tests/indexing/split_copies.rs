@@ -1,0 +1,58 @@
+//! Copies of deleted or shortened logs, in a folder that becomes a source of its own.
+
+use std::fs;
+use std::path::Path;
+
+use spoor_model::{CopyPolicy, SourceSettings};
+
+use crate::cluster::Cluster;
+use crate::finding::land;
+use crate::streams::dated;
+
+fn log(word: &str, minutes: std::ops::Range<u32>) -> String {
+    dated(0, "started") + &String::from_iter(minutes.map(|it| dated(it, word)))
+}
+
+/// The records of both sources, once `web` has gone through the steps and been split off.
+async fn records_after_a_split(steps: &[fn(&Path)]) -> u64 {
+    let (cluster, folder) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
+    let (indexer, web) = (&cluster.node().indexer, folder.path().join("web"));
+    let mut settings = SourceSettings::default();
+    settings.read.copy = CopyPolicy::Always;
+    fs::create_dir(&web).unwrap();
+    indexer.add_source("logs", folder.path().to_str().unwrap(), settings.clone()).await.unwrap();
+    for step in steps {
+        step(&web);
+        cluster.settle().await;
+    }
+    let outer = SourceSettings { exclude: vec!["web/*".into()], ..settings.clone() };
+    indexer.update_source("logs", outer).await.unwrap();
+    indexer.add_source("web", web.to_str().unwrap(), settings).await.unwrap();
+    // The second listing is the first that finds the other source done.
+    cluster.settle().await;
+    cluster.settle().await;
+    cluster.node().catalog.confirmed().await.unwrap().sources().map(|it| it.totals.records).sum()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deleted_log_keeps_its_copy_although_a_longer_one_starts_alike() {
+    let steps: [fn(&Path); 3] = [
+        |web| land(&web.join("a.log"), log("first", 1..5)),
+        |web| land(&web.join("b.log"), log("second", 1..10)),
+        |web| fs::remove_file(web.join("a.log")).unwrap(),
+    ];
+    assert_eq!(records_after_a_split(&steps).await, 15);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_was_cut_back_and_went_on_keeps_its_saved_end() {
+    let steps: [fn(&Path); 3] = [
+        |web| fs::write(web.join("a.log"), log("first", 1..12)).unwrap(),
+        |web| fs::write(web.join("a.log"), log("first", 1..5)).unwrap(),
+        |web| {
+            let later = String::from_iter((30..45).map(|it| dated(it, "later")));
+            fs::write(web.join("a.log"), log("first", 1..5) + &later).unwrap()
+        },
+    ];
+    assert_eq!(records_after_a_split(&steps).await, 27);
+}
