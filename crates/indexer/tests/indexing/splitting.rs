@@ -1,8 +1,9 @@
 //! Logs that change while they are excluded, or on their way from one source to another.
 
 use std::fs;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use spoor_catalog::{Command, CommitError, Refusal};
 use spoor_model::{CopyPolicy, SourceSettings, TimeRange, Timestamp};
@@ -535,4 +536,104 @@ async fn an_export_that_slides_on_its_way_to_another_source_shows_each_line_once
 #[ignore = "known issue: an export that slides until it has only its old last line shows that line twice"]
 async fn known_issue_sliding_export_doubles_its_only_shared_line() {
     assert_eq!(split_bucket(&[("a.log", log(3..7))], settings(&[])).await, (7, 1, 7));
+}
+
+/// `web/a.log` has `log(0..4)` in `logs`, and `in_inner` in `web`. These are put there before it goes back to `logs`.
+async fn move_back(url: &str, in_inner: String, meanwhile: &[(&str, String)]) -> Cluster {
+    let cluster = Cluster::of(1).await;
+    let indexer = &cluster.node().indexer;
+    let put = async |key: &str, text: String| {
+        if url == LOGS {
+            cluster.put(&format!("web/{key}"), text).await;
+        } else {
+            fs::create_dir_all(format!("{url}/web")).unwrap();
+            fs::write(format!("{url}/.next"), text).unwrap();
+            fs::rename(format!("{url}/.next"), format!("{url}/web/{key}")).unwrap();
+        }
+    };
+    cluster.add_rule("evil").await;
+    indexer.add_source("logs", url, settings(&[])).await.unwrap();
+    put("a.log", log(0..4)).await;
+    cluster.settle().await;
+    indexer.update_source("logs", settings(&["web/*"])).await.unwrap();
+    if url == LOGS && in_inner != log(0..4) {
+        put("a.log", in_inner.clone()).await;
+    }
+    indexer.add_source("web", &format!("{url}/web/"), settings(&[])).await.unwrap();
+    cluster.settle().await;
+    if url != LOGS {
+        put("a.log", in_inner).await;
+        cluster.settle().await;
+    }
+    indexer.update_source("web", settings(&["*"])).await.unwrap();
+    for (key, text) in meanwhile {
+        put(key, text.clone()).await;
+    }
+    indexer.update_source("logs", settings(&["web/any/*"])).await.unwrap();
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: an object that is rotated on its way back to a source that had it before is shown twice"]
+async fn known_issue_object_that_is_rotated_on_its_way_back_is_shown_twice() {
+    let cluster = move_back(LOGS, log(0..4), &[("a.log-20270101", log(0..4)), ("a.log", log(30..32))]).await;
+    assert_eq!(outcome(&cluster).await, (6, 0, 6));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a file that is trimmed on its way back to a source that has an older version of it is shown twice"]
+async fn known_issue_file_that_is_trimmed_on_its_way_back_is_shown_twice() {
+    let cluster = move_back(LOGS, log(20..32), &[("a.log", log(23..32))]).await;
+    assert_eq!(outcome(&cluster).await.0, 16);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: indexing again erases the first lines of a file that was trimmed on its way back to a source"]
+async fn known_issue_indexing_again_erases_what_was_trimmed_on_the_way_back() {
+    let cluster = move_back(LOGS, log(20..32), &[("a.log", log(23..32))]).await;
+    cluster.settle().await;
+    for name in ["logs", "web"] {
+        let source = cluster.node().catalog.latest().source_named(name).unwrap().source.id;
+        cluster.node().indexer.reindex(source, TimeRange::ALL).await.unwrap();
+    }
+    let records = outcome(&cluster).await.0;
+    assert!(records >= 16, "{records}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a local file that slides on its way to another source alerts again for the lines that it keeps"]
+async fn known_issue_local_file_that_slides_on_its_way_back_alerts_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = move_back(folder.path().to_str().unwrap(), log(20..32), &[("a.log", log(24..36))]).await;
+    assert_eq!(outcome(&cluster).await.2, 20);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: the inner source of a pair from 0.2.0 waits for as long as a file is replaced faster than the outer one saves it"]
+async fn known_issue_inner_source_of_an_old_pair_waits_while_a_file_keeps_being_replaced() {
+    let pair = OldPair::new().await;
+    let (next, path, (_writing, stop)) = (pair.path(".next"), pair.path("a.log"), mpsc::channel::<()>());
+    let replace = move |version: u32| {
+        fs::write(&next, log(0..2) + &dated(3, &version.to_string())).and_then(|()| fs::rename(&next, &path))
+    };
+    std::thread::spawn(move || {
+        let goes_on = || stop.recv_timeout(Duration::from_millis(1)) == Err(mpsc::RecvTimeoutError::Timeout);
+        (0..).take_while(|_| goes_on()).try_for_each(replace)
+    });
+    pair.until("logs", 3).await;
+    pair.until("web", 3).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a log that is copied and truncated as a pair from 0.2.0 is divided is shown twice"]
+async fn known_issue_copytruncate_as_an_old_pair_is_divided_doubles_a_generation() {
+    let pair = OldPair::new().await;
+    pair.hold_inner().await;
+    fs::copy(pair.path("a.log"), pair.path("a.log.1")).unwrap();
+    fs::write(pair.path("a.log"), log(30..31)).unwrap();
+    let outer = || pair.cluster.node().catalog.latest().source_named("logs").unwrap().totals;
+    eventually(async || (outer().files_indexed, outer().files_gone, outer().records) == (2, 0, 4)).await;
+    pair.cluster.node().indexer.update_source("logs", settings(&["web/*"])).await.unwrap();
+    pair.held.send_replace("");
+    assert_eq!(records_by_source(&pair.cluster).await, [0, 4]);
 }
