@@ -13,3 +13,6 @@
 **Test.** `a_backtest_of_many_short_values_stays_under_two_gigabytes`.
 
 **Cost.** A node runs the slices of such a job one at a time, and compiles it again after a hedge that lost. A slice between nodes has one more field.
+
+**The test's own fault.** Under load it failed 3 runs of 10. A sample of each process showed a new worker with exactly the node's figures: between `vfork` and `exec` it shows the node's memory.
+The test now leaves out a child that still has the node's command line. Its limit is unchanged, and the real peaks were 1,531 to 1,599 MiB.

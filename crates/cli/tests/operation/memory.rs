@@ -36,7 +36,13 @@ fn peak_if_alive(process: impl std::fmt::Display) -> Option<u64> {
 
 /// The most that the peaks of the node and its workers added up to. A worker that is ended takes its peak with it.
 async fn with_peak_mib<T>(cluster: &Cluster, work: impl Future<Output = T>) -> (T, u64) {
-    let now = || cluster.nodes[0].process.family().into_iter().filter_map(peak_if_alive).sum::<u64>();
+    let now = || {
+        let family = cluster.nodes[0].process.family();
+        // Until it has started its own program, a child shows the node's memory, which it only borrows.
+        let command = |process| std::fs::read(format!("/proc/{process}/cmdline")).ok();
+        let is_own = |&&process: &&_| process == family[0] || command(process) != command(family[0]);
+        family.iter().filter(is_own).copied().filter_map(peak_if_alive).sum::<u64>()
+    };
     let (mut work, mut peak) = (std::pin::pin!(work), 0);
     loop {
         let outcome = timeout(Duration::from_millis(5), &mut work).await;
