@@ -11,6 +11,4 @@ A higher share would only move the limit, and would leave redacted lines searcha
 
 **Test.** `known_issue_many_late_lines_pass_for_a_correction` in `crates/indexer/tests/indexing/overwrites.rs`.
 
-**A related loss.** In a random series of 7 rounds of slides, trims, cuts and rotations over 120 local logs with copies, 5 logs lost 3 to 8 saved lines each (87 logs lost some before there were rests).
-In three of them the log was cut back and then grew past the cut, at five lines a second, which also looks like a correction that removes lines from the middle. The other two were restored to an earlier version.
-No test shows these, and their causes were not traced.
+**Related losses** are in `regrown_log_loses_its_saved_end.md` and `restored_log_loses_its_newer_lines.md`.

@@ -275,6 +275,26 @@ async fn a_log_that_is_cut_back_and_goes_on_keeps_its_saved_end() {
     assert_eq!(saved_after("a", &versions.each_ref().map(String::as_bytes)).await, 57);
 }
 
+/// The records of a local log that has had these texts, under `--copy always`.
+async fn saved_locally(texts: &[String]) -> u64 {
+    let steps = Vec::from_iter(texts.iter().map(|text| [("a.log", text.clone())]));
+    after_steps(CopyPolicy::Always, &Vec::from_iter(steps.iter().map(|it| &it[..]))).await.0
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a log that is cut back, and goes on with a line of the same time as its old last one, passes for a correction, so its saved end goes"]
+async fn known_issue_regrown_log_loses_its_saved_end() {
+    let regrown = rows(0..25) + &dated(39, "next") + &rows(40..50);
+    assert_eq!(saved_locally(&[rows(0..40), rows(0..25), regrown]).await, 51);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: if a log is cut back, grows a little and is then restored, that passes for a correction, so the saved lines since the cut go"]
+async fn known_issue_restored_log_loses_its_newer_lines() {
+    let versions = [rows(0..40), rows(0..25), rows((0..25).chain(42..47)), rows(0..40)];
+    assert_eq!(saved_locally(&versions).await, 45);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn an_export_that_repeats_the_lines_of_its_last_instant_shows_and_alerts_them_once() {
     let last = dated(20, "evil a") + &dated(20, "evil b");
