@@ -1,12 +1,20 @@
-# Moving a folder back to a source that had it doubles lines, and indexing again then erases some
+# Moving a folder back to a source that had it doubled lines, and indexing again then erased some
 
 **Found by** a tester of the fixes, a model. A folder went to another source by exclusions and came back, and a file changed while neither read it.
 
-| Showed | Cause |
-| --- | --- |
-| A rotated object's generation was in both sources | The source remembered that text from before, so `handover::trace` did not look for it in the other one |
-| A trimmed file's remaining lines were in both | A listing marked the source's older entry as present again. `Takers::release` took that for the new version and marked the other source's entry as gone, so it was not parted |
-| `source reindex` then erased the lines that were trimmed off | Finding the file changed marked that entry as present, and a listing let go of it |
-| A local file that slides on its way alerts again for the lines that it keeps | `moves::find` lends a local file's matches only if it is the same or has grown |
+| Showed | Cause | Fix |
+| --- | --- | --- |
+| A rotated object's generation was in both sources | The source remembered that text from before, so it did not look for it in the other one | Only a generation that it still shows ends the search (`handover::trace`) |
+| A trimmed file's remaining lines were in both | A listing marked the source's older entry as present again. The other source's listing took that for the new version and marked its own entry as gone, so that was not parted | An entry that was saved earlier, of a file that is no newer, is behind (`Takers::release`) |
+| `source reindex` then erased the lines that were trimmed off | Finding the file changed marked the gone entry as present, and a listing let go of it | It stays gone (`Job::give_up`) |
 
-**Open.** The tests are in `indexer/tests/indexing/splitting.rs`, with `way_back` in their names.
+**Tests.** In `indexer/tests/indexing/splitting.rs`: those that use `move_back`, and `indexing_again_keeps_the_copy_of_a_deleted_file_whose_key_another_source_has`.
+Without the fix, the two of a trimmed file fail only in some runs, since the listings race.
+
+**Cost.** None known.
+
+**Open.** A local file that slides or is trimmed on its way alerts again for the lines that it keeps (`known_issue_local_file_that_slides_on_its_way_back_alerts_again`).
+`moves::find` lends a local file's matches only if it is the same or has grown. No fix was tried: lending more could silence the next log's equal lines.
+
+A file that was deleted before the move, and returns with only some of its lines, shows those twice (`known_issue_deleted_file_returns_trimmed_in_another_source`).
+`handover::trace` compares only with an entry that is not gone. No fix was tried.

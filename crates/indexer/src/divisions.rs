@@ -64,7 +64,10 @@ impl<'a> Takers<'a> {
             }
         }
         // The commit that catches up moves it, and needs its matches until then.
-        let is_behind = |it: &FileEntry| has_grown(&it.file.version.etag, &entry.file.version.etag);
+        let is_behind = |it: &FileEntry| {
+            let (own, other) = (&entry.file.version, &it.file.version);
+            has_grown(&other.etag, &own.etag) || (it.seq < entry.seq && other.modified <= own.modified)
+        };
         let there = there.filter(|it| !entry.facts.gone && !it.facts.gone && !is_behind(it));
         Ok(there.filter(keeps_lines).map(|it| entry.giving_way_to(&it.file.version, &it.facts)))
     }

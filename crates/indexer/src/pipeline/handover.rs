@@ -32,8 +32,9 @@ pub(super) async fn trace(
     divisions: &[Overlap<'_>],
     file: &mut Admitted,
 ) -> Result<(), Untraced> {
-    let is_known =
-        file.kin.continues.is_some() || file.kin.rotated_from.is_some() || file.kin.duplicate_of.is_some();
+    // A text that its source only remembers may be shown in the other one.
+    let is_rotated = file.kin.rotated_from.as_ref().is_some_and(FileEntry::is_listed);
+    let is_known = file.kin.continues.is_some() || is_rotated || file.kin.duplicate_of.is_some();
     if is_known || file.item.is_redone || file.moves_from.as_ref().is_some_and(|it| it.is_judged) {
         return Ok(());
     }
@@ -73,6 +74,8 @@ async fn trace_text(
             entries.extend(earlier_selves(ledger, divisions, other, &key, file).await?);
         }
     }
+    // A memory adds nothing to the one that it has, and would make it an old file, which hides no repeats.
+    entries.retain(|it| it.is_listed() || file.kin.rotated_from.is_none());
     let marked =
         Vec::from_iter(entries.into_iter().filter_map(|it| Some((it.facts.stream.as_ref()?.mark, it))));
     if marked.is_empty() {

@@ -495,7 +495,9 @@ impl Job {
         }
         admitted.kin.continues = None;
         let LeasedFile { task, troubles, .. } = &admitted.leased;
-        let gone = matches!(fault, Fault::Store(ReadError::Missing));
+        let is_missing = matches!(fault, Fault::Store(ReadError::Missing));
+        // Another file under its key does not bring it back. A source that has taken that over would erase this one.
+        let gone = is_missing || admitted.replaces.as_ref().is_some_and(|it| it.facts.gone);
         let is_reindexed = matches!(task.reason, Reason::Reindex { .. });
         match judge(fault, *troubles) {
             // The lines that it has are worth more than an entry that says it failed.
@@ -503,7 +505,8 @@ impl Job {
                 self.amend(&admitted, Amend::Keep { kept: failure.into_kept(), gone }, Outcome::Done)
             }
             Err(Outcome::Stale) if is_reindexed => {
-                let kept = Failure::Unreadable(if gone { "deleted" } else { "changed" }.into()).into_kept();
+                let kept =
+                    Failure::Unreadable(if is_missing { "deleted" } else { "changed" }.into()).into_kept();
                 self.amend(&admitted, Amend::Keep { kept, gone }, Outcome::Stale)
             }
             Ok(_) if task.reason.redoes().is_some() => self.outcomes[admitted.position] = Some(Outcome::Done),

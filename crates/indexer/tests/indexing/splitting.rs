@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use object_store::ObjectStoreExt;
 use spoor_catalog::{Command, CommitError, Refusal};
 use spoor_model::{CopyPolicy, SourceSettings, TimeRange, Timestamp};
 
@@ -540,7 +541,8 @@ async fn known_issue_sliding_export_doubles_its_only_shared_line() {
 
 /// `web/a.log` has `log(0..4)` in `logs`, and `in_inner` in `web`. These are put there before it goes back to `logs`.
 async fn move_back(url: &str, in_inner: String, meanwhile: &[(&str, String)]) -> Cluster {
-    let cluster = Cluster::of(1).await;
+    let (cluster, gate) = with_held_commits().await;
+    gate.send_replace(Some(false));
     let indexer = &cluster.node().indexer;
     let put = async |key: &str, text: String| {
         if url == LOGS {
@@ -569,35 +571,69 @@ async fn move_back(url: &str, in_inner: String, meanwhile: &[(&str, String)]) ->
     for (key, text) in meanwhile {
         put(key, text.clone()).await;
     }
+    gate.send_replace(None);
     indexer.update_source("logs", settings(&["web/any/*"])).await.unwrap();
+    eventually(async || *gate.borrow() == Some(true)).await;
+    // Each source is listed after the other, and before the commit. Settling starts that, but cannot end.
+    for _ in 0..2 {
+        let _ = tokio::time::timeout(Duration::from_millis(500), indexer.settle()).await;
+    }
+    gate.send_replace(Some(false));
     cluster
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: an object that is rotated on its way back to a source that had it before is shown twice"]
-async fn known_issue_object_that_is_rotated_on_its_way_back_is_shown_twice() {
+async fn an_object_that_is_rotated_on_its_way_back_is_shown_once() {
     let cluster = move_back(LOGS, log(0..4), &[("a.log-20270101", log(0..4)), ("a.log", log(30..32))]).await;
     assert_eq!(outcome(&cluster).await, (6, 0, 6));
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a file that is trimmed on its way back to a source that has an older version of it is shown twice"]
-async fn known_issue_file_that_is_trimmed_on_its_way_back_is_shown_twice() {
+async fn a_file_that_is_trimmed_on_its_way_back_shows_each_line_once() {
     let cluster = move_back(LOGS, log(20..32), &[("a.log", log(23..32))]).await;
     assert_eq!(outcome(&cluster).await.0, 16);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: indexing again erases the first lines of a file that was trimmed on its way back to a source"]
-async fn known_issue_indexing_again_erases_what_was_trimmed_on_the_way_back() {
+async fn indexing_again_keeps_what_was_trimmed_on_the_way_back() {
     let cluster = move_back(LOGS, log(20..32), &[("a.log", log(23..32))]).await;
     cluster.settle().await;
     for name in ["logs", "web"] {
         let source = cluster.node().catalog.latest().source_named(name).unwrap().source.id;
         cluster.node().indexer.reindex(source, TimeRange::ALL).await.unwrap();
     }
-    let records = outcome(&cluster).await.0;
-    assert!(records >= 16, "{records}");
+    assert_eq!(outcome(&cluster).await.0, 16);
+}
+
+/// `logs` has the copy of a deleted file of eight lines, and `web` a new one with its key and the last six of them.
+async fn split_after_deletion() -> Cluster {
+    let cluster = Cluster::of(1).await;
+    let indexer = &cluster.node().indexer;
+    indexer.add_source("logs", LOGS, settings(&[])).await.unwrap();
+    cluster.put("web/a.log", log(0..8)).await;
+    cluster.settle().await;
+    cluster.bucket.delete(&"logs/web/a.log".into()).await.unwrap();
+    assert_eq!(outcome(&cluster).await, (8, 1, 0));
+    indexer.update_source("logs", settings(&["web/*"])).await.unwrap();
+    cluster.put("web/a.log", log(2..8)).await;
+    add_unchecked(&cluster, settings(&[])).await;
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a deleted file that returns in another source with only some of its lines shows those twice"]
+async fn known_issue_deleted_file_returns_trimmed_in_another_source() {
+    assert_eq!(outcome(&split_after_deletion().await).await.0, 8);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn indexing_again_keeps_the_copy_of_a_deleted_file_whose_key_another_source_has() {
+    let cluster = split_after_deletion().await;
+    let before = records_by_source(&cluster).await;
+    let outer = cluster.node().catalog.latest().source_named("logs").unwrap().source.id;
+    cluster.node().indexer.reindex(outer, TimeRange::ALL).await.unwrap();
+    cluster.settle().await;
+    assert_eq!(records_by_source(&cluster).await, before);
 }
 
 #[tokio::test(flavor = "multi_thread")]
