@@ -127,7 +127,13 @@ impl Likeness<'_> {
             && !self.holds(self.old.first)
             && self.holds(self.old.last)
             && (has_fewer || (last != self.old.last && last.time == self.old.last.time));
-        starts_further_on || has_moved_on || (has_fewer && lacks_start != lacks_end) || self.is_cut_short()
+        // A restored log may fill a hole, and so not have fewer. One last line may just have been misdated.
+        let has_gone_back = !lacks_start && stated.to <= self.old.last.time.min(self.old.before_last.time);
+        starts_further_on
+            || has_moved_on
+            || has_gone_back
+            || (has_fewer && lacks_start != lacks_end)
+            || self.is_cut_short()
     }
 
     /// The same by times and counts alone.

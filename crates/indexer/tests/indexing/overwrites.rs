@@ -289,10 +289,27 @@ async fn known_issue_regrown_log_loses_its_saved_end() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: if a log is cut back, grows a little and is then restored, that passes for a correction, so the saved lines since the cut go"]
-async fn known_issue_restored_log_loses_its_newer_lines() {
+async fn a_restored_log_keeps_the_lines_that_it_gained_after_a_cut() {
     let versions = [rows(0..40), rows(0..25), rows((0..25).chain(42..47)), rows(0..40)];
     assert_eq!(saved_locally(&versions).await, 45);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: if a log is cut back, gains just one line and is then restored, that passes for a correction, so the saved line goes"]
+async fn known_issue_restored_log_loses_its_one_newer_line() {
+    let versions = [rows(0..40), rows(0..25), rows((0..25).chain([42])), rows(0..40)];
+    assert_eq!(saved_locally(&versions).await, 41);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_correction_that_dates_the_last_line_earlier_replaces_its_log() {
+    assert_eq!(saved_locally(&[rows((0..39).chain([55])), rows(0..40)]).await, 40);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a correction that dates the last two lines earlier passes for a restored log, so both old lines stay"]
+async fn known_issue_misdated_last_lines_stay() {
+    assert_eq!(saved_locally(&[rows((0..38).chain([55, 56])), rows(0..40)]).await, 40);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -435,4 +452,29 @@ async fn known_issue_rest_stays_behind_when_its_log_moves() {
     cluster.put("web/a.log", rows(0..50)).await;
     cluster.settle().await;
     assert_eq!(totals(&cluster).await.records, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a log that is restored to its first text after rotations and slides can show saved lines twice"]
+async fn known_issue_log_restored_after_rotations_doubles() {
+    let (site, mut settings) = (Site::without_source(|_| {}).await, SourceSettings::default());
+    settings.read.copy = CopyPolicy::Always;
+    site.add_source(settings).await;
+    let (log, rotated) = (site.path("a.log"), site.path("a.log.1"));
+    let write = async |text: String| {
+        fs::write(&log, text).unwrap();
+        site.cluster.settle().await;
+    };
+    write(rows(0..12)).await;
+    fs::write(&rotated, rows(0..10)).unwrap();
+    write(rows(12..24)).await;
+    write(rows(21..33)).await;
+    fs::rename(&rotated, &log).unwrap();
+    site.cluster.settle().await;
+    write(rows((3..10).chain(33..36))).await;
+    fs::write(&log, rows((21..33).chain(36..38))).unwrap();
+    fs::rename(&log, &rotated).unwrap();
+    write(rows(38..50)).await;
+    write(rows(0..12)).await;
+    assert_eq!(totals(&site.cluster).await.records, 50);
 }
