@@ -9,3 +9,6 @@ Found by a tester of the fixes to splitting, a model. It was a regression of f92
 **Fix.** It must have been written under the old one's name, and the old one must not be a rest. Otherwise only the same text lets the old one go.
 
 **Tests.** The two in the indexer's `split_copies.rs`.
+
+**What that left.** A later tester showed the same loss when the next log of the same name started alike. An entry with a copy now goes only for the same text
+(`a_deleted_log_keeps_its_copy_although_the_next_of_its_name_starts_alike`). The price may be that a copied log which grows and is rotated just as a pair from 0.2.0 is divided stays in both sources; that was not run.

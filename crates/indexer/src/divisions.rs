@@ -76,11 +76,13 @@ impl<'a> Takers<'a> {
 /// Whether two sources' entries are of one local log, and the first has read at least as much of it.
 /// `key` is the second's in the source of the first.
 fn goes_on_from(new: &FileEntry, old: &FileEntry, key: &str) -> bool {
+    // Growth is only guessed here, and a copy may have the last of its lines.
+    let may_guess = !old.facts.copied;
     new.facts.stream.as_ref().zip(old.facts.stream.as_ref()).is_some_and(|(new, old)| {
         let starts_alike = old.ends.is_some() && new.sketch.first == old.sketch.first;
         // Other logs may start alike, and a rest has just the lines that its log has dropped.
         let is_its_log = old.rest.is_none() && new.logs.iter().any(|log| log == key);
         let is_longer = is_its_log && new.mark.bytes > old.mark.bytes && new.stated.covers(old.stated);
-        starts_alike && new.rest.is_none() && (new.mark == old.mark || is_longer)
+        starts_alike && new.rest.is_none() && (new.mark == old.mark || (may_guess && is_longer))
     })
 }

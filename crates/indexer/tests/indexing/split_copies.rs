@@ -15,6 +15,10 @@ fn log(word: &str, minutes: std::ops::Range<u32>) -> String {
 
 /// The records of both sources, once `web` has gone through the steps and been split off.
 async fn records_after_a_split(steps: &[fn(&Path)]) -> u64 {
+    records_after_a_split_with(steps, |_| {}).await
+}
+
+async fn records_after_a_split_with(steps: &[fn(&Path)], while_excluded: fn(&Path)) -> u64 {
     let (cluster, folder) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
     let (indexer, web) = (&cluster.node().indexer, folder.path().join("web"));
     let mut settings = SourceSettings::default();
@@ -27,6 +31,7 @@ async fn records_after_a_split(steps: &[fn(&Path)]) -> u64 {
     }
     let outer = SourceSettings { exclude: vec!["web/*".into()], ..settings.clone() };
     indexer.update_source("logs", outer).await.unwrap();
+    while_excluded(&web);
     indexer.add_source("web", web.to_str().unwrap(), settings).await.unwrap();
     // The second listing is the first that finds the other source done.
     cluster.settle().await;
@@ -55,4 +60,15 @@ async fn a_log_that_was_cut_back_and_went_on_keeps_its_saved_end() {
         },
     ];
     assert_eq!(records_after_a_split(&steps).await, 27);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deleted_log_keeps_its_copy_although_the_next_of_its_name_starts_alike() {
+    let steps: [fn(&Path); 2] = [
+        |web| land(&web.join("a.log"), log("first", 1..5)),
+        |web| fs::remove_file(web.join("a.log")).unwrap(),
+    ];
+    let next = |web: &Path| land(&web.join("a.log"), log("second", 30..50));
+    let records = records_after_a_split_with(&steps, next).await;
+    assert!(records >= 25, "{records}");
 }
