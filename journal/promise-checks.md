@@ -474,3 +474,16 @@ The causes come from the histories and the code, with no separate reproduction.
 | 31 | P5, P27 | [A rewrite was taken for another file](bugs/uneven_rewrite_is_another_file.md), in seeds 1320000, 01, 02, 04 and 08 |
 | 1 | P51 | [A lag that was not known](bugs/lag_unknown_after_new_leader.md), in 1320005 |
 | 2 | P60 | Two right scans took 29 and 33 s, where 25 are allowed, while a follower's reads of the logs hung, in 1320005. Each used under 2 s of CPU. Not traced |
+
+## Around the redesign of overwrites
+
+The same 13 runs, four times, on a machine of 32 cores that others loaded. The first and last were run and read by models that had written none of the product. None found a lost line or alert.
+
+| Commit | First seed | Load | Violations | What |
+|---|--:|--:|--:|---|
+| 1f39d0f | 1330000 | 50 to 78 | 65 in 1,299,387 | 31 from rewrites that were taken for other files, and 34 answers of 27 to 61 s. Three further runs had 30 more: 16 from rewrites, 8 late deliveries around a receiver's outage, 3 gaps that were 8 s too wide (not traced), and 3 lags that were too low or not known |
+| 1ebebc8 | 1340000 | 51 to 60 | 92 | Rewrites and slow answers again. In 58, delivery waited 26 s for a node whose reads hung. The checker allows 25 s and the manual 40 s, and neither was changed |
+| a1e95fa | 1350000 | 47 to 80 | 26 | One slow answer, and the rest probably from [rewrites with scattered times](overwrites.md). Among those is one count that seemed to mix two commits, which a doubled file would explain |
+| 61534c7 | 1360000 | 20 to 103 | 38 in 1,311,619 | 13 traced to three such rewrites of 7 or 8 lines, and one probably alike. 24 answers of 25 to 63 s, all while the load rose to its peak, and not traced |
+
+The scans of 29 and 33 s at d022c6e are partly explained: they were queueing before the fault, and the hung node went on getting its share, which is mended.

@@ -138,3 +138,5 @@ Each `known_issue_` test that became an ordinary one has its old input and expec
 | alerts, `model.rs` | Stricter | Ordered rules may no longer overlap an alert |
 | records, `mixed_files.rs`; rules, `misses.rs`; cli, `moving.rs` | As strict, or stricter | The old inputs and assertions, and more |
 | indexer, `finding.rs`, `shown.rs`, `sample.rs`; records, `open_files.rs`; rules, `counting.rs`; search, `lengthened.rs`, `rig.rs` | Adapted | |
+
+The memory tests' measure, which c6614d5 changed, was read by a model that did not write it. It skips only a child that has not started its program, and is as strict.
