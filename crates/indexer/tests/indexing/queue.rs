@@ -103,6 +103,8 @@ async fn a_message_is_deleted_only_after_its_file_is_committed() {
     eventually(async || moto.messages(&queue).await == (0, 0)).await;
     eventually(async || cluster.node().indexer.status().await.sources[0].unknown_notifications == 1).await;
 
+    // A source reads the index as it starts, and only the uploads after that are meant to fail.
+    cluster.settle().await;
     uploads.set_faults(Faults { cut_off: true, ..Faults::default() });
     cluster.put("dt=2026-01-01/a b+c:1.log", "x\n").await;
     eventually(async || moto.messages(&queue).await == (0, 1)).await;
