@@ -38,6 +38,8 @@ pub(super) struct Likeness<'a> {
     pub knows_lines: bool,
     /// The old text is the one that the new text overwrites, and not an earlier one.
     pub is_last: bool,
+    /// The times of a still earlier text, if the new one starts with that again.
+    pub restored: Option<TimeRange>,
     pub new: &'a Seen,
 }
 
@@ -64,6 +66,11 @@ impl Likeness<'_> {
 
     fn lacking(&self) -> impl Iterator<Item = LinePrint> {
         self.old.lines().filter(|line| !self.holds(*line))
+    }
+
+    /// A correction mostly leaves a line's time as it was.
+    fn has_time_of(&self, line: LinePrint) -> bool {
+        self.new.found.times.contains(&line.time)
     }
 
     /// The new records that lie among the old times.
@@ -113,6 +120,32 @@ impl Likeness<'_> {
             && !new.spread.iter().filter(|line| **line != new.last).any(is_foreign)
     }
 
+    /// Whether it was cut back and has gone on, even if within the last old instant. Corrected lines would be as many,
+    /// or lie among the kept ones, or have their old times.
+    fn has_regrown(&self) -> bool {
+        let Sketch { last, before_last, dated, .. } = self.old;
+        let kept_until = self.old.lines().filter(|it| self.holds(*it)).map(|it| it.time).max();
+        let lacking = HashSet::<_>::from_iter(self.lacking());
+        let end = Vec::from_iter(lacking.iter().copied().filter(|it| Some(it.time) >= kept_until));
+        // Kept lines may share the instant of the cut, and new ones the last.
+        let cut = end.iter().map(|it| it.time).min();
+        let between = end.iter().copied().filter(|it| Some(it.time) > cut && it.time < last.time);
+        !self.holds(last)
+            && !self.holds(before_last)
+            && self.within().count != dated
+            && 3 * end.len() > 2 * lacking.len()
+            && !is_half(&Vec::from_iter(between), |line| self.has_time_of(line))
+    }
+
+    /// Whether it lacks an end that is later than all it has of the old period. A restored log may fill a hole, and so
+    /// not have fewer lines.
+    fn has_gone_back(&self) -> bool {
+        let Sketch { last, before_last, .. } = self.old;
+        // Unless the text is known from before, one last line may just have been misdated.
+        self.within().times.to <= last.time.min(before_last.time)
+            || self.restored.is_some_and(|it| it.to <= last.time && !self.holds(last))
+    }
+
     /// Whether it has dropped the old lines at one end, as a trimmed log or a sliding window does.
     fn is_window(&self) -> bool {
         let (Seen { stated, usual, .. }, Within { count, times, .. }) = (self.new, self.within());
@@ -127,11 +160,9 @@ impl Likeness<'_> {
             && !self.holds(self.old.first)
             && self.holds(self.old.last)
             && (has_fewer || (last != self.old.last && last.time == self.old.last.time));
-        // A restored log may fill a hole, and so not have fewer. One last line may just have been misdated.
-        let has_gone_back = !lacks_start && stated.to <= self.old.last.time.min(self.old.before_last.time);
         starts_further_on
             || has_moved_on
-            || has_gone_back
+            || (!lacks_start && (self.has_gone_back() || self.has_regrown()))
             || (has_fewer && lacks_start != lacks_end)
             || self.is_cut_short()
     }
@@ -173,7 +204,10 @@ impl Likeness<'_> {
             // The first lines of the next log may lie all over a short one.
             let is_next = self.stated.to.since(self.new.usual.from) < DISORDER
                 && !is_half(spread, |line| line.time < self.stated.to);
-            self.has_the_period() && !is_next
+            // Late lines have times of their own, and are fewer than their log's.
+            let are_late = self.new.sketch.dated < self.old.dated
+                && !is_half(&self.old.spread, |line| self.has_time_of(line));
+            self.has_the_period() && !is_next && !are_late
         }
     }
 

@@ -193,7 +193,10 @@ impl<'a> Descent<'a> {
         // An earlier release noted no range of the lines that state their times, if some do not.
         let sketched = || old.lines().map(|it| TimeRange::at(it.time)).fold(stated, TimeRange::hull);
         let stated = if stated.is_empty() && old.dated > 0 { sketched() } else { stated };
-        Likeness { knows_lines, old, stated, is_last: self.is_own(entry), new: &self.kin.seen }
+        let is_last = self.is_own(entry);
+        let restored = self.kin.continues.as_ref().filter(|it| is_last && it.is_displaced());
+        let restored = restored.and_then(|it| Some(it.facts.stream.as_ref()?.stated));
+        Likeness { knows_lines, old, stated, is_last, restored, new: &self.kin.seen }
     }
 
     fn is_redated(&self, entry: &FileEntry) -> bool {
@@ -205,8 +208,10 @@ impl<'a> Descent<'a> {
         if is_rest(entry) && self.likeness(entry).old.dated == 0 {
             return self.likeness(entry).starts_alike() && !self.likeness(entry).is_cut_short();
         }
-        let is_in_reach =
-            self.times_meet(entry) && (!is_rest(entry) || self.kin.seen.stated.covers(stated(entry)));
+        let (Seen { stated: new, found, .. }, old) = (&self.kin.seen, stated(entry));
+        // A text that passes over the times of a rest has nothing to put in its place.
+        let tells_anew = new.covers(old) && found.within.get(&old).is_some_and(|it| it.count > 0);
+        let is_in_reach = self.times_meet(entry) && (!is_rest(entry) || tells_anew);
         self.is_redated(entry) || (is_in_reach && self.likeness(entry).is_correction())
     }
 
@@ -314,8 +319,9 @@ impl<'a> Descent<'a> {
             let sketch = self.sketch_of(entry);
             let lines = || sketch.iter().flat_map(Sketch::lines);
             sought.lines.extend(lines());
+            sought.times.extend(lines().map(|it| it.time));
             sought.texts.extend(lines().map(|it| it.text).filter(|_| entry.facts.reading != self.reading));
-            sought.periods.insert(self.likeness(entry).stated);
+            sought.periods.extend([self.likeness(entry).stated, stated(entry)]);
             if self.has_copy(entry) {
                 sought.copied = Some(entry.time().hull(sought.copied.unwrap_or(TimeRange::EMPTY)));
             }

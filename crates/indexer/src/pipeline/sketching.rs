@@ -164,6 +164,8 @@ pub(super) struct Sought {
     pub lines: HashSet<LinePrint>,
     /// Of the lines that another reading dated.
     pub texts: HashSet<u32>,
+    /// Of `lines`.
+    pub times: HashSet<Timestamp>,
     pub periods: HashSet<TimeRange>,
     /// The times of those that have a copy, which can be compared line by line.
     pub copied: Option<TimeRange>,
@@ -174,6 +176,7 @@ pub(super) struct Sought {
 pub(super) struct Found {
     pub lines: HashSet<LinePrint>,
     pub texts: HashSet<u32>,
+    pub times: HashSet<Timestamp>,
     pub within: HashMap<TimeRange, Within>,
     /// The identities of the lines that a copy may have too: of those that had been judged, and of the others.
     pub old: Vec<u64>,
@@ -211,6 +214,7 @@ impl Found {
         if sought.lines.contains(&print) {
             self.lines.insert(print);
         }
+        self.times.extend(line.time.filter(|time| sought.times.contains(time)));
         if sought.texts.contains(&print.text) && record.states_time() {
             self.texts.insert(print.text);
         }
@@ -234,6 +238,7 @@ impl Found {
     pub fn add(&mut self, more: Self) {
         self.lines.extend(more.lines);
         self.texts.extend(more.texts);
+        self.times.extend(more.times);
         more.within.into_iter().for_each(|(period, more)| self.within.entry(period).or_default().add(more));
         if self.old.len() + self.fresh.len() < SHARED_LINES_MAX {
             self.old.extend(more.old);

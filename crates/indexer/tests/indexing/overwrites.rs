@@ -282,8 +282,7 @@ async fn saved_locally(texts: &[String]) -> u64 {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a log that is cut back, and goes on with a line of the same time as its old last one, passes for a correction, so its saved end goes"]
-async fn known_issue_regrown_log_loses_its_saved_end() {
+async fn a_log_that_is_cut_back_and_goes_on_in_its_last_instant_keeps_its_saved_end() {
     let regrown = rows(0..25) + &dated(39, "next") + &rows(40..50);
     assert_eq!(saved_locally(&[rows(0..40), rows(0..25), regrown]).await, 51);
 }
@@ -295,10 +294,41 @@ async fn a_restored_log_keeps_the_lines_that_it_gained_after_a_cut() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: if a log is cut back, gains just one line and is then restored, that passes for a correction, so the saved line goes"]
-async fn known_issue_restored_log_loses_its_one_newer_line() {
+async fn a_restored_log_keeps_the_one_line_that_it_gained_after_a_cut() {
     let versions = [rows(0..40), rows(0..25), rows((0..25).chain([42])), rows(0..40)];
     assert_eq!(saved_locally(&versions).await, 41);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restored_log_that_goes_on_keeps_the_lines_that_it_gained_after_a_cut() {
+    for gained in [42..43, 42..47] {
+        let regrown = rows((0..25).chain(gained.clone()));
+        let (restored, grown) = (rows(0..40), rows((0..40).chain(50..55)));
+        let seen_restored = [rows(0..40), regrown.clone(), restored, grown.clone()];
+        assert_eq!(saved_locally(&seen_restored).await, 45 + gained.len() as u64);
+        assert_eq!(saved_locally(&[rows(0..40), regrown, grown]).await, 45 + gained.len() as u64);
+    }
+}
+
+/// Five lines an instant.
+fn busy(lines: impl IntoIterator<Item = u32>, word: &str) -> String {
+    lines.into_iter().map(|n| dated(n / 5, &format!("{word} {n}"))).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_busy_log_that_is_cut_back_and_goes_on_keeps_its_saved_end() {
+    for kept in [60, 93, 100, 104] {
+        let regrown = busy((0..kept).chain(106..120), "line");
+        assert_eq!(saved_locally(&[busy(0..106, "line"), regrown]).await, 120, "{kept} lines are kept");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_correction_that_keeps_the_old_times_replaces_its_log_though_it_has_fewer_lines() {
+    let end_edited = busy(0..60, "line") + &busy((60..106).filter(|it| *it != 82), "mended");
+    assert_eq!(saved_locally(&[busy(0..106, "line"), end_edited]).await, 105);
+    let all_edited = rows((1..59).filter(|it| it % 4 != 0)).replace("evil", "mended");
+    assert_eq!(saved_locally(&[rows(0..60), all_edited]).await, 44);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -370,8 +400,7 @@ async fn known_issue_half_seen_rewrite_leaves_a_gap_across_an_upgrade() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: late lines that number two thirds of a log's own and are spread over its period pass for its correction, so its saved lines go"]
-async fn known_issue_many_late_lines_pass_for_a_correction() {
+async fn late_lines_all_over_the_period_of_a_log_do_not_replace_it() {
     let late = (1..59).filter(|it| it % 4 != 0).map(|it| format!("2026-03-01T10:{it:02}:30Z late\n"));
     let late = String::from_iter(late);
     assert_eq!(saved_records("a", rows(0..60).as_bytes(), late.as_bytes()).await, 60 + 44);
