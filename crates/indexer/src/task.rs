@@ -72,7 +72,8 @@ pub(crate) enum Outcome {
     Again,
     /// Worth another try after a pause.
     Trouble(String),
-    /// The ledger holds all but a last record, which must wait for its writer. Or the file waits for the source around its own.
+    /// The ledger holds all but a last record, which must wait for its writer. Or the file waits for the source around its own,
+    /// or for the log that it was cut from.
     Unfinished,
 }
 

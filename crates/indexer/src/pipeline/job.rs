@@ -144,6 +144,9 @@ impl Job {
         for (admitted, traced) in trace::trace(&ledger, &self.tools, index, &divisions, files).await {
             match traced {
                 Err(Untraced(error)) => self.give_up(admitted, Fault::Store(error)),
+                Ok(()) if admitted.kin.awaits_log => {
+                    self.outcomes[admitted.position] = Some(Outcome::Unfinished)
+                }
                 Ok(()) if admitted.kin.duplicate_of.is_some() => {
                     self.failed.push((admitted.position, duplicate(&admitted)));
                     duplicates.push(admitted);

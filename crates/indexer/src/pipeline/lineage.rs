@@ -44,6 +44,8 @@ pub(super) struct Kin {
     pub overlapped: Vec<FileEntry>,
     /// A log that was truncated, of which it may be a copy that lacks the end.
     pub longer: Option<FileEntry>,
+    /// It may have lines that its log has just lost. Which those are shows only once the log has been indexed.
+    pub awaits_log: bool,
     /// Files without times that had its key, and whose text it says again. Its lines alert anew, and theirs would be
     /// read from it a second time. Also a lost end that it has regained.
     pub repeated: Vec<FileEntry>,

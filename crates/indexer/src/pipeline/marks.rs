@@ -111,6 +111,13 @@ pub(super) fn has_most_lines(stored: &mut dyn Read, other: &mut dyn Read, bytes:
         && 2 * lacking.values().filter(|count| **count > 0).sum::<i64>() < lines
 }
 
+/// Whether a stored file has a line with this hash.
+pub(super) fn has_line(stored: &mut dyn Read, hash: u64) -> bool {
+    let mut is_found = false;
+    text_of(stored).ok().and_then(|text| each_line(text, |line| is_found |= line == hash).ok());
+    is_found
+}
+
 /// Gives their hashes. A very long line counts as several.
 fn each_line(text: impl Read, mut note: impl FnMut(u64)) -> std::io::Result<()> {
     let (mut text, mut line) = (BufReader::new(text), Vec::new());

@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::folder::{Folder, Stat};
 use super::lineage::{Kin, is_dated, is_rest};
 use super::local::explain;
-use super::marks::{Marker, first_line, has_most_lines, head};
+use super::marks::{Marker, first_line, has_line, has_most_lines, head};
 use super::old_logs::OldLog;
 use super::rotation::{archived_by_zeek, earlier_keys, previous_generation, uncompressed};
 
@@ -263,6 +263,10 @@ impl Sample {
                 && self.has_left(entry)
         };
         kin.longer = same_log.iter().rfind(is_cut_off).cloned();
+        let is_being_trimmed = |entry: &FileEntry| {
+            entry.file.key == kin.log && is_longer(entry) && self.has_left(entry) && self.keeps_its_end(entry)
+        };
+        kin.awaits_log = same_log.iter().any(is_being_trimmed);
         // A copy that was still being made when this version was seen.
         let is_whole = || self.folder.stat(&self.key).is_ok_and(|now| now.version.size == self.size);
         if same_log.iter().any(is_longer) && !is_whole() { Err(ReadError::Changed) } else { Ok(()) }
@@ -365,6 +369,14 @@ impl Sample {
         self.folder.neighbours(entry.name()).names_of(identity).iter().any(is_it)
     }
 
+    /// Whether the file under the entry's key still has its last line, so that a copy of its start has not taken all.
+    fn keeps_its_end(&self, entry: &FileEntry) -> bool {
+        let (key, Some(ends)) = (&entry.file.key, stream(entry).ends) else { return false };
+        let has_end =
+            |(file, stat): (std::fs::File, Stat)| has_line(&mut file.take(stat.version.size), ends.last);
+        !self.folder.excludes(key) && self.folder.open(key).is_ok_and(has_end)
+    }
+
     /// Whether the text that was under this key has been rotated.
     fn has_moved(&self, own: &FileEntry) -> bool {
         let Stream { mark, local: Some(local), .. } = *stream(own) else { return false };
@@ -379,7 +391,10 @@ impl Sample {
             is_alike && {
                 let text = self.folder.read_to(key, mark);
                 text.has_passed(mark)
-                    || (is_dated(own) && !may_end_in_first_line(own) && text.mark().bytes < mark.bytes)
+                    || (is_dated(own)
+                        && !may_end_in_first_line(own)
+                        && text.mark().bytes < mark.bytes
+                        && !self.keeps_its_end(own))
             }
         };
         let neighbours = self.folder.neighbours(&self.key);

@@ -251,6 +251,32 @@ async fn a_rest_goes_when_its_lines_turn_up_under_a_rotated_name() {
     assert_eq!(after_steps(CopyPolicy::Always, &steps).await, (40, 0, 40));
 }
 
+/// The records and alerts of a log of minutes 0 to 40, once `change` has been made while no node was indexing.
+async fn after_unseen(change: impl FnOnce(&Site)) -> (u64, usize) {
+    let (mut site, mut settings) = (Site::without_source(|_| {}).await, SourceSettings::default());
+    settings.read.copy = CopyPolicy::Always;
+    site.add_source(settings).await;
+    land(&site.path("a.log"), rows(0..40));
+    site.cluster.settle().await;
+    site.cluster.kill(0);
+    change(&site);
+    site.cluster.add_node(|_| {}).await;
+    (totals(&site.cluster).await.records, site.alerts().await.len())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_whose_start_is_moved_to_a_rotated_name_shows_and_alerts_each_line_once() {
+    let in_place = |site: &Site| {
+        land(&site.path("a.log.1"), rows(0..25));
+        fs::write(site.path("a.log"), rows(25..45)).unwrap();
+    };
+    let by_renaming = |site: &Site| {
+        land(&site.path("a.log.1.gz"), gzip(&rows(0..25)));
+        land(&site.path("a.log"), rows(25..45));
+    };
+    assert_eq!(tokio::join!(after_unseen(in_place), after_unseen(by_renaming)), ((45, 45), (45, 45)));
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_shorter_file_without_times_replaces_one_whose_start_it_is_not() {
     let text = |word: &str, lines: u32| String::from_iter((0..lines).map(|n| format!("{word} {n}\n")));
