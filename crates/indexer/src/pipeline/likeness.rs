@@ -154,14 +154,7 @@ impl Likeness<'_> {
         let has_fewer = count < self.old.dated;
         let has_moved_on =
             stated.to > self.stated.to && lacks_start && (has_fewer || !self.holds(self.old.first));
-        // Times do not show a cut within the first instant.
-        let Sketch { first, last, .. } = self.new.sketch;
-        let starts_further_on = first.time == self.old.first.time
-            && !self.holds(self.old.first)
-            && self.holds(self.old.last)
-            && (has_fewer || (last != self.old.last && last.time == self.old.last.time));
-        starts_further_on
-            || has_moved_on
+        has_moved_on
             || (!lacks_start && (self.has_gone_back() || self.has_regrown()))
             || (has_fewer && lacks_start != lacks_end)
             || self.is_cut_short()
@@ -172,6 +165,23 @@ impl Likeness<'_> {
         let (old, new) = (self.stated, self.new.stated);
         (old.from < new.from && old.to < new.to)
             || (self.within().count < self.old.records && !self.within().times.covers(old))
+    }
+
+    /// Times do not show a cut within the first instant.
+    fn starts_further_on(&self) -> bool {
+        let Sketch { first, last, .. } = self.new.sketch;
+        first.time == self.old.first.time
+            && !self.holds(self.old.first)
+            && self.holds(self.old.last)
+            && (self.within().count < self.old.dated
+                || (last != self.old.last && last.time == self.old.last.time))
+    }
+
+    /// The old and the new first line, if it is a correction in case the one was edited into the other. Only a copy tells.
+    pub fn first_lines(&self) -> Option<[LinePrint; 2]> {
+        let Sketch { first, last, .. } = self.new.sketch;
+        (self.starts_further_on() && last == self.old.last && self.has_the_period() && !self.is_window())
+            .then_some([self.old.first, first])
     }
 
     fn surrounds(&self) -> bool {
@@ -196,7 +206,7 @@ impl Likeness<'_> {
         if !self.knows_lines && self.may_be_window() {
             false
         } else if self.shares_lines() {
-            self.has_the_period() && !self.is_window()
+            self.has_the_period() && !self.is_window() && !self.starts_further_on()
         } else if first.time == self.old.first.time {
             // It tells the period anew from its first instant, however far it gets.
             self.has_the_period() || is_half(spread, |line| self.stated.contains(line.time))

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use spoor_alerts::Lineage;
 use spoor_catalog::{
-    Clue, Ends, FileEntry, FileOutcome, Former, LocalFile, Mark, Original, Sketch, Stream, Succession,
+    Clue, Ends, FileEntry, FileOutcome, Former, LinePrint, LocalFile, Mark, Original, Sketch, Stream,
+    Succession,
 };
 use spoor_model::{FileRef, ObjectId, Reading, TimeRange};
 
@@ -107,6 +108,8 @@ pub(super) struct Parting<'a> {
     pub likeness: Likeness<'a>,
     /// If it has a copy, the identities of the new lines to take out of that.
     pub of_copy: Option<[&'a [u64]; 2]>,
+    /// It has been corrected after all, if its copy shows that the one of these was edited into the other.
+    pub first_lines: Option<[LinePrint; 2]>,
 }
 
 /// Of the lines that state their own times.
@@ -357,8 +360,10 @@ impl<'a> Descent<'a> {
             let is_parted = has_grown && (is_rest(entry) || is_regained || seen.found.fresh.is_empty());
             let lines = [&seen.found.fresh[..], if is_parted { &[] } else { &seen.found.old }];
             let of_copy = self.has_copy(entry).then_some(lines);
+            let is_overwritten = self.is_own(entry) && self.extended().is_none();
+            let first_lines = likeness.first_lines().filter(|_| is_overwritten);
             (may_share && of_copy.is_none_or(|lines| lines.iter().any(|it| !it.is_empty())))
-                .then_some(Parting { entry, likeness, of_copy })
+                .then_some(Parting { entry, likeness, of_copy, first_lines })
         };
         let earlier = self.earlier().into_iter();
         earlier

@@ -4,7 +4,9 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use spoor_catalog::{FileEntry, FileFacts, FileOutcome, Former, Ledger, PublishedFile, Stream, Succession};
+use spoor_catalog::{
+    FileEntry, FileFacts, FileOutcome, Former, Ledger, LinePrint, PublishedFile, Stream, Succession,
+};
 use spoor_model::{BlockInfo, FileId, FileRef, ObjectKind, SegmentMeta, Source, TimeRange, Timestamp};
 use spoor_records::{Block, Parser, own_records};
 use spoor_segment::{Builder, build_segment};
@@ -42,6 +44,8 @@ struct Sieve {
     /// How often the new version has each line that has not been met yet.
     held: HashMap<u64, u32>,
     has_met_any: bool,
+    /// Those of the parting, until another line of their instant shows a trim.
+    first_lines: Option<[LinePrint; 2]>,
     blocks: PendingBlocks,
     records: u64,
     bytes: u64,
@@ -69,6 +73,7 @@ pub(super) async fn part(
             let mut rest = match &parting.of_copy {
                 Some(held) => {
                     let sieve = Sieve::new(node, &ledger, admitted, old, file, held);
+                    let sieve = Sieve { first_lines: parting.first_lines, ..sieve };
                     let times = admitted.kin.seen.stated;
                     let Some(sieve) = sieve.run(node, &ledger, old, times, &mut rests.segments).await? else {
                         continue;
@@ -153,6 +158,7 @@ impl Sieve {
             floor: floors.map(|part| part.before).max().unwrap_or(Timestamp::MIN),
             held,
             has_met_any: false,
+            first_lines: None,
             blocks: PendingBlocks::default(),
             records: 0,
             bytes: 0,
@@ -181,6 +187,9 @@ impl Sieve {
         let looked = copied_rows::fold(&index, &near, self, Self::look).await.map_err(trouble)?;
         let Some(next) = looked.filter(|it| it.has_met_any) else { return Ok(None) };
         self = next;
+        if self.first_lines.is_some() {
+            return Ok(Some(self));
+        }
         for row in rows.chunks(1) {
             let Some(next) = copied_rows::fold(&index, row, self, Self::sift).await.map_err(trouble)? else {
                 return Ok(None);
@@ -203,6 +212,11 @@ impl Sieve {
             !record.is_aside() && self.held.contains_key(&Hashed::of(&record).identity())
         };
         self.has_met_any = self.has_met_any || block.records().any(is_held);
+        self.first_lines.take_if(|[old, new]| {
+            let lines = block.records().map(|raw| Hashed::of(&parser.parse(block, raw)));
+            let mut others = lines.filter(|it| it.time == Some(old.time) && it.print() != *old);
+            others.any(|it| it.print() == *new || !self.held.contains_key(&it.identity()))
+        });
     }
 
     fn sift(&mut self, block: &Block<'_>, sidecar: &[u8]) {
@@ -264,7 +278,7 @@ impl Sieve {
         Ok(written)
     }
 
-    /// `None` if the new version has every line.
+    /// `None` if the new version has or corrects every line.
     fn into_rest(self, old: &FileEntry) -> Option<PublishedFile> {
         let Self { records: records @ 1.., bytes, time, stated, guessed_times, .. } = self else {
             return None;

@@ -34,7 +34,7 @@ impl Hashed {
         Self { time: is_dated.then(|| record.time()), number: record.number(), text: xxh3_64(record.raw()) }
     }
 
-    fn print(self) -> LinePrint {
+    pub fn print(self) -> LinePrint {
         LinePrint { time: self.time.unwrap_or_default(), text: self.text as u32 }
     }
 

@@ -394,6 +394,14 @@ async fn a_log_that_slides_or_is_trimmed_within_one_instant_keeps_its_saved_line
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_is_trimmed_by_one_line_or_inside_a_line_of_its_first_instant_keeps_its_saved_lines() {
+    let old = busy(0..100, "line");
+    for (new, records) in [(busy(1..100, "line"), 100), (busy([2], "ne") + &busy(3..100, "line"), 101)] {
+        assert_eq!(saved_records("a", old.as_bytes(), new.as_bytes()).await, records);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 #[ignore = "known issue: an export that repeats only the one line of its last instant shows it twice, and pages for it again"]
 async fn known_issue_one_repeated_last_line_is_another_event() {
     let steps: [&[_]; 2] = [&[("a", rows(0..21))], &[("a", rows(20..40))]];
@@ -483,8 +491,7 @@ async fn known_issue_archived_start_of_an_object_doubles() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a correction that edits the first line and removes another passes for a trim, so both old lines stay"]
-async fn known_issue_redacted_first_line_stays() {
+async fn a_correction_that_edits_the_first_line_and_removes_another_replaces_its_saved_log() {
     let redacted = dated(0, "redacted") + &rows((1..40).filter(|it| *it != 20));
     assert_eq!(saved_records("a", rows(0..40).as_bytes(), redacted.as_bytes()).await, 39);
 }
