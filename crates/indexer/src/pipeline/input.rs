@@ -16,7 +16,8 @@ const DIGEST_READ_BYTES: usize = 256 << 10;
 
 enum Supply {
     Download(Download),
-    Unopened(Arc<Path>),
+    /// With what its text must begin with.
+    Unopened(Arc<Path>, Vec<u8>),
     Open(LocalFile),
 }
 
@@ -35,7 +36,7 @@ pub(crate) struct FileInput {
 
 impl FileInput {
     pub(super) fn local(root: Arc<Path>, file: Arc<FileRef>) -> Self {
-        Self::new(file, Supply::Unopened(root))
+        Self::new(file, Supply::Unopened(root, Vec::new()))
     }
 
     pub(super) fn downloaded(download: Download, file: Arc<FileRef>) -> Self {
@@ -57,6 +58,13 @@ impl FileInput {
     pub(super) fn watched_by(self, stall_detector: &StallDetector) -> Self {
         let asides = self.asides.map(|it| it.watched_by(stall_detector).into());
         Self { stall_detector: stall_detector.clone(), asides, ..self }
+    }
+
+    pub(super) fn starting_with(mut self, text: &[u8]) -> Self {
+        if let Supply::Unopened(_, head) = &mut self.supply {
+            *head = text.to_vec();
+        }
+        self
     }
 
     /// Whether the file is still being written, so that it may only look damaged.
@@ -87,8 +95,9 @@ impl FileInput {
     fn supply(&mut self, buffer: &mut [u8]) -> Result<usize, ReadError> {
         match &mut self.supply {
             Supply::Download(download) => download.read(buffer),
-            Supply::Unopened(root) => {
-                self.supply = Supply::Open(LocalFile::open(&root.join(&self.file.key), &self.file.version)?);
+            Supply::Unopened(root, head) => {
+                let path = root.join(&self.file.key);
+                self.supply = Supply::Open(LocalFile::open(&path, &self.file.version, head.clone())?);
                 self.supply(buffer)
             }
             Supply::Open(file) => file.read(buffer),

@@ -323,8 +323,9 @@ impl Job {
         };
         let (inputs, turn) =
             (self.tools.fetcher.start(self.to_read.iter().map(Admitted::input)), self.turn.take());
+        let inputs = inputs.into_iter().zip(&self.to_read).map(|(it, file)| it.starting_with(&file.kin.head));
         let (inputs, started) =
-            (inputs.into_iter().map(|it| it.watched_by(&stall_detector)).collect(), stall_detector.clone());
+            (inputs.map(|it| it.watched_by(&stall_detector)).collect(), stall_detector.clone());
         let work = move || {
             started.beat();
             crew::index(plan, inputs)

@@ -1,13 +1,15 @@
 //! Reads one version of a file in a directory, which may be appended to meanwhile.
 
 use std::fs::File;
-use std::io::{self, Read};
+use std::io::{self, Read, Seek};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
 use spoor_model::FileVersion;
 use spoor_store::{ReadError, directory_e_tag, has_grown};
 use xxhash_rust::xxh3::Xxh3Default;
+
+use super::marks::head;
 
 const CHUNK_BYTES: u64 = 64 << 10;
 
@@ -19,13 +21,15 @@ pub(super) struct LocalFile {
     end: u64,
     pub grown: bool,
     given: Box<Xxh3Default>,
+    /// What its text began with when its kin were found.
+    head: Vec<u8>,
 }
 
 impl LocalFile {
-    pub fn open(path: &Path, version: &FileVersion) -> Result<Self, ReadError> {
+    pub fn open(path: &Path, version: &FileVersion, head: Vec<u8>) -> Result<Self, ReadError> {
         let file = open(path).map_err(explain)?;
         let (etag, end) = (version.etag.clone(), version.size);
-        Ok(Self { file, etag, position: 0, end, grown: false, given: Box::default() })
+        Ok(Self { file, etag, position: 0, end, grown: false, given: Box::default(), head })
     }
 
     /// The last bytes are given only once all are known to be of one version.
@@ -37,7 +41,7 @@ impl LocalFile {
         self.given.update(&buffer[..length]);
         self.position += length as u64;
         let intact = match self.position == self.end {
-            true => !self.grown || self.hash_again().map_err(explain)? == self.given.digest(),
+            true => !self.grown || self.is_still_its_version().map_err(explain)?,
             false => length > 0,
         };
         if intact { Ok(length) } else { Err(ReadError::Changed) }
@@ -55,15 +59,17 @@ impl LocalFile {
         Ok(())
     }
 
-    /// A longer file may also be one that was truncated and written anew while it was read.
-    fn hash_again(&self) -> io::Result<u64> {
+    /// A longer file may also be one that was truncated and written anew while it was read, or just before.
+    fn is_still_its_version(&mut self) -> io::Result<bool> {
         let (mut hash, mut chunk) = (Xxh3Default::new(), vec![0; CHUNK_BYTES as usize]);
         for start in (0..self.end).step_by(chunk.len()) {
             let chunk = &mut chunk[..(self.end - start).min(CHUNK_BYTES) as usize];
             self.file.read_exact_at(chunk, start)?;
             hash.update(chunk);
         }
-        Ok(hash.digest())
+        self.file.rewind()?;
+        Ok(hash.digest() == self.given.digest()
+            && head(&mut (&self.file).take(self.end)).starts_with(&self.head))
     }
 }
 
@@ -96,8 +102,8 @@ mod tests {
         fs::write(&path, before).unwrap();
         let etag = directory_e_tag(&fs::metadata(&path).unwrap()).unwrap();
         let version = FileVersion { etag, size: before.len() as u64, modified: Default::default() };
-        let (mut file, mut text) = (LocalFile::open(&path, &version)?, vec![0; 100]);
-        let mut length = file.read(&mut text[..first])?;
+        let (mut file, mut text) = (LocalFile::open(&path, &version, before.into())?, vec![0; 100]);
+        let mut length = if first > 0 { file.read(&mut text[..first])? } else { 0 };
         fs::write(&path, after).unwrap();
         while length < before.len() {
             length += file.read(&mut text[length..length + 3])?;
@@ -109,6 +115,11 @@ mod tests {
     fn a_file_that_grows_gives_the_bytes_of_its_version() {
         assert_eq!(read_across("one\ntwo\n", 2, "one\ntwo\nthree\n").unwrap(), "one\ntwo\n");
         assert_eq!(read_across("one\ntw", 2, "one\ntwo\n").unwrap(), "one\ntw");
+    }
+
+    #[test]
+    fn the_next_generation_of_a_log_is_not_taken_for_its_growth() {
+        assert_eq!(read_across("one\ntwo\n", 0, "three\nfour\n"), Err(ReadError::Changed));
     }
 
     #[test]
