@@ -130,9 +130,11 @@ impl Likeness<'_> {
         // Kept lines may share the instant of the cut, and new ones the last.
         let cut = end.iter().map(|it| it.time).min();
         let between = end.iter().copied().filter(|it| Some(it.time) > cut && it.time < last.time);
+        // Where an instant has many lines, as many may have come by chance.
+        let may_be_chance = cut == kept_until && self.new.stated.to > self.stated.to;
         !self.holds(last)
             && !self.holds(before_last)
-            && self.within().count != dated
+            && (self.within().count != dated || may_be_chance)
             && 3 * end.len() > 2 * lacking.len()
             && !is_half(&Vec::from_iter(between), |line| self.has_time_of(line))
     }
@@ -152,8 +154,8 @@ impl Likeness<'_> {
         let lacks_start = self.stated.from < times.from || self.lacking().any(|it| it.time < usual.from);
         let lacks_end = times.to < self.stated.to || self.lacking().any(|it| it.time >= usual.to);
         let has_fewer = count < self.old.dated;
-        let has_moved_on =
-            stated.to > self.stated.to && lacks_start && (has_fewer || !self.holds(self.old.first));
+        let has_gone_on = stated.to > self.stated.to || self.goes_on_in_the_last_instant();
+        let has_moved_on = has_gone_on && lacks_start && (has_fewer || !self.holds(self.old.first));
         has_moved_on
             || (!lacks_start && (self.has_gone_back() || self.has_regrown()))
             || (has_fewer && lacks_start != lacks_end)
@@ -167,20 +169,30 @@ impl Likeness<'_> {
             || (self.within().count < self.old.records && !self.within().times.covers(old))
     }
 
+    fn goes_on_in_the_last_instant(&self) -> bool {
+        let (old, new) = (self.old.last, self.new.sketch.last);
+        self.holds(old) && new != old && new.time == old.time
+    }
+
     /// Times do not show a cut within the first instant.
     fn starts_further_on(&self) -> bool {
         let Sketch { first, last, .. } = self.new.sketch;
+        let count = self.within().count;
+        // New lines of the last instant may make up for those that it has dropped.
+        let has_slid = last.time > self.old.last.time
+            && (count > self.old.dated || self.old.lines().any(|it| it == first))
+            && self.lacking().all(|it| it.time == first.time);
         first.time == self.old.first.time
             && !self.holds(self.old.first)
             && self.holds(self.old.last)
-            && (self.within().count < self.old.dated
-                || (last != self.old.last && last.time == self.old.last.time))
+            && (count < self.old.dated || self.goes_on_in_the_last_instant() || has_slid)
     }
 
     /// The old and the new first line, if it is a correction in case the one was edited into the other. Only a copy tells.
     pub fn first_lines(&self) -> Option<[LinePrint; 2]> {
         let Sketch { first, last, .. } = self.new.sketch;
-        (self.starts_further_on() && last == self.old.last && self.has_the_period() && !self.is_window())
+        let is_in_order = last == self.old.last || last.time > self.old.last.time;
+        (self.starts_further_on() && is_in_order && self.has_the_period() && !self.is_window())
             .then_some([self.old.first, first])
     }
 

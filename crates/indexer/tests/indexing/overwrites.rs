@@ -350,6 +350,21 @@ async fn a_busy_log_that_is_cut_back_and_goes_on_keeps_its_saved_end() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_busy_log_keeps_its_saved_lines_though_new_ones_of_its_last_instant_make_up_for_them() {
+    let (regrown, slid) = (Vec::from_iter((0..102).chain(106..120)), |by| Vec::from_iter(by..120));
+    for (old, new) in [(0..106, regrown), (0..106, slid(2)), (90..107, slid(93)), (113..118, slid(115))] {
+        let saved = 120 - u64::from(old.start);
+        assert_eq!(saved_locally(&[busy(old.clone(), "line"), busy(new, "line")]).await, saved, "{old:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_correction_of_the_first_line_replaces_a_busy_log_that_has_grown() {
+    let mended = busy([0], "mended") + &busy(1..120, "line");
+    assert_eq!(saved_locally(&[busy(0..106, "line"), mended]).await, 120);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_correction_that_keeps_the_old_times_replaces_its_log_though_it_has_fewer_lines() {
     let end_edited = busy(0..60, "line") + &busy((60..106).filter(|it| *it != 82), "mended");
     assert_eq!(saved_locally(&[busy(0..106, "line"), end_edited]).await, 105);
@@ -539,4 +554,43 @@ async fn known_issue_log_restored_after_rotations_doubles() {
     write(rows(38..50)).await;
     write(rows(0..12)).await;
     assert_eq!(totals(&site.cluster).await.records, 50);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_table_that_is_redacted_beside_a_shorter_generation_shows_and_alerts_each_line_once() {
+    let table = |minutes: &[u32]| "time,msg\n".to_owned() + &rows(minutes.to_vec()).replace(' ', ",");
+    let [earlier, whole] = [0..10, 10..30].map(|minutes| table(&Vec::from_iter(minutes)));
+    let redacted = table(&Vec::from_iter((10..30).filter(|it| *it != 20)));
+    let steps: [&[_]; 2] = [&[("a.csv.1", earlier), ("a.csv", whole)], &[("a.csv", redacted)]];
+    assert_eq!(after_steps(CopyPolicy::Always, &steps).await, (29, 0, 30));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: late lines that cover a log's period and are as many as its own, or have its times, pass for its correction, so its saved lines go"]
+async fn known_issue_as_many_late_lines_pass_for_a_correction() {
+    let late = String::from_iter((0..60).map(|it| format!("2026-03-01T10:{it:02}:30Z late\n")));
+    assert_eq!(saved_records("a", rows(0..60).as_bytes(), late.as_bytes()).await, 120);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a last line that is cut off and followed by another of the same time passes for an edited one, so it goes"]
+async fn known_issue_cut_last_line_passes_for_an_edited_one() {
+    assert_eq!(saved_locally(&[rows(0..40), rows(0..39) + &dated(39, "next") + &rows(40..50)]).await, 51);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: without a copy, a correction that edits the first line and removes another passes for a trim, and leaves a gap"]
+async fn known_issue_redacted_first_line_leaves_a_gap() {
+    let redacted = dated(0, "redacted") + &rows((1..40).filter(|it| *it != 20));
+    assert_eq!(
+        after_steps(CopyPolicy::Auto, &[&[("a", rows(0..40))], &[("a", redacted)]]).await,
+        (39, 0, 40)
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a log that is restored while its rotated generation is still there is counted and alerts beside that"]
+async fn known_issue_log_restored_beside_its_rotated_generation() {
+    let steps: [&[_]; 2] = [&[("a.log.1", rows(0..20)), ("a.log", rows(20..40))], &[("a.log", rows(0..20))]];
+    assert_eq!(after_steps(CopyPolicy::Always, &steps).await, (40, 0, 40));
 }
