@@ -1,15 +1,28 @@
-# A regrown log loses its saved end (open)
+# A regrown log loses its saved end
 
-**Found by** a tester, a model, in a random series of 7 rounds of slides, trims, cuts and rotations over 120 local logs with copies. Five logs lost 3 to 8 saved lines each
-(87 lost some before there were rests). Three, of five lines a second, had this shape. The others are in `restored_log_loses_its_newer_lines.md`.
+**Found by** a tester, a model, in a random series of 7 rounds of slides, trims, cuts and rotations over 120 local logs with copies. Three logs of five lines a second lost 4 to 8 saved lines each.
 
-**How it shows.** A log of 40 lines is cut back to 25 and goes on. Its first new line states the same time as the old last one. The 15 saved lines go, and answers are complete.
-They stay if no new line states that time.
+**How it showed.** A log of 40 lines is cut back to 25 and goes on. Its first new line states the same time as the old last one. The 15 saved lines go, and answers are complete.
+Other seeds showed the same at the start: a log slides by less than an instant, or within its last one, and new lines of that instant make up the number.
 
-**Cause.** `is_window` in `pipeline/likeness.rs` tells a dropped end by times: the new lines in the old period must stop short of its end. The one new line reaches that end, so the text passes for a correction.
-That the cut was seen does not help, since a rest is judged as its whole text would be.
+**Cause.** `is_window` in `pipeline/likeness.rs` told a dropped end by ranges of time and by counts. One new line in the last instant reaches the old end.
 
-**Why it is open.** By "Overwritten files" in `docs/sources.md` it is a correction, and it cannot be told from one: the same three texts are also a log and its correction, first seen half written,
-which edits the last line, removes the 14 before it and adds new ones. Taking every shorter text that lacks the last two lines for a cut would keep the old lines of such corrections, redacted ones too. No change was tried.
+**Fix.** A version is now also searched for the *times* of the sketched lines, since a correction mostly keeps them. `has_regrown` finds a cut if the last two lines are lacking,
+the lacking ones lie after the kept ones, and their times have no new lines. `starts_further_on` finds a slide within the first instant if the old period has gained lines, or the new first line is an old one.
 
-**Test.** `known_issue_regrown_log_loses_its_saved_end` in `crates/indexer/tests/indexing/overwrites.rs`.
+**Wrong guess.** Requiring that the number of lines differ missed a log of which 4 were cut and 4 came in the same instants.
+
+**Cost.** Some corrections now leave their old lines, or a gap without a copy: one that edits just the last two lines and also removes one, or does so in a busy log that has grown;
+and, without a copy, one that edits the first line of a log that has gained lines in its last instant. Each record of a version that has predecessors costs one more look into a set.
+
+**No fix is possible** for one line. These are the same two files, and need opposite answers:
+
+| Old | New | Should give |
+|---|---|---|
+| Minutes 0 to 39 | The line of minute 39 is cut off; another event of that minute and ten later ones follow | 51 lines |
+| The same | The line of minute 39 is redacted; ten later ones follow | 50, without the secret |
+
+A redaction may replace all of a line's text, so resemblance does not tell them apart. It is taken for the second.
+
+**Tests** in `crates/indexer/tests/indexing/overwrites.rs`: `a_log_that_is_cut_back_and_goes_on_in_its_last_instant_keeps_its_saved_end`, `a_busy_log_that_is_cut_back_and_goes_on_keeps_its_saved_end`,
+`a_busy_log_keeps_its_saved_lines_though_new_ones_of_its_last_instant_make_up_for_them`, and `known_issue_cut_last_line_passes_for_an_edited_one`.

@@ -23,3 +23,11 @@ file that was seen half written (`known_issue_half_seen_rewrite_leaves_a_gap_acr
 
 **Open.** A rewrite whose lines and times are all new, and which meets under half of the old times, is just like the next log with late lines, so the old version stays
 (`known_issue_rewrite_with_scattered_times_stays_beside_the_old`). Wider fences were tried on a model. They lower the share, and let one stray line erase a log again.
+No rule can serve both of these, which are the same two files. It is taken for the second, since nothing is then lost.
+
+| Old | New | Should give |
+|---|---|---|
+| Six unsorted lines of days 1 to 5 | The report made anew: six others, of days 4 to 8 | 6 lines |
+| The same | The next export: six other events, of days 4 to 8, two of them late | 12 |
+
+The files' dates do not help, since every replayed or backfilled export is younger than all the lines of the next.
