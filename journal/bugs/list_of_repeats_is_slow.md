@@ -10,3 +10,5 @@ that hold a quote, are still all read, since their neighbours give them their me
 **Test.** `a_long_run_of_one_line_is_not_read_line_by_line`, `nor_are_lines_that_repeat_in_turn`.
 
 **Cost.** Of such a run of rejected lines, only those are reported.
+
+**Open.** `known_issue_repeats_in_no_cycle_are_all_read`. The answer is right, and no fix was tried.

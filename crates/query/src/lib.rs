@@ -29,5 +29,5 @@ pub use required::{Literal, Required};
 pub use scan::{Scan, ScanBuffers};
 pub use sweep::{
     Indicator, IndicatorList, IndicatorMatcher, ListError, MAX_INDICATORS, Rejected, SweepBuffers, Target,
-    refang,
+    list_text, refang,
 };

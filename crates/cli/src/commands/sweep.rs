@@ -25,14 +25,14 @@ pub struct Args {
 pub async fn run(args: Args, client: Client) -> Result<ExitCode> {
     let path = if args.file.as_os_str() == "-" { "/dev/stdin".into() } else { args.file };
     let list = std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
-    let (text, encoding, is_malformed) = UTF_8.decode(&list);
+    let (_, encoding, is_malformed) = UTF_8.decode(&list);
     let is_guessed = is_malformed && encoding == UTF_8;
     if is_guessed {
         note(
             "Lines that are not UTF-8 were read as Windows-1252. If they are in another code page, save the list as UTF-8.",
         );
     }
-    let text = if is_guessed { in_both_readings(&list).into() } else { text };
+    let text = if is_guessed { in_both_readings(&list) } else { spoor_query::list_text(&list) };
     let events = client.post(&["sweep"], &args.scope.apply(json!({ "list": text }))).lines().await?;
     let code = show_answer(events, "", args.shown.output, args.shown.stats).await?;
     Ok(if is_guessed && code == EXIT_NO_MATCH.into() { EXIT_PARTIAL.into() } else { code })

@@ -76,6 +76,10 @@ impl Builder {
         self.list.indicators.is_empty()
     }
 
+    pub fn reject(&mut self, text: &str, reason: &str) -> Added {
+        self.add(Err((text, reason.to_owned())))
+    }
+
     /// A line of free text.
     pub fn add_line(&mut self, line: &str, separator: Option<char>) -> Added {
         if let Some(pattern) = stix_within(line) {
@@ -238,6 +242,12 @@ impl Builder {
             || item.starts_with("Mozilla/")
             || stix(item).is_some()
             || is_verbatim(item);
+        // And a key of the registry with its value, which logs have apart.
+        if let Some((key, _)) =
+            item.split_once('|').filter(|(key, _)| key.starts_with("HK") && key.contains('\\'))
+        {
+            self.add_among(key, vec![key])?;
+        }
         if is_one {
             return self.add_among(item, vec![item]);
         }

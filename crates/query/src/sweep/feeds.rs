@@ -14,18 +14,33 @@ use super::ranges::{End, Ends};
 const COMMENTARY_TYPES: &str = "comment text other datetime";
 /// Keys whose value makes a network of the address beside it.
 const LENGTH_KEYS: &str = "prefix prefixlen prefixlength length bits cidr mask netmask subnetmask masklen";
+/// Keys under which an answer of an API has its list.
+const PAYLOAD_KEYS: &str = "data items results";
+/// Keys of an object that has a list for each kind of indicator.
+const COLLECTION_KEYS: &str = "iocs indicators observables";
+/// STIX's types of object whose indicator is text, each with the key that has it.
+const NAMED_BY: [(&str, &str); 2] = [("mutex", "name"), ("windows-registry-key", "key")];
 const MOST_STRINGS_HELD: usize = 256;
 
 /// Adds the entries of a JSON document or of JSON lines, without ever holding one whole. None if the text is neither.
 pub(super) fn json(text: &str, builder: &mut Builder) -> Option<Added> {
+    read(text, Feed { builder, added: Ok(()), number: None, counts_items: true })
+}
+
+/// The same for one line of a list, whose number its entries keep.
+pub(super) fn json_line(line: &str, builder: &mut Builder) -> Option<Added> {
+    read(line, Feed { builder, added: Ok(()), number: None, counts_items: false })
+}
+
+fn read(text: &str, mut feed: Feed<'_>) -> Option<Added> {
     if !text.trim_start().starts_with(['[', '{']) {
         return None;
     }
-    let (mut documents, mut feed) =
-        (serde_json::Deserializer::from_str(text), Feed { builder, added: Ok(()), number: None });
+    let mut documents = serde_json::Deserializer::from_str(text);
     while feed.added.is_ok() && documents.end().is_err() {
-        if let Some(text) =
-            (Under { feed: &mut feed, role: Role::Listed }).deserialize(&mut documents).ok()?
+        if let Some(text) = (Under { feed: &mut feed, role: Role::Listed, place: Place::Top })
+            .deserialize(&mut documents)
+            .ok()?
         {
             feed.add(Role::Listed, &text);
         }
@@ -38,12 +53,14 @@ struct Feed<'a> {
     added: Added,
     /// The value that was just read, if it is a whole number.
     number: Option<u64>,
+    counts_items: bool,
 }
 
 impl Feed<'_> {
     fn add(&mut self, role: Role, text: &str) {
         if self.added.is_ok() {
-            self.builder.line += usize::from(role <= Role::File || self.builder.line == 0);
+            self.builder.line +=
+                usize::from(self.counts_items && role <= Role::File || self.builder.line == 0);
             self.added =
                 self.builder.add_cell(role, text.trim()).and_then(|()| self.builder.add_implied(text));
         }
@@ -54,6 +71,17 @@ impl Feed<'_> {
 struct Under<'a, 'b> {
     feed: &'a mut Feed<'b>,
     role: Role,
+    place: Place,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Place {
+    Top,
+    /// If it is an object, each array in it is a list.
+    Collection,
+    /// If it is an array, its strings are entries.
+    List,
+    Other,
 }
 
 impl<'de> DeserializeSeed<'de> for Under<'_, '_> {
@@ -76,9 +104,10 @@ impl<'de> Visitor<'de> for Under<'_, '_> {
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<Self::Value, A::Error> {
-        let Self { feed, role } = self;
-        while let Some(item) = items.next_element_seed(Under { feed, role })? {
-            item.iter().for_each(|text| feed.add(role, text));
+        let Self { feed, role, place } = self;
+        let of_strings = if (role, place) == (Role::Other, Place::List) { Role::Listed } else { role };
+        while let Some(item) = items.next_element_seed(Under { feed, role, place: Place::Other })? {
+            item.iter().for_each(|text| feed.add(of_strings, text));
         }
         Ok(None)
     }
@@ -86,7 +115,7 @@ impl<'de> Visitor<'de> for Under<'_, '_> {
     fn visit_map<A: MapAccess<'de>>(self, mut members: A) -> Result<Self::Value, A::Error> {
         let (feed, mut strings, mut ends) = (self.feed, Vec::new(), Ends::default());
         let mut least = if self.role >= Role::Commentary { self.role } else { Role::Listed };
-        let mut length = None;
+        let (mut length, mut named_by) = (None, None);
         while let Some(key) = members.next_key::<String>()? {
             if feed.added.is_ok() {
                 feed.added = match self.role {
@@ -95,7 +124,17 @@ impl<'de> Visitor<'de> for Under<'_, '_> {
                 };
             }
             let role = Role::of(&key).max(least);
-            let value = members.next_value_seed(Under { feed, role })?;
+            let place = match self.place {
+                _ if is_among(COLLECTION_KEYS, &key) => Place::Collection,
+                Place::Top if is_among(PAYLOAD_KEYS, &key) => Place::List,
+                Place::Collection => Place::List,
+                _ => Place::Other,
+            };
+            let value = members.next_value_seed(Under { feed, role, place })?;
+            if key == "type" {
+                named_by =
+                    NAMED_BY.iter().find(|(kind, _)| value.as_deref() == Some(kind)).map(|(_, key)| *key);
+            }
             if let Some(text) = value.as_ref().filter(|it| feed.added.is_ok() && it.len() < 64) {
                 feed.added = feed.builder.add_ranges(End::of(&key).and_then(|end| ends.with(end, text)));
             }
@@ -108,17 +147,19 @@ impl<'de> Visitor<'de> for Under<'_, '_> {
                 Some(kind) if key == "type" && is_among(COMMENTARY_TYPES, &kind) => {
                     least = least.max(Role::Commentary)
                 }
-                Some(text) if strings.len() < MOST_STRINGS_HELD => strings.push((role, text)),
+                Some(text) if strings.len() < MOST_STRINGS_HELD => strings.push((key, role, text)),
                 Some(text) => feed.add(role, &text),
                 None => {}
             }
         }
-        for (length, (_, text)) in length.iter().cycle().zip(&strings) {
+        for (length, (.., text)) in length.iter().cycle().zip(&strings) {
             if feed.added.is_ok() && text.len() < 64 {
                 feed.added = feed.builder.add_implied(&format!("{text},{length}"));
             }
         }
-        strings.into_iter().for_each(|(role, text)| feed.add(role.max(least), &text));
+        for (key, role, text) in strings {
+            feed.add(if named_by == Some(&key) { least } else { role.max(least) }, &text);
+        }
         Ok(None)
     }
 

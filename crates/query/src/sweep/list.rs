@@ -2,16 +2,17 @@
 
 use super::builder::{Added, Builder, IndicatorList, ListError, MAX_LIST_BYTES};
 use super::comments::is_banner;
+use super::encoding::{list_text, without_colours};
 use super::entry::has_shape;
-use super::feeds;
 use super::layout::{
     RangeColumns, Role, Table, cells, common_separator, has_even_rows, is_comment, is_rule, is_wrapping,
-    json_member, tidy,
+    json_member, tidy, with_tabs_for_bars,
 };
 use super::ranges::{End, Ends, across_lines};
 use super::runs::without_long_runs;
 use super::shorthand::are_all_neighbours;
 use super::spot::holds_any;
+use super::{feeds, json_lines};
 
 impl IndicatorList {
     /// Reads pasted text, tables, a hosts file or a JSON feed, in UTF-8 or UTF-16.
@@ -19,7 +20,8 @@ impl IndicatorList {
         if file.len() > MAX_LIST_BYTES {
             return Err(ListError::TooLong);
         }
-        let text = decode(file);
+        let text = list_text(file);
+        let text = without_colours(&text);
         if text.contains('\0') {
             return Err(ListError::Binary);
         }
@@ -28,7 +30,7 @@ impl IndicatorList {
             Some(added) => added?,
             None => {
                 builder = Builder::default();
-                read_lines(&tidy(&text), &mut builder)?;
+                read_lines(&with_tabs_for_bars(&tidy(&text)), &mut builder)?;
             }
         }
         builder.finish()
@@ -50,7 +52,7 @@ impl IndicatorList {
 fn read_lines(text: &str, builder: &mut Builder) -> Added {
     // A tab at either end stands for an empty cell.
     let lines = text.split('\n').zip(1..).flat_map(|(line, number)| {
-        let parts = line.trim_end_matches('\r').split('\r');
+        let parts = line.trim_start_matches('\u{feff}').trim_end_matches('\r').split('\r');
         parts.map(move |it| (number, it.trim_matches(|c: char| c.is_whitespace() && c != '\t')))
     });
     let mut separator = common_separator(lines.clone().map(|(_, it)| it.trim()).filter(|it| !it.is_empty()));
@@ -71,6 +73,17 @@ fn read_lines(text: &str, builder: &mut Builder) -> Added {
         }
         builder.line = number;
         if is_wrapping(trimmed) {
+            continue;
+        }
+        if let Some(added) = json_lines::read(trimmed, builder) {
+            added?;
+            continue;
+        }
+        if json_lines::is_begun(trimmed) {
+            builder
+                .reject(trimmed, "its JSON is broken; only what looks like an indicator was searched for")?;
+            builder.add_cell(Role::Other, trimmed)?;
+            builder.add_implied(trimmed)?;
             continue;
         }
         if let Some((key, text)) = json_member(trimmed) {
@@ -152,17 +165,6 @@ fn is_title_of_table(line: &str, next: &str) -> bool {
         && Table::headed(next, true, false).is_some_and(|table| table.width() > 1)
 }
 
-fn decode(file: &[u8]) -> String {
-    let utf16 = |bytes: &[u8], unit: fn([u8; 2]) -> u16| {
-        String::from_utf16_lossy(&bytes.as_chunks().0.iter().copied().map(unit).collect::<Vec<_>>())
-    };
-    match file {
-        [0xff, 0xfe, rest @ ..] => utf16(rest, u16::from_le_bytes),
-        [0xfe, 0xff, rest @ ..] => utf16(rest, u16::from_be_bytes),
-        [0xef, 0xbb, 0xbf, rest @ ..] | rest => String::from_utf8_lossy(rest).into_owned(),
-    }
-}
-
 #[test]
 fn a_long_run_of_one_line_is_not_read_line_by_line() {
     let text = format!("10.0.0.1\n{}10.0.0.2\n", "# 10.9.9.9\n".repeat(2 * super::MAX_INDICATORS));
@@ -182,4 +184,12 @@ fn nor_are_lines_that_repeat_in_turn() {
     );
     assert_eq!(list.rejected.len(), 2 * (super::runs::REPEATS_READ + 1) + 1);
     assert_eq!(list.rejected.last().unwrap().line, 4 * super::MAX_INDICATORS + 3);
+}
+
+#[test]
+#[ignore = "known issue: a list's repeats are all read if they come in no cycle, which takes about 4 s a million"]
+fn known_issue_repeats_in_no_cycle_are_all_read() {
+    let lines = (0..100_000_usize).map(|at| (at, ["10.0.0.1", "evil.com"][at.count_ones() as usize % 2]));
+    let read = without_long_runs(lines).count();
+    assert!(read < 10_000, "{read}");
 }

@@ -17,6 +17,11 @@ pub(super) fn variants(entry: &Indicator) -> Vec<(String, DoubtKind)> {
     let text = || refang(&entry.text);
     let parts = match entry.target.kind() {
         "address" if entry.text.contains(':') => return before_port(&text()),
+        "url" if entry.text.contains("&amp;") => {
+            let plain = text().replace("&amp;", "&");
+            let parts = parts_of_url(&plain).into_iter().map(|part| (part, DoubtKind::Wrapped));
+            return parts.chain([(plain, DoubtKind::Respelled)]).collect();
+        }
         "url" => parts_of_url(&text()),
         "text" if !is_verbatim(&entry.text) => match respelled_entry(&entry.text) {
             Some(usual) => return vec![(usual, DoubtKind::Respelled)],

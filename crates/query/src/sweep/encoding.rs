@@ -1,0 +1,51 @@
+//! The text of a list, as shells write it.
+
+use std::borrow::Cow;
+use std::sync::LazyLock;
+
+use regex::Regex;
+
+use super::hosts::regex;
+
+/// From UTF-8, or from UTF-16 after its byte-order mark.
+pub fn list_text(file: &[u8]) -> String {
+    match file {
+        [0xff, 0xfe, rest @ ..] => utf16(rest, u16::from_le_bytes),
+        [0xfe, 0xff, rest @ ..] => utf16(rest, u16::from_be_bytes),
+        [0xef, 0xbb, 0xbf, rest @ ..] | rest => String::from_utf8_lossy(rest).into_owned(),
+    }
+}
+
+/// PowerShell starts a file in UTF-16, and other shells append lines of single bytes to it.
+fn utf16(mut rest: &[u8], unit: fn([u8; 2]) -> u16) -> String {
+    let mut units = Vec::new();
+    while !rest.is_empty() {
+        let starts_line = units.last().is_none_or(|last| *last == u16::from(b'\n'));
+        if let Some(length) = starts_line.then(|| appended_bytes(rest)).flatten() {
+            units.extend(rest[..length].iter().copied().map(u16::from));
+            rest = &rest[length..];
+        } else if let Some((pair, after)) = rest.split_first_chunk() {
+            units.push(unit(*pair));
+            rest = after;
+        } else {
+            break;
+        }
+    }
+    String::from_utf16_lossy(&units)
+}
+
+/// The length of the lines of ASCII at the start. Chinese letters may be such bytes too, but end no file or line so.
+fn appended_bytes(text: &[u8]) -> Option<usize> {
+    let is_text = |byte: &&u8| byte.is_ascii_graphic() || byte.is_ascii_whitespace();
+    let run = &text[..text.iter().take_while(is_text).count()];
+    match run.len() == text.len() && run.ends_with(b"\n") {
+        true => Some(run.len()),
+        false => memchr::memmem::rfind(run, b"\r\n").map(|end| end + 2),
+    }
+}
+
+/// As `grep --color` writes them.
+pub(super) fn without_colours(text: &str) -> Cow<'_, str> {
+    static CODE: LazyLock<Regex> = LazyLock::new(|| regex(r"\x1b\[[0-9;:]*[mK]"));
+    CODE.replace_all(text, "")
+}

@@ -1,0 +1,108 @@
+//! Lists whose shape once hid an entry, so that a sweep gave the all-clear.
+
+use serde_json::json;
+use spoor_query::IndicatorList;
+
+const ADDRESS: &str = "198.51.100.1";
+const KEY: &str = "AKIAZQZQZQZQZQZQZQZQ";
+const REGISTRY_KEY: &str = r"HKCU\Software\Bad\Run";
+
+fn read(text: &str) -> IndicatorList {
+    IndicatorList::read(text.as_bytes()).unwrap()
+}
+
+fn entries(text: &str) -> Vec<String> {
+    read(text).indicators.into_iter().map(|it| it.text).collect()
+}
+
+#[test]
+fn one_odd_line_changes_no_other_of_json_lines() {
+    let sound = [
+        r#"{"url": "http://bad.example.net/a?x=1\u0026y=2"}"#.to_owned(),
+        r#"{"domain": "\u043f\u0440\u0438\u043c\u0435\u0440.\u0440\u0444"}"#.to_owned(),
+        json!({"indicator": KEY, "reference": "https://docs.example.org/t"}).to_string(),
+        json!({ "indicator": REGISTRY_KEY }).to_string(),
+    ]
+    .map(|line| line + "\n")
+    .concat();
+    assert_eq!(entries(&sound).len(), 4);
+    for (list, rejected) in [
+        (format!("# today's feed\n{sound}"), &[][..]),
+        (format!("\u{feff}{sound}\u{feff}{sound}"), &[]),
+        (format!("[\n{}]", sound.replace('\n', ",\n")), &[]),
+        (format!("{sound}{{\"indicator\": \"AKIA"), &[5]),
+        (format!("# today's feed\n{sound}{}", json!({"ip": "198.51.100.300"})), &[6]),
+    ] {
+        assert_eq!(entries(&list), entries(&sound), "{list}");
+        assert_eq!(Vec::from_iter(read(&list).rejected.iter().map(|it| it.line)), rejected, "{list}");
+    }
+}
+
+#[test]
+fn strings_of_json_are_entries_although_their_list_does_not_parse() {
+    let (address, key) = (json!(ADDRESS), json!(REGISTRY_KEY));
+    for list in [
+        format!("{address}\n{key}\n"),
+        format!("[\n {address},\n {key},\n]"),
+        format!("[{address}, {key},]"),
+        format!("[{address}, {key}]").replace('"', "'"),
+    ] {
+        assert_eq!(entries(&list), [ADDRESS, REGISTRY_KEY], "{list}");
+        assert_eq!(read(&list).rejected, [], "{list}");
+    }
+    assert_eq!(entries(r#""C:\temp\new""#), [r"C:\temp\new"]);
+}
+
+#[test]
+fn text_is_an_entry_where_its_feed_says_so() {
+    let bundle = |object| json!({"objects": [{"type": "ipv4-addr", "value": ADDRESS}, object]}).to_string();
+    for (list, entry) in [
+        (json!({"data": [ADDRESS, KEY]}).to_string(), KEY),
+        (json!({"iocs": {"ips": [ADDRESS], "keys": [KEY], "author": "ann"}}).to_string(), KEY),
+        (bundle(json!({"type": "mutex", "name": "Bad81"})), "Bad81"),
+        (bundle(json!({"key": REGISTRY_KEY, "type": "windows-registry-key"})), REGISTRY_KEY),
+        (bundle(json!({"type": "regkey|value", "value": format!("{REGISTRY_KEY}|evil")})), REGISTRY_KEY),
+        (format!("type|value\nip|{ADDRESS}\nkey|{KEY}\n"), KEY),
+    ] {
+        assert!([ADDRESS, entry].iter().all(|it| entries(&list).contains(&it.to_string())), "{list}");
+    }
+    for list in [
+        bundle(json!({"type": "malware", "name": "Emotet", "labels": ["trojan"], "data": ["other"]})),
+        json!({"indicators": [{"value": ADDRESS, "labels": ["trojan"]}]}).to_string(),
+        json!({"indicator": {"value": ADDRESS, "labels": ["trojan"]}, "data": "other"}).to_string(),
+    ] {
+        assert_eq!(entries(&list), [ADDRESS], "{list}");
+    }
+}
+
+#[test]
+fn a_url_from_markup_is_also_sought_with_plain_ampersands() {
+    let url = "http://bad.example.net/a?x=1&y=2";
+    for form in ["<Content type=\"string\">URL</Content>", "<a href=\"URL\">x</a>", "URL"] {
+        let list = read(&format!("{ADDRESS}\n{}\n", form.replace("URL", &url.replace('&', "&amp;"))));
+        assert!(list.indicators.iter().chain(&list.doubtful).any(|it| it.text == url), "{form}: {list:?}");
+    }
+}
+
+#[test]
+fn colour_codes_are_no_part_of_an_entry() {
+    assert_eq!(
+        entries("\x1b[01;31m\x1b[Kbad.com\x1b[m\x1b[K\n\x1b[32mworse.com\x1b[0m\n"),
+        ["bad.com", "worse.com"]
+    );
+}
+
+#[test]
+fn lines_of_ascii_may_be_appended_to_a_list_in_utf16() {
+    let wide = |text: &str| Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes));
+    let (start, end) = (wide("\u{feff}a.com\r\n中中上\r\n"), wide("c.com\r\n"));
+    for (rest, expected) in [
+        (b"bad.com \r\n".to_vec(), &["bad.com"][..]),
+        (b"bad.com\nworse.com\n".to_vec(), &["bad.com", "worse.com"]),
+        ([b"bad.com\r\n", &end[..]].concat(), &["bad.com", "c.com"]),
+    ] {
+        let list = IndicatorList::read(&[&start[..], &rest].concat()).unwrap();
+        let entries = Vec::from_iter(list.indicators.iter().map(|it| it.text.as_str()));
+        assert_eq!(entries, [&["a.com", "中中上"], expected].concat());
+    }
+}
