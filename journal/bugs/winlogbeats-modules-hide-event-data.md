@@ -10,4 +10,5 @@ Found by a tester of the clients and connectors, a model, on 1f39d0f.
 
 **Test.** `sysmons_data_is_found_where_winlogbeats_module_moves_it`.
 
-**Still open.** `Hashes`, which the module splits into a field for each kind (`known_issue_hashes_split_by_winlogbeat`).
+**Hashes.** The module splits `Hashes` into `hash.md5` and the like. A pattern's `MD5=` now picks the field, and one without a kind is tried on all four (`split_hashes.rs`).
+Their order is lost, so a pattern that spans two hashes cannot match. Tests: `hashes_split_by_winlogbeat` and `a_split_hash_meets_the_rules_that_it_met_in_sysmons_list`.

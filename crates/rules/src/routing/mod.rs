@@ -8,6 +8,7 @@ mod cloud;
 mod endpoints;
 mod names;
 mod router;
+mod split_hashes;
 mod split_url;
 mod windows;
 mod windows_layout;
@@ -39,7 +40,7 @@ pub struct Family {
 pub struct Route {
     /// What a record is, if it is of the family and passes `when`.
     pub kinds: Vec<LogSource>,
-    /// Tests only that fields are present, and their values from the start.
+    /// Tests only that fields are present, and their values.
     pub when: Expr,
     pub names: Names,
     /// The user named the kind, so a rule need name only a part of it.

@@ -6,9 +6,9 @@ use spoor_query::text::Number;
 use spoor_query::{Comparison, Edge, Expr, Leaf, Part, Pattern, Test, UrlPart};
 use spoor_records::FieldPath;
 
-use super::account;
 use super::split_url::{across, is_dash, regex_across};
 use super::windows_layout::Layout;
+use super::{account, split_hashes};
 
 /// From a rule's name to every name that it may have in a record, marked with its [`Reach`].
 pub type Renames = &'static [(&'static str, &'static [&'static str])];
@@ -28,6 +28,8 @@ enum Reach {
     AfterHost,
     /// An account's name, with or without what `user.domain` holds.
     AfterDomain,
+    /// Of Sysmon's hashes, the digits of this kind.
+    Hash(&'static str),
     /// `>name`: its last words.
     End,
     /// `~name`: any of its words.
@@ -83,11 +85,15 @@ impl Naming {
         };
         let places =
             names.into_iter().flat_map(|(name, reach)| paths(name).into_iter().map(move |it| (it, reach)));
-        // Winlogbeat's Sysmon module splits it. Its channel has no `UserData`.
-        let is_split = self.layout == Some((Layout::Winlogbeat, false))
-            && renamed.is_none()
-            && name.eq_ignore_ascii_case("User");
-        places.chain(is_split.then(|| ("user.name".to_owned(), Reach::AfterDomain))).collect()
+        // Winlogbeat's Sysmon module splits these. Its channel has no `UserData`.
+        let is_split = |field| {
+            self.layout == Some((Layout::Winlogbeat, false))
+                && renamed.is_none()
+                && name.eq_ignore_ascii_case(field)
+        };
+        let user = is_split("User").then(|| ("user.name".to_owned(), Reach::AfterDomain));
+        let kinds = split_hashes::KINDS.into_iter().filter(|_| is_split("Hashes") || is_split("Hash"));
+        places.chain(user).chain(kinds.map(|kind| (format!("hash.{kind}"), Reach::Hash(kind)))).collect()
     }
 
     fn meaning(&self, name: &str, test: &Test) -> Option<Expr> {
@@ -241,6 +247,9 @@ impl Names {
                 let loosened = |edge| if edge == Edge::Value { Edge::Word } else { edge };
                 let end = if reach == Reach::Words { loosened(pattern.end) } else { pattern.end };
                 vec![Test::Pattern(Pattern { start: loosened(pattern.start), end, ..pattern.clone() })]
+            }
+            Test::Pattern(pattern) if let Reach::Hash(kind) = reach => {
+                Vec::from_iter(split_hashes::of_kind(pattern, kind).map(Test::Pattern))
             }
             Test::Pattern(pattern) if reach == Reach::BaseName => {
                 let name = pattern.as_literal().and_then(|path| Some(path.rsplit_once('/')?.1));

@@ -192,10 +192,35 @@ fn sysmons_data_is_found_where_winlogbeats_module_moves_it() {
 }
 
 #[test]
-#[ignore = "known issue: a rule on Hashes misses once Winlogbeat's Sysmon module has split them"]
-fn known_issue_hashes_split_by_winlogbeat() {
+fn hashes_split_by_winlogbeat() {
     let logsource = "product: windows, category: process_creation";
     assert!(fires(logsource, "Hashes|contains: MD5=0A1B", &after_winlogbeats_module(1)));
+}
+
+#[test]
+fn a_split_hash_meets_the_rules_that_it_met_in_sysmons_list() {
+    let winlog = json!({"channel": "Microsoft-Windows-Sysmon/Operational", "event_id": 1});
+    let split = json!({"winlog": winlog, "hash": {"md5": "0a1b", "sha256": "2c3d", "imphash": "4e5f"}});
+    let mut whole = json!({ "winlog": winlog });
+    whole["winlog"]["event_data"] = json!({"Hashes": "MD5=0A1B,SHA256=2C3D,IMPHASH=4E5F"});
+    for (selection, expected) in [
+        ("Hashes|contains: [MD5=FFFF, imphash=4e5f]", true),
+        ("Hashes|contains|all: [MD5=0A1B, SHA256=2C]", true),
+        ("Hashes|contains: ',SHA256=2C3D,'", true),
+        ("Hashes|contains|cased: MD5=0A1B", true),
+        ("Hashes|contains: 2C3D", true),
+        ("Hashes|contains: 'MD5='", true),
+        ("Hashes|endswith: =4E5F", true),
+        ("Hashes|contains: MD5=4E5F", false),
+        ("Hashes|contains: MD5=1B", false),
+        ("Hashes|contains: 'MD5=0A,'", false),
+        ("Hashes|contains: 'SHA1='", false),
+        ("Hashes: null", false),
+    ] {
+        let fired = [&whole, &split]
+            .map(|log| fires("product: windows, category: process_creation", selection, &log.to_string()));
+        assert_eq!(fired, [expected; 2], "{selection}");
+    }
 }
 
 #[test]
