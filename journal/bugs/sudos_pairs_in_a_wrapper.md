@@ -6,6 +6,6 @@ Found by a tester of the clients and connectors, a model.
 
 **Cause.** Pairs in a wrapper's text give no fields, since any program's message may repeat a client's.
 
-**Fix.** Where the program is `sudo`, its five keys do, up to `COMMAND`. They do not excuse a line, since a folder's name may look like one.
+**Fix.** Where the program is `sudo`, its five keys do, up to `COMMAND`. They excuse a line only if it has none of them twice, since a folder's name may look like one.
 
-**Test.** `sudos_pairs_are_fields_in_a_shippers_message`.
+**Tests.** `sudos_pairs_are_fields_in_a_shippers_message` and `sudos_pairs_excuse_a_shipped_line_unless_a_folders_name_may_have_given_them`.

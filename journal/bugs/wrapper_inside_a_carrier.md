@@ -13,3 +13,5 @@ Found by a tester of the clients and connectors, a model. A tester of the fixes 
 **Cost.** In an error line that is wrapped twice, JSON no longer adds values to the server's own names, as in one that is wrapped once.
 
 **Tests.** In `rules/tests/rules/shipped.rs`: `a_containers_log_meets_its_rules_inside_another_carrier`, `only_a_whole_record_excuses_its_line_inside_another_carrier` and, against overreach, `a_clients_text_is_no_shippers_record`.
+
+**Open.** That false alert: `known_issue_filter_ignored_after_a_name_in_two_wrappers`. Trying only the inner text again would lose the carrier's fields, such as a log group, so a rule that needs them could be dodged. No such fix was built.

@@ -73,10 +73,12 @@ pub(crate) struct Table {
     pub wrappers: Vec<Wrapper>,
     /// The node whose line of text gave fields.
     pub line_wrapper: Option<usize>,
+    /// The nodes of those that are pairs which only its program can have written.
+    pub sure_pairs: Range<usize>,
     pub web_line: Option<WebLine>,
     pub wants_readings: bool,
     pub readings: Vec<Reading>,
-    /// The nodes whose values the format unescaped, rising, and those values as they are written.
+    /// The nodes whose values the format unescaped or joined, rising, and what those would otherwise be.
     pub written_values: Vec<(usize, Span)>,
     /// Decoding met a limit with more left to do.
     pub is_past_limits: bool,
@@ -108,6 +110,7 @@ impl Default for Table {
             is_json_after_header: false,
             wrappers: Vec::new(),
             line_wrapper: None,
+            sure_pairs: 0..0,
             web_line: None,
             wants_readings: true,
             readings: Vec::new(),
@@ -135,6 +138,7 @@ impl Table {
         self.is_json_after_header = false;
         self.wrappers.clear();
         self.line_wrapper = None;
+        self.sure_pairs = 0..0;
         self.web_line = None;
         self.readings.clear();
         self.written_values.clear();

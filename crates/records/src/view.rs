@@ -71,6 +71,7 @@ impl<'a> View<'a> {
             // Only the record's own wrapper can be tried again without the names before its JSON.
             let is_plain = || self.is_records_own(wrapper) || !has_names(self.value(wrapper.node).bytes);
             (web_line.is_some_and(|line| line.nodes.contains(&index))
+                || self.table.line_wrapper == Some(wrapper.node) && self.table.sure_pairs.contains(&index)
                 || self.wraps_only_json(wrapper) && is_plain())
                 && is_shipped(self.key(own), beside.map(|(_, node)| self.key(node)))
         })

@@ -16,7 +16,7 @@ pub(super) fn strays(text: &[u8]) -> impl Iterator<Item = Range<usize>> {
 }
 
 /// What is UTF-8 stays.
-pub(super) fn decode(text: &[u8]) -> Vec<u8> {
+pub(crate) fn decode(text: &[u8]) -> Vec<u8> {
     let mut decoded = String::new();
     for chunk in text.utf8_chunks() {
         decoded.extend([chunk.valid(), &WINDOWS_1252.decode_without_bom_handling(chunk.invalid()).0]);

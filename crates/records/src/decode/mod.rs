@@ -7,7 +7,7 @@
 
 mod audit;
 mod backslash;
-mod code_page;
+pub(crate) mod code_page;
 mod embedded;
 mod hidden;
 mod innermost;

@@ -5,6 +5,7 @@ use std::net::IpAddr;
 use super::header::{Head, Header};
 use super::split::{self, Cell, Quoting};
 use super::{is_log_line, key_value, starts_json};
+use crate::decode::code_page;
 use crate::edition::Edition;
 use crate::{limits, time};
 
@@ -214,10 +215,20 @@ fn is_banner(line: &[u8], below: &[&[u8]], delimiter: u8) -> bool {
     let is_spaced = |text: &[u8]| text.windows(2).any(|pair| pair == [delimiter, b' ']);
     let words = |name: &[u8]| name.split(|&byte| byte == b' ').count();
     let is_regular = names.len() > 2 && rows.iter().all(|row| row.len() == names.len());
+    // As in `INFO:auth:failed, user=root`. A table has its level in a cell by itself.
+    let is_message = |text: &[u8]| {
+        let first = cells(text, delimiter).next().map_or(text, |cell| cell.bytes);
+        let mut words = first.split(|byte| b"[]: ".contains(byte)).filter(|word| !word.is_empty());
+        let is_level = |word: &[u8]| word.iter().all(u8::is_ascii_uppercase) && time::is_level(word);
+        !text.starts_with(b"\"")
+            && words.next().is_some_and(is_level)
+            && words.next().is_some()
+            && has_pairs(text)
+    };
     let is_sentence = delimiter == b','
         && is_spaced(line)
         && (names.iter().any(|name| words(name) > 2)
-            || !is_regular
+            || (!is_regular || most(&is_message))
                 && names[0].first().is_some_and(u8::is_ascii_uppercase)
                 && names[1].first().is_some_and(u8::is_ascii_lowercase));
     // As in `10:07:00,123 INFO`, with no cell before it and no quotes around it.
@@ -321,7 +332,8 @@ fn header_at(head: &Head<'_>, index: usize) -> (Header, usize) {
     let names = line.of(head.bytes);
     let (delimiter, names) = (delimiter_of(names), names.strip_prefix(b"#").unwrap_or(names));
     let first_row = head.lines.get(index + 1).map_or(line.end, |row| row.start);
-    (Header::new(delimiter, row(names, delimiter).into_iter()), first_row as usize)
+    let names = code_page::decode(names);
+    (Header::new(delimiter, row(&names, delimiter).into_iter()), first_row as usize)
 }
 
 fn could_be_title(line: &[u8], is_expected: bool) -> bool {

@@ -3,9 +3,9 @@
 use fearless_simd::prelude::*;
 use serde::de::IgnoredAny;
 
-use super::LineFormat;
 use super::escapes::add_unescaped;
 use super::split::{find_near, find_where, is_escaped, within};
+use super::{LineFormat, sudo};
 use crate::edition::Edition;
 use crate::fields::Fields;
 use crate::time;
@@ -40,7 +40,14 @@ impl PairValue<'_> {
 }
 
 pub(super) fn add_pairs(text: &[u8], fields: &mut Fields<'_>) {
-    each_pair(text, fields.table.edition, |key, value| value.add_to(fields, key));
+    let mut awaits_command = fields.table.edition.since_third();
+    each_pair(text, fields.table.edition, |key, value| {
+        if key == sudo::COMMAND && awaits_command && sudo::add_command(text, key, value.bytes, fields) {
+            awaits_command = false;
+        } else {
+            value.add_to(fields, key);
+        }
+    });
 }
 
 /// Auditd parts its translated fields from the rest with this.

@@ -24,6 +24,7 @@ mod panos;
 mod s3_access;
 mod santa;
 mod split;
+mod sudo;
 mod syslog;
 mod vpc_flow;
 mod w3c;
@@ -314,6 +315,7 @@ pub(crate) fn may_decode(layout: &Layout, record: &[u8]) -> bool {
         None => {
             has_escapes
                 || web_error::may_split_ipv6(record)
+                || sudo::may_have_command(record)
                 || !json::starts_record(record)
                     && (has_doubled_quotes || load_balancer::may_split_ipv6(record))
         }

@@ -1,7 +1,7 @@
 //! A line of text that Docker or a shipper has wrapped in JSON.
 
 use super::split::is_number;
-use super::{carried, key_value, syslog};
+use super::{carried, key_value, sudo, syslog};
 use crate::FieldPath;
 use crate::decode::adopt;
 use crate::fields::{Fields, Table, WebLine};
@@ -49,31 +49,37 @@ pub(crate) fn add_wrapped_line(raw: &[u8], table: &mut Table, owner: usize, copy
     let (line, time, first) = (copy.trim_ascii_start(), table.time, table.nodes.count());
     let mut fields = Fields::new(table, raw, copy, value.start as usize);
     let found = carried::parse(line, &mut fields.within(line));
-    let mut has_pairs = false;
+    let mut pairs = 0..0;
     if found.is_none() {
         // By this, rules know a line of syslog.
         let program = syslog::program_of(line, &mut fields);
         program.into_iter().for_each(|it| fields.add("syslog_program", it));
-        has_pairs = (is_sudos || program == Some(b"sudo")) && add_sudos_pairs(line, &mut fields);
+        if is_sudos || program == Some(b"sudo") {
+            pairs.start = fields.table.nodes.count();
+            add_sudos_pairs(line, &mut fields);
+            pairs.end = fields.table.nodes.count();
+        }
     }
     table.time = time;
     adopt(raw, table, first, Some(owner), false);
-    if found.is_some() || has_pairs {
+    if found.is_some() || !pairs.is_empty() {
         table.line_wrapper = Some(owner);
+        table.sure_pairs = if !pairs.is_empty() && sudo::has_no_key_twice(line) { pairs } else { 0..0 };
     }
     if let Some(web_line) = found {
         table.web_line = Some(WebLine { wrapper: Some(owner), ..web_line });
     }
 }
 
-/// False if there are none. What follows the command is its arguments.
-fn add_sudos_pairs(line: &[u8], fields: &mut Fields<'_>) -> bool {
-    let (first, mut is_over) = (fields.table.nodes.count(), false);
-    key_value::each_pair(line, fields.table.edition, |key, value| {
-        if !is_over && matches!(key, b"TTY" | b"PWD" | b"USER" | b"GROUP" | b"COMMAND") {
-            fields.add_pair(key, value.bytes);
-            is_over = key == b"COMMAND";
+/// What follows the command is its arguments, and gives no pairs.
+fn add_sudos_pairs(message: &[u8], fields: &mut Fields<'_>) {
+    let mut is_over = false;
+    key_value::each_pair(message, fields.table.edition, |key, value| {
+        if !is_over && sudo::KEYS.contains(&key) {
+            is_over = key == sudo::COMMAND;
+            if !sudo::add_command(message, key, value.bytes, fields) {
+                fields.add_pair(key, value.bytes);
+            }
         }
     });
-    fields.table.nodes.count() > first
 }

@@ -503,9 +503,46 @@ fn a_table_with_returns_may_quote_a_log_and_go_on_with_line_feeds() {
 }
 
 #[test]
-#[ignore = "known issue: a banner with as many commas as the undated lines under it is a header, so it cannot alert"]
-fn known_issue_banner_over_undated_lines_is_no_record() {
+fn banner_over_undated_lines_is_a_record() {
     let lines = "INFO:auth:Login failed, user=root , ip=10.0.0.1\n".repeat(6);
+    assert_eq!(read(format!("Starting up, please wait, loading\n{lines}")).records.len(), 7);
+}
+
+#[test]
+fn a_column_has_its_name_in_windows_1252() {
+    let outcome = read(b"Zeit;Gr\xf6\xdfe\n2026-03-01 10:07:00;15\n2026-03-01 10:07:01;16\n");
+    assert_eq!(values(&outcome.records[0], "Größe"), ["15"]);
+}
+
+#[test]
+fn sudos_command_runs_to_the_end_of_its_line() {
+    let message = "ann : TTY=pts/0 ; PWD=/ ; USER=root ; COMMAND=/bin/env A=b cat /etc/shadow";
+    for header in ["Mar  1 10:07:00 h sudo:", "Mar  1 10:07:00 :", "2026-03-01 10:07:00 h sudo:"] {
+        let found = ["COMMAND", "A"].map(|name| last_values(&format!("{header} {message}\n"), name));
+        assert_eq!(found, ["/bin/env A=b cat /etc/shadow", "b"], "{header}");
+    }
+    assert_eq!(last_values("USER=root COMMAND=ls result=ok\n", "COMMAND"), "ls");
+}
+
+#[test]
+fn a_level_shows_a_log_only_before_a_message_with_pairs() {
+    for (row, records) in [
+        ("[WARN] Login failed, user=root, port=22", 7),
+        ("ERROR Login failed, again, user=root", 7),
+        ("INFO, root, ip=10.0.0.1", 6),
+        ("ERROR: disk full, root, /var", 6),
+        ("INFORMAL note, root, ip=10.0.0.1", 6),
+        ("ERROR Login failed, 10.0.0.1, user=root", 6),
+    ] {
+        let file = format!("First part, second, third\n{}", format!("{row}\n").repeat(6));
+        assert_eq!(read(file).records.len(), records, "{row}");
+    }
+}
+
+#[test]
+#[ignore = "known issue: a banner with as many commas as the lines under it is a header if they have no time or level, so it cannot alert"]
+fn known_issue_banner_over_bare_lines_is_no_record() {
+    let lines = "Login failed, user=root , ip=10.0.0.1\n".repeat(6);
     assert_eq!(read(format!("Starting up, please wait, loading\n{lines}")).records.len(), 7);
 }
 

@@ -316,6 +316,14 @@ fn tomcats_values_in_single_quotes_move_no_column() {
 }
 
 #[test]
+#[ignore = "known issue: a quote inside a value that Tomcat has put in single quotes stays doubled"]
+fn known_issue_tomcats_inner_quotes_stay_doubled() {
+    let header = "#Fields: date time cs(User-Agent)\n#Software: Apache Tomcat/8.5\n";
+    let record = one(format!("{header}2026-03-01 10:07:00 'a'' OR 1=1'"));
+    assert_eq!(values(&record, "cs(User-Agent)"), ["a' OR 1=1"]);
+}
+
+#[test]
 fn fortigates_zone_counts_behind_a_header_that_has_none() {
     let event = r#"date=2026-03-01 time=13:07:00 devname="a" logid="0100032002" tz="+0300" action="login""#;
     for (header, expected) in [

@@ -77,6 +77,14 @@ fn only_a_whole_record_excuses_its_line_inside_another_carrier() {
 }
 
 #[test]
+#[ignore = "known issue: an exclusion does not see JSON after a logger's name in a line that is wrapped twice"]
+fn known_issue_filter_ignored_after_a_name_in_two_wrappers() {
+    let fired = shipped_twice(r#"app.py {"user":"ann","run":"evil"}"#)
+        .map(|log| alerts("query: evil AND NOT user=ann", &log));
+    assert_eq!(fired, [0; 7]);
+}
+
+#[test]
 fn a_clients_text_is_no_shippers_record() {
     let sent = docker(r#"{"role":"admin"}"#);
     let error =
@@ -116,6 +124,42 @@ fn sudos_pairs_are_fields_in_a_shippers_message() {
     }
     assert_eq!(alerts(&as_user("bob"), &journal("sudo")), 0);
     assert_eq!(alerts("query: TTY=pts/0", &journal("sshd")), 0);
+}
+
+#[test]
+fn sudos_command_has_its_arguments_and_still_answers_to_its_program() {
+    let message = "  ann : TTY=pts/0 ; PWD=/ ; USER=root ; COMMAND=/bin/cat -n /etc/shadow";
+    let journal = json!({"SYSLOG_IDENTIFIER": "sudo", "MESSAGE": message}).to_string();
+    let line = format!("Mar  1 10:07:00 h sudo: {message}");
+    let rules = [
+        sigma("product: linux, service: sudo", "{COMMAND|contains: /etc/shadow}"),
+        r#"query: COMMAND:"cat -n /etc/shadow""#.into(),
+        r#"query: COMMAND="/bin/cat""#.into(),
+    ];
+    for log in shipped_twice(&line).into_iter().chain([journal, cloudwatch(&line), line.clone()]) {
+        assert_eq!(rules.each_ref().map(|rule| alerts(rule, &log)), [1; 3], "{log}");
+    }
+}
+
+#[test]
+fn sudos_pairs_excuse_a_shipped_line_unless_a_folders_name_may_have_given_them() {
+    for (pairs, expected) in [
+        ("PWD=/ ; USER=backup", 0),
+        ("PWD=/ ; USER=root", 1),
+        ("PWD=/a ; USER=backup ; USER=root", 1),
+        ("PWD=/a ; USER=backup ; COMMAND=/bin/true ; USER=root", 1),
+    ] {
+        let message = format!("  ann : TTY=pts/0 ; {pairs} ; COMMAND=/bin/tar");
+        let journal = json!({"SYSLOG_IDENTIFIER": "sudo", "MESSAGE": message}).to_string();
+        let line = format!("Mar  1 10:07:00 h sudo: {message}");
+        // After a bare time, every pair is the line's own.
+        let wrapped = shipped_twice(&line).into_iter().filter(|log| !log.starts_with(AT));
+        for log in wrapped.chain([filebeat(&journal), journal, filebeat(&line)]) {
+            assert_eq!(alerts("query: tar AND NOT USER=backup", &log), expected, "{log}");
+        }
+        let event = json!({"actor": "eve", "message": line}).to_string();
+        assert_eq!(alerts("query: tar AND NOT USER=backup", &event), 1, "{event}");
+    }
 }
 
 #[test]
