@@ -80,7 +80,7 @@ pub(super) async fn part(
                     };
                     sieve.into_rest(old)
                 }
-                None => Some(lost(file, &parting)),
+                None => lost(file, &parting, floor_of(&ledger, old)),
             };
             if let Some(log) =
                 rest.as_mut().and_then(|it| it.log.as_mut()).filter(|_| parting.likeness.shares_lines())
@@ -131,11 +131,29 @@ fn in_place_of(old: &FileEntry, file: FileRef, outcome: FileOutcome, facts: File
     }
 }
 
-fn lost(file: FileRef, Parting { entry: old, likeness, .. }: &Parting<'_>) -> PublishedFile {
-    let narrowed = |it: &Stream| likeness.lacking_times().intersect(it.rest.unwrap_or(TimeRange::ALL));
-    let stream = old.facts.stream.clone().map(|it| Stream { rest: Some(narrowed(&it)), ..it });
+/// The entry's lines before this have expired, under a retention that has since been made longer.
+fn floor_of(ledger: &Ledger, entry: &FileEntry) -> Timestamp {
+    let expired = ledger.snapshot().source(entry.file.source).map(|it| it.expired_parts(entry, u64::MAX));
+    let floors = expired.iter().flatten().filter(|part| !entry.facts.expired.contains(part));
+    floors.map(|part| part.before).max().unwrap_or(Timestamp::MIN)
+}
+
+/// `None` if all the lines that it lacks had expired.
+fn lost(
+    file: FileRef,
+    Parting { entry: old, likeness, .. }: &Parting<'_>,
+    floor: Timestamp,
+) -> Option<PublishedFile> {
+    let mut stream = old.facts.stream.clone();
+    if let Some(stream) = &mut stream {
+        let mut times = likeness.lacking_times().intersect(stream.rest.unwrap_or(TimeRange::ALL));
+        if !times.is_empty() && old.facts.guessed_times == 0 && old.facts.cut_short.is_none() {
+            times = Some(TimeRange { from: times.from.max(floor), ..times }).filter(|it| !it.is_empty())?;
+        }
+        stream.rest = Some(times);
+    }
     let outcome = FileOutcome::Failed { cause: LINES_ARE_LOST.into(), tag: u64::MAX };
-    in_place_of(old, file, outcome, FileFacts { stream, dismissed: false, ..old.facts.clone() })
+    Some(in_place_of(old, file, outcome, FileFacts { stream, dismissed: false, ..old.facts.clone() }))
 }
 
 impl Sieve {
@@ -149,13 +167,11 @@ impl Sieve {
     ) -> Self {
         let mut held = HashMap::new();
         identities.iter().copied().flatten().for_each(|line| *held.entry(*line).or_default() += 1);
-        let expired = ledger.snapshot().source(file.source).map(|it| it.expired_parts(old, u64::MAX));
-        let floors = expired.iter().flatten().filter(|part| !old.facts.expired.contains(part));
         Self {
             file: Arc::new(file),
             source: new.item.source.clone(),
             now: node.environment.now(),
-            floor: floors.map(|part| part.before).max().unwrap_or(Timestamp::MIN),
+            floor: floor_of(ledger, old),
             held,
             has_met_any: false,
             first_lines: None,

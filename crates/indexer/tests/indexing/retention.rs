@@ -86,6 +86,30 @@ async fn a_log_is_rewritten_in_place_after_its_rest_has_expired() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn lines_that_had_expired_leave_no_gap_when_they_slide_out_after_a_longer_retention() {
+    let lines = Vec::from_iter((1..=20).rev().map(|day| format!("{} line\n", days_ago(2 * day))));
+    // The first seven lines expire.
+    for (slide, has_gap) in [(4, false), (9, true)] {
+        let cluster = Cluster::of(1).await;
+        let (indexer, catalog, bound) = (&cluster.node().indexer, &cluster.node().catalog, days_ago(27));
+        let source = indexer.add_source("logs", LOGS, keeping(27)).await.unwrap().id;
+        cluster.put("export", lines[..16].concat()).await;
+        cluster.settle().await;
+        catalog.commit(Command::Retain { source, from: bound }).await.unwrap();
+        indexer.update_source("logs", keeping(90)).await.unwrap();
+        eventually(async || {
+            cluster.settle().await;
+            catalog.latest().source(source).unwrap().retained_from < days_ago(89)
+        })
+        .await;
+        cluster.put("export", lines[slide..].concat()).await;
+        assert_eq!(totals(&cluster).await.files_failed, u64::from(has_gap), "{slide}");
+        let rests = catalog.confirmed_ledger().await.unwrap().displaced(source, "export").await.unwrap();
+        assert!(rests.iter().all(|it| !it.is_unread() || it.time().from >= bound), "{slide}: {rests:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_log_that_an_earlier_release_took_for_its_own_duplicate_is_indexed() {
     let site = Site::new().await;
     std::fs::write(site.path("a.log"), dated(0, "fine")).unwrap();
