@@ -16,4 +16,4 @@ and missed the line, for good.
 
 **Test.** `a_deleted_file_is_indexed_again_from_its_copy_and_loses_nothing` in `crates/cli/tests/operation/stored.rs`.
 
-**Test of what is left.** `known_issue_partly_expired_copy_keeps_its_old_reading`.
+**Tests of what is left.** `known_issue_partly_expired_copy_keeps_its_old_reading` and `known_issue_copy_with_millions_of_asides_keeps_its_old_reading`.

@@ -11,3 +11,5 @@
 **Test.** `forgotten_matches_of_many_dates_withhold_no_verdict_between_them`, and `what_is_forgotten_of_the_past_and_of_future_dates_is_not_joined_across_the_present`.
 
 **Cost.** Up to 128 KiB more for a rule. It keeps 8,192 gaps ahead, or 8 once its windows were lost and rebuilt. Past that the narrowest close, and `not_judged` counts their windows.
+
+**Open.** `known_issue_thousands_of_future_dates_withhold_a_verdict`. Any bound on that memory has such an input.

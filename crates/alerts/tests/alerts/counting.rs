@@ -1,6 +1,7 @@
 //! Each match counts once, and a counting rule alerts exactly when it should.
 
 mod cases;
+mod future_dates;
 mod model;
 mod rig;
 mod spill;

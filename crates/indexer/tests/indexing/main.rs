@@ -18,6 +18,7 @@ mod retention;
 mod rotated_lag;
 mod rotations;
 mod shown;
+mod sliding;
 mod sources;
 mod split_copies;
 mod splitting;

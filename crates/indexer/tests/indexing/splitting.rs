@@ -492,6 +492,24 @@ async fn a_log_that_is_rotated_as_an_earlier_releases_pair_is_divided_is_shown_o
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a copied log that grows and is rotated as a pair from 0.2.0 is divided stays in both sources"]
+async fn known_issue_grown_log_rotated_as_an_old_pair_is_divided_doubles() {
+    let pair = OldPair::new().await;
+    let (indexer, catalog) = (&pair.cluster.node().indexer, &pair.cluster.node().catalog);
+    let mut apart = settings(&[]);
+    apart.logsource = Some(Default::default());
+    indexer.update_source("web", apart).await.unwrap();
+    pair.held.send_replace("logs");
+    pair.append(2..4);
+    fs::rename(pair.path("a.log"), pair.path("a.log.1")).unwrap();
+    pair.append(30..31);
+    eventually(async || catalog.latest().source_named("web").unwrap().totals.files_indexed == 2).await;
+    pair.until("web", 5).await;
+    indexer.update_source("logs", settings(&["web/*"])).await.unwrap();
+    assert_eq!(records_by_source(&pair.cluster).await, [0, 5]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 #[ignore = "known issue: removing the outer source of a pair from 0.2.0 alerts again for lines that only it had read"]
 async fn known_issue_removing_the_outer_source_of_an_old_pair_repeats_its_last_alerts() {
     let pair = OldPair::new().await;

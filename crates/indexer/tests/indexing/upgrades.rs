@@ -554,6 +554,24 @@ async fn known_issue_partly_expired_copy_keeps_its_old_reading() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a deleted file keeps its old reading if it has over 7 million lines that are no records"]
+async fn known_issue_copy_with_millions_of_asides_keeps_its_old_reading() {
+    let (mut cluster, mut settings) = (Cluster::of(0).await, SourceSettings::default());
+    add_node(&mut cluster, true, 1 << 20).await;
+    settings.read.copy = CopyPolicy::Always;
+    let source = cluster.node().indexer.add_source("logs", LOGS, settings).await.unwrap().id;
+    let comments = |row| String::from_iter((0..1000).map(|at| format!("#{} {at}\n", row % 1000)));
+    let rows = (0..7_100).map(|row| comments(row) + "2026-03-01 a\n");
+    cluster.put("a.log", "#Fields: date c-ip\n".to_owned() + &String::from_iter(rows)).await;
+    cluster.settle().await;
+    cluster.kill(0);
+    cluster.bucket.delete(&"logs/a.log".into()).await.unwrap();
+    cluster.add_node(|_| {}).await;
+    cluster.node().indexer.reindex(source, TimeRange::ALL).await.unwrap();
+    assert_eq!(totals(&cluster).await.files_kept, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_truncation_that_loses_a_line_doubles_none_after_an_upgrade_or_a_new_zone() {
     let log = |hours: std::ops::Range<u32>| {
         String::from_iter(hours.map(|it| format!("2026-03-01T0{it}:00:00 evil\n")))
