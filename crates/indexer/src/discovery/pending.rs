@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use spoor_model::FileVersion;
 use spoor_store::{has_grown, inode_of};
 use tokio::time::Instant;
 
@@ -25,8 +26,8 @@ struct Entry {
     rotated_in: Option<Age>,
     /// Those who began to wait before this do not wait for the file.
     entered: Instant,
-    /// When a newer version took the place of the one that the dispatcher has, and the age of what it added.
-    superseded: Option<(Instant, Age)>,
+    /// The version that the dispatcher has, when a newer one took its place, and the age of what that added.
+    superseded: Option<(FileVersion, Instant, Age)>,
     /// The version on offer was not there, so the key is being looked at again.
     stale: bool,
     /// How many versions before it in a row had changed before they were read.
@@ -42,6 +43,11 @@ struct Entry {
     has_heir: bool,
     /// A file that was found before it, and may be a link to it or a copy.
     twin: Option<Arc<str>>,
+}
+
+fn is_earlier(version: &FileVersion, other: &FileVersion) -> bool {
+    has_grown(&version.etag, &other.etag)
+        || (version.modified < other.modified && !has_grown(&other.etag, &version.etag))
 }
 
 #[derive(Clone)]
@@ -161,7 +167,8 @@ impl Pending {
             }
             Some(before) => {
                 let added = Age::new(age.min(now - before.seen), now);
-                let superseded = before.superseded.or(Some((now, added))).filter(|_| !before.stale);
+                let superseded =
+                    before.superseded.or(Some((before.task.version, now, added))).filter(|_| !before.stale);
                 let Entry { age, entered, rotated_in, stale_reads, .. } = before;
                 entry = Entry { age, entered, rotated_in, stale_reads, superseded, ..entry };
             }
@@ -302,8 +309,11 @@ impl Pending {
             Outcome::Again | Outcome::Unfinished => {}
             Outcome::Trouble(cause) => (entry.troubled, self.last_trouble) = (true, Some(cause)),
             Outcome::Done | Outcome::Stale if !entry.task.same_work(&task) => {
-                if let (Outcome::Done, Some(superseded)) = (outcome, entry.superseded.take()) {
-                    (entry.entered, entry.age) = superseded;
+                // An earlier discoverer's version lacks lines that are older than those which were added.
+                let superseded =
+                    entry.superseded.take_if(|(version, ..)| !is_earlier(&task.version, version));
+                if let (Outcome::Done, Some((_, entered, age))) = (outcome, superseded) {
+                    (entry.entered, entry.age) = (entered, age);
                     let is_another = inode_of(&task.version.etag) != inode_of(&entry.task.version.etag);
                     if let Some(age) = entry.rotated_in.take().filter(|_| is_another) {
                         entry.take_on(age, now);
@@ -418,6 +428,22 @@ mod tests {
         assert_eq!(pending.totals(now + SECOND * 3).oldest, Some(SECOND * 2));
         pending.hear(new, Outcome::Done, now + SECOND * 4);
         assert_eq!((pending.totals(now).files, pending.room(5).fresh), (0, 5));
+    }
+
+    #[test]
+    fn a_shorter_version_that_an_earlier_discoverer_offered_leaves_the_age_of_what_it_lacks() {
+        let log = |size| {
+            let mut task = example(1, "log", size, Reason::Fresh);
+            task.version.etag = format!("1-1-{size}");
+            task
+        };
+        let (mut pending, now) = (Pending::default(), Instant::now());
+        pending.add(log(2), SECOND * 30, now);
+        pending.add(log(3), Duration::ZERO, now + SECOND);
+        pending.hear(log(1), Outcome::Done, now + SECOND * 2);
+        assert_eq!(pending.totals(now + SECOND * 2).oldest, Some(SECOND * 32));
+        pending.hear(log(2), Outcome::Done, now + SECOND * 2);
+        assert_eq!(pending.totals(now + SECOND * 2).oldest, Some(SECOND));
     }
 
     #[test]

@@ -15,7 +15,7 @@ use spoor_store::directory_e_tag;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::local::open;
-use super::marks::{Marker, first_line};
+use super::marks::{Marker, first_line, head};
 use super::neighbours::{Neighbours, keys_by_inode};
 use crate::exclusions::Exclusions;
 
@@ -97,6 +97,10 @@ impl Folder {
 
     pub fn starts_with(&self, key: &str, first: u64) -> bool {
         self.open(key).is_ok_and(|(mut file, _)| first_line(&mut file) == Some(first))
+    }
+
+    pub fn head(&self, key: &str) -> Vec<u8> {
+        self.open(key).map_or_else(|_| Vec::new(), |(mut file, _)| head(&mut file))
     }
 
     /// The file's text as far as the mark's length.

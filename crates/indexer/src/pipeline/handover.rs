@@ -25,6 +25,11 @@ fn is_given_up(snapshot: &Snapshot, divisions: &[Overlap<'_>], entry: &FileEntry
     exclusions.is_some_and(|it| it.contain(entry.name()))
 }
 
+/// The entries of its own source whose text it extends.
+fn own_past(Admitted { kin, .. }: &Admitted) -> impl Iterator<Item = &FileEntry> {
+    kin.continues.iter().chain(&kin.rotated_from)
+}
+
 /// A log may have been rotated on its way, so a new text is also looked for under the other source's other keys.
 pub(super) async fn trace(
     ledger: &Ledger,
@@ -33,8 +38,7 @@ pub(super) async fn trace(
     file: &mut Admitted,
 ) -> Result<(), Untraced> {
     // A text that its source only remembers may be shown in the other one.
-    let is_rotated = file.kin.rotated_from.as_ref().is_some_and(FileEntry::is_listed);
-    let is_known = file.kin.continues.is_some() || is_rotated || file.kin.duplicate_of.is_some();
+    let is_known = own_past(file).any(FileEntry::is_listed) || file.kin.duplicate_of.is_some();
     if is_known || file.item.is_redone || file.moves_from.as_ref().is_some_and(|it| it.is_judged) {
         return Ok(());
     }
@@ -75,7 +79,7 @@ async fn trace_text(
         }
     }
     // A memory adds nothing to the one that it has, and would make it an old file, which hides no repeats.
-    entries.retain(|it| it.is_listed() || file.kin.rotated_from.is_none());
+    entries.retain(|it| it.is_listed() || own_past(file).next().is_none());
     let marked =
         Vec::from_iter(entries.into_iter().filter_map(|it| Some((it.facts.stream.as_ref()?.mark, it))));
     if marked.is_empty() {

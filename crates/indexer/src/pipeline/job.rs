@@ -142,9 +142,11 @@ impl Job {
         let (index, files) = (self.node.config.index.clone().into(), std::mem::take(&mut self.to_read));
         let divisions = divisions(&self.node, ledger.snapshot());
         for (admitted, traced) in trace::trace(&ledger, &self.tools, index, &divisions, files).await {
+            let awaits_original =
+                admitted.kin.is_being_copied && admitted.leased.known_for < self.node.config.writer_patience;
             match traced {
                 Err(Untraced(error)) => self.give_up(admitted, Fault::Store(error)),
-                Ok(()) if admitted.kin.awaits_log => {
+                Ok(()) if admitted.kin.awaits_log || awaits_original => {
                     self.outcomes[admitted.position] = Some(Outcome::Unfinished)
                 }
                 Ok(()) if admitted.kin.duplicate_of.is_some() => {

@@ -32,6 +32,8 @@ pub(super) struct Kin {
     /// If it is an object that continues none, another generation of its log whose text it extends.
     pub rotated_from: Option<FileEntry>,
     pub duplicate_of: Option<Original>,
+    /// It may be about to take the place of another file that has its text, as when that is compressed or moved.
+    pub is_being_copied: bool,
     /// The text of its key's entry is under another name now.
     pub has_moved: bool,
     /// The latest files that had its key before that entry's. It may be a rewrite of one.

@@ -7,7 +7,7 @@ use spoor_catalog::Mark;
 use spoor_records::{FILL_BYTES_MIN, text_of};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64, xxh3_64_with_seed};
 
-const HEAD_BYTES: u64 = 4 << 10;
+pub(super) const HEAD_BYTES: u64 = 4 << 10;
 const DIGITS_OF_A_TIME: usize = 6;
 const READ_BYTES: usize = 256 << 10;
 
@@ -98,6 +98,12 @@ pub(super) fn opening(head: &[u8]) -> Option<u64> {
     let line = head.split(|byte| b"\n\r\0".contains(byte)).find(has_time)?;
     // With a seed, or it would be the clue of a first line.
     Some(xxh3_64_with_seed(line, 1))
+}
+
+/// Likewise, if that is not the first line, which all tables of a kind share.
+pub(super) fn opening_of_table(head: &[u8]) -> Option<u64> {
+    let first_line = head.split(|byte| b"\n\r".contains(byte)).next()?;
+    opening(head).filter(|_| opening(first_line).is_none())
 }
 
 /// Whether a stored file has most lines of the first `bytes` of another's text, as often and in any order.

@@ -55,6 +55,14 @@ pub(super) fn archived_by_zeek(key: &str) -> Option<String> {
     is_shaped(hours, "00:00:00-00:00:00").then(|| format!("{above}current/{log}.log"))
 }
 
+/// The name that the AWS SDKs, WinSCP or gsutil would give the file, if it is their download. A log may be named so too.
+pub(super) fn downloaded_as(key: &str) -> Option<&str> {
+    let is_random =
+        |end: &str| end.len() == 8 && end.bytes().all(|it| it.is_ascii_hexdigit()) && !is_date(end);
+    let without_random = key.rsplit_once('.').filter(|(_, end)| is_random(end)).map(|(name, _)| name);
+    without_random.or_else(|| [".filepart", "_.gstmp"].iter().find_map(|end| key.strip_suffix(end)))
+}
+
 /// Whether it starts like the pattern, in which `0` stands for any digit.
 fn is_shaped(text: &str, pattern: &str) -> bool {
     let fits = |(byte, wanted): (u8, u8)| byte == wanted || (wanted == b'0' && byte.is_ascii_digit());

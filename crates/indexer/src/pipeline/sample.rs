@@ -6,7 +6,7 @@
 use std::io::{Read, Seek};
 use std::time::Duration;
 
-use spoor_catalog::{CatalogError, Clue, FileEntry, FileOutcome, Ledger, LocalFile, Original, Stream};
+use spoor_catalog::{CatalogError, Clue, FileEntry, FileOutcome, Ledger, LocalFile, Mark, Original, Stream};
 use spoor_model::{FileRef, FileVersion, SourceId, TimeRange};
 use spoor_store::{ReadError, has_grown, inode_of, is_draft, without_draft_suffix};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -14,9 +14,11 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::folder::{Folder, Stat};
 use super::lineage::{Kin, is_dated, is_rest};
 use super::local::explain;
-use super::marks::{Marker, first_line, has_line, has_most_lines, head};
-use super::old_logs::OldLog;
-use super::rotation::{archived_by_zeek, earlier_keys, previous_generation, uncompressed};
+use super::marks::{Marker, first_line, has_line, has_most_lines, head, opening, opening_of_table};
+use super::old_logs::{OldLog, has_drafts_name};
+use super::rotation::{
+    archived_by_zeek, downloaded_as, earlier_keys, generation, previous_generation, uncompressed,
+};
 
 /// A log may be written to for this long between being copied and being truncated.
 const COPY_TIME: Duration = Duration::from_secs(60);
@@ -135,7 +137,12 @@ impl Sample {
             same_log
                 .extend(follow(clue_of_log(uncompressed(&self.key), first_line), !is_old, is_rotated).await?);
         }
-        let same_start = follow(first_line, false, !is_old).await?;
+        let mut same_start = follow(first_line, false, !is_old).await?;
+        if let Some(hash) = opening_of_table(&self.head) {
+            let mut more = follow(hash, false, !is_old).await?;
+            more.retain(|entry| !same_start.contains(entry));
+            same_start.extend(more);
+        }
         // A clue leads to few streams, and all generations of a table have one first line.
         let mut more = Vec::new();
         if log != self.key {
@@ -164,6 +171,7 @@ impl Sample {
     /// Fills in where its text has come from, and where that of its key's entry has gone.
     pub fn trace(&self, kin: &mut Kin, own: Option<&FileEntry>, found: Candidates) -> Result<(), ReadError> {
         let Candidates { mut same_inode, mut same_log, mut same_start, .. } = found;
+        let alike = Vec::from_iter(same_log.iter().chain(&same_start).cloned());
         let is_this_inode = |entry: &FileEntry| identity(entry) == Some(self.stat.identity);
         same_inode.retain(|entry| is_this_inode(entry) && !self.is_only_namesake(entry.name()));
         same_log.sort_by_key(|entry| std::cmp::Reverse(stream(entry).mark.bytes));
@@ -177,6 +185,11 @@ impl Sample {
         same_start.retain(|entry| self.is_retry_of(entry) || (is_unique(entry) && !self.is_unchanged(entry)));
         same_start.sort_by_key(|entry| std::cmp::Reverse(stream(entry).mark.bytes));
         let has_failed = own.is_some_and(|own| matches!(own.outcome, FileOutcome::Failed { .. }));
+        let is_vacated = own.is_some_and(|own| {
+            own.facts.duplicate_of.is_some() && own.file.version.same_content(&self.stat.version)
+        });
+        // Old files without times may only happen to be alike, unless one is the other's compressed twin.
+        let may_be_old_twin = own.is_none() && (self.is_compressed() || opening(&self.head).is_some());
         let own = own.filter(|own| own.facts.stream.is_some());
         let all = own.into_iter().chain(&same_inode).chain(&same_log).chain(&same_start).chain(&emptied);
         let text = self.read(Marker::stopping_at(all.map(|entry| stream(entry).mark.bytes)))?;
@@ -199,7 +212,7 @@ impl Sample {
         };
         let mut continued = grown.or_else(|| same_inode.iter().filter(holds).find(is_renamed));
         let is_undecided = |kin: &Kin, continued: Option<_>| {
-            continued.is_none() && kin.duplicate_of.is_none() && !kin.is_old
+            continued.is_none() && kin.duplicate_of.is_none() && (!kin.is_old || may_be_old_twin)
         };
         if is_undecided(kin, continued) && self.is_compressed() {
             kin.duplicate_of = self.original_among(self.unpacked_names())?;
@@ -209,11 +222,14 @@ impl Sample {
             let awaited = same_log.iter().filter(holds).find(is_awaited)?;
             same_log.iter().filter(holds).find(|entry| *entry == awaited || self.has_left(entry))
         });
-        if is_undecided(kin, continued) {
+        if is_undecided(kin, continued) && is_vacated && kin.log == self.key {
+            kin.duplicate_of = self.longer_generation()?;
+        }
+        if is_undecided(kin, continued) && (!kin.is_old || opening(&self.head).is_some()) {
             // A mirror may bring a generation's new name before it overwrites the old one.
-            let previous = previous_generation(&self.key);
             let is_mirrored = |entry: &&FileEntry| {
-                is_dated(entry) && previous.as_deref() == Some(uncompressed(&entry.file.key))
+                let numbers = generation(&entry.file.key).zip(generation(&self.key));
+                is_dated(entry) && numbers.is_some_and(|(old, new)| old.0 == new.0 && old.1 < new.1)
             };
             let mirrored =
                 same_log.iter().filter(holds).filter(is_mirrored).map(|entry| entry.file.key.clone());
@@ -235,6 +251,14 @@ impl Sample {
                 same_log.iter().filter(holds).find(is_better).or(Some(own))
             })
             .or_else(|| same_log.iter().chain(&same_start).filter(holds).find(|entry| self.has_left(entry)));
+        if continued.is_none() && same_log.iter().filter(holds).any(|it| self.is_mirrored_log(kin, it)) {
+            let bytes = self.whole()?.bytes;
+            let is_outgrown =
+                |it: &&FileEntry| self.is_mirrored_log(kin, it) && stream(it).mark.bytes < bytes;
+            continued = same_log.iter().filter(holds).find(is_outgrown);
+        }
+        kin.is_being_copied = continued.is_none()
+            && (self.is_new_download() || (kin.log != self.key && self.is_being_copied(&alike)?));
         kin.continues = continued.cloned();
         kin.repeated = emptied.iter().filter(holds).filter(|_| continued.is_none()).cloned().collect();
         if continued.is_some_and(is_rest) {
@@ -269,7 +293,56 @@ impl Sample {
         kin.awaits_log = same_log.iter().any(is_being_trimmed);
         // A copy that was still being made when this version was seen.
         let is_whole = || self.folder.stat(&self.key).is_ok_and(|now| now.version.size == self.size);
-        if same_log.iter().any(is_longer) && !is_whole() { Err(ReadError::Changed) } else { Ok(()) }
+        let mut originals = same_log.iter().chain(same_start.iter().filter(|_| self.is_compressed()));
+        if originals.any(is_longer) && !is_whole() { Err(ReadError::Changed) } else { Ok(()) }
+    }
+
+    fn whole(&self) -> Result<Mark, ReadError> {
+        Ok(self.read(Marker::stopping_at([u64::MAX]))?.mark())
+    }
+
+    /// A mirror may bring the rotated file while the live log is still as it was.
+    fn is_mirrored_log(&self, kin: &Kin, entry: &FileEntry) -> bool {
+        entry.file.key == kin.log && entry.is_listed() && is_dated(entry) && self.is_unchanged(entry)
+    }
+
+    /// The rotated file that has taken this log's text over. It must be longer, or each could stand for the other.
+    fn longer_generation(&self) -> Result<Option<Original>, ReadError> {
+        let (whole, neighbours) = (self.whole()?, self.folder.neighbours(&self.key));
+        Ok(neighbours.rotated_from(&self.key).iter().find_map(|key| {
+            let stat = self.folder.find(key).filter(|_| self.folder.holds(key, whole))?;
+            let text = self.folder.read_to(key, Mark { bytes: whole.bytes + 1, ..whole });
+            (text.mark().bytes > whole.bytes).then(|| Original { key: key.clone(), etag: stat.version.etag })
+        }))
+    }
+
+    /// Whether it is on its way to replacing a file that starts like it.
+    fn is_new_download(&self) -> bool {
+        downloaded_as(&self.key).map(|key| self.folder.head(key)).is_some_and(|old| {
+            opening(&old).is_some() && (old.starts_with(&self.head) || self.head.starts_with(&old))
+        })
+    }
+
+    /// Whether one of these entries' files, finished before this one was begun, still has all its text under some name.
+    fn is_being_copied(&self, entries: &[FileEntry]) -> Result<bool, ReadError> {
+        let names_of = |entry: &FileEntry| match identity(entry) {
+            Some(id) if self.folder.stat(entry.name()).is_ok_and(|it| it.identity == id) => {
+                vec![entry.name().to_owned()]
+            }
+            Some(id) => [entry.name(), &self.key]
+                .map(|key| self.folder.neighbours(key).names_of(id).to_vec())
+                .concat(),
+            None => Vec::new(),
+        };
+        let is_finished =
+            |key: &String| self.folder.stat(key).is_ok_and(|it| Some(it.version.modified) <= self.stat.born);
+        // The next generation of a log of one instant, or of none, may only happen to say the same.
+        let originals = entries.iter().flat_map(|entry| {
+            let stated = stream(entry).stated;
+            let is_unique = is_dated(entry) && stated != TimeRange::at(stated.from);
+            names_of(entry).into_iter().filter(move |key| is_unique || has_drafts_name(key))
+        });
+        Ok(self.original_among(originals.filter(is_finished).collect())?.is_some())
     }
 
     /// Whichever of its names holds the stream, a file that is rotated from any other must find it.
@@ -310,15 +383,17 @@ impl Sample {
 
     /// The file that this one was copied or compressed from, if that still has all its text.
     fn original_among(&self, keys: Vec<String>) -> Result<Option<Original>, ReadError> {
-        let Some(local) = self.local else { return Ok(None) };
+        if self.local.is_none() {
+            return Ok(None);
+        }
         let mut whole = None;
         for key in keys.into_iter().filter(|key| *key != self.key) {
             let Some(stat) = self.folder.find(&key).filter(|stat| self.stat.may_be_copy_of(stat)) else {
                 continue;
             };
-            if stat.identity != self.stat.identity && self.folder.starts_with(&key, local.first_line) {
+            if stat.identity != self.stat.identity && self.folder.head(&key).starts_with(&self.head) {
                 if whole.is_none() {
-                    whole = Some(self.read(Marker::stopping_at([u64::MAX]))?.mark());
+                    whole = Some(self.whole()?);
                 }
                 if whole.is_some_and(|whole| self.folder.holds(&key, whole)) {
                     return Ok(Some(Original { key, etag: stat.version.etag }));
@@ -427,16 +502,16 @@ impl Sample {
         (&self.file).rewind().is_ok() && has_most_lines(&mut (&self.file).take(self.size), &mut other, bytes)
     }
 
-    /// Times cannot tell a log of one instant or of none, rewritten, from the next such log. So its file is looked for
-    /// in all of the source.
+    /// Times cannot always tell a log that is rewritten from the next one. So its file is looked for in all of the source,
+    /// and for a log of one instant or of none also under hidden names, which may be backups.
     fn is_far_away(&self, own: &FileEntry) -> bool {
         let Stream { stated, mark, .. } = *stream(own);
         let is_it = |key: &String| {
-            self.folder.find(key).is_some_and(|it| Some(it.identity) == identity(own))
+            (stated.is_empty() || stated == TimeRange::at(stated.from) || !has_drafts_name(key))
+                && self.folder.find(key).is_some_and(|it| Some(it.identity) == identity(own))
                 && self.folder.holds(key, mark)
         };
-        (stated.is_empty() || stated == TimeRange::at(stated.from))
-            && identity(own) != Some(self.stat.identity)
+        identity(own) != Some(self.stat.identity)
             && inode_of(&own.file.version.etag)
                 .is_some_and(|inode| self.folder.keys_of(inode).iter().any(is_it))
     }

@@ -12,7 +12,7 @@ use super::folder::Folder;
 use super::handover;
 use super::lineage::{Kin, is_rest};
 use super::lost_end::{is_end_of, is_lost_end};
-use super::marks::{Marker, opening};
+use super::marks::{HEAD_BYTES, Marker, opening, opening_of_table};
 use super::moves::Elsewhere;
 use super::old_logs::OldLogs;
 use super::origin::Origin;
@@ -128,10 +128,16 @@ async fn trace_local(
     })
     .await?;
     let (log, unmarked) = (sample.log_name(ledger, source).await?, std::mem::take(&mut file.kin.unmarked));
-    let mut kin = Kin { is_old: file.item.historical, log, local: sample.local, unmarked, ..Kin::default() };
+    // A duplicate has no text of its own to be old: it takes its original's over.
+    let is_old = file.item.historical && own.as_ref().is_none_or(|own| own.facts.duplicate_of.is_none());
+    let mut kin = Kin { is_old, log, local: sample.local, unmarked, ..Kin::default() };
     if has_grown {
         let logs = own.iter().flat_map(|own| &own.facts.stream).flat_map(|it| it.logs.clone()).collect();
-        file.kin = Kin { continues: own, logs, ..kin };
+        // A table may have been first seen before its first row.
+        let was_short = own.iter().flat_map(|own| &own.facts.stream).any(|it| it.mark.bytes < HEAD_BYTES);
+        let opening = opening_of_table(&sample.head).filter(|_| was_short);
+        let clues = Vec::from_iter(opening.map(|hash| Clue { hash, newest: None }));
+        file.kin = Kin { continues: own, logs, clues, ..kin };
         let sample = note_predecessors(ledger, sample, file).await?;
         let sample = note_lost_end(ledger, sample, file).await?;
         return note_old_log(ledger, sample, &old_logs, false, file).await;

@@ -1,13 +1,16 @@
 //! Logs that are archived otherwise than by logrotate's defaults, or whose transfer starts again.
 
 use std::fs;
+use std::io::Write;
+use std::time::Duration;
 
 use object_store::ObjectStoreExt;
 use spoor_catalog::Command;
+use spoor_indexer::Config;
 use spoor_model::{CopyPolicy, SourceSettings};
 use spoor_store::object_path;
 
-use crate::cluster::{Cluster, LOGS, gzip};
+use crate::cluster::{Cluster, LOGS, eventually, gzip};
 use crate::streams::{Site, dated, totals};
 
 /// Puts a file in place at once.
@@ -96,6 +99,176 @@ async fn a_rotated_log_whose_transfer_breaks_off_and_is_made_again_shows_each_li
     futures::future::join_all(cases.into_iter().flatten().map(transfer)).await;
 }
 
+fn evil(minutes: std::ops::Range<u32>) -> String {
+    String::from_iter(minutes.map(|it| dated(it, "evil")))
+}
+
+/// Until the file is indexed, or has been held back for a while.
+async fn await_verdict(site: &Site, name: &str) {
+    eventually(async || {
+        let waited = site.cluster.node().indexer.status().await.sources[0].oldest_pending_seconds;
+        let files = site.cluster.node().catalog.ledger();
+        let source = files.snapshot().source_named("logs").unwrap().source.id;
+        waited > Some(2.0) || files.file(source, name).await.unwrap().is_some()
+    })
+    .await;
+}
+
+async fn site_with(copy: CopyPolicy, configure: impl FnOnce(&mut Config)) -> Site {
+    let (site, mut settings) = (Site::without_source(configure).await, SourceSettings::default());
+    settings.read.copy = copy;
+    site.add_source(settings).await;
+    site
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_mirror_that_brings_the_rotated_log_before_the_live_one_shows_each_line_once() {
+    let mirror = async |(copy, rotated): (CopyPolicy, &str)| {
+        let site = site_with(copy, |_| {}).await;
+        land(&site, "app.log", evil(0..5));
+        site.cluster.settle().await;
+        land(&site, rotated, if rotated.ends_with(".gz") { gzip(&evil(0..7)) } else { evil(0..7).into() });
+        site.cluster.settle().await;
+        assert_eq!(outcome(&site.cluster).await, (7, 0, 7), "{copy:?} {rotated}");
+        land(&site, "app.log", evil(7..9));
+        assert_eq!(outcome(&site.cluster).await, (9, 0, 9), "{copy:?} {rotated}");
+    };
+    let names = ["app-2026-03-01.log", "app.1.log", "app-2026-03-01.log.gz"];
+    let cases = [CopyPolicy::Auto, CopyPolicy::Always].map(|copy| names.map(|name| (copy, name)));
+    futures::future::join_all(cases.into_iter().flatten().map(mirror)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_stays_beside_its_longer_copy_is_shown_again_once_that_is_deleted() {
+    let site = Site::new().await;
+    for (name, minutes) in [("app.log", 0..5), ("app.1.log", 0..7)] {
+        land(&site, name, evil(minutes));
+        site.cluster.settle().await;
+    }
+    site.cluster.settle().await;
+    fs::remove_file(site.path("app.1.log")).unwrap();
+    site.cluster.settle().await;
+    assert_eq!(site.cluster.ledger().await["app.log"], Ok(5));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_mirror_that_has_missed_a_rotation_shows_each_line_once() {
+    let site = Site::new().await;
+    let files = [("app.log", 6..8), ("app.log.8", 0..3), ("app.log.10", 0..3), ("app.log.8", 3..6)];
+    for ((name, minutes), lines) in files.into_iter().zip([2, 5, 5, 8]) {
+        land(&site, name, evil(minutes));
+        site.cluster.settle().await;
+        assert_eq!(outcome(&site.cluster).await, (lines, 0, lines as usize), "{name}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_is_seen_while_it_is_compressed_or_moved_from_any_name_is_shown_once() {
+    let archive = async |(closed, archived): (&str, &str)| {
+        let site = site_with(CopyPolicy::Auto, |it| it.writer_patience = Duration::from_hours(1)).await;
+        land(&site, "app.log", evil(0..6));
+        site.cluster.settle().await;
+        fs::rename(site.path("app.log"), site.path(closed)).unwrap();
+        land(&site, "app.log", evil(6..8));
+        site.cluster.settle().await;
+        let stored = |text: String| if archived.ends_with(".gz") { gzip(&text) } else { text.into() };
+        let mut file = fs::File::create(site.path(archived)).unwrap();
+        file.write_all(&stored(evil(0..3))).unwrap();
+        await_verdict(&site, archived).await;
+        file.write_all(&stored(evil(3..6))).unwrap();
+        fs::remove_file(site.path(closed)).unwrap();
+        assert_eq!(outcome(&site.cluster).await, (8, 0, 8), "{closed} {archived}");
+    };
+    let cases = [
+        ("app.log.2026-03-01.081726354918.tmp", "app.log.2026-03-01.0.gz"),
+        ("old/2026-03/app.081726354918.tmp", "old/2026-03/app.0.log.gz"),
+        ("app.log.1", "old/app.log.1"),
+    ];
+    futures::future::join_all(cases.map(archive)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_whose_original_stays_is_read_in_the_end() {
+    let site = Site::new().await;
+    land(&site, "a.log", evil(0..3));
+    site.cluster.settle().await;
+    land(&site, "backup/b.log.gz", gzip(&evil(0..3)));
+    assert_eq!(outcome(&site.cluster).await, (6, 0, 6));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_oldest_of_many_tables_with_one_header_is_followed_into_the_archive() {
+    let table = |day: u32| format!("time,user,action\n2026-03-{day:02}T10:00:00Z,ann,evil\n");
+    let archive = async |how: &str| {
+        let site = Site::without_source(|_| {}).await;
+        match how {
+            "historical" => land(&site, "fw-1.csv", table(1)),
+            "grown" => land(&site, "fw-1.csv", "time,user,action\n"),
+            _ => {}
+        }
+        site.add_source(Default::default()).await;
+        site.cluster.settle().await;
+        if how != "historical" {
+            fs::write(site.path("fw-1.csv"), table(1)).unwrap();
+            site.cluster.settle().await;
+        }
+        (2..=20).for_each(|day| land(&site, &format!("fw-{day}.csv"), table(day)));
+        site.cluster.settle().await;
+        fs::remove_file(site.path("fw-1.csv")).unwrap();
+        land(&site, "archive/2026/fw-1.csv.gz", gzip(&table(1)));
+        assert_eq!(outcome(&site.cluster).await, (20, 0, 20), "{how}");
+    };
+    futures::future::join_all(["new", "historical", "grown"].map(archive)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_is_half_rotated_when_its_source_is_added_is_shown_once() {
+    let rotate = async |(original, copy): (&str, &str)| {
+        let site = Site::without_source(|_| {}).await;
+        let is_packed = copy.ends_with(".gz");
+        land(&site, original, evil(0..4));
+        land(&site, copy, if is_packed { gzip(&evil(0..4)) } else { evil(0..4).into() });
+        site.add_source(Default::default()).await;
+        assert_eq!(outcome(&site.cluster).await, (4, 0, 4), "{copy}");
+        match is_packed {
+            true => fs::remove_file(site.path(original)).unwrap(),
+            false => fs::write(site.path(original), "").unwrap(),
+        }
+        site.cluster.settle().await;
+        assert_eq!(outcome(&site.cluster).await, (4, 0, 4), "{copy}");
+        assert!(site.cluster.alerts().await.iter().all(|(.., is_historical)| *is_historical), "{copy}");
+    };
+    tokio::join!(rotate(("app.log", "app.log.1")), rotate(("app.log.1", "app.log.1.gz")));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_longer_download_of_a_log_that_is_seen_under_its_temporary_name_alerts_once() {
+    let download = async |temporary: &str| {
+        let site = site_with(CopyPolicy::Auto, |it| it.writer_patience = Duration::from_hours(1)).await;
+        land(&site, "app.log", evil(0..4));
+        site.cluster.settle().await;
+        let mut file = fs::File::create(site.path(temporary)).unwrap();
+        file.write_all(evil(0..2).as_bytes()).unwrap();
+        await_verdict(&site, temporary).await;
+        file.write_all(evil(2..6).as_bytes()).unwrap();
+        fs::rename(site.path(temporary), site.path("app.log")).unwrap();
+        site.cluster.settle().await;
+        assert_eq!(outcome(&site.cluster).await, (6, 0, 6), "{temporary}");
+    };
+    futures::future::join_all(["app.log.6E9cA1bF", "app.log.filepart", "app.log_.gstmp"].map(download)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn equal_lines_on_both_sides_of_a_rotation_to_a_far_folder_all_alert() {
+    let lines = |minutes: &[u32]| String::from_iter(minutes.iter().map(|it| dated(*it, "evil")));
+    let site = Site::new().await;
+    land(&site, "web/app.log", lines(&[0, 5, 9, 9, 10, 10]));
+    site.cluster.settle().await;
+    fs::rename(site.path("web/app.log"), site.path("archive/app.log.1")).unwrap();
+    land(&site, "web/app.log", lines(&[9, 10, 10, 11, 20]));
+    assert_eq!(outcome(&site.cluster).await, (11, 0, 11));
+}
+
 fn keeping_a_while() -> SourceSettings {
     SourceSettings { retention_days: Some(30_000), ..Default::default() }
 }
@@ -155,4 +328,14 @@ async fn known_issue_undated_log_under_a_months_name_alerts_again() {
     land(&site, "app.log-01Mar2026.gz", gzip("evil one\n"));
     fs::write(site.path("app.log"), "").unwrap();
     assert_eq!(outcome(&site.cluster).await, (1, 0, 1));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a log that is unpacked beside its archive is counted and alerts again"]
+async fn known_issue_unpacked_twin_doubles() {
+    let site = Site::new().await;
+    land(&site, "app.log.2.gz", gzip(&evil(0..3)));
+    site.cluster.settle().await;
+    land(&site, "app.log.2", evil(0..3));
+    assert_eq!(outcome(&site.cluster).await, (3, 0, 3));
 }

@@ -1,0 +1,14 @@
+# A mirror's rotated log doubled if it came before the live one
+
+Found by a tester of the core, a model.
+
+**How it showed.** rsync sends `app-2026-12-01.log` before `app.log`. With 80 lines written, 130 were shown and alerted. So did `app.log.10`, which sorts before `app.log.8`, after two rotations between two runs.
+
+**Cause.** The rotated file has more text than `app.log`, so it was no duplicate, and `app.log` was unchanged, so its text had not left. Among numbered names only the one just before was looked at.
+
+**Fix.** A rotated file that is longer than its unchanged, dated log takes that text over. The log is its duplicate until it changes or the rotated file goes. The rotated file must be longer, and a numbered one is only ever the duplicate of a lower
+number, so no two files can stand for each other.
+
+**Test.** `a_mirror_that_brings_the_rotated_log_before_the_live_one_shows_each_line_once` and `a_mirror_that_has_missed_a_rotation_shows_each_line_once` in `indexer/tests/indexing/archiving.rs`.
+
+**Rejected.** Holding the rotated file back for 30 s would only have helped quick mirrors.

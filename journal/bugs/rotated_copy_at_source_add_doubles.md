@@ -1,0 +1,13 @@
+# A log and its copy were both shown if they were there when the source was added
+
+Found by a tester of the core and by one of the operator's tools, each, a model.
+
+**How it showed.** `app.log` beside its copy `app.log.1`, or `app.log.1` beside `app.log.1.gz`, was counted twice for good, also after the rotation had ended.
+
+**Cause.** Historical files were never compared, since generations without times may only happen to be alike.
+
+**Fix.** A historical file is a duplicate of its uncompressed twin, and of its log if it can state times. When the original goes, it is traced like a new file, and takes the text over. Its matches stay historical.
+
+**Test.** `a_log_that_is_half_rotated_when_its_source_is_added_is_shown_once` in `indexer/tests/indexing/archiving.rs`.
+
+Pairs that are indexed already stay as they are.
