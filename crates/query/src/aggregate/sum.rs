@@ -1,10 +1,10 @@
 //! A sum with no rounding, so that it is the same however the lines were divided among workers.
 
-use bigdecimal::{BigDecimal, ToPrimitive};
+use bigdecimal::BigDecimal;
 use serde::{Deserialize, Serialize};
 
 use super::cell::Cell;
-use crate::text::Number;
+use crate::text::{Number, nearest_double};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Sum {
@@ -73,7 +73,7 @@ impl Sum {
 
     /// Rounded once, to the nearest double.
     pub fn mean(&self) -> Cell {
-        let mean = self.exact().and_then(|total| (total / BigDecimal::from(self.terms)).to_f64());
+        let mean = self.exact().map(|total| nearest_double(&(total / BigDecimal::from(self.terms))));
         mean.map_or(Cell::Null, Cell::number)
     }
 }

@@ -17,4 +17,4 @@ pub use chars::{
 };
 pub use mac::{Mac, find_macs, find_macs_from};
 pub use network::{Network, to_ip};
-pub use number::Number;
+pub use number::{Number, nearest_double};

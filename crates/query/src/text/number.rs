@@ -3,6 +3,7 @@
 use std::cmp::Ordering;
 use std::fmt;
 
+use bigdecimal::BigDecimal;
 use serde::{Deserialize, Serialize};
 
 /// `mantissa × 10^exponent`, exact to 38 significant digits. Equal numbers have equal fields.
@@ -72,6 +73,11 @@ impl Number {
         }
         format!("{}e{}", self.mantissa, self.exponent).parse().expect("this is a float's syntax")
     }
+}
+
+/// `BigDecimal::to_f64` can be several steps off.
+pub fn nearest_double(number: &BigDecimal) -> f64 {
+    number.to_scientific_notation().parse().expect("this is a float's syntax")
 }
 
 fn split_sign(text: &[u8]) -> (bool, &[u8]) {

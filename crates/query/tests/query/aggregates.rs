@@ -62,6 +62,17 @@ fn counts() {
 }
 
 #[test]
+fn a_large_average_is_the_nearest_double() {
+    for (lines, mean) in [("n=1e25\nn=0", "5e24"), ("n=3e23", "3e23"), ("n=1e300", "1e300")] {
+        check(
+            &format!("| stats avg(n) as m | where m >= {mean} m <= {mean} | count"),
+            lines,
+            json!([{ "count": 1 }]),
+        );
+    }
+}
+
+#[test]
 fn statistics() {
     let row = json!([{ "count(user)": 3, "sum(n)": 10.3, "min(n)": 0.1, "max(n)": 10, "distinct(user)": 2, "min(user)": "ann" }]);
     check("| stats count(user), sum(n), min(n), max(n), distinct(user), min(user)", LINES, row);

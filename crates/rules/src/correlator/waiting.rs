@@ -141,7 +141,7 @@ fn measure_if_met(rule: &Counting, window: &[&Event]) -> Option<(BigDecimal, Opt
         // Rounded once, as a search rounds it.
         Measure::Average => {
             let count: u64 = window.iter().map(|event| event.count()).sum();
-            decimal_of_float((numbers().sum::<BigDecimal>() / BigDecimal::from(count)).to_f64()?)
+            decimal_of_float(nearest_float(&(numbers().sum::<BigDecimal>() / BigDecimal::from(count))))
         }
         Measure::Min => numbers().min()?,
         Measure::Max => numbers().max()?,

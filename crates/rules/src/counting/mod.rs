@@ -10,7 +10,7 @@ use bigdecimal::BigDecimal;
 pub use parse::{from_pipeline, from_sigma};
 use serde::{Deserialize, Serialize};
 use spoor_query::Comparison;
-use spoor_query::text::Number;
+use spoor_query::text::{Number, nearest_double};
 
 pub(crate) use self::measured::Exact;
 use self::measured::Measured;
@@ -74,7 +74,7 @@ pub fn decimal(number: Number) -> BigDecimal {
 }
 
 /// The shortest number that rounds to it.
-fn shortest(float: f64) -> Number {
+pub fn shortest(float: f64) -> Number {
     Number::parse(format!("{float:e}").as_bytes()).unwrap_or_default()
 }
 
@@ -82,9 +82,9 @@ pub fn decimal_of_float(float: f64) -> BigDecimal {
     decimal(shortest(float))
 }
 
-/// JSON has no infinity. `BigDecimal::to_f64` can be several steps off.
+/// JSON has no infinity.
 pub fn nearest_float(number: &BigDecimal) -> f64 {
-    number.to_scientific_notation().parse::<f64>().unwrap_or_default().clamp(f64::MIN, f64::MAX)
+    nearest_double(number).clamp(f64::MIN, f64::MAX)
 }
 
 pub fn stable_hash(of: &impl Serialize) -> u64 {
