@@ -89,7 +89,7 @@ const ZEEK_LOGS: &[(&str, &[&str])] = &[
 ];
 
 const LINUX_SERVICES: &[(&str, &[&str])] = &[
-    ("sshd", &["sshd", "sshd-session"]),
+    ("sshd", &["sshd", "sshd-session", "sshd-auth"]),
     ("sudo", &["sudo"]),
     ("cron", &["cron", "crond", "crontab", "anacron"]),
     ("clamav", &["clamd", "clamav", "clamscan", "clamonacc", "freshclam"]),
@@ -101,11 +101,15 @@ const LINUX_SERVICES: &[(&str, &[&str])] = &[
 const SHIPPED_PROGRAMS: &[&str] = &["SYSLOG_IDENTIFIER", "message.syslog_program", "log.syslog_program"];
 
 /// The programs that write to `auth.log` or `secure`.
-const AUTH_PROGRAMS: &str = "sshd sshd-session sudo su login pkexec polkitd systemd-logind cron crond passwd \
-    chpasswd chage useradd usermod userdel groupadd groupmod groupdel gpasswd unix_chkpwd";
+const AUTH_PROGRAMS: &str = "sshd sshd-session sshd-auth sudo su login pkexec polkitd systemd-logind cron crond \
+    passwd chpasswd chage useradd usermod userdel groupadd groupmod groupdel gpasswd unix_chkpwd";
 
 fn route(kinds: &[&str], when: Expr, renames: Renames) -> Route {
     super::route(kinds, when, Naming::renaming(renames))
+}
+
+fn has(field: &str, start: Edge, text: &str, end: Edge) -> Expr {
+    Expr::field(FieldPath::new(field), Test::Pattern(Pattern::literal(start, text, end)))
 }
 
 /// A family that has one of each group of fields and is all of one kind.
@@ -127,7 +131,9 @@ fn linux(formats: &'static [&str], fields: &[&[&str]], programs: &[&str]) -> Fam
     let mut linux = family(formats, fields, &["linux", "linux//syslog"], &[]);
     let auth_programs: Vec<_> = AUTH_PROGRAMS.split_whitespace().collect();
     for (service, names) in LINUX_SERVICES.iter().chain([&("auth", &auth_programs[..])]) {
-        let when = Expr::any(programs.iter().map(|field| is(field, names)));
+        let by_path =
+            |field| names.iter().map(move |name| has(field, Edge::Open, &format!("/{name}"), Edge::Value));
+        let when = Expr::any(programs.iter().flat_map(|field| by_path(field).chain([is(field, names)])));
         linux.routes.push(route(&[&format!("linux//{service}")], when, &[]));
     }
     linux
@@ -168,17 +174,23 @@ pub fn families() -> Vec<Family> {
         family(&["web-error"], &[], &["//apache", "//nginx"], &[]),
         family(CARRY_JSON, &[&["web_error_level"]], &["//apache", "//nginx"], &[]),
         family(&["auditd"], &[], &["linux", "linux//auditd"], &[]),
+        auditd_in_syslog(),
         linux(&["syslog"], &[], &["program"]),
         linux(CARRY_JSON, &[SHIPPED_PROGRAMS], SHIPPED_PROGRAMS),
     ]
 }
 
+fn auditd_in_syslog() -> Family {
+    let when = Expr::any(["type=", "node="].map(|start| has("message", Edge::Value, start, Edge::Open)));
+    let routes = vec![route(&["linux//auditd"], when, &[])];
+    Family { formats: &["syslog"], claim: has_each(&[&["type"], &["sequence"]]), routes }
+}
+
 fn zeek() -> Family {
     let mut routes = vec![route(&["zeek"], Expr::TRUE, &[])];
     for &(log, own_fields) in ZEEK_LOGS {
-        let file_action = Test::Pattern(Pattern::literal(Edge::Value, "SMB::", Edge::Open));
         let by_value =
-            if log == "smb_files" { Expr::field(FieldPath::new("action"), file_action) } else { Expr::FALSE };
+            if log == "smb_files" { has("action", Edge::Value, "SMB::", Edge::Open) } else { Expr::FALSE };
         let by_fields =
             Expr::all([has_any(&["_path"]).negated(), Expr::any([has_any(own_fields), by_value])]);
         let when = Expr::any([is("_path", &[log]), by_fields]);

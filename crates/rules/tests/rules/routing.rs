@@ -44,7 +44,7 @@ fn log_sources_are_recognised_with_no_settings() {
         |system: &str, data: &str| format!(r#"{{"Event":{{"System":{{{system}}},"EventData":{{{data}}}}}}}"#);
     let sysmon = r#""Channel":"Microsoft-Windows-Sysmon/Operational""#;
     let scm = r##""Channel":"System","EventID":{"#text":7045},"Provider":{"#attributes":{"Name":"SCM"}}"##;
-    let cases: [(&str, &[&str]); 23] = [
+    let cases: [(&str, &[&str]); 27] = [
         (SYSMON, &["process"]),
         (&SYSMON.replace(":1,", ":\"7\","), &["image"]),
         (&SYSMON.replace("Microsoft-Windows-Sysmon/Operational", "Application"), &[]),
@@ -86,10 +86,37 @@ fn log_sources_are_recognised_with_no_settings() {
         ("Mar  1 10:00:00 h app[1]: corrupted", &[]),
         ("Mar  1 10:00:00 h sudo:  ann : TTY=pts/0 ; PWD=/ ; USER=root ; COMMAND=/bin/id", &["sudo"]),
         (r#"type=EXECVE msg=audit(1772359200.000:1): argc=2 a0="nc" a1="-l""#, &["auditd"]),
+        (
+            r#"Mar  1 10:00:00 h audispd: node=h type=EXECVE msg=audit(1772359200.000:1): a0="nc""#,
+            &["auditd"],
+        ),
+        (
+            r#"Mar  1 10:00:00 h audisp-syslog[5]: type=EXECVE msg=audit(1772359200.000:1): a0="nc""#,
+            &["auditd"],
+        ),
+        (
+            r#"<14>1 2026-03-01T10:00:00Z h tag - - - type=EXECVE msg=audit(1772359200.0:1): a0="nc""#,
+            &["auditd"],
+        ),
+        ("Mar  1 10:00:00 h app[1]: sequence=1 type=EXECVE a0=nc", &[]),
     ];
     let set = rules();
     for (log, expected) in cases {
         assert_eq!(matched_ids(&set, &source("s"), log), expected, "{log}");
+    }
+}
+
+#[test]
+fn a_program_is_known_by_its_path_too() {
+    let set = rules();
+    for (program, expected) in [
+        ("/usr/sbin/sshd", &["sshd"][..]),
+        ("/USR/SBIN/SSHD", &["sshd"]),
+        ("sshd-auth", &["sshd"]),
+        ("/usr/sbin/notsshd", &[]),
+    ] {
+        let log = format!("Mar  1 10:00:00 h {program}[1]: Corrupted MAC");
+        assert_eq!(matched_ids(&set, &source("s"), &log), expected, "{log}");
     }
 }
 

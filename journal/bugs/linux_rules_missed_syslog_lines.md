@@ -1,0 +1,13 @@
+# auditd's and sshd's rules missed lines of syslog
+
+**Found by** a tester of the clients and connectors, a model.
+
+**Showed.** An audit record that audispd or rsyslog had passed on had its fields, but met no `service: auditd` rule. A line of `/usr/sbin/sshd[1]:`, or of OpenSSH 10's `sshd-auth`, met no `service: sshd` rule.
+
+**Cause.** The first was routed only by the format `auditd`, and has the format `syslog`. Programs were known only by their bare names.
+
+**Fix.** Syslog that has `type` and `sequence`, and whose message starts as an audit record does, is auditd's too. A program is also known by a path that ends in its name.
+
+**Limit.** An audit record in a shipper's JSON gives no fields, so it meets no such rule.
+
+**Tests.** `log_sources_are_recognised_with_no_settings`, `a_program_is_known_by_its_path_too`.
