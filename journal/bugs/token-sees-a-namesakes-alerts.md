@@ -8,7 +8,10 @@ Suspected by a tester, a model, and reproduced: remove `web`, add another folder
 
 **Cost.** The catalog keeps nothing of a removed source, so one that is added again for the same folder is another too, and such a token no longer sees the earlier alerts.
 
-**Still open.** Tokens and `counted_sources` hold names, not IDs. So once no source has the name, the token sees the alerts of all that have had it (`known_issue_removed_namesakes_share_their_alerts`),
-and an alert of another of its sources may have counted a namesake's matches. Hiding every removed source's alerts would close the first, but would take a source's last alerts from a token that follows them.
+**Two more ways.** Once no source had the name, the token saw the alerts of all that had had it. And it saw another source's counting alert that had counted a namesake's matches.
+The commit that adds a source now notes, in a register for its name, its ID and the newest alert batch. The note outlasts the source. Earlier IDs are namesakes, and so is that name in the `counted_sources` of earlier batches.
+Hiding every removed source's alerts was not chosen, since it takes a source's last alerts from a token that follows them.
 
-**Test.** `a_limited_token_sees_no_alerts_of_an_earlier_source_of_the_same_name`.
+**Limit.** Earlier releases noted nothing. Their sources are noted at removal, without a batch. So both ways stay open where an earlier release removed, or added, the name's last source (`known_issue_namesake_of_an_earlier_release_is_not_known`). Each name keeps a register of a few bytes for good.
+
+**Tests.** `a_limited_token_sees_no_alerts_of_an_earlier_source_of_the_same_name`, `nor_does_it_once_the_later_source_is_removed_too`, `an_alert_that_counted_a_namesake_is_left_out_with_its_alerts`.

@@ -30,7 +30,8 @@ pub struct AlertFilter {
     pub rule: Option<String>,
     /// By name, removed sources included. An empty list allows none.
     pub sources: Option<Vec<String>>,
-    /// Leaves out the alerts of a removed source whose name another has now. Rights to the name are to that other.
+    /// Leaves out the alerts of a removed source whose name another has had since, and those that counted its matches.
+    /// Rights to the name are to that other.
     pub without_namesakes: bool,
     pub min_level: Option<Level>,
     pub historical: Option<bool>,
@@ -149,8 +150,8 @@ struct Selection {
     rule: Option<RuleKey>,
     /// Sources known not to be wanted. The name of any other is only in its sections, as it may have been removed.
     other_sources: BTreeSet<SourceId>,
-    /// For each name, the earliest source that is wanted. IDs rise, so one added while alerts are followed passes.
-    earliest: BTreeMap<String, SourceId>,
+    /// It tells who holds each name, if namesakes are left out. A source that is added while alerts are followed passes.
+    names: Option<Snapshot>,
     /// Both included, but for `skipped`.
     first: Mark,
     last: Mark,
@@ -175,12 +176,10 @@ impl Selection {
         }
         let others = snapshot.sources().filter(|state| !filter.allows_source(&state.source.name));
         let other_sources = others.map(|state| state.source.id).collect();
-        let current = snapshot.sources().filter(|_| filter.without_namesakes);
-        let earliest = current.map(|state| (state.source.name.clone(), state.source.id)).collect();
         Ok(Self {
             rule: filter.rule.as_deref().map(RuleKey::of),
             other_sources,
-            earliest,
+            names: filter.without_namesakes.then(|| snapshot.clone()),
             first,
             last,
             skipped,
@@ -206,7 +205,8 @@ impl Selection {
     }
 
     fn alerts(&self, at: SectionRef, section: Section, destinations: &[Stored]) -> Vec<ListedAlert> {
-        let is_namesake = self.earliest.get(&section.source).is_some_and(|&id| at.label.source < id);
+        let holder = |name: &str| self.names.as_ref()?.holder_of(name);
+        let is_namesake = holder(&section.source).is_some_and(|it| at.label.source < it.source);
         if is_namesake || !self.filter.allows_source(&section.source) {
             return Vec::new();
         }
@@ -219,6 +219,8 @@ impl Selection {
         let is_wanted = |mark| (self.first..=self.last).contains(&mark) && Some(mark) != self.skipped;
         let alerts =
             section.into_alerts(at.clone()).enumerate().filter(|(index, _)| is_wanted((at.place, *index)));
+        let was_anothers = |name: &String| holder(name).is_some_and(|it| at.place.batch <= it.added_after);
+        let alerts = alerts.filter(|(_, alert)| !alert.counted_sources.iter().any(was_anothers));
         let alerts = alerts.map(|(index, alert)| ListedAlert { delivery: delivery(index as u64), ..alert });
         if self.filter.newest_first { alerts.rev().collect() } else { alerts.collect() }
     }

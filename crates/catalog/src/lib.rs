@@ -26,7 +26,7 @@ pub use state::sketch::{LinePrint, Sketch};
 pub use state::succession::{Clue, Ends, Former, Lead, LocalFile, Mark, Original, Stream, Succession, Taken};
 pub use state::{
     AlertPosition, Amend, Amendment, Command, CommitError, Committed, ExpiredBatch, ExpiredPart, FileEntry,
-    FileFacts, FileOutcome, Floor, Kept, Overlap, Proviso, PublishedFile, RecordedBatch, Refusal, Register,
-    RegisterChange, RegisterUpdate, Reindexing, Retired, Segment, Snapshot, SourceState, SourceTotals,
-    Unread,
+    FileFacts, FileOutcome, Floor, Holder, Kept, Overlap, Proviso, PublishedFile, RecordedBatch, Refusal,
+    Register, RegisterChange, RegisterUpdate, Reindexing, Retired, Segment, Snapshot, SourceState,
+    SourceTotals, Unread,
 };

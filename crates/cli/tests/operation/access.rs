@@ -298,8 +298,7 @@ async fn a_limited_token_sees_no_alerts_of_an_earlier_source_of_the_same_name() 
 }
 
 #[tokio::test]
-#[ignore = "known issue: once no source has a name, a token for that name sees the alerts of every source that has had it"]
-async fn known_issue_removed_namesakes_share_their_alerts() {
+async fn nor_does_it_once_the_later_source_is_removed_too() {
     let [limited, _] = alerts_after_a_name_is_reused(true).await;
-    assert!(!limited.contains("payroll"), "{limited}");
+    assert!(limited.contains("visitor") && !limited.contains("payroll"), "{limited}");
 }

@@ -18,7 +18,7 @@ use spoor_model::{
 use super::change::Change;
 use super::rows::{self, Key, RequestId, Table};
 use super::{
-    Command, Commit, Committed, ExpiredBatch, Proviso, RecordedBatch, Refusal, RegisterChange,
+    Command, Commit, Committed, ExpiredBatch, Holder, Proviso, RecordedBatch, Refusal, RegisterChange,
     RegisterUpdate, Reindexing, Segment, Snapshot, SourceState, SourceTotals, State, Unread,
 };
 use crate::{CatalogError, codec};
@@ -203,7 +203,12 @@ impl<'a> Draft<'a> {
                     (source.url, source.settings, state.revised) = (url.clone(), settings.clone(), seq);
                 });
             }
-            Command::RemoveSource { id } => Some(Change::RemoveSource(self.source(*id)?.source.id)),
+            Command::RemoveSource { id } => {
+                // One that an earlier release added has not been noted yet.
+                let name = &self.source(*id)?.source.name;
+                self.changes.extend(self.snapshot.holder_of(name).map(|holder| holder.of_name(name)));
+                Some(Change::RemoveSource(*id))
+            }
             Command::MarkDamaged { segment, cause } => {
                 let unmarked = self.segment(*segment)?.damaged.is_none();
                 unmarked.then(|| Change::MarkDamaged(*segment, cause.clone()))
@@ -264,7 +269,7 @@ impl<'a> Draft<'a> {
     }
 
     fn add_source(
-        &self,
+        &mut self,
         name: &str,
         url: &str,
         added_at: Timestamp,
@@ -275,6 +280,7 @@ impl<'a> Draft<'a> {
             return Err(Refusal::SourceExists(name.to_owned()));
         }
         let id = SourceId(self.snapshot.sources_added + 1);
+        self.changes.push(Holder { source: id, added_after: self.snapshot.alert_position() }.of_name(name));
         let source = Source { id, name: name.into(), url: url.into(), added_at, settings: settings.clone() };
         Ok(Change::PutSource(Box::new(SourceState {
             source: source.into(),
