@@ -20,3 +20,6 @@
 **Costs.** A receiver that is really gone gets up to 30 requests in the first two hours, and then two an hour. A rate limit that lasts 15 s
 cuts a digest into several. A `Retry-After` for a message that is not set aside yet is obeyed, so it delays the others twice.
 While a real limit stays reached, digests that were set aside take slots of their own, so fewer alerts get through than if none were.
+
+**Open.** That delay is as long as the `Retry-After`, up to an hour: `known_issue_one_rules_long_rest_delays_the_others`. The first such answer looks the same whether it speaks of the message or of the receiver.
+Only sending another message during the rest could tell, and that disobeys a receiver that meant it.

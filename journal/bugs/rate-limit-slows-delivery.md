@@ -15,3 +15,6 @@ Only its refusal can count as a failure, and only once its rests add up to 5 s. 
 still gets messages set aside and cut (`known_issue_understated_rest_cuts_messages_up`).
 
 **Tests.** `a_storm_takes_as_long_as_the_limit_demands_and_is_not_cut_up`, `a_lasting_limit_starves_no_rule_and_lets_a_grave_one_pass`.
+
+**Open.** A 429 without `Retry-After` earns a rest of 5 s, so a limit of one a second lets only one message through in each: 140 of 500 alerts after 70 s (`known_issue_limit_without_retry_after_is_slow`).
+A rest of 1 s was weighed, and not built. Limits of one message in 6 to 10 s would then need over 5 s more than they get, and have their messages cut. Mending both takes a rest that is learned.

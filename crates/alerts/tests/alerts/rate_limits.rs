@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use spoor_alerts::DestinationKind::{Slack, Webhook};
-use spoor_alerts::{AlertFilter, DeliveryState, DestinationKind, Outcome};
+use spoor_alerts::{AlertFilter, DeliveryState, DestinationKind, HttpSender, Outcome, Request, Sender};
 use tokio::time::Instant;
 
 use crate::fixture::{Cluster, Node, lines, seconds, word_rule};
@@ -89,4 +89,41 @@ async fn known_issue_understated_rest_cuts_messages_up() {
     seconds(600.0).await;
     let accepted = cluster.receiver.requests("soc").iter().filter(|it| it.accepted).count();
     assert_eq!((node.status_of("soc").await.backlog, accepted), (0, 20));
+}
+
+#[tokio::test]
+#[ignore = "known issue: a receiver that limits its rate and sends no `Retry-After` gets a message only every 5 s"]
+async fn known_issue_limit_without_retry_after_is_slow() {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}/", listener.local_addr().unwrap());
+    let refuses = axum::Router::new().fallback(async || axum::http::StatusCode::TOO_MANY_REQUESTS);
+    tokio::spawn(axum::serve(listener, refuses).into_future());
+    let refusal = HttpSender::default().send(Request { url, headers: Vec::new(), body: Vec::new() }).await;
+    tokio::time::pause();
+    let cluster = Cluster::new(4);
+    let (node, storm) = with_rules(&cluster, Webhook, 50).await;
+    let open_at = Cell::new(Instant::now());
+    cluster.receiver.answer(move |request| {
+        if request.at < open_at.get() {
+            return refusal.clone();
+        }
+        open_at.set(request.at + Duration::from_secs(1));
+        Outcome::Accepted
+    });
+    node.land("a.log", &storm).await;
+    seconds(70.0).await;
+    assert_eq!(node.status_of("soc").await.backlog, 0);
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known issue: a rule whose messages always get a long `Retry-After` delays the destination's other rules by that long"]
+async fn known_issue_one_rules_long_rest_delays_the_others() {
+    let cluster = Cluster::new(5);
+    let (node, _) = with_rules(&cluster, Webhook, 0).await;
+    limit(&cluster, 0, 600);
+    node.land("a.log", "evil poison\n").await;
+    seconds(10.0).await;
+    node.land("b.log", "grave\n").await;
+    seconds(120.0).await;
+    assert_eq!(is_delivered(&node, "grave").await, [true]);
 }
