@@ -26,4 +26,9 @@ Test: `a_match_of_an_earlier_version_counts_once_if_its_source_is_added_again`.
 
 **Open.** Nothing is left to know such a match by if it also gets another time. Letting any historical line take its place would lose alerts. `known_issue_a_match_of_an_earlier_version_counts_twice_at_another_time`.
 
-**Limit.** A tester showed that lines which land again as live ones, at another time or number, count twice. They cannot be told from the new lines of another source that repeat them, whose alert would be lost.
+**Live lines.** A tester of fixes, a model, let the lines land again as live ones, and three paged as six. A live line now also takes the place of one with the same text and stated time, under any number.
+Test: `a_dated_line_counts_once_if_it_lands_again_under_another_number`.
+
+**Open.** A live line that gets another time still counts twice: an undated one, or one read in another zone (`known_issue_line_that_lands_again_at_another_time_counts_twice`).
+Knowing it by text and number was tried, and lost an alert, as above. Asking for the same file name too would not do: the next `auth.log` may repeat an undated line at the same number, and looks just like the old one copied in.
+For dated lines the 16 bits of text are too few: beside a removed source's 1,000 files they would swallow one new line in 65.

@@ -12,4 +12,4 @@
 
 **Cost.** A flood with refunds takes 80 bytes a value after its alert, as before it.
 
-**Open.** A group's first refund may count without its payment, if that was dropped, or was added to one just before the window. An alert can then be missed: `known_issue_late_first_refund_lacks_its_payment`. Mending that needs every payment, so the recorded matches would have to be read again.
+Dropping the oldest [hid an alert](late_refund_lacked_its_payment.md), so they are packed now.

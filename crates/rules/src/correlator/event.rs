@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use spoor_model::{SourceId, Timestamp};
 use spoor_query::text::Number;
 
-use crate::counting::{Counting, Exact, Measure, decimal, decimal_of_float, nearest_float};
+use crate::counting::{Counting, Exact, Measure, decimal, shortest};
 
 /// Where the caller can find a match's line again.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -109,9 +109,11 @@ impl Event {
     }
 
     pub fn number(&self) -> BigDecimal {
-        self.exact
-            .as_deref()
-            .map_or_else(|| decimal_of_float(f64::from_bits(self.value)), |it| decimal(it.number))
+        decimal(self.amount())
+    }
+
+    pub fn amount(&self) -> Number {
+        self.exact.as_deref().map_or_else(|| shortest(f64::from_bits(self.value)), |it| it.number)
     }
 
     /// How many values of its line it stands for.
@@ -140,15 +142,6 @@ impl Event {
             *self = repeat.clone();
         }
         self.arrived = self.arrived.max(repeat.arrived);
-    }
-
-    /// Adds the other's number to its own, if the sum can be held.
-    pub fn absorb(&mut self, other: &Self) -> bool {
-        let sum = self.number() + other.number();
-        let Some(number) = Number::parse(sum.to_string().as_bytes()) else { return false };
-        (self.value, self.exact) = (nearest_float(&sum).to_bits(), Some(Exact { number, count: 1 }.into()));
-        self.arrived = self.arrived.max(other.arrived);
-        true
     }
 
     /// Whether both are one line, which two of the rule's inputs matched.

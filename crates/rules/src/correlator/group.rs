@@ -8,13 +8,13 @@ use serde::{Deserialize, Serialize};
 use spoor_model::{SourceId, Timestamp};
 
 use super::event::{Event, Kind, Progress};
+use super::payments::{Chunk, Payments};
 use super::repeats::RepeatTimes;
 use crate::counting::{Counting, Measure};
 
-/// Payments under a sum's alerts, in a group that has no refund. Keeping all would let a flood that has alerted fill the memory.
-const COVERED_KEPT: usize = 2_000;
-/// Past that, those in one such part of a span are added up.
-const POOLS_IN_A_SPAN: u32 = 1_000;
+/// Payments under a sum's alerts, in a group that has no refund. Past that the older half is packed, or a flood
+/// that has alerted would fill the memory.
+const MOST_UNPACKED: usize = 2_000;
 
 /// One span of event time that has had an alert, from the first match of its window.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -41,12 +41,19 @@ pub struct Finding {
     pub at: Timestamp,
 }
 
+/// What is kept of matches that no longer take a match's room.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Packed {
+    repeats: RepeatTimes,
+    pub payments: Payments,
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Group {
     /// In time order, unless `changed`.
     pub events: Vec<Event>,
     /// Few groups have any.
-    pub repeats: Option<Box<RepeatTimes>>,
+    pub packed: Option<Box<Packed>>,
     pub alerted: Stretches,
     /// It has more to be judged.
     pub changed: bool,
@@ -103,11 +110,22 @@ impl Group {
 
     /// A source that is added again has a higher ID, and each of its lines takes the place of its old self.
     pub fn drop_read_again(&mut self, is_removed: impl Fn(SourceId) -> bool) {
+        // Packed payments cannot be told apart, so those of a time that is being read again go together.
+        if let Some(packed) = &mut self.packed {
+            packed.payments.retain(|chunk| {
+                let from = &self.events[self.events.partition_point(|it| it.time < chunk.first)..];
+                let mut within = from.iter().take_while(|it| it.time <= chunk.last);
+                !chunk.source.is_some_and(&is_removed)
+                    || !within
+                        .any(|it| it.is_fresh() && it.kind == Kind::Historical && it.source > chunk.source)
+            });
+        }
         let is_orphan = |it: &Event| it.source.is_some_and(&is_removed);
         self.drop_twins(is_orphan, Kind::Live, |it| (it.time, it.record, it.text));
         // Another setting or file date gives it another time, an edit another number, and a new reading other text.
-        // A live line landed after its source was added, so one that is only alike is another line.
+        // A live line landed after its source was added, so one that is only alike is another, unless it states that time.
         let has_text = |it: &Event| is_orphan(it) && it.text != 0;
+        self.drop_twins(|it| has_text(it) && !it.is_time_guessed, Kind::Live, |it| (it.time, it.text));
         self.drop_twins(has_text, Kind::Historical, |it| (it.time, it.text));
         self.drop_twins(has_text, Kind::Historical, |it| (it.record, it.text));
         self.drop_twins(is_orphan, Kind::Historical, |it| (it.time, it.record));
@@ -177,33 +195,30 @@ impl Group {
         if self.events.iter().any(|event| event.is_refund(rule)) {
             return;
         }
-        let kept = if rule.measure == Measure::Sum { COVERED_KEPT } else { 0 };
-        if kept > 0 && self.covered() > kept {
-            self.pool_covered(rule.span / POOLS_IN_A_SPAN);
-        }
-        let mut surplus = self.covered().saturating_sub(kept);
         let alerted = std::mem::take(&mut self.alerted);
-        self.retain(|event| {
-            let goes = surplus > 0 && alerted.covers(event.time, Kind::Live);
-            surplus -= usize::from(goes);
-            !goes
-        });
+        let is_covered = |event: &Event| alerted.covers(event.time, Kind::Live);
+        if rule.measure != Measure::Sum {
+            self.retain(|event| !is_covered(event));
+        } else if let covered = self.events.iter().filter(|it| is_covered(it)).count()
+            && covered > MOST_UNPACKED
+        {
+            let mut older = Vec::new();
+            self.retain(|event| {
+                let goes = older.len() < covered - MOST_UNPACKED / 2 && is_covered(event);
+                older.extend(goes.then(|| event.clone()));
+                !goes
+            });
+            self.packed.get_or_insert_default().payments.add(older);
+        }
         self.alerted = alerted;
     }
 
-    fn covered(&self) -> usize {
-        self.events.iter().filter(|event| self.alerted.covers(event.time, Kind::Live)).count()
+    pub fn packed_payments(&self) -> &[Chunk] {
+        self.packed.as_deref().map_or(&[], |it| it.payments.chunks())
     }
 
-    /// Each pool has the time of its first payment, so that no window's sum is overstated.
-    fn pool_covered(&mut self, width: Duration) {
-        let pool = |event: &Event| {
-            let cover = self.alerted.muting(event.time, Duration::ZERO, Kind::Live)?;
-            Some((cover.first, event.time.since(cover.first).as_nanos() / width.as_nanos().max(1)))
-        };
-        self.events.dedup_by(|later, first| {
-            pool(first).is_some_and(|it| pool(later) == Some(it)) && first.absorb(later)
-        });
+    pub fn bytes_of_payments(&self) -> usize {
+        self.packed_payments().iter().map(Chunk::bytes).sum()
     }
 
     /// For a threshold of distinct values: a window that holds a value also holds one of its neighbours in
@@ -229,7 +244,7 @@ impl Group {
         }
         let times = Vec::from_iter(self.events.iter().zip(&stays).filter(|it| !it.1).map(|it| it.0.time));
         if !times.is_empty() {
-            self.repeats.get_or_insert_default().add(times);
+            self.packed.get_or_insert_default().repeats.add(times);
         }
         let mut stays = stays.into_iter();
         self.retain(|_| stays.next().unwrap_or(true));
@@ -238,35 +253,35 @@ impl Group {
 
     /// A repeat starts no window unless a match that stands for it follows within a span.
     pub fn drop_lone_repeats(&mut self, rule: &Counting) {
-        let Some(repeats) = &mut self.repeats else { return };
-        repeats.retain(|first, last| {
+        let Some(packed) = &mut self.packed else { return };
+        packed.repeats.retain(|first, last| {
             let next = self.events.get(self.events.partition_point(|event| event.time < first));
             next.is_some_and(|event| event.time <= last.plus(rule.span))
         });
     }
 
     pub fn bytes_of_repeats(&self) -> usize {
-        self.repeats.as_deref().map_or(0, RepeatTimes::bytes)
+        self.packed.as_deref().map_or(0, |it| it.repeats.bytes())
     }
 
     /// The first repeat from that time on that no alert of this kind covers.
     pub fn first_open_repeat(&self, mut from: Timestamp, kind: Kind) -> Option<Timestamp> {
         loop {
-            let time = self.repeats.as_ref()?.first_from(from)?;
+            let time = self.packed.as_ref()?.repeats.first_from(from)?;
             let Some(cover) = self.alerted.muting(time, Duration::ZERO, kind) else { return Some(time) };
             from = Timestamp(cover.last.0.checked_add(1)?);
         }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.events.is_empty() && self.alerted.0.is_empty()
+        self.events.is_empty() && self.packed_payments().is_empty() && self.alerted.0.is_empty()
     }
 
     /// Those that hold its lines, or that led to its alerts.
     pub fn batches(&self) -> impl Iterator<Item = u64> {
         let batches =
             self.events.iter().map(|it| it.line.batch).chain(self.alerted.0.iter().map(|it| it.batch));
-        batches.filter(|batch| *batch > 0)
+        batches.filter(|batch| *batch > 0).chain(self.packed_payments().iter().filter_map(|it| it.batch))
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use spoor_model::{TimeRange, Timestamp};
 
 use super::event::{Event, Kind};
-use super::group::Stretch;
+use super::group::{Group, Stretch};
 use super::spill::Groups;
 use super::state::RuleState;
 use super::waiting::windows;
@@ -75,6 +75,7 @@ impl RuleState {
             let start = kept.len();
             let each = size_of::<Event>() + group.bytes_of_repeats().div_ceil(group.events.len().max(1));
             kept.extend(units(&mut group.events, rule).map(|unit| (worth(unit), unit.len() * each)));
+            kept.extend(group.packed_payments().iter().map(|it| (worth(&[it.as_a_match()]), it.bytes())));
             kept.extend(
                 group.alerted.0.iter().map(|it| (Some(Worth::Alert { at: it.at }), size_of::<Stretch>())),
             );
@@ -114,7 +115,9 @@ impl RuleState {
         let mut count = 0;
         self.groups.retain(|key, group| {
             group.put_in_order(rule);
-            let (before, mut stays) = (group.events.len() + group.alerted.0.len(), Vec::new());
+            let size =
+                |group: &Group| group.events.len() + group.packed_payments().len() + group.alerted.0.len();
+            let (before, mut stays) = (size(group), Vec::new());
             for unit in units(&mut group.events, rule) {
                 let goes = unit_goes(unit);
                 stays.resize(stays.len() + unit.len(), !goes);
@@ -130,13 +133,22 @@ impl RuleState {
             let mut stays = stays.into_iter();
             group.retain(|_| stays.next().unwrap_or(true));
             group.drop_lone_repeats(rule);
+            if let Some(packed) = &mut group.packed {
+                packed.payments.retain(|chunk| !unit_goes(&[chunk.as_a_match()]));
+            }
+            let mut alerted = std::mem::take(&mut group.alerted);
             // While a match that it mutes is kept, a late one would raise the same alert again.
             let mutes_a_match = |stretch: &Stretch| {
                 let next = group.events.partition_point(|event| event.time < stretch.first);
                 group.events.get(next).is_some_and(|event| event.time <= stretch.last)
+                    || group
+                        .packed_payments()
+                        .iter()
+                        .any(|it| it.first <= stretch.last && stretch.first <= it.last)
             };
-            group.alerted.0.retain(|stretch| !stretch_goes(stretch) || (!is_early && mutes_a_match(stretch)));
-            count += (before - group.events.len() - group.alerted.0.len()) as u64;
+            alerted.0.retain(|stretch| !stretch_goes(stretch) || (!is_early && mutes_a_match(stretch)));
+            group.alerted = alerted;
+            count += (before - size(group)) as u64;
             !group.is_empty()
         });
         count

@@ -9,6 +9,7 @@ mod group;
 mod horizon;
 mod lookup;
 mod memory;
+mod payments;
 mod reindexed;
 mod repeats;
 mod sequence;

@@ -11,6 +11,7 @@ use spoor_model::{SourceId, Timestamp};
 
 use super::event::{Event, Kind, Progress};
 use super::group::{Finding, Group};
+use super::payments::Payments;
 use super::sequence::Sequences;
 use super::unknown::Unknown;
 use super::waiting::GRACE;
@@ -55,7 +56,9 @@ impl Slider<'_> {
                 };
                 let is_covered = |it: &Event| is_sum && group.alerted.covers(it.time, kind);
                 let is_muted = |first| group.alerted.mutes(first, span, kind);
-                let ControlFlow::Break(finding) = self.slide(rest, kind, is_covered, is_muted, unmuted)
+                let packed = group.packed.as_deref().map(|it| &it.payments);
+                let ControlFlow::Break(finding) =
+                    self.slide(rest, kind, is_covered, packed, is_muted, unmuted)
                 else {
                     break;
                 };
@@ -92,6 +95,7 @@ impl Slider<'_> {
                 &all,
                 kind,
                 |_| false,
+                None,
                 |_| false,
                 |met| {
                     let before = reported.entry(line(all[met.end])).or_default();
@@ -141,6 +145,7 @@ impl Slider<'_> {
         events: &[&Event],
         kind: Kind,
         is_covered: impl Fn(&Event) -> bool,
+        packed: Option<&Payments>,
         is_muted: impl Fn(Timestamp) -> bool,
         mut visit: impl FnMut(Met) -> ControlFlow<T>,
     ) -> ControlFlow<T> {
@@ -211,8 +216,9 @@ impl Slider<'_> {
             let Some((mut value, first)) = running.value(oldest, kind) else { continue };
             // From a sequence's own start, its span may overlap a later alert's where its window's does not.
             let first = if first > oldest && is_muted(first) { oldest } else { first };
-            if covered.is_negative() {
-                value += &covered;
+            if covered.is_negative() && self.rule.holds(&value) {
+                let net = packed.map(|it| it.sum(from, to)).unwrap_or_default() + &covered;
+                value += net.min(BigDecimal::default());
             }
             let within = |at: &usize| events[*at].time >= first;
             let Some(shown) = fresh_of_kind.filter(within).or(of_kind.filter(within)) else { continue };

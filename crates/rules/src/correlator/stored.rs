@@ -67,7 +67,8 @@ impl Correlator {
                 },
             )
         };
-        let sizes = self.groups().map(|group| (group.events.len() + 1, group.is_stored));
+        let size = |group: &Group| group.events.len() + group.bytes_of_payments() / size_of::<Event>() + 1;
+        let sizes = self.groups().map(|group| (size(group), group.is_stored));
         let (all, changed) = sizes.fold((0, 0), |(all, changed), (size, is_stored)| {
             (all + size, changed + size * usize::from(!is_stored))
         });

@@ -17,6 +17,7 @@ pub fn group_bytes(key: &[String], group: &Group) -> usize {
         + group.events.capacity() * size_of::<Event>()
         + group.alerted.0.capacity() * size_of::<Stretch>()
         + group.bytes_of_repeats()
+        + group.bytes_of_payments()
 }
 
 /// The most that a finding of this group takes in a rule that groups by so many of its fields.

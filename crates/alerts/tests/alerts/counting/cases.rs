@@ -302,13 +302,50 @@ async fn a_flood_of_payments_under_an_alert_does_not_fill_the_memory() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known issue: a group's first refund, if it comes over 2,000 covered payments late, counts without its payment"]
-async fn known_issue_late_first_refund_lacks_its_payment() {
+async fn a_late_first_refund_counts_with_its_payment() {
     let mut rig = Rig::new(&native("stats sum(v) as s by user | where s >= 100")).await;
     let later = String::from_iter((1_000..4_050).map(|second| pays("ann", second, "100")));
     rig.land(&(pays("ann", 0, "100") + &pays("ann", 50, "5000") + &later)).await;
     rig.land(&(pays("ann", 55, "-5000") + &pays("ann", 65, "1000") + &pays("ann", 70, "-9000"))).await;
     assert!(rig.outcome().await.contains(&"ann 1000".to_owned()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_counts_with_just_the_payments_of_its_window_however_many_came_since() {
+    #[derive(Clone, Copy, Debug)]
+    enum Meanwhile {
+        Nothing,
+        Restart,
+        LostWindows,
+        AddedAgain,
+        Removed,
+    }
+    use Meanwhile::*;
+    for meanwhile in [Nothing, Restart, LostWindows, AddedAgain, Removed] {
+        let mut rig = Rig::new(&native("stats sum(v) as s by user | where s >= 100")).await;
+        // The window that ends at 65 starts at 5.
+        let start = [(0, "100"), (4, "7000"), (5, "4000.25"), (5, "0.25"), (60, "500")];
+        let later = (1_000..6_000).map(|second| (second, "9000"));
+        let log = String::from_iter(start.into_iter().chain(later).map(|(at, paid)| pays("ann", at, paid)));
+        rig.land(&log).await;
+        match meanwhile {
+            Nothing => {}
+            Restart => {
+                rig.stop().await;
+                rig.start().await;
+            }
+            LostWindows => rig.lose_windows().await,
+            AddedAgain => {
+                add_the_source_again(&rig, Default::default()).await;
+                rig.land_as(&log, true).await;
+            }
+            Removed => add_the_source_again(&rig, Default::default()).await,
+        }
+        rig.land(&(pays("ann", 55, "-5000") + &pays("ann", 65, "1000") + &pays("ann", 70, "-9000"))).await;
+        let mut outcome = rig.outcome().await;
+        outcome.retain(|alert| alert != "ann 9000");
+        assert_eq!(outcome, ["ann 100", "ann 500.5"], "{meanwhile:?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -421,6 +458,62 @@ async fn a_live_line_takes_the_place_of_no_other_of_a_removed_source() {
         rig.land(&after).await;
         assert_eq!(rig.outcome().await, ["ann 6"], "{after}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dated_line_counts_once_if_it_lands_again_under_another_number() {
+    let mut rig = Rig::new(&count(">= 4")).await;
+    rig.land(&a("ann", 0..3)).await;
+    add_the_source_again(&rig, Default::default()).await;
+    rig.land(&(b("bob", 0) + &a("ann", 0..3))).await;
+    assert_eq!(rig.so_far().await, NONE);
+    rig.land(&a("ann", [2])).await;
+    assert_eq!(rig.so_far().await, ["ann 4"]);
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known issue: a removed source's line counts twice if it lands again as a live one and gets another time, as an undated one does"]
+async fn known_issue_line_that_lands_again_at_another_time_counts_twice() {
+    let undated =
+        String::from_iter((0..3).map(|at| format!("{{\"user\":\"ann\",\"a\":true,\"try\":{at}}}\n")));
+    let rig = Rig::new(&count(">= 4")).await;
+    rig.node.land("auth.json", &undated).await;
+    seconds(10.0).await;
+    add_the_source_again(&rig, Default::default()).await;
+    rig.node.land("auth.json", &undated).await;
+    assert_eq!(rig.outcome().await, NONE);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_alert_that_counted_a_namesake_is_left_out_with_its_alerts() {
+    let mut rig = Rig::new(&count(">= 2")).await;
+    let filter = AlertFilter { without_namesakes: true, ..Default::default() };
+    for user in ["earlier", "later"] {
+        rig.land(&a(user, [0])).await;
+        rig.node.land_in("other", user, &a(user, [1]), false).await;
+        seconds(10.0).await;
+        let seen = rig.node.list(filter.clone()).await;
+        assert!(matches!(&seen[..], [it] if it.source == "other" && it.raw.contains(user)), "{seen:?}");
+        add_the_source_again(&rig, Default::default()).await;
+        assert_eq!(rig.node.list(filter.clone()).await, []);
+    }
+    assert_eq!(rig.so_far().await, ["earlier 2", "later 2"]);
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known issue: a limited token can see a namesake's alerts, or those that counted it, if an earlier release gave the name to another source"]
+async fn known_issue_namesake_of_an_earlier_release_is_not_known() {
+    let mut rig = Rig::new(&count(">= 2")).await;
+    rig.land(&a("ann", [0])).await;
+    rig.node.land_in("other", "a.json", &a("ann", [1]), false).await;
+    seconds(10.0).await;
+    add_the_source_again(&rig, Default::default()).await;
+    // Earlier releases wrote no such register.
+    let name = "source-name/logs";
+    let version = rig.node.catalog.confirmed().await.unwrap().register(name).unwrap().version;
+    let registers = vec![spoor_catalog::RegisterUpdate::delete(name, version)];
+    rig.node.catalog.commit(Command::Transact { registers, alerts: Vec::new() }).await.unwrap();
+    assert_eq!(rig.node.list(AlertFilter { without_namesakes: true, ..Default::default() }).await, []);
 }
 
 #[tokio::test(start_paused = true)]
