@@ -12,4 +12,5 @@
 
 **Cost.** A window beyond the ordered times gets no verdict even if no other file has lines there. While it waits, counting commits twice a minute.
 
-**Open.** A rule that is saved during a backfill lacks the files that were read before: `known_issue_rule_saved_during_a_backfill_cuts_a_window`. So does one that is saved during an order, or that reads two sources of which one is indexed again. Telling that needs the times of the files that are older than each rule, and the ledger is in order of key.
+**Open.** A rule that is saved during a backfill lacks the files that were read before: `known_issue_rule_saved_during_a_backfill_cuts_a_window`. So does one that is saved during an order, or that reads two sources of which one is indexed again (`known_issue_reindexing_one_of_two_sources_cuts_a_window`). Telling that needs the times of the files that are older than each rule, and the ledger is in order of key.
+Waiting for an order on every source that the rule reads would withhold true alerts, since a rule without `sources` reads them all, and most hold none of its lines.

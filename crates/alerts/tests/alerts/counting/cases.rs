@@ -825,6 +825,19 @@ async fn known_issue_rule_saved_during_a_backfill_cuts_a_window() {
 }
 
 #[tokio::test(start_paused = true)]
+#[ignore = "known issue: an `lt` or average rule can record false historical alerts if only one of its sources is indexed again"]
+async fn known_issue_reindexing_one_of_two_sources_cuts_a_window() {
+    let rig = Rig::new("id: other\nquery: b=true\n").await;
+    rig.node.land_in("other", "a.json", &a("busy", [40, 41]), false).await;
+    rig.node.land("a.json", &a("busy", [30, 31])).await;
+    assert!(rig.save(&count("< 3")).await);
+    order_reindexing(&rig, TimeRange::ALL).await;
+    rig.node.land_in("logs", "a.json", &a("busy", [30, 31]), true).await;
+    finish_reindexing(&rig).await;
+    assert_eq!(rig.outcome().await, NONE);
+}
+
+#[tokio::test(start_paused = true)]
 async fn forgotten_matches_of_many_dates_withhold_no_verdict_between_them() {
     const DAY: i64 = 86_400;
     let mut rig = Rig::new(&count("< 3")).await;
