@@ -19,3 +19,5 @@ while it is paused. It keeps its turn if that has no room, or if 8 of its princi
 A lane for small requests was not chosen, since a short rule can expand to megabytes.
 
 **Test of that.** `long_rule_tests_of_two_authors_hold_up_nobody`.
+
+**Open.** `known_issue_rule_test_keeps_its_turn_without_memory`. Giving way then would leave its memory without a bound, so no fix was tried.

@@ -173,8 +173,15 @@ impl Searcher {
         for time in near.filter(|near| !near.covers(whole_file)).into_iter().chain([whole_file]) {
             let place =
                 Place { snapshot: ledger.snapshot().clone(), file: id, time: time.intersect(whole_file) };
-            let found = self.find(request, &place, wanted.clone(), PIECE_BYTES, started).await?;
+            let mut found = self.find(request, &place, wanted.clone(), PIECE_BYTES, started).await?;
             let is_whole = found.sizes.len() as u64 == wanted.end - wanted.start;
+            // The source's gaps are then of other files.
+            if is_whole
+                && entry.facts.cut_short.is_none()
+                && let Some(Event::Summary(summary)) = &mut found.last
+            {
+                (summary.status, summary.uncovered) = (Status::Complete, Vec::new());
+            }
             around = Some((place, found));
             if is_whole {
                 break;

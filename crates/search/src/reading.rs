@@ -94,3 +94,21 @@ impl Readers {
         done.await.map_err(|error| SearchError::Unavailable(error.to_string()))
     }
 }
+
+#[cfg(test)]
+#[tokio::test]
+#[ignore = "known issue: a long rule test keeps its turn if the search memory has no room for it, so others wait for its end"]
+async fn known_issue_rule_test_keeps_its_turn_without_memory() {
+    let readers = Arc::new(Readers::of_rules(4));
+    let (has_run, seen) = std::sync::mpsc::channel();
+    let long = readers.run_in_turns("ann", move |mut turn| {
+        while turn.readers.turns.waiting() == 0 {
+            std::thread::sleep(TURN);
+        }
+        std::thread::sleep(TURN);
+        turn.give_way(|| None::<()>);
+        seen.try_recv().is_ok()
+    });
+    let (gave_way, _) = futures::join!(long, readers.run("ann", move || has_run.send(())));
+    assert!(gave_way.unwrap());
+}

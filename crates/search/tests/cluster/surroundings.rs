@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde_json::{Value, json};
+use spoor_catalog::{Command, FileOutcome, PublishedFile};
+use spoor_model::{FileId, FileRef};
 use spoor_search::*;
 use tokio::time::sleep;
 
@@ -40,6 +42,24 @@ async fn a_line_that_is_gone_is_looked_for_only_under_rotated_names() {
             Err(error) => assert!(!is_rotated && matches!(error, SearchError::LineGone(_)), "{name}"),
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_files_failure_leaves_a_lines_neighbours_complete() {
+    let mut rig = Rig::new(1).await;
+    rig.publish(vec![vec![log("app.log", 0)]]).await;
+    let sound = rig.nodes[0].catalog.ledger().file(rig.source("auth"), "app.log").await.unwrap().unwrap();
+    let files = vec![PublishedFile {
+        file: FileRef { id: FileId(1), key: "bad.gz".into(), ..sound.file },
+        replaces: None,
+        outcome: FileOutcome::Failed { cause: "damaged".into(), tag: 0 },
+        facts: Default::default(),
+        alerts: Vec::new(),
+        log: None,
+    }];
+    rig.commit(Command::Publish { files, segments: Vec::new(), alerts: Vec::new() }).await;
+    let Answer { lines, summary, .. } = around(&rig, json!(crate::logs::at(0))).await.unwrap();
+    assert_eq!((lines.len(), summary.status, summary.uncovered), (5, Status::Complete, Vec::new()));
 }
 
 #[tokio::test(start_paused = true)]
