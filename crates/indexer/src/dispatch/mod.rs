@@ -3,6 +3,7 @@
 mod lease_queue;
 mod overdue;
 mod service;
+mod stale_files;
 mod throughput;
 
 pub(crate) use service::run;

@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::lease_queue::{LeaseQueue, TICK};
 use super::overdue::Deadlines;
+use super::stale_files::StaleFiles;
 use super::throughput::Throughput;
 use crate::PendingFile;
 use crate::node::Node;
@@ -46,6 +47,7 @@ struct Dispatcher {
     lease_queue: LeaseQueue,
     deadlines: Deadlines,
     discoverers: HashMap<SourceId, Discoverer>,
+    stale_files: StaleFiles,
     health: BTreeMap<SourceId, (Health, Instant)>,
     /// `health` has every source that there was at this instant.
     sources_counted: Instant,
@@ -132,6 +134,9 @@ fn register(shared: &Shared, services: &Services) {
         let (news, mut receiver) = mpsc::unbounded_channel();
         if let Some(dispatcher) = &mut *dispatcher.lock() {
             let _ = news.send(News::new());
+            if let Some(stale) = dispatcher.stale_files.news_of(watch.source) {
+                let _ = news.send(stale);
+            }
             let discoverer = Discoverer { session: watch.session, answered: Instant::now(), news };
             dispatcher.discoverers.insert(watch.source, discoverer);
         }
@@ -149,6 +154,7 @@ impl Dispatcher {
             lease_queue: LeaseQueue::after(snapshot.seq()),
             deadlines: Deadlines::default(),
             discoverers: HashMap::new(),
+            stale_files: StaleFiles::default(),
             health: snapshot.sources().map(|state| (state.source.id, (Health::default(), now))).collect(),
             sources_counted: now,
             nodes: HashMap::new(),
@@ -174,6 +180,7 @@ impl Dispatcher {
 
     fn tick(&mut self, elapsed: Duration, now: Instant, exists: impl Fn(SourceId) -> bool) {
         self.lease_queue.tick(now);
+        self.stale_files.forget_old(now);
         if self.lease_queue.tasks_after(None).next().is_some() {
             self.throughput.worked_for(elapsed);
         }
@@ -257,6 +264,7 @@ impl Dispatcher {
             None => Health::of_source_added(Some(now - self.sources_counted)).ages,
         };
         health.ages = before.updated(health.ages.after(under_way));
+        self.stale_files.hear_report(watch.source, &offers, health.files_pending);
         self.health.insert(watch.source, (health, now));
         offers.into_iter().for_each(|task| self.lease_queue.offer(task));
         self.hand_out(now);
@@ -277,8 +285,10 @@ impl Dispatcher {
         self.deadlines.finished(finish.lease);
         let mut by_source: BTreeMap<SourceId, News> = BTreeMap::new();
         for (task, outcome) in self.lease_queue.finish(finish.lease, finish.outcomes, now) {
-            if outcome == Outcome::Done {
-                self.throughput.finished(task.version.size);
+            match outcome {
+                Outcome::Done => self.throughput.finished(task.version.size),
+                Outcome::Stale if task.reason.redoes().is_none() => self.stale_files.add(task.clone(), now),
+                _ => {}
             }
             by_source.entry(task.source).or_default().push((task, outcome));
         }

@@ -9,9 +9,9 @@ use std::time::{Duration, SystemTime};
 use object_store::ObjectStoreExt;
 use serde_json::json;
 use spoor_catalog::Command;
-use spoor_model::Timestamp;
+use spoor_model::{SourceSettings, Timestamp};
 use spoor_store::Cloud;
-use spoor_store::testing::{Faults, FaultyStore};
+use spoor_store::testing::{Broken, Faults, FaultyStore, Verb};
 
 use crate::cluster::{Cluster, LOGS, eventually};
 use crate::retention::keeping;
@@ -315,6 +315,25 @@ async fn an_object_that_is_deleted_while_it_waits_is_a_gap_until_it_comes_back()
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_deleted_object_is_a_gap_though_its_discoverer_is_replaced_before_it_has_looked() {
+    let mut cluster = with_idle_discoverer(|_| {}).await;
+    cluster.add_source().await;
+    cluster.settle().await;
+    cluster.put("a", "x\n").await;
+    let first = cluster.node().indexer.clone();
+    first.notify(br#"{"s3Bucket":"bucket","s3ObjectKey":["logs/a"]}"#).await.unwrap();
+    let broken = Some(Broken { verb: Verb::Get, keys: "logs/a", after: Duration::ZERO });
+    cluster.node().logs.set_faults(Faults { broken, ..Faults::default() });
+    cluster.bucket.delete(&"logs/a".into()).await.unwrap();
+    cluster.add_node(|_| {}).await;
+    eventually(async || first.pending_files().await.is_ok_and(|files| files.is_empty())).await;
+    let settings = SourceSettings { exclude: vec!["other".into()], ..Default::default() };
+    first.update_source("logs", settings).await.unwrap();
+    cluster.nodes[0].logs.set_faults(Faults::default());
+    eventually(async || failed_files(&cluster).await == ["a"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_local_file_that_is_deleted_while_it_waits_is_a_gap_and_one_that_is_moved_or_packed_is_not() {
     let (mut cluster, folder) = (with_idle_discoverer(|_| {}).await, tempfile::tempdir().unwrap());
     let path = |name: &str| folder.path().join(name);
@@ -484,9 +503,9 @@ async fn a_hidden_backup_stays_unread_when_its_log_is_made_anew() {
     let path = |name: &str| folder.path().join(name);
     let line = |minute| format!("2026-03-01T10:0{minute}:00Z fine\n");
     write_long_ago(&path(".a.log"), line(0) + &line(1));
-    let made = std::fs::metadata(path(".a.log")).unwrap().created().unwrap();
+    let changed = SystemTime::now();
     while !std::fs::metadata(path("a.log"))
-        .is_ok_and(|it| it.created().unwrap() > made + Duration::from_millis(50))
+        .is_ok_and(|it| it.created().unwrap() > changed + Duration::from_millis(50))
     {
         land(&path("a.log"), line(0));
     }
