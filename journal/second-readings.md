@@ -140,3 +140,15 @@ Each `known_issue_` test that became an ordinary one has its old input and expec
 | indexer, `finding.rs`, `shown.rs`, `sample.rs`; records, `open_files.rs`; rules, `counting.rs`; search, `lengthened.rs`, `rig.rs` | Adapted | |
 
 The memory tests' measure, which c6614d5 changed, was read by a model that did not write it. It skips only a child that has not started its program, and is as strict.
+
+## From b767c92 to d3ad7ee
+
+Read by a model that had written none of these changes.
+
+| File | Verdict | The change |
+|---|---|---|
+| indexer, `retention.rs` | As strict | Imports, and new tests |
+| indexer, `splitting.rs` | Stricter | Every outcome must also have no failed file. Imports, and new tests |
+| indexer, `versions.rs` | Stricter | It draws the case again that it had left out, with the same seeds |
+| cli, `memory.rs` | As strict | It leaves out only a child that still has the node's command line. The limit is unchanged |
+| indexer, `queue.rs` | As strict | One wait before the fault, and the same assertions. With threads paused at random the old test hung in 3 runs of 7, and the new one in none of 84 |
