@@ -6,7 +6,7 @@ use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt};
 use object_store::{Error, GetOptions, ObjectStore, ObjectStoreExt, PutMode, WriteMultipart};
 use spoor_lab::store::{Args, Faults, Kind, Server};
-use spoor_store::{Store, object_path};
+use spoor_store::{Hedger, Reader, Store, object_path};
 
 fn client(server: &Server) -> Store {
     spoor_lab::harness::bucket(&server.endpoint(), "bucket").unwrap()
@@ -36,7 +36,9 @@ async fn a_range_past_the_end_is_empty_at_once_in_every_kind_of_store() {
     let directory = spoor_store::open(directories[1].path().to_str().unwrap()).unwrap();
     for store in [client(&servers[3]), directory, std::sync::Arc::new(object_store::memory::InMemory::new())]
     {
-        let (path, reader) = (object_path("short"), spoor_store::Reader::from(store.clone()));
+        // A hedge of a slow reply would count as a request.
+        let reader = Reader::new(store.clone(), Hedger::new(false).into(), Default::default());
+        let path = object_path("short");
         store.put(&path, "0123".into()).await.unwrap();
         assert_eq!(reader.range(&path, 2..9, None).await.unwrap(), "23");
         assert_eq!(reader.range(&path, 4..9, None).await.unwrap(), "");

@@ -25,7 +25,8 @@ async fn outcome(cluster: &Cluster) -> (u64, u64, usize) {
     (totals.records, totals.files_gone + totals.files_failed, cluster.alerts().await.len())
 }
 
-#[tokio::test(flavor = "multi_thread")]
+/// On one thread, so that the node does not act between the steps of a rotation. `half_rotated.rs` lets it.
+#[tokio::test]
 async fn a_log_without_times_alerts_once_under_other_date_formats_and_an_added_extension() {
     let rotate = async |rotated: &str| {
         let site = Site::new().await;

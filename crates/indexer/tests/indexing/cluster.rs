@@ -191,13 +191,15 @@ impl Cluster {
     }
 }
 
-pub async fn eventually(mut holds: impl AsyncFnMut() -> bool) {
-    let wait = async {
+#[track_caller]
+pub fn eventually(mut holds: impl AsyncFnMut() -> bool) -> impl Future<Output = ()> {
+    let caller = std::panic::Location::caller();
+    let wait = async move {
         while !holds().await {
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
     };
-    tokio::time::timeout(PATIENCE, wait).await.expect("it never came true");
+    async move { assert!(tokio::time::timeout(PATIENCE, wait).await.is_ok(), "{caller} never came true") }
 }
 
 pub fn lines(count: usize) -> String {

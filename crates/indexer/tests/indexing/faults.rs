@@ -183,8 +183,8 @@ fn trial_child() {
     }
 }
 
-/// Indexes with a trial process that dies on any file of more than 100 KB.
-async fn only_the_poison_fails(mut cluster: Cluster, breadcrumbs: Option<&Path>) {
+/// It has a trial process that dies on any file of more than 100 KB.
+async fn add_node_with_trials(cluster: &mut Cluster, breadcrumbs: Option<&Path>) {
     let script = r#"stdbuf -o0 head -c 100000 | SPOOR_TEST_TRIAL_CHILD=1 "$0" --exact faults::trial_child"#;
     let command = vec!["sh".into(), "-c".into(), script.into(), std::env::current_exe().unwrap().into()];
     cluster
@@ -192,13 +192,17 @@ async fn only_the_poison_fails(mut cluster: Cluster, breadcrumbs: Option<&Path>)
             (config.trial_command, config.breadcrumbs) = (Some(command), breadcrumbs.map(Into::into))
         })
         .await;
+}
+
+async fn only_the_poison_fails(cluster: Cluster) {
     cluster.settle().await;
     let ledger = cluster.ledger().await;
     assert!(ledger["b"].as_ref().is_err_and(|cause| cause.contains("crashes the indexer")), "{ledger:?}");
     assert_eq!((&ledger["a"], &ledger["c"]), (&Ok(1), &Ok(1)));
 }
 
-#[tokio::test(flavor = "multi_thread")]
+/// In simulated time until the trials. A lease that is overdue before its holder has fallen silent counts as no loss.
+#[tokio::test(start_paused = true)]
 async fn after_two_lost_leases_a_trial_finds_the_file_that_crashes_and_clears_the_others() {
     let mut cluster = queued(&[("a", "x"), ("b", &lines(5_000)), ("c", "x")]).await;
     for _ in 0..2 {
@@ -207,7 +211,10 @@ async fn after_two_lost_leases_a_trial_finds_the_file_that_crashes_and_clears_th
         cluster.network.cut(&cluster.nodes[victim].address, &cluster.nodes[0].address);
         cluster.kill(victim);
     }
-    only_the_poison_fails(cluster, None).await;
+    add_node_with_trials(&mut cluster, None).await;
+    eventually(async || cluster.node().indexer.has_work()).await;
+    tokio::time::resume();
+    only_the_poison_fails(cluster).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -224,7 +231,8 @@ async fn a_node_that_restarts_suspects_what_it_was_reading() {
     std::fs::rename(&running, &dead).unwrap();
     cluster.kill(victim);
     cluster.kill(0);
-    only_the_poison_fails(cluster, Some(&dead)).await;
+    add_node_with_trials(&mut cluster, Some(&dead)).await;
+    only_the_poison_fails(cluster).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

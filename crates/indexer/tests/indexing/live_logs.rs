@@ -76,7 +76,8 @@ async fn a_line_whose_writer_pauses_inside_it_alerts_once() {
     assert_eq!(logs.alerted().await, [2, 5, 6]);
 }
 
-#[tokio::test(flavor = "multi_thread")]
+/// On one thread, so that the node does not act between the steps of a rotation. `half_rotated.rs` lets it.
+#[tokio::test]
 async fn lines_do_not_alert_again_as_they_are_renamed_copied_and_compressed() {
     let logs = Logs::holding(&[("app.log", "evil a\n"), ("app.log.1", "fine\nevil b\n")]).await;
     assert_eq!(logs.alerted().await, [1, 2]);

@@ -8,6 +8,7 @@ mod faults;
 mod files;
 mod finding;
 mod half_broken;
+mod half_rotated;
 mod hung_index;
 mod live_logs;
 mod overwrites;

@@ -239,7 +239,8 @@ async fn a_log_slides_on_after_its_source_was_set_otherwise() {
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
+/// On one thread, so that the node does not act between the steps of a rotation. `half_rotated.rs` lets it.
+#[tokio::test]
 async fn a_rest_goes_when_its_lines_turn_up_under_a_rotated_name() {
     let log = |text| [("a.log", text)];
     for copy in [CopyPolicy::Always, CopyPolicy::Auto] {

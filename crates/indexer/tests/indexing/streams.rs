@@ -1711,7 +1711,8 @@ async fn a_new_rule_does_not_page_for_the_old_lines_of_a_log_that_had_half_a_las
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
+/// On one thread, so that the node does not act between the steps of a rotation. `half_rotated.rs` lets it.
+#[tokio::test]
 async fn a_small_log_without_line_feeds_that_grows_and_is_copied_away_alerts_once_for_each_line() {
     let with_return: fn(u32) -> String = |minute| dated(minute, "evil").replace('\n', "\r");
     let object: fn(u32) -> String = |minute| format!(r#"{{"ts":"2026-03-01T10:0{minute}:00Z","m":"evil"}}"#);

@@ -81,6 +81,7 @@ test("an export that the query itself limits claims no million", async () => {
 
 test("Older lines does not narrow a gap", async () => {
   addSource("broken", { "a.gz": BROKEN_GZIP });
+  spoor("status", "--wait");
   await open("search", { q: "203.0.113.9", sources: "whole,broken" });
   await outcome("the newest 200 lines");
   const gaps = page.locator(".notice .bad", { hasText: "Not covered: broken" });

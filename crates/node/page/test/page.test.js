@@ -66,8 +66,9 @@ test("paging, the whole histogram, zooming and a frozen link", async () => {
   const zoomed = await rows().count();
   assert.ok(zoomed > 50 && zoomed < 150 && /from=2026-03.*to=2026-03/.test(page.url()), page.url());
   await open("search", { q: "ann" });
+  await outcome("the newest 200 lines");
   await press("Copy link");
-  assert.match(page.url(), /to=20/);
+  await page.waitForURL(/to=20/);
 });
 
 test("a mistake is underlined where it is", async () => {

@@ -1,0 +1,16 @@
+# Tests that failed now and then
+
+Loops under load found two of these. The others showed when threads were paused at random, by a preloaded library that sleeps after `futex`, `write`, `rename` and `unlink`, or when the page's requests were delayed.
+No limit, input or expected value has changed.
+
+| Test | The race | Now |
+|---|---|---|
+| indexer, `an_object_that_is_deleted_while_it_waits...` | [The product's](bugs/stale_file_is_lost_with_its_discoverer.md) | Unchanged |
+| indexer, `after_two_lost_leases...` | Probably a lease that was overdue before its holder had missed a heartbeat, which counts as no loss | The leases are lost in simulated time |
+| indexer, `a_hidden_backup_stays_unread...` | It waited from the backup's birth, but the product goes by its last change | It waits from that change |
+| indexer, four tests of rotations | The node could index between two changes to files, [with other results](bugs/log_is_indexed_half_rotated.md) | They share one thread with the node. The other order has tests of its own |
+| lab, `a_range_past_the_end...` | A reply that took 120 ms was hedged, and that counted as a request | Its reader does not hedge |
+| page, "paging, the whole histogram..." | It copied a link before the answer had come, and such a link has no end | It waits for the answer |
+| page, "Older lines does not narrow a gap" | It searched before a new source's file had failed | It waits until that is indexed |
+
+With about 10 runnable threads to a core, the drills' own store took 30 s to answer, and `a_file_that_is_refused_midway...`, which takes 20 s of a core, ran out of its two minutes. These are unchanged.
