@@ -10,4 +10,5 @@ of `01/02/2026`, matches nothing.
 
 **Test.** `time_modifiers_read_every_time_that_an_event_can_have` in `rules/tests/rules/misses.rs`.
 
-**Limits.** A source's `time_format` and `date_order` are not used, since the matcher sees only the value.
+**Limits.** A source's `time_format` and `date_order` are not used, since the matcher sees only the value
+(`known_issue_time_modifier_ignores_date_order`). No fix was tried.

@@ -9,4 +9,4 @@
 
 **Test.** `a_web_rule_reads_a_request_alike_in_each_format` in `rules/tests/rules/misses.rs`.
 
-**Limits.** Only a pattern's first eight cuts are tried.
+**Many cuts.** Only a pattern's first eight were tried. One with more is now held against the joined URL (`a_pattern_of_many_wildcards_spans_a_path_and_its_query`).

@@ -4,7 +4,7 @@ use spoor_query::{Edge, Expr, Part, Pattern, Test};
 use spoor_records::FieldPath;
 
 const PATH: &str = "cs-uri-stem";
-/// Each copies the pattern. A URL's first question mark is the one that counts.
+/// Each copies the pattern, so one with more is held against the joined URL, which the index narrows less.
 const CUTS_MAX: usize = 8;
 
 /// Web servers write this for what a request lacks.
@@ -38,14 +38,17 @@ pub fn across(pattern: &Pattern, query: &FieldPath) -> Vec<Expr> {
             is_dash(query).negated(),
         ])
     };
-    cuts.take(CUTS_MAX).map(condition).collect()
+    match cuts.clone().nth(CUTS_MAX) {
+        None => cuts.map(condition).collect(),
+        Some(_) => vec![joined(Test::Pattern(pattern.clone()), query)],
+    }
 }
 
 pub fn regex_across(regex: &str, query: &FieldPath) -> Expr {
-    let test = Test::Joined {
-        first: FieldPath::new(PATH),
-        mark: Some(b'?'),
-        test: Box::new(Test::Regex(regex.to_owned())),
-    };
+    joined(Test::Regex(regex.to_owned()), query)
+}
+
+fn joined(test: Test, query: &FieldPath) -> Expr {
+    let test = Test::Joined { first: FieldPath::new(PATH), mark: Some(b'?'), test: Box::new(test) };
     Expr::all([Expr::field(query.clone(), test), is_dash(query).negated()])
 }

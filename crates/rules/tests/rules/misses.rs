@@ -389,6 +389,14 @@ fn time_modifiers_read_every_time_that_an_event_can_have() {
 }
 
 #[test]
+#[ignore = "known issue: a rule on the day or month of a date such as 01/02/2026 misses, although its source has a date order"]
+fn known_issue_time_modifier_ignores_date_order() {
+    let (set, mut source) = (rule_set("id: r\ndetection: {s: {t|day: 1}, condition: s}"), source("s"));
+    source.settings.read.date_order = Some(spoor_model::DateOrder::DayFirst);
+    assert_eq!(matched_ids(&set, &source, r#"{"t":"01/02/2026 03:07:00"}"#), ["r"]);
+}
+
+#[test]
 #[ignore = "known issue: JSON in a `message` beside fields that no known shipper adds cannot excuse a record from a rule"]
 fn known_issue_filter_ignored_beside_unknown_fields() {
     let line = json!({ "message": r#"{"user":"backup","sql":"truncate"}"#, "cost_centre": "a" }).to_string();
@@ -450,4 +458,16 @@ fn an_exclusion_that_names_the_message_holds_beside_any_fields() {
 fn known_issue_filter_ignored_after_a_selected_name() {
     let line = json!({ "log": r#"billing: {"user":"backup"}"#, "stream": "stdout" }).to_string();
     assert!(matched_ids(&rule_set("id: r\nquery: billing NOT user=backup"), &source("s"), &line).is_empty());
+}
+
+#[test]
+fn a_pattern_of_many_wildcards_spans_a_path_and_its_query() {
+    let selection = r"cs-uri|contains: '/a*b*c*d*e*f*g*h*i*j\?id=1'";
+    for (query, expected) in [("id=1", true), ("id=2", false), ("-", false)] {
+        let names = "date time c-ip cs-method cs-uri-stem cs-uri-query sc-status";
+        let log = format!("#Fields: {names}\n2026-03-01 10:07:00 192.0.2.1 GET /abcdefghij {query} 200");
+        assert_eq!(fires("category: webserver", selection, &log), expected, "{query}");
+        let few = r"cs-uri|contains: '/a*j\?id=1'";
+        assert_eq!(fires("category: webserver", few, &log), expected, "{query}");
+    }
 }
