@@ -195,6 +195,11 @@ impl Searcher {
         String::from_utf8(unseal(sealed, purpose, &self.local.config.cursor_key)?).ok()
     }
 
+    /// Of a query that sets none.
+    pub fn scan_limit(&self) -> u64 {
+        self.local.config.scan_limit_bytes
+    }
+
     pub fn metrics(&self) -> Metrics {
         let pool = &self.local.pool;
         Metrics {

@@ -1,5 +1,9 @@
 //! Saving, testing and backtesting say what live detection would do.
 
+use std::cell::Cell;
+use std::fs::File;
+use std::io::Write;
+
 use serde_json::{Value, json};
 
 use crate::user::User;
@@ -111,4 +115,47 @@ async fn nested_correlations_are_backtested_tested_and_counted() {
     assert_eq!(user.alerts("l4r0", 1).await.len(), 1);
     let ran = user.run(&["rule", "backtest", &user.write("draft.yml", &text), "--output", "jsonl"]).await;
     assert_eq!(ran.out.matches("\"value\"").count(), 1, "{}{}", ran.out, ran.err);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backtest_counts_a_line_of_many_inputs_once_while_its_log_grows() {
+    let user = User::new().await;
+    let inputs = Vec::from_iter((0..40).map(|n| format!("input{n}")));
+    let input = |id: &String| format!("id: {id}\ndetection: {{s: {{user: eve}}, condition: s}}\n---\n");
+    let counting =
+        format!("type: event_count, rules: [{}], timespan: 1m, condition: {{gte: 2}}", inputs.join(", "));
+    let text =
+        format!("{}id: twice\ncorrelation: {{{counting}}}\n", String::from_iter(inputs.iter().map(input)));
+    let rule = user.write("draft.yml", text);
+    user.land("a.log", "time=2026-03-01T10:00:00Z user=eve\n").await;
+    let is_growing = Cell::new(true);
+    let grow = async {
+        for _ in 0..6 {
+            let mut log = File::options().append(true).open(user.path("logs/a.log")).unwrap();
+            log.write_all(b"time=2026-03-01T10:00:01Z user=ann\n").unwrap();
+            user.cluster.wait_until_indexed().await.unwrap();
+        }
+        is_growing.set(false);
+    };
+    let backtest = async || {
+        while is_growing.get() {
+            let ran = user.run(&["rule", "backtest", &rule, "--output", "jsonl"]).await;
+            assert_eq!(ran.code, 1, "{}{}", ran.out, ran.err);
+        }
+    };
+    tokio::join!(grow, backtest(), backtest());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_searches_of_a_counting_backtest_share_its_scan_limit() {
+    let user = User::new().await;
+    let log = "time=2026-03-01T10:00:00Z user=eve\n".repeat(1_000);
+    user.write("other/a.log", &log);
+    user.ok(&["source", "add", "other", user.path("other").to_str().unwrap()]).await;
+    user.land("a.log", &log).await;
+    let rule = user.write("draft.yml", "id: r\nwindow: 1m\nquery: '/e+/ | count | where count >= 5'\n");
+    for (limit, code) in [("50kB", 2), ("1MB", 0)] {
+        let ran = user.run(&["rule", "backtest", &rule, "--max-scan", limit]).await;
+        assert_eq!((ran.code, ran.err.contains("scan limit")), (code, code == 2), "{limit}: {}", ran.err);
+    }
 }

@@ -26,6 +26,8 @@ use crate::rule_trial::{describe, load_rules, with_drafts, within};
 use crate::state::Node;
 
 const DOUBTS_MAX: usize = 10;
+const OVER_SCAN_LIMIT: &str = "together, the searches of this backtest would pass the scan limit. \
+    Narrow it, or raise the limit with `--max-scan` or `max_scan_bytes`";
 
 /// A row of a counting rule's search.
 #[derive(Deserialize)]
@@ -324,6 +326,10 @@ async fn feed(
         late_lag_seconds: None,
         stats: Default::default(),
     };
+    // In a later snapshot, a log that has grown is another version, whose lines would count again.
+    let snapshot = node.catalog.confirmed().await.map_err(|error| error.to_string())?;
+    let _pin = node.catalog.pin(&snapshot);
+    let scan_limit = request.max_scan_bytes.unwrap_or(node.searcher.scan_limit());
     for index in 0..counting.searches().len() {
         let search = &counting.searches()[index];
         let fields: String =
@@ -332,9 +338,14 @@ async fn feed(
             query: format!("* | fields @time, @file, @record, @raw{fields}"),
             filters: Some([(search.source, search.filter.clone())].into()),
             exact_fields: true,
+            snapshot: Some(snapshot.clone()),
+            max_scan_bytes: Some(scan_limit.saturating_sub(total.stats.scanned_bytes)),
             ..request.clone()
         };
-        let mut events = node.searcher.search(request).await.map_err(|error| error.to_string())?;
+        let mut events = node.searcher.search(request).await.map_err(|error| match error {
+            SearchError::OverLimit(_) if total.stats.scanned_bytes > 0 => OVER_SCAN_LIMIT.to_owned(),
+            error => error.to_string(),
+        })?;
         loop {
             match events.next().await.ok_or("a search of the backtest was cut short")? {
                 Event::Row { values } => {

@@ -74,7 +74,11 @@ fn append(query: &mut Query, stage: Stage, span: Range<usize>) -> Parsed<()> {
         (_, Stage::Where(filter)) => {
             query.filter = Expr::all([std::mem::replace(&mut query.filter, Expr::TRUE), filter])
         }
-        (Pipeline::Lines { fields, .. } | Pipeline::Sorted { fields, .. }, Stage::Sort(order)) => {
+        (Pipeline::Sorted { order: earlier, .. }, Stage::Sort(order)) => {
+            earlier.retain(|key| order.iter().all(|it| it.by != key.by));
+            earlier.splice(..0, order);
+        }
+        (Pipeline::Lines { fields, .. }, Stage::Sort(order)) => {
             query.pipeline = Pipeline::Sorted { order, limit: None, fields: std::mem::take(fields) };
         }
         (_, Stage::Aggregate(aggregate)) => {

@@ -8,6 +8,7 @@ mod errors;
 mod fixture;
 mod habits;
 mod language;
+mod later_stages;
 mod list_shapes;
 mod planted;
 mod published;

@@ -1,9 +1,11 @@
 //! Requests, and why one may be refused.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use spoor_catalog::CatalogError;
+use spoor_catalog::Snapshot;
 use spoor_model::{SourceId, TimeRange, Timestamp, size_text};
 use spoor_query::{Expr, ParseError};
 
@@ -38,6 +40,9 @@ pub struct SearchRequest {
     /// and `@file-id` in each row tells the versions of a key apart.
     #[serde(skip)]
     pub exact_fields: bool,
+    /// For searches that make one answer. The caller has confirmed it, and pins it.
+    #[serde(skip)]
+    pub snapshot: Option<Arc<Snapshot>>,
     /// Who asks. Overload is shared fairly between principals.
     #[serde(skip)]
     pub principal: String,

@@ -143,6 +143,7 @@ impl Question {
         let is_bulk = must_scan || has_many_lookups || regex_bytes > MOST_REGEX_BYTES_OF_A_HUNT;
         let question = Self {
             text: request.query,
+            snapshot: request.snapshot,
             most_rows: request.limit,
             must_scan,
             scan_limit: request.max_scan_bytes.unwrap_or(local.config.scan_limit_bytes),

@@ -150,6 +150,20 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    #[ignore = "known issue: after one quick reply, a store's usual latency is taken for a queue"]
+    async fn known_issue_one_quick_reply_leaves_scans_one_slice() {
+        let (mut way, latency) = (RightOfWay::new(8, 24), Duration::from_millis(150));
+        way.hear(&[Reading { bytes: MIB, first_byte: latency / 30, waited: latency / 30 }]);
+        for _ in 0..50 {
+            way.note_hunt();
+            way.note_slice();
+            tokio::time::advance(latency).await;
+            way.hear(&[Reading { bytes: way.bytes / 8, first_byte: latency, waited: latency }; 8]);
+        }
+        assert!(way.slices() > 1);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn slow_and_fast_links_near_and_far_are_filled_without_a_long_queue() {
         for (rate, millis) in [(30e6, 25), (100e6, 25), (3e9, 25), (100e6, 300)] {
             let latency = Duration::from_millis(millis);
