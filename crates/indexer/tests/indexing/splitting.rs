@@ -492,8 +492,7 @@ async fn a_log_that_is_rotated_as_an_earlier_releases_pair_is_divided_is_shown_o
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a copied log that grows and is rotated as a pair from 0.2.0 is divided stays in both sources"]
-async fn known_issue_grown_log_rotated_as_an_old_pair_is_divided_doubles() {
+async fn a_log_that_grows_and_is_rotated_as_an_old_pair_is_divided_is_shown_once() {
     let pair = OldPair::new().await;
     let (indexer, catalog) = (&pair.cluster.node().indexer, &pair.cluster.node().catalog);
     let mut apart = settings(&[]);
@@ -520,8 +519,7 @@ async fn known_issue_removing_the_outer_source_of_an_old_pair_repeats_its_last_a
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a log that is rotated as a pair from 0.2.0 is divided alerts again for lines that only the outer source had read"]
-async fn known_issue_rotation_as_an_old_pair_is_divided_repeats_its_last_alerts() {
+async fn a_rotation_as_an_old_pair_is_divided_repeats_no_alert() {
     let pair = OldPair::new().await;
     pair.hold_inner().await;
     pair.cluster.node().indexer.update_source("logs", settings(&["web/*"])).await.unwrap();
@@ -655,8 +653,7 @@ async fn indexing_again_keeps_the_copy_of_a_deleted_file_whose_key_another_sourc
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a local file that slides on its way to another source alerts again for the lines that it keeps"]
-async fn known_issue_local_file_that_slides_on_its_way_back_alerts_again() {
+async fn a_local_file_that_slides_on_its_way_back_alerts_once() {
     let folder = tempfile::tempdir().unwrap();
     let cluster = move_back(folder.path().to_str().unwrap(), log(20..32), &[("a.log", log(24..36))]).await;
     assert_eq!(outcome(&cluster).await.2, 20);
@@ -679,8 +676,7 @@ async fn known_issue_inner_source_of_an_old_pair_waits_while_a_file_keeps_being_
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a log that is copied and truncated as a pair from 0.2.0 is divided is shown twice"]
-async fn known_issue_copytruncate_as_an_old_pair_is_divided_doubles_a_generation() {
+async fn a_log_that_is_copied_and_truncated_as_an_old_pair_is_divided_is_shown_once() {
     let pair = OldPair::new().await;
     pair.hold_inner().await;
     fs::copy(pair.path("a.log"), pair.path("a.log.1")).unwrap();
@@ -690,4 +686,82 @@ async fn known_issue_copytruncate_as_an_old_pair_is_divided_doubles_a_generation
     pair.cluster.node().indexer.update_source("logs", settings(&["web/*"])).await.unwrap();
     pair.held.send_replace("");
     assert_eq!(records_by_source(&pair.cluster).await, [0, 4]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_only_the_outer_source_saw_compressed_is_shown_once() {
+    let pair = OldPair::new().await;
+    pair.hold_inner().await;
+    fs::write(pair.path(".next"), gzip(&log(0..3))).unwrap();
+    fs::remove_file(pair.path("a.log")).unwrap();
+    fs::rename(pair.path(".next"), pair.path("a.log.1.gz")).unwrap();
+    let catalog = &pair.cluster.node().catalog;
+    let outer = catalog.latest().source_named("logs").unwrap().source.id;
+    eventually(async || catalog.ledger().file(outer, "web/a.log.1.gz").await.unwrap().is_some()).await;
+    pair.cluster.node().indexer.update_source("logs", settings(&["web/*"])).await.unwrap();
+    pair.held.send_replace("");
+    assert_eq!(outcome(&pair.cluster).await, (3, 0, 3));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_split_in_the_middle_of_an_objects_rotation_shows_each_line_once() {
+    let split = async |(live, rotated, expected): (String, String, _)| {
+        let cluster = Cluster::of(1).await;
+        let indexer = &cluster.node().indexer;
+        cluster.add_rule("evil").await;
+        indexer.add_source("logs", LOGS, settings(&[])).await.unwrap();
+        for (key, text) in [("web/a.log", live), ("web/a.log-20270101", rotated.clone())] {
+            cluster.put(key, text).await;
+            cluster.settle().await;
+        }
+        indexer.update_source("logs", settings(&["web/*"])).await.unwrap();
+        cluster.put("web/a.log", log(30..32)).await;
+        add_unchecked(&cluster, settings(&[])).await;
+        let (records, gone, _) = outcome(&cluster).await;
+        assert_eq!((records, gone), expected, "{rotated}");
+    };
+    let cases = [
+        (log(0..4), log(0..4), (6, 0)),
+        (log(0..4), log(0..5), (7, 0)),
+        ("one\ntwo\n".into(), "one\ntwo\n".into(), (4, 0)),
+        // Another text that starts alike leaves the copy alone.
+        (log(0..4), log(0..1) + &log(10..15), (12, 1)),
+    ];
+    futures::future::join_all(cases.map(split)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_was_read_from_its_copy_and_returns_in_another_source_is_shown_once() {
+    let (cluster, folder) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
+    let (indexer, web) = (&cluster.node().indexer, folder.path().join("web"));
+    fs::create_dir(&web).unwrap();
+    fs::write(web.join("a.log"), log(0..4)).unwrap();
+    let outer = indexer.add_source("logs", folder.path().to_str().unwrap(), settings(&[])).await.unwrap().id;
+    cluster.settle().await;
+    fs::remove_file(web.join("a.log")).unwrap();
+    cluster.settle().await;
+    indexer.reindex(outer, TimeRange::ALL).await.unwrap();
+    assert_eq!(outcome(&cluster).await, (4, 1, 0));
+    indexer.update_source("logs", settings(&["web/*"])).await.unwrap();
+    fs::write(web.join("a.log"), log(0..4)).unwrap();
+    indexer.add_source("web", web.to_str().unwrap(), settings(&[])).await.unwrap();
+    assert_eq!(records_by_source(&cluster).await, [0, 4]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_local_file_that_slides_during_and_after_a_split_alerts_once() {
+    let (cluster, folder) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
+    let (indexer, web) = (&cluster.node().indexer, folder.path().join("web"));
+    let put = |text: String| crate::finding::land(&web.join("a.log"), text);
+    fs::create_dir(&web).unwrap();
+    cluster.add_rule("evil").await;
+    indexer.add_source("logs", folder.path().to_str().unwrap(), settings(&[])).await.unwrap();
+    put(log(0..12));
+    cluster.settle().await;
+    indexer.update_source("logs", settings(&["web/*"])).await.unwrap();
+    put(log(3..15));
+    indexer.add_source("web", web.to_str().unwrap(), settings(&[])).await.unwrap();
+    assert_eq!(outcome(&cluster).await.2, 15);
+    put(log(6..18));
+    assert_eq!(outcome(&cluster).await.2, 18);
 }
