@@ -1,11 +1,14 @@
 //! Nested sources that divide their files between them.
 
+use std::path::Path;
+
 use spoor_catalog::{Amend, CatalogError, FileEntry, FileOutcome, Ledger, Overlap, Snapshot};
 use spoor_model::{Source, SourceId};
 use spoor_store::has_grown;
 
 use crate::exclusions::{Exclusions, divisions};
 use crate::node::Node;
+use crate::pipeline::shows_growth;
 
 /// The sources to which one has given up some of its keys.
 pub(crate) struct Takers<'a> {
@@ -57,8 +60,9 @@ impl<'a> Takers<'a> {
         }
         if let Some(local) = entry.facts.stream.as_ref().and_then(|it| it.local) {
             for lead in ledger.leads(taker, local.first_line).await? {
-                let rotated = ledger.follow(taker, &lead).await?.filter(is_indexed);
-                if let Some(rotated) = rotated.filter(|it| goes_on_from(it, entry, key)) {
+                if let Some(rotated) = ledger.follow(taker, &lead).await?.filter(is_indexed)
+                    && goes_on_from(ledger.snapshot(), &rotated, entry, key).await
+                {
                     return Ok(keeps_lines(&rotated).then_some(Amend::Forget));
                 }
             }
@@ -75,14 +79,20 @@ impl<'a> Takers<'a> {
 
 /// Whether two sources' entries are of one local log, and the first has read at least as much of it.
 /// `key` is the second's in the source of the first.
-fn goes_on_from(new: &FileEntry, old: &FileEntry, key: &str) -> bool {
-    // Growth is only guessed here, and a copy may have the last of its lines.
-    let may_guess = !old.facts.copied;
-    new.facts.stream.as_ref().zip(old.facts.stream.as_ref()).is_some_and(|(new, old)| {
-        let starts_alike = old.ends.is_some() && new.sketch.first == old.sketch.first;
-        // Other logs may start alike, and a rest has just the lines that its log has dropped.
-        let is_its_log = old.rest.is_none() && new.logs.iter().any(|log| log == key);
-        let is_longer = is_its_log && new.mark.bytes > old.mark.bytes && new.stated.covers(old.stated);
-        starts_alike && new.rest.is_none() && (new.mark == old.mark || (may_guess && is_longer))
-    })
+async fn goes_on_from(snapshot: &Snapshot, new: &FileEntry, old: &FileEntry, key: &str) -> bool {
+    let Some((text, start)) = new.facts.stream.as_ref().zip(old.facts.stream.as_ref()) else { return false };
+    if start.ends.is_none() || text.sketch.first != start.sketch.first || text.rest.is_some() {
+        return false;
+    }
+    // Other logs may start alike, and a rest has just the lines that its log has dropped.
+    let is_its_log = start.rest.is_none() && text.logs.iter().any(|log| log == key);
+    let is_longer = is_its_log && text.mark.bytes > start.mark.bytes && text.stated.covers(start.stated);
+    if !is_longer || !old.facts.copied {
+        return is_longer || text.mark == start.mark;
+    }
+    // A copy may have the last of its lines, so it goes only for the same bytes. Without times, another log may say those again.
+    let is_unique = !start.stated.is_empty() || (text.local == start.local && !old.is_displaced());
+    let Some(taker) = snapshot.source(new.file.source).filter(|_| is_unique) else { return false };
+    let (path, start, text) = (Path::new(&taker.source.url).join(new.name()), start.mark, text.mark);
+    tokio::task::spawn_blocking(move || shows_growth(&path, start, text)).await.unwrap_or(false)
 }

@@ -11,7 +11,8 @@ use spoor_model::SourceId;
 use super::admit::Admitted;
 use super::lineage::is_dated;
 use super::marks::Marker;
-use super::moves::Elsewhere;
+use super::moves::{Elsewhere, seen_from_outside};
+use super::rotation::{earlier_keys, uncompressed};
 use super::tools::Tools;
 use super::untraced::Untraced;
 use super::uploaded_rotation::generations_of;
@@ -39,7 +40,18 @@ pub(super) async fn trace(
 ) -> Result<(), Untraced> {
     // A text that its source only remembers may be shown in the other one.
     let is_known = own_past(file).any(FileEntry::is_listed) || file.kin.duplicate_of.is_some();
-    if is_known || file.item.is_redone || file.moves_from.as_ref().is_some_and(|it| it.is_judged) {
+    if file.item.is_redone {
+        return Ok(());
+    }
+    if file.moves_from.as_ref().is_some_and(|it| it.is_judged) {
+        return note_live_log(ledger, tools, divisions, file).await;
+    }
+    if is_known {
+        // In a pair from 0.2.0, the other source may have read further before the log was rotated.
+        let is_rotated = |it: &FileEntry| is_dated(it) && it.name() != file.item.file.key;
+        if file.kin.duplicate_of.is_none() && file.kin.continues.as_ref().is_some_and(is_rotated) {
+            trace_text(ledger, tools, divisions, file).await?;
+        }
         return Ok(());
     }
     trace_text(ledger, tools, divisions, file).await?;
@@ -52,7 +64,7 @@ pub(super) async fn trace(
                 file.moves_from.as_ref().is_some_and(|from| from.is_continued && from.entry == *it);
             let is_shown = matches!(it.outcome, FileOutcome::Indexed { .. }) && !it.facts.gone;
             let has_changed = !it.file.version.same_content(&file.item.file.version);
-            let is_comparable = it.facts.stream.is_some() && is_dated(it);
+            let is_comparable = it.facts.stream.is_some() && (is_dated(it) || it.facts.copied);
             is_shown
                 && has_changed
                 && is_comparable
@@ -61,7 +73,38 @@ pub(super) async fn trace(
         };
         // So it is corrected, or loses the lines that both have, as it would had it stayed.
         let earlier = ledger.file(other, &key).await?.filter(is_earlier_version);
-        file.kin.predecessors.extend(earlier);
+        let earlier = earlier.zip(ledger.snapshot().source(other));
+        file.kin.predecessors.extend(earlier.map(|(it, other)| seen_from_outside(&other.source.name, it)));
+    }
+    Ok(())
+}
+
+/// A source shows an object's text twice from its upload under a rotated name until the live log is overwritten.
+/// If it gives both up meanwhile, it never sees that.
+async fn note_live_log(
+    ledger: &Ledger,
+    tools: &Tools,
+    divisions: &[Overlap<'_>],
+    file: &mut Admitted,
+) -> Result<(), Untraced> {
+    let input = file.input();
+    let Some(moved) = file.moves_from.as_mut().filter(|_| file.folder.is_none()) else { return Ok(()) };
+    let (rotated, Some(text)) = (&moved.entry.file, &moved.entry.facts.stream) else { return Ok(()) };
+    for key in earlier_keys(&rotated.key).into_iter().filter(|it| it != uncompressed(&rotated.key)) {
+        let Some(live) = ledger.file(rotated.source, &key).await? else { continue };
+        // A later log without times may only say the same.
+        let is_unique = is_dated(&live) || live.file.version.modified <= rotated.version.modified;
+        let is_due = is_unique && live.is_listed() && is_given_up(ledger.snapshot(), divisions, &live);
+        let Some(start) = live.facts.stream.as_ref().filter(|_| is_due) else { continue };
+        let mut has_it = text.mark == start.mark;
+        if text.sketch.first == start.sketch.first && text.mark.bytes > start.mark.bytes {
+            let read = tools.read_marks(input.clone(), Marker::stopping_at([start.mark.bytes])).await;
+            has_it = read.map_err(Untraced)?.is_some_and(|it| it.has_passed(start.mark));
+        }
+        if has_it {
+            moved.live_log = Some(live);
+            break;
+        }
     }
     Ok(())
 }
@@ -95,7 +138,7 @@ async fn trace_text(
         let is_judged = text.mark() == mark && !entry.facts.unfinished;
         Arc::make_mut(&mut file.item).historical |= is_judged;
         file.moves_from =
-            Some(Elsewhere { source: other.source.name.clone(), entry, is_judged, is_continued: true });
+            Some(Elsewhere { is_judged, ..Elsewhere::under_another_key(&other.source.name, entry) });
     }
     Ok(())
 }
@@ -109,6 +152,11 @@ async fn earlier_selves(
     Admitted { item, kin, .. }: &Admitted,
 ) -> Result<Vec<FileEntry>, CatalogError> {
     let mut entries = generations_of(ledger, other, key, kin.local.is_some()).await?;
+    if kin.local.is_some() {
+        // One that was first marked from its copy has left no clue.
+        let has_no_clue = |it: &FileEntry| it.facts.stream.as_ref().is_some_and(|it| it.local.is_none());
+        entries.extend(ledger.file(other, key).await?.filter(|it| it.is_listed() && has_no_clue(it)));
+    }
     for clue in kin.local.iter().flat_map(|it| [it.identity, it.first_line]).collect::<Vec<_>>() {
         for lead in ledger.leads(other, clue).await? {
             entries.extend(ledger.follow(other, &lead).await?);
@@ -131,13 +179,21 @@ fn versions_elsewhere(Admitted { kin, item, .. }: &Admitted) -> impl Iterator<It
     kin.predecessors.iter().filter(|it| it.file.source != item.file.source)
 }
 
+fn live_logs(admitted: &[Admitted]) -> impl Iterator<Item = &FileEntry> {
+    admitted.iter().filter_map(|it| it.moves_from.as_ref()?.live_log.as_ref())
+}
+
 /// Marks as taken the versions in other sources that these files correct or another continues, so that they get no rest.
 pub(super) fn take_superseded(admitted: &[Admitted], files: &mut [PublishedFile]) {
     let continued = admitted.iter().flat_map(|it| &it.moves_from).filter(|it| it.is_continued);
-    let continued = HashSet::<_>::from_iter(continued.map(|it| it.entry.file.id));
+    let continued = continued.map(|it| &it.entry).chain(live_logs(admitted));
+    let continued = HashSet::<_>::from_iter(continued.map(|it| it.file.id));
     for (admitted, new) in admitted.iter().zip(files) {
-        let is_superseded =
-            |it: &&FileEntry| admitted.kin.caught_up.contains(it) || continued.contains(&it.file.id);
+        let is_superseded = |it: &&FileEntry| {
+            let is_replaced =
+                !is_dated(it) && it.giving_way_to(&new.file.version, &new.facts) == Amend::Forget;
+            is_replaced || admitted.kin.caught_up.contains(it) || continued.contains(&it.file.id)
+        };
         let superseded = versions_elsewhere(admitted).filter(is_superseded);
         if let Some(log) = &mut new.log {
             log.taken.extend(superseded.map(|it| it.taken(false)));
@@ -164,7 +220,7 @@ pub(super) fn with_handovers(node: &Node, admitted: &[Admitted], mut publish: Co
         let Elsewhere { entry, is_continued, .. } = admitted.moves_from.as_ref()?;
         let source = entry.file.source;
         let is_due = source != new.file.source && entry.is_listed() && (*is_continued || !entry.facts.gone);
-        let is_due = is_due && versions_elsewhere(admitted).all(|it| it != entry);
+        let is_due = is_due && versions_elsewhere(admitted).all(|it| it.file.id != entry.file.id);
         let change =
             if *is_continued { Amend::Forget } else { entry.giving_way_to(&new.file.version, &new.facts) };
         let is_redone = files.iter().any(|it| it.replaces == Some(entry.file.id));
@@ -172,6 +228,9 @@ pub(super) fn with_handovers(node: &Node, admitted: &[Admitted], mut publish: Co
             .then(|| (source, entry.amend(change)))
     };
     handovers.extend(admitted.iter().zip(files).filter_map(handover));
+    let is_replaced = |entry: &FileEntry| files.iter().any(|it| it.replaces == Some(entry.file.id));
+    let repeated = live_logs(admitted).filter(|it| !is_replaced(it));
+    handovers.extend(repeated.map(|it| (it.file.source, it.amend(Amend::Forget))));
     // Only an entry's first amendment counts, and a file that has its text goes before one that has its key.
     handovers.sort_by_key(|(_, amendment)| amendment.change != Amend::Forget);
     if handovers.is_empty() {

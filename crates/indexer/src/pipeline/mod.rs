@@ -63,5 +63,5 @@ pub use pass::BEFORE_EACH_BLOCK;
 pub(crate) use rotation::{COMPRESSIONS, earlier_keys, previous_generation, uncompressed};
 pub use trial::trial_main;
 pub(crate) use uploaded_rotation::equal_generations;
-pub(crate) use whereabouts::{start_of, without_heirs};
+pub(crate) use whereabouts::{shows_growth, start_of, without_heirs};
 pub(crate) use worker::Worker;

@@ -18,6 +18,8 @@ pub(super) struct Elsewhere {
     pub is_judged: bool,
     /// The file starts with the entry's text.
     pub is_continued: bool,
+    /// The live log there, if the file is a rotated object that starts with all its text.
+    pub live_log: Option<FileEntry>,
 }
 
 /// `is_first` if its own source has no entry for it.
@@ -44,6 +46,7 @@ pub(super) async fn find(
                 entry,
                 is_judged,
                 is_continued: false,
+                live_log: None,
             }));
         }
     }
@@ -55,9 +58,18 @@ fn names_from_outside(source: &str, entry: &FileEntry) -> Vec<String> {
     Descent::names_of(entry).iter().map(|name| Lineage::name_in(source, name)).collect()
 }
 
+/// The entry, for a file of another source to be compared with its matches.
+pub(super) fn seen_from_outside(source: &str, mut entry: FileEntry) -> FileEntry {
+    let names = names_from_outside(source, &entry);
+    if let Some(stream) = &mut entry.facts.stream {
+        stream.alerted_as = names;
+    }
+    entry
+}
+
 impl Elsewhere {
     pub fn under_another_key(source: &str, entry: FileEntry) -> Self {
-        Self { source: source.to_owned(), entry, is_judged: false, is_continued: true }
+        Self { source: source.to_owned(), entry, is_judged: false, is_continued: true, live_log: None }
     }
 
     /// Has its matches compared with those that the other source has recorded.

@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use spoor_catalog::{CatalogError, Clue, FileEntry, Ledger, Original, Overlap};
+use spoor_model::FileRef;
 use spoor_store::{Reader, has_grown};
 
 use super::admit::{Admitted, trouble};
 use super::folder::Folder;
 use super::handover;
-use super::lineage::{Kin, is_rest};
+use super::lineage::{Kin, is_dated, is_rest};
 use super::lost_end::{is_end_of, is_lost_end};
 use super::marks::{HEAD_BYTES, Marker, opening, opening_of_table};
 use super::moves::Elsewhere;
@@ -129,7 +130,9 @@ async fn trace_local(
     .await?;
     let (log, unmarked) = (sample.log_name(ledger, source).await?, std::mem::take(&mut file.kin.unmarked));
     // A duplicate has no text of its own to be old: it takes its original's over.
-    let is_old = file.item.historical && own.as_ref().is_none_or(|own| own.facts.duplicate_of.is_none());
+    let is_old = file.item.historical
+        && own.as_ref().is_none_or(|own| own.facts.duplicate_of.is_none())
+        && !may_be_rotated_here(ledger, file, &log).await?;
     let mut kin = Kin { is_old, log, local: sample.local, unmarked, ..Kin::default() };
     if has_grown {
         let logs = own.iter().flat_map(|own| &own.facts.stream).flat_map(|it| it.logs.clone()).collect();
@@ -159,6 +162,18 @@ async fn trace_local(
     let sample = note_predecessors(ledger, sample, file).await?;
     let sample = note_lost_end(ledger, sample, file).await?;
     note_old_log(ledger, sample, &old_logs, is_inode_new, file).await
+}
+
+/// Whether a file that the other source of a pair from 0.2.0 has judged starts like an earlier log of its own source.
+async fn may_be_rotated_here(ledger: &Ledger, file: &Admitted, log: &str) -> Result<bool, CatalogError> {
+    let FileRef { source, key, version, .. } = &*file.item.file;
+    let moved = file.moves_from.as_ref().filter(|it| it.is_judged && log != key);
+    let Some(text) = moved.and_then(|it| it.entry.facts.stream.as_ref()) else { return Ok(false) };
+    let live = ledger.file(*source, log).await?;
+    Ok(ledger.displaced(*source, log).await?.iter().chain(&live).any(|it| {
+        let starts_alike = it.facts.stream.as_ref().is_some_and(|it| it.sketch.first == text.sketch.first);
+        it.is_listed() && is_dated(it) && starts_alike && it.file.version.modified <= version.modified
+    }))
 }
 
 /// A log that is moved by copying, to any name, must not start a stream beside its first version's. Its first line

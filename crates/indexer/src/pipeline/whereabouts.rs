@@ -39,6 +39,17 @@ pub(crate) fn start_of(root: &Path, Task { key, version, .. }: &Task) -> Option<
     Some(marker.mark_before_fill())
 }
 
+/// Whether the file starts with both texts, so that the longer has all of the shorter.
+pub(crate) fn shows_growth(path: &Path, shorter: Mark, longer: Mark) -> bool {
+    let has = |marks: &[Mark]| {
+        let marker = Marker::stopping_at(marks.iter().map(|it| it.bytes));
+        let text = open(path).map(|mut file| marker.read(&mut file));
+        text.is_ok_and(|text| marks.iter().all(|mark| text.has_passed(*mark)))
+    };
+    // One that differs is asked about again by later listings, so it is not read to its end.
+    has(&[shorter]) && has(&[shorter, longer])
+}
+
 /// Those whose lines are in no file that listings find.
 pub(crate) fn without_heirs(
     root: &Path,

@@ -731,17 +731,22 @@ async fn a_split_in_the_middle_of_an_objects_rotation_shows_each_line_once() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_log_that_was_read_from_its_copy_and_returns_in_another_source_is_shown_once() {
-    let (cluster, folder) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
-    let (indexer, web) = (&cluster.node().indexer, folder.path().join("web"));
+async fn an_earlier_releases_deleted_log_that_returns_in_another_source_is_shown_once() {
+    let (mut cluster, folder) = (Cluster::of(0).await, tempfile::tempdir().unwrap());
+    let (url, web) = (folder.path().to_str().unwrap(), folder.path().join("web"));
+    crate::upgrades::add_node(&mut cluster, true, 1 << 16).await;
     fs::create_dir(&web).unwrap();
     fs::write(web.join("a.log"), log(0..4)).unwrap();
-    let outer = indexer.add_source("logs", folder.path().to_str().unwrap(), settings(&[])).await.unwrap().id;
+    cluster.node().indexer.add_source("logs", url, settings(&[])).await.unwrap();
     cluster.settle().await;
+    cluster.kill(0);
     fs::remove_file(web.join("a.log")).unwrap();
-    cluster.settle().await;
-    indexer.reindex(outer, TimeRange::ALL).await.unwrap();
+    crate::upgrades::add_node(&mut cluster, false, 1 << 16).await;
     assert_eq!(outcome(&cluster).await, (4, 1, 0));
+    let indexer = &cluster.node().indexer;
+    let outer = cluster.node().catalog.latest().source_named("logs").unwrap().source.id;
+    indexer.reindex(outer, TimeRange::ALL).await.unwrap();
+    cluster.settle().await;
     indexer.update_source("logs", settings(&["web/*"])).await.unwrap();
     fs::write(web.join("a.log"), log(0..4)).unwrap();
     indexer.add_source("web", web.to_str().unwrap(), settings(&[])).await.unwrap();
@@ -764,4 +769,17 @@ async fn a_local_file_that_slides_during_and_after_a_split_alerts_once() {
     assert_eq!(outcome(&cluster).await.2, 15);
     put(log(6..18));
     assert_eq!(outcome(&cluster).await.2, 18);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_without_times_that_is_cut_short_in_a_split_keeps_its_saved_end() {
+    let text = |lines: std::ops::Range<u32>| String::from_iter(lines.map(|it| format!("line {it}\n")));
+    // Only the first is a start of the old text. The others replace it, as they would in one source.
+    let cases =
+        [(text(0..4), (12, 1, 0)), (text(0..3) + &text(4..12), (11, 0, 0)), (text(20..24), (4, 0, 0))];
+    let split = async |(new, expected): (String, _)| {
+        let outcome = split_bucket_with(text(0..12), &[("a.log", new.clone())], settings(&[])).await;
+        assert_eq!(outcome, expected, "{new}");
+    };
+    futures::future::join_all(cases.map(split)).await;
 }

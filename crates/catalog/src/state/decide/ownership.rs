@@ -69,7 +69,9 @@ impl FileEntry {
         let is_rewritten = match (&self.facts.stream, facts.stream.as_ref().map(|it| it.stated)) {
             (_, None) => facts.duplicate_of.is_some() && has_grown(&old_version.etag, &version.etag),
             (None, Some(times)) => times.is_empty() || times.overlaps(self.time()),
-            (Some(old), Some(times)) if old.stated.is_empty() => times.is_empty(),
+            (Some(old), Some(times)) if old.stated.is_empty() => {
+                times.is_empty() && !self.has_copy_beyond(facts)
+            }
             (Some(old), Some(times)) => {
                 let TimeRange { from, to } = old.stated;
                 times.from == from || times.overlaps(TimeRange::at(from.plus(to.since(from) / 2)))
@@ -81,5 +83,13 @@ impl FileEntry {
         } else {
             Amend::Forget
         }
+    }
+
+    /// Whether that text may be only the start of its copy.
+    fn has_copy_beyond(&self, facts: &FileFacts) -> bool {
+        self.facts.stream.as_ref().zip(facts.stream.as_ref()).is_some_and(|(old, new)| {
+            let (old, new) = (&old.sketch, &new.sketch);
+            self.facts.copied && new.first == old.first && new.records < old.records && new.last != old.last
+        })
     }
 }
