@@ -13,8 +13,5 @@ Without the fix, the two of a trimmed file fail only in some runs, since the lis
 
 **Cost.** None known.
 
-**Open.** A local file that slides or is trimmed on its way alerts again for the lines that it keeps (`known_issue_local_file_that_slides_on_its_way_back_alerts_again`).
-`moves::find` lends a local file's matches only if it is the same or has grown. No fix was tried: lending more could silence the next log's equal lines.
-
-A file that was deleted before the move, and returns with only some of its lines, shows those twice (`known_issue_deleted_file_returns_trimmed_in_another_source`).
+**Open.** A file that was deleted before the move, and returns with only some of its lines, shows those twice (`known_issue_deleted_file_returns_trimmed_in_another_source`).
 `handover::trace` compares only with an entry that is not gone. No fix was tried.

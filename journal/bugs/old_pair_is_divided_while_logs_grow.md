@@ -15,12 +15,7 @@
 
 **Open.** Removing the outer source alerts again for the lines that only it had read (`known_issue_removing_the_outer_source_of_an_old_pair_repeats_its_last_alerts`).
 Its ledger goes with it. Advancing the inner entry's mark was considered, but rules that read only the inner source would then miss those lines.
-An exclusion first, and the removal after `status --wait`, avoids it, unless a log is rotated before the inner source has caught up
-(`known_issue_rotation_as_an_old_pair_is_divided_repeats_its_last_alerts`): a file that continues its own source's text is not looked for in the other.
-
-A log that is copied and truncated just before the exclusion can have one generation twice in the inner source
-(`known_issue_copytruncate_as_an_old_pair_is_divided_doubles_a_generation`). By the code, the copy counts as an old file since the outer source has judged it,
-and an old file is not compared with its own source's log (`Kin::is_old`). No fix was tried: it would change how every moved local file is traced.
+An exclusion first, and the removal after `status --wait`, avoids it. Rotations around the exclusion have [their own entry](files-that-change-as-a-source-is-split.md).
 
 The wait after a rotation lasts for as long as a file is replaced faster than the outer source saves it, so the inner source alone falls behind
 (`known_issue_inner_source_of_an_old_pair_waits_while_a_file_keeps_being_replaced`). It catches up when the writer pauses, and a search of both is up to date.

@@ -11,5 +11,4 @@ Found by a tester of the fixes to splitting, a model. It was a regression of f92
 **Tests.** The two in the indexer's `split_copies.rs`.
 
 **What that left.** A later tester showed the same loss when the next log of the same name started alike. An entry with a copy now goes only for the same text
-(`a_deleted_log_keeps_its_copy_although_the_next_of_its_name_starts_alike`). The price is that a copied log which grows and is rotated just as a pair from 0.2.0 is divided stays in both sources
-(`known_issue_grown_log_rotated_as_an_old_pair_is_divided_doubles`). The same inode would be no proof either, as a log may be emptied in place. Only reading the file would be, which a listing does not do.
+(`a_deleted_log_keeps_its_copy_although_the_next_of_its_name_starts_alike`). That doubled logs which had grown, so [their bytes are now compared](files-that-change-as-a-source-is-split.md).

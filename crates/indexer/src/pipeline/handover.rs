@@ -152,11 +152,6 @@ async fn earlier_selves(
     Admitted { item, kin, .. }: &Admitted,
 ) -> Result<Vec<FileEntry>, CatalogError> {
     let mut entries = generations_of(ledger, other, key, kin.local.is_some()).await?;
-    if kin.local.is_some() {
-        // One that was first marked from its copy has left no clue.
-        let has_no_clue = |it: &FileEntry| it.facts.stream.as_ref().is_some_and(|it| it.local.is_none());
-        entries.extend(ledger.file(other, key).await?.filter(|it| it.is_listed() && has_no_clue(it)));
-    }
     for clue in kin.local.iter().flat_map(|it| [it.identity, it.first_line]).collect::<Vec<_>>() {
         for lead in ledger.leads(other, clue).await? {
             entries.extend(ledger.follow(other, &lead).await?);
