@@ -5,7 +5,7 @@
 | Showed | Cause | Fix |
 | --- | --- | --- |
 | A rotated object's generation was in both sources | The source remembered that text from before, so it did not look for it in the other one | Only a generation that it still shows ends the search (`handover::trace`) |
-| A trimmed file's remaining lines were in both | A listing marked the source's older entry as present again. The other source's listing took that for the new version and marked its own entry as gone, so that was not parted | An entry that was saved earlier, of a file that is no newer, is behind (`Takers::release`) |
+| A trimmed file's remaining lines were in both | A listing marked the source's older entry as present again. The other source's listing took that for the new version and marked its own entry as gone, so that was not parted | An entry that was saved earlier, of a file that is no newer, is behind (`given_up::release`) |
 | `source reindex` then erased the lines that were trimmed off | Finding the file changed marked the gone entry as present, and a listing let go of it | It stays gone (`Job::give_up`) |
 
 **Tests.** In `indexer/tests/indexing/splitting.rs`: those that use `move_back`, and `indexing_again_keeps_the_copy_of_a_deleted_file_whose_key_another_source_has`.

@@ -5,7 +5,7 @@
 | Showed | Cause | Fix |
 | --- | --- | --- |
 | The last second's lines never alerted after the outer source was removed or given an exclusion | The inner source leaves the rules to the outer one, but read a growing log further | It reads only as far as the outer one has saved, and waits for it after a rotation (`wait_for_outer`) |
-| They alerted twice after an exclusion | A listing let go of the outer entry, and so of its matches, while it was ahead | It stays until the inner source's commit moves it (`Takers::release`) |
+| They alerted twice after an exclusion | A listing let go of the outer entry, and so of its matches, while it was ahead | It stays until the inner source's commit moves it (`given_up::release`) |
 | A generation that was rotated around the exclusion stayed in both | Entries were matched by key, and displaced ones passed over | A dated local log is also looked for by its first line |
 | `--exclude '*.tmp'` erased the outer source's copies | Copies were compared only for gone files | An only copy stays, unless a glob names its file |
 

@@ -6,6 +6,7 @@ mod directory;
 mod discoverer;
 mod drafts;
 mod first_line;
+mod given_up;
 mod heirs;
 mod lister;
 mod mapped;

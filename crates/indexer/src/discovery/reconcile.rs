@@ -20,6 +20,7 @@ use tokio::time::{Instant, timeout};
 use super::absences::Absences;
 use super::baseline::{Baseline, note_skipped_logs};
 use super::first_line;
+use super::given_up::release;
 use super::lister::Lister;
 use super::mapped::MappedLogs;
 use super::page::ListedFile;
@@ -421,7 +422,7 @@ impl Reconciler {
     ) -> Result<(), String> {
         let if_taken = |(entry, (taker, key)): (FileEntry, (SourceId, String))| async move {
             let change =
-                self.stalls.watch(takers.release(ledger, &entry, taker, &key)).await.map_err(text)?;
+                self.stalls.watch(release(takers, ledger, &entry, taker, &key)).await.map_err(text)?;
             Ok::<_, String>(change.map(|change| entry.amend(change)))
         };
         let taken: Vec<_> =
