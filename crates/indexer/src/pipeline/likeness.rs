@@ -38,6 +38,8 @@ pub(super) struct Likeness<'a> {
     pub knows_lines: bool,
     /// The old text is the one that the new text overwrites, and not an earlier one.
     pub is_last: bool,
+    /// It is also to be compared with its copy, line by line.
+    pub is_checked: bool,
     /// The times of a still earlier text, if the new one starts with that again.
     pub restored: Option<TimeRange>,
     pub new: &'a Seen,
@@ -179,8 +181,11 @@ impl Likeness<'_> {
         let Sketch { first, last, .. } = self.new.sketch;
         let count = self.within().count;
         // New lines of the last instant may make up for those that it has dropped.
+        let is_no_edit = count > self.old.dated
+            || self.old.lines().any(|it| it == first)
+            || self.lacking().any(|it| it != self.old.first);
         let has_slid = last.time > self.old.last.time
-            && (count > self.old.dated || self.old.lines().any(|it| it == first))
+            && (is_no_edit || self.is_checked)
             && self.lacking().all(|it| it.time == first.time);
         first.time == self.old.first.time
             && !self.holds(self.old.first)

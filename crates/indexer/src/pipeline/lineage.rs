@@ -136,6 +136,11 @@ pub(super) fn is_rest(entry: &FileEntry) -> bool {
     entry.facts.stream.as_ref().is_some_and(|it| it.rest.is_some())
 }
 
+/// The rest of an entry without a mark has no stream to say so, nor a sketch of its whole text to be judged by.
+fn may_be_unmarked_rest(entry: &FileEntry) -> bool {
+    is_unmarked(entry) && entry.is_displaced() && entry.facts.copied
+}
+
 pub(super) fn is_dated(entry: &FileEntry) -> bool {
     !stated(entry).is_empty()
 }
@@ -203,7 +208,8 @@ impl<'a> Descent<'a> {
         let is_last = self.is_own(entry);
         let restored = self.kin.continues.as_ref().filter(|it| is_last && it.is_displaced());
         let restored = restored.and_then(|it| Some(it.facts.stream.as_ref()?.stated));
-        Likeness { knows_lines, old, stated, is_last, restored, new: &self.kin.seen }
+        let is_checked = is_last && self.has_copy(entry) && self.extended().is_none();
+        Likeness { knows_lines, old, stated, is_last, is_checked, restored, new: &self.kin.seen }
     }
 
     fn is_redated(&self, entry: &FileEntry) -> bool {
@@ -218,7 +224,8 @@ impl<'a> Descent<'a> {
         let (Seen { stated: new, found, .. }, old) = (&self.kin.seen, stated(entry));
         // A text that passes over the times of a rest has nothing to put in its place.
         let tells_anew = new.covers(old) && found.within.get(&old).is_some_and(|it| it.count > 0);
-        let is_in_reach = self.times_meet(entry) && (!is_rest(entry) || tells_anew);
+        let is_in_reach =
+            self.times_meet(entry) && (!is_rest(entry) || tells_anew) && !may_be_unmarked_rest(entry);
         self.is_redated(entry) || (is_in_reach && self.likeness(entry).is_correction())
     }
 
@@ -359,11 +366,14 @@ impl<'a> Descent<'a> {
             };
             // The lines that it had before have been taken out already.
             let has_grown = self.kin.continues.as_ref().is_some_and(|it| !is_rest(it));
-            let is_parted = has_grown && (is_rest(entry) || is_regained || seen.found.fresh.is_empty());
+            let is_parted = has_grown
+                && (is_rest(entry)
+                    || may_be_unmarked_rest(entry)
+                    || is_regained
+                    || seen.found.fresh.is_empty());
             let lines = [&seen.found.fresh[..], if is_parted { &[] } else { &seen.found.old }];
             let of_copy = self.has_copy(entry).then_some(lines);
-            let is_overwritten = self.is_own(entry) && self.extended().is_none();
-            let first_lines = likeness.first_lines().filter(|_| is_overwritten);
+            let first_lines = likeness.first_lines().filter(|_| likeness.is_checked);
             (may_share && of_copy.is_none_or(|lines| lines.iter().any(|it| !it.is_empty())))
                 .then_some(Parting { entry, likeness, of_copy, first_lines })
         };

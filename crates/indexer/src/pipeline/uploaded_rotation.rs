@@ -230,7 +230,10 @@ impl Batch<'_> {
         let globs = &self.admitted[members[0]].item.source.settings.exclude;
         if !displaced.is_empty()
             || !globs.is_empty()
-            || ledger.snapshot().source(log.source).is_some_and(|it| it.totals.files_gone > 0)
+            || ledger
+                .snapshot()
+                .source(log.source)
+                .is_some_and(|it| it.totals.files_gone + it.totals.files_failed > 0)
         {
             let folders = members.iter().map(|&at| split(&self.files[at].file.key).0);
             entries.extend(generations(ledger, log, folders).await.map_err(trouble)?);

@@ -353,7 +353,9 @@ async fn a_busy_log_that_is_cut_back_and_goes_on_keeps_its_saved_end() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_busy_log_keeps_its_saved_lines_though_new_ones_of_its_last_instant_make_up_for_them() {
     let (regrown, slid) = (Vec::from_iter((0..102).chain(106..120)), |by| Vec::from_iter(by..120));
-    for (old, new) in [(0..106, regrown), (0..106, slid(2)), (90..107, slid(93)), (113..118, slid(115))] {
+    for (old, new) in
+        [(0..106, regrown), (0..106, slid(2)), (0..109, slid(1)), (90..107, slid(93)), (113..118, slid(115))]
+    {
         let saved = 120 - u64::from(old.start);
         assert_eq!(saved_locally(&[busy(old.clone(), "line"), busy(new, "line")]).await, saved, "{old:?}");
     }
@@ -594,4 +596,69 @@ async fn known_issue_redacted_first_line_leaves_a_gap() {
 async fn known_issue_log_restored_beside_its_rotated_generation() {
     let steps: [&[_]; 2] = [&[("a.log.1", rows(0..20)), ("a.log", rows(20..40))], &[("a.log", rows(0..20))]];
     assert_eq!(after_steps(CopyPolicy::Always, &steps).await, (40, 0, 40));
+}
+
+/// The records and failed files of an object whose first text an earlier release has indexed.
+async fn after_upgrade(copy: CopyPolicy, first: String, later: &[String]) -> (u64, u64) {
+    let (mut cluster, mut settings) = (Cluster::of(0).await, SourceSettings::default());
+    settings.read.copy = copy;
+    add_node(&mut cluster, true, 1 << 20).await;
+    cluster.node().indexer.add_source("logs", LOGS, settings).await.unwrap();
+    cluster.put("a", first).await;
+    cluster.settle().await;
+    cluster.kill(0);
+    cluster.add_node(|_| {}).await;
+    for text in later {
+        cluster.put("a", text.clone()).await;
+        cluster.settle().await;
+    }
+    let totals = totals(&cluster).await;
+    (totals.records, totals.files_failed)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_saved_start_of_an_export_that_slid_across_an_upgrade_stays_when_it_grows() {
+    let later = [busy(2..40, "line"), busy(2..44, "line")];
+    assert_eq!(after_upgrade(CopyPolicy::Always, busy(0..36, "line"), &later).await, (44, 0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: an earlier release's file without a copy leaves no gap if it slides by less than its first instant"]
+async fn known_issue_short_slide_leaves_no_gap_across_an_upgrade() {
+    assert_eq!(after_upgrade(CopyPolicy::Auto, busy(0..36, "line"), &[busy(2..40, "line")]).await, (38, 1));
+}
+
+/// The records, failed files and alerts of an uploaded log whose next generation starts with lines equal to its last.
+async fn after_equal_lines_around_a_rotation() -> (u64, u64, usize) {
+    let (cluster, old) = (Cluster::of(1).await, rows((0..20).chain([30, 30, 31, 31])));
+    cluster.add_rule("evil").await;
+    cluster.add_source().await;
+    for (key, text) in [("a.log", old.clone()), ("a.log", rows([30, 31, 31, 32, 40])), ("a.log.1", old)] {
+        cluster.put(key, text).await;
+        cluster.settle().await;
+    }
+    let totals = totals(&cluster).await;
+    (totals.records, totals.files_failed, cluster.alerts().await.len())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_gap_of_an_overwritten_object_ends_when_its_whole_text_comes_under_a_rotated_name() {
+    let (records, failed, _) = after_equal_lines_around_a_rotation().await;
+    assert_eq!((records, failed), (29, 0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: in a bucket, the first lines of a next log do not alert if they equal lines of two last instants of the one before"]
+async fn known_issue_equal_lines_around_an_uploaded_rotation_do_not_alert() {
+    assert_eq!(after_equal_lines_around_a_rotation().await, (29, 0, 29));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a log that is both rewritten and rotated before it is next read shows the lines that it keeps twice, and alerts again"]
+async fn known_issue_log_rewritten_and_rotated_unseen_doubles() {
+    let slid_and_rotated = |site: &Site| {
+        land(&site.path("a.log.1"), rows(10..50));
+        land(&site.path("a.log"), rows(50..55));
+    };
+    assert_eq!(after_unseen(slid_and_rotated).await, (55, 55));
 }
