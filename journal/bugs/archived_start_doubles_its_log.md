@@ -7,7 +7,7 @@ So were those of a CSV log that was redacted beside a shorter generation with th
 
 **Cause.** `has_moved` in `pipeline/sample.rs` took any shorter neighbour with the same first line for the copy of a `copytruncate`, so the log's new text was not compared with its old one.
 
-**Fix.** A log that still has its old last line was not truncated. It is judged as a trim or a correction, and the rotated file waits for that and then takes the rest.
+**Fix.** A log that still has its old last line, or a first row that the neighbour lacks, was not truncated. It is judged as a trim or a correction, and the rotated file waits for that and then takes the rest.
 
 **Cost.** The log is read once more if it has such a neighbour, and the rotated file is pending until the log is indexed, plus up to half a second.
 

@@ -8,7 +8,8 @@ Other seeds showed the same at the start: a log slides by less than an instant, 
 **Cause.** `is_window` in `pipeline/likeness.rs` told a dropped end by ranges of time and by counts. One new line in the last instant reaches the old end.
 
 **Fix.** A version is now also searched for the *times* of the sketched lines, since a correction mostly keeps them. `has_regrown` finds a cut if the last two lines are lacking,
-the lacking ones lie after the kept ones, and their times have no new lines. `starts_further_on` finds a slide within the first instant if the old period has gained lines, or the new first line is an old one.
+the lacking ones lie after the kept ones, and their times have no new lines. `starts_further_on` finds a slide within the first instant if the old period has gained lines, the new first line is an old one, or the copy shows it.
+A tester of the operator's tools, a model, found that one too, in an export dated by day.
 
 **Wrong guess.** Requiring that the number of lines differ missed a log of which 4 were cut and 4 came in the same instants.
 

@@ -446,10 +446,18 @@ impl Sample {
 
     /// Whether the file under the entry's key still has its last line, so that a copy of its start has not taken all.
     fn keeps_its_end(&self, entry: &FileEntry) -> bool {
-        let (key, Some(ends)) = (&entry.file.key, stream(entry).ends) else { return false };
-        let has_end =
-            |(file, stat): (std::fs::File, Stat)| has_line(&mut file.take(stat.version.size), ends.last);
-        !self.folder.excludes(key) && self.folder.open(key).is_ok_and(has_end)
+        stream(entry).ends.is_some_and(|ends| self.has_line(&entry.file.key, ends.last))
+    }
+
+    /// Whether that file still has the entry's first row and the other has not, so that they share only a header.
+    fn keeps_its_start_from(&self, entry: &FileEntry, other: &str) -> bool {
+        let has_start = |key: &str| stream(entry).ends.is_some_and(|ends| self.has_line(key, ends.first));
+        !has_start(other) && has_start(&entry.file.key)
+    }
+
+    fn has_line(&self, key: &str, hash: u64) -> bool {
+        let has_it = |(file, stat): (std::fs::File, Stat)| has_line(&mut file.take(stat.version.size), hash);
+        !self.folder.excludes(key) && self.folder.open(key).is_ok_and(has_it)
     }
 
     /// Whether the text that was under this key has been rotated.
@@ -469,7 +477,8 @@ impl Sample {
                     || (is_dated(own)
                         && !may_end_in_first_line(own)
                         && text.mark().bytes < mark.bytes
-                        && !self.keeps_its_end(own))
+                        && !self.keeps_its_end(own)
+                        && !self.keeps_its_start_from(own, key))
             }
         };
         let neighbours = self.folder.neighbours(&self.key);

@@ -563,9 +563,15 @@ async fn known_issue_log_restored_after_rotations_doubles() {
 async fn a_table_that_is_redacted_beside_a_shorter_generation_shows_and_alerts_each_line_once() {
     let table = |minutes: &[u32]| "time,msg\n".to_owned() + &rows(minutes.to_vec()).replace(' ', ",");
     let [earlier, whole] = [0..10, 10..30].map(|minutes| table(&Vec::from_iter(minutes)));
-    let redacted = table(&Vec::from_iter((10..30).filter(|it| *it != 20)));
-    let steps: [&[_]; 2] = [&[("a.csv.1", earlier), ("a.csv", whole)], &[("a.csv", redacted)]];
-    assert_eq!(after_steps(CopyPolicy::Always, &steps).await, (29, 0, 30));
+    let removed = table(&Vec::from_iter((10..30).filter(|it| *it != 20)));
+    let last_edited = table(&Vec::from_iter(10..29)) + &dated(29, "redacted").replace(' ', ",");
+    for (redacted, records) in [(removed, 29), (last_edited, 30)] {
+        let steps = [[("a.csv", whole.clone())], [("a.csv.1", earlier.clone())], [("a.csv", redacted)]];
+        assert_eq!(
+            after_steps(CopyPolicy::Always, &steps.each_ref().map(|it| &it[..])).await,
+            (records, 0, 30)
+        );
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
