@@ -145,9 +145,8 @@ impl Likeness<'_> {
     /// not have fewer lines.
     fn has_gone_back(&self) -> bool {
         let Sketch { last, before_last, .. } = self.old;
-        // Unless the text is known from before, one last line may just have been misdated.
+        // One last line may just have been misdated.
         self.within().times.to <= last.time.min(before_last.time)
-            || self.restored.is_some_and(|it| it.to <= last.time && !self.holds(last))
     }
 
     /// Whether it has dropped the old lines at one end, as a trimmed log or a sliding window does.
@@ -158,7 +157,10 @@ impl Likeness<'_> {
         let has_fewer = count < self.old.dated;
         let has_gone_on = stated.to > self.stated.to || self.goes_on_in_the_last_instant();
         let has_moved_on = has_gone_on && lacks_start && (has_fewer || !self.holds(self.old.first));
+        let is_restored =
+            self.restored.is_some_and(|it| it.to <= self.old.last.time && !self.holds(self.old.last));
         has_moved_on
+            || is_restored
             || (!lacks_start && (self.has_gone_back() || self.has_regrown()))
             || (has_fewer && lacks_start != lacks_end)
             || self.is_cut_short()
@@ -225,8 +227,9 @@ impl Likeness<'_> {
         } else if self.shares_lines() {
             self.has_the_period() && !self.is_window() && !self.starts_further_on()
         } else if first.time == self.old.first.time {
-            // It tells the period anew from its first instant, however far it gets.
-            self.has_the_period() || is_half(spread, |line| self.stated.contains(line.time))
+            // It tells the period anew from its first instant, however far it gets. A log that has gone on past an earlier one does not.
+            let has_passed = !self.is_last && self.new.stated.to > self.stated.to;
+            self.has_the_period() || (!has_passed && is_half(spread, |line| self.stated.contains(line.time)))
         } else {
             // The first lines of the next log may lie all over a short one.
             let is_next = self.stated.to.since(self.new.usual.from) < DISORDER

@@ -112,6 +112,8 @@ pub(super) struct Parting<'a> {
     pub of_copy: Option<[&'a [u64]; 2]>,
     /// It has been corrected after all, if its copy shows that the one of these was edited into the other.
     pub first_lines: Option<[LinePrint; 2]>,
+    /// Likewise, if its copy has at most so many lines that the new version lacks.
+    pub edits_max: u64,
 }
 
 /// Of the lines that state their own times.
@@ -218,14 +220,17 @@ impl<'a> Descent<'a> {
 
     /// Whether the new lines take the place of all the entry's.
     fn rewrites(&self, entry: &FileEntry) -> bool {
+        self.seems_to_rewrite(entry) && (!may_be_unmarked_rest(entry) || self.is_redated(entry))
+    }
+
+    fn seems_to_rewrite(&self, entry: &FileEntry) -> bool {
         if is_rest(entry) && self.likeness(entry).old.dated == 0 {
             return self.likeness(entry).starts_alike() && !self.likeness(entry).is_cut_short();
         }
         let (Seen { stated: new, found, .. }, old) = (&self.kin.seen, stated(entry));
         // A text that passes over the times of a rest has nothing to put in its place.
         let tells_anew = new.covers(old) && found.within.get(&old).is_some_and(|it| it.count > 0);
-        let is_in_reach =
-            self.times_meet(entry) && (!is_rest(entry) || tells_anew) && !may_be_unmarked_rest(entry);
+        let is_in_reach = self.times_meet(entry) && (!is_rest(entry) || tells_anew);
         self.is_redated(entry) || (is_in_reach && self.likeness(entry).is_correction())
     }
 
@@ -374,8 +379,10 @@ impl<'a> Descent<'a> {
             let lines = [&seen.found.fresh[..], if is_parted { &[] } else { &seen.found.old }];
             let of_copy = self.has_copy(entry).then_some(lines);
             let first_lines = likeness.first_lines().filter(|_| likeness.is_checked);
+            let is_in_doubt = may_be_unmarked_rest(entry) && self.seems_to_rewrite(entry);
+            let edits_max = if is_in_doubt { records_of(entry) / 2 } else { 0 };
             (may_share && of_copy.is_none_or(|lines| lines.iter().any(|it| !it.is_empty())))
-                .then_some(Parting { entry, likeness, of_copy, first_lines })
+                .then_some(Parting { entry, likeness, of_copy, first_lines, edits_max })
         };
         let earlier = self.earlier().into_iter();
         earlier

@@ -46,6 +46,7 @@ struct Sieve {
     has_met_any: bool,
     /// Those of the parting, until another line of their instant shows a trim.
     first_lines: Option<[LinePrint; 2]>,
+    edits_max: u64,
     blocks: PendingBlocks,
     records: u64,
     bytes: u64,
@@ -73,7 +74,8 @@ pub(super) async fn part(
             let mut rest = match &parting.of_copy {
                 Some(held) => {
                     let sieve = Sieve::new(node, &ledger, admitted, old, file, held);
-                    let sieve = Sieve { first_lines: parting.first_lines, ..sieve };
+                    let sieve =
+                        Sieve { first_lines: parting.first_lines, edits_max: parting.edits_max, ..sieve };
                     let times = admitted.kin.seen.stated;
                     let Some(sieve) = sieve.run(node, &ledger, old, times, &mut rests.segments).await? else {
                         continue;
@@ -175,6 +177,7 @@ impl Sieve {
             held,
             has_met_any: false,
             first_lines: None,
+            edits_max: 0,
             blocks: PendingBlocks::default(),
             records: 0,
             bytes: 0,
@@ -215,7 +218,7 @@ impl Sieve {
                 written.extend(self.write(node).await?);
             }
         }
-        if self.records > 0 {
+        if self.records > self.edits_max {
             segments.extend(written.into_iter().chain(self.write(node).await?));
         }
         Ok(Some(self))
@@ -296,9 +299,10 @@ impl Sieve {
 
     /// `None` if the new version has or corrects every line.
     fn into_rest(self, old: &FileEntry) -> Option<PublishedFile> {
-        let Self { records: records @ 1.., bytes, time, stated, guessed_times, .. } = self else {
+        let Self { records, bytes, time, stated, guessed_times, .. } = self;
+        if records <= self.edits_max {
             return None;
-        };
+        }
         let facts = FileFacts {
             stream: old.facts.stream.clone().map(|it| Stream { rest: Some(stated), ..it }),
             copied: true,

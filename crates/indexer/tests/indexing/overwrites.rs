@@ -668,3 +668,20 @@ async fn known_issue_log_rewritten_and_rotated_unseen_doubles() {
     };
     assert_eq!(after_unseen(slid_and_rotated).await, (55, 55));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_correction_that_is_seen_half_written_across_an_upgrade_replaces_its_saved_log() {
+    let later = [rows(0..20), rows(0..30) + &dated(30, "mended") + &rows(31..40)];
+    assert_eq!(after_upgrade(CopyPolicy::Always, rows(0..40), &later).await, (40, 0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_goes_on_past_an_earlier_one_of_its_first_instant_leaves_it() {
+    let next = busy(0..14, "next") + &busy(110..114, "next");
+    assert_eq!(saved_locally(&[busy(0..100, "line"), rows(50..55), next]).await, 123);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_is_restored_to_a_middle_part_keeps_its_saved_ends() {
+    assert_eq!(saved_locally(&[rows(10..40), rows((0..30).chain(45..50)), rows(10..40)]).await, 45);
+}
