@@ -14,3 +14,5 @@ No limit, input or expected value has changed.
 | page, "Older lines does not narrow a gap" | It searched before a new source's file had failed | It waits until that is indexed |
 
 With about 10 runnable threads to a core, the drills' own store took 30 s to answer, and `a_file_that_is_refused_midway...`, which takes 20 s of a core, ran out of its two minutes. These are unchanged.
+
+The drills share one process, which held up to 13,000 descriptors, and ran out of its 20,000 under that load. Their gateways now keep 16 idle connections each, and the peak is 7,800.

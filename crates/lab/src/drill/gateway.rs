@@ -18,6 +18,9 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::store::{Kind, Target};
 
+/// Each takes two descriptors of the process that all drills share.
+const IDLE_CONNECTIONS_MAX: usize = 16;
+
 #[derive(Clone, Copy)]
 pub struct Trouble {
     pub name: &'static str,
@@ -58,7 +61,9 @@ pub struct Gateway {
 
 impl Gateway {
     pub async fn start(store: String) -> anyhow::Result<Gateway> {
-        let client = Client::builder(hyper_util::rt::TokioExecutor::new()).build_http();
+        let client = Client::builder(hyper_util::rt::TokioExecutor::new())
+            .pool_max_idle_per_host(IDLE_CONNECTIONS_MAX)
+            .build_http();
         let shared =
             Arc::new(Shared { store, client, trouble: Default::default(), duties: Mutex::default() });
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
