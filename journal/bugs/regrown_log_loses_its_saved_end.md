@@ -25,5 +25,8 @@ and, without a copy, one that edits the first line of a log that has gained line
 
 A redaction may replace all of a line's text, so resemblance does not tell them apart. It is taken for the second.
 
+Likewise, a log that is trimmed at both ends at once is also an export with its first and last lines removed, which by `docs/sources.md` is a correction if half are kept
+(`known_issue_log_trimmed_at_both_ends_passes_for_a_correction`).
+
 **Tests** in `crates/indexer/tests/indexing/overwrites.rs`: `a_log_that_is_cut_back_and_goes_on_in_its_last_instant_keeps_its_saved_end`, `a_busy_log_that_is_cut_back_and_goes_on_keeps_its_saved_end`,
 `a_busy_log_keeps_its_saved_lines_though_new_ones_of_its_last_instant_make_up_for_them`, and `known_issue_cut_last_line_passes_for_an_edited_one`.

@@ -685,3 +685,9 @@ async fn a_log_that_goes_on_past_an_earlier_one_of_its_first_instant_leaves_it()
 async fn a_log_that_is_restored_to_a_middle_part_keeps_its_saved_ends() {
     assert_eq!(saved_locally(&[rows(10..40), rows((0..30).chain(45..50)), rows(10..40)]).await, 45);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a log that is trimmed at both ends at once and keeps half its lines passes for a correction, so its saved ends go"]
+async fn known_issue_log_trimmed_at_both_ends_passes_for_a_correction() {
+    assert_eq!(saved_locally(&[busy(50..88, "line"), busy(53..86, "line")]).await, 38);
+}
