@@ -20,3 +20,7 @@ each full listing reads as much of it as the copy has. A shorter rewrite without
 **Open.** A deleted local file whose copy an earlier release made is shown twice if it returns in another source
 (`known_issue_earlier_releases_deleted_log_returns_in_another_source`). Looking for it under its key was tried, and found nothing to compare:
 an entry that is read from its copy gets no mark, and `unmarked::Search` compares copies only within one source.
+
+If a source is removed before it has found a rotated log again, that alerts anew in the source around it (`known_issue_source_removed_in_mid_rotation_repeats_alerts`).
+`bequest::leave` passes over gone and displaced entries, and a memory needs a key of its own, which a displaced one lacks. No fix was tried.
+By the code, lines that it indexes between its last bequest and its removal alert again too. An exclusion first, and the removal after `status --wait`, leaves it nothing to bequeath.

@@ -693,11 +693,12 @@ async fn a_log_that_only_the_outer_source_saw_compressed_is_shown_once() {
     let pair = OldPair::new().await;
     pair.hold_inner().await;
     fs::write(pair.path(".next"), gzip(&log(0..3))).unwrap();
-    fs::remove_file(pair.path("a.log")).unwrap();
     fs::rename(pair.path(".next"), pair.path("a.log.1.gz")).unwrap();
+    fs::remove_file(pair.path("a.log")).unwrap();
     let catalog = &pair.cluster.node().catalog;
     let outer = catalog.latest().source_named("logs").unwrap().source.id;
-    eventually(async || catalog.ledger().file(outer, "web/a.log.1.gz").await.unwrap().is_some()).await;
+    let packed = async || catalog.ledger().file(outer, "web/a.log.1.gz").await.unwrap();
+    eventually(async || packed().await.is_some_and(|it| it.facts.stream.is_some())).await;
     pair.cluster.node().indexer.update_source("logs", settings(&["web/*"])).await.unwrap();
     pair.held.send_replace("");
     assert_eq!(outcome(&pair.cluster).await, (3, 0, 3));
@@ -783,4 +784,26 @@ async fn a_log_without_times_that_is_cut_short_in_a_split_keeps_its_saved_end() 
         assert_eq!(outcome, expected, "{new}");
     };
     futures::future::join_all(cases.map(split)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a rotated log that a removed source had not yet found again alerts anew in the source around it"]
+async fn known_issue_source_removed_in_mid_rotation_repeats_alerts() {
+    let (cluster, folder) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
+    let (indexer, web) = (&cluster.node().indexer, folder.path().join("web"));
+    fs::create_dir(&web).unwrap();
+    cluster.add_rule("evil").await;
+    indexer.add_source("logs", folder.path().to_str().unwrap(), settings(&["web/*"])).await.unwrap();
+    indexer.add_source("web", web.to_str().unwrap(), settings(&[])).await.unwrap();
+    fs::write(web.join("a.log"), log(0..4)).unwrap();
+    cluster.settle().await;
+    let away = tempfile::tempdir().unwrap();
+    // The other folder stands for the moment until a listing finds the rotated file.
+    fs::rename(web.join("a.log"), away.path().join("a.log")).unwrap();
+    fs::write(web.join("a.log"), log(30..32)).unwrap();
+    assert_eq!(outcome(&cluster).await.2, 6);
+    indexer.remove_source("web").await.unwrap();
+    fs::rename(away.path().join("a.log"), web.join("a.log.1")).unwrap();
+    indexer.update_source("logs", settings(&[])).await.unwrap();
+    assert_eq!(outcome(&cluster).await, (6, 0, 6));
 }
