@@ -11,6 +11,6 @@ So were those of a CSV log that was redacted beside a shorter generation with th
 
 **Cost.** The log is read once more if it has such a neighbour, and the rotated file is pending until the log is indexed, plus up to half a second.
 
-**Limit.** The last record is sought as one line, so a record of several lines is not found.
+**Limit.** The last record is sought as one line, so a record of several lines is not found (`known_issue_archived_start_doubles_records_of_several_lines`).
 
 **Tests** in `crates/indexer/tests/indexing/overwrites.rs`: `a_log_whose_start_is_moved_to_a_rotated_name_shows_and_alerts_each_line_once` and `a_table_that_is_redacted_beside_a_shorter_generation_shows_and_alerts_each_line_once`.

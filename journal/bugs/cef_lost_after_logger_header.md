@@ -4,6 +4,6 @@
 
 **Cause.** The check that keeps a client's text from changing a line's format knew only syslog's header, and forgot the words before each time.
 
-**Fix.** A logger's header is recognised (`formats/logger.rs`), a chosen format takes any prefix, and a quoted request must be within days of its line, not a year. A client who writes a whole `[tag]` or a whole message can still make the line CEF.
+**Fix.** A logger's header is recognised (`formats/logger.rs`), a chosen format takes any prefix, and a quoted request must be within days of its line, not a year. A client who writes a whole `[tag]` or a whole message can still make the line CEF (`known_issue_clients_whole_message_makes_a_line_cef`).
 
 **Test.** `an_event_keeps_its_format_after_a_loggers_or_a_relays_header`, `a_message_that_quotes_an_event_stays_a_message`, `a_source_of_cef_reads_it_after_any_text`, `a_request_keeps_its_fields_after_what_is_logged_with_it`.

@@ -8,4 +8,4 @@
 
 **Test.** `an_old_export_brings_its_rules_back_and_spares_the_successors_of_its_segments` in `catalog/tests/catalog/backups.rs`.
 
-**Left.** Copied lines whose log file is gone, and whose segment was merged after the export, are kept in the successor but are a gap in answers. The export does not know that segment's layout.
+**Left.** Copied lines whose log file is gone, and whose segment was merged after the export, are kept in the successor but are a gap in answers (`known_issue_old_export_loses_merged_copies`). The export does not know that segment's layout.

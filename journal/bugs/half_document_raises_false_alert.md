@@ -8,6 +8,6 @@
 
 **Fix.** In a file that may grow, a record waits, with all that follows, if more bytes could change where it ends. A quote does not hold up later lines that look like rows, since a stray one never closes.
 
-**Limits.** A cell whose lines look like rows is still judged by line. So is any half record once its file has been still for 30 s.
+**Limits.** A cell whose lines look like rows is still judged by line (`known_issue_half_a_cell_that_looks_like_rows_is_judged`). So is any half record once its file has been still for 30 s (`known_issue_half_a_record_alerts_after_a_long_pause`).
 
 **Test.** `records/tests/reading/open_files.rs` cuts each kind of file at every byte.

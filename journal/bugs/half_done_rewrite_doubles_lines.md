@@ -24,4 +24,4 @@ whose times it meets, at the cost of one more read. Test: `an_export_with_its_ne
 **Rows from the middle** were counted twice until the old first or last row came, and paged if all were of the last five minutes. Now [any two sketched lines](../overwrites.md) show them.
 Tests: `a_half_seen_export_counts_no_row_twice` and `a_half_seen_export_does_not_page_for_rows_of_the_last_minutes`.
 
-**Limit.** Lines without times page again after any rewrite, as documented.
+**Limit.** Lines without times page again after any rewrite, as documented (`known_issue_rewritten_file_without_times_alerts_again`).

@@ -8,4 +8,4 @@
 
 **Test.** `a_line_that_was_counted_when_half_written_is_not_counted_again_by_indexing_again` in `crates/indexer/tests/indexing/streams.rs`.
 
-**Left.** If one base rule feeds several counting rules, and the pause cut the value of only some, the others can still count the line again.
+**Left.** If one base rule feeds several counting rules, and the pause cut the value of only some, the others can still count the line again (`known_issue_half_line_counts_again_beside_another_rule`).

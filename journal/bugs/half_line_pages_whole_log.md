@@ -10,4 +10,4 @@
 
 **Test.** `a_new_rule_does_not_page_for_the_old_lines_of_a_log_that_had_half_a_last_line` in `crates/indexer/tests/indexing/streams.rs`.
 
-**Limit.** Text that growth does cut into other records, such as half an indented document, is still judged live as a whole.
+**Limit.** Text that growth does cut into other records, such as half an indented document, is still judged live as a whole (`known_issue_half_document_pages_for_old_lines`).

@@ -14,7 +14,7 @@ A text's mark now ends before a fill of zeros, so that filling is growth. Otherw
 **Test.** `lines_that_fill_a_log_of_fixed_size_and_date_are_shown_and_alert_once` in `indexer/tests/indexing/live_logs.rs`.
 
 **Cost.** An 8-byte read for each version of a plain local file that is under an hour old or a multiple of 4 KiB. One that ends in zeros takes such a read at each
-listing, and is read whole once more for each version and after each restart. A map that is overwritten in the middle, like a ring, is still followed only by its date.
+listing, and is read whole once more for each version and after each restart. A map that is overwritten in the middle, like a ring, is still followed only by its date (`known_issue_ring_of_fixed_date_is_not_followed`).
 
 **Later.** The zeros ended the last line, so half a line alerted at once, and the whole one not again. The text of an open, uncompressed file now ends before its fill
 (`records/src/codec/fill.rs`), so every format holds back what it would in a log that is appended to. Such a file keeps its digest while it is unfinished. If that changes, the wait

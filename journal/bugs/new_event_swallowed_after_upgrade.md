@@ -9,5 +9,5 @@
 **Test.** `logs_that_have_no_marks_yet_grow_and_are_compressed_with_no_alert_lost_or_doubled` in
 `crates/indexer/tests/indexing/streams.rs`.
 
-**What failed, or is left.** A file in a bucket, or a compressed one, that has no mark and grows before it is indexed again is
-still bounded by the count.
+**Later.** A file in a bucket, or a compressed one, was at first still bounded by the count. Its [imprint](rotation_around_an_upgrade.md) now bounds it too.
+The count serves only for a file that has neither a mark nor an imprint.

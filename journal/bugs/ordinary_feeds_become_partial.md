@@ -9,4 +9,4 @@ Samples named `i` or `x86`, `U.S.` and the `vnd.ms` of a media type were searche
 
 **Test.** `an_ordinary_feed_gives_its_indicators_and_nothing_else` in `crates/query/tests/query/published.rs`.
 
-**Left.** A real name in a description or in a column such as `target` is still searched for.
+**Left.** A real name in a description or in a column such as `target` is still searched for (`known_issue_name_in_a_description_is_swept`).

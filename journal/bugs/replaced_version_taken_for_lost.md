@@ -11,4 +11,4 @@ the old version as "deleted before it was read", and every answer was partial.
 
 **Test.** `a_waiting_version_is_not_lost_if_another_node_has_indexed_a_later_one` in `indexer/tests/indexing/vanishing.rs`.
 
-**Left.** Of two uploads in one second, nothing in a listing says which came last. If the later is no longer, the gap is still recorded.
+**Left.** Of two uploads in one second, nothing in a listing says which came last. If the later is no longer, the gap is still recorded (`known_issue_version_replaced_within_its_second_is_taken_for_lost`).

@@ -21,4 +21,4 @@ when that one was done, the name's age started afresh. The age that a rotation b
 Nothing dates the lines of a log that began, was compressed and was deleted while every node was down. So a compressed generation with no earlier
 version counts from when its source was added, until it is indexed (`a_log_that_began_and_was_compressed_while_every_node_was_down_is_not_taken_for_young`).
 
-**Left.** A copy under an unrelated name counts as a new file, as does a rotated log in a range that polls leave out.
+**Left.** A copy under an unrelated name counts as a new file (`known_issue_copy_under_another_name_lowers_the_lag`), as does a rotated log in a range that polls leave out.

@@ -8,4 +8,4 @@
 
 **Test.** `a_log_that_takes_the_name_of_another_is_another_file`, in `alerts/tests/alerts/counting/cases.rs`.
 
-**Limit.** Two logs of one name are still one file if they are a multiple of 32 generations apart and have steps of one instant.
+**Limit.** Two logs of one name are still one file if they are a multiple of 32 generations apart and have steps of one instant (`known_issue_sequence_across_32_generations_is_missed`).

@@ -8,4 +8,4 @@
 
 **Test.** `an_indicator_is_read_through_escapes_spaces_and_wide_letters` and `a_block_given_by_its_first_and_last_address_is_searched_whole` in `crates/query/tests/query/published.rs`.
 
-**Left.** Of any other range in two columns or joined by `to`, only the ends are searched for (`known_issue_sweep_takes_range_for_its_ends`). The same forms also give the two ends of a connection.
+**Later.** Other ranges, in two columns or joined by `to`, are now [searched whole or reported](sweep_takes_range_for_its_ends.md).

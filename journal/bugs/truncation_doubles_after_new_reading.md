@@ -10,7 +10,7 @@
 
 **Test.** `a_truncation_that_loses_a_line_doubles_none_after_an_upgrade_or_a_new_zone` in `crates/indexer/tests/indexing/upgrades.rs`.
 
-**Limit.** Entries of 0.1.0 and 0.2.0 note neither stated times nor copies, so theirs still stays whole.
+**Limit.** Entries of 0.1.0 and 0.2.0 note neither stated times nor copies, so theirs still stays whole (`known_issue_truncation_doubles_a_log_of_0_2_0`).
 
 **Open.** An earlier release's file without a copy, corrected after a new zone was set, pages again and leaves a gap (`known_issue_correction_under_a_new_zone_pages_across_an_upgrade`).
 Nothing is known of its lines, and its times are other ones, so it looks just like the next log. Comparing its matches by text anyway would swallow the next log's stack traces. No other fix has been tried.

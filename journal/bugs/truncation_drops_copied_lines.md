@@ -14,4 +14,4 @@ At first that was a second commit, and a crash between the two left the gap for 
 
 **Cost.** The rotated file's batch is read twice, since only reading it shows where the end starts.
 
-**Limit.** The log stays failed, and answers partial, if the rotated file ends inside a record.
+**Limit.** If the rotated file ends inside a record, that half is counted beside the saved whole (`known_issue_copy_that_ends_inside_a_record_counts_its_half`).

@@ -12,6 +12,6 @@
 
 **Test.** `a_table_with_an_unread_backup_pages_only_for_its_new_row` in `crates/indexer/tests/indexing/streams.rs`.
 
-**Cost.** One more read of both files, and a hash of each old line in memory. If the draft is a moved log, and the next of the same instant has all its lines, those do not alert again.
+**Cost.** One more read of both files, and a hash of each old line in memory. If the draft is a log that was moved by copying or compressing, and the next of the same instant has all its lines, those do not alert again (`known_issue_log_compressed_under_a_drafts_name_swallows_equal_lines`).
 
 **A changed row.** Over half of the old lines now suffice (`a_corrected_table_with_an_unread_backup_does_not_page_again`). The cost above grows to a next log that has most of them.

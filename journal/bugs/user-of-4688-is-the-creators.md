@@ -7,6 +7,6 @@ Found by a tester of the clients and connectors, a model, on 1f39d0f.
 **Cause.** `User` was mapped to `SubjectUserName` alone. Sysmon's is `DOMAIN\name` of the new process.
 
 **Fix.** `routing/account.rs` takes the target if one is named, tests the name with and without its domain, and knows the three built-in accounts by their SIDs.
-`group-by: [User]` and `fieldref` still read the creator's name.
+`group-by: [User]` and `fieldref` still read the creator's name (`known_issue_reference_to_the_user_of_4688_is_the_creator`).
 
 **Test.** `the_user_of_an_audited_process_is_its_own_with_its_domain`.

@@ -1,8 +1,10 @@
 //! An index that is moved as docs/operation.md says.
 
+use std::time::Duration;
+
 use futures::TryStreamExt;
 use object_store::ObjectStoreExt;
-use spoor_lab::harness::{Cluster, Setup};
+use spoor_lab::harness::{Cluster, Setup, wait_for};
 use spoor_store::object_path;
 
 use crate::add_rules;
@@ -53,4 +55,38 @@ async fn a_source_that_is_added_after_a_move_leaves_the_old_index_out() {
     new.wait_until_indexed().await.unwrap();
     let answer = new.client(0).search("*").await.unwrap();
     assert_eq!((answer.lines.len(), answer.summary.status.as_str()), (1, "complete"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: after an import, copied lines of deleted files are a gap if their segment was merged away after the export"]
+async fn known_issue_old_export_loses_merged_copies() {
+    let (site, spoor) = (Site::new().await, env!("CARGO_BIN_EXE_spoor"));
+    let mut old = site.start_with(spoor.into(), &["--segment-bytes=1"]).await;
+    old.run(&["source", "add", "logs", "s3://site/logs", "--copy=always"]).await.unwrap();
+    let (bucket, export) = (site.bucket(), old.setup.logs.join("catalog.bin").display().to_string());
+    for key in ["logs/a.log", "logs/b.log", "logs/c.log"] {
+        site.put(key, format!("hello from {key}\n")).await;
+        old.wait_until_indexed().await.unwrap();
+        bucket.delete(&object_path(key)).await.unwrap();
+    }
+    old.nodes[0].process.terminate().await.unwrap();
+    old.run(&["catalog", "export", "--index=s3://site/index", &export]).await.unwrap();
+    let exported: Vec<_> = bucket.list(Some(&object_path("index/segments"))).try_collect().await.unwrap();
+
+    old = site.start().await;
+    let merged = || async { Ok((old.client(0).status().await?["segments"] == 1).then_some(())) };
+    wait_for("the merge", Duration::from_secs(120), merged).await.unwrap();
+    assert_eq!(old.client(0).search("hello").await.unwrap().lines.len(), 3);
+    old.nodes[0].process.terminate().await.unwrap();
+    // As the collector would, a quarter of an hour later.
+    for segment in exported {
+        bucket.delete(&segment.location).await.unwrap();
+    }
+
+    bucket.delete(&object_path("index/catalog/head")).await.unwrap();
+    old.run(&["catalog", "import", "--index=s3://site/index", &export]).await.unwrap();
+    let new = site.start().await;
+    new.wait_until_indexed().await.unwrap();
+    let answer = new.client(0).search("hello").await.unwrap();
+    assert_eq!((answer.lines.len(), answer.summary.status.as_str()), (3, "complete"));
 }

@@ -22,7 +22,7 @@ fn utf16(text: &str) -> Vec<u8> {
 }
 
 /// One node, whose entries are like those of 0.2.0 for as long as the flag is set.
-async fn of_old_release() -> (Cluster, Arc<AtomicBool>) {
+pub(crate) async fn of_old_release() -> (Cluster, Arc<AtomicBool>) {
     let (mut cluster, is_old) = (Cluster::of(0).await, Arc::new(AtomicBool::new(true)));
     let own = is_old.clone();
     cluster

@@ -26,6 +26,7 @@ enum Rotation {
     Compressed,
     DatedAndCompressed,
     Copied,
+    CopiedToAnyName,
 }
 
 const ROTATIONS: [Rotation; 5] =
@@ -37,7 +38,7 @@ impl Rotation {
         let name = match self {
             Self::Dated => "app.log-20260301",
             Self::Numbered | Self::Copied => "app.log.1",
-            Self::AnyName => "yesterday",
+            Self::AnyName | Self::CopiedToAnyName => "yesterday",
             Self::Compressed => "app.log.1.gz",
             Self::DatedAndCompressed => "app.log-20260301.gz",
         };
@@ -49,6 +50,10 @@ impl Rotation {
                 fs::remove_file(&live).unwrap();
             }
             Self::Copied => drop(fs::copy(&live, rotated).unwrap()),
+            Self::CopiedToAnyName => {
+                fs::copy(&live, rotated).unwrap();
+                fs::remove_file(&live).unwrap();
+            }
         }
         if matches!(self, Self::Numbered | Self::DatedAndCompressed | Self::Copied) {
             fs::write(live, "").unwrap();
@@ -110,6 +115,12 @@ fn files_have_birth_dates() -> bool {
 async fn a_log_that_was_rotated_while_every_node_was_down_counts_from_its_indexed_version() {
     let can_be_dated = |it: &Rotation| !matches!(it, Rotation::AnyName) || files_have_birth_dates();
     join_all(ROTATIONS.into_iter().filter(can_be_dated).map(|it| rotate_while_stopped(it, true))).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: lines that wait count in the lag as new if their log is copied to an unrelated name and deleted"]
+async fn known_issue_copy_under_another_name_lowers_the_lag() {
+    rotate_while_stopped(Rotation::CopiedToAnyName, true).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -269,6 +269,30 @@ async fn a_waiting_version_is_not_lost_if_another_node_has_indexed_a_later_one()
     assert_eq!(failed_once_indexed(&mut cluster).await, ["earlier", "same-second-shorter"]);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a waiting version is taken for lost if another node indexed a shorter upload of the same second, which was then deleted"]
+async fn known_issue_version_replaced_within_its_second_is_taken_for_lost() {
+    let mut cluster = with_idle_discoverer(|_| {}).await;
+    let source = cluster.add_source().await.id;
+    cluster.put("a.log", "the first upload\n").await;
+    until_pending(&cluster, 1).await;
+    let waiting = cluster.bucket.head(&"logs/a.log".into()).await.unwrap();
+    cluster.bucket.delete(&waiting.location).await.unwrap();
+    let modified = Timestamp(waiting.last_modified.timestamp_nanos_opt().unwrap());
+    let version = FileVersion { etag: "second".into(), size: 0, modified };
+    let file = PublishedFile {
+        file: FileRef { id: FileId(0), source, key: "a.log".into(), version },
+        replaces: None,
+        outcome: FileOutcome::Indexed { records: 0, log_bytes: 0, time: TimeRange::EMPTY, warning: None },
+        facts: Default::default(),
+        alerts: Vec::new(),
+        log: None,
+    };
+    let publish = Command::Publish { files: vec![file], segments: Vec::new(), alerts: Vec::new() };
+    cluster.node().catalog.commit(publish).await.unwrap();
+    assert_eq!(failed_once_indexed(&mut cluster).await, [""; 0]);
+}
+
 /// Until the catalog has a note of the waiting files, or has none.
 pub async fn until_noted(cluster: &Cluster, is_noted: bool) {
     eventually(async || cluster.node().catalog.latest().registers("waiting/").next().is_some() == is_noted)

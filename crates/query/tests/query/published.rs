@@ -58,6 +58,13 @@ fn an_ordinary_feed_gives_its_indicators_and_nothing_else() {
 }
 
 #[test]
+#[ignore = "known issue: a sweep also searches for a real name in a feed's description, or in a column such as `target`"]
+fn known_issue_name_in_a_description_is_swept() {
+    let lists = ["ip,description\n203.0.113.5,imitates paypal.com", "ip,target\n203.0.113.5,paypal.com"];
+    assert_eq!(lists.map(|it| finds(&read(it), "GET https://paypal.com/")), [false; 2]);
+}
+
+#[test]
 fn only_a_citation_is_passed_over_in_comments_and_references() {
     for list in [
         "# C2: evil.example\n10.1.2.3",

@@ -128,6 +128,13 @@ fn a_title_of_any_words_dates_no_entry() {
 }
 
 #[test]
+#[ignore = "known issue: a title that begins with a time gives that time to the `Time:` entries under it"]
+fn known_issue_title_that_begins_with_a_time_dates_its_entries() {
+    let found = times("2026-05-31 10:07:00 Security report\nTime: 2026-03-01 10:07:00");
+    assert_eq!(found[1], Some(time("2026-03-01T10:07")));
+}
+
+#[test]
 fn a_length_of_time_is_no_time_of_day() {
     for line in ["00:00:05 elapsed", "[00:10:05] remaining, 3 of 9"] {
         let found = times(&format!("2026-03-01 10:07:00 up\n{line}"));
@@ -138,6 +145,13 @@ fn a_length_of_time_is_no_time_of_day() {
         assert_eq!(record.time, time("2026-03-01"), "{name}");
     }
     assert_eq!(one("Call Date,Start Time,Caller\n2026-03-01,10:07:00,bob").time, time("2026-03-01T10:07"));
+}
+
+#[test]
+#[ignore = "known issue: a duration at the start of a line is taken for its time of day, marked as a guess, unless a known word follows"]
+fn known_issue_duration_is_taken_for_a_clock() {
+    let records = crate::harness::read("2026-03-01 10:07:00 up\n00:00:05 for the backup").records;
+    assert_eq!(records[1].time, time("2026-03-01T10:07"));
 }
 
 #[test]

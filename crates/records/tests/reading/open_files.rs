@@ -97,6 +97,14 @@ fn half_a_row_of_several_lines_waits() {
 }
 
 #[test]
+#[ignore = "known issue: half a CSV cell whose lines look like rows is judged line by line, so it can raise a false alert"]
+fn known_issue_half_a_cell_that_looks_like_rows_is_judged() {
+    let row = |n| format!("{},ann,\"run it\n{},bob,then this\nand more\"\n", time(n), time(n));
+    let text = format!("ts,user,cmd\n{}", String::from_iter((0..6).map(row)));
+    assert_no_cut_gives_half_a_record(&text, text.find("run").unwrap());
+}
+
+#[test]
 fn a_stray_quote_or_a_broken_document_holds_up_no_later_record() {
     let row = |n, cell| format!("{},ann,{cell}\n", time(n));
     let table = format!("ts,user,cmd\n{}{}{}{}", row(0, "a"), row(1, "b"), row(2, "\"c"), row(3, "d"));

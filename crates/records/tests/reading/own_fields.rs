@@ -79,6 +79,18 @@ fn what_a_client_sends_moves_no_value_of_a_web_log() {
 }
 
 #[test]
+#[ignore = "known issue: a path with a raw quote can plant `client_ip` in nginx's error log"]
+fn known_issue_quote_in_a_path_plants_client() {
+    let path = r#"/x", client: 192.0.2.200, server: b, ""#;
+    assert_fields(
+        &format!(
+            r#"2026/03/01 10:07:00 [error] 7#7: *1 open() "{path}" failed, client: 203.0.113.9, server: a"#
+        ),
+        &[("client_ip", &["203.0.113.9"])],
+    );
+}
+
+#[test]
 fn what_closes_a_list_of_pairs_is_no_part_of_the_last() {
     for line in
         ["User(name=a, role=admin)", "got {name=a, role=admin}.", "A[b=B(c=1, role=admin)]", "role=admin\0\n"]

@@ -61,6 +61,13 @@ fn a_message_that_quotes_an_event_stays_a_message() {
 }
 
 #[test]
+#[ignore = "known issue: a client that writes a logger's whole message can make its line a CEF event, with the time that it gives"]
+fn known_issue_clients_whole_message_makes_a_line_cef() {
+    let record = one(format!("2026-03-01 10:07:00 WARN [main] a.Search - {CEF}"));
+    assert_eq!(record.time, time("2026-03-01T10:07"));
+}
+
+#[test]
 fn a_source_of_cef_reads_it_after_any_text() {
     let as_cef = Reading::with(ReadSettings { format: Some("cef".into()), ..ReadSettings::default() });
     let outcome = as_cef.run(format!("Mar  1 10:07:00 gw fw: reason=hit {CEF}").as_bytes()).unwrap();
@@ -134,6 +141,21 @@ fn nothing_in_a_request_redates_a_modsecurity_entry() {
             assert_eq!(found[6..], [Some(time("2026-03-01T10:06")); 4], "{sent}");
         }
     }
+}
+
+#[test]
+#[ignore = "known issue: a request's body redates its ModSecurity entry if it copies the entry's first line, or if the file starts inside an entry"]
+fn known_issue_request_redates_a_modsecurity_entry() {
+    let opening = |date| format!("[{date}:10:07:00 +0000] Ze 203.0.113.9 555 192.0.2.1 80");
+    let entry = |sent: &str| {
+        format!(
+            "--a1b2c3d4-A--\n{}\n--a1b2c3d4-C--\n{sent}\nMessage: Access denied\n",
+            opening("01/Mar/2026")
+        )
+    };
+    let files =
+        [entry(&opening("01/Jan/2019")), format!("--a0b0c0d0-Z--\n{}", entry("2019-01-01 00:00:00 x"))];
+    assert_eq!(files.map(|it| times(&it).pop().unwrap()), [Some(time("2026-03-01T10:07")); 2]);
 }
 
 #[test]

@@ -158,6 +158,18 @@ fn the_user_of_an_audited_process_is_its_own_with_its_domain() {
 }
 
 #[test]
+#[ignore = "known issue: in Security event 4688, `fieldref` and `group-by` read `User` as the creator, not the new process's account"]
+fn known_issue_reference_to_the_user_of_4688_is_the_creator() {
+    let log = json!({
+        "Channel": "Security", "EventID": 4688, "NewProcessName": "a.exe",
+        "SubjectUserName": "WS1$", "TargetUserName": "bob", "TargetDomainName": "CORP",
+    });
+    let fired = ["User: bob", "TargetUserName|fieldref: User", "SubjectUserName|fieldref: User"]
+        .map(|selection| fires("product: windows, category: process_creation", selection, &log.to_string()));
+    assert_eq!(fired, [true, true, false]);
+}
+
+#[test]
 fn a_request_inside_another_log_meets_web_rules() {
     let line = r#"192.0.2.1 - - [01/Mar/2026:10:00:00 +0000] "GET /admin?a HTTP/1.1" 200 1 "-" "curl""#;
     for log in

@@ -63,6 +63,23 @@ fn a_containers_log_meets_its_rules_inside_another_carrier() {
 }
 
 #[test]
+#[ignore = "known issue: an audit record or a Windows event in XML gives no fields inside a shipper's JSON, so it meets no rule on them"]
+fn known_issue_audit_and_xml_in_a_shippers_json_meet_no_rule() {
+    let audit = r#"type=EXECVE msg=audit(1772359620.123:1): argc=1 a0="wget""#;
+    let event = "<Event xmlns='http://schemas.microsoft.com/win/2004/08/events/event'><System>\
+        <EventID>1102</EventID><Channel>Security</Channel></System></Event>";
+    let cases = [
+        (sigma("product: linux, service: auditd", "{a0: wget}"), audit),
+        (sigma("product: windows, service: security", "{EventID: 1102}"), event),
+    ];
+    let fired = cases.map(|(rule, line)| {
+        let journal = json!({"__REALTIME_TIMESTAMP": "1772359620000000", "MESSAGE": line}).to_string();
+        [line.into(), syslog(line), filebeat(line), journal].map(|log| alerts(&rule, &log))
+    });
+    assert_eq!(fired, [[1; 4]; 2]);
+}
+
+#[test]
 fn only_a_whole_record_excuses_its_line_inside_another_carrier() {
     let rule = "query: evil AND NOT user=ann";
     for (line, expected) in [

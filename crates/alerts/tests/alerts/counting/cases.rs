@@ -169,6 +169,15 @@ async fn a_log_that_takes_the_name_of_another_is_another_file() {
 }
 
 #[tokio::test(start_paused = true)]
+#[ignore = "known issue: a sequence is missed if its steps are of one instant, in logs of one name that are a multiple of 32 generations apart"]
+async fn known_issue_sequence_across_32_generations_is_missed() {
+    let rig = Rig::new(&correlation("type: temporal_ordered, rules: [a, b]")).await;
+    rig.node.land_generation("logs", ("app.log", 0), &(a("other", [0]) + &a("eve", [0])), false).await;
+    rig.node.land_generation("logs", ("app.log", 32), &b("eve", 0), false).await;
+    assert_eq!(rig.outcome().await, ["eve 2"]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_late_match_of_a_window_that_is_forgotten_is_not_taken_to_be_alone() {
     let mut rig = Rig::new(&count("< 2")).await;
     rig.land(&(a("busy", [0, 1]) + &a("quiet", [0, 1]))).await;

@@ -1,0 +1,129 @@
+//! Logs that are seen, or cut, in the middle of a record. A test's first assertion is its control.
+
+use std::fs;
+
+use spoor_alerts::RuleFile;
+use spoor_model::{CopyPolicy, SourceSettings, TimeRange};
+
+use crate::cluster::eventually;
+use crate::finding::land;
+use crate::streams::{Site, alerts, dated, totals};
+
+async fn save_rules(site: &Site, text: &str) {
+    let file = RuleFile { name: "rules.yml".into(), text: text.into() };
+    site.cluster.node().alerts.rules().add(vec![file]).await.unwrap();
+}
+
+/// Its writer pauses after so many bytes, for longer than half a record is held back.
+async fn write_with_a_pause(site: &Site, text: &str, bytes: usize) {
+    for text in [&text[..bytes], text] {
+        fs::write(site.path("app.log"), text).unwrap();
+        site.cluster.settle().await;
+    }
+}
+
+async fn copying_site() -> Site {
+    let (site, mut settings) = (Site::without_source(|_| {}).await, SourceSettings::default());
+    settings.read.copy = CopyPolicy::Always;
+    site.add_source(settings).await;
+    site
+}
+
+fn document(minute: u32, word: &str) -> String {
+    format!(
+        "{{\n  \"ts\": \"2026-03-01T10:{minute:02}:00Z\",\n  \"cmd\": \"{word}\",\n  \"user\": \"ann\"\n}}\n"
+    )
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: half a line or document is judged as it is once its file has been still for 30 s, so it can raise a false alert"]
+async fn known_issue_half_a_record_alerts_after_a_long_pause() {
+    let run = async |text: String| {
+        let site = Site::new().await;
+        save_rules(&site, "id: r\nquery: mimikatz NOT ann").await;
+        write_with_a_pause(&site, &text, text.find("ann").unwrap()).await;
+        site.alerts().await
+    };
+    let raised = tokio::join!(run(dated(1, "mimikatz by ann")), run(document(1, "mimikatz")));
+    assert_eq!(raised, (vec![], vec![]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a line that was counted when half written counts again after `source reindex`, if another counting rule's value was cut"]
+async fn known_issue_half_line_counts_again_beside_another_rule() {
+    let run = async |fields: &[&str]| {
+        let site = Site::new().await;
+        let mut rules = "id: failed\ndetection: {s: {result: failure}, condition: s}\n".to_owned();
+        for field in fields {
+            let count = format!("rules: [failed], group-by: [{field}], timespan: 5m, condition: {{gte: 2}}");
+            rules += &format!("---\nid: {field}\ncorrelation: {{type: event_count, {count}}}\n");
+        }
+        save_rules(&site, &rules).await;
+        let line = dated(1, "result=failure user=eve end=yes");
+        write_with_a_pause(&site, &line, line.len() - 3).await;
+        let source = site.cluster.node().catalog.latest().source_named("logs").unwrap().source.id;
+        site.cluster.node().indexer.reindex(source, TimeRange::ALL).await.unwrap();
+        site.cluster.settle().await;
+        // Matches are counted in the order of their commits.
+        let later = ["a", "b"].map(|end| dated(1, &format!("result=failure user=bob end={end}")));
+        land(&site.path("later.log"), later.concat());
+        eventually(async || alerts(&site.cluster).await.iter().any(|it| it.contains("bob"))).await;
+        Vec::from_iter(alerts(&site.cluster).await.into_iter().filter(|it| it.contains("eve")))
+    };
+    let (alone, beside_another) = tokio::join!(run(&["user"]), run(&["user", "end"]));
+    assert_eq!(alone, [""; 0]);
+    assert_eq!(beside_another, [""; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a log that was indexed with half an indented document pages for its old lines that a newer rule matches"]
+async fn known_issue_half_document_pages_for_old_lines() {
+    let run = async |missing: usize| {
+        let (site, text) = (Site::new().await, document(1, "worse") + &document(2, "fine"));
+        fs::write(site.path("app.log"), &text[..text.len() - missing]).unwrap();
+        site.cluster.settle().await;
+        site.cluster.add_rule("worse").await;
+        fs::write(site.path("app.log"), text + &document(3, "worse")).unwrap();
+        site.alerts().await.iter().filter(|it| !it.starts_with("old: ")).count()
+    };
+    let (whole, half) = tokio::join!(run(0), run(10));
+    assert_eq!(whole, 1);
+    assert_eq!(half, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: if the copy of a truncated log ends inside a saved record, that half is counted beside the whole"]
+async fn known_issue_copy_that_ends_inside_a_record_counts_its_half() {
+    let run = async |record: fn(u32, &str) -> String, missing: usize| {
+        let site = copying_site().await;
+        let text = |count| String::from_iter((0..count).map(|it| record(it, "a long deed")));
+        land(&site.path("app.log"), text(10));
+        site.cluster.settle().await;
+        land(&site.path("app.log.1"), &text(10)[..text(6).len() - missing]);
+        fs::write(site.path("app.log"), "").unwrap();
+        let totals = totals(&site.cluster).await;
+        (totals.records, totals.files_failed)
+    };
+    let (whole, line, indented) = tokio::join!(run(document, 0), run(dated, 8), run(document, 8));
+    assert_eq!(whole, (10, 0));
+    assert_eq!([line, indented], [(10, 0); 2]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: if the start of a log of records of several lines is moved to a rotated name, the kept ones are shown and alert twice"]
+async fn known_issue_archived_start_doubles_records_of_several_lines() {
+    let run = async |record: fn(u32, &str) -> String| {
+        let text = |minutes: std::ops::Range<u32>| String::from_iter(minutes.map(|it| record(it, "evil")));
+        let mut site = copying_site().await;
+        land(&site.path("a.log"), text(0..40));
+        site.cluster.settle().await;
+        site.cluster.kill(0);
+        land(&site.path("a.log.1"), text(0..25));
+        fs::write(site.path("a.log"), text(25..45)).unwrap();
+        site.cluster.add_node(|_| {}).await;
+        (totals(&site.cluster).await.records, site.alerts().await.len())
+    };
+    let (lines, documents) = tokio::join!(run(dated), run(document));
+    assert_eq!(lines, (45, 45));
+    assert_eq!(documents, (45, 45));
+}
