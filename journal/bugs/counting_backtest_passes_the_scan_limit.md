@@ -9,3 +9,6 @@ Found by a tester of rules and aggregates, a model.
 **Fix.** Each gets what the others have left. The cost is still announced search by search, so the refusal can come after some have run.
 
 **Test.** `the_searches_of_a_counting_backtest_share_its_scan_limit` in `cli/tests/end_to_end/rule_trials.rs`.
+
+**A tester of the fix** found that a limited token still got the whole limit each time, since its searches withhold what they read. Its scans now count by the size that they announce (`the_scans_of_a_limited_tokens_backtest_share_its_limit`).
+Its indexed searches announce none, and a remainder would tell it what is withheld, so that stands (`known_issue_limited_tokens_backtest_passes_the_scan_limit`).

@@ -11,3 +11,7 @@ Found by a tester of the core, a model.
 **Test.** `a_longer_download_of_a_log_that_is_seen_under_its_temporary_name_alerts_once` in `indexer/tests/indexing/archiving.rs`.
 
 **Rejected.** Skipping all such names would skip logs that end in a short hash.
+
+**A tester of the fix** found that the wait ran from the first sight of the file, so a download or compression of over 30 s still doubled. Each new version now waits anew
+(`a_download_that_goes_on_for_longer_than_the_patience_still_waits`). So that no log waits for ever, a download may take 15 minutes, and the file that it replaces must have been finished before it began. That also
+mends a log with such a name waiting for its own link (`a_log_that_is_named_like_a_download_of_its_own_link_does_not_wait`).

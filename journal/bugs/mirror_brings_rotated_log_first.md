@@ -12,3 +12,7 @@ number, so no two files can stand for each other.
 **Test.** `a_mirror_that_brings_the_rotated_log_before_the_live_one_shows_each_line_once` and `a_mirror_that_has_missed_a_rotation_shows_each_line_once` in `indexer/tests/indexing/archiving.rs`.
 
 **Rejected.** Holding the rotated file back for 30 s would only have helped quick mirrors.
+
+**A tester of the fix** found that a log of one line was hidden by another log that starts with the same line, and that the doubling came back if the live log was sent again in between. A log of one instant is now never taken over,
+and a dated one of the same size stays a duplicate (`a_log_whose_only_line_another_log_starts_with_is_still_shown`, `a_mirrors_live_log_that_is_sent_again_before_its_rotation_arrives_is_shown_once`).
+It stands where the rotated file is in a far folder, as with Zeek (`known_issue_mirror_of_zeek_doubles`; no fix tried).

@@ -11,3 +11,6 @@ Found by a tester of the core and by one of the operator's tools, each, a model.
 **Test.** `a_log_that_is_half_rotated_when_its_source_is_added_is_shown_once` in `indexer/tests/indexing/archiving.rs`.
 
 Pairs that are indexed already stay as they are.
+
+**A tester of the fix** found that any line with six digits, such as an address, passed for a time, so equal nightly reports were hidden as copies. The reader itself now says whether the first lines state times
+(`old_generations_without_times_that_say_the_same_are_all_shown`). Excluding the plain twin afterwards still shows its lines twice, since an excluded file stays indexed (`known_issue_excluded_log_stays_beside_its_twin`; no fix tried).

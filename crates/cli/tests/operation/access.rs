@@ -302,3 +302,35 @@ async fn nor_does_it_once_the_later_source_is_removed_too() {
     let [limited, _] = alerts_after_a_name_is_reused(true).await;
     assert!(limited.contains("visitor") && !limited.contains("payroll"), "{limited}");
 }
+
+/// Whether a limited token's counting backtest of two sources of 35 kB is answered in full under a limit of 50 kB.
+async fn passes_the_scan_limit(filter: &str) -> bool {
+    let scratch = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(setup(scratch.path()), 1).await.unwrap();
+    for source in ["web", "mail"] {
+        add_log(&cluster, source, &"time=2026-03-01T10:00:00Z user=eve\n".repeat(1_000)).await;
+    }
+    cluster.wait_until_indexed().await.unwrap();
+    let admin = create_token(&cluster, &["ada", "--role", "admin"]).await;
+    let limited = create_token(&cluster, &["desk", "--source=web", "--source=mail", "--token", &admin]).await;
+    let text = format!("id: r\nwindow: 1m\nquery: '{filter} | count | where count >= 5'\n");
+    let is_complete = async |limit: u64| {
+        let body = json!({ "text": text, "max_scan_bytes": limit });
+        let (_, answer) =
+            request(cluster.client(0).url(), Some(&limited), "POST /api/v1/backtests", body).await;
+        answer.contains(r#""status":"complete""#)
+    };
+    assert!(is_complete(1_000_000).await);
+    is_complete(50_000).await
+}
+
+#[tokio::test]
+async fn the_scans_of_a_limited_tokens_backtest_share_its_limit() {
+    assert!(!passes_the_scan_limit("/e+/").await);
+}
+
+#[tokio::test]
+#[ignore = "known issue: each indexed search of a limited token's counting backtest has the whole scan limit"]
+async fn known_issue_limited_tokens_backtest_passes_the_scan_limit() {
+    assert!(!passes_the_scan_limit("user=eve").await);
+}

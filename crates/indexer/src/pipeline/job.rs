@@ -142,10 +142,13 @@ impl Job {
         let (index, files) = (self.node.config.index.clone().into(), std::mem::take(&mut self.to_read));
         let divisions = divisions(&self.node, ledger.snapshot());
         for (admitted, traced) in trace::trace(&ledger, &self.tools, index, &divisions, files).await {
-            let awaits_original =
-                admitted.kin.is_being_copied && admitted.leased.known_for < self.node.config.writer_patience;
+            let Admitted { kin, leased, item, .. } = &admitted;
+            let awaits_original = kin.is_being_copied && leased.known_for < self.node.config.writer_patience;
+            // Its new version is offered afresh, and so waits from now.
+            let has_gone_on = kin.is_being_copied && !item.file.version.same_content(&leased.task.version);
             match traced {
                 Err(Untraced(error)) => self.give_up(admitted, Fault::Store(error)),
+                Ok(()) if has_gone_on => self.outcomes[admitted.position] = Some(Outcome::Stale),
                 Ok(()) if admitted.kin.awaits_log || awaits_original => {
                     self.outcomes[admitted.position] = Some(Outcome::Unfinished)
                 }

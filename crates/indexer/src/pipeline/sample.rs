@@ -4,10 +4,12 @@
 //! rotated name, or lines with times that have left another file.
 
 use std::io::{Read, Seek};
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use spoor_catalog::{CatalogError, Clue, FileEntry, FileOutcome, Ledger, LocalFile, Mark, Original, Stream};
-use spoor_model::{FileRef, FileVersion, SourceId, TimeRange};
+use spoor_model::{FileId, FileRef, FileVersion, SourceId, TimeRange};
+use spoor_records::preview;
 use spoor_store::{ReadError, has_grown, inode_of, is_draft, without_draft_suffix};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -22,6 +24,9 @@ use super::rotation::{
 
 /// A log may be written to for this long between being copied and being truncated.
 const COPY_TIME: Duration = Duration::from_secs(60);
+
+/// A file that is written to for longer is a log, whatever its name.
+const DOWNLOAD_TIME: Duration = Duration::from_mins(15);
 
 const LOGS_MAX: usize = 8;
 
@@ -186,10 +191,12 @@ impl Sample {
         same_start.sort_by_key(|entry| std::cmp::Reverse(stream(entry).mark.bytes));
         let has_failed = own.is_some_and(|own| matches!(own.outcome, FileOutcome::Failed { .. }));
         let is_vacated = own.is_some_and(|own| {
-            own.facts.duplicate_of.is_some() && own.file.version.same_content(&self.stat.version)
+            let is_sent_again = || own.file.version.size == self.size && self.states_times();
+            own.facts.duplicate_of.is_some()
+                && (own.file.version.same_content(&self.stat.version) || is_sent_again())
         });
         // Old files without times may only happen to be alike, unless one is the other's compressed twin.
-        let may_be_old_twin = own.is_none() && (self.is_compressed() || opening(&self.head).is_some());
+        let may_be_old_twin = own.is_none();
         let own = own.filter(|own| own.facts.stream.is_some());
         let all = own.into_iter().chain(&same_inode).chain(&same_log).chain(&same_start).chain(&emptied);
         let text = self.read(Marker::stopping_at(all.map(|entry| stream(entry).mark.bytes)))?;
@@ -225,7 +232,7 @@ impl Sample {
         if is_undecided(kin, continued) && is_vacated && kin.log == self.key {
             kin.duplicate_of = self.longer_generation()?;
         }
-        if is_undecided(kin, continued) && (!kin.is_old || opening(&self.head).is_some()) {
+        if is_undecided(kin, continued) && (!kin.is_old || (kin.log != self.key && self.states_times())) {
             // A mirror may bring a generation's new name before it overwrites the old one.
             let is_mirrored = |entry: &&FileEntry| {
                 let numbers = generation(&entry.file.key).zip(generation(&self.key));
@@ -303,7 +310,7 @@ impl Sample {
 
     /// A mirror may bring the rotated file while the live log is still as it was.
     fn is_mirrored_log(&self, kin: &Kin, entry: &FileEntry) -> bool {
-        entry.file.key == kin.log && entry.is_listed() && is_dated(entry) && self.is_unchanged(entry)
+        entry.file.key == kin.log && entry.is_listed() && spans_time(entry) && self.is_unchanged(entry)
     }
 
     /// The rotated file that has taken this log's text over. It must be longer, or each could stand for the other.
@@ -318,9 +325,26 @@ impl Sample {
 
     /// Whether it is on its way to replacing a file that starts like it.
     fn is_new_download(&self) -> bool {
-        downloaded_as(&self.key).map(|key| self.folder.head(key)).is_some_and(|old| {
+        let is_young = self.stat.born.is_some_and(|born| self.stat.changed.since(born) < DOWNLOAD_TIME);
+        let old = downloaded_as(&self.key).filter(|key| is_young && self.began_after(key));
+        old.map(|key| self.folder.head(key)).is_some_and(|old| {
             opening(&old).is_some() && (old.starts_with(&self.head) || self.head.starts_with(&old))
         })
+    }
+
+    /// Whether that is another file, and was finished before this one was begun.
+    fn began_after(&self, key: &str) -> bool {
+        let other = self.folder.stat(key);
+        other.is_ok_and(|it| it.identity != self.stat.identity && Some(it.version.modified) <= self.stat.born)
+    }
+
+    /// Whether one of its first lines does, if it is read with no settings.
+    fn states_times(&self) -> bool {
+        let (key, version) = (self.key.clone(), self.stat.version.clone());
+        let file = FileRef { id: FileId(0), source: SourceId(0), key, version };
+        let read = || preview(&self.head[..], file.into(), &Default::default(), usize::MAX).ok();
+        let preview = catch_unwind(AssertUnwindSafe(read)).ok().flatten();
+        preview.is_some_and(|it| it.records.iter().any(|record| !record.time_is_guessed))
     }
 
     /// Whether one of these entries' files, finished before this one was begun, still has all its text under some name.
@@ -334,15 +358,10 @@ impl Sample {
                 .concat(),
             None => Vec::new(),
         };
-        let is_finished =
-            |key: &String| self.folder.stat(key).is_ok_and(|it| Some(it.version.modified) <= self.stat.born);
-        // The next generation of a log of one instant, or of none, may only happen to say the same.
         let originals = entries.iter().flat_map(|entry| {
-            let stated = stream(entry).stated;
-            let is_unique = is_dated(entry) && stated != TimeRange::at(stated.from);
-            names_of(entry).into_iter().filter(move |key| is_unique || has_drafts_name(key))
+            names_of(entry).into_iter().filter(move |key| spans_time(entry) || has_drafts_name(key))
         });
-        Ok(self.original_among(originals.filter(is_finished).collect())?.is_some())
+        Ok(self.original_among(originals.filter(|key| self.began_after(key)).collect())?.is_some())
     }
 
     /// Whichever of its names holds the stream, a file that is rotated from any other must find it.
@@ -526,6 +545,12 @@ impl Sample {
     }
 }
 
+/// Another log may only happen to say the same as one of a single instant, or of none.
+fn spans_time(entry: &FileEntry) -> bool {
+    let stated = stream(entry).stated;
+    is_dated(entry) && stated != TimeRange::at(stated.from)
+}
+
 /// Its first line may then have gone on since, and is no clue.
 fn may_end_in_first_line(entry: &FileEntry) -> bool {
     let is_one_line = |it: &Stream| it.local.is_some_and(|local| local.first_line == it.mark.hash);
@@ -551,7 +576,6 @@ mod tests {
     use std::sync::Arc;
 
     use spoor_catalog::FileFacts;
-    use spoor_model::FileId;
 
     use super::*;
     use crate::exclusions::Exclusions;

@@ -270,6 +270,100 @@ async fn equal_lines_on_both_sides_of_a_rotation_to_a_far_folder_all_alert() {
     assert_eq!(outcome(&site.cluster).await, (11, 0, 11));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn old_generations_without_times_that_say_the_same_are_all_shown() {
+    let site = Site::without_source(|_| {}).await;
+    for name in ["report.log", "report.log.1", "report.log.2"] {
+        land(&site, name, "evil port 3389 open on 192.168.10.20\n");
+    }
+    site.add_source(Default::default()).await;
+    assert_eq!(outcome(&site.cluster).await, (3, 0, 3));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_is_named_like_a_download_of_its_own_link_does_not_wait() {
+    let site = site_with(CopyPolicy::Auto, |it| it.writer_patience = Duration::from_hours(1)).await;
+    std::os::unix::fs::symlink("app.log.5f3a9c21", site.path("app.log")).unwrap();
+    land(&site, "app.log.5f3a9c21", evil(0..2));
+    assert_eq!(outcome(&site.cluster).await, (2, 0, 2));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_whose_only_line_another_log_starts_with_is_still_shown() {
+    let site = Site::new().await;
+    for (name, minutes) in [("app.log", 0..1), ("app.log.1", 0..4)] {
+        land(&site, name, evil(minutes));
+        site.cluster.settle().await;
+    }
+    assert_eq!(outcome(&site.cluster).await, (5, 0, 5));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_mirrors_live_log_that_is_sent_again_before_its_rotation_arrives_is_shown_once() {
+    let site = Site::new().await;
+    for (name, minutes) in [("app.log", 0..5), ("app.1.log", 0..7), ("app.log", 0..5)] {
+        land(&site, name, evil(minutes));
+        site.cluster.settle().await;
+        site.cluster.settle().await;
+    }
+    assert_eq!(outcome(&site.cluster).await, (7, 0, 7));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a mirrored log doubles if its rotated file comes first and is in a far folder, as Zeek's is"]
+async fn known_issue_mirror_of_zeek_doubles() {
+    let site = Site::new().await;
+    let archived = "2026-03-01/conn.10:00:00-11:00:00.log";
+    for (name, minutes) in [("current/conn.log", 0..5), (archived, 0..7), ("current/conn.log", 7..9)] {
+        land(&site, name, evil(minutes));
+        site.cluster.settle().await;
+        site.cluster.settle().await;
+    }
+    assert_eq!(outcome(&site.cluster).await, (9, 0, 9));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a corrected log pages again for the lines that it keeps if its old file is moved to a visible backup in the source"]
+async fn known_issue_correction_with_a_visible_backup_pages_again() {
+    let site = Site::new().await;
+    land(&site, "web/app.log", evil(0..9));
+    site.cluster.settle().await;
+    fs::rename(site.path("web/app.log"), site.path("bak/app.log")).unwrap();
+    land(&site, "web/app.log", evil(0..4) + &evil(5..9));
+    assert_eq!(outcome(&site.cluster).await.2, 9);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: excluding a local log that stands for its compressed twin shows its lines twice"]
+async fn known_issue_excluded_log_stays_beside_its_twin() {
+    let site = Site::without_source(|_| {}).await;
+    land(&site, "app.log.1", evil(0..3));
+    land(&site, "app.log.1.gz", gzip(&evil(0..3)));
+    site.add_source(Default::default()).await;
+    site.cluster.settle().await;
+    let settings = SourceSettings { exclude: vec!["app.log.1".into()], ..Default::default() };
+    site.cluster.node().indexer.update_source("logs", settings).await.unwrap();
+    site.cluster.settle().await;
+    assert_eq!(outcome(&site.cluster).await.0, 3);
+}
+
+#[tokio::test]
+async fn a_download_that_goes_on_for_longer_than_the_patience_still_waits() {
+    let patience = Duration::from_secs(3);
+    let site = site_with(CopyPolicy::Auto, |it| it.writer_patience = patience).await;
+    land(&site, "app.log", evil(0..40));
+    site.cluster.settle().await;
+    let mut file = fs::File::create(site.path("app.log.6E9cA1bF")).unwrap();
+    // The node's clock ticks on this thread too, so a pause of the machine is none of the writer's.
+    for minute in 0..60 {
+        file.write_all(dated(minute, "evil").as_bytes()).unwrap();
+        tokio::time::sleep(patience / 25).await;
+    }
+    fs::rename(site.path("app.log.6E9cA1bF"), site.path("app.log")).unwrap();
+    site.cluster.settle().await;
+    assert_eq!(outcome(&site.cluster).await, (60, 0, 60));
+}
+
 fn keeping_a_while() -> SourceSettings {
     SourceSettings { retention_days: Some(30_000), ..Default::default() }
 }

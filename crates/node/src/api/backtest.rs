@@ -330,6 +330,7 @@ async fn feed(
     let snapshot = node.catalog.confirmed().await.map_err(|error| error.to_string())?;
     let _pin = node.catalog.pin(&snapshot);
     let scan_limit = request.max_scan_bytes.unwrap_or(node.searcher.scan_limit());
+    let mut spent = 0;
     for index in 0..counting.searches().len() {
         let search = &counting.searches()[index];
         let fields: String =
@@ -339,13 +340,14 @@ async fn feed(
             filters: Some([(search.source, search.filter.clone())].into()),
             exact_fields: true,
             snapshot: Some(snapshot.clone()),
-            max_scan_bytes: Some(scan_limit.saturating_sub(total.stats.scanned_bytes)),
+            max_scan_bytes: Some(scan_limit.saturating_sub(spent)),
             ..request.clone()
         };
         let mut events = node.searcher.search(request).await.map_err(|error| match error {
-            SearchError::OverLimit(_) if total.stats.scanned_bytes > 0 => OVER_SCAN_LIMIT.to_owned(),
+            SearchError::OverLimit(_) if spent > 0 => OVER_SCAN_LIMIT.to_owned(),
             error => error.to_string(),
         })?;
+        let mut announced = 0;
         loop {
             match events.next().await.ok_or("a search of the backtest was cut short")? {
                 Event::Row { values } => {
@@ -357,6 +359,8 @@ async fn feed(
                         .map_err(|error| error.to_string())?;
                 }
                 Event::Summary(summary) => {
+                    // A limited token's searches tell only what they were going to read.
+                    spent += if summary.stats.withheld { announced } else { summary.stats.scanned_bytes };
                     total.stats += summary.stats;
                     total.uncovered.extend(summary.uncovered);
                     if !summary.warnings.iter().all(|warning| total.warnings.contains(warning)) {
@@ -364,6 +368,10 @@ async fn feed(
                         total.warnings.extend(summary.warnings);
                     }
                     break;
+                }
+                Event::Scan(cost) => {
+                    announced = cost.log_bytes;
+                    drop(out.send(Event::Scan(cost)).await);
                 }
                 Event::Error { error } => return Err(error),
                 progress => drop(out.send(progress).await),
