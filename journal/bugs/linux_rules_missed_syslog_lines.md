@@ -6,7 +6,9 @@
 
 **Cause.** The first was routed only by the format `auditd`, and has the format `syslog`. Programs were known only by their bare names.
 
-**Fix.** Syslog that has `type` and `sequence`, and whose message starts as an audit record does, is auditd's too. A program is also known by a path that ends in its name.
+**Fix.** Syslog that has `type`, and whose message holds ` msg=audit(`, is auditd's too. A program is also known by a path that ends in its name.
+
+**Wrong guess.** Asking for `sequence` and a message that starts with `type=` missed a record after a tag without a colon or a second space, and took in an application's `type=download sequence=7`. A tester of fixes, a model, showed both.
 
 **Limit.** An audit record in a shipper's JSON gives no fields, so it meets no such rule.
 

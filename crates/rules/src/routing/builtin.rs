@@ -181,9 +181,9 @@ pub fn families() -> Vec<Family> {
 }
 
 fn auditd_in_syslog() -> Family {
-    let when = Expr::any(["type=", "node="].map(|start| has("message", Edge::Value, start, Edge::Open)));
+    let when = has("message", Edge::Open, " msg=audit(", Edge::Open);
     let routes = vec![route(&["linux//auditd"], when, &[])];
-    Family { formats: &["syslog"], claim: has_each(&[&["type"], &["sequence"]]), routes }
+    Family { formats: &["syslog"], claim: has_each(&[&["type"]]), routes }
 }
 
 fn zeek() -> Family {

@@ -44,7 +44,7 @@ fn log_sources_are_recognised_with_no_settings() {
         |system: &str, data: &str| format!(r#"{{"Event":{{"System":{{{system}}},"EventData":{{{data}}}}}}}"#);
     let sysmon = r#""Channel":"Microsoft-Windows-Sysmon/Operational""#;
     let scm = r##""Channel":"System","EventID":{"#text":7045},"Provider":{"#attributes":{"Name":"SCM"}}"##;
-    let cases: [(&str, &[&str]); 27] = [
+    let cases: [(&str, &[&str]); 31] = [
         (SYSMON, &["process"]),
         (&SYSMON.replace(":1,", ":\"7\","), &["image"]),
         (&SYSMON.replace("Microsoft-Windows-Sysmon/Operational", "Application"), &[]),
@@ -99,6 +99,13 @@ fn log_sources_are_recognised_with_no_settings() {
             &["auditd"],
         ),
         ("Mar  1 10:00:00 h app[1]: sequence=1 type=EXECVE a0=nc", &[]),
+        ("Mar  1 10:00:00 h app[1]: type=EXECVE sequence=1 a0=nc", &[]),
+        (r#"Mar  1 10:00:00 h tag_audit_log type=EXECVE msg=audit(1772359200.0:1): a0="nc""#, &["auditd"]),
+        (r#"Mar  1 10:00:00 h audispd:  type=EXECVE msg=audit(1772359200.0:1): a0="nc""#, &["auditd"]),
+        (
+            r#"<14>1 2026-03-01T10:00:00Z h tag 5 - -  type=EXECVE msg=audit(1772359200.0:1): a0="nc""#,
+            &["auditd"],
+        ),
     ];
     let set = rules();
     for (log, expected) in cases {
