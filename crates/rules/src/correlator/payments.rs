@@ -1,5 +1,8 @@
 //! A sum's payments under its alerts, packed. They start no window, but a late refund must not count without them.
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
 use bigdecimal::BigDecimal;
 use serde::{Deserialize, Serialize};
 use spoor_model::{SourceId, Timestamp};
@@ -52,18 +55,6 @@ impl Chunk {
         }
     }
 
-    fn sum(&self, from: Timestamp, to: Timestamp) -> BigDecimal {
-        if from <= self.first && self.last <= to {
-            return self.total.parse().unwrap_or_default();
-        }
-        let steps: Vec<(u64, Number)> = postcard::from_bytes(&self.steps).unwrap_or_default();
-        let payments = steps.into_iter().scan(self.first, |time, (step, amount)| {
-            time.0 = time.0.saturating_add_unsigned(step);
-            Some((*time, amount))
-        });
-        payments.filter(|(time, _)| (from..=to).contains(time)).map(|(_, amount)| decimal(amount)).sum()
-    }
-
     /// It is forgotten when such a match would be: a historical one, which pushes out no live count.
     pub fn as_a_match(&self) -> Event {
         Event { progress: Progress::Judged, ..Event::new(self.last, self.arrived) }
@@ -86,9 +77,12 @@ impl Payments {
         self.0.extend(of_one_source.flat_map(|it| it.chunks(PAYMENTS_IN_A_CHUNK)).map(Chunk::of));
     }
 
-    /// Both ends are included.
-    pub fn sum(&self, from: Timestamp, to: Timestamp) -> BigDecimal {
-        self.0.iter().filter(|it| it.first <= to && from <= it.last).map(|it| it.sum(from, to)).sum()
+    /// For windows that start at `from` or later.
+    pub fn sums_from(&self, from: Timestamp) -> Sums<'_> {
+        let chunks = self.0.iter().enumerate().filter(|(_, it)| from <= it.last);
+        let ahead = chunks.map(|(at, it)| Reverse((it.first, at, None))).collect();
+        let passed = Passed { chunks: &self.0, ahead, total: BigDecimal::default() };
+        Sums { before: passed.clone(), through: passed }
     }
 
     pub fn chunks(&self) -> &[Chunk] {
@@ -97,6 +91,54 @@ impl Payments {
 
     pub fn retain(&mut self, keep: impl FnMut(&Chunk) -> bool) {
         self.0.retain(keep);
+    }
+}
+
+/// The sums of a window that slides forward. Each of its ends reads a payment at most once.
+pub struct Sums<'a> {
+    before: Passed<'a>,
+    through: Passed<'a>,
+}
+
+impl Sums<'_> {
+    /// Both ends are included, and neither may be earlier than in the last call.
+    pub fn between(&mut self, from: Timestamp, to: Timestamp) -> BigDecimal {
+        self.through.pass(|time| time <= to) - self.before.pass(|time| time < from)
+    }
+}
+
+/// The time of a chunk's next payment, the chunk's position, and once it is begun, its steps from that amount on.
+type Next<'a> = (Timestamp, usize, Option<&'a [u8]>);
+
+#[derive(Clone)]
+struct Passed<'a> {
+    chunks: &'a [Chunk],
+    ahead: BinaryHeap<Reverse<Next<'a>>>,
+    total: BigDecimal,
+}
+
+impl<'a> Passed<'a> {
+    fn pass(&mut self, is_passed: impl Fn(Timestamp) -> bool) -> &BigDecimal {
+        while let Some(&Reverse(next @ (time, at, rest))) = self.ahead.peek()
+            && is_passed(time)
+        {
+            self.ahead.pop();
+            if rest.is_none() && is_passed(self.chunks[at].last) {
+                self.total += self.chunks[at].total.parse::<BigDecimal>().unwrap_or_default();
+            } else if let Some(following) = self.add_one(next) {
+                self.ahead.push(Reverse(following));
+            }
+        }
+        &self.total
+    }
+
+    fn add_one(&mut self, (time, at, rest): Next<'a>) -> Option<Next<'a>> {
+        // The steps start with their number, and the first is zero.
+        let begin = || Some(postcard::take_from_bytes::<(usize, u64)>(&self.chunks[at].steps).ok()?.1);
+        let (amount, rest) = postcard::take_from_bytes::<Number>(rest.or_else(begin)?).ok()?;
+        self.total += decimal(amount);
+        let (step, rest) = postcard::take_from_bytes::<u64>(rest).ok()?;
+        Some((Timestamp(time.0.saturating_add_unsigned(step)), at, Some(rest)))
     }
 }
 
@@ -113,9 +155,14 @@ fn every_sum_is_exact_whatever_the_order_of_adding() {
         plain.extend(events.clone());
         packed.add(events);
     }
-    for (from, length) in (-520..520).step_by(37).flat_map(|from| [0, 60, 2_000].map(|it| (from, it))) {
-        let (from, to) = (Timestamp(from), Timestamp(from + length));
-        let within = plain.iter().filter(|it| (from..=to).contains(&it.time));
-        assert_eq!(packed.sum(from, to), within.map(Event::number).sum::<BigDecimal>());
+    for length in [0, 60, 2_000] {
+        let mut sliding = packed.sums_from(Timestamp(-520));
+        for from in (-520..520).step_by(37) {
+            let (from, to) = (Timestamp(from), Timestamp(from + length));
+            let within = plain.iter().filter(|it| (from..=to).contains(&it.time));
+            let sum = within.map(Event::number).sum::<BigDecimal>();
+            assert_eq!(packed.sums_from(from).between(from, to), sum);
+            assert_eq!(sliding.between(from, to), sum);
+        }
     }
 }

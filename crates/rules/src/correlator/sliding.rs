@@ -151,6 +151,7 @@ impl Slider<'_> {
     ) -> ControlFlow<T> {
         let mut running = Running::new(self.rule);
         let mut covered = BigDecimal::default();
+        let mut packed_sums = None;
         // `start` is the window's first match that is not covered.
         let (mut left, mut start, mut right) = (0, 0, 0);
         // Of the window after the refunds that are leaving.
@@ -217,7 +218,8 @@ impl Slider<'_> {
             // From a sequence's own start, its span may overlap a later alert's where its window's does not.
             let first = if first > oldest && is_muted(first) { oldest } else { first };
             if covered.is_negative() && self.rule.holds(&value) {
-                let net = packed.map(|it| it.sum(from, to)).unwrap_or_default() + &covered;
+                let sums = packed.map(|it| packed_sums.get_or_insert_with(|| it.sums_from(from)));
+                let net = sums.map(|it| it.between(from, to)).unwrap_or_default() + &covered;
                 value += net.min(BigDecimal::default());
             }
             let within = |at: &usize| events[*at].time >= first;
