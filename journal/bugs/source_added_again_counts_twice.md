@@ -26,9 +26,11 @@ Test: `a_match_of_an_earlier_version_counts_once_if_its_source_is_added_again`.
 
 **Open.** Nothing is left to know such a match by if it also gets another time. Letting any historical line take its place would lose alerts. `known_issue_a_match_of_an_earlier_version_counts_twice_at_another_time`.
 
-**Live lines.** A tester of fixes, a model, let the lines land again as live ones, and three paged as six. A live line now also takes the place of one with the same text and stated time, under any number.
-Test: `a_dated_line_counts_once_if_it_lands_again_under_another_number`.
+**Live lines.** A tester of fixes, a model, let the lines land again as live ones, and three paged as six. Letting a live line take the place of one with the same text and stated time, under any number, was tried and undone.
+A second tester removed one of two web servers' sources. The other's lines of the same seconds took the places of its matches, and an alert was lost. With 1,950 lines in a second, unequal ones did too, since the text is 16 bits.
+A lost alert is worse than a doubled count. Tests: `a_removed_source_swallows_no_like_lines_of_another`, `known_issue_dated_line_counts_twice_if_it_lands_again_under_another_number`.
+Not tried: taking only a source of the same name or URL for the heir, which the windows do not keep.
 
-**Open.** A live line that gets another time still counts twice: an undated one, or one read in another zone (`known_issue_line_that_lands_again_at_another_time_counts_twice`).
+**Open.** A live line that gets another time also counts twice: an undated one, or one read in another zone (`known_issue_line_that_lands_again_at_another_time_counts_twice`).
 Knowing it by text and number was tried, and lost an alert, as above. Asking for the same file name too would not do: the next `auth.log` may repeat an undated line at the same number, and looks just like the old one copied in.
 For dated lines the 16 bits of text are too few: beside a removed source's 1,000 files they would swallow one new line in 65.

@@ -123,9 +123,8 @@ impl Group {
         let is_orphan = |it: &Event| it.source.is_some_and(&is_removed);
         self.drop_twins(is_orphan, Kind::Live, |it| (it.time, it.record, it.text));
         // Another setting or file date gives it another time, an edit another number, and a new reading other text.
-        // A live line landed after its source was added, so one that is only alike is another, unless it states that time.
+        // A live line landed after its source was added, so one that is only alike is another.
         let has_text = |it: &Event| is_orphan(it) && it.text != 0;
-        self.drop_twins(|it| has_text(it) && !it.is_time_guessed, Kind::Live, |it| (it.time, it.text));
         self.drop_twins(has_text, Kind::Historical, |it| (it.time, it.text));
         self.drop_twins(has_text, Kind::Historical, |it| (it.record, it.text));
         self.drop_twins(is_orphan, Kind::Historical, |it| (it.time, it.record));
