@@ -10,6 +10,6 @@
 
 **Wrong guess.** Asking for `sequence` and a message that starts with `type=` missed a record after a tag without a colon or a second space, and took in an application's `type=download sequence=7`. A tester of fixes, a model, showed both.
 
-**Limit.** An audit record in a shipper's JSON gives no fields, so it meets no such rule.
+**Limit.** An audit record in a shipper's JSON gives no fields, so it meets no such rule. Nor does a Windows event in XML there (`known_issue_audit_and_xml_in_a_shippers_json_meet_no_rule`). No fix has been tried.
 
 **Tests.** `log_sources_are_recognised_with_no_settings`, `a_program_is_known_by_its_path_too`.
