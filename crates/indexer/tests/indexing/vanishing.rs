@@ -1,6 +1,7 @@
 //! Files that leave their names while they wait. Only those whose lines are lost are gaps.
 
 use std::fs;
+use std::io::Write;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -73,7 +74,9 @@ async fn a_grown_log_that_was_taken_for_lost_and_comes_back_shows_and_alerts_eac
             false => drop(cluster.add_source().await),
         }
         let write = async |cluster: &Cluster, text: &str| {
-            fs::write(&log, text).unwrap();
+            // Not emptied first, or the version that waits could be the empty one.
+            let mut file = fs::File::options().create(true).write(true).truncate(false).open(&log).unwrap();
+            file.write_all(text.as_bytes()).unwrap();
             cluster.put("log", text).await;
         };
         write(&cluster, old).await;
