@@ -775,9 +775,9 @@ async fn a_mirrored_generation_that_arrives_before_its_old_name_is_overwritten_i
         site.append("app.log", "");
         for (name, minute, expected) in [(old, 1, 1), (new, 1, 1), (old, 2, 2), (new, 2, 2), (old, 3, 3)] {
             let text = dated(minute, "evil");
-            site.append("next.tmp", if name.ends_with(".gz") { gzip(&text) } else { text.into() });
-            set_date(site.path("next.tmp"), now - Duration::from_hours(9 - u64::from(minute)));
-            site.rename("next.tmp", name);
+            site.append("next.part", if name.ends_with(".gz") { gzip(&text) } else { text.into() });
+            set_date(site.path("next.part"), now - Duration::from_hours(9 - u64::from(minute)));
+            site.rename("next.part", name);
             let seen = (site.alerts().await.len(), totals(&site.cluster).await.records as usize);
             assert_eq!(seen, (expected, expected), "{name} {minute}");
         }
@@ -1099,9 +1099,9 @@ async fn half_a_line_waits_whatever_the_date_of_its_file() {
     let site = Site::without_source(|config| config.writer_patience = Duration::from_secs(200)).await;
     let (now, minutes, days) = (SystemTime::now(), Duration::from_mins(5), Duration::from_hours(48));
     let land = |name: &str, date| {
-        site.append("next.tmp", "evil whole\nevil");
-        set_date(site.path("next.tmp"), date);
-        site.rename("next.tmp", name);
+        site.append("next.part", "evil whole\nevil");
+        set_date(site.path("next.part"), date);
+        site.rename("next.part", name);
     };
     land("was there", now - minutes);
     site.add_source(Default::default()).await;

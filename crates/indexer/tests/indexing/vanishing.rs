@@ -111,12 +111,12 @@ async fn a_waiting_log_is_lost_only_if_no_file_has_its_lines_whichever_name_was_
     let (mut cluster, folder) = (with_idle_discoverer(|_| {}).await, tempfile::tempdir().unwrap());
     let (path, now) = (|name: &str| folder.path().join(name), SystemTime::now());
     let write = |name: &str, bytes: &[u8], hours_ago: u64| {
-        fs::write(path("next.tmp"), bytes).unwrap();
-        fs::File::open(path("next.tmp"))
+        fs::write(path("next.part"), bytes).unwrap();
+        fs::File::open(path("next.part"))
             .unwrap()
             .set_modified(now - Duration::from_hours(hours_ago))
             .unwrap();
-        fs::rename(path("next.tmp"), path(name)).unwrap();
+        fs::rename(path("next.part"), path(name)).unwrap();
     };
     add_folder(&cluster, folder.path()).await;
     // The last is an earlier generation that says the same.
