@@ -14,3 +14,5 @@ Pairs that are indexed already stay as they are.
 
 **A tester of the fix** found that any line with six digits, such as an address, passed for a time, so equal nightly reports were hidden as copies. The reader itself now says whether the first lines state times
 (`old_generations_without_times_that_say_the_same_are_all_shown`). Excluding the plain twin afterwards still shows its lines twice, since an excluded file stays indexed (`known_issue_excluded_log_stays_beside_its_twin`; no fix tried).
+
+**Too wide at first.** Any `X.gz` beside an equal `X` was a duplicate, which `records_asides_and_times_equal_the_oracles` caught: equal text under another name is another file (P2). Now `X` must have a rotated name.

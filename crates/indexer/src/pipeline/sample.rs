@@ -195,8 +195,8 @@ impl Sample {
             own.facts.duplicate_of.is_some()
                 && (own.file.version.same_content(&self.stat.version) || is_sent_again())
         });
-        // Old files without times may only happen to be alike, unless one is the other's compressed twin.
-        let may_be_old_twin = own.is_none();
+        // Equal files that were there together are two files, unless their names show a rotation under way.
+        let may_be_old_twin = own.is_none() && !earlier_keys(uncompressed(&self.key)).is_empty();
         let own = own.filter(|own| own.facts.stream.is_some());
         let all = own.into_iter().chain(&same_inode).chain(&same_log).chain(&same_start).chain(&emptied);
         let text = self.read(Marker::stopping_at(all.map(|entry| stream(entry).mark.bytes)))?;
