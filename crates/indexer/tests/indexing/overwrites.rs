@@ -691,3 +691,87 @@ async fn a_log_that_is_restored_to_a_middle_part_keeps_its_saved_ends() {
 async fn known_issue_log_trimmed_at_both_ends_passes_for_a_correction() {
     assert_eq!(saved_locally(&[busy(50..88, "line"), busy(53..86, "line")]).await, 38);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_truncated_log_that_says_its_last_lines_again_keeps_its_saved_end_and_alerts_anew() {
+    let (mut site, mut settings) = (Site::without_source(|_| {}).await, SourceSettings::default());
+    settings.read.copy = CopyPolicy::Always;
+    site.add_source(settings).await;
+    let (log, end) = (site.path("a.log"), dated(40, "evil a") + &dated(40, "evil b"));
+    land(&log, rows(0..40) + &end);
+    site.cluster.settle().await;
+    site.cluster.kill(0);
+    land(&site.path("a.log.1"), rows(0..40));
+    fs::write(&log, end + &rows(41..50)).unwrap();
+    site.cluster.add_node(|_| {}).await;
+    assert_eq!((totals(&site.cluster).await.records, site.alerts().await.len()), (53, 53));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rotated_file_does_not_wait_for_a_log_that_has_become_a_link() {
+    let linked = |site: &Site| {
+        land(&site.path("a.log.1"), rows(0..25));
+        land(&site.path("live"), rows(25..40));
+        fs::remove_file(site.path("a.log")).unwrap();
+        std::os::unix::fs::symlink("live", site.path("a.log")).unwrap();
+    };
+    assert!(after_unseen(linked).await.0 >= 40);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_first_line_that_was_trimmed_stays_when_its_log_grows_or_is_out_of_order() {
+    let grown = [busy(0..200, "line"), busy(1..200, "line"), busy(1..210, "line")];
+    assert_eq!(saved_locally(&grown).await, 210);
+    let log = |seconds: &[u32]| {
+        let start = seconds.iter().map(|it| format!("2026-03-01T10:00:{it:02}Z late\n"));
+        String::from_iter(start) + &rows(1..40)
+    };
+    assert_eq!(saved_locally(&[log(&[2, 1, 3]), log(&[1, 3])]).await, 42);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_redaction_at_an_end_replaces_a_log_whose_number_of_lines_has_changed() {
+    let end_edited = rows((0..38).filter(|it| *it != 20)) + &rows(38..40).replace("evil", "mended");
+    assert_eq!(saved_locally(&[rows(0..40), end_edited]).await, 39);
+    let first_edited = busy([0], "mended") + &busy(1..109, "line");
+    assert_eq!(saved_locally(&[busy(0..106, "line"), first_edited]).await, 109);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a redaction of the last lines of a busy log that has grown passes for a cut, so the old lines stay"]
+async fn known_issue_redacted_end_of_a_busy_log_stays() {
+    let redacted = busy(0..104, "line") + &busy(104..106, "mended") + &busy(106..120, "line");
+    assert_eq!(saved_locally(&[busy(0..106, "line"), redacted]).await, 120);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a log that is cut back and goes on with late lines of the times that it lost passes for a correction, so its saved end goes"]
+async fn known_issue_late_lines_after_a_cut_pass_for_a_correction() {
+    let regrown = busy(0..85, "line") + &busy([90, 95, 100], "next");
+    assert_eq!(saved_locally(&[busy(0..100, "line"), regrown]).await, 103);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a log that is replaced by renaming beside a shorter rotated copy, and keeps at most its last instant, is shown twice and alerts again"]
+async fn known_issue_replaced_log_doubles_beside_a_shorter_copy() {
+    let replaced_by = |text: String| {
+        after_unseen(|site| {
+            land(&site.path("a.log.1"), rows(0..39));
+            land(&site.path("a.log"), text);
+        })
+    };
+    assert_eq!((replaced_by(rows(39..45)).await, replaced_by(rows(40..45)).await), ((45, 45), (45, 45)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: lines that are appended to a rotated file and then trimmed from its log are shown twice"]
+async fn known_issue_start_appended_to_an_archive_doubles() {
+    let steps = [
+        [("a.log", rows(0..40))],
+        [("a.log", rows(10..40))],
+        [("a.log.1", rows(0..10))],
+        [("a.log.1", rows(0..20))],
+        [("a.log", rows(20..40))],
+    ];
+    assert_eq!(after_steps(CopyPolicy::Always, &steps.each_ref().map(|it| &it[..])).await.0, 40);
+}
