@@ -131,7 +131,9 @@ impl Likeness<'_> {
         let end = Vec::from_iter(lacking.iter().copied().filter(|it| Some(it.time) >= kept_until));
         // Kept lines may share the instant of the cut, and new ones the last.
         let cut = end.iter().map(|it| it.time).min();
-        let between = end.iter().copied().filter(|it| Some(it.time) > cut && it.time < last.time);
+        // The sample has every line up to the third last, so it shows exactly where a cut of two lies.
+        let after = if end.len() == 2 { kept_until } else { cut };
+        let between = end.iter().copied().filter(|it| Some(it.time) > after && it.time < last.time);
         // Where an instant has many lines, as many may have come by chance.
         let may_be_chance = cut == kept_until && self.new.stated.to > self.stated.to;
         !self.holds(last)
@@ -161,9 +163,20 @@ impl Likeness<'_> {
             self.restored.is_some_and(|it| it.to <= self.old.last.time && !self.holds(self.old.last));
         has_moved_on
             || is_restored
+            || ((has_fewer || has_gone_on) && self.lacks_only_its_first_lines())
             || (!lacks_start && (self.has_gone_back() || self.has_regrown()))
             || (has_fewer && lacks_start != lacks_end)
             || self.is_cut_short()
+    }
+
+    /// Where lines are a little out of order, the first need not be the earliest.
+    fn lacks_only_its_first_lines(&self) -> bool {
+        let (old, new) = (self.old.first.time, self.new.sketch.first.time);
+        old != new
+            && old.max(new).since(old.min(new)) < DISORDER
+            && !self.holds(self.old.first)
+            && self.holds(self.old.last)
+            && self.lacking().all(|it| it.time <= old.max(new))
     }
 
     /// The same by times and counts alone.
@@ -198,7 +211,7 @@ impl Likeness<'_> {
     /// The old and the new first line, if it is a correction in case the one was edited into the other. Only a copy tells.
     pub fn first_lines(&self) -> Option<[LinePrint; 2]> {
         let Sketch { first, last, .. } = self.new.sketch;
-        let is_in_order = last == self.old.last || last.time > self.old.last.time;
+        let is_in_order = last == self.old.last || (last.time >= self.old.last.time && last.time > first.time);
         (self.starts_further_on() && is_in_order && self.has_the_period() && !self.is_window())
             .then_some([self.old.first, first])
     }

@@ -230,7 +230,12 @@ impl<'a> Descent<'a> {
         let (Seen { stated: new, found, .. }, old) = (&self.kin.seen, stated(entry));
         // A text that passes over the times of a rest has nothing to put in its place.
         let tells_anew = new.covers(old) && found.within.get(&old).is_some_and(|it| it.count > 0);
-        let is_in_reach = self.times_meet(entry) && (!is_rest(entry) || tells_anew);
+        // A correction that was seen half done leaves more than lines of its first instant.
+        let is_trimmed_start = || {
+            let whole = self.likeness(entry);
+            old == TimeRange::at(whole.old.first.time) && old != whole.stated
+        };
+        let is_in_reach = self.times_meet(entry) && (!is_rest(entry) || (tells_anew && !is_trimmed_start()));
         self.is_redated(entry) || (is_in_reach && self.likeness(entry).is_correction())
     }
 

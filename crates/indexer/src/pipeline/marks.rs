@@ -110,25 +110,25 @@ pub(super) fn opening_of_table(head: &[u8]) -> Option<u64> {
 pub(super) fn has_most_lines(stored: &mut dyn Read, other: &mut dyn Read, bytes: u64) -> bool {
     let (Ok(text), Ok(other)) = (text_of(stored), text_of(other)) else { return false };
     let mut lacking = HashMap::<u64, i64>::new();
-    let is_read = each_line(other.take(bytes), |line| *lacking.entry(line).or_default() += 1).is_ok();
+    let is_read = each_line(other.take(bytes), |line, _| *lacking.entry(line).or_default() += 1).is_ok();
     let lines: i64 = lacking.values().sum();
     is_read
-        && each_line(text, |line| _ = lacking.entry(line).and_modify(|count| *count -= 1)).is_ok()
+        && each_line(text, |line, _| _ = lacking.entry(line).and_modify(|count| *count -= 1)).is_ok()
         && 2 * lacking.values().filter(|count| **count > 0).sum::<i64>() < lines
 }
 
-/// Whether a stored file has a line with this hash.
-pub(super) fn has_line(stored: &mut dyn Read, hash: u64) -> bool {
+/// Whether a stored file has a line that could state a time, and whose hash is wanted. Other lines come again and again.
+pub(super) fn has_line(stored: &mut dyn Read, is_wanted: impl Fn(u64) -> bool) -> bool {
     let mut is_found = false;
-    text_of(stored).ok().and_then(|text| each_line(text, |line| is_found |= line == hash).ok());
+    text_of(stored).ok().and_then(|text| each_line(text, |hash, line| is_found |= is_wanted(hash) && opening(line).is_some()).ok());
     is_found
 }
 
-/// Gives their hashes. A very long line counts as several.
-fn each_line(text: impl Read, mut note: impl FnMut(u64)) -> std::io::Result<()> {
+/// Gives each with its hash. A very long line counts as several.
+fn each_line(text: impl Read, mut note: impl FnMut(u64, &[u8])) -> std::io::Result<()> {
     let (mut text, mut line) = (BufReader::new(text), Vec::new());
     while (&mut text).take(READ_BYTES as u64).read_until(b'\n', &mut line)? > 0 {
-        note(xxh3_64(line.trim_ascii_end()));
+        note(xxh3_64(line.trim_ascii_end()), &line);
         line.clear();
     }
     Ok(())

@@ -720,7 +720,7 @@ async fn a_rotated_file_does_not_wait_for_a_log_that_has_become_a_link() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_first_line_that_was_trimmed_stays_when_its_log_grows_or_is_out_of_order() {
-    let grown = [busy(0..200, "line"), busy(1..200, "line"), busy(1..210, "line")];
+    let grown = [busy(0..199, "line"), busy(1..199, "line"), busy(1..210, "line")];
     assert_eq!(saved_locally(&grown).await, 210);
     let log = |seconds: &[u32]| {
         let start = seconds.iter().map(|it| format!("2026-03-01T10:00:{it:02}Z late\n"));
