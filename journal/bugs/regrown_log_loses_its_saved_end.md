@@ -13,7 +13,8 @@ A tester of the operator's tools, a model, found that one too, in an export date
 
 **Wrong guess.** Requiring that the number of lines differ missed a log of which 4 were cut and 4 came in the same instants.
 
-**Cost.** Some corrections now leave their old lines, or a gap without a copy: one that edits just the last two lines and also removes one, or does so in a busy log that has grown;
+**Cost.** Some corrections now leave their old lines, or a gap without a copy: one that edits the lines of the last instant or two of a busy log, which has also gained or lost lines
+(`known_issue_redacted_end_of_a_busy_log_stays`). That has the very times of a regrown log, and the loss was the worse bug;
 and, without a copy, one that edits the first line of a log that has gained lines in its last instant. Each record of a version that has predecessors costs one more look into a set.
 
 **No fix is possible** for one line. These are the same two files, and need opposite answers:
@@ -24,6 +25,11 @@ and, without a copy, one that edits the first line of a log that has gained line
 | The same | The line of minute 39 is redacted; ten later ones follow | 50, without the secret |
 
 A redaction may replace all of a line's text, so resemblance does not tell them apart. It is taken for the second.
+
+So are late lines that have the times of the lost end (`known_issue_late_lines_after_a_cut_pass_for_a_correction`).
+
+A tester of this fix, a model, found that one trimmed first line still went if the log then grew, or was out of order. Nothing now corrects a rest of only the first instant, and a first line that gives way to
+one of another, near time was trimmed (`a_first_line_that_was_trimmed_stays_when_its_log_grows_or_is_out_of_order`).
 
 Likewise, a log that is trimmed at both ends at once is also an export with its first and last lines removed, which by `docs/sources.md` is a correction if half are kept
 (`known_issue_log_trimmed_at_both_ends_passes_for_a_correction`).

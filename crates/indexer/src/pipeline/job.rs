@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
@@ -44,6 +45,8 @@ use crate::protocol::LeasedFile;
 use crate::task::{Outcome, Reason};
 
 const UPLOADS_AT_ONCE: usize = 2;
+/// A rotated file that has lines of a log which is never indexed again must still alert within two minutes.
+const LOG_AWAITED_FOR: Duration = Duration::from_secs(60);
 /// A denial may be one node's, or a credential that is being renewed.
 const TROUBLES_UNTIL_DENIED: u8 = 3;
 /// Whoever kills processes may hit a child too, but hardly this often on one file.
@@ -146,10 +149,11 @@ impl Job {
             let awaits_original = kin.is_being_copied && leased.known_for < self.node.config.writer_patience;
             // Its new version is offered afresh, and so waits from now.
             let has_gone_on = kin.is_being_copied && !item.file.version.same_content(&leased.task.version);
+            let awaits_log = admitted.kin.awaits_log && admitted.leased.known_for < LOG_AWAITED_FOR;
             match traced {
                 Err(Untraced(error)) => self.give_up(admitted, Fault::Store(error)),
                 Ok(()) if has_gone_on => self.outcomes[admitted.position] = Some(Outcome::Stale),
-                Ok(()) if admitted.kin.awaits_log || awaits_original => {
+                Ok(()) if awaits_log || awaits_original => {
                     self.outcomes[admitted.position] = Some(Outcome::Unfinished)
                 }
                 Ok(()) if admitted.kin.duplicate_of.is_some() => {

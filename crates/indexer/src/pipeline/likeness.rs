@@ -115,7 +115,10 @@ impl Likeness<'_> {
         let (old, new) = (&self.old, &self.new.sketch);
         let highest = old.spread.iter().map(|it| rank(*it)).max();
         let is_foreign = |line: &LinePrint| Some(rank(*line)) < highest && !old.spread.contains(line);
+        let end_times = |it: &Sketch| (it.before_last.time, it.last.time);
+        let has_the_end = end_times(new) == end_times(old) && old.before_last.time < old.last.time;
         self.starts_alike()
+            && !has_the_end
             && self.new.records < old.records
             && !self.holds(old.last)
             && (!self.holds(old.before_last) || new.last == old.before_last)
@@ -163,7 +166,7 @@ impl Likeness<'_> {
             self.restored.is_some_and(|it| it.to <= self.old.last.time && !self.holds(self.old.last));
         has_moved_on
             || is_restored
-            || ((has_fewer || has_gone_on) && self.lacks_only_its_first_lines())
+            || (!lacks_start && (has_fewer || has_gone_on) && self.lacks_only_its_first_lines())
             || (!lacks_start && (self.has_gone_back() || self.has_regrown()))
             || (has_fewer && lacks_start != lacks_end)
             || self.is_cut_short()
@@ -211,7 +214,8 @@ impl Likeness<'_> {
     /// The old and the new first line, if it is a correction in case the one was edited into the other. Only a copy tells.
     pub fn first_lines(&self) -> Option<[LinePrint; 2]> {
         let Sketch { first, last, .. } = self.new.sketch;
-        let is_in_order = last == self.old.last || (last.time >= self.old.last.time && last.time > first.time);
+        let is_in_order =
+            last == self.old.last || (last.time >= self.old.last.time && last.time > first.time);
         (self.starts_further_on() && is_in_order && self.has_the_period() && !self.is_window())
             .then_some([self.old.first, first])
     }

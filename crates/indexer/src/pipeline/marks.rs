@@ -120,7 +120,9 @@ pub(super) fn has_most_lines(stored: &mut dyn Read, other: &mut dyn Read, bytes:
 /// Whether a stored file has a line that could state a time, and whose hash is wanted. Other lines come again and again.
 pub(super) fn has_line(stored: &mut dyn Read, is_wanted: impl Fn(u64) -> bool) -> bool {
     let mut is_found = false;
-    text_of(stored).ok().and_then(|text| each_line(text, |hash, line| is_found |= is_wanted(hash) && opening(line).is_some()).ok());
+    text_of(stored).ok().and_then(|text| {
+        each_line(text, |hash, line| is_found |= is_wanted(hash) && opening(line).is_some()).ok()
+    });
     is_found
 }
 

@@ -297,7 +297,9 @@ impl Sample {
         let is_being_trimmed = |entry: &FileEntry| {
             entry.file.key == kin.log && is_longer(entry) && self.has_left(entry) && self.keeps_its_end(entry)
         };
-        kin.awaits_log = same_log.iter().any(is_being_trimmed);
+        // Listings pass over a link that stays within the source.
+        kin.awaits_log =
+            same_log.iter().any(is_being_trimmed) && !self.folder.root.join(&kin.log).is_symlink();
         // A copy that was still being made when this version was seen.
         let is_whole = || self.folder.stat(&self.key).is_ok_and(|now| now.version.size == self.size);
         let mut originals = same_log.iter().chain(same_start.iter().filter(|_| self.is_compressed()));
@@ -463,19 +465,27 @@ impl Sample {
         self.folder.neighbours(entry.name()).names_of(identity).iter().any(is_it)
     }
 
-    /// Whether the file under the entry's key still has its last line, so that a copy of its start has not taken all.
+    /// Whether the file under the entry's key still has its last lines, so that a copy of its start has not taken all.
+    /// The next generation may well repeat those of the last instant.
     fn keeps_its_end(&self, entry: &FileEntry) -> bool {
-        stream(entry).ends.is_some_and(|ends| self.has_line(&entry.file.key, ends.last))
+        let (key, sketch) = (&entry.file.key, &stream(entry).sketch);
+        let of_last_instant =
+            |text: u32| sketch.lines().any(|it| it.text == text && it.time >= sketch.last.time);
+        let earlier = Vec::from_iter(sketch.lines().map(|it| it.text).filter(|text| !of_last_instant(*text)));
+        stream(entry).ends.is_some_and(|ends| self.has_line(key, |hash| hash == ends.last))
+            && self.has_line(key, |hash| earlier.contains(&(hash as u32)))
     }
 
     /// Whether that file still has the entry's first row and the other has not, so that they share only a header.
     fn keeps_its_start_from(&self, entry: &FileEntry, other: &str) -> bool {
-        let has_start = |key: &str| stream(entry).ends.is_some_and(|ends| self.has_line(key, ends.first));
+        let has_start =
+            |key: &str| stream(entry).ends.is_some_and(|ends| self.has_line(key, |it| it == ends.first));
         !has_start(other) && has_start(&entry.file.key)
     }
 
-    fn has_line(&self, key: &str, hash: u64) -> bool {
-        let has_it = |(file, stat): (std::fs::File, Stat)| has_line(&mut file.take(stat.version.size), hash);
+    fn has_line(&self, key: &str, is_wanted: impl Fn(u64) -> bool) -> bool {
+        let has_it =
+            |(file, stat): (std::fs::File, Stat)| has_line(&mut file.take(stat.version.size), is_wanted);
         !self.folder.excludes(key) && self.folder.open(key).is_ok_and(has_it)
     }
 
