@@ -160,13 +160,14 @@ impl Likeness<'_> {
         let lacks_start = self.stated.from < times.from || self.lacking().any(|it| it.time < usual.from);
         let lacks_end = times.to < self.stated.to || self.lacking().any(|it| it.time >= usual.to);
         let has_fewer = count < self.old.dated;
+        let is_shorter = self.new.sketch.dated < self.old.dated;
         let has_gone_on = stated.to > self.stated.to || self.goes_on_in_the_last_instant();
         let has_moved_on = has_gone_on && lacks_start && (has_fewer || !self.holds(self.old.first));
         let is_restored =
             self.restored.is_some_and(|it| it.to <= self.old.last.time && !self.holds(self.old.last));
         has_moved_on
             || is_restored
-            || (!lacks_start && (has_fewer || has_gone_on) && self.lacks_only_its_first_lines())
+            || (!lacks_start && (is_shorter || has_gone_on) && self.lacks_only_its_first_lines())
             || (!lacks_start && (self.has_gone_back() || self.has_regrown()))
             || (has_fewer && lacks_start != lacks_end)
             || self.is_cut_short()
