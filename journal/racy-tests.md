@@ -8,7 +8,7 @@ No limit, input or expected value has changed.
 | indexer, `an_object_that_is_deleted_while_it_waits...` | [The product's](bugs/stale_file_is_lost_with_its_discoverer.md) | Unchanged |
 | indexer, `after_two_lost_leases...` | Probably a lease that was overdue before its holder had missed a heartbeat, which counts as no loss | The leases are lost in simulated time |
 | indexer, `a_hidden_backup_stays_unread...` | It waited from the backup's birth, but the product goes by its last change | It waits from that change |
-| indexer, four tests of rotations | The node could index between two changes to files, [with other results](bugs/log_is_indexed_half_rotated.md) | They share one thread with the node. The other order has tests of its own |
+| indexer, five tests of rotations | The node could index between two changes to files, [with other results](bugs/log_is_indexed_half_rotated.md) | They share one thread with the node. The other order has tests of its own |
 | indexer, `a_grown_log_that_was_taken_for_lost...` | It emptied its log to write the longer text, and a listing could offer the empty one | It writes over the old text |
 | indexer, `half_a_line_waits...`, `a_mirrored_generation...`, `a_waiting_log_is_lost_only_if...` | They gave `next.tmp` an old date before they renamed it, and such a file is rightly taken for a log | It is `next.part` |
 | lab, `a_range_past_the_end...` | A reply that took 120 ms was hedged, and that counted as a request | Its reader does not hedge |

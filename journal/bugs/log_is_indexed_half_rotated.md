@@ -1,6 +1,6 @@
 # Lines alert or show twice if a log is indexed between two steps of its rotation
 
-Open. **Found by** pausing tests for up to 2.5 s after each change to a file. Four tests made two changes and counted on the node to see both at once.
+Open. **Found by** pausing tests for up to 2.5 s after each change to a file. Five tests made two changes and counted on the node to see both at once.
 
 | What is indexed first | What comes twice | Test |
 |---|---|---|

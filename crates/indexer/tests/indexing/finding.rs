@@ -429,7 +429,8 @@ async fn what_a_failed_transfer_or_compression_left_doubles_no_line_and_is_no_ga
     assert_eq!(Vec::from_iter(cluster.ledger().await), expected);
 }
 
-#[tokio::test(flavor = "multi_thread")]
+/// On one thread, so that the node does not act between the steps of a rotation. `half_rotated.rs` lets it.
+#[tokio::test]
 async fn a_hidden_log_stays_searchable_when_it_is_rotated() {
     let (cluster, folder) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
     let path = |name: &str| folder.path().join(name);
