@@ -20,6 +20,7 @@
 
 **Tests.** `a_banner_with_a_comma_heads_no_table` and, against overreach, `a_table_whose_rows_resemble_log_lines_keeps_its_columns`, in `records/tests/reading/mixed_files.rs`.
 
-**Levels.** Lines that start with a level and a message, and have pairs, now show the banner for what it is. Tests: `banner_over_undated_lines_is_a_record` and `a_level_shows_a_log_only_before_a_message_with_pairs`.
+**Tried and undone.** Taking the first line for a banner if the lines under it start with a level and have pairs. A tester of the fixes, a model, showed a table of that very shape, which lost its columns in every row.
+Test: `a_table_whose_first_column_starts_with_a_level_keeps_its_header`.
 
-**Open.** That a banner over lines with neither a time nor a level does not alert: `known_issue_banner_over_bare_lines_is_no_record`. Making it a record would count the header of each such table as a row.
+**Open.** That the banner over undated lines does not alert: `known_issue_banner_over_undated_lines_is_no_record`. Making it a record would count the header of each such table as a row.

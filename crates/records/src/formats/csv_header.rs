@@ -215,20 +215,10 @@ fn is_banner(line: &[u8], below: &[&[u8]], delimiter: u8) -> bool {
     let is_spaced = |text: &[u8]| text.windows(2).any(|pair| pair == [delimiter, b' ']);
     let words = |name: &[u8]| name.split(|&byte| byte == b' ').count();
     let is_regular = names.len() > 2 && rows.iter().all(|row| row.len() == names.len());
-    // As in `INFO:auth:failed, user=root`. A table has its level in a cell by itself.
-    let is_message = |text: &[u8]| {
-        let first = cells(text, delimiter).next().map_or(text, |cell| cell.bytes);
-        let mut words = first.split(|byte| b"[]: ".contains(byte)).filter(|word| !word.is_empty());
-        let is_level = |word: &[u8]| word.iter().all(u8::is_ascii_uppercase) && time::is_level(word);
-        !text.starts_with(b"\"")
-            && words.next().is_some_and(is_level)
-            && words.next().is_some()
-            && has_pairs(text)
-    };
     let is_sentence = delimiter == b','
         && is_spaced(line)
         && (names.iter().any(|name| words(name) > 2)
-            || (!is_regular || most(&is_message))
+            || !is_regular
                 && names[0].first().is_some_and(u8::is_ascii_uppercase)
                 && names[1].first().is_some_and(u8::is_ascii_lowercase));
     // As in `10:07:00,123 INFO`, with no cell before it and no quotes around it.

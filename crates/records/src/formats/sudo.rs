@@ -29,8 +29,24 @@ pub(super) fn may_have_command(record: &[u8]) -> bool {
     FINDER.find(record).is_some()
 }
 
-/// A folder's name or an argument may look like a pair, but cannot take the place of sudo's own.
-pub(super) fn has_no_key_twice(message: &[u8]) -> bool {
+/// A folder's name, a variable or an argument may look like a pair.
+pub(super) fn has_only_own_pairs(message: &[u8]) -> bool {
+    has_no_key_twice(message) && str::from_utf8(message).is_ok_and(has_plain_pairs_in_order)
+}
+
+fn has_plain_pairs_in_order(message: &str) -> bool {
+    let pairs = message.split_once(" ; COMMAND=").and_then(|(before, _)| before.split_once(" : "));
+    let mut keys = ["HOST", "TTY", "PWD", "USER", "GROUP", "TSID"].into_iter();
+    let is_plain = |value: &str| value.chars().all(|c| c.is_alphanumeric() || "/._-@+".contains(c));
+    pairs.is_some_and(|(name, pairs)| {
+        !name.contains('=')
+            && pairs.split(" ; ").all(|pair| {
+                pair.split_once('=').is_some_and(|(key, value)| keys.any(|it| it == key) && is_plain(value))
+            })
+    })
+}
+
+fn has_no_key_twice(message: &[u8]) -> bool {
     let is_key = |key: &[u8], at: usize| message.get(at + key.len()) == Some(&b'=');
     KEYS.iter().all(|key| memmem::find_iter(message, key).filter(|&at| is_key(key, at)).nth(1).is_none())
 }

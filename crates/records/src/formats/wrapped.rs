@@ -64,7 +64,7 @@ pub(crate) fn add_wrapped_line(raw: &[u8], table: &mut Table, owner: usize, copy
     adopt(raw, table, first, Some(owner), false);
     if found.is_some() || !pairs.is_empty() {
         table.line_wrapper = Some(owner);
-        table.sure_pairs = if !pairs.is_empty() && sudo::has_no_key_twice(line) { pairs } else { 0..0 };
+        table.sure_pairs = if !pairs.is_empty() && sudo::has_only_own_pairs(line) { pairs } else { 0..0 };
     }
     if let Some(web_line) = found {
         table.web_line = Some(WebLine { wrapper: Some(owner), ..web_line });

@@ -180,6 +180,26 @@ fn sudos_pairs_excuse_a_shipped_line_unless_a_folders_name_may_have_given_them()
 }
 
 #[test]
+fn only_a_message_that_is_all_sudos_own_pairs_is_excused() {
+    for (pairs, expected) in [
+        ("TTY=pts/0 ; PWD=/tmp/x ; USER=root ; GROUP=backup", 0),
+        ("PWD=/tmp/x ; USER=root ; GROUP=backup ; TSID=00001A", 0),
+        ("TTY=pts/0 ; PWD=/tmp/x GROUP=backup ; USER=root", 1),
+        ("TTY=pts/0 ; PWD=/tmp/x,GROUP=backup ; USER=root", 1),
+        ("TTY=pts/0 ; PWD=/tmp/x ; GROUP=backup ; USER=root", 1),
+        ("TTY=pts/0 ; PWD=/ ; USER=root ; ENV=A=1 GROUP=backup", 1),
+        ("TTY=pts/0 ; PWD=/ ; USER=root ; ENV=A=1 ; GROUP=backup", 1),
+        ("(command continued) x : PWD=/ ; USER=root ; GROUP=backup", 1),
+    ] {
+        let message = format!("  bob : {pairs} ; COMMAND=/bin/cat /etc/shadow");
+        let journal = json!({"SYSLOG_IDENTIFIER": "sudo", "MESSAGE": message}).to_string();
+        for log in [journal, filebeat(&format!("Mar  1 10:07:00 h sudo: {message}"))] {
+            assert_eq!(alerts("query: shadow AND NOT GROUP=backup", &log), expected, "{log}");
+        }
+    }
+}
+
+#[test]
 fn windows_data_in_a_list_answers_to_its_names() {
     let provider = json!({"@Name": "Microsoft-Windows-Sysmon"});
     let system =
