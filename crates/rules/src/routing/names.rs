@@ -92,8 +92,8 @@ impl Naming {
                 && name.eq_ignore_ascii_case(field)
         };
         let user = is_split("User").then(|| ("user.name".to_owned(), Reach::AfterDomain));
-        let kinds = split_hashes::KINDS.into_iter().filter(|_| is_split("Hashes") || is_split("Hash"));
-        places.chain(user).chain(kinds.map(|kind| (format!("hash.{kind}"), Reach::Hash(kind)))).collect()
+        let kinds = split_hashes::places().filter(|_| is_split("Hashes") || is_split("Hash"));
+        places.chain(user).chain(kinds.map(|(path, kind)| (path, Reach::Hash(kind)))).collect()
     }
 
     fn meaning(&self, name: &str, test: &Test) -> Option<Expr> {

@@ -2,7 +2,14 @@
 
 use spoor_query::{Edge, Part, Pattern};
 
-pub const KINDS: [&str; 4] = ["md5", "sha1", "sha256", "imphash"];
+/// Each field, and the kind that it holds. Winlogbeat 8 has them under the process or the file.
+pub fn places() -> impl Iterator<Item = (String, &'static str)> {
+    ["md5", "sha1", "sha256", "imphash"].into_iter().flat_map(|kind| {
+        let group = if kind == "imphash" { "pe" } else { "hash" };
+        [format!("hash.{kind}"), format!("process.{group}.{kind}"), format!("file.{group}.{kind}")]
+            .map(|path| (path, kind))
+    })
+}
 
 /// What the digits of one kind must pass. None if the pattern asks for another kind.
 pub fn of_kind(pattern: &Pattern, kind: &str) -> Option<Pattern> {

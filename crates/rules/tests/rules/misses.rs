@@ -210,6 +210,19 @@ fn hashes_split_by_winlogbeat() {
 }
 
 #[test]
+fn hashes_are_found_under_the_process_or_the_file() {
+    for (category, event, owner) in [("process_creation", 1, "process"), ("driver_load", 6, "file")] {
+        let winlog = json!({"channel": "Microsoft-Windows-Sysmon/Operational", "event_id": event});
+        let log = json!({"winlog": winlog, owner: {"hash": {"md5": "0a1b"}, "pe": {"imphash": "4e5f"}}});
+        let fired = ["MD5=0A1B", "IMPHASH=4E5F", "MD5=4E5F"].map(|hash| {
+            let logsource = format!("product: windows, category: {category}");
+            fires(&logsource, &format!("Hashes|contains: {hash}"), &log.to_string())
+        });
+        assert_eq!(fired, [true, true, false], "{log}");
+    }
+}
+
+#[test]
 fn a_split_hash_meets_the_rules_that_it_met_in_sysmons_list() {
     let winlog = json!({"channel": "Microsoft-Windows-Sysmon/Operational", "event_id": 1});
     let split = json!({"winlog": winlog, "hash": {"md5": "0a1b", "sha256": "2c3d", "imphash": "4e5f"}});
