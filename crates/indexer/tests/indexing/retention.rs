@@ -110,6 +110,28 @@ async fn lines_that_had_expired_leave_no_gap_when_they_slide_out_after_a_longer_
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: expired lines leave a false gap if their export grows after a longer retention and then drops them"]
+async fn known_issue_expired_lines_leave_a_gap_if_their_export_grew() {
+    let lines = Vec::from_iter((1..=20).rev().map(|day| format!("{} line\n", days_ago(2 * day))));
+    let cluster = Cluster::of(1).await;
+    let (indexer, catalog) = (&cluster.node().indexer, &cluster.node().catalog);
+    let source = indexer.add_source("logs", LOGS, keeping(27)).await.unwrap().id;
+    cluster.put("export", lines[..16].concat()).await;
+    cluster.settle().await;
+    catalog.commit(Command::Retain { source, from: days_ago(27) }).await.unwrap();
+    indexer.update_source("logs", keeping(90)).await.unwrap();
+    eventually(async || {
+        cluster.settle().await;
+        catalog.latest().source(source).unwrap().retained_from < days_ago(89)
+    })
+    .await;
+    cluster.put("export", lines[..18].concat()).await;
+    cluster.settle().await;
+    cluster.put("export", lines[4..].concat()).await;
+    assert_eq!(totals(&cluster).await.files_failed, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_log_that_an_earlier_release_took_for_its_own_duplicate_is_indexed() {
     let site = Site::new().await;
     std::fs::write(site.path("a.log"), dated(0, "fine")).unwrap();
