@@ -4,7 +4,7 @@
 
 | List | Cause | Now |
 |---|---|---|
-| A URL from XML or HTML | It was sought with `&amp;` | Also with `&`, as a doubtful entry |
+| A URL from XML or HTML | It was sought with `&amp;` | Also with `&` |
 | `{"data": [...]}`, `{"iocs": {"keys": [...]}}` | Under an unknown key, only what has a shape counted | Their strings are entries |
 | STIX's `mutex` and `windows-registry-key` objects | Likewise | Their name or key is an entry |
 | MISP's key of the registry, a bar and a value | It was one text | The key is an entry too |

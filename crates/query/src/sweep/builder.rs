@@ -13,7 +13,7 @@ use super::respellings::{each_respelled, numbered_address};
 use super::shorthand::abbreviated_addresses;
 use super::spot::{holds_any, spot};
 use super::stix::{stix, stix_within};
-use super::variants::{BrokenHashes, variants};
+use super::variants::{BrokenHashes, variants, with_plain_ampersands};
 use super::{Indicator, MAX_INDICATORS, Rejected, Target, remarks};
 
 pub(super) const MAX_LIST_BYTES: usize = 64 << 20;
@@ -110,6 +110,13 @@ impl Builder {
             return Ok(());
         }
         self.add_respelled(text);
+        if let Some(plain) = with_plain_ampersands(text) {
+            spot(&plain, |found| {
+                if found.contains('&') {
+                    self.doubt(found, DoubtKind::Respelled);
+                }
+            });
+        }
         each_range_in(text, |range| self.add_ranges([range]))
     }
 
@@ -338,8 +345,13 @@ impl Builder {
             Ok(indicator) => {
                 self.has_unmistakable |= indicator.target.kind() != "text";
                 variants(&indicator).into_iter().for_each(|(text, kind)| self.doubt(&text, kind));
+                let is_url = indicator.target.kind() == "url";
+                let plain = is_url.then(|| with_plain_ampersands(&indicator.text)).flatten();
                 if self.seen.insert(indicator.target.clone()) {
                     self.list.indicators.push(indicator);
+                }
+                if let Some(Ok(plain)) = plain.as_deref().map(parse) {
+                    self.add(Ok(plain))?;
                 }
             }
             Err((text, reason)) => self.list.rejected.push(Rejected::new(self.line, text, reason)),

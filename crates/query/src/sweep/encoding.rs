@@ -6,6 +6,7 @@ use std::sync::LazyLock;
 use regex::Regex;
 
 use super::hosts::regex;
+use super::spot::holds_any;
 
 /// From UTF-8, or from UTF-16 after its byte-order mark.
 pub fn list_text(file: &[u8]) -> String {
@@ -20,9 +21,11 @@ pub fn list_text(file: &[u8]) -> String {
 fn utf16(mut rest: &[u8], unit: fn([u8; 2]) -> u16) -> String {
     let mut units = Vec::new();
     while !rest.is_empty() {
-        let starts_line = units.last().is_none_or(|last| *last == u16::from(b'\n'));
+        // U+0A0D is no character.
+        let starts_line = units.last().is_none_or(|last| *last == u16::from(b'\n'))
+            || rest.starts_with(b"\r\n") && unit(*b"\r\n") == 0x0a0d;
         if let Some(length) = starts_line.then(|| appended_bytes(rest)).flatten() {
-            units.extend(rest[..length].iter().copied().map(u16::from));
+            units.extend(String::from_utf8_lossy(&rest[..length]).encode_utf16());
             rest = &rest[length..];
         } else if let Some((pair, after)) = rest.split_first_chunk() {
             units.push(unit(*pair));
@@ -36,6 +39,14 @@ fn utf16(mut rest: &[u8], unit: fn([u8; 2]) -> u16) -> String {
 
 /// The length of the lines of ASCII at the start. Chinese letters may be such bytes too, but end no file or line so.
 fn appended_bytes(text: &[u8]) -> Option<usize> {
+    // Up to the end of the file, they may be any UTF-8. A few Chinese letters may spell `N.Y`.
+    if !text.contains(&0)
+        && let Ok(all) = str::from_utf8(text)
+        && all.len() > 6
+        && holds_any(all)
+    {
+        return Some(text.len());
+    }
     let is_text = |byte: &&u8| byte.is_ascii_graphic() || byte.is_ascii_whitespace();
     let run = &text[..text.iter().take_while(is_text).count()];
     match run.len() == text.len() && run.ends_with(b"\n") {

@@ -1,12 +1,15 @@
 //! Feeds in JSON, such as STIX bundles and MISP events.
 
+use std::borrow::Cow;
 use std::fmt;
+use std::sync::LazyLock;
 
+use regex::{Captures, Regex};
 use serde::de::{DeserializeSeed, Deserializer, MapAccess, SeqAccess, Visitor};
 
 use super::builder::{Added, Builder};
 use super::entry::bare_title;
-use super::hosts::is_among;
+use super::hosts::{is_among, regex};
 use super::layout::Role;
 use super::ranges::{End, Ends};
 
@@ -18,6 +21,8 @@ const LENGTH_KEYS: &str = "prefix prefixlen prefixlength length bits cidr mask n
 const PAYLOAD_KEYS: &str = "data items results";
 /// Keys of an object that has a list for each kind of indicator.
 const COLLECTION_KEYS: &str = "iocs indicators observables";
+/// Keys whose words describe an indicator.
+const LABEL_KEYS: &str = "labels categories types indicator_types malware_families sources";
 /// STIX's types of object whose indicator is text, each with the key that has it.
 const NAMED_BY: [(&str, &str); 2] = [("mutex", "name"), ("windows-registry-key", "key")];
 const MOST_STRINGS_HELD: usize = 256;
@@ -32,11 +37,19 @@ pub(super) fn json_line(line: &str, builder: &mut Builder) -> Option<Added> {
     read(line, Feed { builder, added: Ok(()), number: None, counts_items: false })
 }
 
+/// Escapes the backslashes of a string such as `"C:\temp\b.dat"`, which would give control characters.
+pub(super) fn with_typed_paths(text: &str) -> Cow<'_, str> {
+    static PATH: LazyLock<Regex> =
+        LazyLock::new(|| regex(r#"[\[,: \t\n]"[A-Za-z]:(?:\\[bfnrt][^"\\\n]*)+""#));
+    PATH.replace_all(text, |found: &Captures<'_>| found[0].replace('\\', r"\\"))
+}
+
 fn read(text: &str, mut feed: Feed<'_>) -> Option<Added> {
     if !text.trim_start().starts_with(['[', '{']) {
         return None;
     }
-    let mut documents = serde_json::Deserializer::from_str(text);
+    let text = with_typed_paths(text);
+    let mut documents = serde_json::Deserializer::from_str(&text);
     while feed.added.is_ok() && documents.end().is_err() {
         if let Some(text) = (Under { feed: &mut feed, role: Role::Listed, place: Place::Top })
             .deserialize(&mut documents)
@@ -127,7 +140,7 @@ impl<'de> Visitor<'de> for Under<'_, '_> {
             let place = match self.place {
                 _ if is_among(COLLECTION_KEYS, &key) => Place::Collection,
                 Place::Top if is_among(PAYLOAD_KEYS, &key) => Place::List,
-                Place::Collection => Place::List,
+                Place::Collection if !is_among(LABEL_KEYS, &key) => Place::List,
                 _ => Place::Other,
             };
             let value = members.next_value_seed(Under { feed, role, place })?;

@@ -16,17 +16,28 @@ pub(super) fn read(line: &str, builder: &mut Builder) -> Option<Added> {
     (line.starts_with(['[', '{']) && line.contains(['"', '\''])).then_some(())?;
     let document = mended(line);
     serde_json::from_str::<IgnoredAny>(&document).ok()?;
+    // Nor are those of `['%TEMP%\b.dat']`.
+    let strings =
+        serde_json::from_str::<Vec<String>>(&feeds::with_typed_paths(&document)).unwrap_or_default();
+    (!strings.iter().any(|it| it.contains(char::is_control))).then_some(())?;
     feeds::json_line(&document, builder)
 }
 
-/// Whether it starts as a document does.
+/// Whether it starts as a document does, and has keys or escapes, which free text would lose.
 pub(super) fn is_begun(line: &str) -> bool {
-    line.starts_with(['[', '{']) && line.trim_start_matches(['[', '{', ' ']).starts_with('"')
+    line.starts_with(['[', '{'])
+        && line.trim_start_matches(['[', '{', ' ']).starts_with(['"', '\''])
+        && (line.contains('{') || line.contains("\\\\") || line.contains("\\u"))
 }
 
-/// Without a last comma, and with JSON's quotes for Python's.
+/// Without a last comma, and with JSON's quotes and words for Python's.
 fn mended(line: &str) -> String {
     let body = line.strip_suffix([']', '}']).unwrap_or(line);
     let line = [body.trim_end_matches([',', ' ']), &line[body.len()..]].concat();
-    if line.contains('"') { line } else { line.replace('\'', "\"") }
+    if line.contains('"') {
+        return line;
+    }
+    let line =
+        ["': True", "': False", "': None"].iter().fold(line, |line, word| line.replace(word, "': null"));
+    line.replace('\'', "\"")
 }

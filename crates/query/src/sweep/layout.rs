@@ -93,16 +93,6 @@ pub(super) fn tidy(text: &str) -> Cow<'_, str> {
     })
 }
 
-/// For a table whose cells are parted by bars, as databases print it.
-pub(super) fn with_tabs_for_bars(text: &str) -> Cow<'_, str> {
-    let first = text.lines().map(str::trim).find(|line| !line.is_empty() && !is_comment(line));
-    let header = first.filter(|line| line.len() <= MAX_HEADER_BYTES && !line.contains(SEPARATORS));
-    match header.and_then(|line| Table::headed(&line.replace('|', "\t"), false, false)) {
-        Some(_) => text.replace('|', "\t").into(),
-        None => text.into(),
-    }
-}
-
 /// Whether its word has a slash after it, or one before that which it follows.
 fn is_in_path(text: &str, part: Range<usize>) -> bool {
     let is_in_word = |c: &char| !c.is_whitespace() && !SEPARATORS.contains(c) && !QUOTES.contains(c);

@@ -1,12 +1,13 @@
 //! Reads a list of indicators as feeds publish it and people save it.
 
+use super::bars::with_tabs_for_bars;
 use super::builder::{Added, Builder, IndicatorList, ListError, MAX_LIST_BYTES};
 use super::comments::is_banner;
 use super::encoding::{list_text, without_colours};
 use super::entry::has_shape;
 use super::layout::{
     RangeColumns, Role, Table, cells, common_separator, has_even_rows, is_comment, is_rule, is_wrapping,
-    json_member, tidy, with_tabs_for_bars,
+    json_member, tidy,
 };
 use super::ranges::{End, Ends, across_lines};
 use super::runs::without_long_runs;
@@ -75,16 +76,21 @@ fn read_lines(text: &str, builder: &mut Builder) -> Added {
         if is_wrapping(trimmed) {
             continue;
         }
-        if let Some(added) = json_lines::read(trimmed, builder) {
+        let is_row = || table.as_ref().is_some_and(|it| it.has_row(line, follows_gap));
+        if !(trimmed.starts_with('"') && is_row())
+            && let Some(added) = json_lines::read(trimmed, builder)
+        {
             added?;
             continue;
         }
         if json_lines::is_begun(trimmed) {
             builder
                 .reject(trimmed, "its JSON is broken; only what looks like an indicator was searched for")?;
-            builder.add_cell(Role::Other, trimmed)?;
-            builder.add_implied(trimmed)?;
-            continue;
+            if trimmed.contains("\":") && !is_row() {
+                builder.add_cell(Role::Other, trimmed)?;
+                builder.add_implied(trimmed)?;
+                continue;
+            }
         }
         if let Some((key, text)) = json_member(trimmed) {
             builder.add_title(key)?;

@@ -1,6 +1,7 @@
 //! Indicators for sweeps: reading a list of them, and finding them all in one pass.
 
 mod anchors;
+mod bars;
 mod builder;
 mod comments;
 mod disguises;

@@ -17,11 +17,6 @@ pub(super) fn variants(entry: &Indicator) -> Vec<(String, DoubtKind)> {
     let text = || refang(&entry.text);
     let parts = match entry.target.kind() {
         "address" if entry.text.contains(':') => return before_port(&text()),
-        "url" if entry.text.contains("&amp;") => {
-            let plain = text().replace("&amp;", "&");
-            let parts = parts_of_url(&plain).into_iter().map(|part| (part, DoubtKind::Wrapped));
-            return parts.chain([(plain, DoubtKind::Respelled)]).collect();
-        }
         "url" => parts_of_url(&text()),
         "text" if !is_verbatim(&entry.text) => match respelled_entry(&entry.text) {
             Some(usual) => return vec![(usual, DoubtKind::Respelled)],
@@ -30,6 +25,12 @@ pub(super) fn variants(entry: &Indicator) -> Vec<(String, DoubtKind)> {
         _ => Vec::new(),
     };
     parts.into_iter().map(|part| (part, DoubtKind::Wrapped)).collect()
+}
+
+/// None if markup has escaped none.
+pub(super) fn with_plain_ampersands(text: &str) -> Option<String> {
+    static ESCAPE: LazyLock<Regex> = LazyLock::new(|| regex("&(?:(?:amp|#0*38|#x26);)+"));
+    ESCAPE.is_match(text).then(|| ESCAPE.replace_all(text, "&").into_owned())
 }
 
 fn before_port(text: &str) -> Vec<(String, DoubtKind)> {

@@ -106,3 +106,77 @@ fn lines_of_ascii_may_be_appended_to_a_list_in_utf16() {
         assert_eq!(entries, [&["a.com", "中中上"], expected].concat());
     }
 }
+
+fn assert_listed(cases: &[(&str, &str)]) {
+    let missed = cases.iter().filter(|(list, entry)| !entries(list).iter().any(|it| it == entry));
+    assert_eq!(Vec::from_iter(missed.map(|(list, _)| (list, entries(list)))), []);
+}
+
+#[test]
+fn what_only_resembles_json_keeps_its_entries() {
+    assert_listed(&[
+        ("filename,md5\n\"C:\\\\x\\\\drop.exe\",\n", "drop.exe"),
+        (r"['198.51.100.1', 'C:\temp\b.dat']", r"C:\temp\b.dat"),
+        (r"['198.51.100.1', '%TEMP%\b.dat']", "b.dat"),
+        (r#"["198.51.100.1", "C:\temp\b.dat"]"#, r"C:\temp\b.dat"),
+        ("# x\n[\"198.51.100.1\", \"C:\\temp\\b.dat\"]", r"C:\temp\b.dat"),
+        (&format!("# x\n[\"{KEY}\",\n \"{ADDRESS}\"]"), KEY),
+        (&format!("{ADDRESS}\n[\"{KEY}\"] # keys"), KEY),
+        (&format!("{{'ip': '{ADDRESS}', 'indicator': '{KEY}', 'active': True, 'end': None}}"), KEY),
+    ]);
+    assert_eq!(entries(&json!({"indicators": {"ip": ADDRESS, "labels": ["trojan"]}}).to_string()), [ADDRESS]);
+}
+
+#[test]
+fn bars_part_only_the_cells_of_their_table() {
+    let rows = format!("ip|{ADDRESS}\nkey|{KEY}\n");
+    assert_listed(&[
+        ("ip|description\n198.51.100.1|c2\ntext:one|two\n", "text:one|two"),
+        ("ip|description\n198.51.100.1|c2\n\none|two|three\n", "one|two|three"),
+        ("type|value\nmutex|\"one|two\"\n", "one|two"),
+        ("type|value\nurl|\"http://a.example.net/?d=a|b\"\n", "http://a.example.net/?d=a|b"),
+        (&format!("value|description\n{KEY}|this|that\n"), KEY),
+        (&format!("id|value\n{rows}"), KEY),
+        (&format!("Weekly report\ntype|value\n{rows}"), KEY),
+        (&format!("```\ntype|value\n{rows}```"), KEY),
+        (&format!("type|value\n{rows}").replace('\n', "\r"), KEY),
+    ]);
+}
+
+#[test]
+fn an_ampersand_has_several_escapes_and_its_url_needs_no_scheme() {
+    assert_listed(&[("http://a.example.net/?x=1&amp;y=2", "http://a.example.net/?x=1&y=2")]);
+    for url in ["http://bad.example.net/a?x=1&y=2", "bad.example.net/a?x=1&y=2"] {
+        for escape in ["&amp;", "&#38;", "&#038;"] {
+            let list = read(&format!("{ADDRESS}\n{}\n", url.replace('&', escape)));
+            assert!(list.indicators.iter().chain(&list.doubtful).any(|it| it.text == url), "{list:?}");
+        }
+    }
+}
+
+fn is_found_after_utf16(start: &str, appended: &str) -> bool {
+    let start = format!("\u{feff}{start}");
+    let file = Vec::from_iter(start.encode_utf16().flat_map(u16::to_le_bytes).chain(appended.bytes()));
+    IndicatorList::read(&file).unwrap().indicators.iter().any(|it| it.text == "evil.com")
+}
+
+#[test]
+fn appended_lines_need_no_last_line_end_and_may_be_utf8() {
+    assert!(is_found_after_utf16("a.com\r\n", "evil.com"));
+    assert!(is_found_after_utf16("a.com\r\n", "# Prüfung\r\nevil.com\r\n"));
+    assert!(is_found_after_utf16("a.com", "\r\nevil.com\r\n"));
+    let chinese = Vec::from_iter("\u{feff}a.com\r\n中央".encode_utf16().flat_map(u16::to_le_bytes));
+    assert_eq!(IndicatorList::read(&chinese).unwrap().indicators[1].text, "中央");
+}
+
+#[test]
+#[ignore = "known issue: text that is appended to a list in UTF-16 in the middle of a line is read as UTF-16"]
+fn known_issue_text_appended_within_a_line_of_utf16() {
+    assert!(is_found_after_utf16("a.com\r\nb.com", " evil.com\r\n"));
+}
+
+#[test]
+#[ignore = "known issue: in indented JSON under a banner, a path under `files` is swept whole and not by its name"]
+fn known_issue_indented_json_under_a_banner_loses_its_titles() {
+    assert_listed(&[(&format!("# feed\n{:#}", json!({"files": [r"C:\x\drop.exe"]})), "drop.exe")]);
+}
