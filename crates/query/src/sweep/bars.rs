@@ -4,6 +4,8 @@ use std::borrow::Cow;
 
 use super::entry::is_verbatim;
 use super::layout::{SEPARATORS, Table, cells, is_comment};
+use super::remarks::file_names;
+use super::spot::holds_any;
 
 /// Gives their rows tabs. Each line keeps its number.
 pub(super) fn with_tabs_for_bars(text: &str) -> Cow<'_, str> {
@@ -47,6 +49,11 @@ impl Bars {
         }
         match (self.is_in_table, self.width == Some(cells.len())) {
             _ if line.contains('\t') => line.into(),
+            // As in free text, a file's name counts in any cell.
+            (true, true) if holds_any(line) => {
+                let files = cells.iter().flat_map(|cell| file_names(cell, None));
+                files.fold(row, |row, name| row + "\r" + name).into()
+            }
             (true, true) => row.into(),
             (false, false) => line.into(),
             _ => format!("{row}\r{line}").into(),

@@ -170,6 +170,15 @@ impl Builder {
         }
     }
 
+    /// Those that free text would list, in a line that is read by its keys.
+    pub fn add_mentioned_files(&mut self, line: &str) {
+        let ends_path =
+            |name: &str| line[..name.as_ptr().addr() - line.as_ptr().addr()].ends_with(['/', '\\']);
+        for name in remarks::file_names(line, None).filter(|it| !ends_path(it)) {
+            self.doubt(name, DoubtKind::Wrapped);
+        }
+    }
+
     fn add_citations(&mut self, text: &str) {
         self.add_respelled(text);
         spot(text, |found| {

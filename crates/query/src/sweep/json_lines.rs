@@ -20,14 +20,16 @@ pub(super) fn read(line: &str, builder: &mut Builder) -> Option<Added> {
     let strings =
         serde_json::from_str::<Vec<String>>(&feeds::with_typed_paths(&document)).unwrap_or_default();
     (!strings.iter().any(|it| it.contains(char::is_control))).then_some(())?;
-    feeds::json_line(&document, builder)
+    let added = feeds::json_line(&document, builder)?;
+    builder.add_mentioned_files(line);
+    Some(added)
 }
 
-/// Whether it starts as a document does, and has keys or escapes, which free text would lose.
+/// Whether it starts as a document does, and goes on, or has keys or escapes, which free text would lose.
 pub(super) fn is_begun(line: &str) -> bool {
     line.starts_with(['[', '{'])
         && line.trim_start_matches(['[', '{', ' ']).starts_with(['"', '\''])
-        && (line.contains('{') || line.contains("\\\\") || line.contains("\\u"))
+        && (line.contains('{') || !line.contains(']') || line.contains("\\\\") || line.contains("\\u"))
 }
 
 /// Without a last comma, and with JSON's quotes and words for Python's.

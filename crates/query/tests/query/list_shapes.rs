@@ -154,6 +154,22 @@ fn an_ampersand_has_several_escapes_and_its_url_needs_no_scheme() {
     }
 }
 
+#[test]
+fn a_file_in_a_remark_is_sought_as_in_free_text() {
+    assert_listed(&[("ip|comment\n198.51.100.1|drops drop.exe\n", "drop.exe")]);
+    let list = read(&format!("# feed\n{}", json!({"ip": ADDRESS, "description": "drops drop.exe"})));
+    assert!(list.doubtful.iter().any(|it| it.text == "drop.exe"), "{list:?}");
+}
+
+#[test]
+#[ignore = "known issue: text such as an access key is passed over in Python's tuples and under unknown keys of JSON, such as `result`"]
+fn known_issue_text_in_a_tuple_or_under_an_unknown_key() {
+    assert_listed(&[
+        (&format!("('{ADDRESS}', '{KEY}')"), KEY),
+        (&json!({"result": [ADDRESS, KEY]}).to_string(), KEY),
+    ]);
+}
+
 fn is_found_after_utf16(start: &str, appended: &str) -> bool {
     let start = format!("\u{feff}{start}");
     let file = Vec::from_iter(start.encode_utf16().flat_map(u16::to_le_bytes).chain(appended.bytes()));
