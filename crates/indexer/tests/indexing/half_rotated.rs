@@ -2,11 +2,12 @@
 
 use std::fs;
 use std::ops::Range;
+use std::time::{Duration, SystemTime};
 
 use spoor_model::{CopyPolicy, SourceSettings};
 
-use crate::cluster::gzip;
-use crate::finding::land;
+use crate::cluster::{eventually, gzip};
+use crate::finding::{add_folder, failed_files, land, with_idle_discoverer};
 use crate::streams::{Site, dated, totals};
 
 /// Indexes each of these before the next lands.
@@ -27,8 +28,7 @@ async fn known_issue_undated_copy_ahead_of_its_log_alerts_again() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a copy that is ahead of a log without line feeds alerts again if it is indexed before that is emptied"]
-async fn known_issue_copy_ahead_of_a_log_without_line_feeds_alerts_again() {
+async fn a_copy_that_is_ahead_of_a_log_without_line_feeds_alerts_once() {
     let with_return: fn(u32) -> String = |minute| dated(minute, "evil").replace('\n', "\r");
     let object: fn(u32) -> String = |minute| format!(r#"{{"ts":"2026-03-01T10:0{minute}:00Z","m":"evil"}}"#);
     for line in [with_return, object] {
@@ -64,4 +64,55 @@ async fn known_issue_saved_end_doubles_if_its_copy_comes_before_the_next_log() {
         land_in_turn(&site, &[(name, text.as_bytes())]).await;
     }
     assert_eq!(totals(&site.cluster).await.records, 50);
+}
+
+/// Lands a file that is old enough to be read although its name is a draft's.
+async fn land_old_draft(site: &Site, name: &str, text: &str, date: SystemTime) {
+    fs::write(site.path("next.part"), text).unwrap();
+    fs::File::open(site.path("next.part")).unwrap().set_modified(date).unwrap();
+    fs::rename(site.path("next.part"), site.path(name)).unwrap();
+    site.cluster.settle().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: an undated hidden log stays as a gone file if its longer compressed form is indexed before it is deleted"]
+async fn known_issue_hidden_log_stays_beside_its_longer_copy() {
+    let site = Site::new().await;
+    land_old_draft(&site, ".audit.log", "one\n", SystemTime::now() - Duration::from_hours(1_000)).await;
+    land_in_turn(&site, &[(".audit.log.1.gz", &gzip("one\ntwo\n"))]).await;
+    fs::remove_file(site.path(".audit.log")).unwrap();
+    site.cluster.settle().await;
+    assert_eq!(Vec::from_iter(site.cluster.ledger().await), [(".audit.log.1.gz".into(), Ok(2))]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a mirror's rotated log is counted and alerts again if it is seen with its old date under a name like `next.tmp`"]
+async fn known_issue_mirrored_generation_seen_as_an_old_draft_doubles() {
+    let (site, now) = (Site::new().await, SystemTime::now());
+    land(&site.path("app.log"), "");
+    let (old, new) = ("app.log.9", "app.log.10");
+    for (name, minute) in [(old, 1), (new, 1), (old, 2), (new, 2), (old, 3)] {
+        let date = now - Duration::from_hours(9 - u64::from(minute));
+        land_old_draft(&site, "next.tmp", &dated(minute, "evil"), date).await;
+        fs::rename(site.path("next.tmp"), site.path(name)).unwrap();
+        site.cluster.settle().await;
+    }
+    assert_eq!((site.alerts().await.len(), totals(&site.cluster).await.records), (3, 3));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: the gap of a log that was deleted unread stays although its compressed form lands later"]
+async fn known_issue_gap_stays_when_its_log_turns_up_compressed() {
+    let (mut cluster, folder) = (with_idle_discoverer(|_| {}).await, tempfile::tempdir().unwrap());
+    let (path, text) = (|name: &str| folder.path().join(name), dated(0, "evil") + &dated(1, "evil"));
+    add_folder(&cluster, folder.path()).await;
+    land(&path("a.log"), &text);
+    eventually(async || cluster.node().indexer.status().await.files_pending() == 1).await;
+    fs::remove_file(path("a.log")).unwrap();
+    cluster.add_node(|_| {}).await;
+    eventually(async || failed_files(&cluster).await == ["a.log"]).await;
+    land(&path("a.log.1.gz"), gzip(&text));
+    cluster.settle().await;
+    cluster.settle().await;
+    assert_eq!(Vec::from_iter(cluster.ledger().await), [("a.log.1.gz".into(), Ok(2))]);
 }
