@@ -1,7 +1,7 @@
 # Tests that failed now and then
 
 Loops under load found two of these. The others showed when threads were paused at random, by a preloaded library that sleeps after `futex`, `write`, `rename` and `unlink`, or when the page's requests were delayed.
-No limit, input or expected value has changed.
+No limit or expected value has changed.
 
 | Test | The race | Now |
 |---|---|---|
@@ -10,7 +10,7 @@ No limit, input or expected value has changed.
 | indexer, `a_hidden_backup_stays_unread...` | It waited from the backup's birth, but the product goes by its last change | It waits from that change |
 | indexer, five tests of rotations | The node could index between two changes to files, [with other results](bugs/log_is_indexed_half_rotated.md) | They share one thread with the node. The other order has tests of its own |
 | indexer, `a_grown_log_that_was_taken_for_lost...` | It emptied its log to write the longer text, and a listing could offer the empty one | It writes over the old text |
-| indexer, `half_a_line_waits...`, `a_mirrored_generation...`, `a_waiting_log_is_lost_only_if...` | They gave `next.tmp` an old date before they renamed it, and such a file is rightly taken for a log | It is `next.part` |
+| indexer, `half_a_line_waits...`, `a_mirrored_generation...`, `a_waiting_log_is_lost_only_if...` | They gave `next.tmp` an old date before they renamed it, and such a file is taken for a log | It is `next.part`. The mirror's old input is [a known issue](bugs/log_is_indexed_half_rotated.md) |
 | lab, `a_range_past_the_end...` | A reply that took 120 ms was hedged, and that counted as a request | Its reader does not hedge |
 | page, "paging, the whole histogram..." | It copied a link before the answer had come, and such a link has no end | It waits for the answer |
 | page, "Older lines does not narrow a gap" | It searched before a new source's file had failed | It waits until that is indexed |

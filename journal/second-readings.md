@@ -152,3 +152,25 @@ Read by a model that had written none of these changes.
 | indexer, `versions.rs` | Stricter | It draws the case again that it had left out, with the same seeds |
 | cli, `memory.rs` | As strict | It leaves out only a child that still has the node's command line. The limit is unchanged |
 | indexer, `queue.rs` | As strict | One wait before the fault, and the same assertions. With threads paused at random the old test hung in 3 runs of 7, and the new one in none of 84 |
+
+## From b54f81d to 96c1729
+
+Read by a model that had written none of these changes. Where a race was taken out of a test of files, it ran the old input with a pause that forces the other order.
+Each `known_issue_` test of b54f81d is still there, or is an ordinary test with its old input and expectation, or more.
+
+| File | Verdict | The change, and why |
+|---|---|---|
+| indexer, `streams.rs`: the mirrored generation | Looser, and open | It no longer stages its files as `next.tmp`. If that is seen, 3 lines are shown and alert as 5, which is now [a known issue](bugs/log_is_indexed_half_rotated.md) |
+| indexer, `finding.rs`: the rotated hidden log | Looser, and open | It runs on one thread, and the other order had no test. That fails, and is a known issue of the same entry |
+| indexer, `splitting.rs`: the log that only the outer source saw compressed | Looser, and open | The log was deleted before its compressed form landed, and now after. With a pause, the old order leaves a failed file. That needs no split, and is a known issue of the same entry |
+| indexer, `archiving.rs`, `live_logs.rs`, `overwrites.rs`, `streams.rs`: four rotations | As strict, with `half_rotated.rs` | They run on one thread, and the other orders have their own tests. Three are known issues. The fourth passed 200 runs of 200, and is now an ordinary test |
+| indexer, `streams.rs`: half a line; `vanishing.rs`: the waiting log | As strict | `next.part` for `next.tmp`. If the old name is seen, the outcomes are the same. Only their counts of files on the way differ |
+| indexer, `vanishing.rs`: the grown log | As strict | It is not emptied first. The old input passes too, once a listing has seen the new lines, and the manual promises no gap before that |
+| indexer, `faults.rs` | As strict | Two leases are lost in simulated time, with the same files, faults and assertions |
+| indexer, `finding.rs`: the hidden backup; `queue.rs`; page, `gaps.test.js` | As strict | A wait for the state that the test is about, and the same assertions |
+| page, `page.test.js` | As strict | It waits for the answer and then for the link. The page ends a link only once it has an answer |
+| lab, `store.rs` | As strict | Its reader does not hedge. Two reads must still take two requests |
+| indexer, `overwrites.rs`: the redacted table; `splitting.rs`: the deleted log that returns | As strict | Both were new, and got other inputs. Their first forms pass |
+| alerts, `cases.rs`: a dated line under another number; records, `mixed_files.rs`: the banner | Open | Their fixes were undone, and each is a known issue with its input unchanged. The tests of the banner's fix went with it |
+| cli, `access.rs`; rules, `routing.rs` | Stricter | The old inputs and assertions, and more |
+| indexer, `cluster.rs`, `copies.rs`, `local.rs`, `rotated_lag.rs`; rules, `allocation.rs`; lab, `gateway.rs`; `.ci/run` | Adapted | No limit, fault or judge changed. The gateway keeps fewer idle connections, and moto's version is pinned |
