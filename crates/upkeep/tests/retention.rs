@@ -111,3 +111,31 @@ async fn a_bound_that_an_earlier_release_left_ahead_of_its_setting_is_lengthened
     let days_back = |bound: Timestamp| (START - bound.seconds() + DAY / 2) / DAY;
     assert_eq!((days_back(bounds[0]), days_back(bounds[1]), bounds[2]), (30, 365, Timestamp::MIN));
 }
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known issue: if the node's and the store's clocks are both ahead just when the first retention is set, lines within it can be given up for good"]
+async fn known_issue_clock_that_is_wrong_at_the_first_retention_is_believed() {
+    let clock = Arc::new(Stepping { started: Instant::now(), seconds_ahead: (365 * DAY).into() });
+    let (environment, store) = (Environment::seeded(1, clock.clone()), Arc::new(InMemory::new()));
+    let (services, me) = (Services::default(), Member { address: "a".into(), cores: 1 });
+    let transport = Network::default().join("a", services.clone());
+    let catalog = Catalog::start(
+        store.clone(),
+        transport.clone(),
+        &services,
+        me,
+        environment.clone(),
+        Default::default(),
+    );
+    let catalog = catalog.await.unwrap();
+    let settings = SourceSettings { retention_days: Some(30), ..Default::default() };
+    let add = Command::AddSource { name: "a".into(), url: "/a".into(), added_at: clock.now(), settings };
+    catalog.commit(add).await.unwrap();
+    let _upkeep =
+        Upkeep::start(catalog.clone(), store, transport, &services, environment, Default::default());
+    sleep(Duration::from_secs(30)).await;
+    clock.seconds_ahead.store(0, Ordering::SeqCst);
+    sleep(Duration::from_secs(600)).await;
+    let bound = catalog.latest().source(SourceId(1)).unwrap().retained_from;
+    assert!(bound <= Timestamp::from_seconds(START - 29 * DAY), "{bound} at {}", clock.now());
+}

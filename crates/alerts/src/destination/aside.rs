@@ -162,3 +162,23 @@ impl Rejected {
         self.stretch.alerts > 0
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::batch::RuleKey;
+
+    #[test]
+    #[ignore = "known issue: once a destination has 10,000 rejected messages set aside, the next one holds up its rule's later alerts"]
+    fn known_issue_rejected_message_blocks_its_rule_past_ten_thousand() {
+        let mut aside = Aside::default();
+        for number in 0..10_001 {
+            let key = LaneKey { historical: false, rule: RuleKey::of(&(number % 20).to_string()) };
+            let mark = (Place::default(), number);
+            let stretch =
+                Stretch { from: mark, last: mark, alerts: 1, since: Timestamp(0), level: Level::Low };
+            assert!(aside.add(key, stretch, number), "message {number} stays at the head of its lane");
+            aside.overtaken(key);
+        }
+    }
+}

@@ -59,3 +59,43 @@ async fn rules_that_were_replaced_while_a_node_read_them_are_not_called_lost() {
     let slow = cluster.double(&node);
     assert_eq!(slow.rules().for_snapshot(&stale).await.unwrap().rules().len(), 2);
 }
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known issue: a batch of alerts that the store denies for over 45 s is taken for lost, so a stand-in is delivered in place of its alerts"]
+async fn known_issue_batch_that_seems_lost_for_a_minute_is_not_delivered() {
+    let cluster = Cluster::new(4);
+    let node = cluster.start("a").await;
+    node.add_rules([word_rule("evil")]).await;
+    node.add_destination("hook", DestinationKind::Webhook).await;
+    node.alerts.stop().await;
+    node.land("a.log", "evil\n").await;
+    let (recorded, batch) = (node.all_ids().await, batch_of(&node, "a.log").await);
+    let _duties = cluster.double(&node);
+    cluster.lie_about(&batch, None, 60.0).await;
+    seconds(600.0).await;
+    let delivered = cluster.receiver.ids("hook");
+    assert!(recorded.iter().all(|id| delivered.contains(id)), "{recorded:?} {delivered:?}");
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known issue: just after eight batches of alerts were found lost, one that the store denies for a moment is taken for lost too"]
+async fn known_issue_brief_lie_is_believed_during_a_mass_loss() {
+    let mut is_listed = Vec::new();
+    for lost in [1, 8] {
+        let cluster = Cluster::new(5);
+        let node = cluster.start("a").await;
+        node.add_rules([word_rule("evil"), word_rule("sound")]).await;
+        node.alerts.stop().await;
+        for file in (0..lost).map(|number| format!("{number}.log")) {
+            node.land(&file, "evil").await;
+            cluster.damage(&batch_of(&node, &file).await, |_| None).await;
+        }
+        assert_eq!(node.all_ids().await.len(), lost);
+        node.land("sound.log", "sound").await;
+        let batch = batch_of(&node, "sound.log").await;
+        let filter = AlertFilter { rule: Some("sound".into()), ..Default::default() };
+        let ((), listed) = tokio::join!(biased; cluster.lie_about(&batch, None, 5.0), node.list(filter));
+        is_listed.push(listed.iter().any(|alert| alert.raw == "sound"));
+    }
+    assert_eq!(is_listed, [true; 2]);
+}

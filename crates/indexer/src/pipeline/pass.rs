@@ -307,4 +307,36 @@ mod tests {
         assert!(!stalled.is_finished());
         stalled.await.unwrap();
     }
+
+    #[tokio::test(start_paused = true)]
+    #[ignore = "known issue: a sound file fails as hanging if the rules take over a minute for 16 of its records, and is not tried again when they change"]
+    async fn known_issue_sixteen_slow_records_pass_for_a_hang() {
+        let (file, limit) = (loose_file("a.log", Timestamp(0)), Duration::from_secs(60));
+        let source = Source {
+            id: SourceId(1),
+            name: "logs".into(),
+            url: "/logs".into(),
+            added_at: Timestamp(0),
+            settings: Default::default(),
+        };
+        let item = Item::alone(file.clone(), source.into());
+        let signs = std::cell::Cell::new(0);
+        let index = |block: &Block<'_>| {
+            Pass::new(RuleSet::default()).index(&item, block, 0, &|| signs.update(|signs| signs + 1));
+            ControlFlow::Continue(())
+        };
+        let (records, each) = (32, Duration::from_secs(5));
+        let text = "a line\n".repeat(records as usize);
+        read_file(text.as_bytes(), file, &Default::default(), Default::default(), index).unwrap();
+
+        let detector = StallDetector::default();
+        detector.beat();
+        let work = async {
+            for _ in 0..signs.get() {
+                detector.progress();
+                tokio::time::sleep(each * records / signs.get()).await;
+            }
+        };
+        tokio::select! { () = work => {}, _ = detector.stalled(limit) => panic!("it is taken to hang") }
+    }
 }

@@ -434,3 +434,101 @@ async fn known_issue_unpacked_twin_doubles() {
     land(&site, "app.log.2", evil(0..3));
     assert_eq!(outcome(&site.cluster).await, (3, 0, 3));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a log is counted and alerts again if its compression from a temporary name stalls for over 30 s"]
+async fn known_issue_stalled_compression_doubles() {
+    let (site, closed) = (Site::new().await, "app.log.2026-03-01.081726354918.tmp");
+    land(&site, "app.log", evil(0..6));
+    site.cluster.settle().await;
+    fs::rename(site.path("app.log"), site.path(closed)).unwrap();
+    land(&site, "app.log", evil(6..8));
+    site.cluster.settle().await;
+    let mut file = fs::File::create(site.path("app.log.2026-03-01.0.gz")).unwrap();
+    file.write_all(&gzip(&evil(0..3))).unwrap();
+    // It stalls until the node has lost its patience.
+    site.cluster.settle().await;
+    file.write_all(&gzip(&evil(3..6))).unwrap();
+    fs::remove_file(site.path(closed)).unwrap();
+    assert_eq!(outcome(&site.cluster).await, (8, 0, 8));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a log alerts again, and leaves a gap, if a new download of it into a directory stalls for over 30 s"]
+async fn known_issue_stalled_download_alerts_again() {
+    let site = Site::new().await;
+    land(&site, "app.log", evil(0..6));
+    site.cluster.settle().await;
+    let mut file = fs::File::create(site.path("app.log.6E9cA1bF")).unwrap();
+    file.write_all(evil(0..3).as_bytes()).unwrap();
+    // It stalls until the node has lost its patience.
+    site.cluster.settle().await;
+    file.write_all(evil(3..8).as_bytes()).unwrap();
+    fs::rename(site.path("app.log.6E9cA1bF"), site.path("app.log")).unwrap();
+    assert_eq!(outcome(&site.cluster).await, (8, 0, 8));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a parallel download into a directory is counted and alerts twice if it is read while it has a hole"]
+async fn known_issue_download_with_a_hole_doubles() {
+    use std::os::unix::fs::FileExt;
+
+    let (site, hole) = (Site::new().await, evil(3..6));
+    land(&site, "a.log.6E9cA1bF", evil(0..3) + &"\0".repeat(hole.len()) + &evil(6..9));
+    site.cluster.settle().await;
+    let file = fs::File::options().write(true).open(site.path("a.log.6E9cA1bF")).unwrap();
+    file.write_all_at(hole.as_bytes(), evil(0..3).len() as u64).unwrap();
+    fs::rename(site.path("a.log.6E9cA1bF"), site.path("a.log")).unwrap();
+    assert_eq!(outcome(&site.cluster).await, (9, 0, 9));
+}
+
+#[tokio::test]
+#[ignore = "known issue: a local log that is past the retention pages for its old lines if it is away for over an hour and returns under another name"]
+async fn known_issue_expired_log_pages_after_an_hour_away() {
+    let site = Site::without_source(|_| {}).await;
+    site.add_source(keeping_a_while()).await;
+    land(&site, "a.log", dated(1, "odd"));
+    site.cluster.settle().await;
+    expire_all(&site.cluster).await;
+    site.cluster.add_rule("odd").await;
+    fs::rename(site.path("a.log"), site.path("moving.part")).unwrap();
+    site.cluster.settle().await;
+    tokio::time::pause();
+    for _ in 0..14 {
+        tokio::time::advance(Duration::from_mins(5)).await;
+        tokio::time::resume();
+        site.cluster.settle().await;
+        tokio::time::pause();
+    }
+    tokio::time::resume();
+    fs::rename(site.path("moving.part"), site.path("archive/a.log")).unwrap();
+    assert_eq!(site.alerts().await, [""; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: after a longer retention, a wholly expired log that an earlier release indexed shows its lines again if it grows or is renamed"]
+async fn known_issue_earlier_releases_expired_log_comes_back() {
+    let records = async |(is_old, grows): (bool, bool)| {
+        let (mut cluster, folder) = (Cluster::of(0).await, tempfile::tempdir().unwrap());
+        let (url, path) = (folder.path().to_str().unwrap(), folder.path().join("a.log"));
+        crate::upgrades::add_node(&mut cluster, is_old, 1 << 16).await;
+        cluster.node().indexer.add_source("logs", url, keeping_a_while()).await.unwrap();
+        crate::finding::land(&path, evil(0..3));
+        cluster.settle().await;
+        expire_all(&cluster).await;
+        cluster.kill(0);
+        crate::upgrades::add_node(&mut cluster, false, 1 << 16).await;
+        cluster.node().indexer.update_source("logs", Default::default()).await.unwrap();
+        let catalog = &cluster.node().catalog;
+        eventually(async || catalog.latest().sources().all(|it| it.lengthening.is_none())).await;
+        eprintln!("DBG {is_old} {grows} {:?}", totals(&cluster).await);
+        if grows {
+            fs::File::options().append(true).open(&path).unwrap().write_all(evil(3..4).as_bytes()).unwrap();
+        } else {
+            fs::rename(&path, folder.path().join("a.log.1")).unwrap();
+        }
+        totals(&cluster).await.records
+    };
+    let cases = [(false, true), (false, false), (true, true), (true, false)];
+    assert_eq!(futures::future::join_all(cases.map(records)).await, [1, 0, 1, 0]);
+}

@@ -200,3 +200,24 @@ async fn a_change_to_a_source_leaves_no_message_hidden() {
         cluster.settle().await;
     }
 }
+
+/// Needs `SPOOR_TEST_MOTO`.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: the last poll of a node that stops can hide a queue's next messages for two minutes, so their files wait for that or for a listing"]
+async fn known_issue_stopped_nodes_poll_hides_a_message() {
+    let moto = Moto::start().await;
+    let (cluster, _) = moto.cluster().await;
+    let queue =
+        moto.sqs("CreateQueue", json!({"QueueName": "logs"})).await["QueueUrl"].as_str().unwrap().to_owned();
+    let settings = SourceSettings { sqs_queue_url: Some(queue.clone()), ..Default::default() };
+    cluster.node().indexer.add_source("logs", LOGS, settings).await.unwrap();
+    let message = json!({"QueueUrl": queue, "MessageBody": "no known shape"});
+    moto.sqs("SendMessage", message.clone()).await;
+    eventually(async || moto.messages(&queue).await == (0, 0)).await;
+    cluster.kill(0);
+    drop(cluster);
+    moto.sqs("SendMessage", message).await;
+    // Time for a poll that is still open to take it.
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    assert_eq!(moto.messages(&queue).await, (1, 0));
+}

@@ -807,3 +807,112 @@ async fn known_issue_source_removed_in_mid_rotation_repeats_alerts() {
     indexer.update_source("logs", settings(&[])).await.unwrap();
     assert_eq!(outcome(&cluster).await, (6, 0, 6));
 }
+
+fn undated(lines: std::ops::Range<u32>) -> String {
+    String::from_iter(lines.map(|it| format!("evil {it}\n")))
+}
+
+#[tokio::test]
+#[ignore = "known issue: a local log without times alerts again if it is copied and truncated on its way to another source"]
+async fn known_issue_undated_log_that_is_truncated_in_a_split_alerts_again() {
+    let (cluster, folder) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
+    let (indexer, web) = (&cluster.node().indexer, folder.path().join("web"));
+    fs::create_dir(&web).unwrap();
+    cluster.add_rule("evil").await;
+    indexer.add_source("logs", folder.path().to_str().unwrap(), settings(&[])).await.unwrap();
+    crate::finding::land(&web.join("a.log"), undated(0..12));
+    cluster.settle().await;
+    indexer.update_source("logs", settings(&["web/*"])).await.unwrap();
+    crate::finding::land(&web.join("a.log-20260301"), undated(0..12));
+    fs::write(web.join("a.log"), undated(12..22)).unwrap();
+    indexer.add_source("web", web.to_str().unwrap(), settings(&[])).await.unwrap();
+    assert_eq!(outcome(&cluster).await, (22, 0, 22));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a deleted local log without times is shown and alerts twice if it returns in another source"]
+async fn known_issue_undated_log_that_returns_in_another_source_doubles() {
+    let (cluster, folder) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
+    let (indexer, web) = (&cluster.node().indexer, folder.path().join("web"));
+    let put = |text: String| crate::finding::land(&web.join("a.log"), text);
+    fs::create_dir(&web).unwrap();
+    cluster.add_rule("evil").await;
+    indexer.add_source("logs", folder.path().to_str().unwrap(), settings(&[])).await.unwrap();
+    put(undated(0..12));
+    cluster.settle().await;
+    fs::remove_file(web.join("a.log")).unwrap();
+    cluster.settle().await;
+    indexer.update_source("logs", settings(&["web/*"])).await.unwrap();
+    indexer.add_source("web", web.to_str().unwrap(), settings(&[])).await.unwrap();
+    cluster.settle().await;
+    put(undated(0..12));
+    cluster.settle().await;
+    assert_eq!(outcome(&cluster).await, (12, 0, 12));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: an object's lines are shown twice if it moves to another source and is overwritten before its rotated twin has moved"]
+async fn known_issue_object_that_is_overwritten_before_its_twin_moves_doubles() {
+    let split = async |is_twin_first: bool| {
+        let cluster = Cluster::of(1).await;
+        let indexer = &cluster.node().indexer;
+        indexer.add_source("logs", LOGS, settings(&[])).await.unwrap();
+        for key in ["web/a.log", "web/a.log.1"] {
+            cluster.put(key, log(0..4)).await;
+            cluster.settle().await;
+        }
+        indexer.update_source("logs", settings(&["web/*"])).await.unwrap();
+        // The exclusion stands for the time that the twin waits in a backfill.
+        let held_back = settings(if is_twin_first { &[] } else { &["*.1"] });
+        indexer.add_source("web", &format!("{LOGS}/web"), held_back).await.unwrap();
+        cluster.settle().await;
+        cluster.put("web/a.log", log(30..32)).await;
+        cluster.settle().await;
+        indexer.update_source("web", settings(&[])).await.unwrap();
+        cluster.settle().await;
+        records_by_source(&cluster).await
+    };
+    assert_eq!(tokio::join!(split(true), split(false)), ([0, 6], [0, 6]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a copied log without times shows its end twice if it is cut short on its way to another source and then restored"]
+async fn known_issue_log_that_is_cut_short_in_a_split_and_restored_doubles_its_end() {
+    let cluster = Cluster::of(1).await;
+    let indexer = &cluster.node().indexer;
+    indexer.add_source("logs", LOGS, settings(&[])).await.unwrap();
+    cluster.put("web/a.log", undated(0..12)).await;
+    cluster.settle().await;
+    indexer.update_source("logs", settings(&["web/*"])).await.unwrap();
+    cluster.put("web/a.log", undated(0..8)).await;
+    indexer.add_source("web", &format!("{LOGS}/web"), settings(&[])).await.unwrap();
+    cluster.settle().await;
+    cluster.put("web/a.log", undated(0..12)).await;
+    cluster.settle().await;
+    assert_eq!(records_by_source(&cluster).await, [0, 12]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a copied object is shown twice if it is rotated just as a pair of nested sources from 0.2.0 is divided"]
+async fn known_issue_object_that_is_rotated_as_an_old_pair_is_divided_doubles() {
+    let pair = OldPair::new().await;
+    let (cluster, indexer) = (&pair.cluster, &pair.cluster.node().indexer);
+    // The same pair, in a bucket.
+    for name in ["web", "logs"] {
+        indexer.remove_source(name).await.unwrap();
+    }
+    indexer.add_source("logs", LOGS, settings(&[])).await.unwrap();
+    add_unchecked(cluster, settings(&[])).await;
+    cluster.put("web/a.log", log(0..2)).await;
+    assert_eq!(records_by_source(cluster).await, [2, 2]);
+    let mut apart = settings(&[]);
+    apart.logsource = Some(Default::default());
+    indexer.update_source("web", apart).await.unwrap();
+    pair.held.send_replace("logs");
+    cluster.put("web/a.log.1", log(0..2)).await;
+    cluster.put("web/a.log", log(30..33)).await;
+    pair.until("web", 5).await;
+    indexer.update_source("logs", settings(&["web/*"])).await.unwrap();
+    cluster.settle().await;
+    assert_eq!(records_by_source(cluster).await, [0, 5]);
+}

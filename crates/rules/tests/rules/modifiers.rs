@@ -279,3 +279,23 @@ fn a_rule_reads_a_wrapped_record_but_no_message_can_supply_an_excuse() {
     event["errorCode"] = "Denied".into();
     assert!(!fires(serde_json::json!({ "log": event.to_string() })));
 }
+
+/// Which of an audit record's ways through syslog meet the selection.
+fn audit_in_syslog(selection: &str) -> [usize; 3] {
+    let audit = r#"type=EXECVE msg=audit(1772359620.123:7): argc=2 a0="sh" a1=776765742078"#;
+    let logsource = "logsource: {product: linux, service: auditd}";
+    let set = rule_set(&format!("id: r\n{logsource}\ndetection: {{s: {selection}, condition: s}}"));
+    ["audispd: ", "tag_audit_log ", "audispd:  "]
+        .map(|tag| matched_ids(&set, &source("s"), &format!("Mar  1 10:07:00 h {tag}{audit}")).len())
+}
+
+#[test]
+fn an_audit_records_hex_arguments_are_decoded_after_any_tag() {
+    assert_eq!(audit_in_syslog("{a1: 'wget x'}"), [1; 3]);
+}
+
+#[test]
+#[ignore = "known issue: an audit record in syslog has no `sequence` field after a tag without a colon or after a second space, so searches and rules on it miss"]
+fn known_issue_audit_record_after_an_odd_tag_has_no_sequence() {
+    assert_eq!(audit_in_syslog("{sequence: 7}"), [1; 3]);
+}

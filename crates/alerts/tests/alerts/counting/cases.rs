@@ -881,3 +881,23 @@ async fn what_is_forgotten_of_the_past_and_of_future_dates_is_not_joined_across_
     rig.land(&a("ann", [today + 3 * DAY])).await;
     assert_eq!(rig.outcome().await, ["ann 1"]);
 }
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known issue: another source's new line replaces a removed source's counted match if their times, line numbers and 16-bit hashes are equal, so an alert can be lost"]
+async fn known_issue_like_line_of_another_source_replaces_a_removed_sources_match() {
+    let on_host = |host: u32| line(0, "ann", &format!(r#""a":true,"host":{host}"#));
+    let hash = |host| xxhash_rust::xxh3::xxh3_64(on_host(host).trim_end().as_bytes()) as u16;
+    let colliding = (2..).find(|&host| hash(host) == hash(0)).unwrap();
+    let mut raised = Vec::new();
+    for host in [1, 0, colliding] {
+        let mut rig = Rig::new(&count(">= 2")).await;
+        rig.land(&on_host(0)).await;
+        rig.node.land_in("other", "a.json", &b("bob", 0), false).await;
+        seconds(10.0).await;
+        let id = rig.node.catalog.latest().source_named("logs").unwrap().source.id;
+        rig.node.catalog.commit(Command::RemoveSource { id }).await.unwrap();
+        rig.node.land_in("other", "b.json", &on_host(host), false).await;
+        raised.push(rig.outcome().await);
+    }
+    assert_eq!(raised, [["ann 2"]; 3]);
+}
