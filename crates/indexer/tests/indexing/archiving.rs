@@ -506,9 +506,9 @@ async fn known_issue_expired_log_pages_after_an_hour_away() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: after a longer retention, a wholly expired log that an earlier release indexed shows its lines again if it grows or is renamed"]
+#[ignore = "known issue: after a longer retention, a wholly expired log of an earlier release shows its lines again if it grows or is renamed before the upgrade has read it"]
 async fn known_issue_earlier_releases_expired_log_comes_back() {
-    let records = async |(is_old, grows): (bool, bool)| {
+    let is_back = async |(is_old, grows): (bool, bool)| {
         let (mut cluster, folder) = (Cluster::of(0).await, tempfile::tempdir().unwrap());
         let (url, path) = (folder.path().to_str().unwrap(), folder.path().join("a.log"));
         crate::upgrades::add_node(&mut cluster, is_old, 1 << 16).await;
@@ -517,18 +517,23 @@ async fn known_issue_earlier_releases_expired_log_comes_back() {
         cluster.settle().await;
         expire_all(&cluster).await;
         cluster.kill(0);
-        crate::upgrades::add_node(&mut cluster, false, 1 << 16).await;
+        cluster.add_node(|config| config.threads = 0).await;
         cluster.node().indexer.update_source("logs", Default::default()).await.unwrap();
-        let catalog = &cluster.node().catalog;
+        let catalog = cluster.node().catalog.clone();
         eventually(async || catalog.latest().sources().all(|it| it.lengthening.is_none())).await;
-        eprintln!("DBG {is_old} {grows} {:?}", totals(&cluster).await);
+        let before = catalog.latest();
         if grows {
-            fs::File::options().append(true).open(&path).unwrap().write_all(evil(3..4).as_bytes()).unwrap();
+            let mut log = fs::File::options().append(true).open(&path).unwrap();
+            log.write_all(b"2026-05-01T10:00:00Z new\n").unwrap();
         } else {
             fs::rename(&path, folder.path().join("a.log.1")).unwrap();
         }
-        totals(&cluster).await.records
+        cluster.add_node(|_| {}).await;
+        cluster.settle().await;
+        let (after, bound) = (catalog.confirmed().await.unwrap(), "2026-04-01".parse().unwrap());
+        let mut added = after.segments().filter(|it| before.segment(it.meta.id).is_none());
+        added.any(|it| it.meta.time.from < bound)
     };
     let cases = [(false, true), (false, false), (true, true), (true, false)];
-    assert_eq!(futures::future::join_all(cases.map(records)).await, [1, 0, 1, 0]);
+    assert_eq!(futures::future::join_all(cases.map(is_back)).await, [false; 4]);
 }
