@@ -13,4 +13,5 @@ once: 400 lost batches would otherwise take five minutes to list.
 `counting_starts_afresh_if_its_windows_are_damaged` had to wait 45 s longer for the same outcome.
 
 **Limits.** A true loss is reported 45 s later, and each node waits for itself. A store that lies during a true mass loss is
-believed.
+believed (`known_issue_brief_lie_is_believed_during_a_mass_loss`), as is one that lies for over 45 s
+(`known_issue_batch_that_seems_lost_for_a_minute_is_not_delivered`).

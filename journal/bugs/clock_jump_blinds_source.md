@@ -11,4 +11,4 @@ lasted a 24th of its size, or a day. A lie of 30 s can so gain 12 minutes at mos
 
 **Note.** A fixed day for every step would keep retention 24 days behind on a machine that runs an hour a day. With no
 register yet, the clock starts from the last commit of a file, so a clock that is wrong just when the first retention is set
-is still believed.
+is still believed (`known_issue_clock_that_is_wrong_at_the_first_retention_is_believed`).

@@ -15,3 +15,5 @@ Found by a tester of the core, a model.
 **A tester of the fix** found that the wait ran from the first sight of the file, so a download or compression of over 30 s still doubled. Each new version now waits anew
 (`a_download_that_goes_on_for_longer_than_the_patience_still_waits`). So that no log waits for ever, a download may take 15 minutes, and the file that it replaces must have been finished before it began. That also
 mends a log with such a name waiting for its own link (`a_log_that_is_named_like_a_download_of_its_own_link_does_not_wait`).
+
+**Open.** A download that stalls for over 30 s still alerts again, and leaves a gap (`known_issue_stalled_download_alerts_again`).

@@ -12,4 +12,5 @@ So did the expired files of a removed source, in the source around it.
 **Tests.** `an_expired_log_that_is_compressed_or_moved_pages_nobody` and `expired_generations_that_are_synchronised_to_a_bucket_alert_once` in `indexer/tests/indexing/archiving.rs`,
 and `the_expired_files_of_a_removed_source_do_not_page_in_the_source_around_it` in `splitting.rs`.
 
-**Cost.** Such rows stay an hour longer, and the hour starts again when discovery moves. If the new name waits longer than that, a log that never alerted can still page.
+**Cost.** Such rows stay an hour longer, and the hour starts again when discovery moves. If the new name waits longer than that, a log that never alerted can still page
+(`known_issue_expired_log_pages_after_an_hour_away`).

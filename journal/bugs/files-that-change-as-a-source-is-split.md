@@ -24,3 +24,12 @@ an entry that is read from its copy gets no mark, and `unmarked::Search` compare
 If a source is removed before it has found a rotated log again, that alerts anew in the source around it (`known_issue_source_removed_in_mid_rotation_repeats_alerts`).
 `bequest::leave` passes over gone and displaced entries, and a memory needs a key of its own, which a displaced one lacks. No fix was tried.
 By the code, lines that it indexes between its last bequest and its removal alert again too. An exclusion first, and the removal after `status --wait`, leaves it nothing to bequeath.
+
+These stand too, and no fix was tried. None loses a line.
+
+| On its way to another source | Shows | Test |
+| --- | --- | --- |
+| A local log without times is copied and truncated | It alerts again | `known_issue_undated_log_that_is_truncated_in_a_split_alerts_again` |
+| A deleted local log without times returns | It is shown and alerts twice | `known_issue_undated_log_that_returns_in_another_source_doubles` |
+| An object moves, and is overwritten before its rotated twin has moved | It is shown twice. By the code, `Batch::logs` passes over historical files | `known_issue_object_that_is_overwritten_before_its_twin_moves_doubles` |
+| A copied log without times is cut short, and later restored | Its end is shown twice. That is the price of the first fix above, which keeps the end | `known_issue_log_that_is_cut_short_in_a_split_and_restored_doubles_its_end` |

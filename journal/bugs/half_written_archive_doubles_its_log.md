@@ -15,3 +15,5 @@ An original that goes between the sampling and the tracing is now also noticed f
 those wait only for an original with a draft's name.
 
 **Cost.** A compressed backup of an indexed file is read 30 s later. A file system without birth times gets no wait.
+
+**Open.** A compression that stalls for over 30 s still doubles its log (`known_issue_stalled_compression_doubles`).

@@ -9,4 +9,5 @@ it stops leading, and owns no duty and commits nothing. See [histories](../histo
 
 **Test.** `a_lone_leader_deletes_nothing_of_a_catalog_that_is_put_in_place_of_its_own` and `a_follower_whose_store_shows_another_catalog_commits_nothing` in `catalog/tests/catalog/histories.rs`.
 
-**Left.** A follower takes up to 5 s to notice, and a commit in that time may name an upload that went to the other place.
+**Left.** A follower takes up to 5 s to notice, and a commit in that time may name an upload that went to the other place
+(`known_issue_follower_commits_before_it_notices_another_catalog`).

@@ -13,3 +13,9 @@
 **Limit.** An audit record in a shipper's JSON gives no fields, so it meets no such rule. Nor does a Windows event in XML there (`known_issue_audit_and_xml_in_a_shippers_json_meet_no_rule`). No fix has been tried.
 
 **Tests.** `log_sources_are_recognised_with_no_settings`, `a_program_is_known_by_its_path_too`.
+
+**Open.** After a tag without a colon or a second space the record is read as plain pairs, so it has no `sequence` (`known_issue_audit_record_after_an_odd_tag_has_no_sequence`).
+Its hex arguments were thought to stay undecoded too, but do not (`an_audit_records_hex_arguments_are_decoded_after_any_tag`).
+
+The fix also takes in any program's line that quotes such text, as sshd's does with a user's name (`known_issue_quoted_audit_stamp_meets_auditds_rules`). A tester of fixes, a model, found it.
+The fix stays, since undoing it would bring back missed alerts. No fix was tried for either.

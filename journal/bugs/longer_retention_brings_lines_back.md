@@ -23,5 +23,6 @@ of expired files, came back when their log grew, was renamed or was indexed agai
 **Tests.** `search/tests/cluster/lengthened.rs`, `cli/tests/end_to_end/lengthened.rs`, and
 `lines_that_expired_before_a_retention_was_lifted_are_merged_apart_and_dropped` in `upkeep/tests/merger.rs`.
 
-**Limits.** A rewritten file, or an object under a new key, is one that lands later. So is a log that 0.3.0-dev or an earlier release
-indexed, if it had wholly expired and then grows or is renamed: nothing is left to know its text by.
+**Limits.** A rewritten file (`known_issue_rewritten_file_brings_expired_lines_back`), or an object under a new key, is one that lands later. So is a log that 0.3.0-dev or an earlier release
+indexed, if it had wholly expired and then grows or is renamed before the upgrade has read it: nothing is left to know its text by
+(`known_issue_earlier_releases_expired_log_comes_back`). With the real 0.2.0 and 0.3.0-dev, no line came back if the log changed after that reading.

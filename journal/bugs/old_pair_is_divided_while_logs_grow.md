@@ -20,3 +20,6 @@ An exclusion first, and the removal after `status --wait`, avoids it. Rotations 
 The wait after a rotation lasts for as long as a file is replaced faster than the outer source saves it, so the inner source alone falls behind
 (`known_issue_inner_source_of_an_old_pair_waits_while_a_file_keeps_being_replaced`). It catches up when the writer pauses, and a search of both is up to date.
 The wait stays, because without it lines can miss the rules. A replaced version cannot be read, so the inner source cannot stop where the outer one has.
+
+In a bucket, a copied object that is rotated just as the pair is divided stays in both sources (`known_issue_object_that_is_rotated_as_an_old_pair_is_divided_doubles`).
+A tester of fixes, a model, found it. `release` in `discovery/given_up.rs` looks for the rotated file only if the log is local. No fix was tried.

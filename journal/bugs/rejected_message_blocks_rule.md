@@ -15,4 +15,4 @@ message is only ever sent straight after the whole one was rejected, so a receiv
 
 **Limits.** A rule waits about 15 s before it goes on, and longer if each try times out. A rule's alerts are cut into at most
 8 stretches while the receiver accepts nothing, and 1,000 otherwise. Past 10,000 stretches a rejected message blocks its rule
-again.
+again (`known_issue_rejected_message_blocks_its_rule_past_ten_thousand`).

@@ -10,3 +10,4 @@ removed.
 **Test.** `a_block_that_takes_many_minutes_is_no_hang_while_its_records_get_done` in `crates/indexer/src/pipeline/pass.rs`.
 
 **What failed, or is left.** A file of which 16 records take a minute still fails, and is not tried again when the rules change.
+`known_issue_sixteen_slow_records_pass_for_a_hang` shows the first half. The second is by the code: a failure's tag covers only the reading settings.

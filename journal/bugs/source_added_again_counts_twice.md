@@ -34,3 +34,6 @@ Not tried: taking only a source of the same name or URL for the heir, which the 
 **Open.** A live line that gets another time also counts twice: an undated one, or one read in another zone (`known_issue_line_that_lands_again_at_another_time_counts_twice`).
 Knowing it by text and number was tried, and lost an alert, as above. Asking for the same file name too would not do: the next `auth.log` may repeat an undated line at the same number, and looks just like the old one copied in.
 For dated lines the 16 bits of text are too few: beside a removed source's 1,000 files they would swallow one new line in 65.
+
+**Open.** A live line of any later source still takes a removed source's match's place if time, number and the 16 bits are equal, and an alert is then lost
+(`known_issue_like_line_of_another_source_replaces_a_removed_sources_match`). Equal text does it always, and other text once in 65,536. No further fix was tried.

@@ -9,4 +9,4 @@ Found by a tester of the core, a model. **It stands.**
 **Weighed, not built.** Letting either stand for the other needs a rule that two workers cannot both apply at once, or neither file would be shown. Birth times could give one, but not on every file system.
 The manual calls a copy under another name a new file.
 
-**Test.** `known_issue_unpacked_twin_doubles` in `indexer/tests/indexing/archiving.rs`.
+**Tests.** `known_issue_unpacked_twin_doubles` and `known_issue_download_with_a_hole_doubles` in `indexer/tests/indexing/archiving.rs`.

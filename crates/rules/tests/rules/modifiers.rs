@@ -299,3 +299,16 @@ fn an_audit_records_hex_arguments_are_decoded_after_any_tag() {
 fn known_issue_audit_record_after_an_odd_tag_has_no_sequence() {
     assert_eq!(audit_in_syslog("{sequence: 7}"), [1; 3]);
 }
+
+#[test]
+#[ignore = "known issue: any program's syslog line that quotes a `type` and ` msg=audit(` meets auditd's rules, so a client's text can raise a false alert"]
+fn known_issue_quoted_audit_stamp_meets_auditds_rules() {
+    let logsource = "logsource: {product: linux, service: auditd}";
+    let set =
+        rule_set(&format!("id: r\n{logsource}\ndetection: {{s: {{type: EXECVE, a0: wget}}, condition: s}}"));
+    let fired = ["type=EXECVE a0=wget", "type=EXECVE msg=audit( a0=wget"].map(|user| {
+        let line = format!("Mar  1 10:07:00 h sshd[1]: Invalid user {user} from 10.0.0.1 port 2");
+        matched_ids(&set, &source("s"), &line).len()
+    });
+    assert_eq!(fired, [0; 2]);
+}
