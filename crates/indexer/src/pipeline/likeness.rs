@@ -116,7 +116,10 @@ impl Likeness<'_> {
         let highest = old.spread.iter().map(|it| rank(*it)).max();
         let is_foreign = |line: &LinePrint| Some(rank(*line)) < highest && !old.spread.contains(line);
         let end_times = |it: &Sketch| (it.before_last.time, it.last.time);
-        let has_the_end = end_times(new) == end_times(old) && old.before_last.time < old.last.time;
+        // A cut of more than one line may leave the same times at the end.
+        let has_the_end = end_times(new) == end_times(old)
+            && old.before_last.time < old.last.time
+            && new.records + 1 == old.records;
         self.starts_alike()
             && !has_the_end
             && self.new.records < old.records
@@ -139,10 +142,14 @@ impl Likeness<'_> {
         let between = end.iter().copied().filter(|it| Some(it.time) > after && it.time < last.time);
         // Where an instant has many lines, as many may have come by chance.
         let may_be_chance = cut == kept_until && self.new.stated.to > self.stated.to;
+        // Where lines are a little out of order, kept ones may be later than many that were cut.
+        let are_only_dropped = self.within().count + lacking.len() as u64 <= dated
+            && lacking.iter().all(|it| Some(it.time.plus(DISORDER)) > kept_until);
         !self.holds(last)
             && !self.holds(before_last)
             && (self.within().count != dated || may_be_chance)
-            && 3 * end.len() > 2 * lacking.len()
+            && (3 * end.len() > 2 * lacking.len()
+                || (are_only_dropped && self.new.stated.to > self.stated.to))
             && !is_half(&Vec::from_iter(between), |line| self.has_time_of(line))
     }
 
@@ -161,7 +168,8 @@ impl Likeness<'_> {
         let lacks_end = times.to < self.stated.to || self.lacking().any(|it| it.time >= usual.to);
         let has_fewer = count < self.old.dated;
         let is_shorter = self.new.sketch.dated < self.old.dated;
-        let has_gone_on = stated.to > self.stated.to || self.goes_on_in_the_last_instant();
+        let has_gone_on =
+            stated.to > self.stated.to || self.goes_on_in_the_last_instant() || self.goes_on_late();
         let has_moved_on = has_gone_on && lacks_start && (has_fewer || !self.holds(self.old.first));
         let is_restored =
             self.restored.is_some_and(|it| it.to <= self.old.last.time && !self.holds(self.old.last));
@@ -195,15 +203,25 @@ impl Likeness<'_> {
         self.holds(old) && new != old && new.time == old.time
     }
 
+    /// Where lines are a little out of order, those after the old last one need not be later.
+    fn goes_on_late(&self) -> bool {
+        let last = self.new.sketch.last;
+        self.holds(self.old.last)
+            && self.old.lines().all(|it| it != last)
+            && self.stated.to.minus(DISORDER) < last.time
+    }
+
     /// Times do not show a cut within the first instant.
     fn starts_further_on(&self) -> bool {
         let Sketch { first, last, .. } = self.new.sketch;
         let count = self.within().count;
         // New lines of the last instant may make up for those that it has dropped.
-        let is_no_edit = count > self.old.dated
-            || self.old.lines().any(|it| it == first)
-            || self.lacking().any(|it| it != self.old.first);
-        let has_slid = last.time > self.old.last.time
+        let starts_at_an_old_line = self.old.lines().any(|it| it == first);
+        let is_no_edit =
+            count > self.old.dated || starts_at_an_old_line || self.lacking().any(|it| it != self.old.first);
+        // Its new last line may read like the old one, as those of a stack trace do.
+        let has_gained = count > self.old.dated && starts_at_an_old_line;
+        let has_slid = (last.time > self.old.last.time || self.goes_on_late() || has_gained)
             && (is_no_edit || self.is_checked)
             && self.lacking().all(|it| it.time == first.time);
         first.time == self.old.first.time
@@ -215,8 +233,8 @@ impl Likeness<'_> {
     /// The old and the new first line, if it is a correction in case the one was edited into the other. Only a copy tells.
     pub fn first_lines(&self) -> Option<[LinePrint; 2]> {
         let Sketch { first, last, .. } = self.new.sketch;
-        let is_in_order =
-            last == self.old.last || (last.time >= self.old.last.time && last.time > first.time);
+        let is_in_order = last == self.old.last
+            || ((last.time >= self.old.last.time || self.goes_on_late()) && last.time > first.time);
         (self.starts_further_on() && is_in_order && self.has_the_period() && !self.is_window())
             .then_some([self.old.first, first])
     }

@@ -229,7 +229,8 @@ impl<'a> Descent<'a> {
         }
         let (Seen { stated: new, found, .. }, old) = (&self.kin.seen, stated(entry));
         // A text that passes over the times of a rest has nothing to put in its place.
-        let tells_anew = new.covers(old) && found.within.get(&old).is_some_and(|it| it.count > 0);
+        let count = found.within.get(&old).map_or(0, |it| it.count);
+        let tells_anew = new.covers(old) && 2 * count >= records_of(entry).max(1) && self.has_news_for(entry);
         // A correction that was seen half done leaves more than lines of its first instant.
         let is_trimmed_start = || {
             let whole = self.likeness(entry);
@@ -237,6 +238,21 @@ impl<'a> Descent<'a> {
         };
         let is_in_reach = self.times_meet(entry) && (!is_rest(entry) || (tells_anew && !is_trimmed_start()));
         self.is_redated(entry) || (is_in_reach && self.likeness(entry).is_correction())
+    }
+
+    /// Whether it may have more in place of a rest's lines than the last version, which did not correct them.
+    fn has_news_for(&self, rest: &FileEntry) -> bool {
+        let Some(own) = self.own.filter(|own| own.file.id != rest.file.id) else { return true };
+        // The last version may have ended within the rest's last instant.
+        let fills_the_end = || {
+            let last = self.likeness(own);
+            stated(rest).to == stated(own).to && last.within().count > last.old.dated
+        };
+        let has_news = match self.extended().is_some_and(|it| self.is_own(it)) {
+            true => self.kin.seen.found.fresh_times.is_some_and(|it| it.overlaps(stated(rest))),
+            false => !stated(own).covers(stated(rest)) || fills_the_end(),
+        };
+        has_news || self.likeness(rest).has_the_same_lines()
     }
 
     fn is_own(&self, entry: &FileEntry) -> bool {

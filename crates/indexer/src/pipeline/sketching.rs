@@ -181,6 +181,8 @@ pub(super) struct Found {
     /// The identities of the lines that a copy may have too: of those that had been judged, and of the others.
     pub old: Vec<u64>,
     pub fresh: Vec<u64>,
+    /// Of the lines that had not been judged.
+    pub fresh_times: Option<TimeRange>,
 }
 
 /// A text's records in one period.
@@ -215,12 +217,17 @@ impl Found {
             self.lines.insert(print);
         }
         self.times.extend(line.time.filter(|time| sought.times.contains(time)));
+        self.add_fresh_times(line.time.filter(|_| !is_old).map(TimeRange::at));
         if sought.texts.contains(&print.text) && record.states_time() {
             self.texts.insert(print.text);
         }
         if sought.copied.is_some_and(|copied| line.time.is_none_or(|time| copied.contains(time))) {
             if is_old { &mut self.old } else { &mut self.fresh }.push(line.identity());
         }
+    }
+
+    fn add_fresh_times(&mut self, more: Option<TimeRange>) {
+        self.fresh_times = self.fresh_times.into_iter().chain(more).reduce(TimeRange::hull);
     }
 
     /// `stated` holds the times of the lines.
@@ -239,6 +246,7 @@ impl Found {
         self.lines.extend(more.lines);
         self.texts.extend(more.texts);
         self.times.extend(more.times);
+        self.add_fresh_times(more.fresh_times);
         more.within.into_iter().for_each(|(period, more)| self.within.entry(period).or_default().add(more));
         if self.old.len() + self.fresh.len() < SHARED_LINES_MAX {
             self.old.extend(more.old);

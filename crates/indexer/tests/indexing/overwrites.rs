@@ -775,3 +775,62 @@ async fn known_issue_start_appended_to_an_archive_doubles() {
     ];
     assert_eq!(after_steps(CopyPolicy::Always, &steps.each_ref().map(|it| &it[..])).await.0, 40);
 }
+
+/// Each line is given by its number and its minute.
+fn numbered(lines: &[(u32, u32)]) -> String {
+    lines.iter().map(|(number, minute)| dated(*minute, &format!("line {number}"))).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_correction_leaves_the_saved_end_that_its_log_had_lost_before() {
+    let versions = [busy(0..204, "line"), busy((0..152).chain(204..210), "line")];
+    let corrected = busy((0..152).chain(204..210), "mended");
+    assert_eq!(saved_locally(&[&versions[..], &[corrected]].concat()).await, 210);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_is_out_of_order_keeps_its_saved_start_when_it_slides() {
+    let middle = rows(4..40) + &numbered(&[(40, 42), (41, 41)]);
+    let slid = numbered(&[(1, 0), (2, 2)]) + &middle + &numbered(&[(42, 40)]);
+    assert_eq!(saved_locally(&[numbered(&[(0, 1), (1, 0), (2, 2)]) + &middle, slid]).await, 42);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_is_out_of_order_keeps_its_saved_end_when_it_is_cut_back_and_goes_on() {
+    let kept = rows(0..20) + &numbered(&[(0, 21)]);
+    let old = kept.clone() + &numbered(&[(1, 20), (2, 21), (3, 20), (4, 21)]);
+    assert_eq!(saved_locally(&[old, kept + &rows(22..24)]).await, 27);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_slides_to_a_last_line_like_its_old_one_keeps_its_saved_start() {
+    let again = dated(6, "again");
+    let slid = busy(28..31, "line") + &again + &busy(31..35, "line") + &again;
+    assert_eq!(saved_locally(&[busy(25..31, "line") + &again, slid]).await, 12);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_is_cut_to_two_lines_with_its_old_last_times_keeps_its_saved_end() {
+    let cut = rows(0..36) + &numbered(&[(0, 36), (1, 37)]);
+    assert_eq!(saved_locally(&[cut.clone() + &numbered(&[(2, 36), (3, 37)]), cut]).await, 40);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_corrected_array_that_is_first_seen_up_to_its_last_instant_replaces_the_old_one() {
+    let array = |count, edited| {
+        let entry = |n: u32| {
+            let word = if n == edited { "mended" } else { "line" };
+            format!(r#"{{"ts":"2026-03-01T10:{:02}:00Z","msg":"{word} {n}"}}"#, n / 5)
+        };
+        format!("[{}]\n", Vec::from_iter((0..count).map(entry)).join(",\n")).into_bytes()
+    };
+    assert_eq!(saved_after("a.json", &[&array(20, 20), &array(17, 16), &array(20, 16)]).await, 20);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a log that is cut back by two or more lines and goes on with as many in their last instants passes for a correction, so its saved end goes"]
+async fn known_issue_as_many_lines_after_a_cut_pass_for_a_correction() {
+    let kept = rows(0..20) + &numbered(&[(0, 20)]);
+    let old = kept.clone() + &numbered(&[(1, 20), (2, 21)]);
+    assert_eq!(saved_locally(&[old, kept + &numbered(&[(3, 21), (4, 21)])]).await, 25);
+}
