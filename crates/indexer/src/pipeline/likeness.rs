@@ -220,8 +220,7 @@ impl Likeness<'_> {
         let is_no_edit =
             count > self.old.dated || starts_at_an_old_line || self.lacking().any(|it| it != self.old.first);
         // Its new last line may read like the old one, as those of a stack trace do.
-        let has_gained = count > self.old.dated && starts_at_an_old_line;
-        let has_slid = (last.time > self.old.last.time || self.goes_on_late() || has_gained)
+        let has_slid = (last.time > self.old.last.time || self.goes_on_late() || starts_at_an_old_line)
             && (is_no_edit || self.is_checked)
             && self.lacking().all(|it| it.time == first.time);
         first.time == self.old.first.time
