@@ -17,3 +17,7 @@ Found by a tester of the core, a model.
 mends a log with such a name waiting for its own link (`a_log_that_is_named_like_a_download_of_its_own_link_does_not_wait`).
 
 **Open.** A download that stalls for over 30 s still alerts again, and leaves a gap (`known_issue_stalled_download_alerts_again`).
+
+**A second tester** held up a live log with such a name, whose finished namesake had only the same banner. The shared text must now state a time (`a_log_that_shares_only_a_banner_with_its_namesake_does_not_wait_like_a_download` in `lookalikes.rs`).
+With a dated banner it still waits, which is this fix's price (`known_issue_log_that_looks_like_a_download_waits`). A download that is given up is a gap, where it used to page again too (`known_issue_abandoned_download_is_a_gap`):
+discovery does not know that its text was a copy. No fix was tried for that.

@@ -16,3 +16,6 @@ Pairs that are indexed already stay as they are.
 (`old_generations_without_times_that_say_the_same_are_all_shown`). Excluding the plain twin afterwards still shows its lines twice, since an excluded file stays indexed (`known_issue_excluded_log_stays_beside_its_twin`; no fix tried).
 
 **Too wide at first.** Any `X.gz` beside an equal `X` was a duplicate, which `records_asides_and_times_equal_the_oracles` caught: equal text under another name is another file (P2). Now `X` must have a rotated name.
+
+**A second tester** hid equal reports that quote a time. A log that has been written to since its supposed copy, and is no longer, has said the same again, and is now no original
+(`an_old_generation_is_no_copy_of_a_log_that_has_since_said_the_same_again` in `lookalikes.rs`).

@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::folder::{Folder, Stat};
 use super::lineage::{Kin, is_dated, is_rest};
 use super::local::explain;
-use super::marks::{Marker, first_line, has_line, has_most_lines, head, opening, opening_of_table};
+use super::marks::{Marker, first_line, has_line, has_most_lines, head, opening_of_table};
 use super::old_logs::{OldLog, has_drafts_name};
 use super::rotation::{
     archived_by_zeek, downloaded_as, earlier_keys, generation, previous_generation, uncompressed,
@@ -191,7 +191,7 @@ impl Sample {
         same_start.sort_by_key(|entry| std::cmp::Reverse(stream(entry).mark.bytes));
         let has_failed = own.is_some_and(|own| matches!(own.outcome, FileOutcome::Failed { .. }));
         let is_vacated = own.is_some_and(|own| {
-            let is_sent_again = || own.file.version.size == self.size && self.states_times();
+            let is_sent_again = || own.file.version.size == self.size && self.states_times(&self.head);
             own.facts.duplicate_of.is_some()
                 && (own.file.version.same_content(&self.stat.version) || is_sent_again())
         });
@@ -218,11 +218,17 @@ impl Sample {
             (entry.is_displaced() && stream(entry).has_moved && !self.is_renamed(entry)) || is_packed(entry)
         };
         let mut continued = grown.or_else(|| same_inode.iter().filter(holds).find(is_renamed));
+        // A file that listings pass over shows no lines, so it can stand for no other.
+        let shown_original_among = |mut keys: Vec<String>| {
+            let is_indexed = |key: &str| alike.iter().any(|it| it.file.key == key && it.is_listed());
+            keys.retain(|key| !has_drafts_name(key) || has_drafts_name(&self.key) || is_indexed(key));
+            self.original_among(keys)
+        };
         let is_undecided = |kin: &Kin, continued: Option<_>| {
             continued.is_none() && kin.duplicate_of.is_none() && (!kin.is_old || may_be_old_twin)
         };
         if is_undecided(kin, continued) && self.is_compressed() {
-            kin.duplicate_of = self.original_among(self.unpacked_names())?;
+            kin.duplicate_of = shown_original_among(self.unpacked_names())?;
         }
         continued = continued.or_else(|| {
             // Of two generations that begin alike, the longer is the better match.
@@ -232,7 +238,9 @@ impl Sample {
         if is_undecided(kin, continued) && is_vacated && kin.log == self.key {
             kin.duplicate_of = self.longer_generation()?;
         }
-        if is_undecided(kin, continued) && (!kin.is_old || (kin.log != self.key && self.states_times())) {
+        if is_undecided(kin, continued)
+            && (!kin.is_old || (kin.log != self.key && self.states_times(&self.head)))
+        {
             // A mirror may bring a generation's new name before it overwrites the old one.
             let is_mirrored = |entry: &&FileEntry| {
                 let numbers = generation(&entry.file.key).zip(generation(&self.key));
@@ -240,8 +248,9 @@ impl Sample {
             };
             let mirrored =
                 same_log.iter().filter(holds).filter(is_mirrored).map(|entry| entry.file.key.clone());
-            kin.duplicate_of =
-                self.original_among(earlier_keys(&self.key).into_iter().chain(mirrored).collect())?;
+            let original =
+                shown_original_among(earlier_keys(&self.key).into_iter().chain(mirrored).collect())?;
+            kin.duplicate_of = original.filter(|it| !kin.is_old || !self.is_refilled(&it.key));
         }
         if kin.duplicate_of.is_some() {
             kin.continues = own.filter(holds).filter(|_| !kin.has_moved).cloned();
@@ -319,7 +328,8 @@ impl Sample {
     fn longer_generation(&self) -> Result<Option<Original>, ReadError> {
         let (whole, neighbours) = (self.whole()?, self.folder.neighbours(&self.key));
         Ok(neighbours.rotated_from(&self.key).iter().find_map(|key| {
-            let stat = self.folder.find(key).filter(|_| self.folder.holds(key, whole))?;
+            let stat =
+                self.folder.find(key).filter(|_| !has_drafts_name(key) && self.folder.holds(key, whole))?;
             let text = self.folder.read_to(key, Mark { bytes: whole.bytes + 1, ..whole });
             (text.mark().bytes > whole.bytes).then(|| Original { key: key.clone(), etag: stat.version.etag })
         }))
@@ -330,8 +340,15 @@ impl Sample {
         let is_young = self.stat.born.is_some_and(|born| self.stat.changed.since(born) < DOWNLOAD_TIME);
         let old = downloaded_as(&self.key).filter(|key| is_young && self.began_after(key));
         old.map(|key| self.folder.head(key)).is_some_and(|old| {
-            opening(&old).is_some() && (old.starts_with(&self.head) || self.head.starts_with(&old))
+            (old.starts_with(&self.head) || self.head.starts_with(&old)) && self.states_times(&old)
         })
+    }
+
+    /// Whether that log has been written to since this file was, and yet is no longer.
+    fn is_refilled(&self, key: &str) -> bool {
+        let Ok(Stat { version: log, .. }) = self.folder.stat(key) else { return false };
+        let has_more = |own: Mark| log.size > own.bytes;
+        log.modified > self.stat.version.modified && !self.whole().is_ok_and(has_more)
     }
 
     /// Whether that is another file, and was finished before this one was begun.
@@ -340,11 +357,11 @@ impl Sample {
         other.is_ok_and(|it| it.identity != self.stat.identity && Some(it.version.modified) <= self.stat.born)
     }
 
-    /// Whether one of its first lines does, if it is read with no settings.
-    fn states_times(&self) -> bool {
+    /// Whether a line of that text does, if it is read as this file with no settings.
+    fn states_times(&self, head: &[u8]) -> bool {
         let (key, version) = (self.key.clone(), self.stat.version.clone());
         let file = FileRef { id: FileId(0), source: SourceId(0), key, version };
-        let read = || preview(&self.head[..], file.into(), &Default::default(), usize::MAX).ok();
+        let read = || preview(head, file.into(), &Default::default(), usize::MAX).ok();
         let preview = catch_unwind(AssertUnwindSafe(read)).ok().flatten();
         preview.is_some_and(|it| it.records.iter().any(|record| !record.time_is_guessed))
     }

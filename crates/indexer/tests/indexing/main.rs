@@ -13,6 +13,7 @@ mod half_records;
 mod half_rotated;
 mod hung_index;
 mod live_logs;
+mod lookalikes;
 mod overwrites;
 mod placement;
 mod queue;
