@@ -153,7 +153,7 @@ Read by a model that had written none of these changes.
 | cli, `memory.rs` | As strict | It leaves out only a child that still has the node's command line. The limit is unchanged |
 | indexer, `queue.rs` | As strict | One wait before the fault, and the same assertions. With threads paused at random the old test hung in 3 runs of 7, and the new one in none of 84 |
 
-## From b54f81d to 96c1729
+## From b54f81d to ecce278
 
 Read by a model that had written none of these changes. Where a race was taken out of a test of files, it ran the old input with a pause that forces the other order.
 Each `known_issue_` test of b54f81d is still there, or is an ordinary test with its old input and expectation, or more.
@@ -172,5 +172,6 @@ Each `known_issue_` test of b54f81d is still there, or is an ordinary test with 
 | lab, `store.rs` | As strict | Its reader does not hedge. Two reads must still take two requests |
 | indexer, `overwrites.rs`: the redacted table; `splitting.rs`: the deleted log that returns | As strict | Both were new, and got other inputs. Their first forms pass |
 | alerts, `cases.rs`: a dated line under another number; records, `mixed_files.rs`: the banner | Open | Their fixes were undone, and each is a known issue with its input unchanged. The tests of the banner's fix went with it |
+| indexer, `archiving.rs`: the expired log of an earlier release | Open | A new known issue. Its log now changes before any node reads it, and it asks that no expired line be indexed, where it counted records |
 | cli, `access.rs`; rules, `routing.rs` | Stricter | The old inputs and assertions, and more |
 | indexer, `cluster.rs`, `copies.rs`, `local.rs`, `rotated_lag.rs`; rules, `allocation.rs`; lab, `gateway.rs`; `.ci/run` | Adapted | No limit, fault or judge changed. The gateway keeps fewer idle connections, and moto's version is pinned |
