@@ -153,7 +153,7 @@ Read by a model that had written none of these changes.
 | cli, `memory.rs` | As strict | It leaves out only a child that still has the node's command line. The limit is unchanged |
 | indexer, `queue.rs` | As strict | One wait before the fault, and the same assertions. With threads paused at random the old test hung in 3 runs of 7, and the new one in none of 84 |
 
-## From b54f81d to ecce278
+## From b54f81d to eb041e3
 
 Read by a model that had written none of these changes. Where a race was taken out of a test of files, it ran the old input with a pause that forces the other order.
 Each `known_issue_` test of b54f81d is still there, or is an ordinary test with its old input and expectation, or more.
