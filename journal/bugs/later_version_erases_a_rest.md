@@ -25,7 +25,7 @@ removes most lines. A grid of 384 series with ordinary corrections leaves no mor
 
 **Open.** New lines in the times of a cut end are what a redaction leaves too; see [regrown_log_loses_its_saved_end.md](regrown_log_loses_its_saved_end.md).
 With as many new lines as were cut, the version is also a correction that dates a line anew (`known_issue_as_many_lines_after_a_cut_pass_for_a_correction`).
-After a half-written version, all lines past its end are new, so the test above lets a small, older rest go.
+After a half-written version, all lines past its end are new, so the test above lets a small, older rest go (`known_issue_half_seen_correction_erases_an_end_that_was_cut_before`).
 A rest would have to note which version it was parted from.
 
 Seeds 21183 and 24142 of the model in `versions.rs` lose nothing. Each repeats only the latest line, as `known_issue_series_repeats_one_last_line` does.

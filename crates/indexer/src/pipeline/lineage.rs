@@ -348,7 +348,10 @@ impl<'a> Descent<'a> {
     /// All whose lines it may have.
     fn earlier(&self) -> Vec<&'a FileEntry> {
         let own = self.own.filter(|own| !self.kin.has_moved && self.extended() != Some(own));
-        let all = own.into_iter().chain(self.rewritten()).chain(self.predecessors());
+        // A restored text of an earlier release rewrites none of the later ones, but may have their saved lines.
+        let is_restored = self.kin.unmarked.earlier.as_ref().is_some_and(|(entry, _)| entry.is_displaced());
+        let rests = self.kin.displaced.iter().filter(|it| is_restored && is_rest(it) && it.facts.copied);
+        let all = own.into_iter().chain(self.rewritten()).chain(self.predecessors()).chain(rests);
         let mut known = BTreeSet::new();
         all.chain(&self.kin.regains).filter(|entry| known.insert(entry.file.id)).collect()
     }

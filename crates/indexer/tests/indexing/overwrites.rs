@@ -834,3 +834,21 @@ async fn known_issue_as_many_lines_after_a_cut_pass_for_a_correction() {
     let old = kept.clone() + &numbered(&[(1, 20), (2, 21)]);
     assert_eq!(saved_locally(&[old, kept + &numbered(&[(3, 21), (4, 21)])]).await, 25);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a few saved lines that were cut from a busy log go if a correction of it is later seen half written"]
+async fn known_issue_half_seen_correction_erases_an_end_that_was_cut_before() {
+    let mut corrected = Vec::from_iter((0..26).chain(31..39).map(|n| busy([n], "line")));
+    let regrown = corrected.concat();
+    for n in [10, 12, 14] {
+        corrected[n as usize] = busy([n], "mendedline");
+    }
+    let [whole, cut] = [31, 26].map(|count| busy(0..count, "line"));
+    assert_eq!(saved_locally(&[whole, cut, regrown, corrected[..20].concat(), corrected.concat()]).await, 39);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_export_that_slid_across_an_upgrade_and_is_restored_whole_shows_each_line_once() {
+    let later = [10..50, 20..60, 0..65].map(|lines| busy(lines, "line"));
+    assert_eq!(after_upgrade(CopyPolicy::Always, busy(0..40, "line"), &later).await, (65, 0));
+}
