@@ -21,3 +21,5 @@ mends a log with such a name waiting for its own link (`a_log_that_is_named_like
 **A second tester** held up a live log with such a name, whose finished namesake had only the same banner. The shared text must now state a time (`a_log_that_shares_only_a_banner_with_its_namesake_does_not_wait_like_a_download` in `lookalikes.rs`).
 With a dated banner it still waits, which is this fix's price (`known_issue_log_that_looks_like_a_download_waits`). A download that is given up is a gap, where it used to page again too (`known_issue_abandoned_download_is_a_gap`):
 discovery does not know that its text was a copy. No fix was tried for that.
+
+A log whose first 4 KiB state no time is not held back, and alerts again as before (`known_issue_download_of_an_undated_log_alerts_again`): it cannot be told from the live log above.

@@ -73,3 +73,20 @@ async fn a_file_is_no_copy_of_one_that_is_never_read() {
     land(&site.path("new.log.tmp.gz"), gzip(&text));
     assert_eq!(totals(&site.cluster).await.records, 4);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a log whose first 4 KiB state no time alerts again if a new download of it is seen under its temporary name"]
+async fn known_issue_download_of_an_undated_log_alerts_again() {
+    let site = patient_site().await;
+    land(&site.path("app.log"), "evil\n");
+    site.cluster.settle().await;
+    fs::write(site.path("app.log.6E9cA1bF"), "evil\nfine\n").unwrap();
+    eventually(async || {
+        let status = site.cluster.node().indexer.status().await;
+        status.sources[0].oldest_pending_seconds > Some(2.0) || site.cluster.files_indexed().await > 1
+    })
+    .await;
+    fs::rename(site.path("app.log.6E9cA1bF"), site.path("app.log")).unwrap();
+    site.cluster.settle().await;
+    assert_eq!(site.cluster.alerts().await.len(), 1);
+}

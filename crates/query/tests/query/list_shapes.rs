@@ -162,6 +162,16 @@ fn a_file_in_a_remark_is_sought_as_in_free_text() {
 }
 
 #[test]
+fn a_path_in_a_remark_is_sought_by_its_name_and_a_url_is_not() {
+    let is_sought = |remark: &str| {
+        let list = read(&format!("# feed\n{}", json!({"ip": ADDRESS, "description": remark})));
+        list.doubtful.iter().any(|it| it.text == "drop.exe")
+    };
+    let remarks = [r"drops C:\x\drop.exe here", "drops /tmp/drop.exe", "gets http://a.example.net/drop.exe"];
+    assert_eq!(remarks.map(is_sought), [true, true, false]);
+}
+
+#[test]
 #[ignore = "known issue: text such as an access key is passed over in Python's tuples and under unknown keys of JSON, such as `result`"]
 fn known_issue_text_in_a_tuple_or_under_an_unknown_key() {
     assert_listed(&[

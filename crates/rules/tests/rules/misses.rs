@@ -223,6 +223,15 @@ fn hashes_are_found_under_the_process_or_the_file() {
 }
 
 #[test]
+#[ignore = "known issue: in an event that has split hashes of both a process and its file, the process's can satisfy an exclusion that is meant for the file"]
+fn known_issue_hash_of_a_process_stands_for_its_file() {
+    let winlog = json!({"channel": "Microsoft-Windows-Sysmon/Operational", "event_id": 7});
+    let log =
+        json!({"winlog": winlog, "process": {"hash": {"md5": "0a1b"}}, "file": {"hash": {"md5": "9999"}}});
+    assert!(!fires("product: windows, category: image_load", "Hashes|contains: MD5=0A1B", &log.to_string()));
+}
+
+#[test]
 fn a_split_hash_meets_the_rules_that_it_met_in_sysmons_list() {
     let winlog = json!({"channel": "Microsoft-Windows-Sysmon/Operational", "event_id": 1});
     let split = json!({"winlog": winlog, "hash": {"md5": "0a1b", "sha256": "2c3d", "imphash": "4e5f"}});
