@@ -91,7 +91,7 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [stand-in-store](stand-in-store.md) | A stand-in for S3, and where it is kinder |
 | [simulation](simulation.md) | The deterministic simulation, and the planted faults that it catches |
 | [promise-checks](promise-checks.md) | Checking the promises from outside, on ten machines |
-| [second-readings](second-readings.md) | Whether changed tests, and the independent judge, are as strict as before |
+| [racy-tests](racy-tests.md) | Tests that failed now and then, and why |
 | [drills](drills.md) | A check in CI for each kind of fault behind the known bugs |
 | [second-readings](second-readings.md), [of rules](second-readings-of-rules.md) | Whether the tests that fixes changed are as strict as before |
 | [changed-promises](changed-promises.md) | The promises whose wording a fix changed, and why |
