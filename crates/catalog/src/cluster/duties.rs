@@ -25,6 +25,8 @@ const WRITES_DURING_A_STEP_MAX: u32 = 15;
 const WRITES_COUNTED_EVERY: Duration = Duration::from_secs(1);
 const RESTART_PAUSE_FIRST: Duration = Duration::from_millis(250);
 const RESTART_PAUSE_MAX: Duration = Duration::from_secs(10);
+/// After the longest pause each. A follower is known for minutes to have panicked, though it may have recovered.
+const PANICS_UNTIL_ANY_SUCCESSOR: u32 = 5;
 
 impl Node {
     pub fn owner(&self, duty: &str) -> Option<NodeAddress> {
@@ -87,14 +89,16 @@ impl Node {
     }
 
     pub async fn keep_running<F: Future<Output = ()> + Send>(&self, name: &str, mut run: impl FnMut() -> F) {
-        let mut pause = RESTART_PAUSE_FIRST;
+        let (mut pause, mut panics_as_leader) = (RESTART_PAUSE_FIRST, 0);
         let before_step = || (self.config.before_step)(&self.me.address, name);
         while let Err(panic) = catch_panic(run().boxed(), before_step).await {
             let cause = format!("it panicked: {}", message_of(&*panic));
             self.failures.lock().decline(name, &cause, Instant::now());
             self.failures.lock().last_panic = Some(Instant::now());
+            let is_lasting = pause == RESTART_PAUSE_MAX && self.leader().is_some();
+            panics_as_leader = if is_lasting { panics_as_leader + 1 } else { 0 };
             if pause > RESTART_PAUSE_FIRST {
-                self.hand_on_leadership(name);
+                self.hand_on_leadership(name, panics_as_leader >= PANICS_UNTIL_ANY_SUCCESSOR);
             }
             sleep(pause).await;
             pause = (pause * 2).min(RESTART_PAUSE_MAX);
@@ -102,11 +106,11 @@ impl Node {
     }
 
     /// Some loops work for all while their node leads. One that panics everywhere must not keep the lead moving.
-    fn hand_on_leadership(&self, name: &str) {
+    fn hand_on_leadership(&self, name: &str, to_any: bool) {
         let Some(leader) = self.leader() else { return };
         let declined = self.declined.lock().clone();
         let is_sound = |node: &NodeAddress| !declined.iter().any(|it| it.node == *node && it.duty == name);
-        if followers(&self.members(), Some(&self.me.address)).any(is_sound) {
+        if followers(&self.members(), Some(&self.me.address)).any(|node| to_any || is_sound(node)) {
             tracing::warn!(name, "a loop keeps panicking, so this node hands on the leadership");
             leader.resign();
         }

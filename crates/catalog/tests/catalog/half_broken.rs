@@ -136,6 +136,42 @@ async fn a_loop_that_panics_is_started_again_and_named() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_leader_whose_loop_keeps_panicking_hands_over_to_a_node_where_it_did_so_earlier() {
+    let nodes = Cluster::new().start_all(2).await;
+    let (leader, other) = (&nodes[0], &nodes[1]);
+    let mut runs = 0;
+    let recovers = || {
+        runs += 1;
+        async move { assert!(runs == 2, "planted") }
+    };
+    other.keep_running("chore", recovers).await;
+    seconds(2.0).await;
+    let doomed = leader.keep_running("chore", async || panic!("planted"));
+    assert!(timeout(Duration::from_secs(75), doomed).await.is_err());
+    assert!(other.is_leader());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_loop_that_panics_on_every_node_moves_the_lead_seldom() {
+    let nodes = Cluster::new().start_all(2).await;
+    let doomed = nodes.iter().map(|node| node.keep_running("chore", async || panic!("planted")));
+    let mut leaders = Vec::new();
+    let watch = async {
+        for _ in 0..600 {
+            seconds(1.0).await;
+            leaders.extend(nodes[0].leader());
+        }
+    };
+    tokio::select! {
+        _ = futures::future::join_all(doomed) => unreachable!(),
+        () = watch => {}
+    }
+    assert!(leaders.len() > 540, "a leader was known for {} s", leaders.len());
+    leaders.dedup();
+    assert!(leaders.len() <= 16, "{leaders:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_store_that_is_as_slow_for_everyone_makes_no_node_unable() {
     for stall in [2, 3, 4, 5, 6, 8].map(Duration::from_secs) {
         let cluster = Cluster::tiny();

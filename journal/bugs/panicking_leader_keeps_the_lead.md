@@ -1,0 +1,13 @@
+# A leader whose loop kept panicking held on for five minutes
+
+Found by the simulation, in seed 14603778, the only one of 5,000 new seeds that failed.
+
+**How it showed.** Of two nodes, the follower's dispatch loop had panicked and recovered. Then the leader's panicked for good, and no file was indexed for over two minutes.
+
+**Cause.** A leader hands over only to a node where that loop has not panicked, so that a loop which panics everywhere does not keep the lead moving. The follower counted as such a node for five minutes.
+
+**Fix.** After five panics at the longest pause, which is about a minute, it hands over to any follower.
+
+**Cost.** A loop that panics on every node now moves the lead about every 50 s, where it stayed put.
+
+**Tests.** `a_leader_whose_loop_keeps_panicking_hands_over_to_a_node_where_it_did_so_earlier` and `a_loop_that_panics_on_every_node_moves_the_lead_seldom` in `catalog/tests/catalog/half_broken.rs`, in simulated time.
