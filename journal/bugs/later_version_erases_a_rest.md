@@ -33,3 +33,7 @@ Seeds 21183 and 24142 of the model in `versions.rs` lose nothing. Each repeats o
 **Tests** in `crates/indexer/tests/indexing/overwrites.rs`: `a_correction_leaves_the_saved_end_that_its_log_had_lost_before`, `a_log_that_is_out_of_order_keeps_its_saved_start_when_it_slides`,
 `a_log_that_is_out_of_order_keeps_its_saved_end_when_it_is_cut_back_and_goes_on`, `a_log_that_slides_to_a_last_line_like_its_old_one_keeps_its_saved_start`,
 `a_log_that_is_cut_to_two_lines_with_its_old_last_times_keeps_its_saved_end` and `a_corrected_array_that_is_first_seen_up_to_its_last_instant_replaces_the_old_one`.
+
+**A tester of the fix** lost no line by it in 2,400 random series. Rows that are deleted from a busy export that also grows, its last two among them, stay in 30 of 30 cases, and did in 26 before
+(`known_issue_deleted_rows_of_a_busy_export_stay`). In 7 of 75 series, a log that is out of order and is cut, regrows, is trimmed and is restored doubled lines. That was not traced, and may be
+`known_issue_log_restored_after_rotations_doubles`.

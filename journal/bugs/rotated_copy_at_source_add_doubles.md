@@ -19,3 +19,5 @@ Pairs that are indexed already stay as they are.
 
 **A second tester** hid equal reports that quote a time. A log that has been written to since its supposed copy, and is no longer, has said the same again, and is now no original
 (`an_old_generation_is_no_copy_of_a_log_that_has_since_said_the_same_again` in `lookalikes.rs`).
+
+That has a price, which a third tester showed: a true copy of a log that was only touched since is shown too (`known_issue_old_copy_of_a_touched_log_doubles`).

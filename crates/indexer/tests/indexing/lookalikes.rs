@@ -90,3 +90,16 @@ async fn known_issue_download_of_an_undated_log_alerts_again() {
     site.cluster.settle().await;
     assert_eq!(site.cluster.alerts().await.len(), 1);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a log and its equal copy that are there when the source is added are both shown if the log was touched after the copy was made"]
+async fn known_issue_old_copy_of_a_touched_log_doubles() {
+    let (site, text) = (Site::without_source(|_| {}).await, dated(1, "a") + &dated(2, "b"));
+    for name in ["app.log", "app.log.1"] {
+        fs::write(site.path(name), &text).unwrap();
+    }
+    let copied = fs::metadata(site.path("app.log.1")).unwrap().modified().unwrap();
+    fs::File::open(site.path("app.log")).unwrap().set_modified(copied + Duration::from_millis(1)).unwrap();
+    site.add_source(Default::default()).await;
+    assert_eq!(totals(&site.cluster).await.records, 2);
+}

@@ -738,6 +738,14 @@ async fn a_redaction_at_an_end_replaces_a_log_whose_number_of_lines_has_changed(
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: rows that are deleted from a busy export stay if its last two are among them and it has also grown"]
+async fn known_issue_deleted_rows_of_a_busy_export_stay() {
+    let kept = Vec::from_iter((0..120).filter(|n| n % 4 != 0 && !(104..106).contains(n)));
+    let expected = kept.len() as u64;
+    assert_eq!(saved_locally(&[busy(0..106, "line"), busy(kept, "line")]).await, expected);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 #[ignore = "known issue: a redaction of the last lines of a busy log that has grown passes for a cut, so the old lines stay"]
 async fn known_issue_redacted_end_of_a_busy_log_stays() {
     let redacted = busy(0..104, "line") + &busy(104..106, "mended") + &busy(106..120, "line");

@@ -172,14 +172,9 @@ impl Builder {
 
     /// Those that free text would list, in a line that is read by its keys.
     pub fn add_mentioned_files(&mut self, line: &str) {
-        let ends_url = |name: &str| {
-            let before = &line[..name.as_ptr().addr() - line.as_ptr().addr()];
-            before
-                .rsplit([' ', '"', '\''])
-                .next()
-                .is_some_and(|word| word.contains(":/") || word.contains(r":\/"))
-        };
-        for name in remarks::file_names(line, None).filter(|it| !ends_url(it)) {
+        let ends_path =
+            |name: &str| line[..name.as_ptr().addr() - line.as_ptr().addr()].ends_with(['/', '\\']);
+        for name in remarks::file_names(line, None).filter(|it| !ends_path(it)) {
             self.doubt(name, DoubtKind::Wrapped);
         }
     }
