@@ -8,6 +8,8 @@ Found by the simulation, in seed 14603778, the only one of 5,000 new seeds that 
 
 **Fix.** After five panics at the longest pause, which is about a minute, it hands over to any follower.
 
-**Cost.** A loop that panics on every node now moves the lead about every 50 s, where it stayed put.
+**Wrong at first.** Doing so every minute left a cluster whose loop panics on every node without a leader for a quarter of the time, which the second test caught. The wait now grows fourfold each time.
+
+**Cost.** Such a loop moves the lead a few times, for about 12 s each, where it stayed put.
 
 **Tests.** `a_leader_whose_loop_keeps_panicking_hands_over_to_a_node_where_it_did_so_earlier` and `a_loop_that_panics_on_every_node_moves_the_lead_seldom` in `catalog/tests/catalog/half_broken.rs`, in simulated time.

@@ -90,6 +90,7 @@ impl Node {
 
     pub async fn keep_running<F: Future<Output = ()> + Send>(&self, name: &str, mut run: impl FnMut() -> F) {
         let (mut pause, mut panics_as_leader) = (RESTART_PAUSE_FIRST, 0);
+        let mut panics_borne = PANICS_UNTIL_ANY_SUCCESSOR;
         let before_step = || (self.config.before_step)(&self.me.address, name);
         while let Err(panic) = catch_panic(run().boxed(), before_step).await {
             let cause = format!("it panicked: {}", message_of(&*panic));
@@ -97,8 +98,13 @@ impl Node {
             self.failures.lock().last_panic = Some(Instant::now());
             let is_lasting = pause == RESTART_PAUSE_MAX && self.leader().is_some();
             panics_as_leader = if is_lasting { panics_as_leader + 1 } else { 0 };
+            let to_any = panics_as_leader >= panics_borne;
+            if to_any {
+                // If the lead comes back, the loop panics everywhere, and each move costs seconds.
+                panics_borne = panics_borne.saturating_mul(4);
+            }
             if pause > RESTART_PAUSE_FIRST {
-                self.hand_on_leadership(name, panics_as_leader >= PANICS_UNTIL_ANY_SUCCESSOR);
+                self.hand_on_leadership(name, to_any);
             }
             sleep(pause).await;
             pause = (pause * 2).min(RESTART_PAUSE_MAX);

@@ -740,9 +740,10 @@ async fn a_redaction_at_an_end_replaces_a_log_whose_number_of_lines_has_changed(
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "known issue: rows that are deleted from a busy export stay if its last two are among them and it has also grown"]
 async fn known_issue_deleted_rows_of_a_busy_export_stay() {
-    let kept = Vec::from_iter((0..120).filter(|n| n % 4 != 0 && !(104..106).contains(n)));
-    let expected = kept.len() as u64;
-    assert_eq!(saved_locally(&[busy(0..106, "line"), busy(kept, "line")]).await, expected);
+    let row = |n: u32| format!("2026-03-01T10:{:02}:{:02}Z row {n}\n", n / 180, n / 3 % 60);
+    let kept = Vec::from_iter((0..405).filter(|n| *n >= 400 || (n % 4 != 1 && *n < 398)));
+    let versions = [(0..400).map(row).collect(), kept.iter().copied().map(row).collect()];
+    assert_eq!(saved_locally(&versions).await, kept.len() as u64);
 }
 
 #[tokio::test(flavor = "multi_thread")]
