@@ -487,3 +487,16 @@ The same 13 runs, four times, on a machine of 32 cores that others loaded. The f
 | 61534c7 | 1360000 | 20 to 103 | 38 in 1,311,619 | 13 traced to three such rewrites of 7 or 8 lines, and one probably alike. 24 answers of 25 to 63 s, all while the load rose to its peak, and not traced |
 
 The scans of 29 and 33 s at d022c6e are partly explained: they were queueing before the fault, and the hung node went on getting its share, which is mended.
+
+## For 0.3.0
+
+The same 13 runs, by models that had written none of the product. None found a lost line or alert.
+
+| Commit | First seed | Load | Violations | What |
+|---|--:|--:|--:|---|
+| b54f81d | 1370000 | 70 to 178 | 476 in 1.02 million | 3 from a truncation during a slow batch and 4 from [a lag that was too low](bugs/lag_forgets_a_line_when_discovery_moves.md), both mended since. 5 from rewrites with scattered times. The rest were time limits, with the checker's own proxies starved |
+| b54f81d | 1372000 | 170 to 620 | 173 in 1.21 million | A copy of the checker whose proxies had their own share of the processor. 12 from such rewrites, 91 slow answers, and 70 waits for indexing in one run |
+| 103e5c7 | 1380000 | 37 to 53, all its own | 55 in 1,282,415 | 4 runs passed. 19 from five such rewrites, 35 answers of 25 to 96 s, and one file that took just over 25 s |
+
+Slow answers need no failing node: [scans fall to one slice](bugs/scans_fall_to_one_slice.md) when the store or the processor is slow. For the last run that cause is inferred.
+Rows P80 to P102 got about 790 scripted checks at b54f81d, which held. P96's renewal of roles and P98's overflow were not among them.

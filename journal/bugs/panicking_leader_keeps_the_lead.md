@@ -13,3 +13,6 @@ Found by the simulation, in seed 14603778, the only one of 5,000 new seeds that 
 **Cost.** Such a loop moves the lead a few times, for about 12 s each, where it stayed put.
 
 **Tests.** `a_leader_whose_loop_keeps_panicking_hands_over_to_a_node_where_it_did_so_earlier` and `a_loop_that_panics_on_every_node_moves_the_lead_seldom` in `catalog/tests/catalog/half_broken.rs`, in simulated time.
+
+**What stands.** A second helper, a model, ran 300 new seeds with a doomed loop, and one failed. Only the lead moves: a node that has recovered still declines that loop's duties for five minutes, and when all decline,
+the broken one may keep them. That cause is read from the code, and no fix was tried. `known_issue_recovered_node_leaves_its_duty_to_a_broken_one` in `simulation/tests/simulation.rs` shows it.

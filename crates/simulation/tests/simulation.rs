@@ -29,6 +29,13 @@ fn the_others_carry_on_while_a_loop_of_the_leader_keeps_panicking() {
 }
 
 #[test]
+#[ignore = "known issue: if a loop has lately panicked on every node, its duties can stay for five minutes with a node where it still does"]
+fn known_issue_recovered_node_leaves_its_duty_to_a_broken_one() {
+    let (passed, report) = simulate(&["--seed", "15000107", "--doom", "discovery"]);
+    assert!(passed, "{report}");
+}
+
+#[test]
 fn a_seed_gives_the_same_events_every_time() {
     let traces = ["1", "1", "2", "2"].map(|seed| simulate(&["--trace", "--seed", seed]).1);
     assert!(traces[0].lines().count() > 100);
