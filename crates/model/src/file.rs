@@ -47,7 +47,7 @@ pub struct Reading {
 
 impl Reading {
     /// Rises with each release that finds in a file what the last one did not.
-    pub const VERSION: u16 = 2;
+    pub const VERSION: u16 = 3;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

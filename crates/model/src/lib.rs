@@ -15,5 +15,7 @@ pub use file::{BlockInfo, FIRST_ASIDE, FileId, FileRef, FileVersion, Reading};
 pub use object::{ObjectId, ObjectKind, Seq};
 pub use segment::{SegmentId, SegmentMeta};
 pub use size::size_text;
-pub use source::{Access, CopyPolicy, DateOrder, LogSource, ReadSettings, Source, SourceId, SourceSettings};
+pub use source::{
+    Access, CopyPolicy, DateOrder, LineEnd, LogSource, ReadSettings, Source, SourceId, SourceSettings,
+};
 pub use time::{TimeRange, Timestamp};

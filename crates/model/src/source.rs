@@ -84,6 +84,27 @@ pub struct ReadSettings {
     pub timezone: Option<String>,
     pub date_order: Option<DateOrder>,
     pub copy: CopyPolicy,
+    // These are left out while unset, because the JSON of this struct is the fingerprint that indexed files carry.
+    /// The field in which a shipper put each log line.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub wrapper: Option<String>,
+    /// A name from the WHATWG Encoding Standard, such as `windows-1251`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub encoding: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub line_end: Option<LineEnd>,
+    /// An access log's layout, as nginx's `log_format` or Apache's `LogFormat` gives it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub log_format: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum LineEnd {
+    /// With or without a CR before it.
+    Lf,
+    Cr,
+    Nul,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

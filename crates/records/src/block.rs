@@ -9,6 +9,7 @@ use crate::edition::Edition;
 use crate::formats::{Envelopes, Layout};
 use crate::nodes::Span;
 use crate::resume::Resume;
+use crate::shape::Shape;
 use crate::time::{Heirs, Inherited, TimeRules};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,6 +34,7 @@ impl RawRecord<'_> {
 pub(crate) struct Context {
     pub edition: Edition,
     pub layout: Layout,
+    pub shape: Shape,
     pub time: TimeRules,
     pub envelopes: Envelopes,
     pub inherited: Inherited,

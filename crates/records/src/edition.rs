@@ -7,8 +7,10 @@ pub(crate) enum Edition {
     First,
     /// That of the builds of 0.3.0-dev whose `Reading::VERSION` is 1.
     Second,
-    #[default]
+    /// That of 0.3.0.
     Third,
+    #[default]
+    Fourth,
 }
 
 impl Edition {
@@ -20,5 +22,11 @@ impl Edition {
     #[inline]
     pub fn since_third(self) -> bool {
         self >= Self::Third
+    }
+
+    #[inline]
+    #[allow(dead_code)]
+    pub fn since_fourth(self) -> bool {
+        self >= Self::Fourth
     }
 }

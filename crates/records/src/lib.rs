@@ -31,6 +31,7 @@ mod record;
 mod reopen;
 mod resume;
 mod sections;
+mod shape;
 mod time;
 pub mod vector;
 mod view;

@@ -110,7 +110,7 @@ pub fn follow_file(
 ) -> Result<FileSummary, ReadError> {
     formats::check_name(settings.format.as_deref())?;
     let time = TimeRules::new(TimeSettings::from(settings), file.version.modified)?;
-    let mut context = Context { time, ..Context::default() };
+    let mut context = Context { time, shape: settings.into(), ..Context::default() };
     let mut content = Content::open(input, options.block_bytes.clamp(1, 16 << 20), settings.copy)?;
     let mut summary = FileSummary { encodings: content.encodings(), ..FileSummary::default() };
 

@@ -53,6 +53,7 @@ impl BlockReader {
         self.context = Context {
             edition: resume.edition,
             layout: framer.layout,
+            shape: resume.shape,
             time,
             envelopes,
             inherited: resume.inherited,

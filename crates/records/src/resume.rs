@@ -9,6 +9,7 @@ use crate::block::Context;
 use crate::codec::{Checksum, Entry, checksum};
 use crate::edition::Edition;
 use crate::framing::Framer;
+use crate::shape::Shape;
 use crate::time::{Habits, InForce, Inherited, TimeSettings};
 use crate::{ReadError, Sections};
 
@@ -16,9 +17,11 @@ use crate::{ReadError, Sections};
 const SECOND_FORMAT: u8 = 3;
 const SECOND_PART_FORMAT: u8 = 4;
 /// Formats 5 and 6 were never released, and would be misread as these.
-const FORMAT: u8 = 7;
-/// The same with `owned`, so that counting need not decode the others.
-const PART_FORMAT: u8 = 8;
+const THIRD_FORMAT: u8 = 7;
+const THIRD_PART_FORMAT: u8 = 8;
+const FORMAT: u8 = 9;
+/// The same where `owned` is not empty, so that counting need not decode the others.
+const PART_FORMAT: u8 = 10;
 
 /// The contents of `BlockInfo::resume`.
 pub(crate) struct Resume {
@@ -28,6 +31,7 @@ pub(crate) struct Resume {
     pub cuts: Vec<Cut>,
     pub inherited: Inherited,
     pub habits: Habits,
+    pub shape: Shape,
     /// The records that are this block's, as runs of their numbers. Empty if all are.
     pub owned: Vec<Range<u64>>,
 }
@@ -64,11 +68,12 @@ pub(crate) struct Cut {
 impl Resume {
     pub fn new(head: Head, cuts: Vec<Cut>, context: &Context) -> Self {
         let (inherited, habits) = (context.inherited.clone(), context.time.habits);
-        Self { edition: context.edition, head, cuts, inherited, habits, owned: Vec::new() }
+        let shape = context.shape.clone();
+        Self { edition: context.edition, head, cuts, inherited, habits, shape, owned: Vec::new() }
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let Self { edition, head, cuts, inherited, habits, owned } = self;
+        let Self { edition, head, cuts, inherited, habits, shape, owned } = self;
         let times = || Vec::from_iter(inherited.iter().map(|(start, it)| (start, it.time.value())));
         match (edition, owned.is_empty()) {
             (Edition::First, _) => postcard::to_extend(&(head, cuts), vec![2]),
@@ -76,9 +81,15 @@ impl Resume {
             (Edition::Second, false) => {
                 postcard::to_extend(&(head, cuts, times(), owned), vec![SECOND_PART_FORMAT])
             }
-            (Edition::Third, true) => postcard::to_extend(&(head, cuts, inherited, habits), vec![FORMAT]),
+            (Edition::Third, true) => {
+                postcard::to_extend(&(head, cuts, inherited, habits), vec![THIRD_FORMAT])
+            }
             (Edition::Third, false) => {
-                postcard::to_extend(&(head, cuts, inherited, habits, owned), vec![PART_FORMAT])
+                postcard::to_extend(&(head, cuts, inherited, habits, owned), vec![THIRD_PART_FORMAT])
+            }
+            (Edition::Fourth, is_whole) => {
+                let format = if is_whole { FORMAT } else { PART_FORMAT };
+                postcard::to_extend(&(head, cuts, inherited, habits, shape, owned), vec![format])
             }
         }
         .expect("writing to a vector cannot fail")
@@ -88,7 +99,7 @@ impl Resume {
         let damaged = || ReadError::Damaged("the block's resume point is unreadable".into());
         let older = |edition, (head, cuts, times, owned): (_, _, Vec<(u64, Option<Timestamp>)>, _)| {
             let inherited = times.into_iter().map(|(start, time)| (start, InForce::at(time))).collect();
-            Self { edition, head, cuts, inherited, habits: Habits::default(), owned }
+            Self { edition, head, cuts, inherited, habits: Habits::default(), shape: Shape::default(), owned }
         };
         let first = |(head, cuts)| older(Edition::First, (head, cuts, Vec::new(), Vec::new()));
         let third = |(head, cuts, inherited, habits, owned)| Self {
@@ -97,6 +108,7 @@ impl Resume {
             cuts,
             inherited,
             habits,
+            shape: Shape::default(),
             owned,
         };
         let decoded = match bytes.split_first().ok_or_else(damaged)? {
@@ -107,9 +119,20 @@ impl Resume {
             (&SECOND_PART_FORMAT, rest) => {
                 postcard::from_bytes(rest).map(|parts| older(Edition::Second, parts))
             }
-            (&FORMAT, rest) => postcard::from_bytes(rest)
+            (&THIRD_FORMAT, rest) => postcard::from_bytes(rest)
                 .map(|(head, cuts, inherited, habits)| third((head, cuts, inherited, habits, Vec::new()))),
-            (&PART_FORMAT, rest) => postcard::from_bytes(rest).map(third),
+            (&THIRD_PART_FORMAT, rest) => postcard::from_bytes(rest).map(third),
+            (&(FORMAT | PART_FORMAT), rest) => {
+                postcard::from_bytes(rest).map(|(head, cuts, inherited, habits, shape, owned)| Self {
+                    edition: Edition::Fourth,
+                    head,
+                    cuts,
+                    inherited,
+                    habits,
+                    shape,
+                    owned,
+                })
+            }
             (format, _) => {
                 return Err(ReadError::Refused(format!(
                     "block format {format} is not known to this version"
@@ -152,7 +175,7 @@ pub fn is_asides(info: &BlockInfo) -> bool {
 /// their stray times. None if its description is unreadable.
 pub fn own_records(info: &BlockInfo) -> Option<u64> {
     match info.resume.first() {
-        Some(&(PART_FORMAT | SECOND_PART_FORMAT)) => {
+        Some(&(PART_FORMAT | THIRD_PART_FORMAT | SECOND_PART_FORMAT)) => {
             Some(Resume::decode(&info.resume).ok()?.owned_indexes(info)?.len() as u64)
         }
         _ => Some(info.records.into()),
@@ -190,7 +213,7 @@ pub fn narrow(info: &BlockInfo, sections: Sections) -> Option<BlockInfo> {
     if sections == Sections::ALL {
         return None;
     }
-    let Resume { edition, mut head, mut cuts, inherited, habits, owned } =
+    let Resume { edition, mut head, mut cuts, inherited, habits, shape, owned } =
         Resume::decode(&info.resume).ok()?;
     let (first, last) = sections.hull().into_inner();
     let (first, last) = (usize::from(first), usize::from(last).min(cuts.len()));
@@ -223,6 +246,6 @@ pub fn narrow(info: &BlockInfo, sections: Sections) -> Option<BlockInfo> {
     }
     // These count from the old start. Should the result be narrowed again, its head still leads everywhere.
     cuts.iter_mut().for_each(|cut| cut.entry = None);
-    info.resume = Resume { edition, head, cuts, inherited, habits, owned }.encode();
+    info.resume = Resume { edition, head, cuts, inherited, habits, shape, owned }.encode();
     Some(info)
 }

@@ -18,13 +18,13 @@ pub enum Command {
         /// s3://bucket/prefix or a directory
         url: String,
         #[command(flatten)]
-        settings: Settings,
+        settings: Box<Settings>,
     },
     /// Show how a few files would be read, and index nothing
     Preview {
         url: String,
         #[command(flatten)]
-        settings: Settings,
+        settings: Box<Settings>,
         #[arg(long)]
         json: bool,
     },
@@ -34,7 +34,7 @@ pub enum Command {
     Set {
         name: String,
         #[command(flatten)]
-        settings: Settings,
+        settings: Box<Settings>,
     },
     /// Index files again with today's settings and rules, in the background. Nothing alerts twice
     Reindex {
@@ -62,6 +62,18 @@ pub struct Settings {
     /// Read every file as this format, instead of recognising it
     #[arg(long)]
     format: Option<String>,
+    /// The field in which a shipper put each log line, such as message
+    #[arg(long, value_name = "FIELD")]
+    wrapper: Option<String>,
+    /// The files' character encoding, such as windows-1251 or utf-16le [default: by each file's start]
+    #[arg(long, value_name = "NAME")]
+    encoding: Option<String>,
+    /// What ends a line: lf (also for CRLF), cr or nul [default: by each file's start]
+    #[arg(long, value_name = "BYTE")]
+    line_end: Option<String>,
+    /// An access log's layout, as in nginx's log_format or Apache's LogFormat
+    #[arg(long, value_name = "LAYOUT")]
+    log_format: Option<String>,
     /// The field that holds the event time
     #[arg(long, value_name = "FIELD")]
     time_field: Option<String>,
@@ -125,6 +137,10 @@ impl Settings {
         let mut settings = json!({ "read": {} });
         let read = [
             ("format", &self.format),
+            ("wrapper", &self.wrapper),
+            ("encoding", &self.encoding),
+            ("line_end", &self.line_end),
+            ("log_format", &self.log_format),
             ("time_field", &self.time_field),
             ("time_format", &self.time_format),
             ("timezone", &self.timezone),
