@@ -16,6 +16,7 @@ pub use object::{ObjectId, ObjectKind, Seq};
 pub use segment::{SegmentId, SegmentMeta};
 pub use size::size_text;
 pub use source::{
-    Access, CopyPolicy, DateOrder, LineEnd, LogSource, ReadSettings, Source, SourceId, SourceSettings,
+    Access, CopyPolicy, DateOrder, LineEnd, LogSource, Overwrites, ReadSettings, Source, SourceId,
+    SourceSettings,
 };
 pub use time::{TimeRange, Timestamp};

@@ -47,6 +47,32 @@ pub struct SourceSettings {
     pub exclude: Vec<String>,
     #[serde(skip_serializing_if = "Access::is_default")]
     pub access: Access,
+    #[serde(skip_serializing_if = "Overwrites::is_default")]
+    pub overwrites: Overwrites,
+}
+
+/// What becomes of a key's lines when it gets a text that does not start with the last one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Overwrites {
+    /// Every line stays, and two equal lines are one only on evidence.
+    #[default]
+    Keep,
+    // Off by default, because a new event that repeats a line of the last version then raises no alert. It ends the
+    // doubling of rewritten files without times. Turn it on for exports and reports. See journal/line-identity.md.
+    /// Every line stays, and equal lines of one key are one.
+    Merge,
+    // Off by default, because a log that is cut, emptied or slid looks like a corrected one, and loses saved lines.
+    // It makes corrections and redactions take effect. Turn it on where each version is the whole truth. See
+    // journal/line-identity.md.
+    /// As `Merge`, and the lines that the new version lacks are dismissed.
+    Replace,
+}
+
+impl Overwrites {
+    pub fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
 }
 
 /// How a source's bucket and queue are reached, where that differs from the node's own settings.
