@@ -38,29 +38,40 @@ pub(crate) fn hinted(searcher: Searcher, request: SearchRequest, events: Events)
         return events;
     }
     let followed = async move {
-        match searcher.read_query(&request, spoor_query::parse).await {
-            Ok(Ok(query)) => followed_up(searcher, request, query, events),
+        let read = |text: &str| (spoor_query::parse(text), spoor_query::hints_on_optional_terms(text));
+        match searcher.read_query(&request, read).await {
+            Ok((Ok(query), hints)) => followed_up(searcher, request, query, hints, events),
             _ => events,
         }
     };
     stream::once(followed).flatten().boxed()
 }
 
-fn followed_up(searcher: Searcher, request: SearchRequest, query: Query, events: Events) -> Events {
+fn followed_up(
+    searcher: Searcher,
+    request: SearchRequest,
+    query: Query,
+    on_optional_terms: Vec<String>,
+    events: Events,
+) -> Events {
     let (unseen, uncovered) = (Unseen::of(&query), Vec::new());
-    let follow_up = FollowUp { searcher, request, query, uncovered, is_empty: true, unseen };
+    let follow_up =
+        FollowUp { searcher, request, query, uncovered, is_empty: true, unseen, on_optional_terms };
     // The follow-up is dropped once the results leave no doubt, and the rest of the answer passes untouched.
     let next = |(mut events, mut follow_up): (Events, Option<Box<FollowUp>>)| async move {
         let mut event = events.next().await?;
         match (&mut event, &mut follow_up) {
             (Event::Summary(summary), Some(it)) => {
                 it.uncovered.clone_from(&summary.uncovered);
-                summary.hints = if it.is_empty { it.hints().await } else { it.about_unseen().await };
+                summary.hints = match it.is_empty {
+                    true => it.hints().await,
+                    false => [it.on_optional_terms.clone(), it.about_unseen().await].concat(),
+                };
             }
             (Event::Row { values }, Some(it)) if it.query.pipeline.counted_nothing(values) => {}
             (result @ (Event::Line(_) | Event::Row { .. }), Some(it)) => {
                 it.is_empty = false;
-                if !it.unseen.remain_after(result) {
+                if !it.unseen.remain_after(result) && it.on_optional_terms.is_empty() {
                     follow_up = None;
                 }
             }
@@ -79,6 +90,8 @@ struct FollowUp {
     uncovered: Vec<Uncovered>,
     is_empty: bool,
     unseen: Unseen,
+    /// Hints that hold whatever is found.
+    on_optional_terms: Vec<String>,
 }
 
 /// Fields that would not empty the answer if they were misspelt, and that no result has shown yet.
@@ -122,6 +135,9 @@ impl FollowUp {
     async fn hints(&self) -> Vec<String> {
         let habits = self.searcher.read_query(&self.request, spoor_query::hints).await.unwrap_or_default();
         let mut tested = Vec::new();
+        for (field, test) in self.query.pipeline.compared_fields() {
+            add_wanted(field, test, &mut tested);
+        }
         wanted_fields(&self.query.filter, &mut tested);
         if let Pipeline::Aggregate { aggregate, .. } = &self.query.pipeline {
             for measure in &aggregate.measures {
@@ -278,6 +294,9 @@ impl FollowUp {
 fn wanted_fields<'a>(filter: &'a Expr, into: &mut Wanted<'a>) {
     match filter {
         Expr::And(terms) | Expr::Or(terms) => terms.iter().for_each(|term| wanted_fields(term, into)),
+        Expr::Leaf(Leaf { field: Some(field), test: Test::FieldRef { other, .. } }) => {
+            [field, other].into_iter().for_each(|it| add_wanted(it, &Test::Exists, into));
+        }
         Expr::Leaf(Leaf { field: Some(field), test }) => add_wanted(field, test, into),
         // This is how `f!=x` asks that the field be there.
         Expr::Not(inner) => {

@@ -4,10 +4,10 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use crate::parse::{DURATION_UNITS, is_bare_field, quote};
+use crate::parse::{DURATION_UNITS, has_star_at_an_end, is_bare_field, quote};
 use crate::{
-    Aggregate, Edge, Expr, Input, Key, Leaf, Measure, Part, Pattern, Pipeline, Query, RowOperator, SortKey,
-    Test,
+    Aggregate, Edge, Expr, Input, Key, Leaf, Measure, Part, Pattern, Pipeline, Query, Relation, RowOperator,
+    SortKey, Test,
 };
 
 /// Quoted wherever the bare name could be read as something else.
@@ -16,7 +16,7 @@ fn name(name: &str) -> String {
     let is_plain = is_bare_field(name)
         && !RESERVED.iter().any(|word| word.eq_ignore_ascii_case(name))
         && !(name.len() > 1 && name.len() <= 4 && name.chars().all(|c| c.is_ascii_hexdigit()))
-        && Input::BUILT_IN.iter().all(|input| input.name() != name);
+        && !Input::is_built_in(name);
     if is_plain { name.to_owned() } else { quote(name) }
 }
 
@@ -68,6 +68,13 @@ impl Display for Leaf {
             Test::Compare(comparison, number) => write!(f, "{}{number}", head(comparison.symbol())),
             Test::Exists => write!(f, "{}*", head("=")),
             Test::Null => write!(f, "NOT {}null", head("!=")),
+            Test::Time(comparison, time) => write!(f, "{}{time}", head(comparison.symbol())),
+            Test::FieldRef { other, relation: Relation::Equals, case_sensitive: false } => {
+                write!(f, "{}field({})", head("="), name(other.as_str()))
+            }
+            Test::FieldRef { other, relation: Relation::Order(comparison), .. } => {
+                write!(f, "{}field({})", head(comparison.symbol()), name(other.as_str()))
+            }
             Test::FieldRef { other, relation, case_sensitive } => {
                 let cased = if *case_sensitive { ", cased" } else { "" };
                 write!(f, "{}{relation:?}(field {}{cased})", head(":"), name(other.as_str()))
@@ -99,7 +106,14 @@ impl Display for Pattern {
         });
         let text =
             format!("{}{}{}", star(self.start), if body.is_empty() { "\"\"" } else { &body }, star(self.end));
-        if self.case_sensitive { write!(f, "cased({text})") } else { f.write_str(&text) }
+        let is_one_quote = self.start != Edge::Open && self.end != Edge::Open;
+        if self.case_sensitive {
+            write!(f, "cased({text})")
+        } else if is_one_quote && self.as_literal().is_some_and(has_star_at_an_end) {
+            write!(f, "text({text})")
+        } else {
+            f.write_str(&text)
+        }
     }
 }
 

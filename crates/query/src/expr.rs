@@ -3,6 +3,7 @@
 use std::cmp::Ordering;
 
 use serde::{Deserialize, Serialize};
+use spoor_model::Timestamp;
 use spoor_records::{FieldPath, composed};
 
 use crate::text::{Mac, Network, Number};
@@ -153,6 +154,8 @@ pub enum Test {
     },
     /// The value is a URL, and this part of it passes a test of text.
     InUrl(UrlPart, Box<Test>),
+    /// The value is a time in RFC 3339, as an aggregate gives it, and compares so with this one.
+    Time(Comparison, Timestamp),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -234,6 +237,8 @@ pub enum Relation {
     Contains,
     StartsWith,
     EndsWith,
+    /// Both are numbers, or both are times in RFC 3339.
+    Order(Comparison),
 }
 
 /// A part of a time, as it is written in the record. `Week` is the ISO week; `Day` is the day of the month.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use spoor_records::FieldPath;
 
-use crate::Expr;
+use crate::{Expr, Test};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Query {
@@ -87,6 +87,10 @@ pub struct SortKey<T> {
 
 impl Input {
     pub(crate) const BUILT_IN: [Self; 5] = [Self::Time, Self::Source, Self::File, Self::Record, Self::Raw];
+
+    pub(crate) fn is_built_in(name: &str) -> bool {
+        Self::BUILT_IN.iter().any(|input| input.name() == name)
+    }
 
     /// Its column.
     pub fn name(&self) -> &str {
@@ -180,6 +184,33 @@ impl Pipeline {
             };
             by.is_empty() && row.iter().all(is_empty)
         })
+    }
+
+    /// Each field whose own values a `where` on the rows compares with a number, and that test.
+    pub fn compared_fields(&self) -> Vec<(&FieldPath, &Test)> {
+        let Self::Aggregate { aggregate, steps } = self else { return Vec::new() };
+        let keys = aggregate.by.iter().filter_map(|key| match key {
+            Key::Value(Input::Field(field)) => Some((field.as_str(), field)),
+            _ => None,
+        });
+        let extremes = aggregate.measures.iter().filter_map(|measure| match &measure.function {
+            Function::Min(Input::Field(field)) | Function::Max(Input::Field(field)) => {
+                Some((&*measure.name, field))
+            }
+            _ => None,
+        });
+        let (columns, mut compared) = (Vec::from_iter(keys.chain(extremes)), Vec::new());
+        for step in steps.iter().take_while(|step| !matches!(step, RowOperator::Aggregate(_))) {
+            let RowOperator::Where(filter) = step else { continue };
+            filter.for_each_leaf(&mut |leaf| {
+                if let (Some(column), Test::Compare(..)) = (&leaf.field, &leaf.test) {
+                    let fields =
+                        columns.iter().filter(|(name, _)| name.eq_ignore_ascii_case(column.as_str()));
+                    compared.extend(fields.map(|&(_, field)| (field, &leaf.test)));
+                }
+            });
+        }
+        compared
     }
 
     /// The columns of its rows, in order. Empty when it gives lines.

@@ -132,6 +132,7 @@ impl Test {
             | Self::Exists
             | Self::Null
             | Self::FieldRef { .. }
+            | Self::Time(..)
             | Self::TimePart { .. }
             | Self::Format(_) => Required::NOTHING,
         }

@@ -107,15 +107,22 @@ impl Printer {
             return Ok(());
         }
         self.columns = columns.iter().map(|&column| column.to_owned()).collect();
+        if self.format == Format::Csv {
+            return self.csv_record(columns.iter().map(|name| title(name)));
+        }
         self.cells(columns)
     }
 
     fn cells(&mut self, cells: &[impl AsRef<str>]) -> io::Result<()> {
         if self.format == Format::Csv {
-            return self.raw(csv_record(cells)?.strip_suffix(b"\n").unwrap_or_default());
+            return self.csv_record(cells.iter().map(|cell| no_formula(cell.as_ref())));
         }
         self.held.push(cells.iter().map(|cell| inert(cell.as_ref()).into_owned()).collect());
         if self.held.len() >= ROWS_MEASURED { self.release() } else { Ok(()) }
+    }
+
+    fn csv_record<'a>(&mut self, cells: impl Iterator<Item = Cow<'a, str>>) -> io::Result<()> {
+        self.raw(csv_record(cells)?.strip_suffix(b"\n").unwrap_or_default())
     }
 
     fn release(&mut self) -> io::Result<()> {
@@ -145,11 +152,17 @@ pub fn print_list(format: Format, columns: &[&str], rows: &[Value]) -> io::Resul
     printer.flush()
 }
 
-fn csv_record(cells: &[impl AsRef<str>]) -> io::Result<Vec<u8>> {
+fn csv_record<'a>(mut cells: impl Iterator<Item = Cow<'a, str>>) -> io::Result<Vec<u8>> {
     let mut writer = csv::WriterBuilder::new().buffer_capacity(512).from_writer(Vec::new());
-    cells.iter().try_for_each(|cell| writer.write_field(&*no_formula(cell.as_ref())))?;
+    cells.try_for_each(|cell| writer.write_field(&*cell))?;
     writer.write_record(None::<&str>)?;
     writer.into_inner().map_err(|error| error.into_error())
+}
+
+/// Programs look a column up by its name. A name such as `@time` calls nothing, and is the query's text, not a log's.
+fn title(name: &str) -> Cow<'_, str> {
+    let is_name = |rest: &str| rest.chars().all(|c| c.is_alphanumeric() || "_.-@".contains(c));
+    if name.strip_prefix('@').is_some_and(is_name) { name.into() } else { no_formula(name) }
 }
 
 /// A leading quote makes a spreadsheet show the cell instead of computing it.
@@ -163,5 +176,9 @@ fn no_formula(cell: &str) -> Cow<'_, str> {
 #[test]
 fn csv_cells_are_never_formulas() {
     let cells = ["=cmd|' /c calc'!A1", "\t@SUM(1)", "-12.5", "a,\"b\""];
-    assert_eq!(csv_record(&cells).unwrap(), b"'=cmd|' /c calc'!A1,'\t@SUM(1),-12.5,\"a,\"\"b\"\"\"\n");
+    assert_eq!(["@time", "@SUM(1)", "=a"].map(title), ["@time", "'@SUM(1)", "'=a"]);
+    assert_eq!(
+        csv_record(cells.into_iter().map(no_formula)).unwrap(),
+        b"'=cmd|' /c calc'!A1,'\t@SUM(1),-12.5,\"a,\"\"b\"\"\"\n"
+    );
 }

@@ -33,6 +33,9 @@ async fn an_empty_answer_has_a_hint_only_if_the_query_is_its_likely_cause() {
         ("status=200 | stats count by port, usre", "a field `usre`; did you mean `user`?"),
         ("NOT usre=ann", "a field `usre`; did you mean `user`?"),
         ("status>0 NOT (usre=ann OR port=1) | count", "a field `usre`; did you mean `user`?"),
+        ("* | stats min(user) as first | where first > 1772361000", "a number in a field `user`"),
+        ("* | where user != field(stauts)", "`stauts`"),
+        (r#"* NOT ip="203.0.113.0/24" | count"#, "`ip=203.0.113.0/24`"),
         ("user>5", "a number in a field `user`"),
         ("Image=evil.exe", r#"`Image:"evil.exe"`"#),
     ] {

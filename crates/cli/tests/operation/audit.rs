@@ -38,7 +38,10 @@ async fn reads_that_were_answered_are_recorded_whole_though_the_node_is_killed()
     let (mut cluster, admin) = start(&scratch).await;
     let indicators = Vec::from_iter((0..2000).map(|n| format!("host{n}.example")));
     let reads = [
-        ("POST /api/v1/backtests", json!({ "text": "id: x\nquery: '*'", "pipeline": "| where user=piped" })),
+        (
+            "POST /api/v1/backtests",
+            json!({ "text": "id: x\nquery: '*'", "pipeline": "| where user=\"piped\"" }),
+        ),
         ("POST /api/v1/sweep", json!({ "indicators": indicators })),
         ("POST /api/v1/search", json!({ "query": "lastword" })),
     ];

@@ -9,12 +9,15 @@
 /** Bytes that were not UTF-8 are shown as U+FFFD, and only a wildcard finds them. @param {string} value */
 export function quote(value) {
   const plain = /^[\w.@-]+$/.test(value) && !/^(and|or|not|in|null)$|^-|^hxxp/i.test(value);
-  return plain ? value : `"${value.replaceAll('"', '""').replace(/\ufffd+/g, '"*"')}"`;
+  const quoted = `"${value.replaceAll('"', '""').replace(/\ufffd+/g, '"*"')}"`;
+  // Under NOT or OR, the node asks whether such a star is meant as a wildcard.
+  if (/^\*|\*$/.test(value) && !value.includes("\ufffd")) return `text(${quoted})`;
+  return plain ? value : quoted;
 }
 
 /** @param {string} field */
 export function quoteField(field) {
-  return /^[a-z_]/i.test(field) ? quote(field) : `"${field.replaceAll('"', '""')}"`;
+  return /^[a-z_][^*]*$/i.test(field) ? quote(field) : `"${field.replaceAll('"', '""')}"`;
 }
 
 /** An address is left bare, so that it is found in any spelling. @param {string} value */

@@ -116,7 +116,7 @@ test("a pivot on a value of several lines finds its line, and does so again", as
 });
 
 test("counting all matches keeps a where stage", async () => {
-  await open("search", { q: "tick | where side=odd", sources: "ticks" });
+  await open("search", { q: 'tick | where side="odd"', sources: "ticks" });
   const side = page.locator(".fields details", { hasText: "side" });
   await side.locator("summary").click();
   await side.getByRole("button", { name: "count all matches" }).click();

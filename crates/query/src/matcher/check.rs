@@ -1,7 +1,10 @@
 //! Tests on one piece of text.
 
+use std::cmp::Ordering;
+
 use memchr::memmem::Finder;
 use regex::bytes::{Regex, RegexBuilder};
+use spoor_model::Timestamp;
 use spoor_records::{Record, WallClock};
 
 use super::InvalidRegex;
@@ -58,6 +61,7 @@ pub(super) enum Check {
     },
     Domain(Box<Finder<'static>>),
     Compare(Comparison, Number),
+    Time(Comparison, Timestamp),
     TimePart(TimeUnit, Comparison, i64),
 }
 
@@ -76,6 +80,7 @@ pub(super) fn compile(tests: &[&Test]) -> Result<Vec<Check>, InvalidRegex> {
             }
             Test::Domain(name) => checks.push(Check::Domain(Box::new(Finder::new(name).into_owned()))),
             Test::Compare(comparison, number) => checks.push(Check::Compare(*comparison, *number)),
+            Test::Time(comparison, time) => checks.push(Check::Time(*comparison, *time)),
             Test::TimePart { unit, comparison, value } => {
                 checks.push(Check::TimePart(*unit, *comparison, *value))
             }
@@ -136,7 +141,7 @@ impl Check {
             Self::Equals(_) | Self::StartsWith(_) | Self::EndsWith(_) => 1,
             Self::Compare(..) | Self::Networks { .. } | Self::Mac { .. } => 2,
             Self::Glob(_) | Self::CasedGlob(_) | Self::Domain(_) => 3,
-            Self::Literals(_) | Self::TimePart(..) => 10,
+            Self::Literals(_) | Self::Time(..) | Self::TimePart(..) => 10,
             Self::Regex(_) => 20,
         }
     }
@@ -175,6 +180,7 @@ impl Check {
             Self::Compare(comparison, number) => {
                 Number::parse(text.trim_ascii()).is_some_and(|value| comparison.holds(value.cmp(number)))
             }
+            Self::Time(comparison, wanted) => time(text).is_some_and(|it| comparison.holds(it.cmp(wanted))),
             Self::TimePart(unit, comparison, wanted) => {
                 time_part(text, *unit).is_some_and(|part| comparison.holds(part.cmp(wanted)))
             }
@@ -214,6 +220,19 @@ pub(crate) fn is_domain_at(text: &[u8], start: usize, end: usize) -> bool {
     let name_goes_on = !may_end_word(text, end)
         || (matches!(text[end..], [b'.' | b'-' | b'_', ..]) && word_at(text, end + 1));
     !label_began_earlier && !name_goes_on
+}
+
+/// None unless both are numbers or both are times.
+pub(super) fn order(value: &[u8], other: &[u8]) -> Option<Ordering> {
+    match (Number::parse(value.trim_ascii()), Number::parse(other.trim_ascii())) {
+        (Some(value), Some(other)) => Some(value.cmp(&other)),
+        (None, None) => Some(time(value)?.cmp(&time(other)?)),
+        _ => None,
+    }
+}
+
+fn time(text: &[u8]) -> Option<Timestamp> {
+    str::from_utf8(text).ok()?.parse().ok()
 }
 
 fn time_part(text: &[u8], unit: TimeUnit) -> Option<i64> {

@@ -291,5 +291,6 @@ fn relates(
         Relation::Contains => memchr::memmem::find(value, other).is_some(),
         Relation::StartsWith => value.starts_with(other),
         Relation::EndsWith => value.ends_with(other),
+        Relation::Order(comparison) => check::order(value, other).is_some_and(|it| comparison.holds(it)),
     }
 }

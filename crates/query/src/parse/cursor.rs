@@ -12,8 +12,22 @@ pub(super) struct Cursor<'a> {
     pub regex_bytes: usize,
     /// Bytes passed in search of the ends of regular expressions.
     pub looked_ahead: usize,
-    /// Where each term read so far is, and each value of a list. Regular expressions are left out.
-    pub terms: Vec<Range<usize>>,
+    pub last_closing_bracket: Option<usize>,
+    /// Each term read so far, and each value of a list. Regular expressions are left out.
+    pub terms: Vec<Term>,
+    /// Of the term being read.
+    pub quoted_star: Option<ParseError>,
+    /// The first [ambiguity](super::ambiguity).
+    pub ambiguity: Option<ParseError>,
+}
+
+pub(super) struct Term {
+    pub span: Range<usize>,
+    /// It is excluded, or one of several alternatives. A mistake in any other term empties the answer, which then
+    /// has a hint. A mistake in this one leaves an answer that looks right.
+    pub is_optional: bool,
+    /// Its refusal, if it is optional or in a rule.
+    pub quoted_star: Option<ParseError>,
 }
 
 /// Bare and quoted pieces with no space between them, joined as in a shell.
@@ -37,7 +51,61 @@ pub(super) fn ends_word(c: char) -> bool {
 
 impl<'a> Cursor<'a> {
     pub fn new(text: &'a str) -> Self {
-        Self { text, at: 0, regexes: 0, regex_bytes: 0, looked_ahead: 0, terms: Vec::new() }
+        Self {
+            text,
+            at: 0,
+            regexes: 0,
+            regex_bytes: 0,
+            looked_ahead: 0,
+            last_closing_bracket: text.rfind(']'),
+            terms: Vec::new(),
+            quoted_star: None,
+            ambiguity: None,
+        }
+    }
+
+    pub fn refuse(&mut self, ambiguity: Option<ParseError>) {
+        self.ambiguity = self.ambiguity.take().or(ambiguity);
+    }
+
+    /// Notes the term that runs from `start` to here.
+    pub fn end_term(&mut self, start: usize) {
+        let quoted_star = self.quoted_star.take();
+        self.terms.push(Term { span: start..self.at, is_optional: false, quoted_star });
+    }
+
+    /// Those from this one on.
+    pub fn make_terms_optional(&mut self, first: usize) {
+        self.terms[first..].iter_mut().for_each(|term| term.is_optional = true);
+    }
+
+    /// Whether the filter or its group ends here, or `AND` or `OR` follows.
+    pub fn is_at_end_of_term(&self) -> bool {
+        let rest = self.rest().trim_start();
+        let word = rest.split(ends_word).next().unwrap_or_default();
+        rest.is_empty()
+            || rest.starts_with([')', '|'])
+            || ["and", "or"].iter().any(|it| it.eq_ignore_ascii_case(word))
+    }
+
+    /// Reads `name(argument)` if all of that is next.
+    pub fn call<T>(
+        &mut self,
+        name: &str,
+        argument: impl FnOnce(&mut Self) -> Parsed<Option<T>>,
+    ) -> Parsed<Option<T>> {
+        let start = self.at;
+        if self.bare().eq_ignore_ascii_case(name) && self.rest()[name.len()..].starts_with('(') {
+            self.at += name.len() + 1;
+            self.skip_space();
+            if let Some(argument) = argument(self)?
+                && self.eat(')')
+            {
+                return Ok(Some(argument));
+            }
+        }
+        self.at = start;
+        Ok(None)
     }
 
     pub fn rest(&self) -> &'a str {

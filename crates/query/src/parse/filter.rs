@@ -4,24 +4,44 @@ use std::ops::Range;
 
 use spoor_records::FieldPath;
 
+use super::columns::{Columns, Holds};
 use super::cursor::Cursor;
 use super::{MAX_NESTING, ParseError, Parsed, term};
 use crate::Expr;
 
+/// Which filter of a query is being read.
+#[derive(Clone, Copy)]
+pub(super) enum Subject<'a> {
+    /// The one before the first `|`.
+    Search,
+    /// A `where` before any aggregate.
+    Lines,
+    /// A `where` after one.
+    Rows(&'a Columns),
+}
+
+impl Subject<'_> {
+    /// What it holds, if there is such a column.
+    pub fn column(self, name: &str) -> Option<Holds> {
+        if let Self::Rows(columns) = self { columns.holds(name) } else { None }
+    }
+}
+
 /// What the terms being read lie inside.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub(super) struct Context<'a> {
+    pub subject: Subject<'a>,
     /// In `f:(a OR b)`.
     pub field: Option<&'a FieldPath>,
     pub depth: usize,
 }
 
 /// Everything up to a `|` or the end. Nothing at all matches every record.
-pub(super) fn whole_filter(cursor: &mut Cursor<'_>) -> Parsed<Expr> {
+pub(super) fn whole_filter(cursor: &mut Cursor<'_>, subject: Subject<'_>) -> Parsed<Expr> {
     if matches!(cursor.peek(), None | Some('|')) {
         return Ok(Expr::TRUE);
     }
-    let filter = sequence(cursor, Context::default())?;
+    let filter = sequence(cursor, Context { subject, field: None, depth: 0 })?;
     match cursor.peek() {
         Some(')') => {
             Err(cursor.error("this `)` closes nothing").suggest("to search for it, put it in quotes"))
@@ -39,6 +59,7 @@ struct Operand {
 fn sequence(cursor: &mut Cursor<'_>, context: Context<'_>) -> Parsed<Expr> {
     let mut operands: Vec<Operand> = Vec::new();
     let (mut follows_or, mut follows_keyword) = (false, false);
+    let first_term = cursor.terms.len();
     loop {
         cursor.skip_space();
         let start = cursor.at;
@@ -64,6 +85,9 @@ fn sequence(cursor: &mut Cursor<'_>, context: Context<'_>) -> Parsed<Expr> {
     }
     if operands[1..].iter().any(|operand| operand.follows_or != follows_or) {
         return Err(mixed_operators(cursor.text, &operands));
+    }
+    if follows_or {
+        cursor.make_terms_optional(first_term);
     }
     let terms = operands.into_iter().map(|operand| operand.expr);
     Ok(if follows_or { Expr::any(terms) } else { Expr::all(terms) })
@@ -111,7 +135,10 @@ fn operand(cursor: &mut Cursor<'_>, context: Context<'_>) -> Parsed<Expr> {
         return Err(cursor.error(format!("parentheses and NOT may nest {MAX_NESTING} deep")));
     }
     if cursor.eat_keyword("not") {
-        return Ok(operand(cursor, Context { depth: context.depth + 1, ..context })?.negated());
+        let first_term = cursor.terms.len();
+        let excluded = operand(cursor, Context { depth: context.depth + 1, ..context })?;
+        cursor.make_terms_optional(first_term);
+        return Ok(excluded.negated());
     }
     let start = cursor.at;
     if cursor.eat_keyword("and") || cursor.eat_keyword("or") {
@@ -128,7 +155,7 @@ fn operand(cursor: &mut Cursor<'_>, context: Context<'_>) -> Parsed<Expr> {
             let (terms, regexes) = (cursor.terms.len(), cursor.regexes);
             let term = term::term(cursor, context)?;
             if (terms, regexes) == (cursor.terms.len(), cursor.regexes) {
-                cursor.terms.push(start..cursor.at);
+                cursor.end_term(start);
             }
             Ok(term)
         }

@@ -54,11 +54,9 @@ const OF_ONE_TERM: &[(&str, &str)] = &[
         "names a field's mapping, and there are none; write `$1$2`",
     ),
     (
-        r#"^(FIELD)(?:=~|~=?)"?(\D[^"]*)"#,
+        r#"^(FIELD)!?~=?"?(\D[^"]*)"#,
         "has no operator here; write `$1=\"$2\"`, or `$1:/$2/` for a regular expression",
     ),
-    (r"^(FIELD) ?===? ?=(.*)", "has an `=` too many; write `$1=$2`"),
-    (r"^(FIELD) ?= ?([<>])(\d.*)", "compares text; to compare numbers write `$1$2=$3`"),
     (r"^FIELD ?: ?\{", "looks for a brace; write a range as `f>1 f<5`, and a nested field as `f.g:x`"),
     (r#"^(HEAD)@(".*)"#, "is searched for with its `@`; write `$1$2`"),
     (r#"^(HEAD)"\*([^*"]+)\*"$"#, "looks for a literal `*`, as it is in quotes; write `$1*\"$2\"*`"),
@@ -127,11 +125,7 @@ const OF_SEVERAL_TERMS: &[(&str, &str)] = &[
     (r"^(?i)(FIELD) +!?starts_?with(?:_cs)? +(\S+)", "is three terms; write `$1=$2*`"),
     (r"^(?i)(FIELD) +!?ends_?with(?:_cs)? +(\S+)", "is three terms; write `$1=*$2`"),
     (
-        r#"^(FIELD) *=~ +"?([^"]*)"?"#,
-        "has no operator here; write `$1=\"$2\"`, or `$1:/$2/` for a regular expression",
-    ),
-    (
-        r"^(?i)(FIELD) +(?:matches regex|regexp?|rlike|!~|~) +\S+",
+        r"^(?i)(FIELD) +(?:matches regex|regexp?|rlike) +\S+",
         "is separate terms; write a regular expression as `$1:/a+b/`",
     ),
     (
@@ -145,11 +139,6 @@ const OF_SEVERAL_TERMS: &[(&str, &str)] = &[
     (r"^(?i)(FIELD) +between +\(?\d\S*", "is separate terms; write it like `$1>=1 $1<=5`"),
     (r"^(?i)(FIELD) +(?:eq|equals) +(\S+)", "is three terms; write `$1=$2`"),
     (r"^(?i)([\w.@-]+) +dot +([a-z]+)\b", "is three terms; write `$1.$2`"),
-    (r"^(?:TERM|CASE)\(([^()]*)\)", "is two terms; write `$1`"),
-    (
-        r"^FIELD\([^()]*\)",
-        "is separate terms, as `domain()` is the only function; to find this very text, put it in quotes",
-    ),
 ];
 
 /// The same for the query as a whole.
@@ -197,26 +186,30 @@ impl Habits {
 
 /// `terms` are the places of the query's terms, less its regular expressions.
 pub(super) fn hints(query: &str, terms: &[Range<usize>]) -> Vec<String> {
-    static HABITS: LazyLock<[Habits; 3]> =
-        LazyLock::new(|| [OF_ONE_TERM, OF_SEVERAL_TERMS, OF_THE_WHOLE].map(Habits::new));
+    static HABITS: LazyLock<Habits> = LazyLock::new(|| Habits::new(OF_THE_WHOLE));
     if terms.len() < 2 && is_plain_hunt(query) {
         return Vec::new();
     }
-    let [of_one_term, of_several_terms, of_the_whole] = &*HABITS;
+    let of_the_whole = HABITS.find(query.trim_start()).map(sentence);
+    of_the_whole.into_iter().chain(hints_on_terms(query, terms)).take(MOST_HINTS).collect()
+}
+
+pub(super) fn hints_on_terms(query: &str, terms: &[Range<usize>]) -> Vec<String> {
+    static HABITS: LazyLock<[Habits; 2]> = LazyLock::new(|| [OF_ONE_TERM, OF_SEVERAL_TERMS].map(Habits::new));
     let of_term = |span: &Range<usize>| {
+        let [of_one_term, of_several_terms] = &*HABITS;
         let term = query[span.clone()].trim_end();
+        if term.ends_with("\")") {
+            // `text("...")` says what it means.
+            return None;
+        }
         let onwards = &query[span.start..query.floor_char_boundary(span.end + MOST_CHARACTERS_SHOWN)];
-        (defanged_across_terms(onwards))
-            .or_else(|| of_several_terms.find(onwards).filter(|(found, _)| found.len() > term.len()))
+        (of_several_terms.find(onwards).filter(|(found, _)| found.len() > term.len()))
             .or_else(|| Some((term, of_quoted_text(term)?)))
             .or_else(|| Some((term, of_one_term.find(term)?.1)))
     };
-    let found = of_the_whole
-        .find(query.trim_start())
-        .into_iter()
-        .chain(terms.iter().take(MOST_TERMS).filter_map(of_term));
-    let mut hints: Vec<String> =
-        found.take(MOST_HINTS).map(|(text, advice)| format!("`{}` {advice}.", shown(text))).collect();
+    let found = terms.iter().take(MOST_TERMS).filter_map(of_term);
+    let mut hints = Vec::from_iter(found.take(MOST_HINTS).map(sentence));
     hints.dedup();
     hints
 }
@@ -225,14 +218,6 @@ pub(super) fn hints(query: &str, terms: &[Range<usize>]) -> Vec<String> {
 fn is_plain_hunt(query: &str) -> bool {
     let is_word = |word: &str| word.len() > 1 && word.bytes().all(|byte| byte.is_ascii_alphanumeric());
     Network::parse(query).is_some() || query.split('.').all(is_word) && !query.ends_with("xx")
-}
-
-/// Parentheses end a word, so `evil(.)com` is three terms.
-fn defanged_across_terms(text: &str) -> Option<(&str, String)> {
-    let word = text.split_whitespace().next().filter(|word| word.contains('(') && !word.contains('"'))?;
-    let restored = refang(word);
-    (restored != word && !word.starts_with("domain("))
-        .then(|| (word, format!("is defanged; write `{restored}`")))
 }
 
 /// What would be an address, or be refused, if it were bare.
@@ -252,6 +237,7 @@ fn of_quoted_text(term: &str) -> Option<String> {
     }
 }
 
-fn shown(text: &str) -> String {
-    text.split_whitespace().collect::<Vec<_>>().join(" ").chars().take(MOST_CHARACTERS_SHOWN).collect()
+fn sentence((text, advice): (&str, String)) -> String {
+    let spaced = Vec::from_iter(text.split_whitespace()).join(" ");
+    format!("`{}` {advice}.", String::from_iter(spaced.chars().take(MOST_CHARACTERS_SHOWN)))
 }

@@ -1,5 +1,8 @@
 //! From the text of a query to a [`Query`], or to an error that shows the place and the fix.
 
+mod ambiguity;
+mod columns;
+mod compare;
 mod cursor;
 mod filter;
 mod habits;
@@ -16,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use self::cursor::Cursor;
 use crate::Query;
 
+pub(crate) use self::ambiguity::has_star_at_an_end;
 pub use self::outline::{Outline, outline};
 pub(crate) use self::term::is_bare_field;
 
@@ -37,13 +41,44 @@ pub struct ParseError {
 type Parsed<T> = Result<T, ParseError>;
 
 pub fn parse(text: &str) -> Result<Query, ParseError> {
-    read(&mut Cursor::new(text))
+    let (query, cursor) = read_or_ambiguity(text)?;
+    let mut optional = cursor.terms.into_iter().filter(|term| term.is_optional);
+    cursor.ambiguity.or_else(|| optional.find_map(|term| term.quoted_star)).map_or(Ok(query), Err)
+}
+
+/// As [`parse`], for a rule that is to be saved. Nobody sees that a rule finds nothing, so a `*` in quotes is
+/// refused wherever it stands.
+pub fn parse_new_rule(text: &str) -> Result<Query, ParseError> {
+    let (query, cursor) = read_or_ambiguity(text)?;
+    let refusal = cursor.ambiguity.or_else(|| cursor.terms.into_iter().find_map(|term| term.quoted_star));
+    refusal.map_or(Ok(query), Err)
+}
+
+/// Reads whatever is ambiguous as text, as it was read when the rule was saved.
+pub fn parse_saved_rule(text: &str) -> Result<Query, ParseError> {
+    read_or_ambiguity(text).map(|(query, _)| query)
+}
+
+/// An ambiguity comes before any mistake that follows it, which is most often its consequence.
+fn read_or_ambiguity(text: &str) -> Parsed<(Query, Cursor<'_>)> {
+    let mut cursor = Cursor::new(text);
+    match read(&mut cursor) {
+        Ok(query) => Ok((query, cursor)),
+        Err(error) => Err(cursor.ambiguity.filter(|it| it.span.end <= error.span.start).unwrap_or(error)),
+    }
 }
 
 /// Sentences on the parts of a valid query that probably do not say what was meant.
 pub fn hints(text: &str) -> Vec<String> {
-    let mut cursor = Cursor::new(text);
-    read(&mut cursor).map_or(Vec::new(), |_| habits::hints(text, &cursor.terms))
+    let Ok((_, cursor)) = read_or_ambiguity(text) else { return Vec::new() };
+    habits::hints(text, &Vec::from_iter(cursor.terms.into_iter().map(|term| term.span)))
+}
+
+/// Those of them that an answer with lines does not disprove: on exclusions and alternatives.
+pub fn hints_on_optional_terms(text: &str) -> Vec<String> {
+    let Ok((_, cursor)) = read_or_ambiguity(text) else { return Vec::new() };
+    let optional = cursor.terms.into_iter().filter(|term| term.is_optional);
+    habits::hints_on_terms(text, &Vec::from_iter(optional.map(|term| term.span)))
 }
 
 fn read(cursor: &mut Cursor<'_>) -> Parsed<Query> {
@@ -52,7 +87,7 @@ fn read(cursor: &mut Cursor<'_>) -> Parsed<Query> {
         let message = format!("the query has {} bytes, and the limit is {MAX_QUERY_BYTES}", text.len());
         return Err(ParseError::new(0..0, message).suggest("for a long list of indicators use `spoor sweep`"));
     }
-    let filter = filter::whole_filter(cursor)?;
+    let filter = filter::whole_filter(cursor, filter::Subject::Search)?;
     stages::pipeline(cursor, filter)
 }
 

@@ -25,7 +25,7 @@ pub struct Outline {
 pub fn outline(text: &str) -> Result<Outline, ParseError> {
     let query = parse(text)?;
     let mut cursor = Cursor::new(text);
-    let first = filter::whole_filter(&mut cursor)?;
+    let first = filter::whole_filter(&mut cursor, filter::Subject::Search)?;
     let (typed, stages) = text.split_at(cursor.at);
     let filter = open_ended(typed.trim(), &first);
     let columns = query.pipeline.columns();

@@ -4,9 +4,11 @@ use std::ops::Range;
 
 use spoor_records::FieldPath;
 
+use super::columns::Columns;
 use super::cursor::Cursor;
+use super::filter::Subject;
 use super::{MAX_LISTED, ParseError, Parsed, filter, parse_duration, term};
-use crate::{Aggregate, Expr, Function, Input, Key, Measure, Pipeline, Query, RowOperator, SortKey};
+use crate::{Aggregate, Expr, Function, Input, Key, Measure, Pipeline, Query, RowOperator, SortKey, Test};
 
 const DEFAULT_TOP: u64 = 10;
 
@@ -33,7 +35,8 @@ pub(super) fn pipeline(cursor: &mut Cursor<'_>, filter: Expr) -> Parsed<Query> {
         }
         cursor.skip_space();
         let start = cursor.at;
-        for stage in stages(cursor)? {
+        let columns = Columns::of(&query.pipeline);
+        for stage in stages(cursor, columns.as_ref().map_or(Subject::Lines, Subject::Rows))? {
             append(&mut query, stage, start..cursor.text[..cursor.at].trim_end().len())?;
         }
     }
@@ -100,7 +103,12 @@ fn row_step(stage: Stage, columns: &[String]) -> Result<RowOperator, String> {
     Ok(match stage {
         Stage::Where(filter) => {
             let mut fields = Vec::new();
-            filter.for_each_leaf(&mut |leaf| fields.extend(&leaf.field));
+            filter.for_each_leaf(&mut |leaf| {
+                fields.extend(&leaf.field);
+                if let Test::FieldRef { other, .. } = &leaf.test {
+                    fields.push(other);
+                }
+            });
             fields.iter().try_for_each(|field| column(field.as_str()).map(drop))?;
             RowOperator::Where(filter)
         }
@@ -129,7 +137,7 @@ fn row_step(stage: Stage, columns: &[String]) -> Result<RowOperator, String> {
 }
 
 /// Reads one written stage. A short form stands for several.
-fn stages(cursor: &mut Cursor<'_>) -> Parsed<Vec<Stage>> {
+fn stages(cursor: &mut Cursor<'_>, subject: Subject<'_>) -> Parsed<Vec<Stage>> {
     let (start, keyword) = (cursor.at, cursor.bare().to_ascii_lowercase());
     let unknown = cursor.error(format!("`{keyword}` is not a stage"));
     cursor.at += keyword.len();
@@ -139,7 +147,7 @@ fn stages(cursor: &mut Cursor<'_>) -> Parsed<Vec<Stage>> {
         "where" if matches!(cursor.peek(), None | Some('|')) => {
             return Err(cursor.error("`where` needs a condition"));
         }
-        "where" => vec![Stage::Where(filter::whole_filter(cursor)?)],
+        "where" => vec![Stage::Where(filter::whole_filter(cursor, subject)?)],
         "sort" => {
             cursor.eat_keyword("by");
             vec![Stage::Sort(comma_separated(cursor, sort_key)?)]

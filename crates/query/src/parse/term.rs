@@ -3,12 +3,12 @@
 use spoor_records::FieldPath;
 
 use super::cursor::{Cursor, Word, ends_word};
-use super::filter::{Context, group};
-use super::{MAX_QUERY_BYTES, MAX_REGEXES, ParseError, Parsed, quote};
+use super::filter::{Context, Subject, group};
+use super::{MAX_QUERY_BYTES, MAX_REGEXES, ParseError, Parsed, ambiguity, compare, quote};
 use crate::matcher::compile_regex;
 use crate::regex_size::{MAX_REGEX_BYTES, regex_bytes};
 use crate::text::names::{domain_name, is_invisible};
-use crate::text::{Mac, Network, Number, is_word_char, parse_address};
+use crate::text::{Mac, Network, is_word_char, parse_address};
 use crate::{Comparison, Edge, Expr, Input, Part, Pattern, Test, refang};
 
 #[derive(Clone, Copy, PartialEq)]
@@ -44,7 +44,7 @@ pub(super) fn term(cursor: &mut Cursor<'_>, context: Context<'_>) -> Parsed<Expr
         }
         cursor.at = start;
     }
-    contains(cursor, context.field)
+    contains(cursor, context.field, context.subject)
 }
 
 /// `2fa=no` may test a column, or be text: a key that starts with a digit is no field of a line.
@@ -58,7 +58,7 @@ fn field_or_text(cursor: &mut Cursor<'_>, context: Context<'_>) -> Option<Expr> 
     let operator = operator(cursor)?;
     let test = field_test(cursor, start, &field, operator, context).ok()?;
     let end = std::mem::replace(&mut cursor.at, start);
-    let text = contains(cursor, None).ok().filter(|_| cursor.at == end);
+    let text = contains(cursor, None, Subject::Search).ok().filter(|_| cursor.at == end);
     cursor.at = end;
     Some(Expr::any([test].into_iter().chain(text)))
 }
@@ -146,16 +146,29 @@ fn field_test(
 ) -> Parsed<Expr> {
     let head = &cursor.text[start..cursor.at];
     let head_error = |message: String| ParseError::new(start..start + head.len(), message);
-    if !head.starts_with('"') && Input::BUILT_IN.iter().any(|input| input.name() == field.as_str()) {
+    let (subject, first_term) = (context.subject, cursor.terms.len());
+    if !head.starts_with('"')
+        && Input::is_built_in(field.as_str())
+        && subject.column(field.as_str()).is_none()
+    {
         return Err(head_error(format!("`{field}` can be shown, sorted and grouped by, but not searched"))
             .suggest(format!("use --from, --to or --source; for a field of that name write `\"{field}\"`")));
     }
     let next = cursor.rest().chars().next();
     let has_value = || Expr::field(field.clone(), Test::Null).negated();
     let other_than = |equal: Expr| Expr::all([equal.negated(), has_value()]);
+    if let Operator::Compare(comparison) = operator
+        && let Some(test) = compare::with_field(cursor, (field, comparison), subject)?
+    {
+        return Ok(test);
+    }
     match operator {
-        Operator::In => list(cursor, field),
-        Operator::NotIn => list(cursor, field).map(other_than),
+        Operator::In => list(cursor, field, subject),
+        Operator::NotIn => {
+            let listed = list(cursor, field, subject)?;
+            cursor.make_terms_optional(first_term);
+            Ok(other_than(listed))
+        }
         Operator::Contains if next == Some('(') => group(cursor, Context { field: Some(field), ..context }),
         _ if next == Some('(') => Err(head_error(format!("`{head}` takes one value"))
             .suggest(format!("for several, write `{field} in (a, b)`"))),
@@ -165,21 +178,25 @@ fn field_test(
             if let Some(fix) = other_dialect(field, cursor.rest()) {
                 return Err(cursor.error("`:` looks for text, and does not compare").suggest(fix));
             }
-            contains(cursor, Some(field))
+            contains(cursor, Some(field), subject)
         }
-        Operator::Compare(Comparison::Equal) => equals(cursor, field, false),
         Operator::Compare(Comparison::NotEqual) if cursor.eat_keyword("null") => Ok(has_value()),
-        Operator::Compare(Comparison::NotEqual) => equals(cursor, field, false).map(other_than),
+        Operator::Compare(comparison @ (Comparison::Equal | Comparison::NotEqual)) => {
+            let word = value(cursor, field, false)?;
+            let name = head.trim_end().trim_end_matches(['=', '!', ' ']);
+            cursor.refuse(ambiguity::of_value(cursor, start..start + head.len(), &word));
+            cursor.refuse(ambiguity::of_name(cursor, (name, comparison), &word, subject));
+            let equal = equals(cursor, field, word, subject)?;
+            if comparison == Comparison::Equal {
+                return Ok(equal);
+            }
+            cursor.end_term(start);
+            cursor.make_terms_optional(first_term);
+            Ok(other_than(equal))
+        }
         Operator::Compare(comparison) => {
             let word = cursor.word(false)?;
-            let number = Number::parse(word.text().as_bytes()).ok_or_else(|| {
-                ParseError::new(
-                    word.span,
-                    format!("`{}` compares numbers, and this is not one", comparison.symbol()),
-                )
-                .suggest("to bound time use --from and --to; to search for the text put all of it in quotes")
-            })?;
-            Ok(Expr::field(field.clone(), Test::Compare(comparison, number)))
+            Ok(Expr::field(field.clone(), compare::in_order((field, comparison), word, subject)?))
         }
     }
 }
@@ -197,8 +214,8 @@ fn other_dialect(field: &FieldPath, rest: &str) -> Option<String> {
 }
 
 /// Reads the values after `in (`.
-fn list(cursor: &mut Cursor<'_>, field: &FieldPath) -> Parsed<Expr> {
-    let mut values = Vec::new();
+fn list(cursor: &mut Cursor<'_>, field: &FieldPath, subject: Subject<'_>) -> Parsed<Expr> {
+    let (mut values, first_term) = (Vec::new(), cursor.terms.len());
     loop {
         if cursor.peek().is_none_or(|c| ends_word(c) || c == ',') {
             return Err(cursor
@@ -206,29 +223,73 @@ fn list(cursor: &mut Cursor<'_>, field: &FieldPath) -> Parsed<Expr> {
                 .suggest(format!("write `{field} in (a, b)`")));
         }
         let start = cursor.at;
-        values.push(equals(cursor, field, true)?);
-        cursor.terms.push(start..cursor.at);
+        values.push(match compare::with_field(cursor, (field, Comparison::Equal), subject)? {
+            Some(test) => test,
+            None => {
+                let word = value(cursor, field, true)?;
+                cursor.refuse(ambiguity::of_listed(cursor, &word));
+                if let Subject::Rows(_) = subject {
+                    cursor.refuse(ambiguity::of_name(
+                        cursor,
+                        (field.as_str(), Comparison::Equal),
+                        &word,
+                        subject,
+                    ));
+                }
+                equals(cursor, field, word, subject)?
+            }
+        });
+        cursor.end_term(start);
         let has_comma = cursor.eat(',');
         if cursor.eat(')') {
+            if values.len() > 1 {
+                cursor.make_terms_optional(first_term);
+            }
             return Ok(Expr::any(values));
         }
         if !has_comma {
-            return Err(cursor.error("expected `,` or `)`").suggest("a value with spaces needs quotes"));
+            return Err(cursor
+                .error("expected `,` or `)`")
+                .suggest("a list holds values and no subsearch; a value with spaces needs quotes"));
         }
     }
 }
 
-fn equals(cursor: &mut Cursor<'_>, field: &FieldPath, in_list: bool) -> Parsed<Expr> {
+/// Reads what follows `=` or `!=`, or stands in a list.
+fn value(cursor: &mut Cursor<'_>, field: &FieldPath, in_list: bool) -> Parsed<Word> {
     if let Some((regex, length)) = regex_ahead(cursor)?.filter(|(regex, _)| looks_like_regex(regex)) {
         return Err(ParseError::new(cursor.at..cursor.at + length, "`=` does not take a regular expression")
             .suggest(format!("write `{field}:/^(?:{regex})$/`, or put the text in quotes")));
     }
+    text(cursor, in_list)
+}
+
+/// Reads a word, or `text("...")`, which is the same as the quotes alone but leaves no doubt about a `*`.
+fn text(cursor: &mut Cursor<'_>, in_list: bool) -> Parsed<Word> {
+    let start = cursor.at;
+    let quoted =
+        |cursor: &mut Cursor<'_>| cursor.rest().starts_with('"').then(|| cursor.quoted()).transpose();
+    if let Some(text) = cursor.call("text", quoted)? {
+        return Ok(Word { span: start..cursor.at, parts: vec![Part::Literal(text)], has_quotes: true });
+    }
     let word = cursor.word(in_list)?;
-    Ok(Expr::field(field.clone(), word_test(word, Edge::Value)?))
+    if cursor.ambiguity.is_none() {
+        cursor.ambiguity = ambiguity::of_word(cursor, &word);
+    }
+    cursor.quoted_star = ambiguity::of_quoted_star(cursor, &word);
+    Ok(word)
+}
+
+fn equals(cursor: &mut Cursor<'_>, field: &FieldPath, word: Word, subject: Subject<'_>) -> Parsed<Expr> {
+    let test = match compare::equal(cursor, field, &word, subject) {
+        Some(test) => test,
+        None => word_test(word, Edge::Value)?,
+    };
+    Ok(Expr::field(field.clone(), test))
 }
 
 /// What `word` means alone and in `field:word`.
-fn contains(cursor: &mut Cursor<'_>, field: Option<&FieldPath>) -> Parsed<Expr> {
+fn contains(cursor: &mut Cursor<'_>, field: Option<&FieldPath>, subject: Subject<'_>) -> Parsed<Expr> {
     let test = if let Some((regex, length)) = regex_ahead(cursor)? {
         let span = cursor.at..cursor.at + length;
         cursor.at = span.end;
@@ -252,8 +313,11 @@ fn contains(cursor: &mut Cursor<'_>, field: Option<&FieldPath>) -> Parsed<Expr> 
     {
         domain(cursor)?
     } else {
-        let word = cursor.word(false)?;
+        let word = text(cursor, false)?;
         let text = word.text();
+        if field.is_none() && Network::parse(&text).is_none() {
+            cursor.refuse(ambiguity::of_lone_word(cursor, &word, subject));
+        }
         if text.is_empty() {
             return Err(ParseError::new(word.span, "there is nothing to search for in these quotes")
                 .suggest("`f=\"\"` finds an empty field, and `\"\"\"\"` a quote"));

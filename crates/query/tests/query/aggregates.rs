@@ -220,3 +220,26 @@ fn lines_that_tie_on_every_key_are_ordered_by_what_is_shown() {
         assert_eq!(Value::from_iter(table.finish().unwrap()), json!([{ "user": "ann" }]));
     }
 }
+
+#[test]
+fn where_on_rows_compares_times_numbers_and_columns() {
+    let stats =
+        "user=* | stats min(@time) as first, max(@time) as last, count as n, count(tags) as tagged by user";
+    for (condition, user) in [
+        ("first > 2026-03-01T10:30:00Z", "bob"),
+        ("first <= \"2026-03-01T11:00:00+01:00\"", "ann"),
+        ("first != 2026-03-01T10:00:00.000Z", "bob"),
+        ("first > 2026-03-01 last > field(first)", "ann"),
+        ("tagged = field(n)", "bob"),
+        ("tagged != field(N)", "ann"),
+        ("n = 2.0", "ann"),
+        ("user = bob", "bob"),
+    ] {
+        let query = format!("{stats} | where {condition} | fields user");
+        let lines = LINES.rsplit_once('\n').unwrap().0;
+        check(&query, lines, json!([{ "user": user }]));
+        assert_eq!(parse(&parse(&query).unwrap().to_string()), parse(&query));
+    }
+    check("| histogram 1h | where time >= 2026-03-01T11:00:00Z | count", LINES, json!([{ "count": 2 }]));
+    check("| count by @source | where @source=web | fields count", LINES, json!([{ "count": 4 }]));
+}

@@ -87,7 +87,7 @@ fn the_reading_is_shown_in_full() {
 
 #[test]
 fn any_text_is_a_query_that_reads_back_or_an_error_that_renders() {
-    const TOKENS: &str = r#"a b f é İ 1 5 0.5 - . , ( ) ( ) " " "" * / / \ [ ] : :: = != > <= | | ? ' @time 10.1.2.3 /8 fe80 dead domain( sum(f) 1h null ^ $ +"#;
+    const TOKENS: &str = r#"a b f é İ 1 5 0.5 - . , ( ) ( ) " " "" * / / \ [ ] : :: = != > <= | | ? ' @time 10.1.2.3 /8 fe80 dead domain( field(f) field( text("*") text( sum(f) 1h null ^ $ +"#;
     const WORDS: [&str; 18] = [
         " ",
         " ",

@@ -1,6 +1,6 @@
 //! What people bring from other products and paste from reports is refused, understood, or gets a hint.
 
-use spoor_query::{hints, parse};
+use spoor_query::{hints, hints_on_optional_terms, parse};
 
 #[test]
 fn a_habit_that_means_something_else_here_gets_a_hint() {
@@ -11,21 +11,16 @@ fn a_habit_that_means_something_else_here_gets_a_hint() {
         (r#"Image == "C:\Temp*""#, r#"`Image == "C:\Temp"*`"#),
         (r#""*mimi katz*""#, r#"`*"mimi katz"*`"#),
         (r#"f="a*b""#, "literal `*`"),
-        (r#"f IN ("a", "*b")"#, r#"`*"b"`"#),
         (r#"Image="C:\\Windows\\cmd.exe""#, "backslash"),
         (r#"src="10.0.0.0/8""#, "`src=10.0.0.0/8`"),
         ("index=main evil", "--source"),
         ("evil earliest=-24h", "--from"),
         ("search evil", "`search`"),
         ("_raw=*evil*", "`*evil*`"),
-        ("TERM(10.1.2.3)", "`10.1.2.3`"),
-        ("* | where isnotnull(user)", "only function"),
-        (r#"* | where cidrmatch("10.0.0.0/8", ip)"#, "only function"),
         ("hops{}.name=gw", "`hops.name=gw`"),
         // Lucene and Kibana
         ("-user:*", "`NOT user:*`"),
         ("evil -admin", "`NOT admin`"),
-        ("evil -(a OR b)", "`NOT `"),
         ("evil !admin", "`NOT admin`"),
         ("!user=ann", "`NOT user=ann`"),
         ("+evil +user:ann", "`user:ann`"),
@@ -46,16 +41,12 @@ fn a_habit_that_means_something_else_here_gets_a_hint() {
         ("SecurityEvent | where EventID == 4688", "no tables"),
         (r#"user contains "ann""#, r#"`user=*"ann"*`"#),
         (r#"user has "ann""#, r#"`user:"ann"`"#),
-        (r#"* | where Image endswith ".exe""#, r#"`Image=*".exe"`"#),
-        (r#"user =~ "ann""#, r#"`user="ann"`"#),
+        (r#"Image endswith ".exe""#, r#"`Image=*".exe"`"#),
         (r#"user matches regex "a+""#, "`user:/a+b/`"),
         (r#"user !in ("a")"#, "`user not in (a, b)`"),
-        (r#"user in ["a","b"]"#, "`user in (a, b)`"),
         (r#"Image == @"C:\a.exe""#, r#"`Image == "C:\a.exe"`"#),
         ("user IS NOT NULL", "`user!=null`"),
         ("user=%ann%", r#"`user=*"ann"*`"#),
-        ("user===ann", "`user=ann`"),
-        ("status=>500", "`status>=500`"),
         ("SELECT * FROM logs WHERE a=b", "SQL"),
         ("hops[0].name=gw", "`hops.name=gw`"),
         ("hops.0.name=gw", "`hops.name=gw`"),
@@ -80,7 +71,6 @@ fn a_habit_that_means_something_else_here_gets_a_hint() {
         ("10.1.2.x", "`10.1.2.0/24`"),
         ("https://evil.com/a", "`domain(evil.com)`"),
         ("*.evil.com", "`domain(evil.com)`"),
-        ("evil(.)com", "`evil.com`"),
         (r#""evil[.]com""#, r#"`"evil.com"`"#),
         ("<bob@evil.com>", "`bob@evil.com`"),
         ("10.1.2.3,", "`10.1.2.3`"),
@@ -133,4 +123,23 @@ fn a_query_that_says_what_it_means_gets_none() {
         .flat_map(hints)
         .collect();
     assert!(hinted.is_empty(), "{}", hinted.join("\n"));
+}
+
+#[test]
+fn a_habit_in_an_exclusion_or_an_alternative_gets_its_hint_whatever_is_found() {
+    for term in [r#"cmd="a*b""#, r#"src="10.0.0.0/8""#, r#"Image="C:\\Windows\\cmd.exe""#, "user=%ann%"] {
+        assert_eq!(hints_on_optional_terms(&format!("x {term}")), [""; 0], "{term}");
+        let (field, value) = term.split_once('=').unwrap();
+        for query in [
+            format!("NOT {term}"),
+            format!("x NOT (y {term})"),
+            format!("x OR {term}"),
+            format!("{field}!={value}"),
+            format!("{field} in (x, {value})"),
+            format!("| where {field} not in ({value})"),
+        ] {
+            assert_eq!(hints_on_optional_terms(&query).len(), 1, "{query}");
+        }
+    }
+    assert_eq!(hints(r#"NOT f=text("a*b*")"#), [""; 0]);
 }

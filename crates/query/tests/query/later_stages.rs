@@ -10,9 +10,9 @@ fn an_earlier_sort_of_lines_decides_the_ties_of_a_later_one() {
 }
 
 #[test]
-#[ignore = "known issue: `where` on rows takes a mistyped comparison, or another column's name, for text"]
-fn known_issue_where_takes_slips_for_text() {
-    for condition in ["n => 3", "n <> 3", "n = users", "first > 1798000001"] {
+fn where_on_rows_refuses_slips() {
+    for condition in ["n => 3", "n <> 3", "n = users", "first > 1798000001", "n", "n = x", "n > field(first)"]
+    {
         let query =
             format!("| stats count as n, distinct(user) as users, min(@time) as first | where {condition}");
         assert!(parse(&query).is_err(), "{condition}");

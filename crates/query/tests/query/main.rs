@@ -2,6 +2,7 @@
 
 mod addresses;
 mod aggregates;
+mod ambiguity;
 mod costly;
 mod decoding;
 mod errors;

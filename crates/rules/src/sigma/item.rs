@@ -181,7 +181,7 @@ impl Modifiers {
     fn text(&self, field: Option<&FieldPath>, text: &str) -> Result<Expr, String> {
         let implied = if field.is_some() { Relation::Equals } else { Relation::Contains };
         let (start, end) = match self.relation.unwrap_or(implied) {
-            Relation::Equals => (Edge::Value, Edge::Value),
+            Relation::Equals | Relation::Order(_) => (Edge::Value, Edge::Value),
             Relation::Contains => (Edge::Open, Edge::Open),
             Relation::StartsWith => (Edge::Value, Edge::Open),
             Relation::EndsWith => (Edge::Open, Edge::Value),

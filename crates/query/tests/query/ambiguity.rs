@@ -1,0 +1,106 @@
+//! A query that may well mean something else is refused with the spelling of each meaning.
+
+use spoor_query::{parse, parse_new_rule, parse_saved_rule};
+
+use crate::language::check;
+
+#[test]
+fn the_refusal_points_at_the_place_and_gives_the_spellings() {
+    for (query, place, advice) in [
+        ("| where a.id != b_id", "b_id", "`a.id != field(b_id)` for the field, or `a.id != \"b_id\"`"),
+        ("| where x=1 AND a==b", "b", "`a = field(b)`"),
+        ("| where a > b", "b", "`a > field(b)`"),
+        ("| stats count as n, count(e) as errs | where errs = N", "N", "`errs = field(N)`"),
+        ("| count by a, b | where a in (x, b)", "b", "field(b)"),
+        ("| count by a | where a = field(b)", "where a = field(b)", "no column `b`"),
+        ("| count by a | where ann", "ann", "`\"ann\"`"),
+        ("| where a = field(@time)", "field(@time)", "aggregate"),
+        (r#"| where Image endswith ".exe""#, "Image", "`f = *part*`"),
+        ("| where user is not null", "user", "`f != null`"),
+        ("| where bytes / 8 > 5", "bytes", "not a condition"),
+        ("| stats min(@time) as t | where t > 1772361000", "1772361000", "`2026-03-01T10:30:00Z`"),
+        ("| histogram 1h | stats max(time) as t | where t = 20260301", "20260301", "holds times"),
+        ("| stats min(f) as t | where t > 2026-03-01", "2026-03-01", "`min(@time)`"),
+        ("a [search 192.0.2.1]", "[search", "`f in (a, b)`"),
+        ("a NOT [inputlookup allow.csv] | count", "[inputlookup", "sweep"),
+        ("a NOT [| inputlookup allow.csv | fields ip]", "[", "subsearch"),
+        ("ip=[ search a ]", "[", "subsearch"),
+        ("NOT ip in (@allow.csv)", "@allow.csv", "`\"@allow.csv\"`"),
+        ("NOT ip in @allow.csv", "in", "`f in (a, b)`"),
+        (r#"user in ["a","b"]"#, "in", "`f in (a, b)`"),
+        ("ip in list(staff)", "list", "not a function"),
+        ("TERM(10.1.2.3)", "TERM", "not a function"),
+        ("| where isnotnull(user)", "isnotnull", "`f!=null`"),
+        (r#"| where cidrmatch("10.0.0.0/8", ip)"#, "cidrmatch", "`f=10.0.0.0/8`"),
+        ("pam_unix(sshd:auth)", "pam_unix", "quotes"),
+        ("evil -(a OR b)", "-", "`NOT (a OR b)`"),
+        ("evil(.)com", "evil", "`evil.com`"),
+        ("status=>500", "=>", "`>=`"),
+        ("n =< 3", "=<", "`<=`"),
+        ("n <> 3", "<>", "`!=`"),
+        ("user===ann", "===", "`=`"),
+        (r#"user =~ "ann""#, "=~", ":/regex/"),
+        (
+            r#"NOT Image="*net.exe""#,
+            r#""*net.exe""#,
+            r#"`*"net.exe"` for the wildcard, or `text("*net.exe")`"#,
+        ),
+        (r#"Image!="C:\a*""#, r#""C:\a*""#, r#"`"C:\a"*`"#),
+        (r#"Image in ("*a.exe", *\b.exe)"#, r#""*a.exe""#, r#"`*"a.exe"`"#),
+        (r#"Image not in ("*a*b")"#, r#""*a*b""#, r#"`*"a"*"b"`"#),
+        (r#"x ("*a b*" OR y)"#, r#""*a b*""#, r#"`*"a b"*`"#),
+    ] {
+        let error = parse(query).expect_err(query);
+        assert_eq!(&query[error.span.clone()], place, "{query}: {error}");
+        assert!(error.to_string().contains(advice), "{query}: {error}");
+    }
+}
+
+#[test]
+fn text_that_only_looks_like_syntax_is_still_text() {
+    check("sshd[12] [error]", &["sshd[12] [error]"], &["sshd 12 error"]);
+    check(r#""[a b]" "f(x)" "<>""#, &["[a b] f(x) <>"], &["a b"]);
+    check("from=<a@b.example> to=<>", &[r#"{"from":"<a@b.example>","to":"<>"}"#], &["x"]);
+    check("a=b logged in", &[r#"{"a":"b","m":"logged in"}"#], &[r#"{"a":1,"b":1,"m":"logged in"}"#]);
+    check(r#"| where a="b" c=true d=5 e=x* OR_"#, &[r#"{"a":"b","c":true,"d":5,"e":"xy","or_":1}"#], &["x"]);
+}
+
+#[test]
+fn a_star_in_quotes_is_literal() {
+    let (literal, other) = (r#"{"f":"s3:*"}"#, r#"{"f":"s3:Get"}"#);
+    for query in [r#"f="s3:*""#, r#"f=text("s3:*")"#, r#"f in (text("s3:*"), x)"#, r#"x OR text("s3:*")"#] {
+        check(query, &[literal], &[other]);
+    }
+    for query in [r#"NOT f=text("s3:*")"#, r#"f!=text("s3:*")"#, r#"NOT f:text("s3:*")"#] {
+        check(query, &[other], &[literal]);
+    }
+}
+
+#[test]
+fn a_field_is_compared_with_another() {
+    let (same, differs) = (r#"{"a":"Ann","u":{"b":"ann"}}"#, r#"{"a":"u.b","u":{"b":"bob"}}"#);
+    let (lacks_a, lacks_b) = (r#"{"u":{"b":"x"}}"#, r#"{"a":"x","u":{"b":null}}"#);
+    check("| where a = field(u.b)", &[same], &[differs, lacks_a, lacks_b, "{}"]);
+    check("a in (x1, field(\"u.b\"))", &[same], &[differs]);
+    check("| where a != field(u.b)", &[differs], &[same, lacks_a, lacks_b, "{}"]);
+    check("NOT a=field(u.b)", &[differs, lacks_a, lacks_b], &[same]);
+    check(
+        "a>field(b)",
+        &[r#"{"a":10,"b":"9"}"#, r#"{"a":"2026-03-01T10:00:00Z","b":"2026-03-01T10:30:00+01:00"}"#],
+        &[r#"{"a":9,"b":9.0}"#, r#"{"a":"z","b":"y"}"#, r#"{"a":"2026-03-01","b":5}"#, r#"{"a":1}"#],
+    );
+}
+
+#[test]
+fn a_saved_rule_is_read_as_it_was() {
+    for (saved, meaning) in [
+        ("* | where a != b", r#"a!="b""#),
+        ("a [search b]", r#"a "[search" "b]""#),
+        ("NOT ip in (@allow.csv)", r#"NOT ip="@allow.csv""#),
+        (r#"Image="*x.exe""#, r#"Image=text("*x.exe")"#),
+        ("f(x) n => 3", r#"f x n "=>" 3"#),
+    ] {
+        assert!(parse_new_rule(saved).is_err(), "{saved}");
+        assert_eq!(parse_saved_rule(saved), Ok(parse_new_rule(meaning).unwrap()));
+    }
+}
