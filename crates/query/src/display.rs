@@ -13,9 +13,10 @@ use crate::{
 /// Quoted wherever the bare name could be read as something else.
 fn name(name: &str) -> String {
     const RESERVED: [&str; 6] = ["and", "or", "not", "by", "arn", "urn"];
+    let is_hex_group = (2..=4).contains(&name.len()) && name.chars().all(|c| c.is_ascii_hexdigit());
     let is_plain = is_bare_field(name)
         && !RESERVED.iter().any(|word| word.eq_ignore_ascii_case(name))
-        && !(name.len() > 1 && name.len() <= 4 && name.chars().all(|c| c.is_ascii_hexdigit()))
+        && !is_hex_group
         && !Input::is_built_in(name);
     if is_plain { name.to_owned() } else { quote(name) }
 }

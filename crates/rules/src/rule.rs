@@ -187,9 +187,14 @@ impl Rule {
         &self.body.text
     }
 
-    /// Sentences on the parts of its `query` that probably do not say what was meant.
+    /// Sentences on the parts of its `query` that probably do not say what was meant, or that would be refused today.
     pub fn hints(&self) -> Vec<String> {
-        self.query().map(|query| spoor_query::hints(&query)).unwrap_or_default()
+        let query = if self.kind() == RuleKind::Sigma { None } else { self.query() };
+        let Some(query) = query else { return Vec::new() };
+        match spoor_query::parse_new_rule(&query) {
+            Ok(_) => spoor_query::hints(&query),
+            Err(error) => vec![format!("It runs as it was saved, with this read as text: {error}.")],
+        }
     }
 
     /// A native rule's, as it is written.
@@ -314,7 +319,7 @@ fn body(text: &str, document: &Node, work: &mut Size) -> Result<Body, String> {
             body.targets.retain(|target| target != "any");
         }
         _ => {
-            let query = spoor_query::parse(document.required_text(section)?);
+            let query = spoor_query::parse_saved_rule(document.required_text(section)?);
             let query = query.map_err(|error| format!("`query`: {error}"))?;
             spoor_query::Matcher::new(&query.filter).map_err(|error| format!("`query`: {error}"))?;
             size = Size::of(&query.filter);
@@ -350,6 +355,8 @@ fn check_new(document: &Node) -> Result<(), String> {
             .filter_map(|it| document.get(it))
             .try_for_each(sigma::check_regexes);
     };
+    spoor_query::parse_new_rule(document.required_text("query")?)
+        .map_err(|error| format!("`query`: {error}"))?;
     let known = Vec::from_iter(NATIVE_KEYS.split_whitespace());
     match entries.iter().find(|(key, _)| !known.contains(&key.as_str()) && !key.starts_with("x-")) {
         Some((key, _)) => Err(format!(

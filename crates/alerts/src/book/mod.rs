@@ -89,6 +89,9 @@ pub struct ListedRule {
     /// Why it does not run.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub error: Option<String>,
+    /// What its query probably does not mean, though it runs.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub hints: Vec<String>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -308,6 +311,7 @@ impl RuleBook {
                     fed_by: sources.iter().filter(feeds).map(|(source, _)| source.name.clone()).collect(),
                     needs_logsource: rule.is_some_and(|rule| edition.set.needs_logsource(rule)),
                     error: edition.problem(id).map(|refusal| refusal.reason.clone()),
+                    hints: rule.map(Rule::hints).unwrap_or_default(),
                 }
             };
             edition.loaded.iter().map(describe).collect()

@@ -99,6 +99,7 @@ pub async fn run(command: Command, client: Client) -> Result<ExitCode> {
             let unfed = Vec::from_iter(rules.iter().filter(|rule| is_unfed(rule)));
             note(&format!("{} rules; no source feeds {} of them", rules.len(), unfed.len()));
             note_missing_logsources(&unfed);
+            rules.iter().for_each(note_hints);
         }
         Command::Show { id } => {
             let rule = client.get(&["rules", &id]).json().await?;
@@ -181,6 +182,12 @@ async fn remove_retitled(plan: &Value, outcomes: &[Value], client: &Client) {
         note(&format!(
             "{new} differs from the saved rule {old} in its title alone, {outcome}. A rule that states an `id` keeps it, and its open windows, under any title."
         ));
+    }
+}
+
+fn note_hints(rule: &Value) {
+    for hint in rule["hints"].as_array().into_iter().flatten() {
+        note(&format!("hint for {}: {}", cell(&rule["id"]), cell(hint)));
     }
 }
 

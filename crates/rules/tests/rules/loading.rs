@@ -204,3 +204,20 @@ fn a_key_that_would_be_ignored_is_refused_unless_it_was_saved() {
     let off = rule_set("id: r\nquery: a\nx-ticket: 7\ndescription: b\nenabled: no\n");
     assert!(!off.alerts_by_itself(&off.rules()[0]));
 }
+
+#[test]
+fn an_ambiguous_query_is_refused_when_new_and_runs_with_a_hint_when_saved() {
+    for (query, advice, line) in [
+        ("* | where a = b", "`a = field(b)`", r#"{"a":"b"}"#),
+        (r#"Image="*x.exe""#, r#"`*"x.exe"`"#, r#"{"Image":"*x.exe"}"#),
+        ("a NOT [inputlookup allow.csv]", "subsearch", "a allow.csv]"),
+    ] {
+        let yaml = format!("id: r\nquery: '{query}'\n");
+        assert!(refusal(&yaml).contains(advice), "{query}");
+        let saved = Rule::restore(&yaml, 1).unwrap();
+        assert!(saved.hints()[0].contains(advice), "{query}");
+        assert_eq!(matched_ids(&spoor_rules::RuleSet::compile([saved]), &source("s"), line), ["r"]);
+    }
+    let set = rule_set("id: r\nquery: '* | where a != field(b)'");
+    assert_eq!(matched_ids(&set, &source("s"), "{\"a\":1,\"b\":1}\n{\"a\":1,\"b\":2}\n{\"a\":1}"), ["r"]);
+}
