@@ -133,6 +133,13 @@ impl<'a> Block<'a> {
         })
     }
 
+    /// The indexes of the records whose values may be spelt otherwise than in [`Self::bytes`], with no escape to show it.
+    pub fn respelt_records(&self) -> impl Iterator<Item = usize> {
+        self.context.layout.header().filter(|header| header.may_respell(self.bytes)).into_iter().flat_map(
+            |header| (0..self.record_count()).filter(|&index| header.may_respell(self.record(index).bytes)),
+        )
+    }
+
     /// Whether a digit that is not a record's own may stand right next to it in [`Self::bytes`].
     pub fn has_adjoining_records(&self) -> bool {
         self.context.layout == Layout::Counted

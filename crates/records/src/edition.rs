@@ -25,7 +25,6 @@ impl Edition {
     }
 
     #[inline]
-    #[allow(dead_code)]
     pub fn since_fourth(self) -> bool {
         self >= Self::Fourth
     }

@@ -121,7 +121,7 @@ pub fn follow_file(
     let mut asides = Asides::new(earlier_asides.is_some());
     let head = read_head(&mut content)?;
     let Detected { mut framer, preamble, is_unnamed_table } =
-        Framer::detect(head, &file.key, settings.format.as_deref(), &mut asides);
+        Framer::detect(head, &file.key, settings, &mut asides);
     context.is_unnamed_table = is_unnamed_table;
     let (mut spans, mut carry) = (Vec::new(), Carry::default());
     let (mut ahead, body) = (framer.clone(), &head[preamble..]);
@@ -137,7 +137,7 @@ pub fn follow_file(
     let (mut first_time, mut flow) = (None, ControlFlow::Continue(()));
     while !content.is_finished() && flow.is_continue() {
         let Framed { progress, starts, oversized } =
-            frame_next(&mut content, &mut framer, &mut spans, is_open)?;
+            frame_next(&mut content, &mut framer, &mut spans, is_open, settings)?;
         progress.asides.iter().for_each(|aside| aside.add_to(&mut asides, content.bytes()));
         let framed = progress.position;
         if !spans.is_empty() {
@@ -254,6 +254,12 @@ fn warning_of_layout(context: &Context) -> Option<String> {
             "it looks like a table, but no row names the columns, so it has no fields; {advice}"
         ));
     }
+    if context.layout.header().is_some_and(|header| header.may_be_banner()) {
+        let advice = "set the source's format to csv if it is, and to text if it is not";
+        return Some(format!(
+            "its first line was taken for a row of names, but may be a banner over a log; {advice}"
+        ));
+    }
     let most =
         context.layout.header().map(|header| header.columns.len()).filter(|&it| it == limits::COLUMNS)?;
     Some(format!("columns after the first {most} are named by their position, as column{}", most + 1))
@@ -342,10 +348,12 @@ fn frame_next(
     framer: &mut Framer,
     spans: &mut Vec<Span>,
     is_open: bool,
+    settings: &ReadSettings,
 ) -> Result<Framed, ReadError> {
     let mut oversized = None;
     spans.clear();
-    let mut progress = Progress { may_grow: is_open, ..Progress::default() };
+    let trusts_quotes = settings.format.as_deref() == Some(formats::CSV);
+    let mut progress = Progress { may_grow: is_open, trusts_quotes, ..Progress::default() };
     let mut starts = Vec::<SectionStart>::new();
     'cuts: for cut in content.next_cuts()? {
         // No section is left without a record.

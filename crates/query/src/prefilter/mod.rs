@@ -110,7 +110,7 @@ impl Prefilter {
                 break;
             }
         }
-        pass.unfolded.into_iter().for_each(|index| marks[index] = true);
+        pass.unfolded.into_iter().chain(block.respelt_records()).for_each(|index| marks[index] = true);
         let mut marked_to = 0;
         let seeks_spaces = self.terms[..used].iter().flatten().any(Probe::seeks_spaces);
         find_hidden(block.bytes(), seeks_spaces, |escape, hidden| {

@@ -30,6 +30,22 @@ fn check_everywhere(term: &str, hits: &[&str], misses: &[&str]) {
 }
 
 #[test]
+fn a_value_that_its_table_spells_otherwise_is_found_both_ways() {
+    let table = "time;bytes\n2026-03-01 10:07:00;999,5\n2026-03-01 10:07:01;1.500,5\n";
+    let tomcat = "#Fields: date time cs(User-Agent)\n#Software: Apache Tomcat/8.5\n\
+                  2026-03-01 10:07:00 'curl'\n2026-03-01 10:07:01 'a'' OR 1=1'\n";
+    for (file, query) in [
+        (table, "bytes>1000"),
+        (table, "bytes=1500.5"),
+        (table, r#"bytes="1.500,5""#),
+        (tomcat, r#""a' OR 1=1""#),
+        (tomcat, r#""a'' OR 1=1""#),
+    ] {
+        assert_eq!(scan(&parse(query).unwrap().filter, file.as_bytes(), 1 << 20), [2], "{query}");
+    }
+}
+
+#[test]
 fn a_name_is_found_behind_each_encoding_and_its_tail_is_not() {
     let texts = [
         "/go?to=http%3A%2F%2Fmy-shop.test%2Fx",

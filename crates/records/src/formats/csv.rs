@@ -2,8 +2,8 @@
 
 use super::csv_header::{self, is_blank, renamed, shape};
 use super::header::{CSV, Head, Header, HeaderFormat, HeaderLine};
-use super::key_value;
 use super::split::{Quoting, cells, first_cell, split_once, with_name};
+use super::{decimal_comma, key_value};
 use crate::edition::Edition;
 use crate::fields::Fields;
 
@@ -11,6 +11,7 @@ pub(super) const FORMAT: HeaderFormat = HeaderFormat { name: CSV, detect, classi
 /// A table that may as well be a log under a banner. It is read as both, so that neither loses its fields.
 pub(super) const DOUBTFUL: HeaderFormat =
     HeaderFormat { detect: csv_header::detect, parse: parse_with_pairs, ..FORMAT };
+const DOUBTFUL_POSITION: u8 = 6;
 
 fn detect(head: &Head<'_>, is_chosen: bool) -> Option<(Header, usize)> {
     csv_header::detect(head, is_chosen)
@@ -41,6 +42,10 @@ fn classify(header: &Header, line: &[u8], edition: Edition) -> HeaderLine {
 }
 
 impl Header {
+    pub fn may_be_banner(&self) -> bool {
+        self.format == DOUBTFUL_POSITION
+    }
+
     pub fn is_blank_row(&self, line: &[u8]) -> bool {
         self.has_quotes() && is_blank(line, self.delimiter, Edition::Third)
     }
@@ -107,6 +112,16 @@ pub(super) fn parse(header: &Header, row: &[u8], fields: &mut Fields<'_>) {
     let edition = fields.table.edition;
     let has_backslashes = edition.since_third() && header.escapes_with_backslashes(row);
     let quoting = if has_backslashes { Quoting::Backslash } else { Quoting::usual(edition) };
+    if edition.since_fourth() && decimal_comma::may_be_in(header, row) {
+        for (position, cell) in cells(row, header.delimiter, quoting).enumerate() {
+            with_name(&header.columns, position, |name| {
+                if !decimal_comma::add(header, position, name, cell.bytes, fields) {
+                    cell.add_to(fields, name);
+                }
+            });
+        }
+        return;
+    }
     header.add_delimited(fields, row, header.delimiter, |fields, position, rest| {
         let (cell, length) = first_cell(rest, header.delimiter, quoting);
         if cell.escape.is_some() {

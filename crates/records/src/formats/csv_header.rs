@@ -4,7 +4,7 @@ use std::net::IpAddr;
 
 use super::header::{Head, Header};
 use super::split::{self, Cell, Quoting};
-use super::{is_log_line, key_value, starts_json};
+use super::{decimal_comma, is_log_line, key_value, starts_json};
 use crate::decode::code_page;
 use crate::edition::Edition;
 use crate::{limits, time};
@@ -323,7 +323,8 @@ fn header_at(head: &Head<'_>, index: usize) -> (Header, usize) {
     let (delimiter, names) = (delimiter_of(names), names.strip_prefix(b"#").unwrap_or(names));
     let first_row = head.lines.get(index + 1).map_or(line.end, |row| row.start);
     let names = code_page::decode(names);
-    (Header::new(delimiter, row(&names, delimiter).into_iter()), first_row as usize)
+    let header = Header::new(delimiter, row(&names, delimiter).into_iter());
+    (Header { lists: decimal_comma::lists(head, &header, first_row as usize), ..header }, first_row as usize)
 }
 
 fn could_be_title(line: &[u8], is_expected: bool) -> bool {
@@ -417,7 +418,10 @@ pub(crate) fn next_table(header: &Header, line: &[u8], below: &[u8], edition: Ed
 pub(super) fn renamed(header: &Header, line: &[u8]) -> Option<Header> {
     let names = || cells(line, header.delimiter).map(|cell| cell.bytes);
     let is_known = |name: &&[u8]| header.columns.iter().any(|column| column.as_bytes() == *name);
-    names().all(|name| !name.first().is_some_and(u8::is_ascii_digit) && may_be_name(name)).then_some(())?;
+    // Blocks are framed again when they are searched, so this must not follow later editions' times.
+    let is_name =
+        |name: &[u8]| !name.first().is_some_and(u8::is_ascii_digit) && may_be_name_in(name, Edition::Third);
+    names().all(is_name).then_some(())?;
     let mut known = Vec::from_iter(names().take(limits::COLUMNS).filter(is_known));
     known.sort_unstable();
     known.dedup();

@@ -3,15 +3,15 @@
 use fearless_simd::dispatch;
 use serde::{Deserialize, Serialize};
 
-use super::HEADER_FORMATS;
 use super::split::with_name;
+use super::{HEADER_FORMATS, decimal_comma, w3c};
 use crate::edition::Edition;
 use crate::fields::Fields;
 use crate::limits;
 use crate::nodes::{KeyHome, Kind, Node, Span, signature_of};
 use crate::vector::find_all;
 
-pub(super) const CSV: &str = "csv";
+pub(crate) const CSV: &str = "csv";
 
 /// The start of a file.
 pub(crate) struct Head<'a> {
@@ -164,6 +164,12 @@ impl Header {
         }
         nodes.set_count(count + added);
         added
+    }
+
+    /// Whether a value of the row may be spelt otherwise than it is written, although no escape shows that.
+    #[inline]
+    pub fn may_respell(&self, row: &[u8]) -> bool {
+        decimal_comma::may_be_in(self, row) || w3c::may_double_quotes(self, row)
     }
 
     pub fn parse(&self, line: &[u8], fields: &mut Fields<'_>) -> Option<&'static str> {

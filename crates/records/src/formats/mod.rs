@@ -6,9 +6,11 @@
 mod auditd;
 mod carried;
 mod cef;
+mod cloudfront_real_time;
 mod cloudwatch;
 mod csv;
 mod csv_header;
+mod decimal_comma;
 mod escapes;
 mod exported;
 mod habits;
@@ -55,7 +57,7 @@ pub(crate) use cloudwatch::{Envelope, Envelopes, SharedMembers};
 pub(crate) use csv_header::{has_log_after_feed, looks_like_table, next_table, unnamed_table};
 pub(crate) use escapes::hex;
 pub(crate) use habits::{LineHabits, learn_line_habits};
-pub(crate) use header::{Head, Header, HeaderLine};
+pub(crate) use header::{CSV, Head, Header, HeaderLine};
 pub(crate) use json::broken::add_fields as add_broken_json;
 pub(crate) use json::{Strings, decode_escape, parse_inner, starts_record as starts_json};
 pub(crate) use syslog::octet_count;
@@ -74,6 +76,7 @@ const LINE_FORMATS: &[LineFormat] = &[
     load_balancer::APPLICATION,
     load_balancer::NETWORK,
     vpc_flow::DEFAULT_LINE,
+    cloudfront_real_time::FORMAT,
     s3_access::FORMAT,
     auditd::FORMAT,
     windows_xml::FORMAT,
@@ -308,6 +311,7 @@ fn is_log_line(line: &[u8]) -> bool {
 pub(crate) fn may_decode(layout: &Layout, record: &[u8]) -> bool {
     let (has_escapes, has_doubled_quotes) = dispatch!(Level::new(), simd => signs_of_escapes(simd, record));
     match layout.header() {
+        Some(header) if header.may_respell(record) => true,
         Some(header) if header.has_quotes() => {
             has_doubled_quotes || has_escapes && memchr::memmem::find(record, br#"\""#).is_some()
         }

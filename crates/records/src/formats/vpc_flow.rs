@@ -60,6 +60,9 @@ fn parse_default(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
 
 fn add(names: &[impl AsRef<str>], line: &[u8], fields: &mut Fields<'_>) {
     for (index, value) in plain(line.trim_ascii_end(), b' ').enumerate() {
+        if value == b"-" && fields.table.edition.since_fourth() {
+            continue;
+        }
         with_name(names, index, |name| {
             if name == b"start" {
                 fields.set_time(time::epoch(value));

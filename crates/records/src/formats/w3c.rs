@@ -120,10 +120,28 @@ fn add_single_quoted(header: &Header, line: &[u8], fields: &mut Fields<'_>) -> O
             byte == b' ' && !is_open
         };
         let word = &text[..text.iter().position(ends).unwrap_or(text.len())];
-        header.add(fields, position, if is_quoted { word[1..].strip_suffix(b"'")? } else { word });
+        let value = if is_quoted { word[1..].strip_suffix(b"'")? } else { word };
+        if is_quoted && fields.table.edition.since_fourth() && may_double_quotes(header, value) {
+            fields.keep_written(value);
+            fields.add_decoded(name, |out| {
+                // Every second quote is the other's double.
+                let mut is_first = false;
+                out.extend(value.iter().filter(|&&byte| {
+                    is_first = byte == b'\'' && !is_first;
+                    byte != b'\'' || is_first
+                }));
+            });
+        } else {
+            header.add(fields, position, value);
+        }
         (rest, has_quotes) = (text.get(word.len() + 1..), has_quotes || is_quoted);
     }
     (has_quotes && rest.is_none()).then_some(())
+}
+
+#[inline]
+pub(super) fn may_double_quotes(header: &Header, text: &[u8]) -> bool {
+    header.format == TOMCAT_POSITION && memchr::memmem::find(text, b"''").is_some()
 }
 
 fn set_time(header: &Header, line: &[u8], fields: &mut Fields<'_>) {

@@ -2,7 +2,7 @@
 
 use super::escapes::{add_unescaped, byte_escape};
 use super::split::{Request, Words, find_near, is_number, request_parts, split_once, with_name};
-use super::web_client::{Parts, is_address, split_last_word};
+use super::web_client::{Parts, is_address, named_or_planted, split_last_word};
 use super::{LineFormat, key_value, labels, logger};
 use crate::edition::Edition;
 use crate::fields::Fields;
@@ -16,7 +16,8 @@ const SSL_COLUMNS: [&str; 3] = ["client_ip", "ssl_protocol", "ssl_cipher"];
 
 fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
     let since_third = fields.table.edition.since_third();
-    let (before, rest) = if since_third { split_at_time(line)? } else { split_once(line, b'[')? };
+    let (before, rest) =
+        if since_third { split_at_time(line, fields.table.edition)? } else { split_once(line, b'[')? };
     let (civil, length) = time::scan(rest, fields.table.edition).filter(|(civil, _)| civil.has_clock)?;
     let after = rest[length..].strip_prefix(b"] ")?;
     let mut words = Words::of(after);
@@ -65,7 +66,7 @@ fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
 /// What a layout has after the request, the status, the size, the referer and the user agent, as far as it has those.
 pub(super) fn after_usual_columns(line: &[u8]) -> Option<&[u8]> {
     const COLUMNS: usize = 5;
-    let mut words = Words::of(split_once(split_at_time(line)?.1, b']')?.1);
+    let mut words = Words::of(split_once(split_at_time(line, Edition::default())?.1, b']')?.1);
     for _ in 0..COLUMNS {
         let rest = words.rest.trim_ascii_start();
         if words.next().is_some_and(|word| word.contains(&b'=') && !rest.starts_with(b"\"")) {
@@ -91,20 +92,34 @@ fn add_client(text: &[u8], line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
     // Nearly always the client is the first word, which the whole line shows more quickly than its start.
     let is_first = find_near(b' ', line) == Some(rest.len());
     let (before, client) = (!is_first).then(|| split_last_word(rest)).flatten().unwrap_or((&[], rest));
-    fields.add("client_ip", client);
+    add_endpoint(client, fields);
     fields.add("ident", ident);
     fields.add("user", user);
     add_before_client(before, fields);
     Some(())
 }
 
+/// The client, which a proxy may write with its port.
+#[inline]
+pub(super) fn add_endpoint(client: &[u8], fields: &mut Fields<'_>) {
+    let colon = client.iter().rposition(|&byte| byte == b':').filter(|_| fields.table.edition.since_fourth());
+    let (address, port) = match colon.map(|colon| (&client[..colon], &client[colon + 1..])) {
+        Some(([b'[', address @ .., b']'], port)) if is_number(port) => (address, port),
+        Some((address, port)) if is_number(port) && !address.contains(&b':') => (address, port),
+        _ => return fields.add("client_ip", client),
+    };
+    fields.add("client_ip", address);
+    fields.add("client_port", port);
+}
+
 /// The user, which a client chooses, may hold brackets. A quote in it is escaped, so the request's marks the time.
 #[inline]
-fn split_at_time(line: &[u8]) -> Option<(&[u8], &[u8])> {
+fn split_at_time(line: &[u8], edition: Edition) -> Option<(&[u8], &[u8])> {
     let first = find_near(b'[', line)?;
     let is_before_request = |&at: &usize| line[at + 1..].trim_ascii_start().starts_with(b"\"");
     let bracket = match first {
-        0 => 0,
+        // Or else it is an IPv6 address before its port.
+        0 if !edition.since_fourth() || time::scan(&line[1..], edition).is_some() => 0,
         _ => memchr::memrchr(b'[', &line[..memchr::memchr_iter(b']', line).find(is_before_request)?])?,
     };
     Some((&line[..bracket], &line[bracket + 1..]))
@@ -112,7 +127,7 @@ fn split_at_time(line: &[u8]) -> Option<(&[u8], &[u8])> {
 
 /// None unless the line has a time in brackets before a quote.
 pub(super) fn before_time(line: &[u8]) -> Option<&[u8]> {
-    let (before, rest) = split_at_time(line)?;
+    let (before, rest) = split_at_time(line, Edition::default())?;
     time::scan(rest, Edition::Third).and(before.strip_suffix(b" "))
 }
 
@@ -131,8 +146,9 @@ fn add_client_from_left(text: &[u8], line: &[u8], time: Civil, fields: &mut Fiel
         key_value::add_pairs(pairs, fields);
         before = header;
     }
-    for client in earlier.into_iter().chain([client]) {
-        fields.add("client_ip", client);
+    match named_or_planted(text, client, alone).filter(|_| fields.table.edition.since_fourth()) {
+        Some(both) => both.into_iter().for_each(|client| add_endpoint(client, fields)),
+        None => earlier.into_iter().chain([client]).for_each(|client| add_endpoint(client, fields)),
     }
     fields.add("ident", ident);
     fields.add("user", user);

@@ -122,6 +122,19 @@ impl ClientPlace {
     }
 }
 
+/// Both clients of `NAME - ADDRESS - USER`, one of which is `client`. It is a host and its client, or else a named client
+/// whose user's name holds the address. Only `log_format` can tell.
+#[inline]
+pub(super) fn named_or_planted<'a>(
+    text: &'a [u8],
+    client: &[u8],
+    alone: Option<Parts<'a>>,
+) -> Option<[&'a [u8]; 2]> {
+    let alone = alone.filter(|it| it.before.ends_with(b" -") && it.is_usual())?;
+    let name = &text[..alone.before.len() - b" -".len()];
+    (is_host_name(name) && (name == client || name.contains(&b'.'))).then_some([name, alone.client])
+}
+
 /// A list of forwarded addresses counts as its last.
 fn words(text: &[u8]) -> impl Iterator<Item = &[u8]> {
     let is_last = move |word: &[u8]| word.as_ptr_range().end == text.as_ptr_range().end;

@@ -18,6 +18,7 @@ mod zeros;
 use fearless_simd::{Level, dispatch};
 use memchr::{memchr, memchr_iter, memchr2, memchr3};
 use serde::{Deserialize, Serialize};
+use spoor_model::{LineEnd, ReadSettings};
 
 use crate::asides::Asides;
 use crate::edition::Edition;
@@ -56,6 +57,8 @@ pub(crate) struct Progress {
     pub seen_to: usize,
     /// The bytes at hand may be all there is only for now.
     pub may_grow: bool,
+    /// The source's format says that the file is CSV, so a quote that is open there will close.
+    pub trusts_quotes: bool,
     /// Where a record starts that such bytes end in, after a line end. Its lines were not given out as records.
     pub held_from: Option<usize>,
     pub unclosed: Unclosed,
@@ -96,6 +99,7 @@ impl Default for Progress {
             ends_in_broken_list: false,
             seen_to: 0,
             may_grow: false,
+            trusts_quotes: false,
             held_from: None,
             unclosed: Unclosed::default(),
         }
@@ -208,6 +212,13 @@ pub(crate) fn split_lines(bytes: &[u8], line_end: u8, spans: &mut Vec<Span>) {
     end_line(bytes.len());
 }
 
+/// Syslog over TCP may end each message with a zero.
+fn starts_with_zero_ends(bytes: &[u8]) -> bool {
+    bytes.starts_with(b"<")
+        && memchr_iter(0, bytes)
+            .any(|at| bytes[at - 1] >= b' ' && matches!(bytes[at + 1..], [b'<', b'0'..=b'9', ..]))
+}
+
 /// Whether the first lines end in CR alone. Before an LF, only a table's header and first row vouch for that, since a client's text in
 /// a log's first line may hold CRs too.
 fn starts_with_returns(bytes: &[u8], key: &str, format: Option<&str>) -> bool {
@@ -252,17 +263,15 @@ impl Framer {
         }
     }
 
-    pub fn detect(bytes: &[u8], key: &str, format: Option<&str>, asides: &mut Asides) -> Detected {
-        // Syslog over TCP may end each message with a zero.
-        let ends_with_zeros = bytes.starts_with(b"<")
-            && memchr_iter(0, bytes)
-                .any(|at| bytes[at - 1] >= b' ' && matches!(bytes[at + 1..], [b'<', b'0'..=b'9', ..]));
-        let line_end = if ends_with_zeros {
-            0
-        } else if starts_with_returns(bytes, key, format) {
-            b'\r'
-        } else {
-            b'\n'
+    pub fn detect(bytes: &[u8], key: &str, settings: &ReadSettings, asides: &mut Asides) -> Detected {
+        let format = settings.format.as_deref();
+        let line_end = match settings.line_end {
+            Some(LineEnd::Lf) => b'\n',
+            Some(LineEnd::Cr) => b'\r',
+            Some(LineEnd::Nul) => 0,
+            None if starts_with_zero_ends(bytes) => 0,
+            None if starts_with_returns(bytes, key, format) => b'\r',
+            None => b'\n',
         };
         let mut lines = Vec::new();
         split_lines(bytes, line_end, &mut lines);
@@ -321,7 +330,7 @@ impl Framer {
             let may_be_cut =
                 |record: &Span| progress.may_grow && is_whole && record.start as usize >= progress.seen_to;
             if let Some(record) = step.record.filter(may_be_cut)
-                && self.runs_past_end(window, progress.position, record)
+                && self.runs_past_end(window, progress, record)
             {
                 (progress.held_from, progress.position) = (Some(record.start as usize), bytes.len());
                 return true;
@@ -357,7 +366,8 @@ impl Framer {
     }
 
     /// Whether `record` was cut to its line only because the bytes end before its bracket or its quote closes.
-    fn runs_past_end(&self, window: Window<'_>, position: usize, record: Span) -> bool {
+    fn runs_past_end(&self, window: Window<'_>, progress: &Progress, record: Span) -> bool {
+        let position = progress.position;
         let (rest, text) = (&window.bytes[record.start as usize..], record.of(window.bytes));
         let is_unsettled =
             || self.step(Window { is_whole: false, ..window }, position, &mut self.json.clone()).is_err();
@@ -365,7 +375,7 @@ impl Framer {
             Layout::Lines { .. } | Layout::Asides | Layout::WindowsXml | Layout::Counted => false,
             // A stray quote may never close, and must not hold up the rows after it.
             Layout::Columns(table) | Layout::Rows(table) => {
-                is_unsettled() && table.has_no_later_row(rest, self.line_end)
+                is_unsettled() && (progress.trusts_quotes || table.has_no_later_row(rest, self.line_end))
             }
             Layout::Json | Layout::Batch(_) | Layout::CloudWatch(_) | Layout::CloudWatchWithoutEnvelope => {
                 !json::is_closed(text) && is_unsettled()

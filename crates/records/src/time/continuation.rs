@@ -37,7 +37,11 @@ impl InForce {
 pub(super) enum Stated {
     Own(FoundTime),
     /// As in `Last-Modified: ...`, which may be a later line of an entry.
-    Labelled(FoundTime),
+    Labelled {
+        time: FoundTime,
+        /// The label is one that an entry could start with, if the line above is only a title.
+        may_be_entry: bool,
+    },
     Clock(Civil),
     Nothing,
 }
@@ -48,7 +52,7 @@ impl Stated {
         const DISORDER: Duration = Duration::from_mins(5);
         let time = match (self, above.time.value()) {
             (Self::Own(time), _) => return InForce { time, is_from_entry: time.value().is_some() },
-            (Self::Labelled(time), Some(last)) if above.is_from_entry => {
+            (Self::Labelled { time, may_be_entry }, Some(last)) if above.is_from_entry => {
                 let follows = |time| (last.minus(DISORDER)..=rules.latest().max(last)).contains(&time);
                 match time.value() {
                     Some(own) if follows(own) => time,
@@ -56,10 +60,11 @@ impl Stated {
                     Some(own) if (last.minus(DAY)..last).contains(&own) => {
                         above.time.guessed(Guess::MentionOrOwn)
                     }
+                    Some(own) if may_be_entry && own < last => above.time.guessed(Guess::EntryOrMention),
                     _ => above.time,
                 }
             }
-            (Self::Labelled(time), _) => time,
+            (Self::Labelled { time, .. }, _) => time,
             (Self::Clock(clock), Some(last)) => {
                 FoundTime::from(rules.at_clock_after(last, clock)).guessed(Guess::DateFromAbove)
             }

@@ -75,7 +75,9 @@ impl Record<'_> {
             if !may_continue() {
                 return Stated::Own(FoundTime::None);
             }
-            let clock = rules.edition.since_third().then(|| in_text::leading_clock(line)).flatten();
+            let clock = (rules.edition.since_third() && !rules.knows_entries())
+                .then(|| in_text::leading_clock(line))
+                .flatten();
             return clock.map_or(Stated::Nothing, Stated::Clock);
         };
         let found = match rules.place(written) {
@@ -92,7 +94,12 @@ impl Record<'_> {
             found => found,
         };
         match standing {
-            Standing::Labelled if may_continue() => Stated::Labelled(found),
+            Standing::Labelled if may_continue() => {
+                let may_be_entry = rules.edition.since_fourth()
+                    && !rules.knows_entries()
+                    && in_text::starts_with_name_of_time(line);
+                Stated::Labelled { time: found, may_be_entry }
+            }
             // It may lie any time before the event, and retention must not remove a fresh record by it.
             Standing::EarlierMoment if found.value() < Some(rules.file_time.minus(DAY)) => {
                 Stated::Own(FoundTime::Likely(rules.file_time, Guess::OtherMoment))

@@ -69,6 +69,7 @@ pub(crate) enum Guess {
     OtherMoment,
     Number,
     MentionOrOwn,
+    EntryOrMention,
 }
 
 impl From<Guess> for TimeDoubt {
@@ -92,6 +93,9 @@ impl From<Guess> for TimeDoubt {
             }
             Guess::MentionOrOwn => {
                 "a line's time is hours before the entry above, and was taken for a mention; set the source's timezone"
+            }
+            Guess::EntryOrMention => {
+                "a line that starts with a label and a time was taken for a part of the entry above; set the source's time_format to how entries start"
             }
             Guess::OtherMoment => "the only time is that of another moment; set the source's time_field",
         })

@@ -1,14 +1,14 @@
 //! What a file's name and its first records say about how to read its times and lines.
 
 use serde::{Deserialize, Serialize};
-use spoor_model::Timestamp;
+use spoor_model::{DateOrder, Timestamp};
 
 use super::civil::value;
 use super::zones::Zone;
 use super::{Civil, DAY, Written, in_text, usual};
 use crate::Parser;
 use crate::block::Context;
-use crate::formats::{LineHabits, learn_line_habits};
+use crate::formats::{LineHabits, learn_line_habits, starts_json};
 use crate::nodes::Span;
 
 /// How many of the first records are looked at.
@@ -49,9 +49,21 @@ pub(crate) fn learn_habits(context: &mut Context, key: &str, bytes: &[u8], spans
         (zone_habit(context, bytes, spans), year_written_last(context, bytes, spans));
     context.time.habits =
         Habits { zones, named_date, is_audit_log, year_written_last, ..context.time.habits };
+    if spans.first().is_some_and(|first| is_azure_resource_log(context, first.of(bytes))) {
+        context.time.settings.date_order.get_or_insert(DateOrder::MonthFirst);
+    }
     learn_date_order(context, bytes, spans);
     // The first block may yet settle it.
     context.time.ambiguous = Default::default();
+}
+
+/// By the keys that Azure's schema requires of every such record. Some of its services write their times as the US does.
+fn is_azure_resource_log(context: &Context, record: &[u8]) -> bool {
+    let mut parser = Parser::default();
+    let mut record = parser.begin(context, 0, record, None);
+    record.leave_undecoded();
+    let has = |key: &&str| !record.view().find(key.as_bytes()).is_empty();
+    starts_json(record.raw()) && ["time", "resourceId", "operationName"].iter().all(has)
 }
 
 /// `--a1b2c3d4-A--`
@@ -79,7 +91,7 @@ fn year_written_last(context: &Context, bytes: &[u8], spans: &[Span]) -> Option<
 fn zone_habit(context: &Context, bytes: &[u8], spans: &[Span]) -> ZoneHabit {
     let (mut parser, mut stated, mut unstated, mut possible) = (Parser::default(), 0, 0, Vec::new());
     let lines = spans.iter().take(SAMPLE).map(|span| span.of(bytes));
-    for line in lines.filter(|line| !crate::formats::starts_json(line)) {
+    for line in lines.filter(|line| !starts_json(line)) {
         match written_time(&mut parser, context, line) {
             Some(Written::Civil(civil)) if civil.states_zone() || civil.zone == Zone::Unknown => stated += 1,
             Some(Written::Civil(Civil { zone: Zone::Possible(minutes), .. })) => possible.push(minutes),

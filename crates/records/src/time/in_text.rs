@@ -96,6 +96,17 @@ pub(super) fn is_labelled(before: &[u8]) -> bool {
         || is_in_sentence(before)
 }
 
+/// As `Time: ...` and `timestamp=...` do, and `Last-Modified: ...` does not.
+pub(super) fn starts_with_name_of_time(line: &[u8]) -> bool {
+    memchr::memchr2(b':', b'=', line).is_some_and(|end| {
+        let name = Name::new([&line[..end]].into_iter());
+        line[0].is_ascii_alphabetic()
+            && !line[..end].iter().any(u8::is_ascii_digit)
+            && name.says_time()
+            && !name.is_earlier_moment()
+    })
+}
+
 /// Whether the time at `start` is part of a logger's header, as in ` INFO [main] <time>` or `db: <time> INFO`.
 pub(super) fn is_beside_level(line: &[u8], start: usize) -> bool {
     let words = |text| <[u8]>::split(text, |byte| b" \t[]".contains(byte)).filter(|word| !word.is_empty());

@@ -75,6 +75,8 @@ pub(crate) struct TimeRules {
     pub edition: Edition,
     pub habits: Habits,
     zone: Option<TimeZone>,
+    /// The source's layout has a date.
+    is_layout_dated: bool,
     /// The latest that a date with no year can be in.
     latest_year: OnceLock<i16>,
     /// The first date that could be read two ways.
@@ -90,6 +92,7 @@ impl TimeRules {
                 ))
             })
         });
+        let mut is_layout_dated = false;
         if let Some(layout) = &settings.format {
             let sample =
                 strtime::format(layout, &jiff::Timestamp::UNIX_EPOCH.to_zoned_datetime(TimeZone::UTC));
@@ -97,8 +100,10 @@ impl TimeRules {
                 let advice = "write it like %Y-%m-%d %H:%M:%S";
                 return Err(ReadError::Refused(format!("`{layout}` is not a time layout; {advice}")));
             }
+            let parts = sample.and_then(|sample| BrokenDownTime::parse(layout, sample));
+            is_layout_dated = parts.is_ok_and(|it| it.day().is_some() || it.to_timestamp().is_ok());
         }
-        Ok(Self { zone: zone.transpose()?, settings, file_time, ..Self::default() })
+        Ok(Self { zone: zone.transpose()?, settings, file_time, is_layout_dated, ..Self::default() })
     }
 
     pub fn warning(&self) -> Option<String> {
@@ -108,6 +113,11 @@ impl TimeRules {
              set the source's date_order to day-first or month-first",
             year.unwrap_or_default()
         ))
+    }
+
+    /// Whether the source's layout says how an entry's time is written, so that a clock or a labelled time is none.
+    fn knows_entries(&self) -> bool {
+        self.is_layout_dated && self.edition.since_fourth()
     }
 
     /// Reads the start of `text` by the source's own layout, if it has one.

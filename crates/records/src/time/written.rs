@@ -10,6 +10,14 @@ use crate::edition::Edition;
 pub(crate) fn whole(text: &[u8], edition: Edition) -> Option<Written> {
     let text = trim(text);
     if let Some((civil, length)) = scan(text, edition) {
+        // Within one value, a comma starts no further column.
+        if let [b',', digits @ ..] = &text[length..]
+            && edition.since_fourth()
+            && matches!(text[..length], [.., b':', _, _, b':', _, _])
+            && digits.iter().all(u8::is_ascii_digit)
+        {
+            return Some(Written::Civil(Civil { nanosecond: billionths(digits), ..civil }));
+        }
         // A zone that is not understood, or one repeated in brackets, may follow.
         return (length == text.len() || civil.has_clock && matches!(text[length], b' ' | b'['))
             .then(|| Written::Civil(with_end(civil, &text[length..], edition)));
@@ -352,7 +360,7 @@ impl<'a> Scanner<'a> {
                 scanner.civil.nanosecond = billionths(digits);
                 // A comma may just as well start the next column.
                 let is_column = digits.len() % 3 != 0 || matches!(scanner.rest.first(), Some(b',' | b'.'));
-                (separator == b'.' || !is_column).then_some(())
+                (separator == b'.' || !is_column || scanner.is_before_zone()).then_some(())
             });
         } else if self.edition.since_third() {
             self.optional(Self::fraction_after_colon);
@@ -370,6 +378,19 @@ impl<'a> Scanner<'a> {
         // A leap second is read as the second before it.
         self.civil.second = hour * 3600 + minute * 60 + second.min(59);
         (hour < 24 && minute < 60 && second <= 60).then_some(())
+    }
+
+    /// Whether the time goes on here, with a zone or `PM`.
+    #[cold]
+    fn is_before_zone(&self) -> bool {
+        let follows = |part: fn(&mut Self) -> Option<()>| {
+            let mut ahead = *self;
+            part(&mut ahead).is_some() && ahead.at_word_end()
+        };
+        self.edition.since_fourth()
+            && (follows(|it| it.one_of(b"Z").map(drop))
+                || follows(Self::zone)
+                || follows(|it| it.meridiem().map(drop)))
     }
 
     /// After syslog's time with no year come a host, which may be called `JST-01` or `pm`, and a program's tag.

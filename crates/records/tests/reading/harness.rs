@@ -1,5 +1,6 @@
 //! Reads a file as the indexer does, and checks on the way all that the other crates rely on.
 
+use std::collections::BTreeSet;
 use std::io::{Read, Write};
 use std::ops::ControlFlow;
 
@@ -182,17 +183,23 @@ pub fn values<'a>(record: &'a PreviewRecord, name: &str) -> Vec<&'a str> {
 
 fn describe(block: Block<'_>) -> Vec<PreviewRecord> {
     let mut parser = Parser::default();
+    let respelt = BTreeSet::from_iter(block.respelt_records().map(|index| block.record(index).number));
     let describe = |raw: spoor_records::RawRecord<'_>| {
         assert_eq!(block.record(block.index_at(raw.offset).unwrap()), raw);
         let record = parser.parse(&block, raw);
-        check_contract(&record, &block.shared_values().map(|(_, value)| value).collect::<Vec<_>>());
+        let is_respelt = respelt.contains(&raw.number);
+        check_contract(
+            &record,
+            &block.shared_values().map(|(_, value)| value).collect::<Vec<_>>(),
+            is_respelt,
+        );
         PreviewRecord::from(&record)
     };
     block.records().map(describe).collect()
 }
 
 /// If any of this fails, the index or a prefilter could hide a matching line.
-fn check_contract(record: &Record<'_>, shared_values: &[&[u8]]) {
+fn check_contract(record: &Record<'_>, shared_values: &[&[u8]], is_respelt: bool) {
     let (raw, text_before_parsing, mut hidden) = (record.raw(), record.text(), Vec::new());
     find_hidden(raw, true, |_, it| hidden.push(it));
     let shown = || String::from_utf8_lossy(raw);
@@ -208,7 +215,11 @@ fn check_contract(record: &Record<'_>, shared_values: &[&[u8]]) {
         let is_adjoined =
             text[..start].last().is_some_and(joins) || text.get(start + part.len()).is_some_and(joins);
         assert!(!is_adjoined, "{:?} in {}", String::from_utf8_lossy(part), shown());
-        if !hidden.contains(&Hidden::Anything) && !shared_values.contains(&part) && raw.len() < 4096 {
+        if !is_respelt
+            && !hidden.contains(&Hidden::Anything)
+            && !shared_values.contains(&part)
+            && raw.len() < 4096
+        {
             let is_hidden = |byte: u8| {
                 hidden.iter().any(|it| {
                     *it == Hidden::Mark(byte) || !byte.is_ascii() && matches!(it, Hidden::BeyondAscii(_))

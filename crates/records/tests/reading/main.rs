@@ -1,6 +1,7 @@
 mod appended;
 mod asides;
 mod client_text;
+mod delivered;
 mod first_edition;
 mod formats;
 mod harness;
@@ -16,4 +17,5 @@ mod properties;
 mod samples;
 mod saved_files;
 mod second_edition;
+mod settings;
 mod times;

@@ -503,13 +503,6 @@ fn a_table_with_returns_may_quote_a_log_and_go_on_with_line_feeds() {
 }
 
 #[test]
-#[ignore = "known issue: a banner with as many commas as the undated lines under it is a header, so it cannot alert"]
-fn known_issue_banner_over_undated_lines_is_no_record() {
-    let lines = "INFO:auth:Login failed, user=root , ip=10.0.0.1\n".repeat(6);
-    assert_eq!(read(format!("Starting up, please wait, loading\n{lines}")).records.len(), 7);
-}
-
-#[test]
 fn a_column_has_its_name_in_windows_1252() {
     let outcome = read(b"Zeit;Gr\xf6\xdfe\n2026-03-01 10:07:00;15\n2026-03-01 10:07:01;16\n");
     assert_eq!(values(&outcome.records[0], "Größe"), ["15"]);
@@ -531,13 +524,6 @@ fn a_table_whose_first_column_starts_with_a_level_keeps_its_header() {
         read(format!("Summary, host, tags\n{}", "CRITICAL - load high, web1, env=prod\n".repeat(5)));
     assert_eq!(outcome.records.len(), 5);
     assert_eq!(values(&outcome.records[0], "host"), ["web1"]);
-}
-
-#[test]
-#[ignore = "known issue: text that is no table, ends its lines in CR and has an early LF is split only at LF"]
-fn known_issue_early_line_feed_joins_text_that_ends_in_returns() {
-    let lines = "2026-03-01 10:07:00 INFO login user=root\r".repeat(5);
-    assert_eq!(read(format!("{lines}\n{lines}")).records.len(), 10);
 }
 
 #[test]

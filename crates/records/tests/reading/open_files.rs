@@ -11,7 +11,11 @@ use crate::harness::Reading;
 const KEY: &str = "a.csv";
 
 /// Its records, and whether any was left out.
-fn read_open(mut text: &[u8], block_bytes: usize) -> (Vec<String>, bool) {
+fn read_open(text: &[u8], block_bytes: usize) -> (Vec<String>, bool) {
+    read_open_with(text, block_bytes, &ReadSettings::default())
+}
+
+fn read_open_with(mut text: &[u8], block_bytes: usize, settings: &ReadSettings) -> (Vec<String>, bool) {
     let mut records = Vec::new();
     let mut sink = |block: &Block<'_>| {
         let own = block.records().filter(|_| !is_asides(&block.info(TimeRange::ALL)));
@@ -23,7 +27,7 @@ fn read_open(mut text: &[u8], block_bytes: usize) -> (Vec<String>, bool) {
         Following { is_open: true, on_text: &mut |_| {}, earlier_asides: None },
     );
     let options = ReadOptions { block_bytes };
-    let summary = follow_file(&mut text, file, &ReadSettings::default(), options, following, &mut sink);
+    let summary = follow_file(&mut text, file, settings, options, following, &mut sink);
     (records, summary.unwrap().is_unfinished)
 }
 
@@ -38,12 +42,17 @@ fn events() -> Vec<Value> {
 
 #[track_caller]
 fn assert_no_cut_gives_half_a_record(text: &str, first_cut: usize) {
+    assert_no_cut_gives_half_a_record_with(text, first_cut, &ReadSettings::default());
+}
+
+#[track_caller]
+fn assert_no_cut_gives_half_a_record_with(text: &str, first_cut: usize, settings: &ReadSettings) {
     let whole = Reading { key: KEY, ..Reading::default() }.run(text.as_bytes()).unwrap();
     let whole = whole.raws();
     assert_eq!(whole.len(), 6);
     for block_bytes in [40, 1 << 20] {
         for cut in first_cut..text.len() {
-            let (records, _) = read_open(&text.as_bytes()[..cut], block_bytes);
+            let (records, _) = read_open_with(&text.as_bytes()[..cut], block_bytes, settings);
             assert!(
                 records == whole[..records.len().min(6)],
                 "{:?} {:?}",
@@ -51,7 +60,7 @@ fn assert_no_cut_gives_half_a_record(text: &str, first_cut: usize) {
                 &text[cut.saturating_sub(60)..cut]
             );
         }
-        let (records, is_unfinished) = read_open(text.as_bytes(), block_bytes);
+        let (records, is_unfinished) = read_open_with(text.as_bytes(), block_bytes, settings);
         assert!(records == whole && !is_unfinished);
     }
 }
@@ -97,11 +106,14 @@ fn half_a_row_of_several_lines_waits() {
 }
 
 #[test]
-#[ignore = "known issue: half a CSV cell whose lines look like rows is judged line by line, so it can raise a false alert"]
-fn known_issue_half_a_cell_that_looks_like_rows_is_judged() {
+fn half_a_cell_that_looks_like_rows_is_rows_unless_the_format_says_csv() {
     let row = |n| format!("{},ann,\"run it\n{},bob,then this\nand more\"\n", time(n), time(n));
     let text = format!("ts,user,cmd\n{}", String::from_iter((0..6).map(row)));
-    assert_no_cut_gives_half_a_record(&text, text.find("run").unwrap());
+    // So far, these are also the bytes of a client's stray quote, which must hold up no alert.
+    let (records, is_unfinished) = read_open(&text.as_bytes()[..text.find("and more").unwrap()], 1 << 20);
+    assert_eq!((records.len(), is_unfinished), (2, false));
+    let settings = ReadSettings { format: Some("csv".into()), ..ReadSettings::default() };
+    assert_no_cut_gives_half_a_record_with(&text, text.find("run").unwrap(), &settings);
 }
 
 #[test]

@@ -237,12 +237,13 @@ fn text_is_found_under_any_number_of_layers() {
 }
 
 #[test]
-#[ignore = "known issue: mail's encoded words nested nine deep are reported, but their text is not found"]
-fn known_issue_decoding_limits_are_silent() {
+fn a_record_that_is_encoded_past_the_limit_says_so() {
     let wrap = |text: String, _| format!("=?utf-8?Q?{}?=", text.replace('=', "=3D").replace('?', "=3F"));
     let nested =
         |layers| format!(r#"{{"subject":"{}"}}"#, (1..layers).fold("=?utf-8?Q?a=2Eb?=".into(), wrap));
-    assert_eq!([8, 9].map(|layers| says(&nested(layers), "subject", "a.b")), [true; 2]);
+    assert_eq!([8, 9].map(|layers| says(&nested(layers), "subject", "a.b")), [true, false]);
+    let is_past_limits = |layers| Parser::default().parse_line(nested(layers).as_bytes()).is_past_limits();
+    assert_eq!([8, 9].map(is_past_limits), [false, true]);
 }
 
 #[test]

@@ -170,13 +170,6 @@ fn a_deed_from_before_a_record_was_made_is_not_its_event() {
 }
 
 #[test]
-#[ignore = "known issue: a record with only an old firstSeen or a number over 30 years old has its file's time"]
-fn known_issue_only_time_yields_to_the_files() {
-    let records = read("{\"firstSeen\":\"2026-03-01T10:07:00Z\"}\n{\"timestamp\":631152000}").records;
-    assert_eq!([records[0].time, records[1].time], [time("2026-03-01T10:07"), time("1990-01-01")]);
-}
-
-#[test]
 fn a_row_with_a_further_cell_is_no_header() {
     let table = Reading { key: "a.csv", ..Reading::default() };
     let outcome =
@@ -324,7 +317,7 @@ fn tomcats_values_in_single_quotes_move_no_column() {
     for (software, written, expected) in [
         ("Apache Tomcat/8.5", "a=b 'Mozilla/5.0 (Windows NT)' -", ["a=b", "Mozilla/5.0 (Windows NT)", "-"]),
         ("Apache Tomcat/8.5", "'a 'curl' ''", ["'a", "curl", ""]),
-        ("Apache Tomcat/8.5", "- 'a'' 500 ''' 'b c'", ["-", "a'' 500 ''", "b c"]),
+        ("Apache Tomcat/8.5", "- 'a'' 500 ''' 'b c'", ["-", "a' 500 '", "b c"]),
         ("Apache Tomcat/9.0", "- \"a 'b' c\" -", ["-", "a 'b' c", "-"]),
         ("Microsoft Internet Information Services 10.0", "- 'a' -", ["-", "'a'", "-"]),
     ] {
@@ -338,8 +331,7 @@ fn tomcats_values_in_single_quotes_move_no_column() {
 }
 
 #[test]
-#[ignore = "known issue: a quote inside a value that Tomcat has put in single quotes stays doubled"]
-fn known_issue_tomcats_inner_quotes_stay_doubled() {
+fn a_quote_that_tomcat_has_doubled_is_one() {
     let header = "#Fields: date time cs(User-Agent)\n#Software: Apache Tomcat/8.5\n";
     let record = one(format!("{header}2026-03-01 10:07:00 'a'' OR 1=1'"));
     assert_eq!(values(&record, "cs(User-Agent)"), ["a' OR 1=1"]);
