@@ -25,8 +25,8 @@ pub use ledger::Ledger;
 pub use state::sketch::{LinePrint, Sketch};
 pub use state::succession::{Clue, Ends, Former, Lead, LocalFile, Mark, Original, Stream, Succession, Taken};
 pub use state::{
-    AlertPosition, Amend, Amendment, Command, CommitError, Committed, ExpiredBatch, ExpiredPart, FileEntry,
-    FileFacts, FileOutcome, Floor, Holder, Kept, Overlap, Proviso, PublishedFile, RecordedBatch, Refusal,
-    Register, RegisterChange, RegisterUpdate, Reindexing, Retired, Segment, Snapshot, SourceState,
-    SourceTotals, Unread,
+    AlertPosition, Amend, Amendment, Command, CommitError, Committed, ExpiredBatch, FileEntry, FileFacts,
+    FileOutcome, Holder, Kept, Overlap, Proviso, PublishedFile, RecordedBatch, Refusal, Register,
+    RegisterChange, RegisterUpdate, Reindexing, Restoration, RestorationStep, Retired, Segment, Snapshot,
+    SourceState, SourceTotals, Unread,
 };

@@ -101,11 +101,7 @@ async fn current_files(node: &Node, id: SegmentId) -> Result<Vec<FileRef>, Error
         Err(error) => return Err(Error::unavailable(error)),
     };
     let hidden: HashSet<_> = segment.hidden.iter().collect();
-    let kept_from = |source| {
-        snapshot
-            .source(source)
-            .map_or(Timestamp::MAX, |state| state.floor_of(id).unwrap_or(state.searchable_from()))
-    };
+    let kept_from = |source| snapshot.source(source).map_or(Timestamp::MAX, |state| state.searchable_from());
     files
         .retain(|file: &FileRef| !hidden.contains(&file.id) && kept_from(file.source) < segment.meta.time.to);
     let current = |file: FileRef| {

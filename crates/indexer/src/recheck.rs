@@ -10,11 +10,11 @@ use spoor_catalog::{Command, FileEntry};
 use spoor_model::{Source, SourceId, Timestamp};
 use tokio::time::{Instant, sleep};
 
+use crate::Error;
 use crate::discovery::{Order, order};
 use crate::failure::was_unreadable;
 use crate::node::{Node, Place};
 use crate::readable::can_be_read;
-use crate::{Error, lengthening};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 const FILES_PER_STEP: usize = 1_000;
@@ -38,9 +38,6 @@ pub(crate) async fn run(node: Arc<Node>) {
                 let files = retry_unreadable(&node, source).await.unwrap_or_default();
                 let pause = PAUSE_PER_FILE.saturating_mul(files).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
                 next_try.insert(source.id, Instant::now() + pause);
-            }
-            if let Err(error) = lengthening::finish(&node, source.id).await {
-                tracing::warn!(source = source.name, %error, "cannot apply a longer retention yet");
             }
             if let Err(error) = tighten_gap(&node, source.id).await {
                 tracing::debug!(source = source.name, %error, "cannot narrow the gap of failed files yet");

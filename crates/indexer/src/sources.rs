@@ -1,20 +1,17 @@
 //! Adding, changing and removing sources.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use spoor_catalog::{Command, CommitError, Refusal, RegisterUpdate, Snapshot};
 use spoor_model::{Source, SourceSettings};
 use spoor_store::Location;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use crate::discovery::{Lister, baseline_register, note_baseline, waiting_register};
 use crate::node::Place;
 use crate::pipeline::OldLogs;
 use crate::placement::{check_is_apart, check_is_folder, check_settings};
-use crate::{Error, Indexer, bequest, former_index, lengthening};
-
-const LENGTHENING_PATIENCE: Duration = Duration::from_secs(10);
+use crate::{Error, Indexer, bequest, former_index};
 
 /// A source that has passed its checks, and is not added yet.
 pub struct CheckedSource {
@@ -96,11 +93,7 @@ impl Indexer {
                 .commit(Command::UpdateSource { id: source.id, replaces: source.settings.into(), settings })
                 .await
             {
-                Ok(_) => {
-                    // What takes longer is finished in the background.
-                    let _ = timeout(LENGTHENING_PATIENCE, lengthening::finish(&self.node, source.id)).await;
-                    return Ok(named(&catalog.latest(), name)?);
-                }
+                Ok(_) => return Ok(named(&catalog.latest(), name)?),
                 Err(CommitError::Refused(Refusal::SourceChanged(_))) => {}
                 Err(error) => return Err(Error::from(error).into()),
             }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use spoor_model::{BlockInfo, FileId, SegmentId, SourceId, TimeRange, Timestamp};
+use spoor_model::{BlockInfo, FileId, SourceId, TimeRange};
 use spoor_query::text::Address;
 use spoor_query::{Expr, Indicator, Input, Leaf, Origin, Partial, Pipeline, Test};
 
@@ -28,8 +28,6 @@ pub struct JobSource {
     pub access: spoor_model::Access,
     /// The query's range, less what retention has given up.
     pub time: TimeRange,
-    /// Where it starts later, since a shorter retention once gave up more.
-    pub floors: BTreeMap<SegmentId, Timestamp>,
     /// Key prefixes and times whose lines another of the job's sources gives.
     pub ceded: Vec<(String, TimeRange)>,
     /// Which of the job's filters applies.
@@ -37,15 +35,10 @@ pub struct JobSource {
 }
 
 impl JobSource {
-    /// Whether all that a file has of this time in a segment belongs to the answer.
-    pub fn gives(&self, segment: SegmentId, key: &str, time: TimeRange) -> bool {
-        self.time_in(segment).covers(time)
+    /// Whether all that a file has of this time belongs to the answer.
+    pub fn gives(&self, key: &str, time: TimeRange) -> bool {
+        self.time.covers(time)
             && !self.ceded.iter().any(|(prefix, ceded)| ceded.overlaps(time) && key.starts_with(prefix))
-    }
-
-    pub fn time_in(&self, segment: SegmentId) -> TimeRange {
-        let from = self.floors.get(&segment).copied().unwrap_or(Timestamp::MIN);
-        self.time.intersect(TimeRange { from, to: Timestamp::MAX })
     }
 }
 
@@ -115,11 +108,9 @@ impl Job {
     }
 
     /// False only if no line of the block can be part of the answer.
-    pub fn wants(&self, segment: SegmentId, block: &BlockInfo) -> bool {
-        let in_range = self
-            .sources
-            .get(&block.file.source)
-            .is_some_and(|source| source.time_in(segment).overlaps(block.time));
+    pub fn wants(&self, block: &BlockInfo) -> bool {
+        let in_range =
+            self.sources.get(&block.file.source).is_some_and(|source| source.time.overlaps(block.time));
         let Goal::Lines(LineGoal { below, within, .. }) = &self.goal else { return in_range };
         let records = block.first_record..block.first_record + u64::from(block.records);
         let holds_part = |(file, wanted): &(Option<FileId>, Range<u64>)| {

@@ -9,7 +9,7 @@ use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use spoor_catalog::{Command, Snapshot};
-use spoor_model::{SegmentId, SourceId, Timestamp};
+use spoor_model::{SegmentId, Timestamp};
 use spoor_segment::{MergeInput, MergePlan};
 use spoor_store::{Priority, Reader};
 
@@ -95,12 +95,6 @@ impl Job<'_> {
         self.merge.inputs.iter().filter_map(|id| self.snapshot.segment(*id))
     }
 
-    /// The source's blocks that end by this time are expired in every input.
-    fn expired_by(&self, source: SourceId) -> Timestamp {
-        let floors = self.merge.inputs.iter().map(|input| self.snapshot.source(source)?.floor_of(*input));
-        retained_from(&self.snapshot, source).max(floors.min().flatten().unwrap_or(Timestamp::MIN))
-    }
-
     /// Needs no pin: the inputs stay live until this commit, or else the commit is refused.
     async fn merge_and_commit(&self) -> Result<()> {
         let inputs: Vec<_> = self
@@ -112,7 +106,7 @@ impl Job<'_> {
             self.inputs().flat_map(|input| input.meta.sources.iter().copied()).collect();
         let expired: Vec<_> = sources
             .into_iter()
-            .map(|source| (source, self.expired_by(source)))
+            .map(|source| (source, retained_from(&self.snapshot, source)))
             .filter(|(_, bound)| *bound > Timestamp::MIN)
             .collect();
         let reader = Reader::from(self.context.store.clone()).with_priority(Priority::Background);

@@ -4,7 +4,6 @@
 //! takes neighbours in time from one tier and lifts them at least one. The fifth tier is final, so
 //! merging rewrites a byte at most four times.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use spoor_catalog::{Segment, Snapshot};
@@ -108,20 +107,9 @@ impl Policy {
         now: Timestamp,
     ) -> Vec<Merge> {
         let free = snapshot.segments().filter(|segment| segment.damaged.is_none() && !busy(segment.meta.id));
-        // A floor holds for all of a segment, so only those with the same ones can be merged.
-        let mut by_floors = BTreeMap::<Vec<_>, Vec<_>>::new();
-        for segment in free {
-            let SegmentMeta { id, sources, .. } = &*segment.meta;
-            let states = sources.iter().filter_map(|source| snapshot.source(*source));
-            let floors = states.flat_map(|state| state.floors.iter().map(|floor| (state.source.id, floor)));
-            let own = floors.filter(|(_, floor)| floor.segments.contains(id));
-            let alike =
-                by_floors.entry(own.map(|(source, floor)| (source, floor.since)).collect()).or_default();
-            alike.push(Candidate::of(segment, snapshot));
-        }
+        let candidates = Vec::from_iter(free.map(|segment| Candidate::of(segment, snapshot)));
         let idle = !snapshot.segments().any(|segment| busy(segment.meta.id));
-        let plan = |alike: &Vec<_>| self.plan(alike, idle, |source| retained_from(snapshot, source), now);
-        by_floors.values().flat_map(plan).collect()
+        self.plan(&candidates, idle, |source| retained_from(snapshot, source), now)
     }
 
     /// Merges with no input in common, the current generation's and the lowest tier first. `idle` says that none is

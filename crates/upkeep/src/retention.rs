@@ -1,10 +1,11 @@
-//! Moves each source's retention bound forward. Searches obey it at once, and merges reclaim the space.
+//! Keeps each source's retention bound where its setting puts it. Searches obey it at once, and merges reclaim the
+//! space. A bound that is too late, as a wrong clock leaves it, is moved back, and the indexer reads the files again.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use spoor_catalog::{Command, RegisterUpdate, Snapshot, SourceState};
+use spoor_catalog::{Command, RegisterUpdate, RestorationStep, Snapshot, SourceState};
 use spoor_model::{Seq, Timestamp};
 use spoor_store::store_time;
 use tokio::sync::Mutex;
@@ -15,11 +16,14 @@ use crate::retention_clock::RetentionClock;
 
 const INTERVAL: Duration = Duration::from_secs(5);
 const STEP: Duration = Duration::from_secs(3600);
-const DAY: Duration = Duration::from_secs(24 * 3600);
+/// Nodes' clocks differ, and moving a bound back is dear.
+const TOO_LATE_BY: Duration = Duration::from_hours(24);
 /// Holds the [`RetentionClock`] in JSON, while any source has a retention.
 const REGISTER: &str = "retention/clock";
 /// At most this much running time is lost when the duty moves.
 const SAVE_EVERY: Duration = Duration::from_secs(600);
+/// A step back loses nothing, so it needs only to outlast a machine's start with no time set.
+const STEP_BACK_PROOF: Duration = Duration::from_mins(5);
 
 /// The clock, run on from a version of its register.
 struct Running {
@@ -27,6 +31,23 @@ struct Running {
     loaded: Instant,
     clock: RetentionClock,
     ticked: Instant,
+    /// Since when this node's clock and the store's have both been far behind it.
+    ahead_since: Option<Instant>,
+}
+
+impl Running {
+    /// The real time, if the clock has proved to be ahead of it.
+    async fn set_back_to(&mut self, context: &Context, mut now: Timestamp) -> Result<Option<Timestamp>> {
+        if self.clock.time.since(now) > TOO_LATE_BY {
+            now = now.max(store_time(&context.store).await?);
+        }
+        if self.clock.time.since(now) <= TOO_LATE_BY {
+            self.ahead_since = None;
+            return Ok(None);
+        }
+        let has_lasted = self.ahead_since.get_or_insert_with(Instant::now).elapsed() >= STEP_BACK_PROOF;
+        Ok(has_lasted.then_some(now))
+    }
 }
 
 pub(crate) async fn run(context: Arc<Context>) {
@@ -40,8 +61,13 @@ async fn advance(context: &Context, running: &mut Option<Running>) -> Result<()>
     let snapshot = context.catalog.latest();
     // The latest time that any clock has said, since one that is behind makes every bound look too late.
     let latest = context.environment.now().max(stored(&snapshot).time);
-    for command in snapshot.sources().filter_map(|state| Command::overdue_lengthening(state, latest)) {
-        context.catalog.commit(command).await?;
+    for state in snapshot.sources() {
+        let (source, from) = (&state.source, state.bound_at(latest));
+        if state.searchable_from().since(from) > TOO_LATE_BY {
+            let settings = Command::RequireSettings { id: source.id, settings: source.settings.clone() };
+            let restore = Command::Restore { source: source.id, from };
+            context.catalog.commit(Command::Together(vec![settings, restore])).await?;
+        }
     }
     let version = snapshot.register(REGISTER).map(|register| register.version);
     if snapshot.sources().all(|state| state.source.settings.retention_days.is_none()) {
@@ -58,6 +84,7 @@ async fn advance(context: &Context, running: &mut Option<Running>) -> Result<()>
             loaded: Instant::now(),
             clock: stored(&snapshot),
             ticked: Instant::now(),
+            ahead_since: None,
         }),
     };
     let now = context.environment.now();
@@ -69,12 +96,18 @@ async fn advance(context: &Context, running: &mut Option<Running>) -> Result<()>
     if before.doubted_for.is_zero() && !running.clock.doubted_for.is_zero() {
         tracing::info!(from = %before.time, to = %now, "retention follows a step in time only once it has lasted");
     }
+    if let Some(time) = running.set_back_to(context, now).await? {
+        tracing::warn!(from = %running.clock.time, to = %time, "retention had followed a clock that was ahead");
+        let clock = serde_json::to_vec(&RetentionClock::at(time))?;
+        context.catalog.commit(transact(RegisterUpdate::set(REGISTER, version, clock))).await?;
+        return Ok(());
+    }
     let now = now.min(running.clock.time);
     let is_due = snapshot.sources().any(|state| due(state, now).is_some());
     if !is_due && version.is_some() && running.loaded.elapsed() < SAVE_EVERY {
         return Ok(());
     }
-    // What is given up is gone, so a node whose clock runs ahead must not set the bound alone, nor one
+    // Lines that only the index has are lost when they are given up, so a node whose clock runs ahead must not set the bound alone, nor one
     // that has missed a longer setting.
     let now = now.min(store_time(&context.store).await?);
     let snapshot = context.catalog.confirmed().await?;
@@ -111,8 +144,7 @@ fn stored(snapshot: &Snapshot) -> RetentionClock {
 }
 
 fn due(state: &SourceState, now: Timestamp) -> Option<Timestamp> {
-    let has_guesses = state.totals.guessed_times > 0 || state.allows_for_guesses;
-    let margin = if has_guesses { SourceState::GUESS_MARGIN } else { Duration::ZERO };
-    let from = now.minus(DAY * state.source.settings.retention_days? + margin);
-    (state.lengthening.is_none() && from.since(state.retained_from) >= STEP).then_some(from)
+    let (from, is_moving_back) =
+        (state.bound_at(now), state.restoration_step() == Some(RestorationStep::Hiding));
+    (!is_moving_back && from.since(state.retained_from) >= STEP).then_some(from)
 }

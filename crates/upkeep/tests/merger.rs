@@ -11,8 +11,8 @@ use futures::future::join_all;
 use object_store::memory::InMemory;
 use spoor_catalog::{Catalog, Command, FileOutcome, Member, PublishedFile};
 use spoor_model::{
-    Environment, FileId, FileRef, FileVersion, ObjectId, ObjectKind, SourceId, SourceSettings, SystemClock,
-    TimeRange, Timestamp,
+    Environment, FileId, FileRef, FileVersion, ObjectId, ObjectKind, SourceId, SystemClock, TimeRange,
+    Timestamp,
 };
 use spoor_net::memory::Network;
 use spoor_net::{Services, Transport};
@@ -173,25 +173,4 @@ async fn the_objects_of_a_merge_of_many_tasks_have_mostly_consecutive_names() {
     let objects = cluster.merged_once(&first.catalog).await;
     let breaks = objects.windows(2).filter(|pair| pair[1].random != pair[0].random.wrapping_add(1)).count();
     assert!(objects.len() > 48 && breaks < objects.len() / 5, "{breaks} of {}", objects.len());
-}
-
-#[tokio::test(start_paused = true)]
-async fn lines_that_expired_before_a_retention_was_lifted_are_merged_apart_and_dropped() {
-    let (cluster, node) = Cluster::with_merge_due().await;
-    let (id, catalog) = (SourceId(1), &node.catalog);
-    let keeping = |retention_days| SourceSettings { retention_days, ..Default::default() };
-    let change =
-        |old, new| Command::UpdateSource { id, replaces: keeping(old).into(), settings: keeping(new) };
-    let retain = Command::Retain { source: id, from: Timestamp::from_seconds(1) };
-    for command in [change(None, Some(1)), retain, change(Some(1), None)] {
-        catalog.commit(command).await.unwrap();
-    }
-    let since = catalog.latest().source(id).unwrap().lengthening.unwrap().since;
-    catalog.commit(Command::Lengthen { source: id, since, expired: Vec::new() }).await.unwrap();
-    for number in SEGMENTS..2 * SEGMENTS {
-        catalog.commit(cluster.index(number).await).await.unwrap();
-    }
-    let _upkeep = cluster.upkeep(&node, Config::default());
-    cluster.merged_once(catalog).await;
-    assert_eq!(catalog.latest().segments().next().unwrap().meta.files, SEGMENTS);
 }

@@ -9,6 +9,7 @@ use spoor_catalog::{Catalog, Command, Member};
 use spoor_model::{Clock, Environment, SourceId, SourceSettings, Timestamp};
 use spoor_net::Services;
 use spoor_net::memory::Network;
+use spoor_store::testing::FaultyStore;
 use spoor_upkeep::Upkeep;
 use tokio::time::{Instant, sleep};
 
@@ -96,27 +97,16 @@ async fn a_bound_that_an_earlier_release_left_ahead_of_its_setting_is_lengthened
     let _upkeep =
         Upkeep::start(catalog.clone(), store, transport, &services, environment, Default::default());
     sleep(Duration::from_secs(30)).await;
-    for state in catalog.latest().sources() {
-        if let Some(since) = state.lengthening.map(|it| it.since) {
-            catalog
-                .commit(Command::Lengthen { source: state.source.id, since, expired: vec![] })
-                .await
-                .unwrap();
-        }
-    }
-    sleep(Duration::from_secs(30)).await;
-    let snapshot = catalog.latest();
-    assert!(snapshot.sources().all(|state| state.lengthening.is_none()));
-    let bounds = Vec::from_iter(snapshot.sources().map(|state| state.retained_from));
+    let bounds = Vec::from_iter(catalog.latest().sources().map(|state| state.searchable_from()));
     let days_back = |bound: Timestamp| (START - bound.seconds() + DAY / 2) / DAY;
     assert_eq!((days_back(bounds[0]), days_back(bounds[1]), bounds[2]), (30, 365, Timestamp::MIN));
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known issue: if the node's and the store's clocks are both ahead just when the first retention is set, lines within it can be given up for good"]
-async fn known_issue_clock_that_is_wrong_at_the_first_retention_is_believed() {
+async fn a_bound_that_wrong_clocks_set_moves_back_once_both_are_right() {
     let clock = Arc::new(Stepping { started: Instant::now(), seconds_ahead: (365 * DAY).into() });
     let (environment, store) = (Environment::seeded(1, clock.clone()), Arc::new(InMemory::new()));
+    let store = Arc::new(FaultyStore::new(store, 1, Default::default()).dated_by(clock.clone()));
     let (services, me) = (Services::default(), Member { address: "a".into(), cores: 1 });
     let transport = Network::default().join("a", services.clone());
     let catalog = Catalog::start(
@@ -136,6 +126,6 @@ async fn known_issue_clock_that_is_wrong_at_the_first_retention_is_believed() {
     sleep(Duration::from_secs(30)).await;
     clock.seconds_ahead.store(0, Ordering::SeqCst);
     sleep(Duration::from_secs(600)).await;
-    let bound = catalog.latest().source(SourceId(1)).unwrap().retained_from;
+    let bound = catalog.latest().source(SourceId(1)).unwrap().searchable_from();
     assert!(bound <= Timestamp::from_seconds(START - 29 * DAY), "{bound} at {}", clock.now());
 }

@@ -8,13 +8,12 @@ use spoor_model::{
 };
 
 use super::file::FileOutcome;
-use super::source::{DAY, SourceState};
 use super::{AlertPosition, FileEntry, FileFacts, Kept, Succession, as_json};
 
 /// Each takes effect whole or not at all. Upload the objects that it names first.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
-    /// Find its ID afterwards with [`Snapshot::source_named`](super::Snapshot::source_named).
+    /// It has its retention's bound from the start. Find its ID afterwards with [`Snapshot::source_named`](super::Snapshot::source_named).
     AddSource {
         name: String,
         url: String,
@@ -85,23 +84,26 @@ pub enum Command {
     MarkSound {
         segment: SegmentId,
     },
-    /// Gives up the source's lines before `from`. Only `Lengthen` moves the bound back.
+    /// Gives up the source's lines before `from`. It does nothing if the bound is later, or is about to move back.
     Retain {
         source: SourceId,
         from: Timestamp,
     },
-    /// For a source whose bound, if it is still `bound`, is that of a shorter retention than its own.
-    BeginLengthening {
+    /// Begins a [`Restoration`](super::Restoration) of the source's lines from this time on, if its bound is later.
+    Restore {
         source: SourceId,
-        bound: Timestamp,
-        from_days: u32,
+        from: Timestamp,
     },
-    /// Ends the lengthening of a retention that began `since`. It hides the files that had expired, whose
-    /// blocks only the bound has kept out of sight.
-    Lengthen {
+    /// Hides these files and moves the bound. Refused unless the source is at that step, with this `bound_moved_back`.
+    MoveBoundBack {
         source: SourceId,
-        since: Seq,
+        bound_moved_back: Seq,
         expired: Vec<(SegmentId, Vec<FileId>)>,
+    },
+    /// The files have been read. Refused likewise.
+    EndRestoration {
+        source: SourceId,
+        bound_moved_back: Seq,
     },
     /// From now on, refuses commits that bring objects born before this. The fence never moves back.
     FenceUploads {
@@ -129,21 +131,6 @@ pub enum Command {
         #[serde(with = "as_json")]
         settings: SourceSettings,
     },
-    /// Begins a lengthening that makes room for guessed times just before the source's bound, once.
-    AllowForGuesses {
-        source: SourceId,
-    },
-}
-
-impl Command {
-    /// Earlier releases left the bound where it was when a retention was lengthened or removed.
-    pub fn overdue_lengthening(state: &SourceState, now: Timestamp) -> Option<Self> {
-        let bound = Some(state.retained_from)
-            .filter(|bound| *bound > Timestamp::MIN && state.lengthening.is_none())?;
-        let from_days = (now.since(bound).as_secs() / DAY.as_secs()) as u32;
-        let is_overdue = state.source.settings.retention_days.is_none_or(|days| days > from_days + 1);
-        is_overdue.then_some(Self::BeginLengthening { source: state.source.id, bound, from_days })
-    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

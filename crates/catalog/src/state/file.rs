@@ -5,7 +5,6 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use spoor_model::{FileRef, ObjectId, Reading, SegmentId, Seq, TimeRange, Timestamp};
 
-use super::floor::ExpiredPart;
 use super::succession::{DISPLACED, Original, Stream, Taken, displaced_key};
 
 /// A line in a local time that names no zone can seem this much later than its file.
@@ -42,8 +41,8 @@ pub struct FileFacts {
     pub unfinished: bool,
     /// Records that are garbled, break off, or met a limit of decoding.
     pub records_read_in_part: u64,
-    /// What was left out of it, having expired before its source's retention was made longer.
-    pub expired: Vec<ExpiredPart>,
+    /// Unused. 0.3.0 noted here which expired lines it had left out.
+    pub expired: Vec<(u64, Timestamp)>,
     /// It was cut short, which is no gap while its source excludes it.
     pub excused: bool,
 }

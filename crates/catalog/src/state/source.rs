@@ -1,44 +1,33 @@
 //! What the snapshot holds of each source.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use spoor_model::{SegmentId, Seq, Source, SourceSettings, TimeRange, Timestamp};
+use spoor_model::{Seq, Source, SourceSettings, TimeRange, Timestamp};
 
-use super::{ExpiredPart, FileEntry, FileOutcome, Floor, Reindexing, as_json};
-
-pub(super) const DAY: Duration = Duration::from_hours(24);
+use super::{FileEntry, FileOutcome, Reindexing, Restoration, RestorationStep, as_json};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "StoredSource", into = "StoredSource")]
 pub struct SourceState {
     pub source: Arc<Source>,
     pub totals: SourceTotals,
-    /// Earlier lines were given up. `Timestamp::MIN` if none were.
+    /// The bound: earlier lines are past its retention. `Timestamp::MIN` if it has none.
     pub retained_from: Timestamp,
     pub reindexing: Reindexing,
     pub unread: Unread,
     /// The commit that last changed its settings or ordered its files to be indexed again.
     pub revised: Seq,
-    pub lengthening: Option<Lengthening>,
-    /// The latest bound that a longer retention has moved back from. Files that are older still stay unread.
+    /// The last one, done or not.
+    pub restoration: Option<Restoration>,
+    /// The commit that last moved its bound back, or 0.
+    pub bound_moved_back: Seq,
+    /// The latest bound that it has moved back from. Earlier lines have come back only from files that still existed.
     pub once_retained_from: Option<Timestamp>,
-    /// The former bounds that the present one has yet to pass.
-    pub floors: Vec<Floor>,
     /// Guessed times have come near its bound, so it keeps [`Self::GUESS_MARGIN`] whatever its totals say.
     pub allows_for_guesses: bool,
     /// It has divided its folder with an older source, so each has files that the other lacks, whatever they exclude now.
     pub has_divided: bool,
-}
-
-/// A longer retention was set, and the bound has yet to move back. Nothing more expires meanwhile.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Lengthening {
-    /// The retention that the bound is of.
-    pub from_days: u32,
-    /// Files of later commits have not expired, however old their lines are.
-    pub since: Seq,
 }
 
 /// How late a line can be that lies in a failed file, or in the lost part of one.
@@ -92,23 +81,6 @@ pub struct SourceTotals {
 }
 
 impl SourceState {
-    /// A time whose zone was guessed may be this much too early. Other guesses err late.
-    pub const GUESS_MARGIN: Duration = Duration::from_hours(14);
-
-    /// Whether the bound may hide guessed times in this range that are in truth within the retention.
-    pub fn may_hide_guesses(&self, time: TimeRange) -> bool {
-        let margin = TimeRange { from: self.retained_from.minus(Self::GUESS_MARGIN), to: self.retained_from };
-        !self.allows_for_guesses && self.retained_from > Timestamp::MIN && margin.overlaps(time)
-    }
-
-    /// The bound goes back as if the retention had grown by a day, and then moves up to the margin.
-    pub(super) fn allow_for_guesses(&mut self, since: Seq) {
-        if let Some(days) = self.source.settings.retention_days.filter(|_| !self.allows_for_guesses) {
-            self.begin_lengthening(self.retained_from, days.saturating_sub(1), since);
-        }
-        self.allows_for_guesses = true;
-    }
-
     /// What answers lack for files that failed or were cut short, if anything, and why.
     pub fn gap(&self) -> Option<(TimeRange, String)> {
         let files = |count| if count == 1 { "1 file".to_owned() } else { format!("{count} files") };
@@ -121,52 +93,13 @@ impl SourceState {
         Some((TimeRange { from: self.searchable_from(), to: self.unread.until }, reason))
     }
 
-    /// The bound, or where a lengthening will put it: back by as much as the retention has grown, which needs no clock.
-    /// Its floor already hides what had expired.
-    pub fn searchable_from(&self) -> Timestamp {
-        let Some(Lengthening { from_days, .. }) = self.lengthening else { return self.retained_from };
-        let back = |days: u32| self.retained_from.minus(DAY * (days - from_days));
-        self.source.settings.retention_days.map_or(Timestamp::MIN, back)
-    }
-
-    /// Files and blocks that end by this time may be dropped.
-    pub fn expired_by(&self) -> Timestamp {
-        if self.lengthening.is_some() { Timestamp::MIN } else { self.retained_from }
-    }
-
-    /// Its lines in this segment have expired before this time, even if the bound is earlier.
-    pub fn floor_of(&self, segment: SegmentId) -> Option<Timestamp> {
-        self.floors.iter().filter(|floor| floor.segments.contains(&segment)).map(|floor| floor.from).max()
-    }
-
-    /// What a later reading of the entry's text, which was `bytes` long, must leave out.
-    pub fn expired_parts(&self, entry: &FileEntry, bytes: u64) -> Vec<ExpiredPart> {
-        let laid_since = self.floors.iter().filter(|floor| entry.facts.read_as_of < Some(floor.since));
-        let parts = laid_since.map(|floor| ExpiredPart { bytes, before: floor.from });
-        entry.facts.expired.iter().copied().chain(parts).collect()
-    }
-
-    pub(super) fn set(&mut self, settings: SourceSettings, seq: Seq) {
-        let is_longer = |days: &u32| settings.retention_days.is_none_or(|new| new > *days);
-        let from_days = self.source.settings.retention_days.filter(|_| self.retained_from > Timestamp::MIN);
-        let lengthening =
-            self.lengthening.or(from_days.map(|from_days| Lengthening { from_days, since: seq }));
-        self.lengthening = lengthening.filter(|it| is_longer(&it.from_days));
+    pub(super) fn set(&mut self, settings: SourceSettings, seq: Seq, now: Timestamp) {
+        let before = self.bound_at(now);
         Arc::make_mut(&mut self.source).settings = settings;
         self.revised = seq;
-    }
-
-    pub(super) fn begin_lengthening(&mut self, bound: Timestamp, from_days: u32, since: Seq) {
-        if self.retained_from == bound
-            && self.source.settings.retention_days.is_none_or(|days| days > from_days)
-        {
-            self.lengthening.get_or_insert(Lengthening { from_days, since });
+        if self.bound_at(now) < before {
+            self.begin_restoration(self.bound_at(now));
         }
-    }
-
-    pub(super) fn lengthen(&mut self) {
-        self.once_retained_from = self.once_retained_from.max(Some(self.retained_from));
-        (self.retained_from, self.lengthening) = (self.searchable_from(), None);
     }
 
     /// Keeps every sum and bound true when commit `seq` replaces an entry.
@@ -176,7 +109,10 @@ impl SourceState {
             self.reindexing.count_off();
         }
         old.inspect(|entry| self.totals.count(entry, u64::saturating_sub));
-        new.inspect(|entry| self.totals.count(entry, u64::saturating_add));
+        if let Some(entry) = new {
+            self.totals.count(entry, u64::saturating_add);
+            self.allow_for_guesses_of(entry);
+        }
 
         let until =
             |entry: Option<&FileEntry>| entry.filter(|entry| entry.is_unread()).map(|entry| entry.time().to);
@@ -253,10 +189,10 @@ struct Described {
     unread: Unread,
     #[serde(default)]
     revised: Seq,
-    lengthening: Option<Lengthening>,
-    once_retained_from: Option<Timestamp>,
+    restoration: Option<Restoration>,
     #[serde(default)]
-    floors: Vec<Floor>,
+    bound_moved_back: Seq,
+    once_retained_from: Option<Timestamp>,
     #[serde(default)]
     allows_for_guesses: bool,
     #[serde(default)]
@@ -271,12 +207,17 @@ impl From<StoredSource> for SourceState {
             reindexing,
             unread,
             revised,
-            lengthening,
+            restoration,
+            bound_moved_back,
             once_retained_from,
-            floors,
             allows_for_guesses,
             has_divided,
         } = described;
+        // 0.3.0 moved a bound back without reading anything again.
+        let left_out = once_retained_from.map(|to| TimeRange { from: retained_from, to });
+        let left_out = left_out.filter(|time| !time.is_empty());
+        let restoration =
+            restoration.or(left_out.map(|time| Restoration { time, step: RestorationStep::Hiding }));
         Self {
             source,
             totals: totals.unwrap_or(first_totals.into()),
@@ -284,9 +225,9 @@ impl From<StoredSource> for SourceState {
             reindexing,
             unread,
             revised,
-            lengthening,
+            restoration,
+            bound_moved_back,
             once_retained_from,
-            floors,
             allows_for_guesses,
             has_divided,
         }
@@ -302,9 +243,9 @@ impl From<SourceState> for StoredSource {
             reindexing,
             unread,
             revised,
-            lengthening,
+            restoration,
+            bound_moved_back,
             once_retained_from,
-            floors,
             allows_for_guesses,
             has_divided,
         } = state;
@@ -315,9 +256,9 @@ impl From<SourceState> for StoredSource {
                 reindexing,
                 unread,
                 revised,
-                lengthening,
+                restoration,
+                bound_moved_back,
                 once_retained_from,
-                floors,
                 allows_for_guesses,
                 has_divided,
             },

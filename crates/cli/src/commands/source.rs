@@ -35,6 +35,9 @@ pub enum Command {
         name: String,
         #[command(flatten)]
         settings: Box<Settings>,
+        /// Go ahead even if the retention expires over a tenth of the source's lines
+        #[arg(long)]
+        yes: bool,
     },
     /// Index files again with today's settings and rules, in the background. Nothing alerts twice
     Reindex {
@@ -249,8 +252,9 @@ pub async fn run(command: Command, client: Client) -> Result<()> {
         Command::List(list) => {
             print_list(list.output, &["name", "url", "added_at"], &client.get(&["sources"]).list().await?)?
         }
-        Command::Set { name, settings } => {
-            let source = client.patch(&["sources", &name], &settings.to_patch()?).json().await?;
+        Command::Set { name, settings, yes } => {
+            let call = client.patch(&["sources", &name], &settings.to_patch()?);
+            let source = call.param("confirm", yes.then_some(true)).json().await?;
             say(&format!("{:#}", source["settings"]))?;
         }
         Command::Reindex { name, from, to } => {

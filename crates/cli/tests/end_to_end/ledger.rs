@@ -199,7 +199,7 @@ async fn files_past_retention_leave_the_ledger_and_are_not_indexed_again() {
     assert_eq!(user.settled().await["files_indexed"], 3);
     site.logs.delete(&"old-deleted.log".into()).await.unwrap();
     user.add_rules("id: evil\nquery: evil").await;
-    user.ok(&["source", "set", "logs", "--retention=30d"]).await;
+    user.ok(&["source", "set", "logs", "--retention=30d", "--yes"]).await;
     eventually("the expiry", async || user.run(&["search", "evil"]).await.code == 0).await;
     for _ in 0..3 {
         let totals = user.settled().await;
@@ -218,7 +218,7 @@ fn line_in_ambiguous_zone() -> String {
 async fn retain_30_days(site: &Site) {
     site.put("old.log", line(SystemClock.now().minus(DAY * 40), "expired")).await;
     site.user.settled().await;
-    site.user.ok(&["source", "set", "logs", "--retention=30d"]).await;
+    site.user.ok(&["source", "set", "logs", "--retention=30d", "--yes"]).await;
     eventually("the expiry", async || site.user.run(&["search", "expired"]).await.code == 1).await;
 }
 
@@ -231,9 +231,9 @@ async fn retention_waits_for_the_latest_that_a_guessed_zone_may_mean() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_first_guessed_zone_just_behind_the_bound_is_found_and_no_expired_line_with_it() {
+async fn a_first_guessed_zone_just_behind_the_bound_is_found_and_no_line_beyond_the_margin() {
     let (site, now) = (Site::new().await, SystemClock.now());
-    site.put("across.log", line(now.minus(DAY * 30 + DAY / 8), "expired") + &line(now, "kept")).await;
+    site.put("across.log", line(now.minus(DAY * 30 + DAY * 3 / 4), "expired") + &line(now, "kept")).await;
     retain_30_days(&site).await;
     site.put("irish.log", line_in_ambiguous_zone()).await;
     for _ in 0..2 {

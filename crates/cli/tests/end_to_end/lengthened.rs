@@ -1,4 +1,4 @@
-//! A longer retention brings back no line that had expired, whatever becomes of its log.
+//! A source shows the lines within its present retention, so one that was set by mistake can be taken back.
 
 use std::fs;
 use std::io::Write;
@@ -17,62 +17,61 @@ fn lines(text: &str, ages: impl IntoIterator<Item = u32>) -> String {
         .collect()
 }
 
-async fn assert_finds(user: &User, kept: usize, step: &str) {
+async fn assert_finds(user: &User, lines: usize, step: &str) {
     user.cluster.wait_until_indexed().await.unwrap();
-    assert_eq!(user.search(&["expired"]).await, [""; 0], "{step}");
-    assert_eq!(user.search(&["kept"]).await.len(), kept, "{step}");
+    assert_eq!(user.search(&["old OR young"]).await.len(), lines, "{step}");
     for query in ["* | count", "10.0.0.1 | count"] {
         let count = user.cluster.client(0).search(query).await.unwrap().count().unwrap();
-        assert_eq!(count, kept as u64, "{step}: {query}");
+        assert_eq!(count, lines as u64, "{step}: {query}");
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn expired_lines_stay_so_when_their_log_grows_is_renamed_or_is_indexed_again() {
+async fn expired_lines_come_back_once_and_alert_once_whatever_becomes_of_their_log() {
     let user = User::new().await;
+    user.add_rules("id: old\nquery: old").await;
     let append = |key: &str, text: String| {
         let mut log = fs::File::options().append(true).open(user.path("logs").join(key)).unwrap();
         log.write_all(text.as_bytes()).unwrap();
     };
     let rename = |from: &str, to: &str| fs::rename(user.path("logs").join(from), user.path("logs").join(to));
-    let mixed: String = (0..20).map(|n| lines("expired", [40 + n]) + &lines("kept", [n])).collect();
+    let mixed: String = (0..20).map(|n| lines("old", [40 + n]) + &lines("young", [n])).collect();
     user.land("mixed.log", mixed).await;
-    user.land("across.log", lines("expired", (31..70).rev()) + &lines("kept", (0..29).rev())).await;
-    user.land("idle.log", lines("expired", [50, 49])).await;
-    user.land("old.log", lines("expired", [60, 59])).await;
-    user.ok(&["source", "set", "logs", "--retention=30d"]).await;
-    eventually("the expiry", async || user.run(&["search", "expired"]).await.code == 1).await;
+    user.land("across.log", lines("old", (31..70).rev()) + &lines("young", (0..29).rev())).await;
+    user.land("idle.log", lines("old", [50, 49])).await;
+    user.land("archived.log", lines("old", [60, 59])).await;
+    user.land("ancient.log", lines("old", [400])).await;
+    let alerted = user.alerts("old", 64).await;
+    user.ok(&["source", "set", "logs", "--retention=30d", "--yes"]).await;
+    eventually("the expiry", async || user.run(&["search", "old"]).await.code == 1).await;
     assert_finds(&user, 49, "expired").await;
+    rename("archived.log", "archived.log.1").unwrap();
+    assert_finds(&user, 49, "renamed while expired").await;
 
     user.ok(&["source", "set", "logs", "--retention=365d"]).await;
-    user.land("late.log", lines("kept", [100, 45, 1])).await;
-    eventually("the late file", async || user.search(&["kept"]).await.len() >= 52).await;
-    assert_finds(&user, 52, "lengthened").await;
-    append("across.log", lines("kept", [50, 0]));
-    append("idle.log", lines("kept", [48]));
-    assert_finds(&user, 55, "grown").await;
-    for key in ["across.log", "mixed.log", "old.log"] {
+    assert_finds(&user, 112, "lengthened").await;
+    append("across.log", lines("young", [0]));
+    append("idle.log", lines("young", [1]));
+    assert_finds(&user, 114, "grown").await;
+    for key in ["across.log", "mixed.log"] {
         rename(key, &format!("{key}.1")).unwrap();
     }
-    assert_finds(&user, 55, "renamed").await;
-    user.ok(&["source", "reindex", "logs"]).await;
-    let is_done =
-        async || user.cluster.client(0).status().await.unwrap()["sources"][0]["files_to_reindex"] == 0;
-    eventually("indexing again", is_done).await;
-    assert_finds(&user, 55, "indexed again").await;
+    assert_finds(&user, 114, "renamed").await;
+    user.ok(&["source", "set", "logs", "--retention="]).await;
+    assert_finds(&user, 115, "lifted").await;
+    assert_eq!(user.alerts("old", 64).await, alerted);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: after a longer retention, a file that is rewritten shows its expired lines again"]
-async fn known_issue_rewritten_file_brings_expired_lines_back() {
+async fn a_retention_that_takes_much_of_a_source_must_be_confirmed() {
     let user = User::new().await;
-    let expired = lines("expired", [50]);
-    user.land("a.log", lines("kept", [1]) + &expired).await;
-    user.ok(&["source", "set", "logs", "--retention=30d"]).await;
-    eventually("the expiry", async || user.run(&["search", "expired"]).await.code == 1).await;
+    user.land("ancient.log", lines("old", [400])).await;
+    user.land("old.log", lines("old", 50..60)).await;
+    user.land("young.log", lines("young", 0..9)).await;
+    let refused = user.run(&["source", "set", "logs", "--retention=30d"]).await;
+    assert_eq!(refused.code, 2);
+    assert!(refused.err.contains("about 11 of the source's 20 lines"), "{}", refused.err);
+    assert_finds(&user, 20, "refused").await;
     user.ok(&["source", "set", "logs", "--retention=365d"]).await;
-    user.land("late.log", lines("late", [100])).await;
-    eventually("the late file", async || user.run(&["search", "late"]).await.code == 0).await;
-    user.land("a.log", lines("kept", [2]) + &expired).await;
-    assert_eq!(user.search(&["expired"]).await, [""; 0]);
+    eventually("the expiry", async || user.search(&["old"]).await.len() == 10).await;
 }

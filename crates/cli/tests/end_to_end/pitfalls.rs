@@ -93,7 +93,7 @@ async fn a_backfill_costs_recent_queries_nothing_and_retention_takes_only_what_i
     assert_eq!(answer[0]["raw"], today);
     assert_eq!([&answer[1]["stats"]["segments"], &answer[1]["stats"]["blocks"]], [1, 1]);
 
-    user.ok(&["source", "set", "logs", "--retention=365d"]).await;
+    user.ok(&["source", "set", "logs", "--retention=365d", "--yes"]).await;
     eventually("retention to apply", async || user.search(&["seen"]).await == [&*today]).await;
     assert_eq!(user.search(&["* | count"]).await, ["1"]);
 }

@@ -73,20 +73,20 @@ async fn a_longer_retention_of_the_outer_source_hides_and_doubles_no_line_of_the
     run(&["source", "remove", "again"]).await;
     land("web/early.log", &[200, 50, 1]).await;
     land("early.log", &[200, 50, 1]).await;
-    run(&["source", "set", "all", "--retention=30d"]).await;
-    run(&["source", "set", "web", "--retention=90d"]).await;
+    run(&["source", "set", "all", "--retention=30d", "--yes"]).await;
+    run(&["source", "set", "web", "--retention=90d", "--yes"]).await;
     let has_expired = || async { Ok((count("* | count").await == 3).then_some(())) };
     wait_for("the expiry", Duration::from_secs(120), has_expired).await.unwrap();
 
     run(&["source", "set", "all", "--retention=365d"]).await;
     land("web/late.log", &[200, 50, 1]).await;
     land("late.log", &[200, 50, 1]).await;
-    assert_eq!(run(&["search", "10.0.0.1"]).await.lines().count(), 9);
-    assert_eq!(run(&["search", "in=web/early.log"]).await.lines().count(), 2);
-    assert_eq!([count("* | count").await, count("10.0.0.1 | count").await], [9, 9]);
+    assert_eq!(run(&["search", "10.0.0.1"]).await.lines().count(), 12);
+    assert_eq!(run(&["search", "in=web/early.log"]).await.lines().count(), 3);
+    assert_eq!([count("* | count").await, count("10.0.0.1 | count").await], [12, 12]);
     let list = scratch.path().join("list");
     std::fs::write(&list, "10.0.0.1\n").unwrap();
     let swept = run(&["sweep", list.to_str().unwrap(), "-ojsonl"]).await;
     let mut events = swept.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
-    assert!(events.any(|event| event["count"] == 9), "{swept}");
+    assert!(events.any(|event| event["count"] == 12), "{swept}");
 }

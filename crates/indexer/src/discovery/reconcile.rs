@@ -51,8 +51,6 @@ const OLD_STARTS_PER_PAGE: usize = 1_000;
 /// A file whose reads hang must not keep its source from being listed.
 const CLOCK_PATIENCE: Duration = Duration::from_secs(5);
 const OUTER_PATIENCE: Duration = Duration::from_secs(2);
-/// A local log that has expired is remembered so long after it has gone, since it may turn up under another name.
-const EXPIRED_MISSED_FOR: Duration = Duration::from_hours(1);
 
 pub(super) struct Reconciler {
     node: Arc<Node>,
@@ -61,7 +59,6 @@ pub(super) struct Reconciler {
     reader: Reader,
     baseline: Baseline,
     absences: Mutex<Absences>,
-    expired_absences: Mutex<Absences>,
     mapped: Arc<MappedLogs>,
     /// Every wait goes through this, but for listings, which the lister watches.
     stalls: Stalls,
@@ -113,7 +110,6 @@ impl Reconciler {
             reader,
             baseline,
             absences: Mutex::new(Absences::new(patience)),
-            expired_absences: Mutex::new(Absences::new(EXPIRED_MISSED_FOR)),
             stalls,
         })
     }
@@ -156,6 +152,7 @@ impl Reconciler {
         };
         let (blocked, pairs) = pairs.into_iter().partition(|(file, _)| file.obstacle.is_some());
         self.record_obstacles(blocked).await?;
+        self.record_too_old(&pairs).await?;
         let mut tasks = self.tasks(pairs, scan.only_new_files).await;
         if !scan.only_new_files {
             tasks = self.date_first_lines(tasks).await?;
@@ -371,12 +368,7 @@ impl Reconciler {
                 && !entry.file.version.etag.is_empty()
                 && is_addressable(key)
                 && !self.lister.excludes(key);
-            let may_have_moved = || {
-                self.is_local()
-                    && entry.outcome == FileOutcome::Expired
-                    && !self.expired_absences.lock().has_lasted(entry.file.id.0, Instant::now())
-            };
-            let change = change.filter(|change| !(*change == Amend::Forget && (is_lost || may_have_moved())));
+            let change = change.filter(|change| !(*change == Amend::Forget && is_lost));
             // Excluding a cut file accepts the loss of its end, as it does that of a failed one.
             let is_excused = entry.facts.cut_short.is_some() && self.lister.excludes(key);
             let change =
@@ -473,6 +465,25 @@ impl Reconciler {
             Some(self.unread(key, version, obstacle?, entry))
         };
         let files: Vec<_> = blocked.into_iter().filter_map(fail).collect();
+        if files.is_empty() {
+            return Ok(());
+        }
+        self.commit(Command::Publish { files, segments: Vec::new(), alerts: Vec::new() }).await
+    }
+
+    /// An old object that is written again, as when its storage class is changed, must not pass for a new one. Only
+    /// those that the baseline names get an entry, which bounds the cost of a bucket that is far older than its retention.
+    async fn record_too_old(&self, pairs: &[Pair]) -> Result<(), String> {
+        let review = self.review();
+        let is_unknown =
+            |(file, entry): &&Pair| entry.is_none() && review.is_too_old(file) && self.baseline.names(file);
+        let expire = |(file, _): &Pair| {
+            let mut file = self.unread(file.key.clone(), file.version.clone(), String::new(), None);
+            // The catalog refuses it if the bound has moved back since.
+            (file.outcome, file.facts.read_as_of) = (FileOutcome::Expired, Some(review.listed_after));
+            file
+        };
+        let files = Vec::from_iter(pairs.iter().filter(is_unknown).map(expire));
         if files.is_empty() {
             return Ok(());
         }
@@ -619,11 +630,11 @@ impl Reconciler {
     }
 
     async fn tasks(&self, pairs: Vec<Pair>, only_new_files: bool) -> Vec<Task> {
-        let (mut tasks, mut unreadable, mut review) = (Vec::new(), Vec::new(), self.review());
-        if let Some(state) = self.node.catalog.latest().source(self.source.id) {
-            review.retained_from =
-                state.retained_from.max(state.once_retained_from.unwrap_or(Timestamp::MIN));
-        }
+        let (mut tasks, mut unreadable, snapshot) = (Vec::new(), Vec::new(), self.node.catalog.latest());
+        let Some(state) = snapshot.source(self.source.id) else { return tasks };
+        let under = |retained_from| Review { retained_from, ..self.review() };
+        let (review, former_review) = (under(state.retained_from), state.once_retained_from.map(under));
+        let store_time = self.node.time_at(Place::of(&self.source)).from;
         for (file, entry) in pairs {
             let held = entry.as_ref().filter(|entry| entry.is_listed()).map(|entry| &entry.file.version);
             let grown = held.filter(|held| self.is_local() && has_grown(&held.etag, &file.version.etag));
@@ -632,16 +643,25 @@ impl Reconciler {
             let overwrites = grown.is_none() && held.is_some_and(|held| !held.same_content(&file.version));
             let entry_now = entry.as_ref().filter(|entry| entry.file.version.same_content(&file.version));
             let has_expired = entry_now.is_some_and(|entry| entry.outcome == FileOutcome::Expired);
-            let list = match need(entry.as_ref(), &file.version, &self.source.settings.read) {
+            let restores = entry_now.filter(|entry| state.must_restore(entry)).map(|entry| entry.file.id);
+            let need = match restores {
+                Some(_) => Need::Indexing,
+                None => need(entry.as_ref(), &file.version, &self.source.settings.read),
+            };
+            let list = match need {
                 Need::Nothing => continue,
                 _ if review.is_too_old(&file) => continue,
                 _ if has_expired && (Review { dates_hold: true, ..review }).is_too_old(&file) => continue,
                 Need::Indexing => &mut tasks,
                 Need::IndexingIfReadable => &mut unreadable,
             };
+            // Its lines are no lag, since they were left out on purpose.
+            let was_left_out = has_expired || former_review.is_some_and(|it| it.is_too_old(&file));
+            let waits_from = if was_left_out { store_time } else { waits_from };
             let reason = match entry_now {
+                _ if was_left_out => Reason::Historical,
                 Some(entry) if entry.facts.kept.is_some() => Reason::reindex(entry),
-                Some(entry) if has_expired || failed_in_earlier_release(entry) => Reason::Historical,
+                Some(entry) if failed_in_earlier_release(entry) => Reason::Historical,
                 // No list of old files has those that were skipped when it was made.
                 None if self.is_local()
                     && has_drafts_name(&file.key)
@@ -659,7 +679,7 @@ impl Reconciler {
                 reason,
                 waits_from,
                 overwrites,
-                rechecks: None,
+                rechecks: restores,
                 start: None,
             });
         }

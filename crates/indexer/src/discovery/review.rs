@@ -20,16 +20,9 @@ pub(super) struct Review {
 }
 
 impl Review {
-    /// Whether its date alone shows that it holds nothing within retention, so that it needs no entry.
+    /// Whether its date alone shows that it holds nothing within retention, so that it need not be read.
     pub fn is_too_old(self, file: &ListedFile) -> bool {
         self.dates_hold && file.landed_by.plus(ZONE_MARGIN) < self.retained_from
-    }
-
-    /// Whether a longer retention would take in its lines again, were its log only renamed and found as a new one.
-    fn could_return(self, entry: &FileEntry) -> bool {
-        let Some(stream) = entry.facts.stream.as_ref().filter(|it| it.local.is_some()) else { return false };
-        let latest = if stream.stated.is_empty() { entry.file.version.modified } else { stream.stated.to };
-        latest > self.retained_from
     }
 
     pub fn of(self, entry: &FileEntry, listed: Option<&ListedFile>) -> Option<Amend> {
@@ -37,8 +30,8 @@ impl Review {
         match entry.outcome {
             _ if gone && entry.seq > self.listed_after => None,
             FileOutcome::Forgotten => None,
-            FileOutcome::Expired if gone && self.could_return(entry) => None,
-            FileOutcome::Expired => listed.is_none_or(|file| self.is_too_old(file)).then_some(Amend::Forget),
+            // A local log may turn up under another name at any time, and an object be written again.
+            FileOutcome::Expired => (gone && self.dates_hold).then_some(Amend::Forget),
             _ if entry.time().to <= self.retained_from => Some(Amend::Expire),
             FileOutcome::Failed { .. } if entry.is_displaced() => None,
             FileOutcome::Failed { .. } => gone.then_some(Amend::Forget),
@@ -72,16 +65,13 @@ mod tests {
         Review { retained_from: Timestamp::from_seconds(100 * 86_400), dates_hold: true, listed_after: 5 };
 
     #[test]
-    fn an_expired_file_is_remembered_until_its_date_or_its_absence_makes_that_needless() {
-        for (landed, dates_hold, afterwards) in
-            [(200, true, None), (10, false, None), (10, true, Some(Amend::Forget))]
-        {
-            let (review, (mut entry, listed)) = (Review { dates_hold, ..REVIEW }, file(landed, 10, 1));
+    fn an_expired_object_is_remembered_while_it_exists_and_a_local_log_for_good() {
+        for (dates_hold, once_gone) in [(true, Some(Amend::Forget)), (false, None)] {
+            let (review, (mut entry, listed)) = (Review { dates_hold, ..REVIEW }, file(10, 10, 1));
             assert_eq!(review.of(&entry, Some(&listed)), Some(Amend::Expire));
             entry.outcome = FileOutcome::Expired;
-            assert_eq!(review.is_too_old(&listed), afterwards.is_some());
-            assert_eq!(review.of(&entry, Some(&listed)), afterwards);
-            assert_eq!(review.of(&entry, None), Some(Amend::Forget));
+            assert_eq!(review.of(&entry, Some(&listed)), None);
+            assert_eq!(review.of(&entry, None), once_gone);
         }
     }
 

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use spoor_model::{Source, SourceId};
+use spoor_catalog::SourceState;
+use spoor_model::{Seq, Source, SourceId};
 use spoor_net::{Services, serve};
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{sleep, timeout};
@@ -25,6 +26,7 @@ struct Running {
     source: Arc<Source>,
     /// Those that it divides its files with.
     neighbours: Vec<Arc<Source>>,
+    bound_moved_back: Seq,
     orders: mpsc::UnboundedSender<(Order, oneshot::Sender<Answer>)>,
     _task: AbortOnDropHandle<()>,
 }
@@ -57,8 +59,11 @@ pub(crate) fn run(node: Arc<Node>, services: &Services) -> impl Future<Output = 
             // Most commits change no source, and finding owners among a thousand members is not free.
             let new_sources = async {
                 while snapshots.changed().await.is_ok() {
-                    let now: Vec<_> =
-                        snapshots.borrow().sources().map(|state| state.source.clone()).collect();
+                    let now: Vec<_> = snapshots
+                        .borrow()
+                        .sources()
+                        .map(|it| (it.source.clone(), it.bound_moved_back))
+                        .collect();
                     if now != std::mem::replace(&mut sources, now.clone()) {
                         return Some(());
                     }
@@ -75,25 +80,32 @@ pub(crate) fn run(node: Arc<Node>, services: &Services) -> impl Future<Output = 
 }
 
 impl Supervisor {
-    /// A source whose settings changed starts afresh, which also retries its failed files.
+    /// A source whose settings changed or whose bound moved back starts afresh, which also retries its failed files.
     fn adjust(&self) {
         let mut running = self.running.lock();
         let snapshot = self.node.catalog.latest();
         let mut before = std::mem::take(&mut *running);
         let overlaps = snapshot.nestings();
-        for source in snapshot.sources().map(|state| &state.source) {
+        for &SourceState { ref source, bound_moved_back, .. } in snapshot.sources() {
             if self.node.catalog.owns(&duty(source.id)) {
                 let pairs = overlaps.iter().map(|pair| [&pair.outer.source, &pair.inner.source]);
                 let neighbours: Vec<_> =
                     pairs.filter(|pair| pair.contains(&source)).flatten().cloned().collect();
-                let is_current = |it: &Running| it.source == *source && it.neighbours == neighbours;
+                let is_current = |it: &Running| {
+                    it.source == *source
+                        && it.neighbours == neighbours
+                        && it.bound_moved_back == bound_moved_back
+                };
                 let kept = before.remove(&source.id).filter(|it| is_current(it) && !it.orders.is_closed());
-                running.insert(source.id, kept.unwrap_or_else(|| self.start(source.clone(), neighbours)));
+                running.insert(
+                    source.id,
+                    kept.unwrap_or_else(|| self.start(source.clone(), neighbours, bound_moved_back)),
+                );
             }
         }
     }
 
-    fn start(&self, source: Arc<Source>, neighbours: Vec<Arc<Source>>) -> Running {
+    fn start(&self, source: Arc<Source>, neighbours: Vec<Arc<Source>>, bound_moved_back: Seq) -> Running {
         tracing::info!(source = source.name, "this node now discovers the source's files");
         let (orders, inbox) = mpsc::unbounded_channel();
         let discovering = AssertUnwindSafe(discoverer::run(self.node.clone(), source.clone(), inbox));
@@ -104,7 +116,7 @@ impl Supervisor {
             sleep(RESTART_PAUSE).await;
             ended.notify_one();
         });
-        Running { source, neighbours, orders, _task: AbortOnDropHandle::new(task) }
+        Running { source, neighbours, bound_moved_back, orders, _task: AbortOnDropHandle::new(task) }
     }
 
     async fn pass_on(&self, source: SourceId, order: Order) -> Option<oneshot::Receiver<Answer>> {

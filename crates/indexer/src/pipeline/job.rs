@@ -9,8 +9,8 @@ use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use spoor_catalog::{
-    Amend, Amendment, Command, CommitError, ExpiredPart, FileFacts, FileOutcome, Kept, PublishedFile,
-    Refusal, Snapshot, Succession,
+    Amend, Amendment, Command, CommitError, FileFacts, FileOutcome, Kept, PublishedFile, Refusal, Snapshot,
+    Succession,
 };
 use spoor_model::{
     AlertBatchMeta, FileId, FileRef, ObjectId, ObjectKind, SegmentMeta, Seq, SourceId, TimeRange,
@@ -39,7 +39,6 @@ use super::untraced::Untraced;
 use super::uploaded_rotation;
 use crate::exclusions::divisions;
 use crate::failure::{Failure, damage_is_dismissed, facts_under};
-use crate::lengthening;
 use crate::node::Node;
 use crate::protocol::LeasedFile;
 use crate::task::{Outcome, Reason};
@@ -451,7 +450,6 @@ impl Job {
             false => Outcome::Done,
         };
         let outcomes = Vec::from_iter(files.iter().map(done));
-        lengthening::make_room_for(&self.node, &files).await.map_err(trouble)?;
         handover::take_superseded(&self.to_read, &mut files);
         let rests = rest::part(&self.node, &self.to_read, &mut files).await?;
         let parted_from: HashMap<_, _> = rests.files.iter().map(|(new, rest)| (rest.file.id, *new)).collect();
@@ -614,9 +612,7 @@ fn indexed(
     let is_itself = !matches!(admitted.origin, Origin::Copy(_));
     let of_original =
         admitted.replaces.as_ref().filter(|_| !is_itself && admitted.item.is_redone).map(|it| &it.facts);
-    let within_text = |part: &ExpiredPart| ExpiredPart { bytes: part.bytes.min(mark.bytes), ..*part };
     let facts = FileFacts {
-        expired: admitted.item.past.expired.iter().map(within_text).collect(),
         guessed_times: doubts.guessed_times,
         records_without_fields: doubts.without_fields,
         records_read_in_part: doubts.read_in_part(&summary),

@@ -283,18 +283,6 @@ impl<'a> Descent<'a> {
         own.facts.generation + u32::from(!goes_on && (own.facts.stream.is_some() || is_unmarked(own)))
     }
 
-    /// The entry of an earlier reading of its text, and how much of the text that had.
-    pub fn earlier_reading(&self) -> Option<(&FileEntry, u64)> {
-        if let Some(entry) = self.kin.continues.as_ref().or(self.kin.longer.as_ref()) {
-            return Some((entry, entry.facts.stream.as_ref()?.mark.bytes));
-        }
-        if let Some((entry, bytes)) = &self.kin.unmarked.earlier {
-            return Some((entry, *bytes));
-        }
-        let own = self.own.filter(|own| is_unmarked(own) || own.outcome == FileOutcome::Expired)?;
-        own.file.version.same_content(&self.file.version).then_some((own, u64::MAX))
-    }
-
     /// The entries whose matches it may have again, in other places.
     fn rewritten(&self) -> impl Iterator<Item = &'a FileEntry> {
         let own = self.own.filter(|_| !self.kin.has_moved);
@@ -518,7 +506,6 @@ impl<'a> Descent<'a> {
             generation: self.generation(),
             recorded: Default::default(),
             sought: self.sought(),
-            expired: Vec::new(),
         };
         let (is_reframed, recounts) = (is_reframed || review == Review::Live, review == Review::Historical);
         let mut lineage = Lineage { source: source.to_owned(), is_reframed, recounts, ..Lineage::default() };

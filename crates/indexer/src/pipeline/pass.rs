@@ -123,7 +123,6 @@ impl Pass {
             (TimeRange::EMPTY, Findings::default(), met.entry(file.id).or_default());
         times.clear();
         added.clear();
-        let mut expired = Vec::new();
         builder.start_block(block);
         let mut lines = Vec::new();
         for raw in block.records() {
@@ -166,9 +165,6 @@ impl Pass {
                 added.push(times.len() as u32);
                 builder.add_record(&record);
             }
-            if past.has_expired(raw.number, is_old, end, time) {
-                expired.push(times.len() as u32);
-            }
             times.push(time);
             let Some(detector) = detector.as_mut().filter(|_| !is_old || past.judges_old_lines()) else {
                 continue;
@@ -199,26 +195,16 @@ impl Pass {
         }
         findings.sketcher = Sketcher::of(&lines);
         findings.found.count(&past.sought, &lines, findings.stated);
-        if added.len() < times.len() || !expired.is_empty() {
-            return (self.index_by_time(block, &expired), findings);
+        if added.len() < times.len() {
+            return (self.index_by_time(block), findings);
         }
         builder.end_block(block.info(range), block.sidecar());
         (vec![Row { blocks: builder.take(), time: range, is_stray: false }], findings)
     }
 
-    /// `expired` are the indexes, rising, of the records that no row is to have.
-    fn index_by_time(&mut self, block: &Block<'_>, expired: &[u32]) -> Vec<Row> {
+    fn index_by_time(&mut self, block: &Block<'_>) -> Vec<Row> {
         let Self { parser, builder, times, added, .. } = self;
-        let (kept, kept_times): (Vec<u32>, Vec<Timestamp>) = (0..)
-            .zip(times.iter().copied())
-            .filter(|(index, _)| expired.binary_search(index).is_err())
-            .unzip();
-        if kept.is_empty() {
-            builder.take();
-            return Vec::new();
-        }
-        let mut rows = strays::rows(&kept_times);
-        rows.iter_mut().flatten().for_each(|index| *index = kept[*index as usize]);
+        let rows = strays::rows(times);
         let index_row = |(position, indexes): (usize, &Vec<u32>)| {
             let instants = indexes.iter().map(|&index| TimeRange::at(times[index as usize]));
             let time = instants.fold(TimeRange::EMPTY, TimeRange::hull);

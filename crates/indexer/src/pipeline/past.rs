@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use spoor_alerts::{MatchedText, Recorded};
-use spoor_catalog::{ExpiredPart, Mark};
+use spoor_catalog::Mark;
 use spoor_model::{FIRST_ASIDE, TimeRange, Timestamp};
 use spoor_rules::Match;
 use xxhash_rust::xxh3::xxh3_64;
@@ -53,7 +53,6 @@ pub(super) struct Past {
     pub matched: Option<Vec<u32>>,
     pub generation: u32,
     pub sought: Sought,
-    pub expired: Vec<ExpiredPart>,
 }
 
 /// A record that is to be judged.
@@ -93,12 +92,6 @@ impl Past {
             self.historical_bytes > 0 && (end <= self.historical_bytes || line.number >= FIRST_ASIDE);
         let is_written_anew = line.is_dated && self.old_periods.iter().any(|it| it.contains(time));
         is_before_source || is_written_anew || (line.is_old && self.review == Review::Historical)
-    }
-
-    /// Whether it had passed a retention that has since been made longer. `end` is where it ends in the text.
-    pub fn has_expired(&self, number: u64, is_old: bool, end: u64, time: Timestamp) -> bool {
-        let holds = |part: &ExpiredPart| if number >= FIRST_ASIDE { is_old } else { end <= part.bytes };
-        self.expired.iter().any(|part| time < part.before && holds(part))
     }
 
     /// Leaves of a match what has not been recorded. `met` counts the recorded ones that the version has had so far.

@@ -39,8 +39,6 @@ struct Sieve {
     file: Arc<FileRef>,
     source: Arc<Source>,
     now: Timestamp,
-    /// Lines before this have expired, under a retention that has since been made longer.
-    floor: Timestamp,
     /// How often the new version has each line that has not been met yet.
     held: HashMap<u64, u32>,
     has_met_any: bool,
@@ -73,7 +71,7 @@ pub(super) async fn part(
                 FileRef { id: FileId(node.environment.random()), key: old.name().into(), ..old.file.clone() };
             let mut rest = match &parting.of_copy {
                 Some(held) => {
-                    let sieve = Sieve::new(node, &ledger, admitted, old, file, held);
+                    let sieve = Sieve::new(node, admitted, file, held);
                     let sieve =
                         Sieve { first_lines: parting.first_lines, edits_max: parting.edits_max, ..sieve };
                     let times = admitted.kin.seen.stated;
@@ -82,17 +80,15 @@ pub(super) async fn part(
                     };
                     sieve.into_rest(old)
                 }
-                None => lost(file, &parting, floor_of(&ledger, old)),
+                None => lost(file, &parting),
             };
             if let Some(log) =
                 rest.as_mut().and_then(|it| it.log.as_mut()).filter(|_| parting.likeness.shares_lines())
             {
                 log.alerts.drain(..log.alerts.len().saturating_sub(ALERT_BATCHES_KEPT));
             }
-            if let Some((rest, state)) = rest.as_mut().zip(ledger.snapshot().source(old.file.source)) {
+            if let Some(rest) = &mut rest {
                 // A commit is refused for a file that was read before its source was last set.
-                let bytes = old.facts.stream.as_ref().map_or(u64::MAX, |it| it.mark.bytes);
-                rest.facts.expired = state.expired_parts(old, bytes);
                 rest.facts.read_as_of = files[at].facts.read_as_of;
             }
             parted.insert(old.file.id);
@@ -133,25 +129,10 @@ fn in_place_of(old: &FileEntry, file: FileRef, outcome: FileOutcome, facts: File
     }
 }
 
-/// The entry's lines before this have expired, under a retention that has since been made longer.
-fn floor_of(ledger: &Ledger, entry: &FileEntry) -> Timestamp {
-    let expired = ledger.snapshot().source(entry.file.source).map(|it| it.expired_parts(entry, u64::MAX));
-    let floors = expired.iter().flatten().filter(|part| !entry.facts.expired.contains(part));
-    floors.map(|part| part.before).max().unwrap_or(Timestamp::MIN)
-}
-
-/// `None` if all the lines that it lacks had expired.
-fn lost(
-    file: FileRef,
-    Parting { entry: old, likeness, .. }: &Parting<'_>,
-    floor: Timestamp,
-) -> Option<PublishedFile> {
+fn lost(file: FileRef, Parting { entry: old, likeness, .. }: &Parting<'_>) -> Option<PublishedFile> {
     let mut stream = old.facts.stream.clone();
     if let Some(stream) = &mut stream {
-        let mut times = likeness.lacking_times().intersect(stream.rest.unwrap_or(TimeRange::ALL));
-        if !times.is_empty() && old.facts.guessed_times == 0 && old.facts.cut_short.is_none() {
-            times = Some(TimeRange { from: times.from.max(floor), ..times }).filter(|it| !it.is_empty())?;
-        }
+        let times = likeness.lacking_times().intersect(stream.rest.unwrap_or(TimeRange::ALL));
         stream.rest = Some(times);
     }
     let outcome = FileOutcome::Failed { cause: LINES_ARE_LOST.into(), tag: u64::MAX };
@@ -159,21 +140,13 @@ fn lost(
 }
 
 impl Sieve {
-    fn new(
-        node: &Node,
-        ledger: &Ledger,
-        new: &Admitted,
-        old: &FileEntry,
-        file: FileRef,
-        identities: &[&[u64]],
-    ) -> Self {
+    fn new(node: &Node, new: &Admitted, file: FileRef, identities: &[&[u64]]) -> Self {
         let mut held = HashMap::new();
         identities.iter().copied().flatten().for_each(|line| *held.entry(*line).or_default() += 1);
         Self {
             file: Arc::new(file),
             source: new.item.source.clone(),
             now: node.environment.now(),
-            floor: floor_of(ledger, old),
             held,
             has_met_any: false,
             first_lines: None,
@@ -245,7 +218,7 @@ impl Sieve {
             let record = parser.parse(block, raw);
             match self.held.get_mut(&Hashed::of(&record).identity()) {
                 Some(left @ 1..) => *left -= 1,
-                _ => kept.extend((record.time() >= self.floor).then_some((raw.number - first) as u32)),
+                _ => kept.push((raw.number - first) as u32),
             }
         }
         // The rows of 0.1.0 and 0.2.0 cannot leave records out.

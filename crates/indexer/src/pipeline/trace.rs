@@ -365,11 +365,6 @@ pub(super) async fn recall(
                 || ledger.snapshot().source(source.id).is_some_and(|it| it.must_reindex(entry))
         };
         let (mut past, mut lineage) = file.descent().past(&source.name, file.item.is_redone, is_due);
-        if let Some(((entry, bytes), state)) =
-            file.descent().earlier_reading().zip(ledger.snapshot().source(source.id))
-        {
-            past.expired = state.expired_parts(entry, bytes);
-        }
         if let Some(elsewhere) = &file.moves_from {
             elsewhere.lend(&mut past, &mut lineage);
         }

@@ -143,12 +143,9 @@ async fn a_denied_file_that_is_deleted_unread_stays_a_gap_until_it_is_dismissed(
 async fn a_file_that_expired_by_the_wrong_time_is_read_again_with_the_right_one() {
     let cluster = Cluster::of(1).await;
     let (node, mut settings) = (cluster.node(), keeping(30));
-    let source = node.indexer.add_source("logs", LOGS, settings.clone()).await.unwrap().id;
-    cluster.put("a", "{\"date\":\"2019-05-01T00:00:00Z\",\"seen\":\"2022-05-01T00:00:00Z\"}\n").await;
-    node.catalog
-        .commit(Command::Retain { source, from: "2020-01-01".parse::<Timestamp>().unwrap() })
-        .await
-        .unwrap();
+    node.indexer.add_source("logs", LOGS, settings.clone()).await.unwrap();
+    let seen = spoor_model::Environment::system().now();
+    cluster.put("a", format!("{{\"date\":\"2019-05-01T00:00:00Z\",\"seen\":\"{seen}\"}}\n")).await;
     cluster.settle().await;
     cluster.settle().await;
     assert_eq!(cluster.files_indexed().await, 0);

@@ -1,4 +1,4 @@
-//! A retention that is made longer holds for the files that land afterwards.
+//! A source has the lines within its present retention, whatever that was before.
 
 use std::time::Duration;
 
@@ -28,20 +28,68 @@ async fn with_a_bound(settings: SourceSettings) -> (Cluster, SourceId) {
     (cluster, source)
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_late_file_is_not_hidden_by_a_bound_that_an_earlier_release_left_ahead_of_its_setting() {
-    let (cluster, source) = with_a_bound(keeping(90)).await;
-    cluster.put("late", format!("{} late\n", days_ago(30))).await;
-    // The first has it indexed, and the second ends the lengthening.
-    cluster.settle().await;
-    cluster.settle().await;
-    let ledger = cluster.node().catalog.confirmed_ledger().await.unwrap();
-    let state = ledger.snapshot().source(source).unwrap();
-    assert!(state.retained_from < days_ago(89));
-    for (key, has_floor) in [("across", true), ("late", false)] {
-        let entry = ledger.file(source, key).await.unwrap().unwrap();
-        assert_eq!(state.floor_of(entry.segments[0]).is_some(), has_floor, "{key}");
+/// Unlike one in memory, this bucket lets an object be old. Each has one line, which is as many days old as its key says.
+async fn with_old_objects(ages: &[u32]) -> (Cluster, tempfile::TempDir) {
+    let bucket = tempfile::tempdir().unwrap();
+    let mut cluster = Cluster::empty(spoor_store::open(bucket.path().to_str().unwrap()).unwrap());
+    cluster.add_node(|_| {}).await;
+    for days in ages {
+        cluster.put(&days.to_string(), format!("{} evil\n", days_ago(*days))).await;
+        let written = std::time::SystemTime::now() - Duration::from_hours(24) * *days;
+        let object = std::fs::File::open(bucket.path().join(format!("logs/{days}"))).unwrap();
+        object.set_modified(written).unwrap();
     }
+    (cluster, bucket)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_source_reads_no_object_past_its_retention_until_that_is_longer_and_then_pages_for_none() {
+    // With no time to list it, `source add` knows of no file by name.
+    for listing_limit in [Duration::from_secs(60), Duration::ZERO] {
+        let (mut cluster, _bucket) = with_old_objects(&[3, 30, 60]).await;
+        cluster.kill(0);
+        cluster.add_node(|config| config.baseline_listing_limit = listing_limit).await;
+        cluster.add_rule("evil").await;
+        let indexer = &cluster.node().indexer;
+        indexer.add_source("logs", LOGS, keeping(7)).await.unwrap();
+        for (days, keys) in [(7, &["3"][..]), (40, &["3", "30"]), (90, &["3", "30", "60"])] {
+            indexer.update_source("logs", keeping(days)).await.unwrap();
+            cluster.settle().await;
+            assert_eq!(Vec::from_iter(cluster.ledger().await.into_keys()), keys);
+            assert_eq!(
+                cluster.alerts().await,
+                Vec::from_iter(keys.iter().map(|it| (it.to_string(), 1, true)))
+            );
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn files_that_expired_by_mistake_come_back_once_by_themselves_and_alert_once() {
+    let cluster = Cluster::of(2).await;
+    let (indexer, catalog) = (&cluster.node().indexer, &cluster.node().catalog);
+    cluster.add_rule("evil").await;
+    let source = cluster.add_source().await.id;
+    cluster.put("across", format!("{} evil\n{} evil\n", days_ago(12), days_ago(1))).await;
+    for (key, word) in [("alerted", "evil"), ("quiet", "odd"), ("deleted", "evil")] {
+        cluster.put(key, format!("{} {word}\n", days_ago(20))).await;
+    }
+    cluster.settle().await;
+    let alerts = cluster.alerts().await;
+    indexer.update_source("logs", keeping(7)).await.unwrap();
+    catalog.commit(Command::Retain { source, from: days_ago(7) }).await.unwrap();
+    cluster.bucket.delete(&"logs/deleted".into()).await.unwrap();
+    cluster.settle().await;
+    assert_eq!(cluster.files_indexed().await, 1);
+
+    cluster.add_rule("odd").await;
+    indexer.update_source("logs", Default::default()).await.unwrap();
+    eventually(async || catalog.latest().source(source).unwrap().unrestored(u64::MAX).is_empty()).await;
+    assert!(cluster.ledger().await.into_keys().eq(["across", "alerted", "quiet"]));
+    let mut afterwards = cluster.alerts().await;
+    // The newer rule may record a match, but pages nobody.
+    afterwards.retain(|(key, _, is_historical)| !(key == "quiet" && *is_historical));
+    assert_eq!(afterwards, alerts);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -83,52 +131,6 @@ async fn a_log_is_rewritten_in_place_after_its_rest_has_expired() {
         std::fs::write(site.path("a.log"), lines[8..].concat()).unwrap();
         assert_eq!((totals(cluster).await.files_duplicate, site.alerts().await.len()), (0, 20), "{copy:?}");
     }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn lines_that_had_expired_leave_no_gap_when_they_slide_out_after_a_longer_retention() {
-    let lines = Vec::from_iter((1..=20).rev().map(|day| format!("{} line\n", days_ago(2 * day))));
-    // The first seven lines expire.
-    for (slide, has_gap) in [(4, false), (9, true)] {
-        let cluster = Cluster::of(1).await;
-        let (indexer, catalog, bound) = (&cluster.node().indexer, &cluster.node().catalog, days_ago(27));
-        let source = indexer.add_source("logs", LOGS, keeping(27)).await.unwrap().id;
-        cluster.put("export", lines[..16].concat()).await;
-        cluster.settle().await;
-        catalog.commit(Command::Retain { source, from: bound }).await.unwrap();
-        indexer.update_source("logs", keeping(90)).await.unwrap();
-        eventually(async || {
-            cluster.settle().await;
-            catalog.latest().source(source).unwrap().retained_from < days_ago(89)
-        })
-        .await;
-        cluster.put("export", lines[slide..].concat()).await;
-        assert_eq!(totals(&cluster).await.files_failed, u64::from(has_gap), "{slide}");
-        let rests = catalog.confirmed_ledger().await.unwrap().displaced(source, "export").await.unwrap();
-        assert!(rests.iter().all(|it| !it.is_unread() || it.time().from >= bound), "{slide}: {rests:?}");
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: expired lines leave a false gap if their export grows after a longer retention and then drops them"]
-async fn known_issue_expired_lines_leave_a_gap_if_their_export_grew() {
-    let lines = Vec::from_iter((1..=20).rev().map(|day| format!("{} line\n", days_ago(2 * day))));
-    let cluster = Cluster::of(1).await;
-    let (indexer, catalog) = (&cluster.node().indexer, &cluster.node().catalog);
-    let source = indexer.add_source("logs", LOGS, keeping(27)).await.unwrap().id;
-    cluster.put("export", lines[..16].concat()).await;
-    cluster.settle().await;
-    catalog.commit(Command::Retain { source, from: days_ago(27) }).await.unwrap();
-    indexer.update_source("logs", keeping(90)).await.unwrap();
-    eventually(async || {
-        cluster.settle().await;
-        catalog.latest().source(source).unwrap().retained_from < days_ago(89)
-    })
-    .await;
-    cluster.put("export", lines[..18].concat()).await;
-    cluster.settle().await;
-    cluster.put("export", lines[4..].concat()).await;
-    assert_eq!(totals(&cluster).await.files_failed, 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -4,8 +4,7 @@ use std::io::Write;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use spoor_catalog::Command;
-use spoor_model::{SourceSettings, TimeRange, Timestamp};
+use spoor_model::{SourceSettings, TimeRange};
 use tokio::sync::watch;
 
 use crate::cluster::{Cluster, LOGS, eventually};
@@ -118,30 +117,6 @@ async fn two_changes_at_one_moment_both_take_effect() {
     let snapshot = cluster.node().catalog.confirmed().await.unwrap();
     let expected = SourceSettings { retention_days: Some(9), ..excluding("x") };
     assert_eq!(snapshot.source_named("logs").unwrap().source.settings, expected);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_longer_retention_holds_for_new_files_and_brings_back_no_file_that_had_expired() {
-    let cluster = Cluster::of(1).await;
-    let (node, day) = (cluster.node(), |text: &str| text.parse::<Timestamp>().unwrap());
-    let keeping = |days| SourceSettings { retention_days: days, ..Default::default() };
-    let source = node.indexer.add_source("logs", LOGS, keeping(Some(30))).await.unwrap().id;
-    let old_line = |word| format!("2020-01-15T00:00:00Z {word}\n");
-    cluster.put("expired", old_line("first")).await;
-    cluster.put("kept", "2020-03-01T00:00:00Z line\n").await;
-    cluster.settle().await;
-    node.catalog.commit(Command::Retain { source, from: day("2020-02-01") }).await.unwrap();
-    cluster.settle().await;
-    cluster.put("expired-since", old_line("second")).await;
-    cluster.settle().await;
-    for (days, bound) in [(Some(61), day("2020-01-01")), (None, Timestamp::MIN)] {
-        node.indexer.update_source("logs", keeping(days)).await.unwrap();
-        cluster.put("restored", old_line("third")).await;
-        cluster.settle().await;
-        cluster.settle().await;
-        assert!(cluster.ledger().await.into_keys().eq(["kept", "restored"]));
-        assert_eq!(node.catalog.latest().source(source).unwrap().retained_from, bound);
-    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -7,11 +7,11 @@ use axum::http::{HeaderValue, StatusCode};
 use axum::response::Response;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use spoor_indexer::Notified;
+use spoor_indexer::{Expiry, Notified};
 use spoor_model::{Source, SourceSettings, TimeRange, Timestamp};
 use spoor_store::Location;
 
-use super::body::{self, Input, Upload};
+use super::body::{self, Input, Params, Upload};
 use super::change::{Change, vet};
 use super::{Reply, Shared, check_name};
 use crate::access::{AUDIT_SOURCE, Caller, Role};
@@ -43,6 +43,24 @@ pub(super) struct Span {
     to: Option<Timestamp>,
 }
 
+/// Says that the caller knows what a change takes away.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Confirmation {
+    #[serde(default)]
+    confirm: bool,
+}
+
+impl Confirmation {
+    fn require(&self, consequence: &str) -> Reply<()> {
+        if self.confirm {
+            return Ok(());
+        }
+        let advice = "To go ahead, repeat it with --yes, or in the API with ?confirm=true";
+        Err(ApiError::new(StatusCode::CONFLICT, format!("{consequence}. {advice}")))
+    }
+}
+
 pub(super) async fn list(State(node): Shared, caller: Caller) -> Reply {
     let snapshot = node.catalog.confirmed().await?;
     Ok(body::list(caller.default_sources(&snapshot).map(|state| state.source.clone()).collect()))
@@ -71,6 +89,7 @@ pub(super) async fn update(
     State(node): Shared,
     caller: Caller,
     Path(name): Path<String>,
+    Params(confirmation): Params<Confirmation>,
     Input(patch): Input<Value>,
 ) -> Reply<Json<Source>> {
     caller.require(Role::Admin)?;
@@ -85,12 +104,33 @@ pub(super) async fn update(
         check_settings(&settings).map(|()| settings)
     };
     let checks = async {
-        Ok(node.indexer.check_change(&node.catalog.latest(), &source, &patched(&source.settings)?).await?)
+        let settings = patched(&source.settings)?;
+        node.indexer.check_change(&node.catalog.latest(), &source, &settings).await?;
+        if confirmation.confirm {
+            return Ok(());
+        }
+        match node.indexer.expiry_under(source.id, &settings).await?.and_then(if_large) {
+            Some(consequence) => confirmation.require(&consequence),
+            None => Ok(()),
+        }
     };
     vet(&node, &caller, "source.update", json!({ "name": name }), checks).await?;
     let change =
         Change::record(&node, &caller, "source.update", json!({ "name": name, "change": patch })).await?;
     change.make(node.indexer.change_source(&name, patched), |_| json!({})).await.map(Json)
+}
+
+/// In words, if it takes over a tenth of a source's lines.
+fn if_large(Expiry { before, records, of_records }: Expiry) -> Option<String> {
+    let amount = match records {
+        Some(records) if records <= of_records / 10 => return None,
+        Some(records) => format!("about {records}"),
+        None => "an unknown part".to_owned(),
+    };
+    Some(format!(
+        "this retention would expire {amount} of the source's {of_records} lines: those before {before}. A longer one \
+         brings back only those whose log files still exist"
+    ))
 }
 
 pub(super) async fn remove(

@@ -127,7 +127,7 @@ pub struct Summary {
     /// How many files of the sources are still to be indexed again, and were searched as they were first read.
     #[serde(default)]
     pub files_to_reindex: u64,
-    /// What the answer may miss for those two reasons.
+    /// What the answer may miss for those two reasons, or by retention.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub warnings: Vec<String>,
 }
@@ -146,6 +146,8 @@ impl Uncovered {
     pub const LIMIT: &str = "limit";
     /// The reason given when a sweep left out some of its indicators.
     pub const SKIPPED: &str = "skipped";
+    pub const EXPIRED: &str = "past the source's retention";
+    pub const RESTORING: &str = "expired lines are being indexed again";
     pub const SCAN_LIMIT: &str = "over the scan limit; narrow the query, or raise the limit for it";
 }
 

@@ -11,6 +11,7 @@ use crate::outcome::Unread;
 /// Beyond these, gaps are joined into wider ones. They are never dropped.
 const MOST_REASONS: usize = 200;
 const MOST_RANGES_PER_REASON: usize = 64;
+const MOST_SOURCES_NAMED: usize = 5;
 const FURTHER_REASONS: &str = "more could not be read than can be listed";
 
 #[derive(Default)]
@@ -21,11 +22,43 @@ impl Coverage {
     pub fn new(selection: &Selection) -> Self {
         let mut coverage = Self::default();
         for (&id, source) in &selection.sources {
-            if let Some((time, reason)) = selection.snapshot.source(id).and_then(|state| state.gap()) {
+            let Some(state) = selection.snapshot.source(id) else { continue };
+            if let Some((time, reason)) = state.gap() {
                 coverage.add_gap(id, time.intersect(source.time), reason);
+            }
+            let unrestored = state.unrestored(selection.snapshot.seq());
+            coverage.add_gap(id, unrestored.intersect(selection.time), Uncovered::RESTORING.into());
+            // Any other range that reaches past the retention gets a warning: every search of all time does.
+            if selection.time.to <= state.searchable_from() {
+                coverage.add_gap(id, selection.time, Uncovered::EXPIRED.into());
             }
         }
         coverage
+    }
+
+    /// What retention has taken from the query's range. Whoever is shown lines of all time sees where they end.
+    pub fn retention_warnings(selection: &Selection, has_shown_lines: bool) -> Vec<String> {
+        let Selection { time, snapshot, sources, .. } = selection;
+        if has_shown_lines && time.from == Timestamp::MIN {
+            return Vec::new();
+        }
+        let (mut expired, mut once_expired) = (Vec::new(), Vec::new());
+        for state in sources.keys().filter_map(|id| snapshot.source(*id)) {
+            let (name, bound) = (&state.source.name, state.searchable_from());
+            let former = state.once_retained_from.filter(|former| time.from.max(bound) < *former);
+            expired.extend((time.from < bound).then(|| format!("{name} before {bound}")));
+            once_expired.extend(former.map(|former| format!("{name} before {former}")));
+        }
+        let warn = |(what, sources): (&str, Vec<String>)| match sources.len() {
+            0 => None,
+            1..=MOST_SOURCES_NAMED => Some(format!("{what}: {}.", sources.join(", "))),
+            all => Some(format!("{what}: {}, of {all} sources.", sources[..MOST_SOURCES_NAMED].join(", "))),
+        };
+        let lists = [
+            ("Lines that are past their retention were not searched", expired),
+            ("Lines that had once expired came back only from the files that still existed", once_expired),
+        ];
+        lists.into_iter().filter_map(warn).collect()
     }
 
     pub fn add(&mut self, selection: &Selection, unread: &Unread) {
@@ -36,7 +69,7 @@ impl Coverage {
         let time = if is_secret { TimeRange::ALL } else { unread.time };
         for id in sources {
             if let Some(source) = selection.sources.get(id) {
-                self.add_gap(*id, time.intersect(source.time_in(unread.segment)), unread.cause.to_string());
+                self.add_gap(*id, time.intersect(source.time), unread.cause.to_string());
             }
         }
     }

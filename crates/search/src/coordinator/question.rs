@@ -65,6 +65,8 @@ pub struct Question {
 pub struct Selection {
     pub snapshot: Arc<Snapshot>,
     pub sources: BTreeMap<SourceId, JobSource>,
+    /// The query's range, of which retention may leave a source less.
+    pub time: TimeRange,
     /// Those to probe.
     pub segments: Vec<Arc<SegmentMeta>>,
     pub job: Bytes,
@@ -275,10 +277,7 @@ impl Question {
             let source = &state.source;
             let filter =
                 self.filter_of_source.as_ref().map_or(Some(0), |filters| filters.get(&source.id).copied())?;
-            let time =
-                self.scope.time.intersect(TimeRange { from: state.searchable_from(), to: Timestamp::MAX });
-            let floored = state.floors.iter().filter(|it| it.from > time.from).flat_map(|it| &it.segments);
-            let floored = floored.filter(|id| snapshot.segment(**id).is_some());
+            let time = self.scope.time.intersect(TimeRange { from: state.retained_from, to: Timestamp::MAX });
             Some((
                 source.id,
                 JobSource {
@@ -286,7 +285,6 @@ impl Question {
                     url: source.url.clone(),
                     access: source.settings.access.clone(),
                     time,
-                    floors: floored.filter_map(|&id| Some((id, state.floor_of(id)?))).collect(),
                     ceded: Vec::new(),
                     filter,
                 },
@@ -301,7 +299,7 @@ impl Question {
             if meta
                 .sources
                 .iter()
-                .any(|id| sources.get(id).is_some_and(|source| source.time_in(meta.id).overlaps(meta.time)))
+                .any(|id| sources.get(id).is_some_and(|source| source.time.overlaps(meta.time)))
             {
                 segments.push(meta.clone());
             }
@@ -316,7 +314,14 @@ impl Question {
             *counted_address = None;
         }
         let encoded = postcard::to_stdvec(&job).expect("a job always encodes").into();
-        Ok(Selection { snapshot, sources: job.sources, segments, job: encoded, confined: self.is_confined() })
+        Ok(Selection {
+            snapshot,
+            sources: job.sources,
+            time: self.scope.time,
+            segments,
+            job: encoded,
+            confined: self.is_confined(),
+        })
     }
 }
 

@@ -12,6 +12,7 @@ use super::coverage::Coverage;
 use super::gather::Outgrown;
 use super::outlet::NotRead;
 use super::{Gather, Outlet, Question};
+use crate::job::Goal;
 use crate::local_node::LocalNode;
 use crate::outcome::{Cause, Outcome, Unread};
 use crate::position::{Cursor, Position};
@@ -238,6 +239,7 @@ impl<'a> Session<'a> {
             .map(|state| (&state.source.name, state.files_to_reindex()))
             .filter(|(_, files)| *files > 0)
             .collect();
+        let has_shown_lines = self.sent > 0 && matches!(self.question.goal, Goal::Lines(_));
         let warn = |(source, files): &(_, u64)| {
             format!(
                 "{files} of the files of {source} are still to be indexed again, and were searched as they were first read."
@@ -254,7 +256,11 @@ impl<'a> Session<'a> {
             hints: Vec::new(),
             guessed_times: 0,
             files_to_reindex: due.iter().map(|(_, files)| files).sum(),
-            warnings: due.iter().map(warn).collect(),
+            warnings: due
+                .iter()
+                .map(warn)
+                .chain(Coverage::retention_warnings(selection, has_shown_lines))
+                .collect(),
         }
     }
 }

@@ -199,7 +199,7 @@ impl<'a> Execution<'a> {
         let mut to_read = Vec::new();
         for piece in blocks {
             match piece.block() {
-                Some(block) if self.sifter.count_unread(piece.segment, &block.info, &mut self.outcome)? => {
+                Some(block) if self.sifter.count_unread(&block.info, &mut self.outcome)? => {
                     self.outcome.done.blocks_counted += 1
                 }
                 _ => to_read.push(piece),

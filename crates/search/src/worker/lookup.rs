@@ -315,7 +315,7 @@ impl<'a> Lookup<'a> {
 
     async fn list(&self, blocks: &BlockSet) -> Result<Vec<Piece>, SegmentError> {
         let mut blocks = self.segment.blocks(blocks, &self.scope()).await?;
-        blocks.retain(|block| self.compiled.job.wants(self.meta.id, &block.info));
+        blocks.retain(|block| self.compiled.job.wants(&block.info));
         blocks.sort_unstable_by_key(|block| block.number);
         Ok(blocks.into_iter().map(|block| Piece::read(self.meta.id, block.into())).collect())
     }
@@ -328,26 +328,22 @@ impl<'a> Lookup<'a> {
 
     /// Together exactly what the query may see, for counts that no later check corrects.
     fn exact_scopes(&self) -> BTreeMap<TimeRange, Scope> {
-        self.scopes(|source| source.time_in(self.meta.id).intersect(self.meta.time))
+        self.scopes(|source| source.time.intersect(self.meta.time))
     }
 
     /// One scope for each group of the query's sources that the segment holds.
     fn scopes<K: Ord>(&self, group: impl Fn(&JobSource) -> K) -> BTreeMap<K, Scope> {
         let mut scopes = BTreeMap::new();
         for id in &self.meta.sources {
-            let wanted = self
-                .compiled
-                .job
-                .sources
-                .get(id)
-                .filter(|source| source.time_in(self.meta.id).overlaps(self.meta.time));
+            let wanted =
+                self.compiled.job.sources.get(id).filter(|source| source.time.overlaps(self.meta.time));
             let Some(source) = wanted else { continue };
             let scope = scopes.entry(group(source)).or_insert_with(|| Scope {
                 time: TimeRange::EMPTY,
                 sources: None,
                 hidden: self.view.hidden.clone(),
             });
-            scope.time = scope.time.hull(source.time_in(self.meta.id));
+            scope.time = scope.time.hull(source.time);
             scope.sources.get_or_insert_default().push(*id);
         }
         for scope in scopes.values_mut() {

@@ -39,17 +39,11 @@ impl<'a> Sifter<'a> {
     }
 
     /// Adds the block to an aggregate without reading it, if all its lines match and only their number matters.
-    pub fn count_unread(
-        &self,
-        segment: SegmentId,
-        info: &BlockInfo,
-        outcome: &mut Outcome,
-    ) -> Result<bool, String> {
+    pub fn count_unread(&self, info: &BlockInfo, outcome: &mut Outcome) -> Result<bool, String> {
         let job = &self.compiled.job;
         match (&job.goal, job.sources.get(&info.file.source)) {
             (Goal::Aggregate { pipeline, .. }, Some(source))
-                if job.filters[source.filter] == Expr::TRUE
-                    && source.gives(segment, &info.file.key, info.time) =>
+                if job.filters[source.filter] == Expr::TRUE && source.gives(&info.file.key, info.time) =>
             {
                 // `*` passes over asides.
                 if is_asides(info) {
@@ -77,7 +71,7 @@ impl<'a> Sifter<'a> {
             Goal::Lines(goal) => self.lines(segment, block, info, source, goal, outcome),
             Goal::Aggregate { pipeline, .. } => {
                 let (partial, origin) = (self.partial(outcome, pipeline)?, origin(source, info));
-                self.each_match(segment, block, info, source, |record| {
+                self.each_match(block, info, source, |record| {
                     let added = match read.times_only {
                         true => partial.add_unread(0, TimeRange::at(record.time()), origin).map(drop),
                         false => partial.add(record, origin),
@@ -86,7 +80,7 @@ impl<'a> Sifter<'a> {
                 })
             }
             Goal::Sweep(_) => {
-                self.sweep(block, read, giving(source, segment, info), outcome);
+                self.sweep(block, read, giving(source, info), outcome);
                 Ok(())
             }
         }
@@ -100,13 +94,12 @@ impl<'a> Sifter<'a> {
 
     fn each_match(
         &mut self,
-        segment: SegmentId,
         block: &Block<'_>,
         info: &BlockInfo,
         source: &JobSource,
         mut visit: impl FnMut(&Record<'_>) -> Result<(), String>,
     ) -> Result<(), String> {
-        let gives = giving(source, segment, info);
+        let gives = giving(source, info);
         self.compiled.scans()?[source.filter].each_match(block, &mut self.buffers.scan, |record| {
             if gives(record) { visit(record) } else { Ok(()) }
         })
@@ -122,7 +115,7 @@ impl<'a> Sifter<'a> {
         outcome: &mut Outcome,
     ) -> Result<(), String> {
         let mut lines = BlockLinesBuilder::default();
-        self.each_match(segment, block, info, source, |record| {
+        self.each_match(block, info, source, |record| {
             let position = (
                 record.time(),
                 info.file.source,
@@ -187,8 +180,8 @@ impl<'a> Sifter<'a> {
 }
 
 /// Tells whether a record of the block may be part of the answer.
-fn giving(source: &JobSource, segment: SegmentId, info: &BlockInfo) -> impl Fn(&Record<'_>) -> bool {
-    let gives = move |time| source.gives(segment, &info.file.key, time);
+fn giving(source: &JobSource, info: &BlockInfo) -> impl Fn(&Record<'_>) -> bool {
+    let gives = move |time| source.gives(&info.file.key, time);
     let gives_all = gives(info.time);
     move |record| gives_all || gives(TimeRange::at(record.time()))
 }

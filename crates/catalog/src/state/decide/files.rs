@@ -91,15 +91,13 @@ impl Draft<'_> {
     pub(super) fn amend(&mut self, source: SourceId, files: &[Amendment]) -> Result<(), Stop> {
         let entries = self.entries(files.iter().map(|file| (source, file.key.as_str())))?;
         let (retained_from, mut replaced, mut forgotten) =
-            (self.source(source)?.retained_from, Vec::new(), Vec::new());
+            (self.source(source)?.expired_by(), Vec::new(), Vec::new());
         let mut clues = Vec::new();
         for (Amendment { id, change, .. }, entry) in files.iter().zip(entries) {
             let Some(old) = entry.filter(|entry| entry.file.id == *id && self.amended.insert((source, *id)))
             else {
                 continue;
             };
-            let is_spared = self.source(source)?.lengthening.is_some_and(|it| old.seq > it.since);
-            let retained_from = if is_spared { Timestamp::MIN } else { retained_from };
             let new = amended(old.clone(), change, retained_from, self.seq);
             if let Amend::RetagLocal { identity, .. } = *change {
                 clues.push((old.file.clone(), old.stream_id(), Clue { hash: identity, newest: None }));
@@ -191,7 +189,7 @@ fn amended(mut entry: FileEntry, change: &Amend, retained_from: Timestamp, seq: 
         Amend::Excuse(excused) => entry.facts.excused = *excused,
         // No search or merge looks at blocks that old, so they need not be hidden.
         Amend::Expire if entry.is_listed() && entry.time().to <= retained_from => {
-            entry = memory(entry, FileOutcome::Expired)
+            entry = FileEntry { seq, ..memory(entry, FileOutcome::Expired) }
         }
         Amend::Forget if entry.alerts.is_empty() && (entry.facts.generation == 0 || entry.is_displaced()) => {
             return None;

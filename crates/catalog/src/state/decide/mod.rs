@@ -1,7 +1,6 @@
 //! From a command to its effects, or to the reason that it has none.
 
 mod files;
-mod floors;
 mod ownership;
 mod succession;
 
@@ -19,7 +18,7 @@ use super::change::Change;
 use super::rows::{self, Key, RequestId, Table};
 use super::{
     Command, Commit, Committed, ExpiredBatch, Holder, Proviso, RecordedBatch, Refusal, RegisterChange,
-    RegisterUpdate, Reindexing, Segment, Snapshot, SourceState, SourceTotals, State, Unread,
+    RegisterUpdate, Reindexing, RestorationStep, Segment, Snapshot, SourceState, SourceTotals, State, Unread,
 };
 use crate::{CatalogError, codec};
 
@@ -194,7 +193,8 @@ impl<'a> Draft<'a> {
             Command::UpdateSource { id, replaces, settings } => {
                 self.require_settings(*id, replaces)?;
                 self.note_divisions(*id)?;
-                return self.change_retention(*id, |state, seq| state.set(settings.clone(), seq));
+                let now = self.now;
+                return self.change_source(*id, |state, seq| state.set(settings.clone(), seq, now));
             }
             Command::RequireSettings { id, settings } => return Ok(self.require_settings(*id, settings)?),
             Command::MoveSource { id, url, settings } => {
@@ -217,25 +217,28 @@ impl<'a> Draft<'a> {
                 self.segment(segment)?.damaged.is_some().then_some(Change::MarkSound(segment))
             }
             &Command::Retain { source, from } => {
-                return self.change_retention(source, |state, _| {
-                    state.retained_from = from.max(state.retained_from)
+                return self.change_source(source, |state, _| {
+                    if state.restoration_step() != Some(RestorationStep::Hiding) {
+                        state.retained_from = from.max(state.retained_from);
+                    }
                 });
             }
-            &Command::BeginLengthening { source, bound, from_days } => {
-                return self
-                    .change_retention(source, |state, seq| state.begin_lengthening(bound, from_days, seq));
+            &Command::Restore { source, from } => {
+                return self.change_source(source, |state, _| state.begin_restoration(from));
             }
-            &Command::AllowForGuesses { source } => {
-                return self.change_retention(source, SourceState::allow_for_guesses);
-            }
-            Command::Lengthen { source, since, expired } => {
-                if self.source(*source)?.lengthening.is_none_or(|it| it.since != *since) {
-                    return Err(Refusal::SourceChanged(*source).into());
-                }
+            &Command::MoveBoundBack { source, bound_moved_back, ref expired } => {
+                self.require_step(source, RestorationStep::Hiding, bound_moved_back)?;
                 for (segment, files) in expired {
                     self.changes.push(Change::Hide(self.segment(*segment)?.meta.id, files.clone()));
                 }
-                return self.change_source(*source, |state, _| state.lengthen());
+                let (alerts, now) = (self.snapshot.alert_position(), self.now);
+                return self.change_source(source, |state, seq| state.move_bound_back(seq, alerts, now));
+            }
+            &Command::EndRestoration { source, bound_moved_back } => {
+                self.require_step(source, RestorationStep::Reading, bound_moved_back)?;
+                return self.change_source(source, |state, seq| {
+                    state.restoration.iter_mut().for_each(|it| it.step = RestorationStep::Done(seq))
+                });
             }
             &Command::FenceUploads { born_before } => {
                 // Uploads that begin after this commit must stay possible.
@@ -257,6 +260,19 @@ impl<'a> Draft<'a> {
 
     fn require_settings(&self, id: SourceId, settings: &SourceSettings) -> Result<(), Refusal> {
         if self.source(id)?.source.settings == *settings { Ok(()) } else { Err(Refusal::SourceChanged(id)) }
+    }
+
+    fn require_step(
+        &self,
+        id: SourceId,
+        step: RestorationStep,
+        bound_moved_back: Seq,
+    ) -> Result<(), Refusal> {
+        let state = self.source(id)?;
+        if (state.restoration_step(), state.bound_moved_back) != (Some(step), bound_moved_back) {
+            return Err(Refusal::SourceChanged(id));
+        }
+        Ok(())
     }
 
     fn segment(&self, id: SegmentId) -> Result<&'a Segment, Refusal> {
@@ -282,19 +298,21 @@ impl<'a> Draft<'a> {
         let id = SourceId(self.snapshot.sources_added + 1);
         self.changes.push(Holder { source: id, added_after: self.snapshot.alert_position() }.of_name(name));
         let source = Source { id, name: name.into(), url: url.into(), added_at, settings: settings.clone() };
-        Ok(Change::PutSource(Box::new(SourceState {
+        let state = SourceState {
             source: source.into(),
             totals: SourceTotals::default(),
             retained_from: Timestamp::MIN,
             reindexing: Reindexing::nothing(),
             unread: Unread::NOTHING,
             revised: self.seq,
-            lengthening: None,
+            restoration: None,
+            bound_moved_back: 0,
             once_retained_from: None,
-            floors: Vec::new(),
             allows_for_guesses: false,
             has_divided: false,
-        })))
+        };
+        let retained_from = state.bound_at(added_at.min(self.now));
+        Ok(Change::PutSource(Box::new(SourceState { retained_from, ..state })))
     }
 
     fn change_source(
@@ -362,7 +380,6 @@ impl<'a> Draft<'a> {
             let hidden: BTreeSet<_> = inputs.iter().flat_map(|input| &input.hidden).collect();
             let dropped = BTreeSet::from_iter(dropped);
             self.add_segment(output, hidden.difference(&dropped).map(|file| **file).collect())?;
-            self.carry_floors(&inputs, output)?;
         }
         let successor = codec::encode(&output.map(|meta| meta.id));
         for input in inputs {

@@ -40,7 +40,7 @@ impl Session {
                 break;
             }
             let (bound_ms, call) =
-                (self.bound_ms(days), format!("sources/{}", self.api.scope.full_name(EXPIRING)));
+                (self.bound_ms(days), format!("sources/{}?confirm=true", self.api.scope.full_name(EXPIRING)));
             *self.retention_bound_ms.lock() = bound_ms.clone();
             self.recorder.record(self.recorder.now(), Event::RetentionSet { bound_ms });
             let (call, change) = (&call, &json!({ "retention_days": days }));

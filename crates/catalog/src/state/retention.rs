@@ -1,0 +1,111 @@
+//! How a source's retention bound moves.
+//!
+//! A source shows the lines at or after its bound, and merges drop what lies before it. The bound follows the setting
+//! both ways, so that no mistake and no wrong clock is final: when it moves back, the log files are read again.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use spoor_model::{Seq, TimeRange, Timestamp};
+
+use super::source::SourceState;
+use super::{FileEntry, FileOutcome};
+
+const DAY: Duration = Duration::from_hours(24);
+
+/// The return of a source's lines that had expired, and are within its retention again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Restoration {
+    /// From the new bound to the old one.
+    pub time: TimeRange,
+    pub step: RestorationStep,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RestorationStep {
+    /// Segments still have blocks of expired files, which only the bound keeps out of sight. They must be hidden before
+    /// it moves, or they would show beside their files' new reading. Nothing more expires meanwhile.
+    Hiding,
+    /// The bound has moved, and files are being read.
+    Reading,
+    /// Snapshots from this commit on have the lines.
+    Done(Seq),
+}
+
+impl SourceState {
+    /// A time whose zone was guessed may be this much too early. Other guesses err late.
+    pub const GUESS_MARGIN: Duration = Duration::from_hours(14);
+
+    /// Where its setting puts the bound at this time.
+    pub fn bound_at(&self, now: Timestamp) -> Timestamp {
+        let has_guesses = self.totals.guessed_times > 0 || self.allows_for_guesses;
+        let margin = if has_guesses { Self::GUESS_MARGIN } else { Duration::ZERO };
+        self.source.settings.retention_days.map_or(Timestamp::MIN, |days| now.minus(DAY * days + margin))
+    }
+
+    pub fn restoration_step(&self) -> Option<RestorationStep> {
+        self.restoration.map(|it| it.step)
+    }
+
+    /// The bound, or where it is about to move back to.
+    pub fn searchable_from(&self) -> Timestamp {
+        match self.restoration {
+            Some(Restoration { time, step: RestorationStep::Hiding }) => time.from,
+            _ => self.retained_from,
+        }
+    }
+
+    /// Files and blocks that end by this time may be dropped.
+    pub fn expired_by(&self) -> Timestamp {
+        match self.restoration_step() {
+            Some(RestorationStep::Hiding) => Timestamp::MIN,
+            _ => self.retained_from,
+        }
+    }
+
+    /// The times within its retention of which the segments as of this commit may lack lines, since those had expired.
+    pub fn unrestored(&self, as_of: Seq) -> TimeRange {
+        match self.restoration {
+            None => TimeRange::EMPTY,
+            Some(Restoration { step: RestorationStep::Done(seq), .. }) if seq <= as_of => TimeRange::EMPTY,
+            Some(Restoration { time, .. }) => {
+                time.intersect(TimeRange { from: self.searchable_from(), to: Timestamp::MAX })
+            }
+        }
+    }
+
+    /// Whether the file expired under a bound that has since moved back.
+    pub fn must_restore(&self, entry: &FileEntry) -> bool {
+        entry.outcome == FileOutcome::Expired && entry.seq < self.bound_moved_back
+    }
+
+    /// Does nothing unless `from` is before the bound.
+    pub(super) fn begin_restoration(&mut self, from: Timestamp) {
+        if from < self.searchable_from() {
+            let time = TimeRange { from, to: self.retained_from }.hull(self.unrestored(Seq::MAX));
+            self.restoration = Some(Restoration { time, step: RestorationStep::Hiding });
+        }
+    }
+
+    /// Ends the hiding, in commit `seq`. Files that lie across the old bound may have lost blocks to merges.
+    pub(super) fn move_bound_back(&mut self, seq: Seq, alerts: u64, now: Timestamp) {
+        let Some(Restoration { time, step }) = &mut self.restoration else { return };
+        // A wrong clock may have put the bound in the future.
+        self.once_retained_from = self.once_retained_from.max(Some(time.to.min(now)));
+        (self.retained_from, *step) = (time.from, RestorationStep::Reading);
+        (self.bound_moved_back, self.revised) = (seq, seq);
+        self.reindexing.order(seq, alerts, *time);
+    }
+
+    /// The first guessed times just before the bound may in truth be within the retention.
+    pub(super) fn allow_for_guesses_of(&mut self, entry: &FileEntry) {
+        if self.allows_for_guesses || entry.facts.guessed_times == 0 || self.retained_from == Timestamp::MIN {
+            return;
+        }
+        let margin = TimeRange { from: self.retained_from.minus(Self::GUESS_MARGIN), to: self.retained_from };
+        if margin.overlaps(entry.time()) {
+            self.allows_for_guesses = true;
+            self.begin_restoration(margin.from);
+        }
+    }
+}
