@@ -1,17 +1,25 @@
 //! Adding, changing and removing sources.
 
+use std::ops::Bound::Unbounded;
 use std::sync::Arc;
+use std::time::Duration;
 
-use spoor_catalog::{Command, CommitError, Refusal, RegisterUpdate, Snapshot};
+use futures::TryStreamExt;
+use spoor_catalog::{Command, CommitError, FileOutcome, Refusal, RegisterUpdate, Snapshot};
 use spoor_model::{Source, SourceSettings};
 use spoor_store::Location;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::discovery::{Lister, baseline_register, note_baseline, waiting_register};
 use crate::node::Place;
-use crate::pipeline::OldLogs;
+use crate::pipeline::{HeldBlocks, OldLogs};
 use crate::placement::{check_is_apart, check_is_folder, check_settings};
 use crate::{Error, Indexer, bequest, former_index};
+
+/// A large source, or one with a backlog, is judged by what its last listings found.
+const LISTING_PATIENCE: Duration = Duration::from_secs(5);
+const FILES_AT_ONCE: usize = 1_000;
+const GROUPS_SEARCHED: usize = 20;
 
 /// A source that has passed its checks, and is not added yet.
 pub struct CheckedSource {
@@ -122,6 +130,37 @@ impl Indexer {
             check_is_apart(&self.node, place, &settings.exclude, others.collect()).await?;
         }
         Ok(())
+    }
+
+    /// A file of which the index may hold the only copy. Where the source cannot be listed, that is any that is copied.
+    pub async fn find_only_copy(&self, source: &Source) -> Result<Option<String>, Error> {
+        let first_page =
+            async { Lister::new(&self.node, Place::of(source), &[])?.page("", None, Instant::now()).await };
+        let can_be_listed = matches!(timeout(LISTING_PATIENCE, first_page).await, Ok(Ok(_)));
+        if can_be_listed {
+            let _ = timeout(LISTING_PATIENCE, self.catch_up(source)).await;
+        }
+        let (ledger, index) =
+            (self.node.catalog.confirmed_ledger().await?, self.node.config.index.clone().into());
+        let entries = match can_be_listed {
+            true => ledger.gone_files(source.id),
+            false => ledger.files(source.id, (Unbounded, Unbounded)),
+        };
+        let mut groups = entries.try_chunks(FILES_AT_ONCE);
+        for _ in 0..GROUPS_SEARCHED {
+            let Some(mut entries) = groups.try_next().await.map_err(|failed| failed.1)? else {
+                return Ok(None);
+            };
+            entries.retain(|entry| matches!(entry.outcome, FileOutcome::Indexed { records: 1.., .. }));
+            let held =
+                HeldBlocks::of(&ledger, &index, entries.iter().filter(|it| !it.facts.copied).collect())
+                    .await?;
+            if let Some(entry) = entries.iter().find(|entry| held.may_have_copy(entry)) {
+                return Ok(Some(entry.name().to_owned()));
+            }
+        }
+        // Asking is cheaper than looking through them all.
+        Ok(groups.try_next().await.map_err(|failed| failed.1)?.map(|entries| entries[0].name().to_owned()))
     }
 
     pub async fn remove_source(&self, name: &str) -> Result<(), Error> {

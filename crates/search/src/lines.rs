@@ -7,7 +7,7 @@ use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
-use spoor_model::{FileRef, SegmentId, Timestamp};
+use spoor_model::{BlockInfo, FileRef, SegmentId, Timestamp};
 use spoor_records::{Kind, Record};
 
 use crate::Line;
@@ -21,6 +21,8 @@ const SPARE_PATH_BYTES: usize = 16 << 10;
 pub struct BlockLines {
     pub segment: SegmentId,
     pub file: Arc<FileRef>,
+    /// It was read from the index, and not from its file.
+    pub is_copy: bool,
     heads: Vec<Head>,
     text: Bytes,
 }
@@ -62,7 +64,7 @@ impl BlockLinesBuilder {
     }
 
     /// The newest `most` lines, or None if there is none.
-    pub fn finish(mut self, segment: SegmentId, file: &Arc<FileRef>, most: usize) -> Option<BlockLines> {
+    pub fn finish(mut self, segment: SegmentId, block: &BlockInfo, most: usize) -> Option<BlockLines> {
         self.heads.sort_unstable_by_key(|head| std::cmp::Reverse((head.time, head.record)));
         if self.heads.len() > most {
             self.heads.truncate(most);
@@ -73,7 +75,14 @@ impl BlockLinesBuilder {
             }
         }
         let Self { heads, text } = self;
-        (!heads.is_empty()).then(|| BlockLines { segment, file: file.clone(), heads, text: text.into() })
+        let (file, is_copy) = (&block.file, block.raw.is_empty());
+        (!heads.is_empty()).then(|| BlockLines {
+            segment,
+            file: file.clone(),
+            is_copy,
+            heads,
+            text: text.into(),
+        })
     }
 }
 
@@ -130,7 +139,7 @@ impl Hit {
         (!self.fields.is_empty()).then(|| serde_json::from_slice(&self.fields).ok())?
     }
 
-    pub fn to_line(&self, source: Arc<str>) -> Line {
+    pub fn to_line(&self, source: Arc<str>, gone: bool) -> Line {
         let (raw, raw_base64) = match str::from_utf8(&self.raw) {
             Ok(text) => (text.to_owned(), None),
             Err(_) => (String::from_utf8_lossy(&self.raw).into_owned(), Some(STANDARD.encode(&self.raw))),
@@ -143,6 +152,7 @@ impl Hit {
             record,
             time,
             time_guessed: self.time_guessed,
+            gone,
             raw,
             raw_base64,
             fields,

@@ -56,7 +56,12 @@ pub enum Command {
         files: Vec<String>,
     },
     /// Forget a source. Its log files are not touched
-    Remove { name: String },
+    Remove {
+        name: String,
+        /// Go ahead even if the index has the only copy of some lines
+        #[arg(long)]
+        yes: bool,
+    },
 }
 
 /// An empty value puts a setting back to its default.
@@ -270,7 +275,9 @@ pub async fn run(command: Command, client: Client) -> Result<()> {
             let reply = client.post(&["sources", &name, "dismissals"], &request).json().await?;
             say(&format!("{} dismissed", reply["dismissed"]))?;
         }
-        Command::Remove { name } => drop(client.delete(&["sources", &name]).json().await?),
+        Command::Remove { name, yes } => {
+            drop(client.delete(&["sources", &name]).param("confirm", yes.then_some(true)).json().await?)
+        }
     }
     Ok(())
 }

@@ -26,6 +26,7 @@ pub async fn show_answer(mut events: Lines, query: &str, format: Format, stats: 
     let (mut printer, mut progress) = (Printer::new(format), ProgressLine::default());
     let (query, mut nothing_counted) = (spoor_query::parse(query), false);
     let (mut any_rejected, mut skipped_cost) = (false, None::<Cost>);
+    let mut gone_lines = 0;
     printer.outlive_reader(true);
     loop {
         // Output is flushed only when the node has nothing more for now.
@@ -39,7 +40,7 @@ pub async fn show_answer(mut events: Lines, query: &str, format: Format, stats: 
         progress.clear();
         if json.starts_with(LINE_START) {
             printer.outlive_reader(false);
-            print_line(&mut printer, json)?;
+            gone_lines += u64::from(print_line(&mut printer, json)?);
             continue;
         }
         let event = serde_json::from_slice(json).context("cannot read the node's answer")?;
@@ -74,6 +75,13 @@ pub async fn show_answer(mut events: Lines, query: &str, format: Format, stats: 
                 }
                 printer.flush()?;
                 let code = conclude(summary, stats, nothing_counted);
+                if gone_lines > 0 {
+                    let (are, their) =
+                        if gone_lines == 1 { ("is", "its file") } else { ("are", "their files") };
+                    let which =
+                        if format == Format::Table { "" } else { "; --output table or jsonl says which" };
+                    note(&format!("  gone: {gone_lines} of these {are} no longer in {their}{which}"));
+                }
                 if let Some(cost) = skipped_cost {
                     // With room for what lands meanwhile.
                     let gigabytes = (cost.log_bytes as f64 * 1.1e-9) as u64 + 1;
@@ -94,7 +102,7 @@ pub async fn show_answer(mut events: Lines, query: &str, format: Format, stats: 
                 let row = json!({ "indicator": indicator, "count": "not searched" });
                 printer.row(SWEEP_COLUMNS, &row)?
             }
-            Event::Line(_) => print_line(&mut printer, json)?,
+            Event::Line(_) => gone_lines += u64::from(print_line(&mut printer, json)?),
             Event::Row { values } => match values.values().next() {
                 Some(only) if format == Format::Raw && values.len() == 1 => {
                     printer.raw(super::cell(only).as_bytes())?
@@ -118,24 +126,30 @@ struct ShownLine<'a> {
     #[serde(borrow)]
     raw: Cow<'a, str>,
     raw_base64: Option<String>,
+    #[serde(default)]
+    gone: bool,
 }
 
-fn print_line(printer: &mut Printer, json: &[u8]) -> Result<()> {
+/// True if the line is gone and the summary must say so. Programs read raw lines and CSV, so those have no mark.
+fn print_line(printer: &mut Printer, json: &[u8]) -> Result<bool> {
     if printer.format == Format::Jsonl {
-        return Ok(printer.raw(json)?);
+        printer.raw(json)?;
+        return Ok(false);
     }
     // Checking the text once is quicker than checking each string in it.
-    let ShownLine { time, source, file, record, raw, raw_base64 } =
+    let ShownLine { time, source, file, record, raw, raw_base64, gone } =
         serde_json::from_str(str::from_utf8(json)?)?;
     match (printer.format, raw_base64) {
         (Format::Raw, None) => printer.raw(raw.as_bytes())?,
         (Format::Raw, Some(exact)) => printer.raw(&base64::prelude::BASE64_STANDARD.decode(exact)?)?,
         _ => {
+            let file =
+                if gone && printer.format == Format::Table { format!("{file} (gone)").into() } else { file };
             let cells = [time, &source, &file, &record.to_string(), &raw];
             printer.cells_under(&["time", "source", "file", "record", "raw"], &cells)?;
         }
     }
-    Ok(())
+    Ok(gone)
 }
 
 fn conclude(summary: &Summary, stats: bool, nothing_counted: bool) -> ExitCode {

@@ -5,6 +5,7 @@ mod cases;
 mod changes;
 mod commands;
 mod detection;
+mod gone;
 mod hints;
 mod ledger;
 mod lengthened;

@@ -137,12 +137,25 @@ pub(super) async fn remove(
     State(node): Shared,
     caller: Caller,
     Path(name): Path<String>,
+    Params(confirmation): Params<Confirmation>,
 ) -> Reply<Json<Value>> {
     caller.require(Role::Admin)?;
     if name == AUDIT_SOURCE {
         return Err(ApiError::invalid("the audit log cannot be removed"));
     }
-    named(&node, &name).await?;
+    let source = named(&node, &name).await?;
+    let checks = async {
+        if confirmation.confirm {
+            return Ok(());
+        }
+        match node.indexer.find_only_copy(&source).await? {
+            Some(file) => confirmation.require(&format!(
+                "the index has lines that may be nowhere else, such as some of `{file}`, and removing the source drops them"
+            )),
+            None => Ok(()),
+        }
+    };
+    vet(&node, &caller, "source.remove", json!({ "name": name }), checks).await?;
     let change = Change::record(&node, &caller, "source.remove", json!({ "name": name })).await?;
     change.make(node.indexer.remove_source(&name), |()| json!({})).await?;
     Ok(Json(json!({ "removed": name })))

@@ -45,6 +45,9 @@ pub struct Line {
     /// The line holds no time that could be read, so `time` is its file's.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub time_guessed: bool,
+    /// It is no longer in its file, and comes from the index's copy.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub gone: bool,
     pub raw: String,
     /// The exact bytes, if they are not UTF-8 and `raw` therefore shows replacement characters.
     #[serde(default, skip_serializing_if = "Option::is_none")]

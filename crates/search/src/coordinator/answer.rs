@@ -84,7 +84,12 @@ async fn lines(session: &mut Session<'_>, goal: &LineGoal) -> Result<Option<Stri
                     values.insert("@file-id".to_owned(), hit.position.version.1.0.into());
                     Event::Row { values }
                 }
-                _ => Event::Line(hit.to_line(session.gather.selection.name(hit.position.source))),
+                _ => {
+                    let Position { source, version: (_, file), .. } = hit.position;
+                    Event::Line(
+                        hit.to_line(session.gather.selection.name(source), session.gone.contains(file)),
+                    )
+                }
             };
             (session.sent, session.waiting_bytes) = (session.sent + 1, merge.memory_bytes());
             let bytes = hit.raw.len() + PARSED_FIELDS_GROWTH * hit.fields.len();
@@ -107,7 +112,13 @@ async fn lines(session: &mut Session<'_>, goal: &LineGoal) -> Result<Option<Stri
         let missing = (limit - session.sent).saturating_add(1).saturating_sub(merge.lines());
         let demand = goal.limit.map_or(Demand::All, |_| Demand::Lines(missing));
         match session.next(demand, merge.memory_bytes() > most_memory / 2).await? {
-            Some(outcome) => outcome.lines.into_iter().for_each(|block| merge.push(block.into_hits())),
+            Some(outcome) => {
+                if matches!(goal.fields, Fields::None | Fields::All) {
+                    let (catalog, snapshot) = (&session.local.catalog, &session.gather.selection.snapshot);
+                    session.gone.look_up(catalog, snapshot, &outcome.lines).await;
+                }
+                outcome.lines.into_iter().for_each(|block| merge.push(block.into_hits()));
+            }
             None if merge.lines() == 0 => {
                 if floor.is_none() {
                     session.gather.remember();

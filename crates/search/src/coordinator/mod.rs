@@ -6,6 +6,7 @@ mod cost;
 mod cover;
 mod coverage;
 mod gather;
+mod gone;
 mod merge;
 mod outlet;
 mod question;

@@ -10,6 +10,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::coverage::Coverage;
 use super::gather::Outgrown;
+use super::gone::GoneFiles;
 use super::outlet::NotRead;
 use super::{Gather, Outlet, Question};
 use crate::job::Goal;
@@ -54,6 +55,7 @@ pub struct Session<'a> {
     pub gather: Gather,
     pub outlet: &'a mut Outlet,
     pub coverage: Coverage,
+    pub gone: GoneFiles,
     /// Lines or rows.
     pub sent: u64,
     pub last_line: Option<Position>,
@@ -79,6 +81,7 @@ impl<'a> Session<'a> {
             local,
             question,
             coverage: Coverage::new(&gather.selection),
+            gone: GoneFiles::default(),
             gather,
             outlet,
             sent: 0,
@@ -259,6 +262,7 @@ impl<'a> Session<'a> {
             warnings: due
                 .iter()
                 .map(warn)
+                .chain(self.gone.warning())
                 .chain(Coverage::retention_warnings(selection, has_shown_lines))
                 .collect(),
         }

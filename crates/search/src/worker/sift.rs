@@ -143,7 +143,7 @@ impl<'a> Sifter<'a> {
         // One line beyond the limit shows that the limit cut something.
         let most =
             goal.limit.and_then(|limit| usize::try_from(limit).ok()?.checked_add(1)).unwrap_or(usize::MAX);
-        if let Some(lines) = lines.finish(segment, &info.file, most) {
+        if let Some(lines) = lines.finish(segment, info, most) {
             self.output_bytes += lines.bytes();
             outcome.lines.push(lines);
         }

@@ -1,0 +1,64 @@
+//! Lines that are no longer in their files, and that only the index has.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::user::User;
+
+const OLD: &str = "2026-03-01T10:00:00Z evil old";
+const NEW: &str = "2026-03-01T10:00:01Z evil new";
+
+async fn user_with_copies() -> User {
+    let user = User::new().await;
+    user.ok(&["source", "set", "logs", "--copy=always"]).await;
+    user.land("old.log", format!("{OLD}\n")).await;
+    user.land("new.log", format!("{NEW}\n")).await;
+    user
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_line_is_marked_while_it_is_not_in_its_file() {
+    let user = user_with_copies().await;
+    let marks = async || {
+        let events = user.json(&["search", "evil"]).await.into_iter();
+        Value::from_iter(events.filter(|event| event["type"] == "line").map(|line| line["gone"].clone()))
+    };
+    assert_eq!(marks().await, json!([null, null]));
+
+    fs::rename(user.path("logs/old.log"), user.path("old.log")).unwrap();
+    user.cluster.wait_until_indexed().await.unwrap();
+    assert_eq!(marks().await, json!([null, true]));
+    let table = user.ok(&["search", "evil", "--output=table"]).await;
+    assert!(table.contains("old.log (gone)") && !table.contains("new.log (gone)"), "{table}");
+    for format in ["--output=raw", "--output=csv"] {
+        let ran = user.run(&["search", "evil", format]).await;
+        assert!(ran.code == 0 && ran.out.contains(OLD) && !ran.out.contains("gone"), "{}", ran.out);
+        assert!(ran.err.contains("gone: 1 of these is no longer in its file"), "{}", ran.err);
+    }
+    let around = json!({ "source": "logs", "file": "old.log", "record": 1 });
+    let context = user.cluster.client(0).post("context", &around).await.unwrap();
+    assert!(String::from_utf8_lossy(&context).contains(r#""gone":true"#), "{context:?}");
+
+    fs::rename(user.path("old.log"), user.path("logs/old.log")).unwrap();
+    user.cluster.wait_until_indexed().await.unwrap();
+    assert_eq!(marks().await, json!([null, null]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn removing_a_source_asks_before_it_drops_an_only_copy() {
+    for deleted in ["logs/old.log", "logs"] {
+        let user = user_with_copies().await;
+        fs::remove_file(user.path(deleted)).or_else(|_| fs::remove_dir_all(user.path(deleted))).unwrap();
+        let ran = user.run(&["source", "remove", "logs"]).await;
+        assert!(ran.code == 2 && ran.err.contains(".log`") && ran.err.contains("--yes"), "{}", ran.err);
+        assert_eq!(user.search(&["evil"]).await, [NEW, OLD]);
+        user.ok(&["source", "remove", "logs", "--yes"]).await;
+        assert_eq!(user.json(&["source", "list"]).await, [(); 0].map(Value::from));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_source_whose_copied_lines_are_all_in_their_files_is_removed_without_a_question() {
+    user_with_copies().await.ok(&["source", "remove", "logs"]).await;
+}
