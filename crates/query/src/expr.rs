@@ -47,11 +47,12 @@ impl Expr {
         }
     }
 
+    /// Whether one more value of some field could make it fail.
     pub fn has_negation(&self) -> bool {
         match self {
             Self::And(terms) | Self::Or(terms) => terms.iter().any(Self::has_negation),
             Self::Not(_) => true,
-            Self::Leaf(_) => false,
+            Self::Leaf(leaf) => leaf.test == Test::Null,
         }
     }
 
@@ -156,6 +157,8 @@ pub enum Test {
     InUrl(UrlPart, Box<Test>),
     /// The value is a time in RFC 3339, as an aggregate gives it, and compares so with this one.
     Time(Comparison, Timestamp),
+    /// The record's time is this or later. The field plays no part.
+    Since(Timestamp),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -18,7 +18,7 @@ pub use aggregate::{
     MEMORY_LIMIT, Origin, Partial, TooLarge, exact_field, project, project_exactly, project_field,
 };
 pub use expr::{Comparison, Expr, Leaf, Relation, Test, TimeUnit, UrlPart};
-pub use matcher::{InvalidRegex, Matcher};
+pub use matcher::{Interner, InvalidRegex, Matcher, SharedLists};
 pub use parse::{MAX_NESTING, MAX_QUERY_BYTES, ParseError, hints, parse, parse_duration};
 pub use parse::{Outline, hints_on_optional_terms, outline, parse_new_rule, parse_saved_rule, quote};
 pub use pattern::{Edge, Part, Pattern};

@@ -134,6 +134,7 @@ impl Test {
             | Self::FieldRef { .. }
             | Self::Time(..)
             | Self::TimePart { .. }
+            | Self::Since(_)
             | Self::Format(_) => Required::NOTHING,
         }
     }

@@ -7,8 +7,8 @@ use crate::{FieldPath, Record, Value};
 /// Numbers its fields from zero.
 pub struct FieldSet {
     paths: Vec<FieldPath>,
-    /// Positions in `groups`, the first of which is empty.
-    by_signature: Box<[u32; 1 << 16]>,
+    /// Positions in `groups`, the first of which is empty. Half of all signatures never occur, so they fit.
+    by_signature: Box<[u16; 1 << 16]>,
     groups: Vec<Vec<Spelling>>,
     /// The paths that start with [`FieldPath::IN_USER_DATA`], without that, and their numbers in this set.
     in_user_data: Option<Box<(Self, Vec<u32>)>>,
@@ -62,7 +62,7 @@ impl FieldSet {
         for (path, is_inner) in [(whole, false)].into_iter().chain(inner) {
             let group = &mut self.by_signature[usize::from(signature_of(path))];
             if *group == 0 {
-                *group = self.groups.len() as u32;
+                *group = self.groups.len() as u16;
                 self.groups.push(Vec::new());
             }
             self.groups[*group as usize].push(Spelling { path: path.into(), field: field as u32, is_inner });

@@ -3,10 +3,9 @@
 use std::collections::BTreeSet;
 use std::sync::{Arc, LazyLock};
 
-use serde_json::Value;
 use spoor_model::{LogSource, RuleInfo, Source};
 use spoor_query::exact_field;
-use spoor_records::{FieldPath, Record};
+use spoor_records::Record;
 
 use crate::engine::Scratch;
 use crate::routing::{Memo, Names, Routing};
@@ -56,11 +55,8 @@ impl Detector {
         let mut report = |index: usize, names: &Names| {
             if !matched.contains(&index) {
                 matched.push(index);
-                let read = |name: &str| {
-                    field_texts(&rules.names_for(index, names).places(name), |place| {
-                        exact_field(place, record)
-                    })
-                };
+                let read =
+                    |name: &str| rules.names_for(index, names).read(name, |it| exact_field(it, record));
                 if let Some(mut matched) = rules.match_of(index, read) {
                     if !matched.tallies.is_empty() && record.time_is_guessed() {
                         matched.tallies.iter_mut().for_each(Tally::mark_time_guessed);
@@ -107,17 +103,4 @@ impl RuleSet {
         let rule = self.rules()[index].info();
         (output.alerts || !tallies.is_empty()).then_some(Match { rule, alerts: output.alerts, tallies })
     }
-}
-
-/// What counting rules read of a field: the values of the first of its places that has any. `value` gives
-/// what [`exact_field`] does, so that live detection and a backtest, which has only search results, cannot differ.
-pub(crate) fn field_texts(places: &[FieldPath], value: impl Fn(&FieldPath) -> Value) -> Vec<String> {
-    fn texts(value: Value) -> Vec<String> {
-        match value {
-            Value::String(text) => vec![text],
-            Value::Array(values) => values.into_iter().flat_map(texts).collect(),
-            other => vec![other.to_string()],
-        }
-    }
-    places.iter().map(value).find(|value| !value.is_null()).map(texts).unwrap_or_default()
 }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use spoor_model::{Level, LogSource, RuleInfo};
-use spoor_query::Expr;
+use spoor_model::{Level, LogSource, RuleInfo, Timestamp};
+use spoor_query::{Expr, Test};
 
 use crate::counting::{self, Counting};
 use crate::size::{Allowance, MAX_TOTAL_BYTES, Size, check_bytes};
@@ -97,6 +97,7 @@ pub(crate) struct Body {
     pub counting: Option<Counting>,
     /// A filter's rules; empty for all of its log source.
     pub targets: Vec<String>,
+    expires: Option<Timestamp>,
 }
 
 impl Rule {
@@ -154,6 +155,11 @@ impl Rule {
         self.enabled
     }
 
+    /// A filter has no effect on lines of this time or later.
+    pub fn expires(&self) -> Option<Timestamp> {
+        self.body.expires
+    }
+
     pub fn switched_on(&self) -> Self {
         Self { enabled: true, ..self.clone() }
     }
@@ -176,6 +182,14 @@ impl Rule {
         matches!(self.kind(), RuleKind::Native | RuleKind::Counting)
             && *self.logsource() == LogSource::default()
             && !self.is_inherited
+    }
+
+    /// It is a query with no log source that still reads a source's field map.
+    pub fn differs_from_its_search(&self) -> bool {
+        self.is_inherited
+            && *self.logsource() == LogSource::default()
+            && self.kind() != RuleKind::Sigma
+            && self.query().is_some()
     }
 
     pub fn is_inherited(&self) -> bool {
@@ -303,6 +317,7 @@ fn body(text: &str, document: &Node, work: &mut Size) -> Result<Body, String> {
         expr: None,
         counting: None,
         targets: Vec::new(),
+        expires: None,
     };
     let mut size = Size::default();
     match section {
@@ -312,7 +327,11 @@ fn body(text: &str, document: &Node, work: &mut Size) -> Result<Body, String> {
         "correlation" => body.counting = Some(counting::from_sigma(document)?),
         "filter" => {
             let entries = document.entries(section)?.iter().filter(|(key, _)| key != "rules");
-            (body.kind, body.expr) = (RuleKind::Filter, Some(sigma::detection(entries, work, &mut size)?));
+            let expr = sigma::detection(entries, work, &mut size)?;
+            // By the line's time and not by a clock, so that a backtest or a late file gets the same answer.
+            body.expires = expires(document).unwrap_or_default();
+            let is_over = body.expires.map(|time| Expr::anywhere(Test::Since(time)));
+            (body.kind, body.expr) = (RuleKind::Filter, Some(Expr::any(is_over.into_iter().chain([expr]))));
             let filter = document.require(section)?;
             filter.require("rules")?;
             body.targets = filter.texts("rules")?;
@@ -347,7 +366,21 @@ fn enabled(document: &Node) -> Option<bool> {
     }
 }
 
+fn expires(document: &Node) -> Result<Option<Timestamp>, String> {
+    let time = document.text("expires")?.map(|text| text.trim().parse());
+    time.transpose().map_err(|reason| format!("`expires`: {reason}"))
+}
+
 fn check_new(document: &Node) -> Result<(), String> {
+    match document.get("filter") {
+        Some(filter) if filter.get("expires").is_some() => {
+            return Err("`expires` belongs beside `filter`, not inside it".into());
+        }
+        None if document.get("expires").is_some() => {
+            return Err("only a filter can have `expires`; to stop a rule, give it `enabled: false`".into());
+        }
+        _ => expires(document)?,
+    };
     enabled(document).ok_or("`enabled` is true or false")?;
     let (Node::Map(entries), Some(_)) = (document, document.get("query")) else {
         return ["detection", "filter"]

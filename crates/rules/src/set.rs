@@ -111,7 +111,7 @@ impl RuleSet {
     pub fn backtest_bytes(&self, rule: &Rule, source: &Source) -> usize {
         let (tables, rules) = (self.tables(source), self.rules());
         let routes = tables.families.iter().flat_map(|family| &family.routes);
-        let namings = Vec::from_iter(routes.map(|route| (route, route.names.places("field").len())));
+        let namings = Vec::from_iter(routes.map(|route| (route, route.names.fields("field").len())));
         let bytes = |index: usize| {
             let logsource = rules[index].logsource();
             let served = namings.iter().filter(|(route, _)| route.serves(logsource));

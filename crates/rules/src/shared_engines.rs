@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use spoor_model::LogSource;
 use spoor_query::Expr;
 
-use crate::engine::{Condition, Engine};
+use crate::engine::{Condition, Engine, Lists};
 use crate::link::Linked;
 use crate::routing::Names;
 
@@ -18,6 +18,7 @@ const ENGINE_RULE_BYTES: usize = 16 << 20;
 pub(crate) struct SharedEngines {
     engines: Shared<Vec<usize>, OnceLock<Engine>>,
     filters: Shared<usize, Condition>,
+    lists: Arc<Lists>,
     /// One is built at a time, whatever the number of threads that index.
     building: Mutex<()>,
 }
@@ -89,7 +90,7 @@ impl SharedEngines {
             };
             let filters: HashMap<_, _> = filters.into_iter().map(filter).collect();
             let members = group.iter().map(|&index| (index, filters_of(index)));
-            Engine::new(members, &expr, |at| filters[&at].clone())
+            Engine::new(members, &expr, |at| filters[&at].clone(), self.lists.clone())
         });
         engine
     }

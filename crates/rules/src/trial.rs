@@ -11,7 +11,6 @@ use spoor_query::Expr;
 use spoor_records::{FieldPath, FileSummary, Parser, ReadError, ReadOptions, read_file};
 
 use crate::correlator::GRACE;
-use crate::detector::field_texts;
 use crate::routing::Names;
 use crate::{
     Correlator, CountedAlert, Detector, Horizon, Line, LinePlace, Match, Observed, Rule, RuleKind, RuleSet,
@@ -279,7 +278,7 @@ impl CountingBacktest {
             for source in sources {
                 for (names, filter) in rules.ways(base_rule, source) {
                     let wanted = feeds.iter().flat_map(|feed| feed.group_by.iter().chain(&feed.fields));
-                    let mut fields: Vec<_> = wanted.flat_map(|name| names.places(name)).collect();
+                    let mut fields: Vec<_> = wanted.flat_map(|name| names.fields(name)).collect();
                     fields.sort();
                     fields.dedup();
                     searches.push(BacktestSearch { source: source.id, filter, fields, base_rule, names });
@@ -307,7 +306,7 @@ impl CountingBacktest {
         value: impl Fn(&FieldPath) -> Value,
     ) -> Result<(), TooLarge> {
         let (number, search) = (search, &self.searches[search]);
-        let read = |name: &str| field_texts(&search.names.places(name), &value);
+        let read = |name: &str| search.names.read(name, &value);
         let Some(matched) = self.rules.match_of(search.base_rule, read) else { return Ok(()) };
         let alert = alert(&matched, search.source, line);
         if *self.counted.entry(alert.id).or_insert(number) == number {

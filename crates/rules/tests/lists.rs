@@ -98,8 +98,7 @@ fn sources_share_a_list_whatever_else_sets_them_apart() {
 }
 
 #[test]
-#[ignore = "known issue: a rule's list is held once for each name that its field has in some source or kind of log"]
-fn known_issue_a_list_is_held_for_each_name_of_its_field() {
+fn a_list_is_held_once_whatever_its_field_is_called() {
     let (list, value) = hashes(0, "f|contains", 20_000);
     let set = compile(&[list]);
     let peak = peak_mebibytes(|| {

@@ -41,6 +41,7 @@ pub enum SaveOutcome {
     Unchanged {
         version: u32,
     },
+    Removed,
     Refused {
         reason: String,
         /// Another rule has its ID, and was not to be replaced.
@@ -87,7 +88,7 @@ impl Edition {
     }
 
     /// The edition with every rule that can be saved, and what became of each. Their IDs must differ.
-    pub fn with_rules(&self, rules: &[Rule], saving: &Saving, now: Timestamp) -> (Self, Vec<SaveOutcome>) {
+    fn with_rules(&self, rules: &[Rule], saving: &Saving, now: Timestamp) -> (Self, Vec<SaveOutcome>) {
         let mut outcomes: Vec<SaveOutcome> = rules.iter().map(|rule| self.outcome_of(rule, saving)).collect();
         self.refuse_past_the_total(rules, &mut outcomes);
         // Each round refuses at least one more rule, and a refusal can leave another without its input.
@@ -193,6 +194,32 @@ impl Edition {
         refused.into_iter().find(|(id, _)| self.loaded.contains_key(*id) && self.problem(id).is_none())
     }
 
+    /// As [`Self::with_rules`], and then without the rules to remove, unless one was refused. Their outcomes come last.
+    pub fn with_saving(
+        &self,
+        rules: &[Rule],
+        saving: &Saving,
+        now: Timestamp,
+    ) -> Result<(Self, Vec<SaveOutcome>)> {
+        for id in &saving.remove {
+            let saved = self.pages.get(id).map(|page| &page.version);
+            if rules.iter().any(|rule| rule.info().id == *id) {
+                return Err(AlertsError::Invalid(format!("the rule {id} is both offered and to be removed")));
+            }
+            if saving.versions.get(id).is_some_and(|edited| Some(edited) != saved) {
+                return Err(AlertsError::Invalid(format!(
+                    "the rule {id} has been changed since it was read"
+                )));
+            }
+        }
+        let (next, mut outcomes) = self.with_rules(rules, saving, now);
+        if saving.remove.is_empty() || outcomes.iter().any(|it| matches!(it, SaveOutcome::Refused { .. })) {
+            return Ok((next, outcomes));
+        }
+        outcomes.extend(saving.remove.iter().map(|_| SaveOutcome::Removed));
+        Ok((next.without(&saving.remove)?, outcomes))
+    }
+
     pub fn without(&self, ids: &BTreeSet<String>) -> Result<Self> {
         let mut next = self.clone();
         for id in ids {
@@ -293,6 +320,14 @@ mod tests {
         let (on, off) = (format!("{counts}}}"), format!("{counts}, generate: true}}\nenabled: false"));
         let old = of_an_earlier_release(&[("a", "query: alpha"), ("on", &on), ("off", &off)]);
         assert_eq!(fired(&old, "alpha"), ["a"]);
+    }
+
+    #[test]
+    fn a_rule_of_an_earlier_release_that_no_url_can_name_is_removed_by_a_save() {
+        let old = of_an_earlier_release(&[("..", "query: alpha")]);
+        let saving = Saving { remove: ["..".to_owned()].into(), ..Saving::default() };
+        let (next, outcomes) = old.with_saving(&[], &saving, Timestamp::default()).unwrap();
+        assert_eq!((old.broken().len(), outcomes, next.loaded.len()), (1, vec![SaveOutcome::Removed], 0));
     }
 
     #[test]

@@ -80,6 +80,9 @@ pub struct ListedRule {
     pub info: Arc<RuleInfo>,
     pub kind: Option<RuleKind>,
     pub enabled: bool,
+    /// A filter has no effect on lines of this time or later.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expires: Option<Timestamp>,
     pub logsource: LogSource,
     pub saved_at: Timestamp,
     /// The sources whose records can reach it. If there are none it cannot fire.
@@ -102,6 +105,8 @@ pub struct Saving {
     pub versions: BTreeMap<String, u32>,
     /// If the saved rules are lost, these take their place.
     pub replace_lost: bool,
+    /// Saved rules to remove in the same commit. They stay if any document is refused, since it may be their new text.
+    pub remove: BTreeSet<String>,
 }
 
 /// One node's view of the rules. Clones share their cache.
@@ -247,17 +252,22 @@ impl RuleBook {
         self.save(files, Saving::default()).await
     }
 
-    pub async fn save(&self, files: Vec<RuleFile>, saving: Saving) -> Result<Vec<SavedRule>> {
+    pub async fn save(&self, files: Vec<RuleFile>, mut saving: Saving) -> Result<Vec<SavedRule>> {
         let if_lost = if saving.replace_lost { IfLost::Replace } else { IfLost::Fail };
         let turn = self.0.loading.clone().lock_owned().await;
         let (documents, turn) = compute(move || (load_files(&files), turn)).await?;
         let rules: Vec<Rule> = documents.iter().filter_map(|(_, rule)| rule.as_ref().ok().cloned()).collect();
+        if rules.len() < documents.len() {
+            saving.remove.clear();
+        }
+        let to_remove = saving.remove.clone();
         let now = self.0.backend.environment.now();
         let outcomes = self.change(if_lost, move |edition| {
             let _also_if_the_caller_has_left = &turn;
-            let (next, outcomes) = edition.with_rules(&rules, &saving, now);
-            let is_change =
-                |it: &SaveOutcome| matches!(it, SaveOutcome::Added { .. } | SaveOutcome::Updated { .. });
+            let (next, outcomes) = edition.with_saving(&rules, &saving, now)?;
+            let is_change = |it: &SaveOutcome| {
+                matches!(it, SaveOutcome::Added { .. } | SaveOutcome::Updated { .. } | SaveOutcome::Removed)
+            };
             Ok((outcomes.iter().any(is_change).then_some(next), outcomes))
         });
         let mut outcomes = outcomes.await?.into_iter();
@@ -267,7 +277,10 @@ impl RuleBook {
                 Some(SavedRule { file, id: rule, outcome: SaveOutcome::Refused { reason, exists: false } })
             }
         };
-        Ok(documents.into_iter().filter_map(report).collect())
+        let mut saved = Vec::from_iter(documents.into_iter().filter_map(report));
+        let removal = |(id, outcome)| SavedRule { file: String::new(), id: Some(id), outcome };
+        saved.extend(to_remove.into_iter().zip(outcomes).map(removal));
+        Ok(saved)
     }
 
     /// Removes all of them or none. Their alerts stay.
@@ -301,17 +314,27 @@ impl RuleBook {
                 let feeds = |(source, seen): &&(Arc<_>, Vec<_>)| {
                     rule.is_some_and(|it| edition.set.is_fed(it, source, seen))
                 };
+                let mut hints = rule.map(Rule::hints).unwrap_or_default();
+                let mapped = sources.iter().filter(feeds).find(|(it, _)| !it.settings.field_map.is_empty());
+                if mapped.is_some() && rule.is_some_and(Rule::differs_from_its_search) {
+                    hints.push(
+                        "It was saved before 0.3.0, and so reads its fields through a source's field map, which a search \
+                         does not. Once its query is changed, it reads them as a search does."
+                            .to_owned(),
+                    );
+                }
                 ListedRule {
                     info: rule
                         .map_or_else(|| unreadable(id, page.version).into(), |rule| rule.info().clone()),
                     kind: rule.map(Rule::kind),
                     enabled: rule.is_none_or(Rule::is_enabled),
+                    expires: rule.and_then(Rule::expires),
                     logsource: rule.map(|rule| rule.logsource().clone()).unwrap_or_default(),
                     saved_at: page.saved_at,
                     fed_by: sources.iter().filter(feeds).map(|(source, _)| source.name.clone()).collect(),
                     needs_logsource: rule.is_some_and(|rule| edition.set.needs_logsource(rule)),
                     error: edition.problem(id).map(|refusal| refusal.reason.clone()),
-                    hints: rule.map(Rule::hints).unwrap_or_default(),
+                    hints,
                 }
             };
             edition.loaded.iter().map(describe).collect()

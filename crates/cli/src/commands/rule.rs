@@ -33,7 +33,8 @@ pub enum Command {
     Show { id: String },
     /// Stop running a rule. Its alerts stay
     Remove { id: String },
-    /// Run a rule file, or a folder of them, on log files. Needs no node
+    /// Run a rule file, or a folder of them, on log files. Needs no node. Exits with 0 on a match, 1 on none, and 3
+    /// if some rules were refused
     Test {
         rule: PathBuf,
         #[arg(required = true)]
@@ -91,11 +92,11 @@ pub async fn run(command: Command, client: Client) -> Result<ExitCode> {
         }
         Command::List(list) => {
             let rules = client.get(&["rules"]).list().await?;
-            print_list(
-                list.output,
-                &["id", "version", "enabled", "level", "fed_by", "title", "error"],
-                &rules,
-            )?;
+            let mut columns = vec!["id", "version", "enabled", "level", "fed_by", "title", "error"];
+            if rules.iter().any(|rule| rule["expires"].is_string()) {
+                columns.push("expires");
+            }
+            print_list(list.output, &columns, &rules)?;
             let unfed = Vec::from_iter(rules.iter().filter(|rule| is_unfed(rule)));
             note(&format!("{} rules; no source feeds {} of them", rules.len(), unfed.len()));
             note_missing_logsources(&unfed);
@@ -107,9 +108,23 @@ pub async fn run(command: Command, client: Client) -> Result<ExitCode> {
             cell(&rule["text"]).lines().try_for_each(|line| printer.raw(line.as_bytes()))?;
             printer.flush()?;
         }
-        Command::Remove { id } => drop(client.delete(&["rules", &id]).json().await?),
+        Command::Remove { id } => remove(&id, &client).await?,
     }
     Ok(ExitCode::SUCCESS)
+}
+
+async fn remove(id: &str, client: &Client) -> Result<()> {
+    let request = json!({ "remove": [id] });
+    // The removal gives any reason for a refusal itself.
+    let plan = client.post(&["rule-plans"], &request).json().await.unwrap_or_default();
+    // No URL can name these, which releases before 0.3.0 saved.
+    if matches!(id, "." | "..") {
+        client.post(&["rules"], &request).list().await?;
+    } else {
+        client.delete(&["rules", id]).json().await?;
+    }
+    note_side_effects(&plan);
+    Ok(())
 }
 
 async fn add(paths: &[PathBuf], replace_lost: bool, client: &Client) -> Result<ExitCode> {
@@ -147,8 +162,9 @@ async fn add(paths: &[PathBuf], replace_lost: bool, client: &Client) -> Result<E
     remove_retitled(&plan, &outcomes, client).await;
     let ids: BTreeSet<_> = outcomes.iter().map(|outcome| cell(&outcome["id"])).collect();
     let rules = client.get(&["rules"]).list().await?;
-    let unfed =
-        Vec::from_iter(rules.iter().filter(|rule| is_unfed(rule) && ids.contains(&cell(&rule["id"]))));
+    let offered = || rules.iter().filter(|rule| ids.contains(&cell(&rule["id"])));
+    offered().for_each(note_hints);
+    let unfed = Vec::from_iter(offered().filter(|rule| is_unfed(rule)));
     if !unfed.is_empty() {
         note(&format!("No source feeds {} of them yet; `spoor rule list` shows which.", unfed.len()));
         note_missing_logsources(&unfed);
@@ -160,6 +176,11 @@ fn note_side_effects(plan: &Value) {
     for id in plan["silenced"].as_array().into_iter().flatten().map(cell) {
         note(&format!(
             "As the input of a correlation, {id} raises no alerts of its own. To keep them, add `generate: true` to the correlation."
+        ));
+    }
+    for id in plan["unsilenced"].as_array().into_iter().flatten().map(cell) {
+        note(&format!(
+            "{id} only fed a correlation, and now alerts on every match. To stop that, remove it or give it `enabled: false`."
         ));
     }
     for id in plan["unmapped"].as_array().into_iter().flatten().map(cell) {
@@ -186,6 +207,10 @@ async fn remove_retitled(plan: &Value, outcomes: &[Value], client: &Client) {
 }
 
 fn note_hints(rule: &Value) {
+    let expires = rule["expires"].as_str().and_then(|time| time.parse::<jiff::Timestamp>().ok());
+    if let Some(time) = expires.filter(|&time| time <= jiff::Timestamp::now()) {
+        note(&format!("{} has expired: it has no effect on lines from {time} on", cell(&rule["id"])));
+    }
     for hint in rule["hints"].as_array().into_iter().flatten() {
         note(&format!("hint for {}: {}", cell(&rule["id"]), cell(hint)));
     }
@@ -218,13 +243,18 @@ fn test(
     list: &ListArgs,
 ) -> Result<ExitCode> {
     let (files, mut rules) = (rule_files(&[rule.to_owned()])?, Vec::new());
+    let mut is_any_refused = false;
     for path in &files {
         match read_text(path).and_then(|text| load_rules(text.as_bytes())) {
             Ok(loaded) => rules.extend(loaded),
-            Err(error) if files.len() > 1 => note(&format!("refused {}: {error:#}", path.display())),
+            Err(error) if files.len() > 1 => {
+                is_any_refused = true;
+                note(&format!("refused {}: {error:#}", path.display()));
+            }
             Err(error) => return Err(error.context(path.display().to_string())),
         }
     }
+    ensure!(!rules.is_empty(), "every rule was refused");
     let mut trial = RuleTrial::new(rules, source, serde_json::from_value(settings.to_json()?)?)?;
     let (mut printer, mut matches, mut printed) = (Printer::new(list.output), 0, Ok(()));
     let mut show = |found: Value| {
@@ -249,6 +279,9 @@ fn test(
             "No record is of the log source that {} of the rules ask for; --logsource sets it.",
             unfed.len()
         ));
+    }
+    if is_any_refused {
+        return Ok(EXIT_PARTIAL.into());
     }
     Ok(if matches == 0 { EXIT_NO_MATCH.into() } else { ExitCode::SUCCESS })
 }

@@ -69,3 +69,54 @@ async fn a_rule_that_is_shown_to_a_pipe_can_be_saved_again() {
     user.add_rules(rule).await;
     assert_eq!(user.run(&["rule", "show", "reversed"]).await.out, rule);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn removing_or_disabling_a_correlation_names_the_rule_that_then_alerts() {
+    let user = User::new().await;
+    add(&user, &format!("{DENIED}---\n{MANY}")).await;
+    let disabled = add(&user, &format!("{MANY}enabled: false\n")).await;
+    add(&user, MANY).await;
+    for told in [disabled, user.run(&["rule", "remove", "many"]).await.err] {
+        assert!(told.contains("denied only fed a correlation, and now alerts"), "{told}");
+    }
+    assert_eq!(ids(&user).await, ["denied"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_save_removes_the_rules_that_left_its_text_unless_a_document_is_refused() {
+    let user = User::new().await;
+    user.add_rules("id: a\nquery: alpha\n---\nid: b\nquery: beta\n").await;
+    for (text, left) in
+        [("id: a\nquery: alpha\n---\nid: c\n", &["a", "b"][..]), ("id: a\nquery: alpha\n", &["a"])]
+    {
+        let request = json!({ "files": [{ "text": text }], "remove": ["b"] });
+        user.cluster.client(0).post("rules", &request).await.unwrap();
+        assert_eq!(ids(&user).await, left);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_filter_that_has_expired_is_told_of_and_listed() {
+    let user = User::new().await;
+    let filter =
+        "id: f\nexpires: 2020-01-01\nfilter: {rules: [denied], s: {ip: 10.9.9.9}, condition: not s}\n";
+    let told = add(&user, &format!("{DENIED}---\n{filter}")).await;
+    assert!(told.contains("f has expired"), "{told}");
+    assert_eq!(user.json(&["rule", "list"]).await[1]["expires"], "2020-01-01T00:00:00Z");
+    assert!(user.ok(&["rule", "list"]).await.contains("2020-01-01"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_test_of_a_folder_with_a_refused_rule_does_not_pass() {
+    let user = User::new().await;
+    let folder = tempfile::tempdir().unwrap();
+    let write = |name, yaml| std::fs::write(folder.path().join(name), yaml).unwrap();
+    let code = async |line| {
+        user.run(&["rule", "test", folder.path().to_str().unwrap(), &user.write("a.log", line)]).await.code
+    };
+    write("a.yml", "id: a\nquery: alpha\n");
+    write("b.yml", "id: b\nquery: a AND b OR c\n");
+    assert_eq!([code("alpha\n").await, code("beta\n").await], [3, 3]);
+    write("a.yml", "id: a\n");
+    assert_eq!(code("alpha\n").await, 2);
+}

@@ -39,7 +39,10 @@ pub(super) async fn outline(
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct Draft {
+    #[serde(default)]
     texts: Vec<String>,
+    #[serde(default)]
+    remove: HashSet<String>,
     // Off by default, so that an editor hears of a broken rule. It gives a plan for the sound rules of a batch,
     // which was not measured. Set it if the broken ones are reported anyway, as by `rule add`. See
     // journal/bugs/rule_add_silences_or_doubles.md.
@@ -53,7 +56,7 @@ impl Draft {
         let loaded = self.texts.iter().flat_map(|text| spoor_rules::load_within(text.as_bytes(), &allowance));
         let rules =
             loaded.filter(|rule| rule.is_ok() || !self.skip_unreadable).collect::<Result<Vec<_>, _>>()?;
-        anyhow::ensure!(!rules.is_empty(), "it holds no rule");
+        anyhow::ensure!(!rules.is_empty() || !self.remove.is_empty(), "it holds no rule");
         check_number(&rules).map(|()| rules)
     }
 }
@@ -63,6 +66,10 @@ pub(super) struct RulePlan {
     ids: Vec<String>,
     /// The rules that alert now, or are new, and would then only feed correlations.
     silenced: Vec<String>,
+    /// The rules that only feed correlations now, and would then alert on each of their matches.
+    unsilenced: Vec<String>,
+    /// On the parts of the drafts' queries that probably do not say what was meant.
+    hints: Vec<String>,
     /// Each new rule that differs from a saved one in its title alone, with that one.
     doubled: Vec<(String, String)>,
     /// The rules of an earlier release that would no longer read their sources' field maps.
@@ -79,14 +86,22 @@ pub(super) async fn plan_rules(
     let saved = node.alerts.rules().for_snapshot(&snapshot).await?;
     let mapped = snapshot.sources().filter(|state| !state.source.settings.field_map.is_empty());
     let mapped = Vec::from_iter(mapped.map(|state| state.source.name.clone()));
-    let plan = move || draft.load().map(|drafts| RulePlan::of(&saved, &drafts, &mapped));
+    let plan = move || draft.load().map(|drafts| RulePlan::of(&saved, &drafts, &draft.remove, &mapped));
     let plan = node.searcher.work_on_rules(&caller.name, plan).await?;
     plan.map(Json).map_err(|error| ApiError::invalid(format!("{error:#}")))
 }
 
 impl RulePlan {
-    fn of(saved: &RuleSet, drafts: &[Rule], mapped_sources: &[String]) -> Self {
-        let next = saved.overlaid(drafts);
+    fn of(saved: &RuleSet, drafts: &[Rule], remove: &HashSet<String>, mapped_sources: &[String]) -> Self {
+        let mut next = saved.overlaid(drafts);
+        if !remove.is_empty() {
+            next =
+                RuleSet::compile(next.rules().iter().filter(|it| !remove.contains(&it.info().id)).cloned());
+        }
+        let is_unsilenced = |rule: &&Rule| {
+            let was_silent = |old: &Rule| old.is_enabled() && !saved.alerts_by_itself(old);
+            saved.get(&rule.info().id).is_some_and(was_silent) && next.alerts_by_itself(rule)
+        };
         let is_silenced = |rule: &&Rule| {
             let could_alert = rule.is_enabled() && rule.kind() != RuleKind::Filter;
             let did = saved.get(&rule.info().id).is_none_or(|old| saved.alerts_by_itself(old));
@@ -110,6 +125,8 @@ impl RulePlan {
             doubled: new.filter_map(|rule| Some((id(rule), id(twin(rule)?)))).collect(),
             ids,
             unmapped: next.rules().iter().filter(is_unmapped).map(id).collect(),
+            unsilenced: next.rules().iter().filter(is_unsilenced).map(id).collect(),
+            hints: drafts.iter().flat_map(Rule::hints).collect(),
             silenced: next.rules().iter().filter(is_silenced).map(id).collect(),
         }
     }
@@ -119,7 +136,7 @@ impl RulePlan {
 fn a_plan_takes_no_rule_for_doubled_that_finds_other_lines() {
     let rule = |text: &str| Rule::restore(text, 1).unwrap();
     let is_doubled = |saved, draft, mapped: &[String]| {
-        !RulePlan::of(&RuleSet::compile([saved]), &[rule(draft)], mapped).doubled.is_empty()
+        !RulePlan::of(&RuleSet::compile([saved]), &[rule(draft)], &HashSet::new(), mapped).doubled.is_empty()
     };
     for (old, new, expected) in [
         ("{\ntitle: A, query: alpha\n}", "{\ntitle: B, query: beta\n}", false),
@@ -137,7 +154,7 @@ fn a_plan_takes_no_rule_for_doubled_that_finds_other_lines() {
 fn a_plan_names_the_old_rule_that_a_new_query_takes_off_a_field_map() {
     let rule = |text: &str| Rule::restore(&format!("id: r\n{text}"), 1).unwrap();
     let unmapped = |saved, draft, mapped: &[String]| {
-        RulePlan::of(&RuleSet::compile([saved]), &[rule(draft)], mapped).unmapped
+        RulePlan::of(&RuleSet::compile([saved]), &[rule(draft)], &HashSet::new(), mapped).unmapped
     };
     let (old, mapped) = (|| rule("query: user=ann").inherited(), ["app".to_owned()]);
     assert_eq!(unmapped(old(), "query: user=bob", &mapped), ["r"]);

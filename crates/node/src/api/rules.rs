@@ -1,7 +1,7 @@
 //! Saving, listing and testing rules.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use axum::Json;
@@ -31,7 +31,10 @@ const TEST_MATCHES_MAX: usize = 1000;
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct NewRules {
+    #[serde(default)]
     files: Vec<RuleFile>,
+    #[serde(default)]
+    remove: BTreeSet<String>,
     replace: Option<Vec<String>>,
     #[serde(default)]
     versions: BTreeMap<String, u32>,
@@ -73,7 +76,7 @@ pub(super) async fn add(
     Queued(new, _upload): Queued<NewRules>,
 ) -> Reply {
     caller.require_rule_changes()?;
-    let NewRules { files, replace, versions, replace_lost } = new;
+    let NewRules { files, remove, replace, versions, replace_lost } = new;
     // Once the rules are saved it is too late to refuse, and the answer may never be read.
     let mut memory = node.searcher.reserve(&caller.name);
     memory.hold(SavedRule::most_bytes_in_brief(&files)).map_err(|_| {
@@ -84,6 +87,12 @@ pub(super) async fn add(
     let book = rule_scope::book_for(node.alerts.rules(), &caller);
     let (names, texts): (Vec<_>, Vec<_>) = files.iter().map(|file| (&file.name, &file.text)).unzip();
     let details = json!({ "replace": replace, "replace_lost": replace_lost, "files": names, "texts": texts });
+    // Whoever watches the audit log for either action must see it, whichever call was made.
+    let removal = if remove.is_empty() {
+        None
+    } else {
+        Some(Change::record(&node, &caller, "rule.remove", json!({ "id": remove })).await?)
+    };
     let change = Change::record(&node, &caller, "rule.add", details).await?;
     let outcome = |saved: &Vec<SavedRule>| {
         let is_changed = |it: &&SavedRule| {
@@ -91,8 +100,11 @@ pub(super) async fn add(
         };
         json!({ "offered": saved.len(), "rules": Vec::from_iter(saved.iter().filter(is_changed)) })
     };
-    let mut saved =
-        change.make(book.save(files, Saving { replace, versions, replace_lost }), outcome).await?;
+    let save = change.make(book.save(files, Saving { replace, versions, replace_lost, remove }), outcome);
+    let mut saved = match removal {
+        Some(removal) => removal.make(save, outcome).await?,
+        None => save.await?,
+    };
     if memory.hold(saved.iter().map(SavedRule::bytes).sum()).is_err() {
         saved.iter_mut().for_each(SavedRule::make_brief);
     }

@@ -1,6 +1,7 @@
 //! Tests on one piece of text.
 
 use std::cmp::Ordering;
+use std::sync::Arc;
 
 use memchr::memmem::Finder;
 use regex::bytes::{Regex, RegexBuilder};
@@ -9,7 +10,7 @@ use spoor_records::{Record, WallClock};
 
 use super::InvalidRegex;
 use super::glob::Glob;
-use super::sets::{LiteralSet, NetworkSet};
+use super::sets::{LiteralSet, NetworkSet, SharedLists};
 use crate::text::{
     Mac, Number, any_address, find_macs, fold_into, may_end_word, may_start_word, parse_address, word_at,
 };
@@ -49,7 +50,7 @@ pub(super) enum Check {
     EndsWith(Box<[u8]>),
     Glob(Glob),
     CasedGlob(Glob),
-    Literals(Box<LiteralSet>),
+    Literals(Arc<LiteralSet>),
     Regex(Regex),
     Networks {
         networks: NetworkSet,
@@ -90,6 +91,7 @@ pub(super) fn compile(tests: &[&Test]) -> Result<Vec<Check>, InvalidRegex> {
             | Test::Joined { .. }
             | Test::InUrl(..)
             | Test::Format(_)
+            | Test::Since(_)
             | Test::AsWritten(_) => {
                 unreachable!("these read the record, not one text")
             }
@@ -98,7 +100,7 @@ pub(super) fn compile(tests: &[&Test]) -> Result<Vec<Check>, InvalidRegex> {
     if literals.len() < MIN_SET_SIZE {
         checks.extend(literals.into_iter().map(of_pattern));
     } else {
-        checks.push(Check::Literals(Box::new(LiteralSet::new(&literals))));
+        checks.push(Check::Literals(Arc::new(LiteralSet::new(&literals))));
     }
     for (networks, whole) in networks.into_iter().zip([false, true]).filter(|(all, _)| !all.is_empty()) {
         checks.push(Check::Networks { networks: NetworkSet::new(networks), whole });
@@ -136,6 +138,12 @@ fn of_pattern(pattern: &Pattern) -> Check {
 }
 
 impl Check {
+    pub fn share(&mut self, lists: &SharedLists) {
+        if let Self::Literals(set) = self {
+            *set = lists.0.intern(set.clone(), set.count());
+        }
+    }
+
     pub fn cost(&self) -> usize {
         match self {
             Self::Equals(_) | Self::StartsWith(_) | Self::EndsWith(_) => 1,
@@ -182,7 +190,7 @@ impl Check {
             }
             Self::Time(comparison, wanted) => time(text).is_some_and(|it| comparison.holds(it.cmp(wanted))),
             Self::TimePart(unit, comparison, wanted) => {
-                time_part(text, *unit).is_some_and(|part| comparison.holds(part.cmp(wanted)))
+                time_part(text, *unit, record).is_some_and(|part| comparison.holds(part.cmp(wanted)))
             }
         }
     }
@@ -235,13 +243,13 @@ fn time(text: &[u8]) -> Option<Timestamp> {
     str::from_utf8(text).ok()?.parse().ok()
 }
 
-fn time_part(text: &[u8], unit: TimeUnit) -> Option<i64> {
+fn time_part(text: &[u8], unit: TimeUnit, record: &Record<'_>) -> Option<i64> {
     // Events are not dated by every form of ISO 8601, nor by every year.
     let iso = jiff::fmt::temporal::Pieces::parse(text).ok().map(|written| {
         let (date, time) = (written.date(), written.time().unwrap_or_default());
         WallClock { year: Some(date.year()), month_and_day: Some((date.month(), date.day())), time }
     });
-    let WallClock { year, month_and_day, time } = iso.or_else(|| WallClock::of(text))?;
+    let WallClock { year, month_and_day, time } = iso.or_else(|| WallClock::of(text, record))?;
     Some(match unit {
         TimeUnit::Minute => time.minute().into(),
         TimeUnit::Hour => time.hour().into(),

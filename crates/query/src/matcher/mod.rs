@@ -9,10 +9,12 @@ mod url_part;
 use std::cell::RefCell;
 
 use indexmap::IndexMap;
+use spoor_model::Timestamp;
 use spoor_records::{FieldPath, Kind, Parser, Record, Value};
 
 use self::check::{Check, Subject};
 pub(crate) use self::check::{compile_regex, is_domain_at};
+pub use self::sets::{Interner, SharedLists};
 pub(crate) use self::sets::{NetworkSet, sought_bytes};
 use crate::text::fold_into;
 use crate::{Edge, Expr, Leaf, Relation, Test, UrlPart};
@@ -48,6 +50,7 @@ enum Node {
         case_sensitive: bool,
     },
     Format(String),
+    Since(Timestamp),
     AsWritten(Box<Node>),
 }
 
@@ -73,6 +76,17 @@ thread_local! {
 impl Matcher {
     pub fn new(expr: &Expr) -> Result<Self, InvalidRegex> {
         compile(expr).map(Self)
+    }
+
+    /// Gives up each long list that another matcher has too, whatever field that one reads it from.
+    pub fn sharing(mut self, lists: &SharedLists) -> Self {
+        self.0.share(lists);
+        self
+    }
+
+    /// As [`Self::matches`], for a condition that only narrows another, and so need not find a header by itself.
+    pub fn holds(&self, record: &Record<'_>) -> bool {
+        FOLDED.with_borrow_mut(|buffer| self.0.holds(record, buffer))
     }
 
     /// A header is no event, so it is found only by what it says: not by `*` or `NOT x`, which an empty line passes.
@@ -104,6 +118,7 @@ fn compile_alternatives(terms: &[Expr]) -> Result<Node, InvalidRegex> {
         };
         nodes.push(match (field.clone(), test) {
             (_, Test::Format(format)) => Node::Format(format.clone()),
+            (_, &Test::Since(time)) => Node::Since(time),
             (_, Test::AsWritten(inner)) => Node::AsWritten(Box::new(compile(inner)?)),
             (Some(field), Test::Exists) => Node::Exists(field),
             (Some(field), Test::Null) => Node::Null(field),
@@ -173,6 +188,15 @@ fn has_text(value: &Value<'_>) -> bool {
 }
 
 impl Node {
+    fn share(&mut self, lists: &SharedLists) {
+        match self {
+            Self::All(nodes) | Self::Any(nodes) => nodes.iter_mut().for_each(|node| node.share(lists)),
+            Self::Not(node) | Self::AsWritten(node) => node.share(lists),
+            Self::Text { checks, .. } => checks.iter_mut().for_each(|check| check.share(lists)),
+            _ => {}
+        }
+    }
+
     /// Rough, and only for ordering.
     fn cost(&self) -> usize {
         match self {
@@ -182,7 +206,7 @@ impl Node {
                 let texts = if *scope == Scope::Pieces { 20 } else { 1 };
                 texts * checks.iter().map(Check::cost).sum::<usize>()
             }
-            Self::Exists(_) | Self::Null(_) | Self::Format(_) => 1,
+            Self::Exists(_) | Self::Null(_) | Self::Format(_) | Self::Since(_) => 1,
             Self::FieldRef { .. } => 4,
         }
     }
@@ -204,6 +228,7 @@ impl Node {
                     };
                     passes(record) && !passes(empty)
                 }),
+                Self::Since(_) => false,
                 _ => self.holds(empty, buffer) != wanted,
             }
     }
@@ -228,6 +253,7 @@ impl Node {
             Self::AsWritten(node) => {
                 record.is_decoded() && record.holds_as_written(|record| node.holds(record, buffer))
             }
+            Self::Since(time) => record.time() >= *time,
             Self::Format(format) => record.format() == format,
         }
     }

@@ -1,5 +1,7 @@
 //! Many alternatives tested at the cost of one.
 
+use std::sync::{Arc, Mutex, PoisonError};
+
 use aho_corasick::AhoCorasick;
 use foldhash::HashSet;
 
@@ -15,6 +17,35 @@ pub(crate) fn sought_bytes(lengths: impl Iterator<Item = usize>) -> usize {
     if lengths.sum::<usize>() > AUTOMATON_TEXT_BYTES_MAX { HEAD_BYTES } else { usize::MAX }
 }
 
+/// Keeps one of each long table, for all who build an equal one.
+pub struct Interner<T>(Mutex<Vec<Arc<T>>>);
+
+impl<T> Default for Interner<T> {
+    fn default() -> Self {
+        Self(Mutex::default())
+    }
+}
+
+impl<T: PartialEq> Interner<T> {
+    pub fn intern(&self, table: Arc<T>, entries: usize) -> Arc<T> {
+        /// Shorter ones are small, and too many to compare each with all.
+        const ENTRIES_MIN: usize = 500;
+        if entries < ENTRIES_MIN {
+            return table;
+        }
+        let mut known = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(equal) = known.iter().find(|it| **it == table) {
+            return equal.clone();
+        }
+        known.push(table.clone());
+        table
+    }
+}
+
+/// For [`super::Matcher::sharing`].
+#[derive(Default)]
+pub struct SharedLists(pub(super) Interner<LiteralSet>);
+
 /// Patterns with no wildcard inside, tested on folded text.
 #[derive(Debug)]
 pub(super) struct LiteralSet {
@@ -26,14 +57,24 @@ pub(super) struct LiteralSet {
     starts: Vec<usize>,
 }
 
-#[derive(Debug)]
+#[derive(Debug, PartialEq)]
 struct Inner {
     text: Box<[u8]>,
     start: Edge,
     end: Edge,
 }
 
+impl PartialEq for LiteralSet {
+    fn eq(&self, other: &Self) -> bool {
+        self.inner == other.inner && self.whole == other.whole
+    }
+}
+
 impl LiteralSet {
+    pub fn count(&self) -> usize {
+        self.whole.len() + self.inner.len()
+    }
+
     pub fn takes(pattern: &Pattern) -> bool {
         !pattern.case_sensitive && pattern.as_literal().is_some_and(|text| !text.is_empty())
     }

@@ -6,6 +6,23 @@ use spoor_records::{FieldPath, Record};
 use super::has_text;
 use crate::UrlPart;
 
+impl UrlPart {
+    /// The one text that stands for this part, as where lines are grouped by it.
+    pub fn of(self, url: &str) -> &str {
+        let request = &url[url.len() - without_origin(url.as_bytes()).len()..];
+        let path = request.split_once('?').map_or(request, |(path, _)| path);
+        match self {
+            Self::Request | Self::Any => url,
+            Self::Path => path,
+            Self::Extension => extension(path.as_bytes()).map_or("", |it| &path[path.len() - it.len()..]),
+        }
+    }
+}
+
+fn extension(path: &[u8]) -> Option<&[u8]> {
+    memrchr2(b'.', b'/', path).filter(|&at| path[at] == b'.').map(|at| &path[at + 1..])
+}
+
 /// Whether that part of the field passes, as written or decoded.
 pub(super) fn any_text(
     record: &Record<'_>,
@@ -25,9 +42,7 @@ pub(super) fn any_text(
                     || passes(request)
                     || cut.is_some_and(|at| passes(path) || passes(&request[at + 1..]))
             }
-            UrlPart::Extension => {
-                memrchr2(b'.', b'/', path).is_some_and(|at| path[at] == b'.' && passes(&path[at + 1..]))
-            }
+            UrlPart::Extension => extension(path).is_some_and(&mut passes),
         }
     };
     let written = || record.get(field).filter(has_text).map(|value| value.bytes);

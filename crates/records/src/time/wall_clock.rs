@@ -5,6 +5,7 @@ use jiff::tz::Offset;
 use spoor_model::DateOrder;
 
 use super::{Written, whole};
+use crate::Record;
 use crate::edition::Edition;
 
 /// A part is None if the value leaves it out, or can be read in two ways.
@@ -16,8 +17,9 @@ pub struct WallClock {
 }
 
 impl WallClock {
-    /// A number of seconds or their fractions has no zone of its own, and is read in UTC.
-    pub fn of(value: &[u8]) -> Option<Self> {
+    /// A number of seconds or their fractions has no zone of its own, and is read in UTC. An unclear date is
+    /// read in the order that the record's own would be.
+    pub fn of(value: &[u8], record: &Record<'_>) -> Option<Self> {
         let civil = match whole(value, Edition::default())? {
             Written::Civil(civil) => civil,
             Written::Instant(instant) => {
@@ -30,7 +32,7 @@ impl WallClock {
             }
         };
         let (first, second) = (civil.month as i8, civil.day as i8);
-        let month_and_day = match civil.evident_order() {
+        let month_and_day = match civil.evident_order().or(record.context.time.settings.date_order) {
             _ if civil.may_be_year_first => None,
             _ if !civil.may_be_day_first || first == second => Some((first, second)),
             Some(DateOrder::DayFirst) => Some((second, first)),

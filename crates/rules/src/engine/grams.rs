@@ -21,13 +21,13 @@ const MAX_LONGEST: usize = 10_000;
 const MAX_COUNTED_GRAMS: usize = 200_000;
 
 /// Where in a value a literal must stand.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Anchors {
     pub start: bool,
     pub end: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Literal {
     /// In ASCII lower case. Two bytes or more, unless anchored.
     pub bytes: Box<[u8]>,
@@ -68,7 +68,7 @@ fn looks_alike(a: &[u8], b: &[u8]) -> bool {
 }
 
 pub struct Scanner {
-    literals: Vec<(Literal, u32)>,
+    literals: Vec<Literal>,
     /// Literals tied to an end of the value need one probe there, not a scan.
     prefixes: Edges,
     suffixes: Edges,
@@ -90,9 +90,15 @@ enum Place {
     Anywhere,
 }
 
+impl PartialEq for Scanner {
+    fn eq(&self, other: &Self) -> bool {
+        self.literals == other.literals
+    }
+}
+
 impl Scanner {
-    /// Each literal comes with the number that `scan` reports for it.
-    pub fn new(literals: Vec<(Literal, u32)>) -> Self {
+    /// `scan` reports positions in this list.
+    pub fn new(literals: Vec<Literal>) -> Self {
         let edges = |place| {
             let table = (&literals[..], place);
             (Table::new(table, usize::MAX), Table::new(table, 7), Table::new(table, 3))
@@ -101,7 +107,7 @@ impl Scanner {
         let count = |lengths: RangeInclusive<usize>| {
             literals
                 .iter()
-                .filter(|(it, _)| it.place() == Place::Anywhere && lengths.contains(&it.bytes.len()))
+                .filter(|it| it.place() == Place::Anywhere && lengths.contains(&it.bytes.len()))
                 .count()
         };
         let has_pairs = count(2..=2) > 0;
@@ -127,9 +133,8 @@ impl Scanner {
     /// part of `around`, because whole vectors can then be read.
     pub fn scan(&self, value: &[u8], around: &[u8], mut found: impl FnMut(u32)) {
         let mut check = |index: u32, start: usize| {
-            let (literal, number) = &self.literals[index as usize];
-            if literal.stands_at(value, start) {
-                found(*number);
+            if self.literals[index as usize].stands_at(value, start) {
+                found(index);
             }
         };
         for (edges, place) in [(&self.prefixes, Place::Start), (&self.suffixes, Place::End)] {
@@ -183,12 +188,12 @@ struct Table<const WIDTH: usize, const STRIDE: usize> {
 
 impl<const WIDTH: usize, const STRIDE: usize> Table<WIDTH, STRIDE> {
     /// Takes the literals of this place that are long enough for the table and no longer than `longest`.
-    fn new((literals, place): (&[(Literal, u32)], Place), longest: usize) -> Self {
+    fn new((literals, place): (&[Literal], Place), longest: usize) -> Self {
         let fits = |literal: &Literal| {
             literal.place() == place && (WIDTH + STRIDE - 1..=longest).contains(&literal.bytes.len())
         };
-        let literals = (0..).zip(literals).filter(|(_, (literal, _))| fits(literal));
-        let literals: Vec<_> = literals.map(|(index, (literal, _))| (index, &literal.bytes)).collect();
+        let literals = (0..).zip(literals).filter(|(_, literal)| fits(literal));
+        let literals: Vec<_> = literals.map(|(index, literal)| (index, &literal.bytes)).collect();
         if literals.is_empty() {
             return Self::default();
         }
@@ -341,7 +346,7 @@ mod tests {
             (Literal { bytes: bytes.to_ascii_lowercase().into(), anchors }, number)
         };
         let literals: Vec<_> = (0..count).map(|number| (number, text(11))).map(literal).collect();
-        let scanner = Scanner::new(literals.clone());
+        let scanner = Scanner::new(literals.iter().map(|(literal, _)| literal.clone()).collect());
         let mut long_hits = 0;
         for round in 0..2000 {
             let planted = if round % 4 == 0 { &[][..] } else { &literals[round % literals.len()].0.bytes };

@@ -9,10 +9,18 @@ use std::sync::{Arc, OnceLock};
 
 use prefilter::Prefilter;
 pub use prefilter::Scratch;
-use spoor_query::{Expr, Matcher};
+use spoor_query::{Expr, Interner, Matcher, SharedLists};
 use spoor_records::Record;
 
+/// The tables of long lists, kept apart from the fields that they are sought in, so that a rule set holds each once.
+#[derive(Default)]
+pub struct Lists {
+    scanners: Interner<grams::Scanner>,
+    sets: SharedLists,
+}
+
 pub struct Engine {
+    lists: Arc<Lists>,
     prefilter: Prefilter,
     members: Vec<Member>,
 }
@@ -36,16 +44,21 @@ impl Condition {
         Self { key, has_negation: expr.has_negation(), matcher: OnceLock::new() }
     }
 
-    fn holds(&self, record: &Record<'_>, expr: impl Fn(usize) -> Expr) -> bool {
-        self.matcher.get_or_init(|| matcher(&expr(self.key))).matches(record)
+    fn matcher(&self, lists: &Lists, expr: impl Fn(usize) -> Expr) -> &Matcher {
+        self.matcher.get_or_init(|| matcher(&expr(self.key)).sharing(&lists.sets))
     }
 }
 
 impl Member {
     /// What [`Expr::or_as_written`] makes of the conjunction of its conditions.
-    fn matches(&self, record: &Record<'_>, expr: impl Fn(usize) -> Expr) -> bool {
+    fn matches(&self, record: &Record<'_>, lists: &Lists, expr: impl Fn(usize) -> Expr) -> bool {
         let conditions = || [&self.own].into_iter().chain(self.filters.iter().map(Arc::as_ref));
-        let holds = |record: &Record<'_>| conditions().all(|condition| condition.holds(record, &expr));
+        let holds = |record: &Record<'_>| {
+            let matchers = || conditions().map(|condition| condition.matcher(lists, &expr));
+            // A header is found if any one of the conditions finds it.
+            matchers().all(|it| it.holds(record))
+                && (!record.is_aside() || matchers().any(|it| it.matches(record)))
+        };
         holds(record)
             || (conditions().any(|it| it.has_negation)
                 && record.is_decoded()
@@ -64,6 +77,7 @@ impl Engine {
         rules: impl Iterator<Item = (usize, &'a [usize])>,
         expr: impl Fn(usize) -> Expr,
         mut filter: impl FnMut(usize) -> Arc<Condition>,
+        lists: Arc<Lists>,
     ) -> Self {
         let (members, exprs): (Vec<_>, Vec<_>) = rules
             .map(|(key, filters)| {
@@ -71,7 +85,7 @@ impl Engine {
                 (Member { own: Condition::new(key, &expr), filters }, expr)
             })
             .unzip();
-        Self { prefilter: Prefilter::new(exprs.iter()), members }
+        Self { prefilter: Prefilter::new(exprs.iter(), &lists.scanners), members, lists }
     }
 
     /// Among the keys that are `wanted`. `expr` gives what it gave to `new`.
@@ -85,7 +99,7 @@ impl Engine {
     ) {
         for &candidate in self.prefilter.candidates(record, scratch) {
             let member = &self.members[candidate as usize];
-            if wanted(member.own.key) && member.matches(record, &expr) {
+            if wanted(member.own.key) && member.matches(record, &self.lists, &expr) {
                 found(member.own.key);
             }
         }
@@ -135,6 +149,7 @@ mod tests {
                     (0..rules.len()).map(|key| (key, &[][..])),
                     |key| rules[key].clone(),
                     |_| unreachable!("no rule has a filter"),
+                    Arc::default(),
                 ),
                 Vec::from_iter(rules.iter().map(matcher)),
             );

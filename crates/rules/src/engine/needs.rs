@@ -87,7 +87,7 @@ impl<'a> Need<'a> {
     fn of_leaf(Leaf { field, test }: &'a Leaf) -> Self {
         let field = field.as_ref();
         let need = match test {
-            Test::Null | Test::Format(_) | Test::AsWritten(_) => return Self::NOTHING,
+            Test::Null | Test::Since(_) | Test::Format(_) | Test::AsWritten(_) => return Self::NOTHING,
             Test::Pattern(pattern) => match Self::of_pattern(field, pattern) {
                 // Rules against look-alike letters list dozens, and nearly every value is plain ASCII.
                 need if need.is_nothing() && pattern.as_literal().is_some_and(|text| !text.is_ascii()) => {

@@ -4,10 +4,11 @@
 //! counter that reaches its threshold raises its own, so the work follows the clues found, not the rules.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use foldhash::HashMap;
-use spoor_query::Expr;
 use spoor_query::text::{Network, Number, find_addresses, parse_address};
+use spoor_query::{Expr, Interner};
 use spoor_records::{FieldPath, Kind, Record};
 
 use super::grams::{Literal, Scanner};
@@ -30,7 +31,10 @@ struct Counter {
 }
 
 struct Clues {
-    literals: Scanner,
+    /// Shared with the engines that seek the same list in another field.
+    literals: Arc<Scanner>,
+    /// One for each of the literals.
+    counters: Vec<u32>,
     numbers: HashMap<Number, u32>,
     networks: HashMap<Network, u32>,
     /// Each length that the networks have.
@@ -49,7 +53,10 @@ pub struct Scratch {
 }
 
 impl Prefilter {
-    pub fn new<'a>(expressions: impl ExactSizeIterator<Item = &'a Expr>) -> Self {
+    pub fn new<'a>(
+        expressions: impl ExactSizeIterator<Item = &'a Expr>,
+        scanners: &Interner<Scanner>,
+    ) -> Self {
         let count = expressions.len();
         let mut wiring = Wiring { counters: vec![(1, Vec::new()); count], ..Wiring::default() };
         let mut always = Vec::new();
@@ -63,9 +70,11 @@ impl Prefilter {
         }
         let mut clues: HashMap<_, Vec<_>> =
             wiring.clues.into_iter().map(|(field, clues)| (field, Vec::from_iter(clues))).collect();
-        let text = clues.remove(&None).map(|text| Clues::new(with_long_literals_of(&mut clues, text)));
+        let text =
+            clues.remove(&None).map(|text| Clues::new(with_long_literals_of(&mut clues, text), scanners));
         let fields = clues.into_iter().filter(|(_, clues)| !clues.is_empty());
-        let fields = fields.filter_map(|(field, clues)| Some((field?.clone(), Clues::new(clues)))).collect();
+        let fields =
+            fields.filter_map(|(field, clues)| Some((field?.clone(), Clues::new(clues, scanners)))).collect();
         let (mut counters, mut parents) = (Vec::new(), Vec::new());
         for (threshold, own) in wiring.counters {
             let start = parents.len() as u32;
@@ -110,7 +119,7 @@ impl Prefilter {
     }
 
     fn scan(&self, clues: &Clues, value: &[u8], record: &Record<'_>, scratch: &mut Scratch) {
-        clues.literals.scan(value, record.text(), |counter| self.raise(counter, scratch));
+        clues.literals.scan(value, record.text(), |at| self.raise(clues.counters[at as usize], scratch));
         if let Some(counter) = clues.non_ascii.filter(|_| !value.is_ascii()) {
             self.raise(counter, scratch);
         }
@@ -170,7 +179,7 @@ fn with_long_literals_of<'a>(
 }
 
 impl Clues {
-    fn new(clues: Vec<Wired<'_>>) -> Self {
+    fn new(clues: Vec<Wired<'_>>, scanners: &Interner<Scanner>) -> Self {
         let mut literals: Vec<(Literal, u32)> = Vec::new();
         let (mut numbers, mut networks) = (HashMap::default(), HashMap::default());
         let (mut non_ascii, mut present) = (None, None);
@@ -184,8 +193,11 @@ impl Clues {
             }
         }
         let prefixes: BTreeSet<_> = networks.keys().map(|network| network.prefix()).collect();
+        literals.sort_unstable();
+        let (literals, counters): (Vec<_>, Vec<_>) = literals.into_iter().unzip();
         Self {
-            literals: Scanner::new(literals),
+            literals: scanners.intern(Arc::new(Scanner::new(literals)), counters.len()),
+            counters,
             numbers,
             networks,
             prefixes: prefixes.into_iter().collect(),
@@ -208,6 +220,10 @@ impl<'a> Wiring<'a> {
     fn connect(&mut self, need: &'a Need<'a>, parent: u32, parent_is_any: bool) {
         let new = self.counters.len() as u32;
         match need {
+            // So a long list costs four bytes a value beside its table, which engines share.
+            Need::Clue(field, clue) if parent_is_any && self.demand[&(*field, clue)] == 1 => {
+                self.clues.entry(*field).or_default().insert(clue, parent);
+            }
             Need::Clue(field, clue) => {
                 let counter = *self.clues.entry(*field).or_default().entry(clue).or_insert(new);
                 if counter == new {

@@ -26,10 +26,10 @@ const ACCESS_LOG: Renames = &[
 ];
 
 const W3C: Renames = &[
-    ("c-uri", &["c-uri", "cs-uri-stem", "?cs-uri-query"]),
-    ("cs-uri", &["cs-uri", "cs-uri-stem", "?cs-uri-query"]),
-    ("c-uri-query", &["c-uri-query", "?cs-uri-query", "cs-uri-stem"]),
-    ("cs-uri-query", &["?cs-uri-query", "cs-uri-stem"]),
+    ("c-uri", &["c-uri", "cs-uri-stem", "cs-uri-stem?cs-uri-query"]),
+    ("cs-uri", &["cs-uri", "cs-uri-stem", "cs-uri-stem?cs-uri-query"]),
+    ("c-uri-query", &["c-uri-query", "cs-uri-stem?cs-uri-query", "cs-uri-stem"]),
+    ("cs-uri-query", &["cs-uri-stem?cs-uri-query", "cs-uri-stem"]),
     ("cs-host", &["cs-host", "cs(Host)"]),
     ("cs-cookie", &["cs(Cookie)", "cs-cookie"]),
     ("cs-referer", &["cs(Referer)", "cs-referer"]),

@@ -1,8 +1,8 @@
-//! Process and file events of macOS and Linux, as Apple's `eslogger` and the usual agents write them.
+//! Process and file events, as Apple's `eslogger` and the usual agents write them.
 
 use spoor_query::Expr;
 
-use super::names::{Naming, Renames};
+use super::names::{Meanings, Naming, Renames};
 use super::{CARRY_JSON, Family, has_any, has_each, is, route};
 
 /// In an `exec` event, `process` is the program that is being replaced: the parent's, after a fork.
@@ -35,7 +35,21 @@ const OSQUERY: Renames = &[
     ("User", &["columns.username"]),
 ];
 
-const FALCON: Renames = &[("Image", &["ImageFileName"]), ("ParentImage", &["/ParentBaseFileName"])];
+const FALCON: Renames = &[
+    ("Image", &[":ImageFileName"]),
+    ("ParentImage", &["/ParentBaseFileName"]),
+    ("Hashes", &["md5=MD5HashData", "sha1=SHA1HashData", "sha256=SHA256HashData"]),
+    ("ProcessId", &["RawProcessId"]),
+    ("User", &["UserName"]),
+];
+
+/// Falcon gives the number that ends the label's SID.
+const INTEGRITY_LEVELS: Meanings = &[
+    ("IntegrityLevel", "Low", "IntegrityLevel=4096"),
+    ("IntegrityLevel", "Medium", "IntegrityLevel=8192"),
+    ("IntegrityLevel", "High", "IntegrityLevel=12288"),
+    ("IntegrityLevel", "System", "IntegrityLevel=16384"),
+];
 
 /// Each route is a kind, its condition and its names.
 fn family(claim: Expr, routes: impl IntoIterator<Item = (String, Expr, Renames)>) -> Family {
@@ -59,15 +73,19 @@ pub fn families() -> Vec<Family> {
         let started = Expr::all(of("process", "start").into_iter().chain([is_fork.negated()]));
         [(processes(product), started, ELASTIC), (files(product), Expr::all(of("file", "creation")), ELASTIC)]
     });
-    let falcon = [("macos", "Mac"), ("linux", "Lin")].map(|(product, platform)| {
+    let falcon = [("macos", "Mac"), ("linux", "Lin"), ("windows", "Win")].map(|(product, platform)| {
         let when =
             Expr::all([is("event_platform", &[platform]), is("event_simpleName", &["ProcessRollup2"])]);
-        (processes(product), when, FALCON)
+        route(&[&processes(product)], when, Naming { meanings: INTEGRITY_LEVELS, ..Naming::renaming(FALCON) })
     });
     vec![
         family(has_each(&[&["mach_time"], &["process.executable.path"]]), eslogger),
         family(has_each(&[&["host.os.type"], &["process.executable"]]), elastic),
-        family(has_each(&[&["event_simpleName"], &["ImageFileName"]]), falcon),
+        Family {
+            formats: CARRY_JSON,
+            claim: has_each(&[&["event_simpleName"], &["ImageFileName"]]),
+            routes: falcon.into(),
+        },
         // The table `es_process_events`, under any query's name.
         family(
             has_any(&["columns.cdhash"]),

@@ -2,45 +2,21 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use serde_json::Value;
 use spoor_query::text::Number;
 use spoor_query::{Comparison, Edge, Expr, Leaf, Part, Pattern, Test, UrlPart};
 use spoor_records::FieldPath;
 
+use super::mapping::{Mapping, Reach};
 use super::split_url::{across, is_dash, regex_across};
 use super::windows_layout::Layout;
-use super::{account, split_hashes};
+use super::{account, paths, split_hashes};
 
 /// From a rule's name to every name that it may have in a record, marked with its [`Reach`].
 pub type Renames = &'static [(&'static str, &'static [&'static str])];
 
 /// A rule's field, a value that rules give it and records do not, and the query that means the same.
 pub type Meanings = &'static [(&'static str, &'static str, &'static str)];
-
-/// How much of a record's field the rule's field is.
-#[derive(Clone, Copy, PartialEq)]
-enum Reach {
-    Whole,
-    /// `name?`: the path of a URL. `name/`: the request. `name*`: any part. `.name`: its extension.
-    Url(UrlPart),
-    /// `@name`: this field of a process's creator, or the like one of the account that it was made for.
-    Account,
-    /// `+name`: what `host` holds, and then this.
-    AfterHost,
-    /// An account's name, with or without what `user.domain` holds.
-    AfterDomain,
-    /// Of Sysmon's hashes, the digits of this kind.
-    Hash(&'static str),
-    /// `>name`: its last words.
-    End,
-    /// `~name`: any of its words.
-    Words,
-    /// `/name`: what follows its last slash.
-    BaseName,
-    /// `[name`: an array of what lies between its spaces.
-    Arguments,
-    /// `?name`: all of it, or the query of a URL whose path is in another field.
-    AfterPath,
-}
 
 #[derive(Clone, Copy, PartialEq)]
 pub struct Naming {
@@ -60,40 +36,34 @@ impl Naming {
         Self { renames, meanings: &[], parents: &[""], layout: None, dash_is_null: false }
     }
 
-    fn places(&self, name: &str) -> Vec<(String, Reach)> {
+    fn mappings(&self, name: &str) -> Vec<Mapping> {
         let renamed = self.renames.iter().find(|(from, _)| from.eq_ignore_ascii_case(name));
-        let unmarked = |marked: &&'static str| match marked.split_at(1) {
-            (">", name) => (name, Reach::End),
-            ("~", name) => (name, Reach::Words),
-            ("/", name) => (name, Reach::BaseName),
-            ("[", name) => (name, Reach::Arguments),
-            ("?", name) => (name, Reach::AfterPath),
-            ("+", name) => (name, Reach::AfterHost),
-            (".", name) => (name, Reach::Url(UrlPart::Extension)),
-            ("@", name) => (name, Reach::Account),
-            _ => match marked.split_at(marked.len() - 1) {
-                (name, "?") => (name, Reach::Url(UrlPart::Path)),
-                (name, "/") => (name, Reach::Url(UrlPart::Request)),
-                (name, "*") => (name, Reach::Url(UrlPart::Any)),
-                _ => (*marked, Reach::Whole),
-            },
+        let names = match renamed {
+            Some((_, to)) => to.iter().map(|marked| Reach::unmark(marked)).collect(),
+            None => vec![(name, Reach::Whole)],
         };
-        let names = renamed.map_or(vec![(name, Reach::Whole)], |(_, to)| to.iter().map(unmarked).collect());
-        let paths = |name: &str| match self.layout {
-            Some((layout, has_user_data)) => layout.places(name, has_user_data),
-            None => self.parents.iter().map(|parent| format!("{parent}{name}")).collect(),
-        };
-        let places =
-            names.into_iter().flat_map(|(name, reach)| paths(name).into_iter().map(move |it| (it, reach)));
+        let mut mappings = Vec::new();
+        for (name, reach) in names {
+            let paths = match self.layout {
+                Some((layout, has_user_data)) => layout.places(name, has_user_data),
+                None => self.parents.iter().map(|parent| format!("{parent}{name}")).collect(),
+            };
+            for path in paths {
+                match reach {
+                    Reach::Account => mappings.extend(Mapping::of_account(&path)),
+                    _ => mappings.push(Mapping::new(path, reach)),
+                }
+            }
+        }
         // Winlogbeat's Sysmon module splits these. Its channel has no `UserData`.
-        let is_split = |field| {
-            self.layout == Some((Layout::Winlogbeat, false))
-                && renamed.is_none()
-                && name.eq_ignore_ascii_case(field)
-        };
-        let user = is_split("User").then(|| ("user.name".to_owned(), Reach::AfterDomain));
-        let kinds = split_hashes::places().filter(|_| is_split("Hashes") || is_split("Hash"));
-        places.chain(user).chain(kinds.map(|(path, kind)| (path, Reach::Hash(kind)))).collect()
+        if self.layout == Some((Layout::Winlogbeat, false)) && renamed.is_none() {
+            match &*name.to_ascii_lowercase() {
+                "user" => mappings.push(Mapping::new("user.name", Reach::AfterDomain)),
+                "hashes" | "hash" => mappings.extend(split_hashes::mappings()),
+                _ => {}
+            }
+        }
+        mappings
     }
 
     fn meaning(&self, name: &str, test: &Test) -> Option<Expr> {
@@ -155,23 +125,29 @@ impl Names {
         self.field_map.iter().find(|(from, _)| from.eq_ignore_ascii_case(name)).map(|(_, to)| to)
     }
 
-    fn marked_places(&self, name: &str) -> Vec<(FieldPath, Reach)> {
+    /// Likeliest first.
+    fn mappings(&self, name: &str) -> Vec<Mapping> {
         if let Some(mapped) = self.mapped(name) {
-            return vec![(FieldPath::new(mapped.as_str()), Reach::Whole)];
+            return vec![Mapping::new(mapped.as_str(), Reach::Whole)];
         }
-        let mut places = Vec::new();
-        for (path, reach) in self.namings.iter().flat_map(|naming| naming.places(name)) {
-            let place = (FieldPath::new(path), reach);
-            if !places.contains(&place) {
-                places.push(place);
+        let mut mappings = Vec::new();
+        for mapping in self.namings.iter().flat_map(|naming| naming.mappings(name)) {
+            if !mappings.contains(&mapping) {
+                mappings.push(mapping);
             }
         }
-        places
+        mappings
     }
 
-    /// The fields of a record that may hold what a rule calls `name`, likeliest first.
-    pub fn places(&self, name: &str) -> Vec<FieldPath> {
-        self.marked_places(name).into_iter().map(|(path, _)| path).collect()
+    /// The fields of a record that [`Self::read`] may ask for.
+    pub fn fields(&self, name: &str) -> Vec<FieldPath> {
+        self.mappings(name).iter().flat_map(Mapping::fields).collect()
+    }
+
+    /// What counting rules read of a field. `value` gives what [`spoor_query::exact_field`] does, so that live
+    /// detection and a backtest, which has only search results, cannot differ.
+    pub fn read(&self, name: &str, value: impl Fn(&FieldPath) -> Value) -> Vec<String> {
+        self.mappings(name).iter().find_map(|mapping| mapping.read(&value)).unwrap_or_default()
     }
 
     pub fn apply(&self, expr: &Expr) -> Expr {
@@ -192,78 +168,75 @@ impl Names {
         }
     }
 
-    /// Leaves of one field go together, so that a list of accounts stays a list under one choice of account.
+    /// Leaves of one field go together, so that a list stays a list under a mapping's guards.
     fn alternatives(&self, name: &str, leaves: &[Expr]) -> Expr {
-        let places = self.marked_places(name);
-        let tests =
+        let mappings = self.mappings(name);
+        let all =
             leaves.iter().filter_map(|it| if let Expr::Leaf(leaf) = it { Some(&leaf.test) } else { None });
-        let of_values = Vec::from_iter(tests.clone().filter(|test| reads_a_value(test)));
-        let accounts = places.iter().filter(|(_, reach)| *reach == Reach::Account);
-        let accounts = accounts.map(|(place, _)| account::any_passes(place, &of_values));
-        Expr::any(tests.map(|test| self.leaf(name, &places, test)).chain(accounts))
+        let (nulls, tests): (Vec<_>, Vec<_>) = all.partition(|test| **test == Test::Null);
+        let passes = mappings.iter().map(|mapping| {
+            let by_sid = mapping.sid().map(|sid| account::is_built_in_that_passes(&sid, &tests));
+            mapping.guarding(Expr::any(tests.iter().map(|test| self.leaf(mapping, test)).chain(by_sid)))
+        });
+        let is_null =
+            nulls.first().map(|null| Expr::all(mappings.iter().map(|it| it.implying(self.leaf(it, null)))));
+        let namings = self.namings.iter().filter(|_| self.mapped(name).is_none());
+        let meanings = namings.flat_map(|naming| tests.iter().filter_map(|test| naming.meaning(name, test)));
+        Expr::any(passes.chain(is_null).chain(meanings))
     }
 
-    fn leaf(&self, name: &str, places: &[(FieldPath, Reach)], test: &Test) -> Expr {
-        let places = places.iter().filter(|(_, reach)| *reach != Reach::Account || !reads_a_value(test));
-        let leaves = places.map(|&(ref place, reach)| {
-            let of_place = |test| Expr::field(place.clone(), test);
-            if reach == Reach::Url(UrlPart::Extension) && matches!(test, Test::Exists | Test::Null) {
+    /// Without the mapping's guards.
+    fn leaf(&self, mapping: &Mapping, test: &Test) -> Expr {
+        let Mapping { path, reach, .. } = mapping;
+        let of_path = |test| Expr::field(path.clone(), test);
+        let others = match (test, *reach) {
+            (&Test::FieldRef { ref other, relation, case_sensitive }, _) => {
+                return Expr::any(self.mappings(other.as_str()).iter().map(|it| {
+                    it.guarding(of_path(Test::FieldRef { other: it.path.clone(), relation, case_sensitive }))
+                }));
+            }
+            (Test::Exists | Test::Null, Reach::Url(UrlPart::Extension)) => {
                 let anything = Test::Pattern(Pattern::substring(""));
-                let exists = of_place(Test::InUrl(UrlPart::Extension, Box::new(anything)));
+                let exists = of_path(Test::InUrl(UrlPart::Extension, Box::new(anything)));
                 return if *test == Test::Null { exists.negated() } else { exists };
             }
-            let others = match test {
-                Test::Pattern(pattern) if reach == Reach::Arguments => {
-                    Vec::from_iter(arguments(pattern).map(|all| Expr::all(all.into_iter().map(of_place))))
-                }
-                Test::Pattern(pattern) if reach == Reach::AfterPath => across(pattern, place),
-                Test::Regex(regex) if reach == Reach::AfterPath => vec![regex_across(regex, place)],
-                Test::Null if self.namings.iter().any(|it| it.dash_is_null) => vec![is_dash(place)],
-                _ => Vec::new(),
-            };
-            Expr::any(self.tests(test, reach).into_iter().map(of_place).chain(others))
-        });
-        let namings = self.namings.iter().filter(|_| self.mapped(name).is_none());
-        let meanings = namings.filter_map(|naming| naming.meaning(name, test));
-        if *test == Test::Null { Expr::all(leaves) } else { Expr::any(leaves.chain(meanings)) }
-    }
-
-    fn tests(&self, test: &Test, reach: Reach) -> Vec<Test> {
-        match test {
-            &Test::FieldRef { ref other, relation, case_sensitive } => {
-                let others = self.places(other.as_str()).into_iter();
-                others.map(|other| Test::FieldRef { other, relation, case_sensitive }).collect()
+            (Test::Pattern(pattern), Reach::Arguments) => {
+                Vec::from_iter(arguments(pattern).map(|all| Expr::all(all.into_iter().map(of_path))))
             }
-            Test::Pattern(_) | Test::Regex(_) if let Reach::Url(part) = reach => {
-                vec![Test::InUrl(part, Box::new(test.clone()))]
-            }
-            Test::Pattern(_) | Test::Regex(_) if reach == Reach::AfterDomain => {
-                vec![account::after_domain("user.domain", test)]
-            }
-            Test::Pattern(_) | Test::Regex(_) if reach == Reach::AfterHost => {
-                vec![Test::Joined { first: FieldPath::new("host"), mark: None, test: Box::new(test.clone()) }]
-            }
-            Test::Pattern(pattern) if matches!(reach, Reach::End | Reach::Words) => {
-                let loosened = |edge| if edge == Edge::Value { Edge::Word } else { edge };
-                let end = if reach == Reach::Words { loosened(pattern.end) } else { pattern.end };
-                vec![Test::Pattern(Pattern { start: loosened(pattern.start), end, ..pattern.clone() })]
-            }
-            Test::Pattern(pattern) if let Reach::Hash(kind) = reach => {
-                Vec::from_iter(split_hashes::of_kind(pattern, kind).map(Test::Pattern))
-            }
-            Test::Pattern(pattern) if reach == Reach::BaseName => {
-                let name = pattern.as_literal().and_then(|path| Some(path.rsplit_once('/')?.1));
-                let name = name.filter(|name| !name.is_empty());
-                let name = name.map(|name| Pattern::literal(Edge::Value, name, pattern.end));
-                vec![name.map_or(test.clone(), |name| Test::Pattern(name.with_case(pattern.case_sensitive)))]
-            }
-            _ => vec![test.clone()],
-        }
+            (Test::Pattern(pattern), Reach::AfterPath(before)) => across(pattern, before, path),
+            (Test::Regex(regex), Reach::AfterPath(before)) => vec![regex_across(regex, before, path)],
+            (Test::Null, _) if self.namings.iter().any(|it| it.dash_is_null) => vec![is_dash(path)],
+            _ => Vec::new(),
+        };
+        Expr::any(tests(test, mapping).into_iter().map(of_path).chain(others))
     }
 }
 
-fn reads_a_value(test: &Test) -> bool {
-    matches!(test, Test::Pattern(_) | Test::Regex(_) | Test::Compare(..))
+/// What the mapping's field must pass one of, for the rule's field to pass this test.
+fn tests(test: &Test, mapping: &Mapping) -> Vec<Test> {
+    let after = |first, mark| vec![Test::Joined { first, mark, test: Box::new(test.clone()) }];
+    match (test, mapping.reach) {
+        (Test::Pattern(_) | Test::Regex(_), Reach::Url(part)) => {
+            vec![Test::InUrl(part, Box::new(test.clone()))]
+        }
+        (Test::Pattern(_) | Test::Regex(_), Reach::AfterHost) => after("host".into(), None),
+        (Test::Pattern(_) | Test::Regex(_), _) if let Some(domain) = mapping.domain() => {
+            after(domain, Some(b'\\'))
+        }
+        (Test::Pattern(pattern), reach @ (Reach::End | Reach::Words)) => {
+            let loosened = |edge| if edge == Edge::Value { Edge::Word } else { edge };
+            let end = if reach == Reach::Words { loosened(pattern.end) } else { pattern.end };
+            vec![Test::Pattern(Pattern { start: loosened(pattern.start), end, ..pattern.clone() })]
+        }
+        (Test::Pattern(pattern), Reach::Hash(kind)) => {
+            Vec::from_iter(split_hashes::of_kind(pattern, kind).map(Test::Pattern))
+        }
+        (Test::Pattern(pattern), Reach::BaseName) => vec![Test::Pattern(paths::base_name(pattern))],
+        (Test::Pattern(pattern), Reach::OnVolume) => {
+            paths::on_volumes(pattern).into_iter().map(Test::Pattern).chain([test.clone()]).collect()
+        }
+        _ => vec![test.clone()],
+    }
 }
 
 /// What a command line's arguments must each pass, in any order, if the pattern can span several.

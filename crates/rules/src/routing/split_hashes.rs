@@ -2,12 +2,25 @@
 
 use spoor_query::{Edge, Part, Pattern};
 
-/// Each field, and the kind that it holds. Winlogbeat 8 has them under the process or the file.
-pub fn places() -> impl Iterator<Item = (String, &'static str)> {
+use super::mapping::{Guard, Mapping, Reach};
+
+const EVENT: &str = "winlog.event_id";
+const NEW_PROCESS: &[&str] = &["1"];
+/// Of the clipboard, of tampering and of deleted files. Versions of the module differ on where their hashes go.
+const EITHER: &[&str] = &["23", "24", "25", "26"];
+
+/// Winlogbeat 8 has them under the process or the file. An event that is about a file may have its process's too.
+pub fn mappings() -> impl Iterator<Item = Mapping> {
     ["md5", "sha1", "sha256", "imphash"].into_iter().flat_map(|kind| {
         let group = if kind == "imphash" { "pe" } else { "hash" };
-        [format!("hash.{kind}"), format!("process.{group}.{kind}"), format!("file.{group}.{kind}")]
-            .map(|path| (path, kind))
+        let [process, file] = ["process", "file"].map(|owner| format!("{owner}.{group}.{kind}"));
+        [
+            (format!("hash.{kind}"), vec![]),
+            (process.clone(), vec![Guard::one_of(EVENT, NEW_PROCESS)]),
+            (file.clone(), vec![Guard::one_of(EVENT, NEW_PROCESS).negated()]),
+            (process, vec![Guard::one_of(EVENT, EITHER), Guard::one_of(file, &[""])]),
+        ]
+        .map(|(path, guards)| Mapping { guards, ..Mapping::new(path, Reach::Hash(kind)) })
     })
 }
 

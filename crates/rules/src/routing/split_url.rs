@@ -3,7 +3,8 @@
 use spoor_query::{Edge, Expr, Part, Pattern, Test};
 use spoor_records::FieldPath;
 
-const PATH: &str = "cs-uri-stem";
+use super::is;
+
 /// Each copies the pattern, so one with more is held against the joined URL, which the index narrows less.
 const CUTS_MAX: usize = 8;
 
@@ -12,8 +13,12 @@ pub fn is_dash(field: &FieldPath) -> Expr {
     Expr::field(field.clone(), Test::Pattern(Pattern::literal(Edge::Value, "-", Edge::Value)))
 }
 
+fn has_query(query: &FieldPath) -> Expr {
+    is(query.as_str(), &["-", ""]).negated()
+}
+
 /// One condition for each place in the pattern where the question mark between the two could stand.
-pub fn across(pattern: &Pattern, query: &FieldPath) -> Vec<Expr> {
+pub fn across(pattern: &Pattern, path: &str, query: &FieldPath) -> Vec<Expr> {
     let cuts = pattern.parts.iter().enumerate().flat_map(|(at, part)| {
         let literal = |text: &str| Some(Part::Literal(text.to_owned()));
         let sides = match part {
@@ -33,22 +38,22 @@ pub fn across(pattern: &Pattern, query: &FieldPath) -> Vec<Expr> {
         let before = pattern.parts[..at].iter().cloned().chain(left).collect();
         let after = right.into_iter().chain(pattern.parts[at + 1..].iter().cloned()).collect();
         Expr::all([
-            Expr::field(FieldPath::new(PATH), test(pattern.start, before, Edge::Value)),
+            Expr::field(FieldPath::new(path), test(pattern.start, before, Edge::Value)),
             Expr::field(query.clone(), test(Edge::Value, after, pattern.end)),
-            is_dash(query).negated(),
+            has_query(query),
         ])
     };
     match cuts.clone().nth(CUTS_MAX) {
         None => cuts.map(condition).collect(),
-        Some(_) => vec![joined(Test::Pattern(pattern.clone()), query)],
+        Some(_) => vec![joined(Test::Pattern(pattern.clone()), path, query)],
     }
 }
 
-pub fn regex_across(regex: &str, query: &FieldPath) -> Expr {
-    joined(Test::Regex(regex.to_owned()), query)
+pub fn regex_across(regex: &str, path: &str, query: &FieldPath) -> Expr {
+    joined(Test::Regex(regex.to_owned()), path, query)
 }
 
-fn joined(test: Test, query: &FieldPath) -> Expr {
-    let test = Test::Joined { first: FieldPath::new(PATH), mark: Some(b'?'), test: Box::new(test) };
-    Expr::all([Expr::field(query.clone(), test), is_dash(query).negated()])
+fn joined(test: Test, path: &str, query: &FieldPath) -> Expr {
+    let test = Test::Joined { first: FieldPath::new(path), mark: Some(b'?'), test: Box::new(test) };
+    Expr::all([Expr::field(query.clone(), test), has_query(query)])
 }

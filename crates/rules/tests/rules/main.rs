@@ -2,8 +2,10 @@
 
 mod cloud;
 mod counting;
+mod expiry;
 mod limits;
 mod loading;
+mod mapped;
 mod misses;
 mod modifiers;
 mod nesting;

@@ -158,8 +158,7 @@ fn the_user_of_an_audited_process_is_its_own_with_its_domain() {
 }
 
 #[test]
-#[ignore = "known issue: in Security event 4688, `fieldref` and `group-by` read `User` as the creator, not the new process's account"]
-fn known_issue_reference_to_the_user_of_4688_is_the_creator() {
+fn a_reference_to_the_user_of_4688_is_to_the_new_processs() {
     let log = json!({
         "Channel": "Security", "EventID": 4688, "NewProcessName": "a.exe",
         "SubjectUserName": "WS1$", "TargetUserName": "bob", "TargetDomainName": "CORP",
@@ -223,8 +222,7 @@ fn hashes_are_found_under_the_process_or_the_file() {
 }
 
 #[test]
-#[ignore = "known issue: in an event that has split hashes of both a process and its file, the process's can satisfy an exclusion that is meant for the file"]
-fn known_issue_hash_of_a_process_stands_for_its_file() {
+fn the_hash_of_a_process_does_not_stand_for_its_file() {
     let winlog = json!({"channel": "Microsoft-Windows-Sysmon/Operational", "event_id": 7});
     let log =
         json!({"winlog": winlog, "process": {"hash": {"md5": "0a1b"}}, "file": {"hash": {"md5": "9999"}}});
@@ -423,8 +421,7 @@ fn time_modifiers_read_every_time_that_an_event_can_have() {
 }
 
 #[test]
-#[ignore = "known issue: a rule on the day or month of a date such as 01/02/2026 misses, although its source has a date order"]
-fn known_issue_time_modifier_ignores_date_order() {
+fn a_time_modifier_follows_the_date_order() {
     let (set, mut source) = (rule_set("id: r\ndetection: {s: {t|day: 1}, condition: s}"), source("s"));
     source.settings.read.date_order = Some(spoor_model::DateOrder::DayFirst);
     assert_eq!(matched_ids(&set, &source, r#"{"t":"01/02/2026 03:07:00"}"#), ["r"]);
