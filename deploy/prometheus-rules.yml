@@ -21,6 +21,10 @@ groups:
         expr: max by (destination) (min_over_time(spoor_delivery_backlog[15m])) > 0
         annotations:
           summary: "{{ $labels.destination }} has not caught up in 15 minutes"
+      - alert: SpoorAlertsUnreadable
+        expr: max by (destination) (delta(spoor_delivery_unreadable[1h])) > 0
+        annotations:
+          summary: "{{ $labels.destination }} was sent stand-ins for alerts that cannot be read"
       - alert: SpoorCountingBehind
         expr: max(spoor_counting_lag_seconds) > 120
         for: 5m

@@ -82,7 +82,7 @@ which would then have run the old text, so they now compare the text.
 
 ## A batch that will never be readable
 
-Delivery retried any failed read for ever. That is right for an outage, but one damaged object then stopped its rule's
+(Since then, [no loss is final](unreadable-alerts.md).) Delivery retried any failed read for ever. That is right for an outage, but one damaged object then stopped its rule's
 lane, all counting, every listing past it, and the reindexing of its files. Skipping it and counting the loss in the
 status would have told only those who look there. The catalog's summary still has each section's rule, level, source
 and size, so the section is read as that many alerts titled "Evidence lost", which page as the real ones would have,

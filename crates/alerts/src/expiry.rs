@@ -76,6 +76,7 @@ async fn stored_before(
     time: Timestamp,
     batches: Vec<(ExpiredBatch, ObjectId)>,
 ) -> Result<Vec<ExpiredBatch>> {
+    let backend = &backend.with_one_wait();
     let if_old = async |(batch, object): (ExpiredBatch, ObjectId)| match backend
         .store()
         .head(&object_path(&object.key(ObjectKind::Alerts)))

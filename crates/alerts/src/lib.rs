@@ -13,7 +13,8 @@ mod error;
 mod expiry;
 mod held;
 mod listing;
-mod losses;
+mod lookup;
+mod patience;
 mod retention;
 mod stand_in;
 mod stopwatch;
@@ -24,7 +25,7 @@ use std::time::Duration;
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 use spoor_catalog::Catalog;
-use spoor_model::Environment;
+use spoor_model::{AlertId, Environment};
 use spoor_store::Store;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
@@ -35,7 +36,7 @@ pub use crate::counting::{CountingStatus, IndexingLag};
 pub use crate::delivery::{HttpSender, Outcome, Request, Sender};
 pub use crate::destination::cursor::DeliveryState;
 pub use crate::destination::{
-    AddedDestination, DestinationKind, DestinationStatus, NewDestination, seal_destinations,
+    AddedDestination, DestinationKind, DestinationStatus, NewDestination, RetryAfterScope, seal_destinations,
 };
 use crate::error::Result;
 pub use crate::error::{AlertsError, Failure};
@@ -115,8 +116,8 @@ impl Alerts {
             let catalog = &this.backend.catalog;
             let rules = catalog.keep_running(book::REGISTER, || this.rules.keep_sound());
             let expiry = catalog.keep_running(retention::REGISTER, || expiry::run(&this.backend));
-            let both = async { tokio::join!(rules, expiry) };
-            this.stopping.run_until_cancelled(both).await
+            let ids = catalog.keep_running(lookup::REGISTER, || lookup::keep_index(&this.backend));
+            this.stopping.run_until_cancelled(async { tokio::join!(rules, expiry, ids) }).await
         };
         alerts.tasks.spawn(alerts.aborting.clone().run_until_cancelled_owned(chores));
         alerts.tasks.close();
@@ -152,6 +153,16 @@ impl Alerts {
     ) -> Result<BoxStream<'static, Result<ListedAlert>>> {
         let account = held::Account::open(Box::new(hold))?;
         listing::list(self.backend.clone(), self.rules.clone(), filter, account).await
+    }
+
+    /// The alert with this ID, if the filter allows it. A stand-in's ID gives its alert, once that can be read.
+    pub async fn find(&self, id: &str, filter: AlertFilter) -> Result<Option<ListedAlert>> {
+        match u128::from_str_radix(id, 16) {
+            Ok(number) if id.len() == 32 => {
+                lookup::find(&self.backend, &self.rules, AlertId(number.to_be_bytes()), filter).await
+            }
+            _ => Err(AlertsError::Invalid("an alert's ID is 32 hexadecimal digits".to_owned())),
+        }
     }
 
     /// As this node last heard it, so it works while the catalog has no leader.

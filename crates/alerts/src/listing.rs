@@ -45,6 +45,10 @@ pub struct AlertFilter {
     pub limit: Option<u64>,
     /// After the alerts recorded so far, wait for more.
     pub follow: bool,
+    // Off by default, because a store may be wrong for a moment. It saves 45 s in a listing that meets damage. Give it
+    // where a person is waiting. See journal/unreadable-alerts.md.
+    /// Give stand-ins at once for alerts that cannot be read.
+    pub no_wait: bool,
 }
 
 impl AlertFilter {
@@ -80,6 +84,9 @@ pub struct ListedAlert {
     /// The time of a match in `window` is a guess.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub times_guessed: bool,
+    /// This stands in for an alert that cannot be read now. `raw` says why.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unreadable: bool,
     /// By destination, as last saved. One that this alert is not for is left out.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub delivery: BTreeMap<String, DeliveryState>,
@@ -91,6 +98,7 @@ impl Section {
         self,
         at: SectionRef,
     ) -> impl DoubleEndedIterator<Item = ListedAlert> + ExactSizeIterator {
+        let unreadable = self.is_stand_in();
         let Self { rule, source, entries } = self;
         let (title, tags) = (Arc::<str>::from(&*rule.title), Arc::<[String]>::from(&*rule.tags));
         let author = rule.author.as_deref().map(Arc::<str>::from);
@@ -122,6 +130,7 @@ impl Section {
                     window: window.map(Window::shown),
                     counted_sources,
                     times_guessed,
+                    unreadable,
                     delivery: BTreeMap::new(),
                     cursor: format!("{}.{index}", at.place),
                 }
@@ -145,7 +154,7 @@ fn parse_mark(text: &str, otherwise: usize) -> Result<Mark> {
     parse().ok_or_else(|| AlertsError::Invalid(format!("`{text}` is not the cursor of an alert")))
 }
 
-struct Selection {
+pub(crate) struct Selection {
     filter: AlertFilter,
     rule: Option<RuleKey>,
     /// Sources known not to be wanted. The name of any other is only in its sections, as it may have been removed.
@@ -159,7 +168,7 @@ struct Selection {
 }
 
 impl Selection {
-    fn new(filter: AlertFilter, snapshot: &Snapshot) -> Result<Self> {
+    pub fn new(filter: AlertFilter, snapshot: &Snapshot) -> Result<Self> {
         if filter.follow && filter.newest_first {
             return Err(AlertsError::Invalid("alerts cannot be followed newest first".to_owned()));
         }
@@ -187,27 +196,34 @@ impl Selection {
         })
     }
 
-    fn sections(&self, batch: &RecordedBatch) -> Result<Vec<SectionRef>> {
+    pub fn wants(&self, SectionRef { label, place, recorded_at, .. }: &SectionRef) -> bool {
+        label.alerts
+            && (self.first.0..=self.last.0).contains(place)
+            && self.rule.is_none_or(|rule| rule == label.rule)
+            && !self.other_sources.contains(&label.source)
+            && self.filter.min_level.is_none_or(|level| label.level >= level)
+            && self.filter.historical.is_none_or(|historical| historical == label.historical)
+            && self.filter.since.is_none_or(|since| *recorded_at >= since)
+    }
+
+    pub fn sections(&self, batch: &RecordedBatch) -> Result<Vec<SectionRef>> {
         let mut sections = sections_of(batch)?;
-        sections.retain(|SectionRef { label, place, recorded_at, .. }| {
-            label.alerts
-                && (self.first.0..=self.last.0).contains(place)
-                && self.rule.is_none_or(|rule| rule == label.rule)
-                && !self.other_sources.contains(&label.source)
-                && self.filter.min_level.is_none_or(|level| label.level >= level)
-                && self.filter.historical.is_none_or(|historical| historical == label.historical)
-                && self.filter.since.is_none_or(|since| *recorded_at >= since)
-        });
+        sections.retain(|section| self.wants(section));
         if self.filter.newest_first {
             sections.reverse();
         }
         Ok(sections)
     }
 
-    fn alerts(&self, at: SectionRef, section: Section, destinations: &[Stored]) -> Vec<ListedAlert> {
+    /// What only the section itself can tell, beyond [`Self::wants`].
+    pub fn allows(&self, at: &SectionRef, section: &Section) -> bool {
+        let holder = self.names.as_ref().and_then(|names| names.holder_of(&section.source));
+        holder.is_none_or(|it| at.label.source >= it.source) && self.filter.allows_source(&section.source)
+    }
+
+    pub fn alerts(&self, at: SectionRef, section: Section, destinations: &[Stored]) -> Vec<ListedAlert> {
         let holder = |name: &str| self.names.as_ref()?.holder_of(name);
-        let is_namesake = holder(&section.source).is_some_and(|it| at.label.source < it.source);
-        if is_namesake || !self.filter.allows_source(&section.source) {
+        if !self.allows(&at, &section) {
             return Vec::new();
         }
         let delivery = |entry: u64| {
@@ -237,6 +253,18 @@ pub(crate) async fn list(
     let destinations = Stored::all(ledger.snapshot())?;
     let limit = selection.filter.limit.and_then(|limit| limit.try_into().ok()).unwrap_or(usize::MAX);
     let (after, through) = (selection.first.0.batch.saturating_sub(1), selection.last.0.batch);
+    let (newest, no_wait) = (ledger.snapshot().alert_position(), selection.filter.no_wait);
+    let of_listing = backend.with_one_wait();
+    // A follower may run for weeks, so each later batch has a wait of its own.
+    let backend_for = move |batch| {
+        if no_wait {
+            of_listing.without_waiting()
+        } else if batch > newest {
+            of_listing.with_one_wait()
+        } else {
+            of_listing.clone()
+        }
+    };
     let batches = match selection.filter {
         AlertFilter { newest_first: true, .. } => backwards(ledger, after, through),
         AlertFilter { follow: true, .. } => following(backend.catalog.clone(), after),
@@ -254,8 +282,8 @@ pub(crate) async fn list(
         .try_flatten()
         .map_ok(move |group: Vec<SectionRef>| {
             future::try_join_all(group.into_iter().map(|it| {
-                let (reading, account) =
-                    (it.read_or_stand_in(backend.clone(), book.clone()), account.clone());
+                let (backend, account) = (backend_for(it.place.batch), account.clone());
+                let reading = it.read_or_stand_in(backend, book.clone());
                 async move {
                     let (at, section) = reading.await?;
                     Result::Ok((account.hold(&section)?, at, section))
@@ -280,7 +308,7 @@ fn into_groups(sections: &[SectionRef]) -> Vec<Vec<SectionRef>> {
     sections.chunk_by(|a, b| a.is_small() && b.is_small()).map(<[_]>::to_vec).collect()
 }
 
-fn backwards(
+pub(crate) fn backwards(
     ledger: Ledger,
     after: AlertPosition,
     through: AlertPosition,

@@ -1,7 +1,7 @@
-//! What is listed and delivered in place of alerts whose stored copy is lost.
+//! What is listed and delivered in place of alerts whose stored copy cannot be read.
 //!
 //! The catalog still knows their rule, level, source and number. So people hear that the rule fired, every count
-//! stays true, and the alerts behind them are not held up.
+//! stays true, and the alerts behind them are not held up. The real ones follow if they can ever be read.
 
 use std::sync::Arc;
 
@@ -14,6 +14,14 @@ use crate::error::{AlertsError, Result};
 use crate::stored::Backend;
 
 const REMOVED: &str = "(removed)";
+/// No rule has it, since versions count from 1.
+const NO_VERSION: u32 = 0;
+
+impl Section {
+    pub fn is_stand_in(&self) -> bool {
+        self.rule.version == NO_VERSION
+    }
+}
 
 impl SectionRef {
     pub async fn read_or_stand_in(self, backend: Backend, book: RuleBook) -> Result<(Self, Section)> {
@@ -21,7 +29,7 @@ impl SectionRef {
             Err(error @ AlertsError::Damaged(_)) => error,
             outcome => return Ok((self, outcome?)),
         };
-        tracing::error!(%error, alerts = self.matches, "the evidence of some alerts is lost");
+        tracing::error!(%error, alerts = self.matches, "the evidence of some alerts cannot be read");
         let snapshot = backend.catalog.latest();
         let rules = match book.for_snapshot(&snapshot).await {
             Err(AlertsError::RulesLost(_)) => Default::default(),
@@ -35,10 +43,10 @@ impl SectionRef {
             level: self.label.level,
             tags: Vec::new(),
             author: rule.and_then(|rule| rule.author.clone()),
-            version: 0,
+            version: NO_VERSION,
         };
         let entry = |index| Entry {
-            id: AlertId(xxh3_128(format!("{} {} {index}", self.object, self.place).as_bytes()).to_be_bytes()),
+            id: self.stand_in_id(index),
             file: String::new(),
             record: 0,
             time: self.recorded_at,
@@ -51,5 +59,20 @@ impl SectionRef {
         let section =
             Section { rule: Arc::new(rule), source, entries: (0..self.matches).map(entry).collect() };
         Ok((self, section))
+    }
+
+    /// A section's stand-ins differ only in their last bytes, so one entry of the index of IDs finds them all.
+    pub fn stand_in_id(&self, entry: u64) -> AlertId {
+        AlertId((self.first_stand_in() ^ u128::from(entry)).to_be_bytes())
+    }
+
+    /// The entry for which this ID stands in, if it is of this section.
+    pub fn entry_of_stand_in(&self, id: AlertId) -> Option<u64> {
+        let entry = u64::try_from(u128::from_be_bytes(id.0) ^ self.first_stand_in());
+        entry.ok().filter(|entry| *entry < self.matches)
+    }
+
+    fn first_stand_in(&self) -> u128 {
+        xxh3_128(format!("{} {}", self.object, self.place).as_bytes())
     }
 }

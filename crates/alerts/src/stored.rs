@@ -4,7 +4,6 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use spoor_catalog::{Catalog, Command, CommitError, Refusal, RegisterUpdate};
@@ -14,7 +13,7 @@ use spoor_store::{ReadError, Reader, Store, object_path, put_immutable};
 use tokio::time::{Instant, sleep};
 
 use crate::error::{AlertsError, Result};
-use crate::losses::{LOOK_AGAIN_AFTER, Losses};
+use crate::patience::{LOOK_AGAIN_AFTER, Patience};
 
 const FORMAT: u8 = 1;
 const ZSTD_LEVEL: i32 = 1;
@@ -62,7 +61,7 @@ pub(crate) struct Backend {
     pub environment: Environment,
     pub cluster_key: ClusterKey,
     reader: Reader,
-    losses: Arc<Mutex<Losses>>,
+    patience: Patience,
 }
 
 impl Backend {
@@ -72,8 +71,17 @@ impl Backend {
             environment,
             cluster_key: ClusterKey::default(),
             reader: Reader::new(store, Arc::default(), Arc::default()),
-            losses: Arc::default(),
+            patience: Patience::ForEachRead,
         }
+    }
+
+    /// For one task, all of whose reads then share one wait for what is unreadable.
+    pub fn with_one_wait(&self) -> Self {
+        Self { patience: Patience::Shared(Arc::default()), ..self.clone() }
+    }
+
+    pub fn without_waiting(&self) -> Self {
+        Self { patience: Patience::None, ..self.clone() }
     }
 
     pub fn store(&self) -> &Store {
@@ -84,9 +92,9 @@ impl Backend {
         ObjectId::new(&self.environment, self.catalog.latest().seq())
     }
 
-    /// An object is `Damaged` only once it has stayed gone or cut short, which this waits to see.
+    /// `Damaged` if the object stays gone or cut short for as long as this waits. It may yet come back.
     pub async fn read(&self, kind: ObjectKind, id: ObjectId, range: Option<Range<u64>>) -> Result<Bytes> {
-        self.until_sure(id, range.clone(), || self.read_once(kind, id, range.clone())).await
+        self.patiently(|| self.read_once(kind, id, range.clone())).await
     }
 
     /// As [`Self::read`], for which a wrong checksum is damage too.
@@ -96,24 +104,20 @@ impl Backend {
         id: ObjectId,
         range: Option<Range<u64>>,
     ) -> Result<T> {
-        self.until_sure(id, range.clone(), || self.read_packed_once(kind, id, range.clone())).await
+        self.patiently(|| self.read_packed_once(kind, id, range.clone())).await
     }
 
-    async fn until_sure<T, F: Future<Output = Result<T>>>(
-        &self,
-        id: ObjectId,
-        range: Option<Range<u64>>,
-        read: impl Fn() -> F,
-    ) -> Result<T> {
-        let part = (id, range.map_or(u64::MAX, |range| range.start));
+    async fn patiently<T, F: Future<Output = Result<T>>>(&self, read: impl Fn() -> F) -> Result<T> {
+        let mut deadline = None;
         loop {
             let damage = match read().await {
                 Err(damage @ AlertsError::Damaged(_)) => damage,
-                outcome => return outcome.inspect(|_| self.losses.lock().clear(part)),
+                outcome => return outcome,
             };
             // A store that has lost the catalog too is not to be believed.
             self.catalog.confirmed().await?;
-            if self.losses.lock().is_lost(part, Instant::now()) {
+            let now = Instant::now();
+            if now >= *deadline.get_or_insert_with(|| self.patience.deadline(now)) {
                 return Err(damage);
             }
             sleep(LOOK_AGAIN_AFTER).await;

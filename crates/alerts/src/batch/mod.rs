@@ -10,15 +10,16 @@ mod writer;
 use std::ops::Range;
 use std::sync::Arc;
 
+use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
-use spoor_catalog::{AlertPosition, RecordedBatch};
+use spoor_catalog::{AlertPosition, Ledger, RecordedBatch};
 use spoor_model::{AlertId, Level, ObjectId, ObjectKind, RuleInfo, SourceId, Timestamp};
 use spoor_rules::{Tally, Window};
 
 pub use self::recorded::{FormerNames, Lineage, MatchedText, Recorded};
 pub use self::writer::{Batch, BatchWriter, MatchedLine};
 use crate::error::{AlertsError, Result};
-use crate::stored::{Backend, decode};
+use crate::stored::{Backend, decode, unpack};
 
 /// How many sections or batches one reader fetches at a time.
 pub(crate) const READ_AHEAD: usize = 16;
@@ -119,14 +120,33 @@ pub(crate) fn sections_of(batch: &RecordedBatch) -> Result<Vec<SectionRef>> {
     Ok(decode::<Vec<SummaryEntry>>(&batch.meta.summary)?.into_iter().zip(0..).map(locate).collect())
 }
 
+pub(crate) async fn batch_at(ledger: &Ledger, position: AlertPosition) -> Result<Option<RecordedBatch>> {
+    let Some(before) = position.checked_sub(1) else { return Ok(None) };
+    Ok(ledger.alert_batches(before).try_next().await?)
+}
+
+/// None if its batch has expired.
+pub(crate) async fn section_at(ledger: &Ledger, place: Place) -> Result<Option<SectionRef>> {
+    let Some(batch) = batch_at(ledger, place.batch).await? else { return Ok(None) };
+    Ok(sections_of(&batch)?.into_iter().nth(place.section as usize))
+}
+
 impl SectionRef {
     pub fn is_small(&self) -> bool {
         self.bytes.end - self.bytes.start <= SMALL_SECTION_BYTES
     }
 
     pub async fn read(&self, backend: &Backend) -> Result<Section> {
-        let section: Section =
-            backend.read_packed(ObjectKind::Alerts, self.object, Some(self.bytes.clone())).await?;
+        self.checked(backend.read_packed(ObjectKind::Alerts, self.object, Some(self.bytes.clone())).await?)
+    }
+
+    /// Takes it from the whole of its batch.
+    pub fn within(&self, batch: &[u8]) -> Result<Section> {
+        let frame = batch.get(self.bytes.start as usize..self.bytes.end as usize);
+        self.checked(unpack(frame.unwrap_or_default())?)
+    }
+
+    fn checked(&self, section: Section) -> Result<Section> {
         if section.entries.len() as u64 != self.matches || RuleKey::of(&section.rule.id) != self.label.rule {
             return Err(AlertsError::Damaged(format!("batch {} differs from its summary", self.object)));
         }

@@ -100,7 +100,7 @@ impl Recorded {
         for (at, lineage) in lineages.iter().enumerate() {
             lineage.batches.iter().for_each(|batch| readers.entry(*batch).or_default().push(at));
         }
-        let ledger = &backend.catalog.ledger();
+        let (ledger, backend) = (&backend.catalog.ledger(), &backend.with_one_wait());
         let read = |(object, readers): (ObjectId, Vec<usize>)| async move {
             let bytes = match ledger.keeps_alerts(object).await {
                 Ok(true) => backend.read(ObjectKind::Alerts, object, None).await,

@@ -27,13 +27,17 @@ pub enum Outcome {
         reason: String,
         retry_after: Option<Duration>,
     },
-    /// The receiver answered as if it were down, which some do to one message alone.
+    /// The receiver answered as if it were down or, with a wait, overloaded. Some do that to one message alone.
     Doubtful {
         reason: String,
         retry_after: Option<Duration>,
     },
     /// The receiver wants no more, which some say of one message alone.
     Gone {
+        reason: String,
+    },
+    /// It failed or fell silent over the message, whose fault that may be or not.
+    Broken {
         reason: String,
     },
     /// A failure that may be due to what this message holds.
@@ -76,7 +80,8 @@ impl HttpSender {
         let mut response = match client.execute(post).await {
             Ok(response) => response,
             Err(error) if error.is_connect() => return Err(describe(error)),
-            // Some firewalls cut the connection, or go silent, at what they dislike.
+            // Some firewalls go silent, or cut the connection, at what they dislike.
+            Err(error) if error.is_timeout() => return Ok(Outcome::Broken { reason: describe(error) }),
             Err(error) => return Ok(Outcome::Rejected { reason: describe(error) }),
         };
         // A connection is reused only once its body has been read, but only a refusal's is worth waiting for.
@@ -144,14 +149,16 @@ fn refusal(response: &Response, reason: Option<String>) -> Outcome {
             Outcome::Doubtful { reason, retry_after }
         }
         _ if asked.is_some() => Outcome::Doubtful { reason, retry_after },
+        500..=599 => Outcome::Broken { reason },
         _ => Outcome::Rejected { reason },
     }
 }
 
-/// These answers speak of the receiver and not of one message, so the other rules wait too.
+/// These answers speak of the receiver and not of one message, so the other rules wait too. How long a limit takes
+/// is learnt.
 fn wait_implied(status: StatusCode) -> Option<Duration> {
     match status {
-        StatusCode::TOO_MANY_REQUESTS => Some(Duration::from_secs(5)),
+        StatusCode::TOO_MANY_REQUESTS => Some(Duration::ZERO),
         StatusCode::BAD_GATEWAY | StatusCode::GATEWAY_TIMEOUT => Some(Duration::from_secs(1)),
         _ => None,
     }
@@ -182,11 +189,11 @@ fn a_receiver_that_is_overloaded_is_left_alone() {
             Outcome::Failed { retry_after, .. } | Outcome::Doubtful { retry_after, .. } => {
                 retry_after.map(|wait| wait.as_secs())
             }
-            Outcome::Gone { .. } | Outcome::Rejected { .. } => None,
+            Outcome::Gone { .. } | Outcome::Broken { .. } | Outcome::Rejected { .. } => None,
             Outcome::Accepted => panic!(),
         }
     };
-    assert_eq!([429, 502, 400, 500].map(|status| wait(status, &[])), [Some(5), Some(1), None, None]);
+    assert_eq!([429, 502, 400, 500].map(|status| wait(status, &[])), [Some(0), Some(1), None, None]);
     assert_eq!([429, 410].map(|status| wait(status, &[("retry-after", "2")])), [Some(2); 2]);
 }
 
@@ -198,7 +205,7 @@ fn any_answer_may_be_due_to_one_message() {
         assert!(!matches!(outcome, Outcome::Failed { .. }), "{status}");
         assert_eq!(matches!(outcome, Outcome::Gone { .. }), status == 410, "{status}");
         assert_eq!(
-            matches!(outcome, Outcome::Rejected { .. }),
+            matches!(outcome, Outcome::Broken { .. } | Outcome::Rejected { .. }),
             [400, 403, 500].contains(&status),
             "{status}"
         );

@@ -1,27 +1,20 @@
 //! One turn of one queue: find its next alerts, read them and send them.
 
-use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
-use spoor_model::{Level, Timestamp};
+use futures::{StreamExt, TryStreamExt, future, stream};
 
 use super::digest::{Digest, SAMPLES};
-use super::schedule::Queue;
+use super::schedule::{Allowance, Fault, Form, Queue};
+use super::turn::{Piece, Turn};
 use super::{Outcome, Request, Sender, webhook};
-use crate::batch::{READ_AHEAD, SectionRef, sections_of};
+use crate::batch::READ_AHEAD;
 use crate::destination::aside::{Mark, Stretch};
 use crate::destination::cursor::Attempt;
-use crate::destination::lane_key::LaneKey;
 use crate::destination::{Destination, Secrets};
 use crate::error::{AlertsError, Result};
 use crate::stored::Backend;
 use crate::{DestinationKind, ListedAlert, RuleBook};
-
-/// A webhook's turn ends once it has this many alerts or sections, so that a noisy rule soon gives way.
-const ALERTS_PER_TURN: u64 = 8_000;
-const SECTIONS_PER_TURN: usize = 64;
 
 pub(super) struct Job {
     pub backend: Backend,
@@ -33,167 +26,148 @@ pub(super) struct Job {
     /// The most alerts to send.
     pub wanted: u64,
     pub attempt: Option<Attempt>,
-    pub messages_at_once: usize,
-    /// A message that is rejected is at once sent again without the logs' text.
-    pub may_leave_out_text: bool,
+    pub allowance: Allowance,
 }
 
 pub(super) enum Report {
-    Delivered {
-        turn: Tried,
-        left_out_text: bool,
-    },
-    Failed {
-        reason: String,
-        retry_after: Option<Duration>,
-        attempt: Option<Attempt>,
-        blame: Blame,
-        /// The start of the turn, if more of it has been accepted than before.
-        accepted: Option<Stretch>,
-    },
+    Delivered(Turn, Form),
+    Failed(Failed),
 }
 
-/// Whether these very alerts may have caused a failure.
-pub(super) enum Blame {
-    None,
-    Unlikely(Tried),
-    Likely(Tried),
-    /// They did, unless the receiver wants no more at all.
-    Gone(Tried),
+pub(super) struct Failed {
+    pub reason: String,
+    pub fault: Fault,
+    pub attempt: Option<Attempt>,
+    /// None if the receiver saw nothing of it.
+    pub turn: Option<Turn>,
+    /// The start of the turn, if more of it has been accepted than before.
+    pub accepted: Option<Stretch>,
 }
-
-#[derive(Clone, Copy)]
-pub(super) struct Tried {
-    pub stretch: Stretch,
-    pub last_recorded_at: Timestamp,
-}
-
-/// Some alerts of a section.
-type Piece = (SectionRef, Range<u64>);
 
 impl Job {
     pub async fn run(self) -> (Queue, Report) {
-        let unread = |error: AlertsError| Report::Failed {
-            reason: error.to_string(),
-            retry_after: None,
-            attempt: self.attempt,
-            blame: Blame::None,
-            accepted: None,
-        };
         let outcome = self.deliver().await;
         // Unlike a receiver's refusal, this may be the node's own trouble.
         if let Err(AlertsError::Unavailable(cause)) = &outcome {
             self.backend.catalog.duty_failed(&self.duty(), cause);
         }
-        (self.queue, outcome.unwrap_or_else(unread))
+        (self.queue, outcome.unwrap_or_else(|error| self.unsent(Fault::Unreached, error.to_string())))
+    }
+
+    fn unsent(&self, fault: Fault, reason: String) -> Report {
+        Report::Failed(Failed { reason, fault, attempt: self.attempt, turn: None, accepted: None })
     }
 
     fn duty(&self) -> String {
         format!("{}{}", crate::destination::PREFIX, self.destination.name)
     }
 
-    async fn deliver(&self) -> Result<Report> {
-        let secrets = self.destination.secrets(&self.backend.cluster_key)?;
-        let (turn, pieces) = self.gather().await?;
-        let reads = stream::iter(pieces.clone()).map(|piece| self.read(piece)).buffered(READ_AHEAD);
-        let alerts: Vec<ListedAlert> = self.backend.catalog.attend(&self.duty(), reads.try_concat()).await?;
-        let per_message = if self.is_digest() { alerts.len() } else { webhook::IDS_PER_MESSAGE };
-        let already_sent = self.attempt.map_or(0, |attempt| attempt.messages_sent);
-        // Those after a failed one are sent again, so a receiver that has failed gets one at a time.
-        let at_once = if self.attempt.is_some() || self.queue.is_aside { 1 } else { self.messages_at_once };
-        let messages = alerts.chunks(per_message).skip(already_sent);
-        let sends = Vec::from_iter(messages.map(|alerts| self.send(alerts, turn.stretch, &secrets)));
-        let mut outcomes = stream::iter(already_sent..).zip(stream::iter(sends).buffered(at_once).boxed());
-        let mut left_out_text = false;
-        while let Some((messages_sent, (outcome, lacks_text))) = outcomes.next().await {
-            left_out_text |= lacks_text;
-            let (reason, retry_after, blame) = match outcome {
-                Outcome::Accepted => continue,
-                Outcome::Failed { reason, retry_after } => (reason, retry_after, Blame::None),
-                Outcome::Doubtful { reason, retry_after } => (reason, retry_after, Blame::Unlikely(turn)),
-                Outcome::Gone { reason } => (reason, None, Blame::Gone(turn)),
-                Outcome::Rejected { reason } => (reason, None, Blame::Likely(turn)),
-            };
-            let attempt = Some(Attempt { alerts: turn.stretch.alerts, messages_sent });
-            let accepted = start_of(turn.stretch, &pieces, messages_sent * per_message)
-                .filter(|_| messages_sent > already_sent);
-            return Ok(Report::Failed { reason, retry_after, attempt, blame, accepted });
-        }
-        Ok(Report::Delivered { turn, left_out_text })
-    }
-
     fn is_digest(&self) -> bool {
         self.destination.kind != DestinationKind::Webhook
     }
 
-    async fn read(&self, (section, entries): Piece) -> Result<Vec<ListedAlert>> {
-        let (at, section) = section.read_or_stand_in(self.backend.clone(), self.rules.clone()).await?;
+    async fn deliver(&self) -> Result<Report> {
+        let secrets = self.destination.secrets(&self.backend.cluster_key)?;
+        let (turn, alerts) = self.prepare(self.is_digest().then_some(SAMPLES as u64)).await?;
+        if !alerts[0].unreadable {
+            return Ok(self.send_all(turn, &alerts, &secrets).await);
+        }
+        if !self.allowance.may_stand_in {
+            return Ok(self.unsent(Fault::Unreadable, alerts[0].raw.clone()));
+        }
+        // A digest has read only its first few, and more may be unreadable.
+        let (turn, alerts) = if self.is_digest() { self.prepare(None).await? } else { (turn, alerts) };
+        Ok(self.send_all(turn, &alerts, &secrets).await)
+    }
+
+    /// The turn's alerts are all real, or all stand-ins.
+    async fn prepare(&self, samples: Option<u64>) -> Result<(Turn, Vec<ListedAlert>)> {
+        let ledger = self.backend.catalog.ledger();
+        let turn =
+            Turn::gather(&ledger, &self.destination, self.queue, self.from, self.wanted, samples).await?;
+        let mut first = None;
+        let reads = stream::iter(turn.pieces.clone()).map(|piece| self.read(piece)).buffered(READ_AHEAD);
+        let alike = reads.try_take_while(|alerts: &Vec<ListedAlert>| {
+            future::ok(*first.get_or_insert(alerts[0].unreadable) == alerts[0].unreadable)
+        });
+        let read: Vec<_> = self.backend.catalog.attend(&self.duty(), alike.try_collect()).await?;
+        let is_whole = read.len() == turn.pieces.len() && !read[0][0].unreadable;
+        Ok((
+            if is_whole { turn } else { turn.first_pieces(read.len()) },
+            read.into_iter().flatten().collect(),
+        ))
+    }
+
+    async fn read(&self, Piece { section, entries }: Piece) -> Result<Vec<ListedAlert>> {
+        // The schedule does the waiting, so that other rules go on meanwhile.
+        let (at, section) =
+            section.read_or_stand_in(self.backend.without_waiting(), self.rules.clone()).await?;
         let alerts = section.into_alerts(at).take(entries.end as usize).skip(entries.start as usize);
         Ok(alerts.map(without_bulk).collect())
+    }
+
+    async fn send_all(&self, turn: Turn, alerts: &[ListedAlert], secrets: &Secrets) -> Report {
+        // Stand-ins go in one message, so that no attempt counts them as sent once the real ones are back.
+        let stands_in = alerts[0].unreadable;
+        let per_message = if self.is_digest() || stands_in { alerts.len() } else { webhook::IDS_PER_MESSAGE };
+        let already_sent = self.attempt.filter(|_| !stands_in).map_or(0, |attempt| attempt.messages_sent);
+        // Those after a failed one are sent again, so a receiver that has failed gets one at a time.
+        let is_wary = self.attempt.is_some() || self.queue.is_aside;
+        let at_once = if is_wary { 1 } else { self.allowance.messages_at_once };
+        let messages = alerts.chunks(per_message).skip(already_sent);
+        let sends = Vec::from_iter(messages.map(|alerts| self.send(alerts, turn.stretch, secrets)));
+        let mut outcomes = stream::iter(already_sent..).zip(stream::iter(sends).buffered(at_once).boxed());
+        let mut form = if stands_in { Form::StandIns } else { Form::Whole };
+        while let Some((messages_sent, (outcome, lacks_text))) = outcomes.next().await {
+            if lacks_text && !stands_in {
+                form = Form::WithoutText;
+            }
+            let Some((fault, reason)) = fault_of(outcome, self.destination.kind) else { continue };
+            let attempt = Some(Attempt { alerts: turn.stretch.alerts, messages_sent });
+            let accepted =
+                turn.first_alerts(messages_sent * per_message).filter(|_| messages_sent > already_sent);
+            return Report::Failed(Failed { reason, fault, attempt, turn: Some(turn), accepted });
+        }
+        Report::Delivered(turn, form)
     }
 
     /// Also says whether the logs' text was left out. That follows a rejection of the whole message at once, so a
     /// receiver that was only down for a while gets the text.
     async fn send(&self, alerts: &[ListedAlert], turn: Stretch, secrets: &Secrets) -> (Outcome, bool) {
-        match self.sender.send(self.request(alerts, true, turn, secrets)).await {
-            Outcome::Rejected { .. } if self.may_leave_out_text => {
-                let bare = Vec::from_iter(alerts.iter().map(without_log_text));
-                (self.sender.send(self.request(&bare, false, turn, secrets)).await, true)
-            }
-            outcome => (outcome, false),
+        let outcome = self.sender.send(self.request(alerts, true, turn, secrets)).await;
+        let is_rejected =
+            matches!(fault_of(outcome.clone(), self.destination.kind), Some((Fault::Rejected, _)));
+        if !is_rejected || !self.allowance.may_leave_out_text {
+            return (outcome, false);
         }
+        let bare = Vec::from_iter(alerts.iter().map(without_log_text));
+        (self.sender.send(self.request(&bare, false, turn, secrets)).await, true)
     }
 
     fn request(&self, alerts: &[ListedAlert], has_text: bool, turn: Stretch, secrets: &Secrets) -> Request {
         let digest = Digest { turn, is_of_whole_sections: !self.queue.is_aside, has_text, alerts };
         match self.destination.kind {
-            DestinationKind::Webhook => {
-                webhook::message(alerts, has_text).signed(secrets, self.backend.environment.now())
-            }
+            DestinationKind::Webhook => webhook::message(alerts, has_text, self.destination.min_level)
+                .signed(secrets, self.backend.environment.now()),
             DestinationKind::Slack => digest.for_slack(&self.destination, secrets),
             DestinationKind::Pagerduty => digest.for_pagerduty(&self.destination, secrets),
         }
     }
-
-    /// Reads only the catalog's summaries. For a digest, the pieces are only the first few.
-    async fn gather(&self) -> Result<(Tried, Vec<Piece>)> {
-        let (from, mut pieces) = (self.from, Vec::new());
-        let (mut alerts, mut level, mut since) = (0, Level::Informational, Timestamp::MAX);
-        let mut batches = self.backend.catalog.ledger().alert_batches(from.0.batch - 1);
-        while let Some(batch) = batches.try_next().await? {
-            for section in sections_of(&batch)? {
-                let start = if section.place == from.0 { from.1 } else { 0 };
-                if section.place < from.0
-                    || start >= section.matches
-                    || LaneKey::of(&section, &self.destination) != Some(self.queue.key)
-                {
-                    continue;
-                }
-                // A lane's place cannot point inside a section.
-                let most = if self.queue.is_aside { start + self.wanted - alerts } else { u64::MAX };
-                let end = section.matches.min(most);
-                if !self.is_digest() || alerts < SAMPLES as u64 {
-                    pieces.push((section.clone(), start..end));
-                }
-                alerts += end - start;
-                (level, since) = (level.max(section.label.level), since.min(section.recorded_at));
-                if alerts >= self.wanted
-                    || (!self.is_digest() && (alerts >= ALERTS_PER_TURN || pieces.len() == SECTIONS_PER_TURN))
-                {
-                    let stretch = Stretch { from, last: (section.place, end - 1), alerts, since, level };
-                    return Ok((Tried { stretch, last_recorded_at: section.recorded_at }, pieces));
-                }
-            }
-        }
-        Err(AlertsError::Damaged("the catalog has fewer alerts than are waiting".to_owned()))
-    }
 }
 
-/// The first so many alerts of the turn that is made of these pieces.
-fn start_of(turn: Stretch, pieces: &[Piece], alerts: usize) -> Option<Stretch> {
-    let mut marks =
-        pieces.iter().flat_map(|(section, entries)| entries.clone().map(|entry| (section.place, entry)));
-    Some(Stretch { last: marks.nth(alerts.checked_sub(1)?)?, alerts: alerts as u64, ..turn })
+/// None if the message was accepted.
+fn fault_of(outcome: Outcome, kind: DestinationKind) -> Option<(Fault, String)> {
+    Some(match outcome {
+        Outcome::Accepted => return None,
+        Outcome::Failed { reason, retry_after: Some(wait) }
+        | Outcome::Doubtful { reason, retry_after: Some(wait) } => (Fault::Throttled(wait), reason),
+        Outcome::Failed { reason, .. } => (Fault::Unreached, reason),
+        Outcome::Doubtful { reason, .. } => (Fault::Outage, reason),
+        Outcome::Gone { reason } => (Fault::Gone, reason),
+        // Slack and PagerDuty refuse content with a 4xx. Someone's own program may choke on it.
+        Outcome::Broken { reason } if kind != DestinationKind::Webhook => (Fault::Outage, reason),
+        Outcome::Broken { reason } | Outcome::Rejected { reason } => (Fault::Rejected, reason),
+    })
 }
 
 /// A firewall before the receiver may take a logged exploit for an attack on itself.

@@ -6,9 +6,12 @@
 mod digest;
 mod http;
 mod job;
+mod recheck;
 mod refusal;
 mod request;
 mod schedule;
+mod throttle;
+mod turn;
 mod webhook;
 
 use std::sync::Arc;
@@ -20,8 +23,11 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
-use self::job::{Blame, Job, Report, Tried};
-use self::schedule::{LONG_REST, Next, Pace, Queue, Rest, Schedule};
+use self::job::{Failed, Job, Report};
+use self::recheck::recheck;
+use self::schedule::{Form, Next, Queue, Remedy, Schedule};
+use self::turn::Turn;
+use crate::batch::Place;
 use crate::destination::cursor::Cursor;
 use crate::destination::registers::{self, cursor_register};
 use crate::destination::{Destination, Stored, settings_register};
@@ -44,10 +50,12 @@ pub(crate) async fn run(
     let Some(stored) = Stored::find(&*backend.catalog.confirmed().await?, name)? else { return Ok(()) };
     let mut deliverer = Deliverer::new(backend, rules, config, stored);
     let (mut save_at, mut saving) = (Instant::now(), None);
+    let (mut recheck_at, mut recheck_from, mut rechecks) = (Instant::now(), Place::default(), JoinSet::new());
     changes.mark_changed();
     loop {
         let wake_at = deliverer.start_jobs();
         let may_save = saving.is_none() && deliverer.is_unsaved;
+        let may_recheck = rechecks.is_empty() && !deliverer.cursor.unreadable.0.is_empty();
         tokio::select! {
             biased;
             () = stop.cancelled() => break,
@@ -71,6 +79,15 @@ pub(crate) async fn run(
             Some(finished) = deliverer.jobs.join_next() => {
                 let (queue, report) = finished.map_err(|error| AlertsError::Unavailable(error.to_string()))?;
                 deliverer.record(queue, report);
+            }
+            () = sleep_until(recheck_at), if may_recheck => {
+                rechecks.spawn(recheck(backend.clone(), deliverer.cursor.unreadable.clone(), recheck_from));
+            }
+            Some(round) = rechecks.join_next() => {
+                let round = round.map_err(|error| AlertsError::Unavailable(error.to_string()))?;
+                (recheck_at, recheck_from) = (Instant::now() + config.longest_retry, round.next);
+                deliverer.is_unsaved |= !round.readable.is_empty();
+                round.readable.into_iter().for_each(|(key, stretch)| deliverer.cursor.recover(key, stretch));
             }
             Some(()) = OptionFuture::from(wake_at.map(sleep_until)) => {}
         }
@@ -97,12 +114,7 @@ struct Deliverer<'a> {
 impl<'a> Deliverer<'a> {
     fn new(backend: &'a Backend, rules: &'a RuleBook, config: &'a Config, stored: Stored) -> Self {
         let Stored { destination, version, cursor, cursor_version } = stored;
-        let schedule = Schedule::new(
-            Pace::of(destination.kind),
-            config.first_retry,
-            config.longest_retry,
-            Instant::now(),
-        );
+        let schedule = Schedule::new(destination.kind, destination.retry_after, config, Instant::now());
         let destination = Arc::new(destination);
         Self {
             backend,
@@ -134,7 +146,7 @@ impl<'a> Deliverer<'a> {
             }
             (self.destination, self.version, self.is_unsaved) =
                 (Arc::new(destination), settings.version, true);
-            self.schedule.forgive(Instant::now());
+            self.schedule.forgive(self.destination.retry_after, Instant::now());
         }
         self.is_unsaved |= snapshot.alert_position() > self.cursor.scanned;
         self.cursor.catch_up(ledger, &self.destination).await?;
@@ -149,8 +161,11 @@ impl<'a> Deliverer<'a> {
                 Next::WaitUntil(instant) => return Some(instant),
                 Next::Idle => return None,
             };
+            let mut allowance = self.schedule.allowance(queue, Instant::now());
+            allowance.may_stand_in &= self.cursor.unreadable.has_room();
             let (from, wanted, attempt) = if queue.is_aside {
-                let (stretch, wanted) = self.cursor.aside.next(queue.key, self.cursor.delivered);
+                let (stretch, wanted) =
+                    self.cursor.aside.next(queue.key, self.cursor.delivered, allowance.may_cut);
                 (stretch.from, wanted, None)
             } else {
                 let lane = &self.cursor.lanes[&queue.key];
@@ -165,89 +180,73 @@ impl<'a> Deliverer<'a> {
                 from,
                 wanted,
                 attempt,
-                may_leave_out_text: self.schedule.may_leave_out_text(queue),
-                messages_at_once: self.schedule.messages_at_once(),
+                allowance,
             };
             self.jobs.spawn(job.run());
         }
     }
 
     fn record(&mut self, queue: Queue, report: Report) {
-        let (now, key, cursor) = (self.backend.environment.now(), queue.key, &mut self.cursor);
         self.is_unsaved = true;
         match report {
-            Report::Delivered { turn: Tried { stretch, last_recorded_at }, left_out_text } => {
-                if queue.is_aside {
-                    cursor.aside.accepted(key, stretch);
-                } else {
-                    cursor.aside.overtaken(key);
-                    cursor.advance(key, stretch, last_recorded_at);
-                }
-                (cursor.delivered, cursor.last_delivered_at) = (cursor.delivered + stretch.alerts, Some(now));
-                self.schedule.succeeded(queue, left_out_text, Instant::now());
-                cursor.last_error.take_if(|_| !self.schedule.is_failing() && cursor.aside.0.is_empty());
+            Report::Delivered(turn, form) => self.record_delivery(queue, turn, form),
+            Report::Failed(failed) => self.record_failure(queue, failed),
+        }
+    }
+
+    fn record_delivery(&mut self, queue: Queue, turn: Turn, form: Form) {
+        let (key, cursor) = (queue.key, &mut self.cursor);
+        let has_more = if queue.is_aside {
+            cursor.aside.accepted(key, turn.stretch);
+            cursor.aside.0.contains_key(&key)
+        } else {
+            cursor.aside.overtaken(key);
+            cursor.advance(key, turn.stretch, turn.last_recorded_at);
+            cursor.lanes.get(&key).is_some_and(|lane| lane.pending > 0)
+        };
+        if form == Form::StandIns {
+            turn.stretches().for_each(|stretch| cursor.unreadable.add(key, stretch));
+        } else {
+            cursor.delivered += turn.stretch.alerts;
+        }
+        cursor.last_delivered_at = Some(self.backend.environment.now());
+        self.schedule.succeeded(queue, form, has_more, Instant::now());
+        cursor.last_error.take_if(|_| !self.schedule.is_failing() && cursor.aside.0.is_empty());
+    }
+
+    fn record_failure(&mut self, queue: Queue, Failed { reason, fault, attempt, turn, accepted }: Failed) {
+        tracing::warn!(
+            destination = self.destination.name,
+            reason,
+            "a delivery failed, and will be tried again"
+        );
+        let (now, key, cursor) = (self.backend.environment.now(), queue.key, &mut self.cursor);
+        cursor.last_error = Some(Failure { at: now, message: reason });
+        if accepted.is_some() {
+            self.schedule.accepted(queue, Instant::now());
+        }
+        let remedy = self.schedule.failed(queue, fault, Instant::now());
+        if queue.is_aside {
+            // A lane notes how far it came in its attempt. What is set aside has none, and shrinks instead.
+            if let Some(start) = accepted {
+                cursor.aside.accepted(key, start);
+                (cursor.delivered, cursor.last_delivered_at) = (cursor.delivered + start.alerts, Some(now));
+            } else if let (Remedy::Isolate, Some(turn)) = (remedy, turn) {
+                cursor.aside.rejected(key, turn.stretch, cursor.delivered);
             }
-            Report::Failed { reason, retry_after, attempt, blame, accepted } => {
-                tracing::warn!(
-                    destination = self.destination.name,
-                    reason,
-                    "a delivery failed, and will be tried again"
-                );
-                cursor.last_error = Some(Failure { at: now, message: reason });
-                if let Some(start) = accepted {
-                    self.schedule.got_further(queue, Instant::now());
-                    // A lane notes how far it came in its attempt. What is set aside has none, and shrinks instead.
-                    if queue.is_aside {
-                        cursor.aside.accepted(key, start);
-                        (cursor.delivered, cursor.last_delivered_at) =
-                            (cursor.delivered + start.alerts, Some(now));
-                    }
-                }
-                if let Some(rest) = retry_after.filter(|rest| !rest.is_zero())
-                    && self.schedule.came_too_late(queue, rest, Instant::now())
-                {
-                    if !queue.is_aside {
-                        cursor.lanes.entry(key).and_modify(|lane| lane.attempt = attempt);
-                    }
-                    return self.schedule.postponed(queue, rest, Instant::now());
-                }
-                if queue.is_aside && accepted.is_some() {
-                    return self.schedule.failed(
-                        queue,
-                        Rest::Asked(retry_after.unwrap_or_default()),
-                        Instant::now(),
-                    );
-                }
-                let rest = match blame {
-                    Blame::Gone(_) => Rest::Gone,
-                    _ => Rest::Asked(retry_after.unwrap_or_default()),
-                };
-                let (rejected, is_hopeless) = match blame {
-                    Blame::None => (None, false),
-                    Blame::Likely(turn) => (Some(turn), self.schedule.is_hopeless(queue, Instant::now())),
-                    Blame::Gone(turn) => (Some(turn), true),
-                    Blame::Unlikely(turn) => {
-                        // A rest holds up every rule.
-                        let holds_up_others = retry_after.is_some_and(|rest| rest >= LONG_REST)
-                            || cursor.lanes.get(&key).is_some_and(|lane| lane.pending > 1);
-                        (Some(turn), holds_up_others && self.schedule.has_long_failed(queue, Instant::now()))
-                    }
-                };
-                if queue.is_aside {
-                    let is_limited = retry_after.is_some() && self.schedule.blames_the_limit(queue);
-                    rejected
-                        .filter(|_| !is_limited)
-                        .inspect(|turn| cursor.aside.rejected(key, turn.stretch, cursor.delivered));
-                } else if let Some(turn) = rejected
-                    && is_hopeless
-                    && cursor.set_aside(key, turn.stretch, turn.last_recorded_at)
-                {
-                    return self.schedule.moved_on(queue, rest, Instant::now());
-                } else {
-                    cursor.lanes.entry(key).and_modify(|lane| lane.attempt = attempt);
-                }
-                self.schedule.failed(queue, rest, Instant::now());
-            }
+            return;
+        }
+        let is_in_the_way = match remedy {
+            Remedy::Retry => false,
+            Remedy::MakeWay => cursor.lanes.get(&key).is_some_and(|lane| lane.pending > 1),
+            Remedy::Isolate => true,
+        };
+        if is_in_the_way
+            && turn.is_some_and(|turn| cursor.set_aside(key, turn.stretch, turn.last_recorded_at))
+        {
+            self.schedule.set_aside(key, Instant::now());
+        } else {
+            cursor.lanes.entry(key).and_modify(|lane| lane.attempt = attempt);
         }
     }
 

@@ -1,40 +1,32 @@
-//! Which lane may send next, and when. No I/O.
+//! Which queue may send next and when, and whether a failure counts against its message. No I/O.
+//!
+//! An answer does not say whether it is about the receiver or about one message. So a failure is first taken for the
+//! receiver's, and a message is blamed only for failing where others do not, or for failing long.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use spoor_model::Level;
 use tokio::time::Instant;
 
-use crate::DestinationKind;
+use super::throttle::{Throttle, pause_when_gone};
 use crate::destination::cursor::Cursor;
 use crate::destination::lane_key::LaneKey;
+use crate::patience::{LONGEST_WAIT, LOOK_AGAIN_AFTER};
+use crate::{Config, DestinationKind, RetryAfterScope};
 
 /// The first of the growing pauses between one rule's messages.
-const FIRST_HUSH: Duration = Duration::from_secs(1);
-
+const FIRST_COOLDOWN: Duration = Duration::from_secs(1);
 /// For a rule that has the destination to itself.
 const MESSAGES_AT_ONCE: usize = 10;
-
 /// So many rejections in a row are no chance. The message is then also tried without the logs' text.
 const REJECTIONS_TO_LEAVE_OUT_TEXT: u32 = 4;
 const REJECTIONS_TO_SET_ASIDE: u32 = 6;
-/// A message that is answered as in an outage holds up the others of its rule for so long.
+/// A message that is not plainly rejected holds up the others of its rule for so long.
 const LONGEST_HOLD_UP: Duration = Duration::from_secs(15);
-/// A message that earns such a rest is set aside, although nothing waits behind it yet.
-pub(super) const LONG_REST: Duration = Duration::from_secs(5);
-/// The others wait no longer than this for the answer to a first chance, which may never come.
-const HEAD_START: Duration = Duration::from_secs(1);
-const FIRST_REST_WHEN_GONE: Duration = Duration::from_secs(1);
-const LONGEST_REST_WHEN_GONE: Duration = Duration::from_secs(3600);
-
-/// For how long a receiver is left alone after a failure.
-#[derive(Clone, Copy)]
-pub(super) enum Rest {
-    Asked(Duration),
-    /// Ever longer, until it accepts something. Its alerts are kept for it, since a 410 may be someone's mistake.
-    Gone,
-}
+/// A receiver that has asked for less, and accepted nothing, for so long is treated as one that is down.
+const THROTTLING_AS_OUTAGE: Duration = Duration::from_secs(120);
 
 /// A lane, or what has been set aside from it. The two take turns as if they were of different rules.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,21 +35,72 @@ pub(super) struct Queue {
     pub is_aside: bool,
 }
 
+/// Why a turn failed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Fault {
+    /// Its first alerts cannot be read.
+    Unreadable,
+    /// The receiver saw nothing of the message.
+    Unreached,
+    /// It answered as if it were down.
+    Outage,
+    /// It asked for less, and perhaps for so long a wait.
+    Throttled(Duration),
+    Rejected,
+    Gone,
+}
+
+/// What to do with the alerts of a turn that failed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Remedy {
+    Retry,
+    /// Set them aside, if that lets others go.
+    MakeWay,
+    /// Set them aside, or cut them smaller if they are aside already.
+    Isolate,
+}
+
+pub(super) enum Next {
+    Send(Queue),
+    WaitUntil(Instant),
+    Idle,
+}
+
+/// What a turn that has just started may do.
 #[derive(Clone, Copy)]
-pub(super) struct Pace {
+pub(super) struct Allowance {
+    pub messages_at_once: usize,
+    /// A message that is rejected is at once sent again without the logs' text.
+    pub may_leave_out_text: bool,
+    /// Stand-ins go in place of alerts that cannot be read.
+    pub may_stand_in: bool,
+    /// Only a part of what was set aside is tried.
+    pub may_cut: bool,
+}
+
+/// How an accepted message differed from its alerts.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Form {
+    Whole,
+    WithoutText,
+    StandIns,
+}
+
+#[derive(Clone, Copy)]
+struct Pace {
     in_flight: usize,
     /// From the end of one request to the start of the next.
     gap: Duration,
     /// While a rule keeps firing, the pause between its messages doubles up to this.
-    longest_hush: Duration,
+    longest_cooldown: Duration,
 }
 
 impl Pace {
-    pub fn of(kind: DestinationKind) -> Self {
-        let for_people = |gap| Self { in_flight: 1, gap, longest_hush: Duration::from_secs(60) };
+    fn of(kind: DestinationKind) -> Self {
+        let for_people = |gap| Self { in_flight: 1, gap, longest_cooldown: Duration::from_secs(60) };
         match kind {
             DestinationKind::Webhook => {
-                Self { in_flight: 8, gap: Duration::ZERO, longest_hush: Duration::ZERO }
+                Self { in_flight: 8, gap: Duration::ZERO, longest_cooldown: Duration::ZERO }
             }
             // One message a second.
             DestinationKind::Slack => for_people(Duration::from_secs(1)),
@@ -67,326 +110,349 @@ impl Pace {
     }
 }
 
-pub(super) struct Schedule {
-    pace: Pace,
-    first_retry: Duration,
-    longest_retry: Duration,
-    turns: BTreeMap<Queue, Turn>,
-    in_flight: usize,
-    open_at: Instant,
-    /// Lanes that have failed share one wait, so that a thousand of them do not hammer a dead receiver.
-    /// A rejection ends it, since the receiver is alive.
-    retry_at: Instant,
-    failures_in_a_row: u32,
-    /// How many lanes' messages in a row were answered as gone.
-    gone_in_a_row: u32,
-    /// Since the whole destination was last told to rest, it has accepted something.
-    is_accepting: bool,
-    /// It has run into a limit, so what has failed for longest goes next. In plain turns, one lane may get every slot.
-    is_eldest_next: bool,
-    /// Every other turn goes by level, so that a storm of lesser rules holds up no grave one, nor the other way round.
-    is_gravest_next: bool,
-    /// A message that was told to wait has since been accepted as it was. So the receiver is known to have a limit
-    /// on its rate, until then.
-    limited_until: Instant,
-    /// What is being sent alone and right after a rest, so that no other message can use up a limit before it.
-    first_chance: Option<Queue>,
-    /// Under a limit, every other first chance goes by level.
-    is_gravest_first: bool,
+/// Turns go by each in turn, so that a storm of lesser rules holds up no grave one, nor the other way round.
+#[derive(Clone, Copy)]
+enum Order {
+    LongestWaiting,
+    Gravest,
+}
+
+/// What is known against a queue's alerts.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Suspicion {
+    None,
+    /// They were told to wait right after a full pause, when the receiver had accepted so many messages.
+    PassedOver {
+        accepted: u64,
+    },
+    Blamed,
+}
+
+/// The failures of a queue's first message.
+#[derive(Clone, Copy)]
+struct Trouble {
+    since: Instant,
+    failures: u32,
+    last: Fault,
+    last_at: Instant,
 }
 
 #[derive(Clone, Copy)]
-struct Turn {
+struct QueueState {
     is_sending: bool,
     last_started: Instant,
     ready_at: Instant,
-    failures: u32,
-    /// When the first of those failures was sent.
-    first_started: Instant,
-    /// The last of them earned a long rest.
-    is_rested: bool,
-    /// The last of them may be due to what the message holds.
-    is_rejected: bool,
+    cooldown: Duration,
+    trouble: Option<Trouble>,
     rejections: u32,
-    hush: Duration,
-    /// The rest that its message was last told to take, if that will be sent again as it was.
-    told: Option<Duration>,
-    /// The rests that its first chances have earned since its last message was accepted.
-    rested_for_it: Duration,
+    suspicion: Suspicion,
+    unreadable_since: Option<Instant>,
 }
 
-impl Turn {
-    fn was_refused(&self) -> bool {
-        self.failures > 0 || self.told.is_some()
+impl QueueState {
+    fn new(now: Instant) -> Self {
+        Self {
+            is_sending: false,
+            last_started: now,
+            ready_at: now,
+            cooldown: Duration::ZERO,
+            trouble: None,
+            rejections: 0,
+            suspicion: Suspicion::None,
+            unreadable_since: None,
+        }
     }
 
     fn has_met_an_outage(&self) -> bool {
-        self.failures > 0 && !self.is_rejected
+        self.trouble.is_some_and(|it| matches!(it.last, Fault::Unreached | Fault::Outage))
     }
 }
 
-pub(super) enum Next {
-    Send(Queue),
-    WaitUntil(Instant),
-    Idle,
+pub(super) struct Schedule {
+    pace: Pace,
+    retry_after_scope: RetryAfterScope,
+    first_retry: Duration,
+    longest_retry: Duration,
+    throttle: Throttle,
+    queues: BTreeMap<Queue, QueueState>,
+    in_flight: usize,
+    order: Order,
+    /// The first that was told to wait goes first after the pause. Else one queue might get every slot of a limit.
+    first_in_line: Option<Queue>,
+    accepted_messages: u64,
+    /// Queues that have met an outage share one wait, so that a thousand of them do not hammer a dead receiver.
+    outage_retry_at: Instant,
+    outage_failures: u32,
 }
 
 impl Schedule {
-    pub fn new(pace: Pace, first_retry: Duration, longest_retry: Duration, now: Instant) -> Self {
-        let (turns, open_at) = (BTreeMap::new(), now);
+    pub fn new(kind: DestinationKind, scope: RetryAfterScope, config: &Config, now: Instant) -> Self {
         Self {
-            pace,
-            first_retry,
-            longest_retry,
-            turns,
+            pace: Pace::of(kind),
+            retry_after_scope: scope,
+            first_retry: config.first_retry,
+            longest_retry: config.longest_retry,
+            throttle: Throttle::new(config.longest_retry, now),
+            queues: BTreeMap::new(),
             in_flight: 0,
-            open_at,
-            retry_at: now,
-            failures_in_a_row: 0,
-            gone_in_a_row: 0,
-            is_accepting: false,
-            is_eldest_next: false,
-            is_gravest_next: false,
-            limited_until: now,
-            first_chance: None,
-            is_gravest_first: false,
+            order: Order::LongestWaiting,
+            first_in_line: None,
+            accepted_messages: 0,
+            outage_retry_at: now,
+            outage_failures: 0,
         }
     }
 
-    /// Live alerts go before replayed ones; then the lane that has waited longest, the graver first.
+    /// Live alerts go before replayed ones; then the queue that has waited longest, or the gravest.
     pub fn next(&mut self, cursor: &Cursor, now: Instant) -> Next {
-        // Only a second try can show a limit, so the first sign of one earns that try its chance.
-        let is_limited = now < self.limited_until;
-        let is_first_chance = if is_limited { !self.is_accepting } else { self.is_eldest_next };
-        if self.in_flight >= self.pace.in_flight {
+        if self.in_flight >= self.pace.in_flight.min(self.throttle.requests_at_once()) {
             return Next::Idle;
-        }
-        let head_start = self.first_chance.map(|queue| self.turns[&queue].last_started + HEAD_START);
-        if let Some(end) = head_start.filter(|&end| now < end) {
-            return Next::WaitUntil(end);
         }
         let lanes = cursor.lanes.iter().filter(|(_, lane)| lane.pending > 0);
         let lanes = lanes.map(|(&key, lane)| (Queue { key, is_aside: false }, lane.level));
         let aside = cursor.aside.lanes().map(|(key, level)| (Queue { key, is_aside: true }, level));
-        let is_at_its_limit = is_limited || self.is_at_its_limit();
-        let goes_by_level = if is_first_chance {
-            is_limited && self.is_gravest_first
-        } else {
-            self.is_gravest_next && !self.is_eldest_next
-        };
-        let waiting = lanes.chain(aside).filter_map(|(queue, level)| {
-            let turn = self.turns.get(&queue);
-            let retry_at = turn.filter(|turn| turn.has_met_an_outage()).map(|_| self.retry_at);
-            let ready_at = [turn.map(|turn| turn.ready_at), retry_at]
-                .into_iter()
-                .flatten()
-                .fold(self.open_at.max(now), Ord::max);
-            // Right after a rest, what was refused before must not earn the next one ahead of the others.
-            // If those are refused too, the receiver has a limit, and whatever stood back would never be sent.
-            let stands_back = queue.is_aside && !self.is_accepting && !is_at_its_limit;
-            let waits_since = |turn: &Turn| match self.is_eldest_next && turn.was_refused() {
-                true => turn.first_started,
-                false => turn.last_started,
-            };
-            let rank = goes_by_level.then_some(Reverse(level));
-            let since = turn.map(waits_since).or((is_first_chance && !is_limited).then_some(now));
-            let order = (ready_at, stands_back, queue.key.historical, rank, since, Reverse(level));
-            turn.is_none_or(|turn| !turn.is_sending).then_some((order, queue))
-        });
-        match waiting.min() {
+        let idle =
+            lanes.chain(aside).filter(|(queue, _)| !self.queues.get(queue).is_some_and(|it| it.is_sending));
+        let first =
+            idle.map(|(queue, level)| (self.ready_at(queue, now), self.rank(queue, level), queue)).min();
+        match first {
             None => Next::Idle,
-            Some(((ready_at, ..), _)) if ready_at > now => Next::WaitUntil(ready_at),
-            Some((_, key)) => {
-                self.start(key, is_first_chance, now);
-                Next::Send(key)
+            Some((ready_at, ..)) if ready_at > now => Next::WaitUntil(ready_at),
+            Some((.., queue)) => {
+                self.start(queue, now);
+                Next::Send(queue)
             }
         }
     }
 
-    fn start(&mut self, key: Queue, is_first_chance: bool, now: Instant) {
-        let fresh = Turn {
-            is_sending: false,
-            last_started: now,
-            ready_at: now,
-            failures: 0,
-            first_started: now,
-            is_rested: false,
-            is_rejected: false,
-            rejections: 0,
-            hush: Duration::ZERO,
-            told: None,
-            rested_for_it: Duration::ZERO,
+    fn ready_at(&self, queue: Queue, now: Instant) -> Instant {
+        let open_at = self.throttle.open_at().max(now);
+        match self.queues.get(&queue) {
+            Some(state) if state.has_met_an_outage() => open_at.max(state.ready_at).max(self.outage_retry_at),
+            Some(state) => open_at.max(state.ready_at),
+            None => open_at,
+        }
+    }
+
+    /// The least goes first.
+    fn rank(&self, queue: Queue, level: Level) -> impl Ord + use<> {
+        // What has earned a 410 before must not earn the next pause ahead of the others.
+        let stands_back = queue.is_aside && self.throttle.is_gone();
+        let by_level = match self.order {
+            Order::LongestWaiting => None,
+            Order::Gravest => Some(Reverse(level)),
         };
-        let turn = self.turns.entry(key).or_insert(fresh);
-        let was_quiet = now > turn.ready_at + self.pace.longest_hush;
-        let has_met_an_outage = turn.has_met_an_outage();
-        *turn = Turn {
-            is_sending: true,
-            is_rejected: false,
-            last_started: now,
-            first_started: if turn.was_refused() { turn.first_started } else { now },
-            hush: if was_quiet { fresh.hush } else { turn.hush },
-            ..*turn
-        };
+        let last_started = self.queues.get(&queue).map(|state| state.last_started);
+        let is_behind = self.first_in_line != Some(queue);
+        (stands_back, is_behind, queue.key.historical, by_level, last_started, Reverse(level))
+    }
+
+    fn start(&mut self, queue: Queue, now: Instant) {
         self.in_flight += 1;
-        self.first_chance = is_first_chance.then_some(key);
-        self.is_gravest_first ^= is_first_chance;
-        (self.is_eldest_next, self.is_gravest_next) = (false, !self.is_gravest_next);
-        if has_met_an_outage {
-            self.retry_at = now + self.backoff(self.failures_in_a_row);
+        if self.first_in_line != Some(queue) {
+            self.order = match self.order {
+                Order::LongestWaiting => Order::Gravest,
+                Order::Gravest => Order::LongestWaiting,
+            };
+        }
+        let state = self.queues.entry(queue).or_insert(QueueState::new(now));
+        if now > state.ready_at + self.pace.longest_cooldown {
+            state.cooldown = Duration::ZERO;
+        }
+        (state.is_sending, state.last_started) = (true, now);
+        if state.has_met_an_outage() {
+            self.outage_retry_at = now + self.backoff(self.outage_failures);
         }
     }
 
-    /// For the lane that has just started.
-    pub fn messages_at_once(&self) -> usize {
-        (MESSAGES_AT_ONCE / self.in_flight).max(1)
-    }
-
-    pub fn may_leave_out_text(&self, key: Queue) -> bool {
-        self.turns[&key].rejections >= REJECTIONS_TO_LEAVE_OUT_TEXT
-    }
-
-    /// Notes a rejection, and says whether there have been enough to stop waiting for this message.
-    pub fn is_hopeless(&mut self, key: Queue, now: Instant) -> bool {
-        (self.failures_in_a_row, self.retry_at) = (0, now);
-        let turn = self.turns.get_mut(&key).expect("only a lane that was started is rejected");
-        (turn.is_rejected, turn.rejections) = (true, turn.rejections.saturating_add(1));
-        turn.rejections >= REJECTIONS_TO_SET_ASIDE
-    }
-
-    pub fn has_long_failed(&self, key: Queue, now: Instant) -> bool {
-        now - self.turns[&key].first_started >= LONGEST_HOLD_UP
-    }
-
-    /// Part of the turn was accepted, so the message that has failed now is not the one that failed before.
-    pub fn got_further(&mut self, key: Queue, now: Instant) {
-        self.accepted(key, now);
-        self.first_chance.take_if(|queue| *queue == key);
-        self.turns
-            .entry(key)
-            .and_modify(|turn| (turn.failures, turn.rejections, turn.first_started) = (0, 0, now));
-    }
-
-    fn accepted(&mut self, key: Queue, now: Instant) {
-        (self.failures_in_a_row, self.retry_at) = (0, now);
-        let turn = self.turns.get_mut(&key).expect("only a lane that was started is accepted");
-        turn.rested_for_it = Duration::ZERO;
-        if let Some(told) = turn.told.take() {
-            self.limited_until = now + LONGEST_HOLD_UP + 2 * told;
+    pub fn allowance(&self, queue: Queue, now: Instant) -> Allowance {
+        let state = &self.queues[&queue];
+        Allowance {
+            messages_at_once: (MESSAGES_AT_ONCE.min(self.throttle.requests_at_once()) / self.in_flight)
+                .max(1),
+            may_leave_out_text: state.rejections >= REJECTIONS_TO_LEAVE_OUT_TEXT,
+            may_stand_in: state.unreadable_since.is_some_and(|since| now - since >= LONGEST_WAIT),
+            may_cut: state.suspicion == Suspicion::Blamed,
         }
     }
 
-    /// Whether being told to wait only means that other messages have used up the receiver's limit.
-    /// A receiver may ask for less rest than it needs, so a first chance that fails is not believed at once.
-    pub fn came_too_late(&self, key: Queue, rest: Duration, now: Instant) -> bool {
-        let turn = &self.turns[&key];
-        now < self.limited_until && (self.first_chance != Some(key) || turn.rested_for_it + rest < LONG_REST)
+    /// A message was accepted, so whatever fails next in this turn is another.
+    pub fn accepted(&mut self, queue: Queue, now: Instant) {
+        self.accepted_messages += 1;
+        (self.outage_failures, self.outage_retry_at) = (0, now);
+        self.first_in_line.take_if(|first| *first == queue);
+        let state = self.state(queue);
+        let throttled = state.trouble.take().filter(|it| matches!(it.last, Fault::Throttled(_)));
+        state.rejections = 0;
+        // The culprit may still be among the rest of what was set aside.
+        if !queue.is_aside || state.suspicion != Suspicion::Blamed {
+            state.suspicion = Suspicion::None;
+        }
+        let sent_at = state.last_started;
+        self.throttle.accepted(sent_at, throttled.map(|it| it.last_at), now);
     }
 
-    /// It is no failure, so the message keeps its place in line and waits no longer than it was told.
-    pub fn postponed(&mut self, key: Queue, rest: Duration, now: Instant) {
-        self.rest_all(rest, now);
-        self.is_eldest_next = true;
-        let earned = if self.first_chance == Some(key) { rest } else { Duration::ZERO };
-        let turn = self.end(key, now);
-        turn.rested_for_it += earned;
-        (turn.ready_at, turn.told) = (now + rest, Some(rest));
-    }
-
-    /// The alerts behind those that were set aside have not failed yet.
-    pub fn moved_on(&mut self, key: Queue, rest: Rest, now: Instant) {
-        self.rest(key, rest, now);
-        let turn = self.end(key, now);
-        (turn.failures, turn.ready_at, turn.told) = (0, now + FIRST_HUSH, None);
-    }
-
-    /// If text had to be left out, the second rejection is believed. The first may come from one bad server of two.
-    pub fn succeeded(&mut self, key: Queue, left_out_text: bool, now: Instant) {
-        self.accepted(key, now);
-        // What was sent beside it may have been told to wait already, and that rest is still to come.
-        let is_resting = self.open_at > now + self.pace.gap;
-        self.is_eldest_next |= is_resting;
-        (self.gone_in_a_row, self.is_accepting) = (0, !is_resting);
+    pub fn succeeded(&mut self, queue: Queue, form: Form, has_more: bool, now: Instant) {
+        self.accepted(queue, now);
+        self.end(queue, now);
         // What was set aside is late already, and no sign of a rule that keeps firing.
-        let longest_hush = if key.is_aside { Duration::ZERO } else { self.pace.longest_hush };
-        let turn = self.end(key, now);
-        turn.hush = (turn.hush * 2).max(FIRST_HUSH).min(longest_hush);
-        (turn.failures, turn.ready_at) = (0, now + turn.hush);
-        turn.rejections = if left_out_text { REJECTIONS_TO_LEAVE_OUT_TEXT - 1 } else { 0 };
-    }
-
-    pub fn failed(&mut self, key: Queue, rest: Rest, now: Instant) {
-        if !self.turns[&key].is_rejected {
-            self.failures_in_a_row = self.failures_in_a_row.saturating_add(1);
+        let longest_cooldown = if queue.is_aside { Duration::ZERO } else { self.pace.longest_cooldown };
+        let state = self.state(queue);
+        state.cooldown = (state.cooldown * 2).max(FIRST_COOLDOWN).min(longest_cooldown);
+        state.ready_at = now + state.cooldown;
+        if form == Form::WithoutText {
+            // The second rejection is then believed. The first may come from one bad server of two.
+            state.rejections = REJECTIONS_TO_LEAVE_OUT_TEXT - 1;
         }
-        // What is set aside may be cut before its next try.
-        let told = match rest {
-            Rest::Asked(rest) if !rest.is_zero() && !key.is_aside => Some(rest),
-            _ => None,
-        };
-        let rest = self.rest(key, rest, now);
-        let failures = self.turns[&key].failures.saturating_add(1);
-        let ready_at = now + self.backoff(failures).max(rest);
-        let turn = self.end(key, now);
-        (turn.failures, turn.ready_at, turn.is_rested) = (failures, ready_at, rest >= LONG_REST);
-        turn.told = told;
+        // One wait covers a run of unreadable alerts, however long.
+        if form != Form::StandIns || !has_more {
+            state.unreadable_since = None;
+        }
+        if !has_more {
+            state.suspicion = Suspicion::None;
+        }
     }
 
-    /// How long this queue rests. The others do too, unless it was set aside and may be the only one that is refused.
-    fn rest(&mut self, key: Queue, rest: Rest, now: Instant) -> Duration {
-        let when_gone = |times| {
-            FIRST_REST_WHEN_GONE.saturating_mul(2u32.saturating_pow(times)).min(LONGEST_REST_WHEN_GONE)
-        };
-        let rest = match rest {
-            Rest::Gone if key.is_aside => return when_gone(self.turns[&key].failures),
-            Rest::Asked(rest) if rest.is_zero() || (key.is_aside && self.is_accepting) => return rest,
-            Rest::Asked(rest) => rest,
-            Rest::Gone => {
-                self.gone_in_a_row = self.gone_in_a_row.saturating_add(1);
-                when_gone(self.gone_in_a_row - 1)
+    pub fn failed(&mut self, queue: Queue, fault: Fault, now: Instant) -> Remedy {
+        self.end(queue, now);
+        let was_first_in_line = self.first_in_line.take_if(|first| *first == queue).is_some();
+        let state = self.state(queue);
+        let (since, failures) = state.trouble.map_or((state.last_started, 0), |it| (it.since, it.failures));
+        state.trouble =
+            Some(Trouble { since, failures: failures.saturating_add(1), last: fault, last_at: now });
+        let backoff = self.backoff(failures.saturating_add(1));
+        let when_late = if now - since >= LONGEST_HOLD_UP { Remedy::MakeWay } else { Remedy::Retry };
+        let (wait, remedy) = match fault {
+            Fault::Unreadable => {
+                // The wait is no failure of the message, and must not count towards setting it aside.
+                let state = self.state(queue);
+                (state.trouble, state.unreadable_since) = (None, state.unreadable_since.or(Some(now)));
+                (LOOK_AGAIN_AFTER, Remedy::Retry)
             }
+            Fault::Unreached | Fault::Outage => {
+                self.outage_failures = self.outage_failures.saturating_add(1);
+                match fault {
+                    Fault::Outage if queue.is_aside => (backoff, Remedy::Isolate),
+                    Fault::Outage => (backoff, when_late),
+                    _ => (backoff, Remedy::Retry),
+                }
+            }
+            Fault::Rejected => {
+                // The receiver is alive.
+                (self.outage_failures, self.outage_retry_at) = (0, now);
+                let state = self.state(queue);
+                state.rejections = state.rejections.saturating_add(1);
+                let is_hopeless = queue.is_aside || state.rejections >= REJECTIONS_TO_SET_ASIDE;
+                (backoff, if is_hopeless { Remedy::Isolate } else { Remedy::Retry })
+            }
+            Fault::Gone if queue.is_aside => (pause_when_gone(failures), Remedy::Isolate),
+            Fault::Gone => {
+                self.throttle.gone(now);
+                (backoff, Remedy::Isolate)
+            }
+            Fault::Throttled(asked) => match self.throttled(queue, asked, was_first_in_line, now) {
+                Throttled::KeepsItsPlace => (asked, when_late),
+                Throttled::PassedOver => (asked.max(backoff), when_late),
+                Throttled::Blamed => (asked.max(backoff), Remedy::Isolate),
+            },
         };
-        self.rest_all(rest, now);
-        rest
+        let state = self.state(queue);
+        state.ready_at = now + wait;
+        if remedy == Remedy::Isolate {
+            state.suspicion = Suspicion::Blamed;
+        }
+        remedy
     }
 
-    fn rest_all(&mut self, rest: Duration, now: Instant) {
-        self.is_eldest_next |= self.is_accepting;
-        (self.open_at, self.is_accepting) = (self.open_at.max(now + rest), false);
+    /// Decides whether a plea for less is about the receiver or this message, and pauses the receiver if the former.
+    fn throttled(
+        &mut self,
+        queue: Queue,
+        asked: Duration,
+        was_first_in_line: bool,
+        now: Instant,
+    ) -> Throttled {
+        let QueueState { suspicion, last_started, .. } = self.queues[&queue];
+        let (limit, waited) = (self.throttle.learnt_pause(now), self.throttle.throttled_for(last_started));
+        let takes_others = self.throttle.is_accepting() && limit.is_none();
+        if self.retry_after_scope == RetryAfterScope::Message
+            || (suspicion == Suspicion::Blamed && takes_others)
+        {
+            return Throttled::Blamed;
+        }
+        let accepted = self.accepted_messages;
+        let was_overtaken = matches!(suspicion, Suspicion::PassedOver { accepted: then } if then < accepted);
+        // What overtook it may only have come at a better moment, so it gets more time than that had.
+        let overtaker_needed =
+            if was_overtaken { self.throttle.last_throttled_for() } else { Duration::ZERO };
+        let chance = (2 * overtaker_needed.max(limit.unwrap_or_default())).min(THROTTLING_AS_OUTAGE);
+        let has_had_its_chance = was_first_in_line && waited >= chance;
+        if has_had_its_chance && was_overtaken && limit.is_none() {
+            self.throttle.resume();
+            return Throttled::Blamed;
+        }
+        self.throttle.throttled(asked, now);
+        if !has_had_its_chance {
+            self.first_in_line.get_or_insert(queue);
+            Throttled::KeepsItsPlace
+        } else if was_overtaken || suspicion == Suspicion::Blamed || waited >= THROTTLING_AS_OUTAGE {
+            Throttled::Blamed
+        } else {
+            self.state(queue).suspicion = Suspicion::PassedOver { accepted };
+            Throttled::PassedOver
+        }
     }
 
-    /// Whether being told to wait says nothing of this message. Not always, as the others may be refused for themselves.
-    pub fn blames_the_limit(&self, key: Queue) -> bool {
-        self.is_at_its_limit() && !(self.turns[&key].failures + 1).is_multiple_of(REJECTIONS_TO_SET_ASIDE)
-    }
-
-    /// Whether messages that were never set aside are told to wait.
-    fn is_at_its_limit(&self) -> bool {
-        self.turns.iter().any(|(queue, turn)| !queue.is_aside && turn.failures > 0 && turn.is_rested)
+    /// The lane's first alerts have been set aside, with all that is known against them.
+    pub fn set_aside(&mut self, key: LaneKey, now: Instant) {
+        self.first_in_line.take_if(|first| *first == Queue { key, is_aside: false });
+        let lane = self.state(Queue { key, is_aside: false });
+        let failed = *lane;
+        (lane.trouble, lane.suspicion, lane.ready_at) = (None, Suspicion::None, now + FIRST_COOLDOWN);
+        let aside = self.queues.entry(Queue { key, is_aside: true }).or_insert(QueueState::new(now));
+        if aside.suspicion != Suspicion::Blamed {
+            aside.suspicion = failed.suspicion;
+        }
+        if !aside.is_sending && matches!(failed.trouble, Some(Trouble { last: Fault::Throttled(_), .. })) {
+            (aside.last_started, aside.ready_at) = (now, aside.ready_at.max(failed.ready_at));
+        }
     }
 
     pub fn is_failing(&self) -> bool {
-        self.turns.values().any(Turn::was_refused)
+        self.queues.values().any(|state| state.trouble.is_some() || state.unreadable_since.is_some())
     }
 
     /// New settings deserve a try at once.
-    pub fn forgive(&mut self, now: Instant) {
-        (self.failures_in_a_row, self.retry_at, self.open_at) = (0, now, now + self.pace.gap);
-        self.gone_in_a_row = 0;
-        self.turns.values_mut().filter(|turn| turn.was_refused()).for_each(|turn| turn.ready_at = now);
+    pub fn forgive(&mut self, scope: RetryAfterScope, now: Instant) {
+        (self.retry_after_scope, self.outage_failures, self.outage_retry_at) = (scope, 0, now);
+        self.throttle = Throttle::new(self.longest_retry, now + self.pace.gap);
+        self.queues
+            .values_mut()
+            .filter(|state| state.trouble.is_some())
+            .for_each(|state| state.ready_at = now);
     }
 
-    fn end(&mut self, key: Queue, now: Instant) -> &mut Turn {
+    fn end(&mut self, queue: Queue, now: Instant) {
         self.in_flight -= 1;
-        self.first_chance.take_if(|queue| *queue == key);
-        self.open_at = self.open_at.max(now + self.pace.gap);
-        let turn = self.turns.get_mut(&key).expect("only a lane that was started ends");
-        turn.is_sending = false;
-        turn
+        self.throttle.close_until(now + self.pace.gap);
+        self.state(queue).is_sending = false;
+    }
+
+    fn state(&mut self, queue: Queue) -> &mut QueueState {
+        self.queues.get_mut(&queue).expect("only a queue that was started reports")
     }
 
     fn backoff(&self, failures: u32) -> Duration {
         let Some(doublings) = failures.checked_sub(1) else { return Duration::ZERO };
         self.first_retry.saturating_mul(2u32.saturating_pow(doublings)).min(self.longest_retry)
     }
+}
+
+/// What a plea for less means for its message.
+enum Throttled {
+    /// It came too soon, and goes first after the pause.
+    KeepsItsPlace,
+    /// It was refused after a full pause too, so the others have their turn.
+    PassedOver,
+    Blamed,
 }

@@ -5,7 +5,7 @@ use base64::prelude::BASE64_STANDARD;
 use hmac::{Hmac, Mac};
 use serde_json::{Value, json};
 use sha2::Sha256;
-use spoor_model::Timestamp;
+use spoor_model::{Level, Timestamp};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::Request;
@@ -23,14 +23,22 @@ pub(super) struct Message {
     body: Vec<u8>,
 }
 
-/// Takes alerts of one rule. The same alerts always give the same message.
-pub(super) fn message(alerts: &[ListedAlert], has_text: bool) -> Message {
-    let first = &alerts[0];
-    let ids: Vec<&str> = alerts.iter().map(|alert| alert.id.as_str()).collect();
+/// Takes alerts of one rule. The same alerts always give the same message. Only stand-ins may be too many to list.
+pub(super) fn message(alerts: &[ListedAlert], has_text: bool, min_level: Level) -> Message {
+    let (first, last) = (&alerts[0], &alerts[alerts.len() - 1]);
+    let ids: Vec<&str> = alerts.iter().take(IDS_PER_MESSAGE).map(|alert| alert.id.as_str()).collect();
     let mut body = json!({
         "type": "alerts.recorded",
         "timestamp": first.recorded_at,
-        "data": { "rule": first.rule, "historical": first.historical, "count": ids.len(), "ids": ids, "alerts": [] },
+        "data": {
+            "rule": first.rule,
+            "historical": first.historical,
+            "min_level": min_level,
+            "range": format!("{}..{}", first.cursor, last.cursor),
+            "count": alerts.len(),
+            "ids": ids,
+            "alerts": [],
+        },
     });
     let mut room = MAX_BODY_BYTES.saturating_sub(body.to_string().len());
     let mut fits =

@@ -31,6 +31,18 @@ pub(crate) struct Stretch {
     pub level: Level,
 }
 
+impl Stretch {
+    /// Right after its last alert.
+    pub fn end(&self) -> Mark {
+        (self.last.0, self.last.1 + 1)
+    }
+
+    fn append(&mut self, next: Self) {
+        (self.last, self.alerts, self.level) =
+            (next.last, self.alerts + next.alerts, self.level.max(next.level));
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Rejected {
     stretch: Stretch,
@@ -73,7 +85,7 @@ impl Aside {
         let crowded = self.0.get_mut(&key).filter(|all| all.len() >= STRETCHES_BLINDLY);
         let newest = crowded.and_then(|all| all.last_mut()).filter(|it| it.borders_its_lane);
         if let Some(Rejected { stretch: joined, .. }) = newest {
-            (joined.last, joined.alerts) = (stretch.last, joined.alerts + stretch.alerts);
+            joined.append(stretch);
         } else if self.has_room() {
             self.0.entry(key).or_default().push(Rejected {
                 stretch,
@@ -88,23 +100,38 @@ impl Aside {
         true
     }
 
+    /// For alerts that the lane passed some time ago. False if there is no room for them.
+    pub fn insert(&mut self, key: LaneKey, stretch: Stretch, delivered: u64) -> bool {
+        if !self.has_room() {
+            return false;
+        }
+        let all = self.0.entry(key).or_default();
+        let tries = all.iter().map(|it| it.tries).min().unwrap_or(0);
+        let new = Rejected {
+            stretch,
+            tries,
+            delivered_before: delivered,
+            borders_its_lane: false,
+            is_tried_whole: true,
+        };
+        let at = all.partition_point(|it| it.stretch.last < stretch.from);
+        match all[..at].last_mut().filter(|before| before.stretch.end() == stretch.from) {
+            Some(before) => before.stretch.append(stretch),
+            None => all.insert(at, new),
+        }
+        true
+    }
+
     /// Notes that the lane has delivered alerts that come after all of these.
     pub fn overtaken(&mut self, key: LaneKey) {
         self.0.get_mut(&key).into_iter().flatten().for_each(|it| it.borders_its_lane = false);
     }
 
-    /// The stretch to try next, and how many of its alerts.
-    pub fn next(&self, key: LaneKey, delivered: u64) -> (Stretch, u64) {
-        let all = &self.0[&key];
-        let next = all.iter().min_by_key(|it| it.tries).expect("no lane is kept empty");
-        (
-            next.stretch,
-            if !next.is_tried_whole && self.may_cut(key, next, delivered) {
-                next.stretch.alerts.div_ceil(2)
-            } else {
-                next.stretch.alerts
-            },
-        )
+    /// The stretch to try next, and how many of its alerts. It is halved only if these alerts are blamed.
+    pub fn next(&self, key: LaneKey, delivered: u64, is_blamed: bool) -> (Stretch, u64) {
+        let next = self.0[&key].iter().min_by_key(|it| it.tries).expect("no lane is kept empty");
+        let is_halved = is_blamed && !next.is_tried_whole && self.may_cut(key, next, delivered);
+        (next.stretch, if is_halved { next.stretch.alerts.div_ceil(2) } else { next.stretch.alerts })
     }
 
     fn may_cut(&self, key: LaneKey, rejected: &Rejected, delivered: u64) -> bool {
@@ -157,28 +184,8 @@ impl Aside {
 impl Rejected {
     /// False if nothing is left.
     fn drop_start(&mut self, start: Stretch) -> bool {
-        self.stretch.from = (start.last.0, start.last.1 + 1);
+        self.stretch.from = start.end();
         self.stretch.alerts -= start.alerts;
         self.stretch.alerts > 0
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::batch::RuleKey;
-
-    #[test]
-    #[ignore = "known issue: once a destination has 10,000 rejected messages set aside, the next one holds up its rule's later alerts"]
-    fn known_issue_rejected_message_blocks_its_rule_past_ten_thousand() {
-        let mut aside = Aside::default();
-        for number in 0..10_001 {
-            let key = LaneKey { historical: false, rule: RuleKey::of(&(number % 20).to_string()) };
-            let mark = (Place::default(), number);
-            let stretch =
-                Stretch { from: mark, last: mark, alerts: 1, since: Timestamp(0), level: Level::Low };
-            assert!(aside.add(key, stretch, number), "message {number} stays at the head of its lane");
-            aside.overtaken(key);
-        }
     }
 }

@@ -13,12 +13,14 @@ use spoor_model::{Level, Timestamp};
 use super::Destination;
 use super::aside::{Aside, Stretch};
 use super::lane_key::LaneKey;
+use super::unreadable::Unreadable;
 use crate::batch::{Place, SectionRef, sections_of};
 use crate::error::{Failure, Result};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Cursor {
-    /// Every alert up to this batch has been delivered, is counted in a lane, is set aside, or is not for this destination.
+    /// Every alert up to this batch has been delivered, is counted in a lane, is set aside or unreadable, or is not
+    /// for this destination.
     pub scanned: AlertPosition,
     pub lanes: BTreeMap<LaneKey, Lane>,
     pub delivered: u64,
@@ -27,6 +29,8 @@ pub(crate) struct Cursor {
     /// Stored apart.
     #[serde(skip)]
     pub aside: Aside,
+    #[serde(skip)]
+    pub unreadable: Unreadable,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -121,6 +125,13 @@ impl Cursor {
         is_done
     }
 
+    /// Alerts that can be read again wait with those that were set aside, once there is room.
+    pub fn recover(&mut self, key: LaneKey, readable: Stretch) {
+        if self.aside.insert(key, readable, self.delivered) {
+            self.unreadable.remove(key, readable);
+        }
+    }
+
     pub fn backlog(&self) -> u64 {
         self.lanes.values().map(|lane| lane.pending).chain(self.aside.stretches().map(|it| it.alerts)).sum()
     }
@@ -147,7 +158,8 @@ impl Cursor {
         destination: &Destination,
     ) -> Option<DeliveryState> {
         let key = LaneKey::of(section, destination)?;
-        if self.aside.holds(key, (section.place, first), (section.place, last)) {
+        let (first, last) = ((section.place, first), (section.place, last));
+        if self.aside.holds(key, first, last) || self.unreadable.holds(key, first, last) {
             return Some(DeliveryState::Pending);
         }
         let lane = self.lanes.get(&key);
@@ -160,5 +172,33 @@ impl Cursor {
         } else {
             DeliveryState::Pending
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::batch::RuleKey;
+
+    #[test]
+    fn past_ten_thousand_rejected_messages_the_next_waits_in_its_lane_and_in_the_backlog() {
+        let (mut cursor, key) = (Cursor::default(), LaneKey { historical: false, rule: RuleKey::of("evil") });
+        let (next, since, level) = (Place::default(), Timestamp(0), Level::Low);
+        let lane =
+            Lane { next, pending: 10_005, withheld: 0, replayed_through: 0, since, level, attempt: None };
+        cursor.lanes.insert(key, lane);
+        let one = |batch| {
+            let mark = (Place { batch, section: 0 }, 0);
+            Stretch { from: mark, last: mark, alerts: 1, since, level }
+        };
+        for batch in 0..10_000 {
+            assert!(cursor.set_aside(key, one(batch), since));
+            cursor.aside.overtaken(key);
+        }
+        assert!(!cursor.set_aside(key, one(10_000), since));
+        assert_eq!((cursor.lanes[&key].pending, cursor.backlog()), (5, 10_005));
+        assert_eq!(cursor.waiting_since(), Some(since));
+        cursor.aside.accepted(key, one(0));
+        assert!(cursor.set_aside(key, one(10_000), since));
     }
 }

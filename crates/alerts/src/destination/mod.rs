@@ -9,6 +9,7 @@ pub(crate) mod lane_key;
 pub(crate) mod registers;
 mod sealing;
 mod settings;
+pub(crate) mod unreadable;
 
 use serde::{Deserialize, Serialize};
 use spoor_catalog::{Ledger, RegisterUpdate, Snapshot};
@@ -24,7 +25,7 @@ use crate::{Failure, retention};
 pub use self::sealing::seal_destinations;
 pub(crate) use self::settings::Destination;
 pub(crate) use self::settings::Secrets;
-pub use self::settings::{AddedDestination, DestinationKind, NewDestination};
+pub use self::settings::{AddedDestination, DestinationKind, NewDestination, RetryAfterScope};
 
 pub(crate) const PREFIX: &str = "destinations/";
 
@@ -36,6 +37,8 @@ pub struct DestinationStatus {
     /// Without its path or query.
     pub url: String,
     pub min_level: Level,
+    #[serde(default)]
+    pub retry_after: RetryAfterScope,
     pub delivered: u64,
     /// Alerts waiting to be sent.
     pub backlog: u64,
@@ -43,6 +46,9 @@ pub struct DestinationStatus {
     pub backlog_seconds: f64,
     /// Historical alerts that only a replay will send.
     pub withheld: u64,
+    /// Alerts for which it has had only stand-ins. They are sent as soon as they can be read.
+    #[serde(default)]
+    pub unreadable: u64,
     pub last_delivered_at: Option<Timestamp>,
     /// Cleared once everything that failed has been delivered.
     pub last_error: Option<Failure>,
@@ -96,10 +102,12 @@ impl Stored {
             kind: destination.kind,
             url: destination.origin.clone(),
             min_level: destination.min_level,
+            retry_after: destination.retry_after,
             delivered: cursor.delivered,
             backlog: cursor.backlog(),
             backlog_seconds: cursor.waiting_since().map_or(0.0, |since| now.since(since).as_secs_f64()),
             withheld: cursor.withheld(),
+            unreadable: cursor.unreadable.stretches().map(|(_, stretch)| stretch.alerts).sum(),
             last_delivered_at: cursor.last_delivered_at,
             last_error: cursor.last_error.clone(),
         }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use spoor_catalog::{RegisterUpdate, Snapshot};
 use spoor_model::Seq;
 
-use super::aside::Rejected;
+use super::aside::{Rejected, Stretch};
 use super::cursor::{Cursor, Lane};
 use super::lane_key::LaneKey;
 use crate::error::Result;
@@ -28,6 +28,10 @@ pub(crate) fn cursor_register(name: &str) -> String {
     format!("delivery/{name}")
 }
 
+fn unreadable_register(name: &str) -> String {
+    format!("delivery-unreadable/{name}")
+}
+
 fn parts_prefix(name: &str) -> String {
     format!("delivery-parts/{name}/")
 }
@@ -38,6 +42,9 @@ pub(super) fn read(snapshot: &Snapshot, name: &str, own: &[u8]) -> Result<Cursor
         let Part { lanes, aside } = decode(&register.value)?;
         cursor.lanes.extend(lanes);
         cursor.aside.0.extend(aside);
+    }
+    if let Some(register) = snapshot.register(&unreadable_register(name)) {
+        cursor.unreadable.0 = decode::<BTreeMap<LaneKey, Vec<Stretch>>>(&register.value)?;
     }
     Ok(cursor)
 }
@@ -59,20 +66,22 @@ pub(crate) fn write(
     for (key, rejected) in std::mem::take(&mut cursor.aside.0) {
         parts.entry(part_of(key)).or_default().aside.insert(key, rejected);
     }
-    let update = |number: u8| {
-        let name = format!("{prefix}{number}");
-        match (parts.get(&number).map(encode), snapshot.register(&name)) {
-            (Some(new), Some(old)) if new == old.value => None,
-            (Some(new), old) => Some(RegisterUpdate::set(name, old.map(|it| it.version), new)),
-            (None, old) => old.map(|old| RegisterUpdate::delete(name, old.version)),
-        }
+    let update = |name: String, new: Option<Vec<u8>>| match (new, snapshot.register(&name)) {
+        (Some(new), Some(old)) if new == old.value => None,
+        (Some(new), old) => Some(RegisterUpdate::set(name, old.map(|it| it.version), new)),
+        (None, old) => old.map(|old| RegisterUpdate::delete(name, old.version)),
     };
     let own = RegisterUpdate::set(cursor_register(name), expected, encode(&cursor));
-    [own].into_iter().chain((0..PARTS).filter_map(update)).collect()
+    let unreadable = Some(&cursor.unreadable.0).filter(|all| !all.is_empty()).map(encode);
+    let parts =
+        (0..PARTS).filter_map(|number| update(format!("{prefix}{number}"), parts.get(&number).map(encode)));
+    [own].into_iter().chain(update(unreadable_register(name), unreadable)).chain(parts).collect()
 }
 
 pub(super) fn delete(snapshot: &Snapshot, name: &str, version: Seq) -> Vec<RegisterUpdate> {
     let prefix = parts_prefix(name);
     let parts = snapshot.registers(&prefix).map(|(name, it)| RegisterUpdate::delete(name, it.version));
-    parts.chain([RegisterUpdate::delete(cursor_register(name), version)]).collect()
+    let unreadable = unreadable_register(name);
+    let unreadable = snapshot.register(&unreadable).map(|it| RegisterUpdate::delete(&unreadable, it.version));
+    parts.chain(unreadable).chain([RegisterUpdate::delete(cursor_register(name), version)]).collect()
 }

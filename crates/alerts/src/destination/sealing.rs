@@ -15,7 +15,8 @@ use crate::error::{AlertsError, Result};
 
 /// The first byte of the register.
 const PLAIN: u8 = 1;
-const SEALED: u8 = 2;
+const WITHOUT_RETRY_AFTER: u8 = 2;
+const SEALED: u8 = 3;
 
 /// As 0.1.0 and 0.2.0 stored it.
 #[derive(Deserialize)]
@@ -37,6 +38,8 @@ impl Destination {
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
         match bytes {
             [SEALED, body @ ..] => parse(body),
+            // As 0.3.0 stored it. The field is the last, and its default is a zero.
+            [WITHOUT_RETRY_AFTER, body @ ..] => parse(&[body, &[0]].concat()),
             _ => Err(AlertsError::Unavailable("another version of Spoor has stored this destination".into())),
         }
     }
@@ -72,9 +75,19 @@ fn parse<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
 fn outdated(bytes: &[u8], key: &ClusterKey) -> Option<(Destination, Secrets)> {
     if let [PLAIN, body @ ..] = bytes {
         let Plain { name, identity, kind, secrets, min_level, added_after, replays } = parse(body).ok()?;
-        let (origin, sealed) = Default::default();
+        let (origin, sealed, retry_after) = Default::default();
         return Some((
-            Destination { name, identity, kind, origin, sealed, min_level, added_after, replays },
+            Destination {
+                name,
+                identity,
+                kind,
+                origin,
+                sealed,
+                min_level,
+                added_after,
+                replays,
+                retry_after,
+            },
             secrets,
         ));
     }

@@ -27,6 +27,18 @@ pub enum DestinationKind {
     Pagerduty,
 }
 
+/// What a receiver's 429 or `Retry-After` is about. The answer itself does not say.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum RetryAfterScope {
+    #[default]
+    Destination,
+    // Not the default, because a receiver that meant all of its traffic would be sent more while it is overloaded.
+    // With it, a wait of 600 s for one message delays no other. Choose it for a receiver whose limits are by rule or by
+    // content. See journal/throttled-delivery.md.
+    Message,
+}
+
 /// Has no `Debug`, so that its secrets cannot reach a log.
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -41,6 +53,8 @@ pub struct NewDestination {
     pub secret: Option<String>,
     /// Alerts below it are not sent here.
     pub min_level: Option<Level>,
+    /// If not given, the whole destination, or as in what is being replaced.
+    pub retry_after: Option<RetryAfterScope>,
     // Off by default, so that a reused name does not redirect alerts. It keeps the backlog, which was not measured.
     // Give it when a URL or secret changes. journal/alert-delivery.md covers backlogs, but not this switch.
     /// Changes the URL or secret of the destination of this name. Its backlog is kept.
@@ -70,6 +84,7 @@ pub(crate) struct Destination {
     pub added_after: AlertPosition,
     /// Historical alerts up to these batches have been asked for. The entry with no rule is for every rule.
     pub replays: BTreeMap<Option<RuleKey>, AlertPosition>,
+    pub retry_after: RetryAfterScope,
 }
 
 impl NewDestination {
@@ -81,7 +96,7 @@ impl NewDestination {
         key: &ClusterKey,
         environment: &Environment,
     ) -> Result<(Destination, Option<String>), String> {
-        let Self { name, kind, url, secret, min_level, .. } = self;
+        let Self { name, kind, url, secret, min_level, retry_after, .. } = self;
         if !(1..=64).contains(&name.len())
             || !name.bytes().all(|it| it.is_ascii_alphanumeric() || b"-_.".contains(&it))
         {
@@ -99,10 +114,12 @@ impl NewDestination {
             min_level: min_level.unwrap_or(Level::Informational),
             added_after: position,
             replays: BTreeMap::new(),
+            retry_after: RetryAfterScope::default(),
         });
+        destination.retry_after = retry_after.unwrap_or(destination.retry_after);
         if kind != destination.kind || min_level.is_some_and(|level| level != destination.min_level) {
             return Err(
-                "only the URL and the secret can be replaced; add another destination instead".to_owned()
+                "the kind and the least level cannot be replaced; add another destination instead".to_owned()
             );
         }
         // Those that were sealed with a key that is lost must be given again.

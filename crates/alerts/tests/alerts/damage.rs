@@ -8,7 +8,7 @@ use crate::fixture::{Cluster, Node, seconds, word_rule};
 
 type Damage = fn(Vec<u8>) -> Option<Vec<u8>>;
 
-const DAMAGES: [Damage; 3] = [
+pub const DAMAGES: [Damage; 3] = [
     |_| None,
     |bytes| Some(bytes[..3].to_vec()),
     |bytes| Some(bytes.into_iter().map(|it| it | 0x80).collect()),
@@ -39,7 +39,7 @@ async fn a_damaged_batch_blocks_no_delivery_count_listing_or_file() {
         seconds(60.0).await;
         for name in ["hook", "chat"] {
             let status = node.drained(name).await;
-            assert_eq!((status.delivered, status.last_error), (4, None));
+            assert_eq!((status.delivered, status.unreadable, status.last_error), (2, 2, None));
         }
         assert_eq!(node.all_ids().await, cluster.receiver.ids("hook").into_iter().collect());
         let alerts = node.list(AlertFilter { rule: Some("evil".into()), ..Default::default() }).await;

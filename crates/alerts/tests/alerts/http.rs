@@ -23,6 +23,7 @@ async fn serve() -> (u16, mpsc::UnboundedReceiver<(String, HeaderMap, String)>) 
         match uri.path() {
             "/moved" => (StatusCode::TEMPORARY_REDIRECT, [("location", "/elsewhere")]).into_response(),
             "/busy" => (StatusCode::TOO_MANY_REQUESTS, [("retry-after", "7")]).into_response(),
+            "/broken" => StatusCode::INTERNAL_SERVER_ERROR.into_response(),
             "/slack" => (StatusCode::GONE, "channel_is_archived").into_response(),
             "/pager/SECRET" => {
                 let errors = r#"{"message":"Event object is invalid","errors":["no key KEY1 at /pager/SECRET\u001b"]}"#;
@@ -169,5 +170,33 @@ async fn a_message_that_always_gets_a_plea_for_less_holds_up_no_other() {
         node.land("2.log", "evil").await;
         seconds(60.0).await;
         assert_eq!(cluster.receiver.ids("hook").len(), 1);
+    }
+}
+
+#[tokio::test]
+async fn a_page_keeps_its_line_through_any_number_of_500s() {
+    let (port, _requests) = serve().await;
+    let url = format!("http://127.0.0.1:{port}/broken");
+    let broken = HttpSender::default().send(Request { url, headers: Vec::new(), body: Vec::new() }).await;
+    tokio::time::pause();
+    for kind in [spoor_alerts::DestinationKind::Pagerduty, spoor_alerts::DestinationKind::Slack] {
+        for failures in 4..9 {
+            let cluster = Cluster::new(1);
+            let node = cluster.start("a").await;
+            node.add_rules([word_rule("evil")]).await;
+            node.add_destination("soc", kind).await;
+            let (broken, seen) = (broken.clone(), std::cell::Cell::new(0));
+            cluster.receiver.answer(move |_| match seen.replace(seen.get() + 1) {
+                nth if nth < failures => broken.clone(),
+                _ => Outcome::Accepted,
+            });
+            node.land("1.log", "evil deed").await;
+            node.drained("soc").await;
+            let requests = cluster.receiver.requests("soc");
+            assert!(
+                requests.iter().all(|it| it.body.to_string().contains("evil deed")),
+                "{kind:?} {failures}"
+            );
+        }
     }
 }

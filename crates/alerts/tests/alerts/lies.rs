@@ -1,12 +1,12 @@
 //! A store or a clock that is wrong for a while changes nothing.
 
-use spoor_alerts::{AlertFilter, DestinationKind};
+use spoor_alerts::{AlertFilter, DeliveryState, DestinationKind};
 use spoor_model::ObjectKind;
 
 use crate::counting::{RULE, failure};
-use crate::fixture::{Cluster, Node, seconds, word_rule};
+use crate::fixture::{Cluster, Node, lines, seconds, word_rule};
 
-async fn batch_of(node: &Node, file: &str) -> String {
+pub async fn batch_of(node: &Node, file: &str) -> String {
     let source = node.catalog.latest().source_named("logs").unwrap().source.id;
     let entry = node.catalog.confirmed_ledger().await.unwrap().file(source, file).await.unwrap();
     entry.unwrap().alerts[0].key(ObjectKind::Alerts)
@@ -61,8 +61,7 @@ async fn rules_that_were_replaced_while_a_node_read_them_are_not_called_lost() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known issue: a batch of alerts that the store denies for over 45 s is taken for lost, so a stand-in is delivered in place of its alerts"]
-async fn known_issue_batch_that_seems_lost_for_a_minute_is_not_delivered() {
+async fn a_batch_that_seems_lost_for_a_minute_is_delivered() {
     let cluster = Cluster::new(4);
     let node = cluster.start("a").await;
     node.add_rules([word_rule("evil")]).await;
@@ -78,8 +77,7 @@ async fn known_issue_batch_that_seems_lost_for_a_minute_is_not_delivered() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known issue: just after eight batches of alerts were found lost, one that the store denies for a moment is taken for lost too"]
-async fn known_issue_brief_lie_is_believed_during_a_mass_loss() {
+async fn a_brief_lie_is_not_believed_during_a_mass_loss() {
     let mut is_listed = Vec::new();
     for lost in [1, 8] {
         let cluster = Cluster::new(5);
@@ -98,4 +96,55 @@ async fn known_issue_brief_lie_is_believed_during_a_mass_loss() {
         is_listed.push(listed.iter().any(|alert| alert.raw == "sound"));
     }
     assert_eq!(is_listed, [true; 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn batches_that_come_back_after_days_are_delivered_by_the_next_owner() {
+    for kind in [DestinationKind::Webhook, DestinationKind::Slack, DestinationKind::Pagerduty] {
+        let cluster = Cluster::with_one_clock(6);
+        let node = cluster.start("a").await;
+        node.add_rules([word_rule("evil")]).await;
+        node.add_destination("soc", kind).await;
+        node.alerts.set_retention_days(Some(1)).await.unwrap();
+        node.alerts.stop().await;
+        let mut lies = Vec::new();
+        for number in 0..150 {
+            let file = format!("{number}.log");
+            node.land(&file, &lines("evil", if number == 5 { 900 } else { 3 })).await;
+            if number != 149 {
+                lies.push(batch_of(&node, &file).await);
+            }
+        }
+        let recorded = node.all_ids().await;
+        let meanwhile = async {
+            seconds(1.0).await;
+            let duties = cluster.double(&node);
+            seconds(200.0).await;
+            let status = node.status_of("soc").await;
+            assert_eq!((status.backlog, status.delivered, status.unreadable), (0, 3, 1_344), "{kind:?}");
+            assert!(cluster.receiver.requests("soc").len() < 10);
+            duties.abort();
+            cluster.skip_ahead(3.0 * 86_400.0);
+            let next_owner = cluster.double(&node);
+            seconds(700.0).await;
+            let listed = node.list(AlertFilter { no_wait: true, ..Default::default() }).await;
+            assert_eq!(
+                listed.iter().filter(|it| it.delivery["soc"] == DeliveryState::Pending).count(),
+                1_344
+            );
+            next_owner
+        };
+        let lies =
+            futures::future::join_all(lies.iter().map(|batch| cluster.lie_about(batch, None, 1_000.0)));
+        let _duties = tokio::join!(lies, meanwhile);
+        seconds(20.0).await;
+        let status = node.drained("soc").await;
+        assert_eq!((status.delivered, status.unreadable), (1_347, 0), "{kind:?}");
+        let requests = cluster.receiver.requests("soc");
+        assert!(requests.len() < 20, "{kind:?} got {} messages", requests.len());
+        assert!(requests.last().unwrap().body.to_string().contains("evil number"));
+        if kind == DestinationKind::Webhook {
+            assert!(recorded.is_subset(&cluster.receiver.ids("soc").into_iter().collect()));
+        }
+    }
 }

@@ -10,5 +10,6 @@ mod half_broken;
 mod http;
 mod lies;
 mod listing;
+mod lookup;
 mod rate_limits;
 mod rejections;

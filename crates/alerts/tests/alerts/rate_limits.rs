@@ -4,7 +4,10 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use spoor_alerts::DestinationKind::{Slack, Webhook};
-use spoor_alerts::{AlertFilter, DeliveryState, DestinationKind, HttpSender, Outcome, Request, Sender};
+use spoor_alerts::{
+    AlertFilter, DeliveryState, DestinationKind, HttpSender, NewDestination, Outcome, Request,
+    RetryAfterScope, Sender,
+};
 use tokio::time::Instant;
 
 use crate::fixture::{Cluster, Node, lines, seconds, word_rule};
@@ -80,8 +83,7 @@ async fn a_lasting_limit_starves_no_rule_and_lets_a_grave_one_pass() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known issue: a receiver that needs far more rest than it asks for gets its alerts late, and cut into more messages"]
-async fn known_issue_understated_rest_cuts_messages_up() {
+async fn a_receiver_that_needs_more_rest_than_it_asks_for_gets_whole_messages() {
     let cluster = Cluster::new(3);
     let (node, storm) = with_rules(&cluster, Webhook, 20).await;
     limit(&cluster, 20, 1);
@@ -92,8 +94,7 @@ async fn known_issue_understated_rest_cuts_messages_up() {
 }
 
 #[tokio::test]
-#[ignore = "known issue: a receiver that limits its rate and sends no `Retry-After` gets a message only every 5 s"]
-async fn known_issue_limit_without_retry_after_is_slow() {
+async fn a_limit_without_retry_after_is_learnt() {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}/", listener.local_addr().unwrap());
     let refuses = axum::Router::new().fallback(async || axum::http::StatusCode::TOO_MANY_REQUESTS);
@@ -115,15 +116,73 @@ async fn known_issue_limit_without_retry_after_is_slow() {
     assert_eq!(node.status_of("soc").await.backlog, 0);
 }
 
+/// One receiver means that message, and the other all of them. Only a request that the second has forbidden could tell.
 #[tokio::test(start_paused = true)]
-#[ignore = "known issue: a rule whose messages always get a long `Retry-After` delays the destination's other rules by that long"]
-async fn known_issue_one_rules_long_rest_delays_the_others() {
-    let cluster = Cluster::new(5);
-    let (node, _) = with_rules(&cluster, Webhook, 0).await;
-    limit(&cluster, 0, 600);
-    node.land("a.log", "evil poison\n").await;
-    seconds(10.0).await;
-    node.land("b.log", "grave\n").await;
-    seconds(120.0).await;
-    assert_eq!(is_delivered(&node, "grave").await, [true]);
+async fn a_long_retry_after_holds_for_all_rules_unless_it_is_set_to_mean_one_message() {
+    use RetryAfterScope::{Destination, Message};
+    for (meant, set) in [(Message, None), (Destination, None), (Message, Some(Message))] {
+        let cluster = Cluster::new(5);
+        let (node, _) = with_rules(&cluster, Webhook, 0).await;
+        let new =
+            NewDestination { name: "soc".into(), retry_after: set, replace: true, ..Default::default() };
+        node.alerts.add_destination(new).await.unwrap();
+        let open_at = Instant::now() + Duration::from_secs(600);
+        cluster.receiver.answer(move |request| {
+            let is_refused = match meant {
+                Message => request.body.to_string().contains("poison"),
+                Destination => request.at < open_at,
+            };
+            let refusal =
+                Outcome::Doubtful { reason: "429".into(), retry_after: Some(Duration::from_secs(600)) };
+            if is_refused { refusal } else { Outcome::Accepted }
+        });
+        node.land("a.log", "evil poison\n").await;
+        seconds(10.0).await;
+        node.land("b.log", "grave\n").await;
+        seconds(120.0).await;
+        let seen = (cluster.receiver.requests("soc").len(), node.status_of("soc").await.backlog);
+        assert_eq!(seen, if set.is_some() { (2, 1) } else { (1, 2) }, "{meant:?} {set:?}");
+        seconds(1_100.0).await;
+        assert_eq!(is_delivered(&node, "grave").await, [true], "{meant:?} {set:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn any_limit_is_mostly_used_and_cuts_no_message() {
+    // A bucket of so many messages, filled at one for so many seconds; and the wait that it asks for.
+    for (size, every, told) in [
+        (1.0, 0.5, 0),
+        (1.0, 7.0, 0),
+        (1.0, 45.0, 0),
+        (1.0, 45.0, 2),
+        (5.0, 2.0, 0),
+        (20.0, 3.0, 1),
+        (3.0, 10.0, 10),
+    ] {
+        for kind in [Webhook, Slack] {
+            let cluster = Cluster::new(6);
+            let (node, storm) = with_rules(&cluster, kind, 40).await;
+            let bucket = Cell::new((size, Instant::now()));
+            cluster.receiver.answer(move |request| {
+                let (held, at) = bucket.get();
+                let held = f64::min(size, held + (request.at - at).as_secs_f64() / every);
+                if held < 1.0 {
+                    return Outcome::Doubtful {
+                        reason: "429".into(),
+                        retry_after: Some(Duration::from_secs(told)),
+                    };
+                }
+                bucket.set((held - 1.0, request.at));
+                Outcome::Accepted
+            });
+            node.land("a.log", &storm).await;
+            let least = f64::max((40.0 - size) * every, if kind == Slack { 40.0 } else { 0.0 });
+            seconds(1.4 * least + 10.0).await;
+            let requests = cluster.receiver.requests("soc");
+            let accepted = requests.iter().filter(|it| it.accepted).count();
+            let case = format!("{kind:?} {size} {every} {told}: {} requests", requests.len());
+            println!("{case} in {:?}, at least {least} s", requests.last().unwrap().at - requests[0].at);
+            assert_eq!((node.status_of("soc").await.backlog, accepted), (0, 40), "{case}");
+        }
+    }
 }

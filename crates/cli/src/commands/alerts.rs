@@ -9,10 +9,16 @@ use spoor_model::{Clock, SystemClock};
 use super::scope::{parse_span, whole_days};
 use super::{LEVELS, ListArgs};
 use crate::client::Client;
-use crate::output::{Format, Printer, say};
+use crate::output::{Format, Printer, print_list, say};
 
 #[derive(clap::Subcommand)]
 enum Command {
+    /// Show one alert in full, by the ID that a list or a message gave
+    Show {
+        id: String,
+        #[command(flatten)]
+        list: ListArgs,
+    },
     /// Show or set how long alerts are kept. One that is not yet delivered is always kept
     Retention {
         /// Whole days or weeks, like 90d, or `forever`
@@ -51,8 +57,10 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, client: Client) -> Result<()> {
-    if let Some(Command::Retention { span }) = args.command {
-        return retention(span, &client).await;
+    match args.command {
+        Some(Command::Retention { span }) => return retention(span, &client).await,
+        Some(Command::Show { id, list }) => return show(&id, list.output, &client).await,
+        None => {}
     }
     let call = client
         .get(&["alerts"])
@@ -81,6 +89,17 @@ pub async fn run(args: Args, client: Client) -> Result<()> {
     printer.flush()?;
     ensure!(!args.follow, "the node has stopped");
     Ok(())
+}
+
+async fn show(id: &str, format: Format, client: &Client) -> Result<()> {
+    let mut alert = client.get(&["alerts", id]).json().await?;
+    if format == Format::Jsonl {
+        return Ok(print_list(format, &[], &[alert])?);
+    }
+    alert["delivery"] = delivery(&alert).into();
+    let fields = alert.as_object().into_iter().flatten();
+    let rows = Vec::from_iter(fields.map(|(field, value)| json!({ "field": field, "value": value })));
+    Ok(print_list(format, &["field", "value"], &rows)?)
 }
 
 async fn retention(span: Option<String>, client: &Client) -> Result<()> {

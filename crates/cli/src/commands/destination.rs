@@ -39,6 +39,10 @@ pub struct New {
     #[arg(long, value_parser = LEVELS, value_name = "LEVEL")]
     #[serde(skip_serializing_if = "Option::is_none")]
     min_level: Option<String>,
+    /// Whether a 429 or Retry-After pauses the whole destination, the default, or only the message that got it
+    #[arg(long, value_parser = ["destination", "message"], value_name = "SCOPE")]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    retry_after: Option<String>,
     /// Change an existing destination, and keep its backlog
     #[arg(long)]
     replace: bool,
@@ -59,7 +63,17 @@ pub async fn run(command: Command, client: Client) -> Result<()> {
             }
             print_list(
                 list.output,
-                &["name", "kind", "url", "min_level", "delivered", "backlog", "withheld", "last_error"],
+                &[
+                    "name",
+                    "kind",
+                    "url",
+                    "min_level",
+                    "delivered",
+                    "backlog",
+                    "withheld",
+                    "unreadable",
+                    "last_error",
+                ],
                 &destinations,
             )?;
         }

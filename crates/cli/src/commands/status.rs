@@ -194,6 +194,7 @@ fn show(status: &Value) -> std::io::Result<()> {
         json!({
             "destination": destination["name"],
             "backlog": destination["backlog"],
+            "unreadable": destination["unreadable"],
             "last error": destination["last_error"]["message"],
         })
     });

@@ -98,6 +98,9 @@ async fn live_alerts_are_sent_and_historical_ones_only_on_replay() {
     let (live, all) = (ids(&["alerts", "--historical=false"]).await, ids(&["alerts"]).await);
     assert_eq!((live.len(), all.len()), (1, 2));
     eventually("the live alert", async || *received.lock().unwrap() == live).await;
+    let id = live.first().unwrap();
+    assert_eq!(user.json(&["alerts", "show", id]).await[0]["raw"], "evil now");
+    assert!(user.ok(&["alerts", "show", id]).await.contains("evil now"));
     assert_eq!(user.json(&["destination", "list"]).await[0]["withheld"], 1);
     user.ok(&["destination", "replay", "hook"]).await;
     eventually("the replay", async || *received.lock().unwrap() == all).await;

@@ -88,6 +88,15 @@ async fn a_limited_token_learns_nothing_through_rules_or_what_they_count() {
         let answer = request(cluster.client(0).url(), Some(&limited), &call, Value::Null).await;
         assert!(answer.0 == status && !answer.1.contains("own"), "{call}: {answer:?}");
     }
+    for alert in alerts(&admin).await.lines() {
+        let id = serde_json::from_str::<Value>(alert).unwrap()["id"].as_str().unwrap().to_owned();
+        let (server, call) = (cluster.client(0).url(), format!("GET /api/v1/alerts/{id}"));
+        assert_eq!(request(server, Some(&admin), &call, Value::Null).await, (200, alert.to_owned()));
+        let (status, answer) = request(server, Some(&limited), &call, Value::Null).await;
+        assert_eq!(status, if alert.contains("own") { 200 } else { 404 }, "{answer}");
+        let plain_cursor = serde_json::from_str::<Value>(alert).unwrap()["cursor"].to_string();
+        assert!(!answer.contains("both") && !answer.contains(&plain_cursor), "{answer}");
+    }
     let listed = ask(&limited, "GET /api/v1/rules", Value::Null).await.1;
     assert!(listed.contains("sums") && !listed.contains("payroll"), "{listed}");
     for id in ["payroll-raise", "payroll-raises"] {

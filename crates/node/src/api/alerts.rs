@@ -1,7 +1,7 @@
-//! Listing and following alerts.
+//! Listing, following and finding alerts.
 
 use axum::Json;
-use axum::extract::State;
+use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
@@ -34,6 +34,7 @@ pub(super) struct AlertParams {
     newest_first: bool,
     limit: Option<u64>,
     follow: bool,
+    no_wait: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -69,6 +70,7 @@ pub(super) async fn list(State(node): Shared, caller: Caller, Params(params): Pa
         newest_first,
         limit,
         follow,
+        no_wait,
     } = params;
     let too_many =
         |_| ApiError::new(StatusCode::TOO_MANY_REQUESTS, "too many clients follow the alerts on this node");
@@ -94,8 +96,8 @@ pub(super) async fn list(State(node): Shared, caller: Caller, Params(params): Pa
     if let Some(name) = &source {
         check_known(&node, name).await?;
     }
-    let sources =
-        source.map(|source| vec![source]).or_else(|| Some(caller.sources.clone()?.into_iter().collect()));
+    let rights = rights_of(&caller);
+    let sources = source.map(|source| vec![source]).or(rights.sources);
     // An alert's place among all alerts tells how many the other sources have had.
     let is_limited = caller.sources.is_some();
     if is_limited && range.is_some() {
@@ -106,19 +108,19 @@ pub(super) async fn list(State(node): Shared, caller: Caller, Params(params): Pa
         let place = if is_limited { node.searcher.unseal(&cursor, CURSOR_PURPOSE) } else { Some(cursor) };
         place.ok_or_else(|| ApiError::invalid("the cursor is not that of an alert"))
     };
-    let (cursor, searcher) = (cursor.map(unsealed).transpose()?, node.searcher.clone());
+    let cursor = cursor.map(unsealed).transpose()?;
     let filter = AlertFilter {
         rule,
         sources,
-        without_namesakes: is_limited,
         min_level,
         historical,
         since,
         range,
         cursor,
         newest_first,
-        limit: None,
         follow,
+        no_wait,
+        ..rights
     };
     let mut memory = node.searcher.reserve(&caller.name);
     let alerts = node
@@ -126,15 +128,9 @@ pub(super) async fn list(State(node): Shared, caller: Caller, Params(params): Pa
         .list_within(filter, move |bytes| memory.hold(bytes).is_ok())
         .await?
         .err_into::<ApiError>();
-    let readable = alerts.try_filter(move |alert| std::future::ready(may_see(&caller, alert)));
-    let readable = readable.map_ok(move |alert| match is_limited {
-        true => {
-            let cursor = searcher.seal(&alert.cursor, CURSOR_PURPOSE);
-            // Destinations' names tell of the rest of the organisation.
-            ListedAlert { cursor, delivery: Default::default(), ..alert }
-        }
-        false => alert,
-    });
+    let shared = node.clone();
+    let readable =
+        alerts.try_filter_map(move |alert| std::future::ready(Ok(shown_to(&shared, &caller, alert))));
     let alerts = readable.take(limit.map_or(usize::MAX, |limit| limit as usize));
     // A follower would otherwise hold up draining until its time limit.
     Ok(if follow {
@@ -146,6 +142,35 @@ pub(super) async fn list(State(node): Shared, caller: Caller, Params(params): Pa
     } else {
         body::lines(alerts)
     })
+}
+
+pub(super) async fn show(
+    State(node): Shared,
+    caller: Caller,
+    Path(id): Path<String>,
+) -> Reply<Json<ListedAlert>> {
+    node.audit.note(&caller, "alerts", json!({ "id": id[..id.floor_char_boundary(AUDITED_BYTES)] }))?;
+    let found = node.alerts.find(&id, rights_of(&caller)).await?;
+    // One that the caller may not see is answered as one that does not exist.
+    let shown = found.and_then(|alert| shown_to(&node, &caller, alert));
+    shown.map(Json).ok_or_else(|| ApiError::no_such("alert", &id))
+}
+
+fn rights_of(caller: &Caller) -> AlertFilter {
+    let sources = caller.sources.clone().map(Vec::from_iter);
+    AlertFilter { without_namesakes: sources.is_some(), sources, ..AlertFilter::default() }
+}
+
+fn shown_to(node: &Node, caller: &Caller, alert: ListedAlert) -> Option<ListedAlert> {
+    if !may_see(caller, &alert) {
+        return None;
+    }
+    if caller.sources.is_none() {
+        return Some(alert);
+    }
+    let cursor = node.searcher.seal(&alert.cursor, CURSOR_PURPOSE);
+    // Destinations' names tell of the rest of the organisation.
+    Some(ListedAlert { cursor, delivery: Default::default(), ..alert })
 }
 
 /// A counting rule's value and times tell of every source that it counted.

@@ -67,6 +67,12 @@ fn cluster(page: &mut Page, status: &Status) {
         destinations().map(|destination| (destination.name.as_str(), destination.backlog as f64)),
     );
     page.family(
+        "delivery_unreadable",
+        "Alerts that cannot be read, for which only stand-ins were sent",
+        "destination",
+        destinations().map(|destination| (destination.name.as_str(), destination.unreadable as f64)),
+    );
+    page.family(
         "delivery_failing",
         "1 if the last attempt failed",
         "destination",

@@ -55,6 +55,7 @@ pub(crate) fn router(node: Arc<Node>) -> Router {
         .route("/rule-tests", post(rules::test))
         .route("/backtests", post(backtest::backtest))
         .route("/alerts", get(alerts::list))
+        .route("/alerts/{id}", get(alerts::show))
         .route("/alert-retention", get(alerts::retention))
         .route("/destinations", get(destinations::list))
         .route("/tokens", get(tokens::list))

@@ -1,0 +1,95 @@
+//! Finds an alert by its ID.
+//!
+//! An ID is a hash, which says nothing of where its alert was recorded. So an index names the sections to read, and
+//! only the batches that it does not cover yet are searched.
+
+mod index;
+mod indexing;
+mod run;
+
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt, future, stream};
+use spoor_catalog::Ledger;
+use spoor_model::{AlertId, ObjectKind};
+
+use self::index::Index;
+pub(crate) use self::index::REGISTER;
+pub(crate) use self::indexing::run as keep_index;
+use self::run::{Key, Run, key_of};
+use crate::batch::{Place, READ_AHEAD, SectionRef, batch_at, section_at};
+use crate::destination::Stored;
+use crate::error::{AlertsError, Result};
+use crate::listing::{Selection, backwards};
+use crate::stored::Backend;
+use crate::{AlertFilter, ListedAlert, RuleBook};
+
+/// None only if no alert that the filter allows has this ID.
+pub(crate) async fn find(
+    backend: &Backend,
+    book: &RuleBook,
+    id: AlertId,
+    filter: AlertFilter,
+) -> Result<Option<ListedAlert>> {
+    let ledger = backend.catalog.confirmed_ledger().await?;
+    let selection = Selection::new(filter, ledger.snapshot())?;
+    let mut index = Index::of(ledger.snapshot())?;
+    let places = match places_of(backend, &index, key_of(id)).await {
+        Err(AlertsError::Damaged(cause)) => {
+            indexing::discard(backend, &index, &cause).await?;
+            index = index.discarded();
+            Vec::new()
+        }
+        places => places?,
+    };
+    let read = |section: SectionRef| section.read_or_stand_in(backend.without_waiting(), book.clone());
+    let mut sections = candidates(&ledger, &selection, places, index).map_ok(read).try_buffered(READ_AHEAD);
+    let mut unreadable = None;
+    while let Some((at, section)) = sections.try_next().await? {
+        let own = section.entries.iter().position(|entry| entry.id == id).map(|entry| entry as u64);
+        let Some(entry) = own.or(at.entry_of_stand_in(id)) else {
+            if section.is_stand_in() && selection.allows(&at, &section) {
+                unreadable = Some(section.entries[0].raw.clone());
+            }
+            continue;
+        };
+        let cursor = format!("{}.{entry}", at.place);
+        let alerts = selection.alerts(at, section, &Stored::all(ledger.snapshot())?);
+        if let Some(alert) = alerts.into_iter().find(|alert| alert.cursor == cursor) {
+            return Ok(Some(alert));
+        }
+    }
+    match unreadable {
+        Some(cause) => {
+            Err(AlertsError::Unavailable(format!("it may be among alerts that cannot be read: {cause}")))
+        }
+        None => Ok(None),
+    }
+}
+
+async fn places_of(backend: &Backend, index: &Index, key: Key) -> Result<Vec<Place>> {
+    let probe = async |run: &Run| {
+        let read = |range| backend.read_once(ObjectKind::Blob, run.object, Some(range));
+        let bucket = run.bucket_of(key);
+        let frame = run.frame_from(&read(Run::offsets_of(bucket)).await?)?;
+        run.entries_in(bucket, &read(frame).await?)
+    };
+    let entries = future::try_join_all(index.runs_for(key).map(probe)).await?;
+    Ok(entries.into_iter().flatten().filter(|entry| entry.0 == key).map(|entry| entry.1).collect())
+}
+
+/// The sections that the index names, then those that it does not cover, the newest first.
+fn candidates<'a>(
+    ledger: &'a Ledger,
+    selection: &'a Selection,
+    places: Vec<Place>,
+    Index { through, unread, .. }: Index,
+) -> BoxStream<'a, Result<SectionRef>> {
+    let named = stream::iter(places).then(|place| section_at(ledger, place)).try_filter_map(future::ok);
+    let unread = stream::iter(unread).then(|position| batch_at(ledger, position)).try_filter_map(future::ok);
+    let others = backwards(ledger.clone(), through, u64::MAX)
+        .chain(unread)
+        .and_then(|batch| future::ready(selection.sections(&batch)))
+        .map_ok(|sections| stream::iter(sections).map(Ok))
+        .try_flatten();
+    named.try_filter(|section| future::ready(selection.wants(section))).chain(others).boxed()
+}
