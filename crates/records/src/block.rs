@@ -6,7 +6,7 @@ use std::sync::Arc;
 use spoor_model::{BlockInfo, FileRef, TimeRange};
 
 use crate::edition::Edition;
-use crate::formats::{Envelopes, Layout};
+use crate::formats::{Envelopes, Layout, LogFormat};
 use crate::nodes::Span;
 use crate::resume::Resume;
 use crate::shape::Shape;
@@ -35,6 +35,8 @@ pub(crate) struct Context {
     pub edition: Edition,
     pub layout: Layout,
     pub shape: Shape,
+    /// That of `shape`, ready for use.
+    pub log_format: Option<Arc<LogFormat>>,
     pub time: TimeRules,
     pub envelopes: Envelopes,
     pub inherited: Inherited,

@@ -1,6 +1,7 @@
 //! A parsed record: a flat list of nodes that point into its text, whatever its format.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use fearless_simd::prelude::*;
 use fearless_simd::{Level, dispatch};
@@ -8,6 +9,7 @@ use fearless_simd::{Level, dispatch};
 use crate::decode::{self, Reading};
 use crate::edition::Edition;
 use crate::formats::LineHabits;
+use crate::formats::LogFormat;
 use crate::formats::Strings;
 use crate::nodes::{KeyHome, Kind, Node, Nodes, Span, signature_of};
 use crate::time::Written;
@@ -61,6 +63,7 @@ pub(crate) struct Table {
     pub format: &'static str,
     pub edition: Edition,
     pub habits: LineHabits,
+    pub log_format: Option<Arc<LogFormat>>,
     /// How many of the nodes come from the record being JSON, and not from JSON inside it.
     pub json_nodes: Option<usize>,
     /// How many of the nodes the format gave. Those of JSON that decoding found follow them.
@@ -104,6 +107,7 @@ impl Default for Table {
             format: "",
             edition: Edition::default(),
             habits: LineHabits::default(),
+            log_format: None,
             json_nodes: None,
             own_nodes: 0,
             inner_json_at: None,

@@ -1,15 +1,17 @@
 //! Counts the records that hold what is no text, even once their file is recoded.
 
+use crate::codec::Origin;
 use crate::nodes::Span;
 
 /// What UTF-16 has for one if it is read a byte off. It is no character.
 const SHIFTED_LINE_FEED: &str = "\u{a00}";
 
-pub(crate) fn count(bytes: &[u8], spans: &[Span], is_utf16: bool) -> u64 {
+pub(crate) fn count(bytes: &[u8], spans: &[Span], origin: Origin) -> u64 {
     let is_garbled = |text: &[u8]| match str::from_utf8(text) {
         Ok(text) if memchr::memmem::find(text.as_bytes(), SHIFTED_LINE_FEED.as_bytes()).is_some() => true,
         // UTF-16 has a zero beside each letter of ASCII.
-        Ok(text) if !is_utf16 => memchr::memchr_iter(0, text.as_bytes())
+        Ok(text) if origin == Origin::Chosen && text.contains(char::REPLACEMENT_CHARACTER) => true,
+        Ok(text) if origin != Origin::Utf16 => memchr::memchr_iter(0, text.as_bytes())
             .any(|at| matches!(text.as_bytes()[at..], [0, 1..=255, 0, 1..=255, 0, ..])),
         Ok(text) => {
             text.contains(char::REPLACEMENT_CHARACTER) || has_gzip_start(text) || has_ascii_in_pairs(text)

@@ -39,7 +39,7 @@ mod wrapping;
 
 pub use asides::split_asides;
 pub use block::{Block, OwnedBlock, RawRecord};
-pub use codec::{FILL_BYTES_MIN, text_of};
+pub use codec::{FILL_BYTES_MIN, text_in, text_of};
 pub use decode::{Hidden, composed, find_hidden};
 pub use error::ReadError;
 pub use field_set::{FieldSet, Sighted};

@@ -9,10 +9,11 @@ use spoor_model::{FileId, FileRef, FileVersion, ReadSettings, SourceId, Timestam
 
 use crate::asides::Asides;
 use crate::block::Context;
-use crate::codec::{Content, FILL_BYTES_MIN, Location, checksum};
+use crate::codec::{Content, FILL_BYTES_MIN, Location, checksum, encoding_named};
 use crate::framing::{Detected, Framer, Progress};
 use crate::nodes::Span;
 use crate::resume::{Cut, Head, Resume};
+use crate::shape::Shape;
 use crate::time::{self, Carry, TimeRules, TimeSettings};
 use crate::{Block, Parser, ReadError, formats, garbled, limits};
 
@@ -72,9 +73,11 @@ pub struct Following<'a> {
     pub earlier_asides: Option<&'a mut dyn Read>,
 }
 
-/// Refuses an unknown format, time zone or time layout. Call it when a source is saved.
+/// Refuses an unknown format, encoding or time zone, and a layout that is none. Call it when a source is saved.
 pub fn check_settings(settings: &ReadSettings) -> Result<(), ReadError> {
     formats::check_name(settings.format.as_deref())?;
+    encoding_named(settings.encoding.as_deref())?;
+    Shape::from(settings).log_format()?;
     TimeRules::new(settings.into(), Timestamp::default()).map(drop)
 }
 
@@ -110,8 +113,9 @@ pub fn follow_file(
 ) -> Result<FileSummary, ReadError> {
     formats::check_name(settings.format.as_deref())?;
     let time = TimeRules::new(TimeSettings::from(settings), file.version.modified)?;
-    let mut context = Context { time, shape: settings.into(), ..Context::default() };
-    let mut content = Content::open(input, options.block_bytes.clamp(1, 16 << 20), settings.copy)?;
+    let shape = Shape::from(settings);
+    let mut context = Context { time, log_format: shape.log_format()?, shape, ..Context::default() };
+    let mut content = Content::open(input, options.block_bytes.clamp(1, 16 << 20), settings)?;
     let mut summary = FileSummary { encodings: content.encodings(), ..FileSummary::default() };
 
     if is_open {
@@ -121,7 +125,7 @@ pub fn follow_file(
     let mut asides = Asides::new(earlier_asides.is_some());
     let head = read_head(&mut content)?;
     let Detected { mut framer, preamble, is_unnamed_table } =
-        Framer::detect(head, &file.key, settings, &mut asides);
+        Framer::detect(head, &file.key, settings, context.log_format.as_deref(), &mut asides);
     context.is_unnamed_table = is_unnamed_table;
     let (mut spans, mut carry) = (Vec::new(), Carry::default());
     let (mut ahead, body) = (framer.clone(), &head[preamble..]);
@@ -131,7 +135,7 @@ pub fn follow_file(
     on_text(&content.bytes()[..preamble]);
     content.advance(preamble);
 
-    let is_utf16 = summary.encodings.iter().any(|name| name == "utf-16");
+    let (origin, misfit) = (content.origin(), content.misfit());
     let mut first_oversized = None;
     // Asides have the time of the first record, so that a search of the records' time finds them.
     let (mut first_time, mut flow) = (None, ControlFlow::Continue(()));
@@ -173,7 +177,7 @@ pub fn follow_file(
             flow = sink(&block);
             summary.records += spans.len() as u64;
             summary.blocks += 1;
-            summary.garbled_records += garbled::count(bytes, &spans, is_utf16);
+            summary.garbled_records += garbled::count(bytes, &spans, origin);
         }
         summary.ends_in_list = progress.ends_in_broken_list || framer.is_in_list();
         let passed = if oversized.is_some() { framed } else { progress.kept };
@@ -220,7 +224,7 @@ pub fn follow_file(
     if summary.has_fill && !summary.is_unfinished {
         on_text(&[0; FILL_BYTES_MIN]);
     }
-    summary.warning = context.time.warning().or_else(|| warning_of_layout(&context));
+    summary.warning = misfit.or_else(|| context.time.warning()).or_else(|| warning_of_layout(&context));
     Ok(summary)
 }
 

@@ -255,7 +255,7 @@ impl<'a> Record<'a> {
     pub fn text(&self) -> &'a [u8] {
         if self.parser.parsed.get().is_none()
             && self.envelope.is_none()
-            && !formats::may_decode(&self.context.layout, self.raw)
+            && !formats::may_decode(self.context, self.raw)
             && !decode::has_signs(self.raw, self.context.edition)
         {
             return self.raw;

@@ -53,6 +53,7 @@ impl BlockReader {
         self.context = Context {
             edition: resume.edition,
             layout: framer.layout,
+            log_format: resume.shape.log_format()?,
             shape: resume.shape,
             time,
             envelopes,

@@ -3,15 +3,15 @@
 use std::io::Read;
 use std::ops::Range;
 
-use spoor_model::CopyPolicy;
+use spoor_model::{CopyPolicy, ReadSettings};
 
-use super::Entry;
 use super::cuts::{choose_entries, section_starts};
 use super::fill::FillTrimmer;
 use super::layers::{Encoding, Layer};
 use super::seek::SeekPoint;
 use super::window::{self, Stream};
 use super::zstandard::{FOR_COPIES, FOR_WINDOWS, Packer};
+use super::{Entry, encoding_named};
 use crate::ReadError;
 
 /// The end of a section's range is only known to within one step of decoding.
@@ -28,6 +28,15 @@ enum Access {
     Gzip,
     Zstd,
     Copy,
+}
+
+/// What the text was made from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Origin {
+    Bytes,
+    Utf16,
+    /// The source's encoding.
+    Chosen,
 }
 
 /// How to get a section back.
@@ -58,9 +67,13 @@ pub(crate) struct Content<'a> {
 }
 
 impl<'a> Content<'a> {
-    pub fn open(input: &'a mut dyn Read, block_bytes: usize, copy: CopyPolicy) -> Result<Self, ReadError> {
-        let (layer, encodings) = Layer::open(input)?;
-        let access = match (copy, &encodings[..]) {
+    pub fn open(
+        input: &'a mut dyn Read,
+        block_bytes: usize,
+        settings: &ReadSettings,
+    ) -> Result<Self, ReadError> {
+        let (layer, encodings) = Layer::open(input, encoding_named(settings.encoding.as_deref())?)?;
+        let access = match (settings.copy, &encodings[..]) {
             (CopyPolicy::Auto, []) => Access::Plain,
             (CopyPolicy::Auto, [Encoding::Gzip]) => Access::Gzip,
             (CopyPolicy::Auto, [Encoding::Zstd]) => Access::Zstd,
@@ -85,7 +98,8 @@ impl<'a> Content<'a> {
 
     /// Call it before anything is decoded. A compressed file is not filled in place.
     pub fn end_before_fill(&mut self) {
-        self.trimmer = matches!(self.encodings[..], [] | [Encoding::Utf16]).then(FillTrimmer::default);
+        self.trimmer = matches!(self.encodings[..], [] | [Encoding::Utf16 | Encoding::Chosen(_)])
+            .then(FillTrimmer::default);
     }
 
     /// How many zeros were left out, once it is finished.
@@ -94,7 +108,29 @@ impl<'a> Content<'a> {
     }
 
     pub fn encodings(&self) -> Vec<String> {
-        self.encodings.iter().map(|encoding| encoding.name().into()).collect()
+        self.encodings.iter().map(|encoding| encoding.name()).collect()
+    }
+
+    pub fn origin(&self) -> Origin {
+        match self.encodings.last() {
+            Some(Encoding::Utf16) => Origin::Utf16,
+            Some(Encoding::Chosen(_)) => Origin::Chosen,
+            _ => Origin::Bytes,
+        }
+    }
+
+    /// A warning, if the head of the file plainly is not in the source's encoding.
+    pub fn misfit(&self) -> Option<String> {
+        let &Encoding::Chosen(encoding) = self.encodings.last()? else { return None };
+        let text = self.bytes().utf8_chunks().next()?.valid();
+        // No code page's text is all UTF-8 by chance, unless it is very short.
+        let written = encoding.encode(text).0;
+        let is_utf8 = encoding.is_ascii_compatible()
+            && !written.is_ascii()
+            && !str::from_utf8(&written).is_err_and(|error| error.error_len().is_some());
+        is_utf8.then(|| {
+            format!("it looks like UTF-8, but was read as {}, the source's encoding", encoding.name())
+        })
     }
 
     /// What is decoded, from the start of the next block.

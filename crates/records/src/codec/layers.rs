@@ -4,12 +4,16 @@ use std::cell::{Cell, OnceCell};
 use std::io::{self, BufReader, Cursor, Read};
 use std::rc::Rc;
 
+use encoding_rs::UTF_8;
+use spoor_model::ReadSettings;
+
 use super::appended_gzip::AppendedGzip;
+use super::chosen::{Chosen, encoding_named};
 use super::input::{Decode, uninterrupted};
 use super::seek::SeekMap;
 use super::sniff::{HEAD_BYTES, Sniffed, WIDE_HEAD_BYTES, has_lines_of_text, sniff};
 use super::stretches::Stretches;
-use super::utf16::{Order, Utf16Lines};
+use super::utf16::Utf16Lines;
 use super::{members, zstandard};
 use crate::{ReadError, limits};
 
@@ -29,14 +33,16 @@ pub(super) enum Encoding {
     Gzip,
     Zstd,
     Utf16,
+    Chosen(&'static encoding_rs::Encoding),
 }
 
 impl Encoding {
-    pub fn name(self) -> &'static str {
+    pub fn name(self) -> String {
         match self {
-            Self::Gzip => "gzip",
-            Self::Zstd => "zstd",
-            Self::Utf16 => "utf-16",
+            Self::Gzip => "gzip".into(),
+            Self::Zstd => "zstd".into(),
+            Self::Utf16 => "utf-16".into(),
+            Self::Chosen(encoding) => encoding.name().to_lowercase(),
         }
     }
 }
@@ -87,7 +93,10 @@ pub(super) struct Layer<'a> {
 
 impl<'a> Layer<'a> {
     /// Gives the text, and the encodings around it from the outside in.
-    pub fn open(input: &'a mut dyn Read) -> Result<(Self, Vec<Encoding>), ReadError> {
+    pub fn open(
+        input: &'a mut dyn Read,
+        chosen: Option<&'static encoding_rs::Encoding>,
+    ) -> Result<(Self, Vec<Encoding>), ReadError> {
         let file_bytes = Rc::new(Cell::new(0));
         let damage = Rc::new(OnceCell::new());
         let new = |decoder| {
@@ -98,13 +107,28 @@ impl<'a> Layer<'a> {
         let mut encodings = Vec::new();
         loop {
             let buffered = |layer| BufReader::with_capacity(64 << 10, Box::new(layer) as Box<dyn Read>);
-            let (encoding, next) = match sniff(layer.output.head.get_ref()) {
-                Sniffed::Text => return Ok((layer.into_text(None)?, encodings)),
-                Sniffed::Noisy => return Ok((layer.into_text(None)?.unless_binary()?, encodings)),
+            let head = layer.output.head.get_ref();
+            let sniffed = sniff(head);
+            // A byte-order mark says more about a file than its source's setting does.
+            let marked = encoding_rs::Encoding::for_bom(head).map(|(marked, _)| marked);
+            if let (Sniffed::Text | Sniffed::Noisy | Sniffed::Utf16(_), Some(chosen)) = (&sniffed, chosen)
+                && marked.is_none_or(|marked| marked == chosen)
+            {
+                encodings.extend((chosen != UTF_8).then_some(Encoding::Chosen(chosen)));
+                return Ok((layer.into_text_from(chosen)?.unless_binary()?, encodings));
+            }
+            let starting_in = |order| Utf16Lines::starting_in(order, chosen == Some(UTF_8));
+            let (encoding, next) = match sniffed {
+                Sniffed::Text => return Ok((layer.into_text(starting_in(None))?, encodings)),
+                Sniffed::Noisy => {
+                    return Ok((layer.into_text(starting_in(None))?.unless_binary()?, encodings));
+                }
                 Sniffed::Binary(name) => return Err(refusal(name)),
                 Sniffed::Gzip => (Encoding::Gzip, new(Box::new(members::Decoder::new(buffered(layer))))),
                 Sniffed::Zstd => (Encoding::Zstd, new(Box::new(zstandard::Decoder::new(buffered(layer))))),
-                Sniffed::Utf16(order) => (Encoding::Utf16, layer.into_text(Some(order))?.unless_binary()),
+                Sniffed::Utf16(order) => {
+                    (Encoding::Utf16, layer.into_text(starting_in(Some(order)))?.unless_binary())
+                }
             };
             encodings.push(encoding);
             if encodings.len() > limits::LAYERS {
@@ -128,15 +152,27 @@ impl<'a> Layer<'a> {
     }
 
     /// The innermost layer, as UTF-8 in whatever encodings it goes on. It keeps the map.
-    fn into_text(self, order: Option<Order>) -> Result<Self, ReadError> {
+    fn into_text(self, lines: Utf16Lines) -> Result<Self, ReadError> {
         let Self { output, has_recoded, file_bytes, map, .. } = self;
         let damage = output.decoder.damage.clone();
-        let inflated: Box<dyn Decode> = match order {
+        let inflated: Box<dyn Decode> = match lines.order() {
             // Characters of UTF-16 may have any bytes, and so those of a member.
             Some(_) => Box::new(output),
             None => Box::new(Stretches::new(Box::new(output), AppendedGzip::default(), has_recoded.clone())),
         };
-        let text = Stretches::new(inflated, Utf16Lines::starting_in(order), has_recoded.clone());
+        let text = Stretches::new(inflated, lines, has_recoded.clone());
+        let decoder = UntilDamage { decoder: Some(Box::new(text)), damage };
+        Ok(Self { has_recoded, ..Self::new(decoder, file_bytes, map)? })
+    }
+
+    /// Likewise, from one encoding throughout.
+    fn into_text_from(self, encoding: &'static encoding_rs::Encoding) -> Result<Self, ReadError> {
+        if encoding == UTF_8 {
+            return Ok(self);
+        }
+        let Self { output, has_recoded, file_bytes, map, .. } = self;
+        let damage = output.decoder.damage.clone();
+        let text = Stretches::new(Box::new(output), Chosen::new(encoding), has_recoded.clone());
         let decoder = UntilDamage { decoder: Some(Box::new(text)), damage };
         Ok(Self { has_recoded, ..Self::new(decoder, file_bytes, map)? })
     }
@@ -195,8 +231,16 @@ fn refusal(name: &str) -> ReadError {
 }
 
 /// The file's text as its blocks have it, up to any damage.
+pub fn text_in<'a>(
+    input: &'a mut dyn Read,
+    settings: &ReadSettings,
+) -> Result<impl Read + use<'a>, ReadError> {
+    Ok(Layer::open(input, encoding_named(settings.encoding.as_deref())?)?.0)
+}
+
+/// Likewise for a source that names no encoding.
 pub fn text_of<'a>(input: &'a mut dyn Read) -> Result<impl Read + 'a, ReadError> {
-    Ok(Layer::open(input)?.0)
+    Ok(Layer::open(input, None)?.0)
 }
 
 /// For a layer that another one decodes further, which makes its seek points useless.

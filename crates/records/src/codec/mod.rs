@@ -1,6 +1,7 @@
 //! Compression and text encodings, told by content, and the way back into the middle of a file.
 
 mod appended_gzip;
+mod chosen;
 mod codes;
 mod content;
 mod cuts;
@@ -24,9 +25,10 @@ use std::cell::RefCell;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use content::{Content, Location};
+pub(crate) use chosen::encoding_named;
+pub(crate) use content::{Content, Location, Origin};
 pub use fill::FILL_BYTES_MIN;
-pub use layers::text_of;
+pub use layers::{text_in, text_of};
 pub(crate) use reopener::{Reopener, Stored};
 
 /// How a block's bytes follow from its range of the log file and its sidecar. Decoding starts `skip` decoded

@@ -67,11 +67,17 @@ pub(super) struct Utf16Lines {
     was_utf16: bool,
     is_in_line: bool,
     is_at_start: bool,
+    /// The source's encoding is UTF-8, so a short line that could be either is that.
+    prefers_utf8: bool,
 }
 
 impl Utf16Lines {
-    pub fn starting_in(order: Option<Order>) -> Self {
-        Self { order, was_utf16: order.is_some(), is_in_line: false, is_at_start: true }
+    pub fn starting_in(order: Option<Order>, prefers_utf8: bool) -> Self {
+        Self { order, was_utf16: order.is_some(), is_in_line: false, is_at_start: true, prefers_utf8 }
+    }
+
+    pub fn order(&self) -> Option<Order> {
+        self.order
     }
 
     fn among_bytes(&mut self, ahead: &mut Ahead<'_, '_>, text: &mut Vec<u8>) -> Result<Stretch, ReadError> {
@@ -110,7 +116,7 @@ impl Recode for Utf16Lines {
             self.order = Order::marked_in(bytes);
             return Ok(Stretch::Recoded(2));
         }
-        if order == Order::Little && !self.is_in_line && starts_with_utf8(bytes) {
+        if order == Order::Little && !self.is_in_line && starts_with_utf8(bytes, self.prefers_utf8) {
             self.was_utf16 = false;
             return self.among_bytes(ahead, text);
         }
@@ -163,7 +169,7 @@ fn is_indian_word(bytes: &[u8]) -> bool {
 }
 
 /// Read as UTF-16, single bytes are mostly Chinese. But Chinese seldom has only bytes that text has.
-fn starts_with_utf8(bytes: &[u8]) -> bool {
+fn starts_with_utf8(bytes: &[u8], prefers_utf8: bool) -> bool {
     const START_BYTES: usize = 16;
     let start = &bytes[..bytes.len().min(START_BYTES)];
     let mut lines = memchr_iter(b'\n', start).map(|feed| &start[..=feed]);
@@ -171,7 +177,8 @@ fn starts_with_utf8(bytes: &[u8]) -> bool {
         Order::Little.is_mostly_ascii(&bytes[line.len()..bytes.len().min(line.len() + START_BYTES)])
     };
     let with_crlf = lines.clone().next().filter(|it| it.ends_with(b"\r\n"));
-    let short_line = with_crlf.or_else(|| lines.find(is_before_utf16).filter(|it| !is_indian_word(it)));
+    let short_line =
+        with_crlf.or_else(|| lines.find(is_before_utf16).filter(|it| prefers_utf8 || !is_indian_word(it)));
     let start = short_line.unwrap_or(start);
     let is_text = start.iter().all(|&byte| byte >= b' ' || b"\t\r\n\x1b".contains(&byte))
         && !str::from_utf8(start).is_err_and(|error| error.error_len().is_some());

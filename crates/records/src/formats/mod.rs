@@ -4,6 +4,7 @@
 //! with a header is recognised once, from the start of the file.
 
 mod auditd;
+mod azure_flow;
 mod carried;
 mod cef;
 mod cloudfront_real_time;
@@ -21,7 +22,9 @@ mod key_value;
 mod labels;
 mod leef;
 mod load_balancer;
+mod log_format;
 mod logger;
+mod modsecurity;
 mod panos;
 mod s3_access;
 mod santa;
@@ -49,6 +52,7 @@ use crate::ReadError;
 use crate::block::Context;
 use crate::decode::{self, COLOUR_ESCAPE};
 use crate::fields::{Fields, Table};
+use crate::framing::Nesting as FlowNesting;
 use crate::nodes::Span;
 use crate::vector::{CHUNK, Chunk};
 use header::HeaderFormat;
@@ -59,7 +63,11 @@ pub(crate) use escapes::hex;
 pub(crate) use habits::{LineHabits, learn_line_habits};
 pub(crate) use header::{CSV, Head, Header, HeaderLine};
 pub(crate) use json::broken::add_fields as add_broken_json;
-pub(crate) use json::{Strings, decode_escape, parse_inner, starts_record as starts_json};
+pub(crate) use json::{
+    Strings, decode_escape, parse_inner, starts_record as starts_json, unescape as unescape_json,
+};
+pub(crate) use log_format::LogFormat;
+pub(crate) use modsecurity::Boundary;
 pub(crate) use syslog::octet_count;
 pub(crate) use windows_json::name_data as name_windows_data;
 pub(crate) use windows_xml::starts_event as starts_xml_event;
@@ -105,6 +113,7 @@ const HEADER_FORMATS: &[HeaderFormat] = &[
 ];
 
 const JSON: &str = "json";
+pub(crate) const AZURE_FLOW: &str = azure_flow::NAME;
 pub(crate) const TEXT: &str = "text";
 
 /// How a file's records are laid out.
@@ -130,6 +139,8 @@ pub(crate) enum Layout {
     Batch(SharedMembers),
     /// A table with no header. Its rows are read as lines are, but a quoted cell may hold line ends.
     Rows(Header),
+    ModSecurity,
+    AzureFlows(FlowNesting),
 }
 
 impl Default for Layout {
@@ -154,12 +165,16 @@ impl Layout {
     /// Whether records of both can share a block.
     pub fn parses_like(&self, other: &Self) -> bool {
         let is_json = |layout: &Self| matches!(layout, Self::Json | Self::Batch(_));
-        self == other || self.is_cloudwatch() && other.is_cloudwatch() || is_json(self) && is_json(other)
+        let are_flows = matches!((self, other), (Self::AzureFlows(_), Self::AzureFlows(_)));
+        self == other
+            || are_flows
+            || self.is_cloudwatch() && other.is_cloudwatch()
+            || is_json(self) && is_json(other)
     }
 }
 
 pub(crate) fn check_name(format: Option<&str>) -> Result<(), ReadError> {
-    let mut names = vec![JSON, TEXT];
+    let mut names = vec![JSON, TEXT, AZURE_FLOW, modsecurity::NAME];
     names.extend(
         HEADER_FORMATS.iter().map(|format| format.name).chain(LINE_FORMATS.iter().map(|format| format.name)),
     );
@@ -173,6 +188,9 @@ pub(crate) fn check_name(format: Option<&str>) -> Result<(), ReadError> {
 pub(crate) fn detect(head: &Head<'_>, only: Option<&str>) -> (Layout, usize) {
     if only == Some(JSON) || only.is_none() && json::starts_at(head, 0) {
         return (Layout::Json, 0);
+    }
+    if only == Some(modsecurity::NAME) || only.is_none() && modsecurity::starts_file(head) {
+        return (Layout::ModSecurity, 0);
     }
     let allows = |name| only.is_none_or(|only| only == name);
     if allows(windows_xml::FORMAT.name) && windows_xml::starts_file(head) {
@@ -210,8 +228,11 @@ pub(crate) fn parse(
     scratch: &Cell<Vec<u8>>,
 ) {
     (table.edition, table.habits) = (context.edition, context.time.habits.lines);
+    table.log_format.clone_from(&context.log_format);
     let mut fields = Fields::new(table, raw, raw, 0);
     table.format = match &context.layout {
+        Layout::ModSecurity if modsecurity::parse(raw, &mut fields).is_some() => modsecurity::NAME,
+        Layout::AzureFlows(_) if azure_flow::parse(raw, &mut fields).is_some() => AZURE_FLOW,
         Layout::Columns(header) => header.parse(raw, &mut fields).unwrap_or(TEXT),
         Layout::Lines { only: Some(name) } if name == TEXT && context.edition.since_third() => {
             key_value::add_pairs(raw, &mut fields);
@@ -257,6 +278,11 @@ fn attempt(format: &LineFormat, line: &[u8], fields: &mut Fields<'_>) -> Option<
 }
 
 fn parse_line(line: &[u8], fields: &mut Fields<'_>) -> &'static str {
+    if fields.table.log_format.is_some()
+        && let Some(format) = attempt(&web_access::FORMAT, line, fields)
+    {
+        return format;
+    }
     // Pairs come last, since an exported line may consist of them.
     let (particular, pairs) = LINE_FORMATS.split_at(LINE_FORMATS.len() - 1);
     let found = particular.iter().find_map(|format| attempt(format, line, fields));
@@ -290,7 +316,8 @@ pub(crate) fn should_have_fields(context: &Context, record: &[u8]) -> bool {
         .is_some_and(|rest| rest.trim_ascii_start().starts_with(b"\""));
     let is_xml = matches!(record.trim_ascii(), [b'<', b'A'..=b'Z' | b'a'..=b'z', .., b'>']);
     let is_text_by_choice = !is_chosen && matches!(context.layout, Layout::Lines { only: Some(_) });
-    (is_chosen || is_json || is_xml || context.is_unnamed_table) && !is_text_by_choice
+    (is_chosen || context.log_format.is_some() || is_json || is_xml || context.is_unnamed_table)
+        && !is_text_by_choice
 }
 
 /// Whether a line has a time or a known format, and so is no title or row of column names.
@@ -308,9 +335,10 @@ fn is_log_line(line: &[u8]) -> bool {
 
 /// Whether any format could add to this record's text.
 #[inline]
-pub(crate) fn may_decode(layout: &Layout, record: &[u8]) -> bool {
+pub(crate) fn may_decode(context: &Context, record: &[u8]) -> bool {
     let (has_escapes, has_doubled_quotes) = dispatch!(Level::new(), simd => signs_of_escapes(simd, record));
-    match layout.header() {
+    match context.layout.header() {
+        _ if context.log_format.is_some() => true,
         Some(header) if header.may_respell(record) => true,
         Some(header) if header.has_quotes() => {
             has_doubled_quotes || has_escapes && memchr::memmem::find(record, br#"\""#).is_some()

@@ -15,6 +15,9 @@ const AFTER_STATUS: [&str; 4] = ["bytes", "referer", "user_agent", "forwarded_fo
 const SSL_COLUMNS: [&str; 3] = ["client_ip", "ssl_protocol", "ssl_cipher"];
 
 fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
+    if let Some(layout) = fields.table.log_format.clone() {
+        return layout.parse(line, fields);
+    }
     let since_third = fields.table.edition.since_third();
     let (before, rest) =
         if since_third { split_at_time(line, fields.table.edition)? } else { split_once(line, b'[')? };
@@ -35,15 +38,7 @@ fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
     fields.set_time(Some(Written::Civil(civil)));
 
     words.rest.trim_ascii_start().starts_with(b"\"").then_some(())?;
-    let request = words.next()?;
-    add(fields, "request", request);
-    if let Some(Request { method, target, protocol }) = request_parts(request) {
-        add(fields, "method", method);
-        add(fields, "uri", target);
-        if let Some(protocol) = protocol {
-            add(fields, "protocol", protocol);
-        }
-    }
+    add_request(words.next()?, fields);
     let Some(first) = words.next() else { return Some(()) };
     (is_number(first) || first == b"-").then_some(())?;
     let mut index = 1;
@@ -61,6 +56,18 @@ fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
         with_name(&[""], index, |name| add(fields, name, value));
     }
     Some(())
+}
+
+#[inline(always)]
+pub(super) fn add_request(request: &[u8], fields: &mut Fields<'_>) {
+    add(fields, "request", request);
+    if let Some(Request { method, target, protocol }) = request_parts(request) {
+        add(fields, "method", method);
+        add(fields, "uri", target);
+        if let Some(protocol) = protocol {
+            add(fields, "protocol", protocol);
+        }
+    }
 }
 
 /// What a layout has after the request, the status, the size, the referer and the user agent, as far as it has those.

@@ -274,7 +274,7 @@ impl State {
     }
 }
 
-fn whole(bytes: &[u8]) -> Window<'_> {
+pub(super) fn whole(bytes: &[u8]) -> Window<'_> {
     Window { bytes, is_whole: true, line_end: b'\n', edition: Edition::default(), unclosed: None }
 }
 

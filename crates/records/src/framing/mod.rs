@@ -4,10 +4,12 @@
 //! nothing does. Both must give the same records. So a decision may look past its own record only to give
 //! up on something (a quote or brace that never closes), and running out of bytes must give up likewise.
 
+mod azure_flow;
 pub(crate) mod brackets;
 mod counted;
 mod json;
 mod json_tokens;
+mod modsecurity;
 mod oversized;
 mod page;
 mod quoted;
@@ -22,10 +24,11 @@ use spoor_model::{LineEnd, ReadSettings};
 
 use crate::asides::Asides;
 use crate::edition::Edition;
-use crate::formats::{self, Envelopes, Header, HeaderLine, Layout};
+use crate::formats::{self, Envelopes, Header, HeaderLine, Layout, LogFormat};
 use crate::nodes::Span;
 use crate::vector::each_sparse;
 
+pub(crate) use azure_flow::Nesting;
 pub(crate) use oversized::Oversized;
 use unclosed::Unclosed;
 
@@ -62,6 +65,7 @@ pub(crate) struct Progress {
     /// Where a record starts that such bytes end in, after a line end. Its lines were not given out as records.
     pub held_from: Option<usize>,
     pub unclosed: Unclosed,
+    pub entry_ends: modsecurity::Ends,
 }
 
 /// Text that is no record.
@@ -102,6 +106,7 @@ impl Default for Progress {
             trusts_quotes: false,
             held_from: None,
             unclosed: Unclosed::default(),
+            entry_ends: Default::default(),
         }
     }
 }
@@ -263,7 +268,13 @@ impl Framer {
         }
     }
 
-    pub fn detect(bytes: &[u8], key: &str, settings: &ReadSettings, asides: &mut Asides) -> Detected {
+    pub fn detect(
+        bytes: &[u8],
+        key: &str,
+        settings: &ReadSettings,
+        log_format: Option<&LogFormat>,
+        asides: &mut Asides,
+    ) -> Detected {
         let format = settings.format.as_deref();
         let line_end = match settings.line_end {
             Some(LineEnd::Lf) => b'\n',
@@ -276,6 +287,19 @@ impl Framer {
         let mut lines = Vec::new();
         split_lines(bytes, line_end, &mut lines);
         let head = formats::Head { bytes, lines: &lines, key };
+        let plain = |layout| Detected {
+            framer: Self { layout, line_end, json: Default::default(), edition: Edition::default() },
+            preamble: if bytes.starts_with(BYTE_ORDER_MARK) { BYTE_ORDER_MARK.len() } else { 0 },
+            is_unnamed_table: false,
+        };
+        let text = bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(bytes);
+        if format.map_or_else(|| azure_flow::starts_file(json::whole(text)), |it| it == formats::AZURE_FLOW) {
+            return plain(Layout::AzureFlows(Nesting::default()));
+        }
+        let is_laid_out = |line| log_format.is_some_and(|it| it.fits(line)) && !formats::starts_json(line);
+        if format.is_none() && head.line(0).is_some_and(is_laid_out) {
+            return plain(Layout::default());
+        }
         let (layout, preamble) = formats::detect(&head, format);
         lines
             .iter()
@@ -298,6 +322,7 @@ impl Framer {
     pub fn is_complete(&self, record: &[u8], rest: &[u8]) -> bool {
         match self.layout {
             Layout::WindowsXml => record.ends_with(b"</Event>"),
+            Layout::AzureFlows(_) if rest[record.len()..].starts_with(b"\"") => true,
             _ => memchr3(self.line_end, b'\n', 0, &rest[record.len()..]).is_some() || json::is_closed(record),
         }
     }
@@ -326,7 +351,7 @@ impl Framer {
                 continue;
             }
             let mut json = self.json;
-            let Ok(step) = self.step(window, progress.position, &mut json) else { return false };
+            let Ok(step) = self.step(window, progress, &mut json) else { return false };
             let may_be_cut =
                 |record: &Span| progress.may_grow && is_whole && record.start as usize >= progress.seen_to;
             if let Some(record) = step.record.filter(may_be_cut)
@@ -335,6 +360,7 @@ impl Framer {
                 (progress.held_from, progress.position) = (Some(record.start as usize), bytes.len());
                 return true;
             }
+            let was_in_list = self.is_in_list();
             if let Some(layout) = step.layout {
                 if !spans.is_empty() && !layout.parses_like(&self.layout) {
                     break;
@@ -348,12 +374,15 @@ impl Framer {
                 (Layout::Batch(members), json::State::InPageList(_), Some(_)) => {
                     progress.envelopes.add_batch(spans.len(), members);
                 }
+                (Layout::AzureFlows(nesting), _, Some(_)) => {
+                    progress.envelopes.add_batch(spans.len(), &nesting.members);
+                }
                 _ => {}
             }
-            if step.record.is_some() {
-                progress.ends_in_broken_list = self.json.is_in_list() && !json.is_in_list();
-            }
             self.json = json;
+            if step.record.is_some() {
+                progress.ends_in_broken_list = was_in_list && !self.is_in_list();
+            }
             spans.extend(step.record);
             if let Some(aside) = step.aside {
                 progress.asides.push(aside);
@@ -367,12 +396,14 @@ impl Framer {
 
     /// Whether `record` was cut to its line only because the bytes end before its bracket or its quote closes.
     fn runs_past_end(&self, window: Window<'_>, progress: &Progress, record: Span) -> bool {
-        let position = progress.position;
         let (rest, text) = (&window.bytes[record.start as usize..], record.of(window.bytes));
         let is_unsettled =
-            || self.step(Window { is_whole: false, ..window }, position, &mut self.json.clone()).is_err();
+            || self.step(Window { is_whole: false, ..window }, progress, &mut self.json.clone()).is_err();
         match &self.layout {
             Layout::Lines { .. } | Layout::Asides | Layout::WindowsXml | Layout::Counted => false,
+            // Nor may an entry that was cut short hold up those after it.
+            Layout::ModSecurity => is_unsettled() && !modsecurity::has_later_entry(rest),
+            Layout::AzureFlows(_) => is_unsettled(),
             // A stray quote may never close, and must not hold up the rows after it.
             Layout::Columns(table) | Layout::Rows(table) => {
                 is_unsettled() && (progress.trusts_quotes || table.has_no_later_row(rest, self.line_end))
@@ -384,7 +415,7 @@ impl Framer {
     }
 
     pub fn is_in_list(&self) -> bool {
-        self.json.is_in_list()
+        self.json.is_in_list() || matches!(&self.layout, Layout::AzureFlows(nesting) if nesting.is_inside())
     }
 
     /// For the record at the start of the bytes to come, which is too long to be read.
@@ -437,7 +468,13 @@ impl Framer {
     }
 
     #[inline]
-    fn step(&self, window: Window<'_>, start: usize, json: &mut json::State) -> Result<Advance, NeedMore> {
+    fn step(
+        &self,
+        window: Window<'_>,
+        progress: &Progress,
+        json: &mut json::State,
+    ) -> Result<Advance, NeedMore> {
+        let start = progress.position;
         if window.bytes[start] == 0 && self.edition.since_third() {
             return Ok(zeros::skip(window, start));
         }
@@ -446,6 +483,8 @@ impl Framer {
             Layout::Rows(table) => return quoted::unnamed_row(window, start, table),
             Layout::WindowsXml => return xml::step(window, start),
             Layout::Counted => return counted::step(window, start),
+            Layout::ModSecurity => return modsecurity::step(window, start, &progress.entry_ends),
+            Layout::AzureFlows(nesting) => return nesting.step(window, start),
             Layout::Json | Layout::Batch(_) | Layout::CloudWatch(_) | Layout::CloudWatchWithoutEnvelope => {
                 return json.step(window, start);
             }

@@ -5,7 +5,7 @@ use spoor_model::{DateOrder, Timestamp};
 
 use super::civil::value;
 use super::zones::Zone;
-use super::{Civil, DAY, Written, in_text, usual};
+use super::{Civil, DAY, Written, usual};
 use crate::Parser;
 use crate::block::Context;
 use crate::formats::{LineHabits, learn_line_habits, starts_json};
@@ -21,7 +21,7 @@ pub(crate) struct Habits {
     pub(super) zones: ZoneHabit,
     /// The date in the file's key, if it is so long before the file's time that they may disagree about a year.
     pub(super) named_date: Option<Timestamp>,
-    /// It is ModSecurity's audit log, whose entries hold whole requests.
+    /// It is ModSecurity's audit log as the third edition framed it, a record a line.
     pub(super) is_audit_log: bool,
     /// The year of the file's first date, if it has two digits and stands last, as in `24/05/25`.
     pub(super) year_written_last: Option<i16>,
@@ -41,14 +41,9 @@ pub(crate) fn learn_habits(context: &mut Context, key: &str, bytes: &[u8], spans
     learn_line_habits(context, bytes, spans);
     let long_before = context.time.file_time.minus(300 * DAY);
     let named_date = date_in(key.as_bytes()).filter(|&date| date < long_before);
-    // Only the file's start is sure to be no client's text, and an entry's second line shows the rest of its form.
-    let is_audit_log = context.time.settings.format.is_none()
-        && matches!(spans, [first, second, ..] if starts_audit_entry(first.of(bytes))
-        && in_text::of_audit_entry(second.of(bytes), context.edition).is_some());
     let (zones, year_written_last) =
         (zone_habit(context, bytes, spans), year_written_last(context, bytes, spans));
-    context.time.habits =
-        Habits { zones, named_date, is_audit_log, year_written_last, ..context.time.habits };
+    context.time.habits = Habits { zones, named_date, year_written_last, ..context.time.habits };
     if spans.first().is_some_and(|first| is_azure_resource_log(context, first.of(bytes))) {
         context.time.settings.date_order.get_or_insert(DateOrder::MonthFirst);
     }
@@ -64,11 +59,6 @@ fn is_azure_resource_log(context: &Context, record: &[u8]) -> bool {
     record.leave_undecoded();
     let has = |key: &&str| !record.view().find(key.as_bytes()).is_empty();
     starts_json(record.raw()) && ["time", "resourceId", "operationName"].iter().all(has)
-}
-
-/// `--a1b2c3d4-A--`
-fn starts_audit_entry(line: &[u8]) -> bool {
-    line.starts_with(b"--") && line.ends_with(b"-A--")
 }
 
 fn written_time(parser: &mut Parser, context: &Context, record: &[u8]) -> Option<Written> {

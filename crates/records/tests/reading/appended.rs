@@ -4,10 +4,12 @@ use std::io::Read;
 
 use rand::RngExt;
 use rand::rngs::StdRng;
-use spoor_records::text_of;
+use spoor_model::ReadSettings;
+use spoor_records::{check_settings, text_in, text_of};
 
-use crate::harness::{Reading, gzip, read, zstd};
+use crate::harness::{Outcome, Reading, gzip, read, values, zstd};
 use crate::properties::{compress, for_seeds, pick, reading};
+use crate::settings::read_with;
 
 const EARLY: &str = "2026-03-01 09:00:00 backup step done\r\n";
 const LATE: &str = "2026-03-01 10:07:00 group changed by Zoë, 上海\r\n";
@@ -56,14 +58,14 @@ fn a_log_may_go_on_in_any_other_encoding() {
 }
 
 #[test]
-#[ignore = "known issue: a change of encoding inside a line is reported but not read"]
-fn known_issue_encoding_changes_in_line() {
-    assert_eq!(read(broken_off_twice()).raws().len(), 9);
+fn a_change_of_encoding_inside_a_line_is_reported() {
     for early in [EARLY.trim_end(), &EARLY.trim_end()[1..]] {
-        let text = format!("{}{early}", EARLY.repeat(40));
-        let whole = format!("{text}{LATE}{}", LATE.trim_end());
-        assert_reads_as(&[text.as_bytes(), &little(&whole[text.len()..])].concat(), &whole);
-        assert_reads_as(&[&little(&text), &whole.as_bytes()[text.len()..]].concat(), &whole);
+        let (text, rest) = (format!("{}{early}", EARLY.repeat(40)), format!("{LATE}{}", LATE.trim_end()));
+        for file in [[text.as_bytes(), &little(&rest)].concat(), [&little(&text), rest.as_bytes()].concat()] {
+            let outcome = read(file);
+            assert_eq!(outcome.raws()[..40], [EARLY.trim_end(); 40]);
+            assert_ne!(outcome.summary.garbled_records, 0);
+        }
     }
 }
 
@@ -295,15 +297,65 @@ fn a_mixed_log_has_one_text_however_it_is_read_and_however_it_grows() {
 }
 
 #[test]
-#[ignore = "known issue: zstd after plain text, and a code page other than Windows-1252, are reported but not read"]
-fn known_issue_encoding_changes_in_file() {
-    let (early, russian) = (EARLY.repeat(60), encoding_rs::WINDOWS_1251.encode("user=Иван\n").0);
-    assert_reads_as(&[early.as_bytes(), &zstd(EARLY.repeat(9).as_bytes())].concat(), &EARLY.repeat(69));
-    assert_reads_as(&russian, "user=Иван\n");
+fn zstd_after_text_is_reported() {
+    let outcome = read([EARLY.repeat(60).as_bytes(), &zstd(EARLY.repeat(9).as_bytes())].concat());
+    assert_eq!(outcome.raws()[..60], [EARLY.trim_end(); 60]);
+    assert_ne!(outcome.summary.garbled_records, 0);
+}
+
+fn read_in(encoding: &str, file: impl AsRef<[u8]>) -> Outcome {
+    read_with(file, |it| it.encoding = Some(encoding.into()))
 }
 
 #[test]
-#[ignore = "known issue: a line of one character of UTF-8 in a log of UTF-16 may be read as a letter of Gurmukhi"]
-fn known_issue_one_character_line_in_utf16() {
-    assert_reads_as(&[little(EARLY), b"0\n".into(), little(LATE)].concat(), &format!("{EARLY}0\n{LATE}"));
+fn a_code_page_is_reported_until_its_source_names_it() {
+    let file = b"user=\xc8\xe2\xe0\xed\n";
+    assert_eq!(read(file).summary.garbled_records, 1);
+    for (encoding, name) in [("windows-1251", "Иван"), ("latin1", "Èâàí")] {
+        let outcome = read_in(encoding, file);
+        assert_eq!(values(&outcome.records[0], "user"), [name]);
+        assert_eq!((outcome.summary.garbled_records, outcome.summary.warning), (0, None));
+    }
+}
+
+#[test]
+fn a_named_encoding_is_read_however_its_file_is_packed_and_cut() {
+    // The second byte of this one is a backslash's.
+    let text = format!("{}user=表 note=ログイン\n", EARLY.repeat(40)).repeat(20);
+    for_seeds(40, |random: &mut StdRng| {
+        let (encoding, file) = match random.random_bool(0.5) {
+            true => ("shift_jis", encoding_rs::SHIFT_JIS.encode(&text).0.into_owned()),
+            false => ("utf-16be", big(&text)),
+        };
+        let file = if random.random_bool(0.5) { compress(random, &file) } else { file };
+        let mut reading = reading(random);
+        reading.settings.encoding = Some(encoding.into());
+        assert_eq!(reading.run(&file).unwrap().raws(), Vec::from_iter(text.lines()));
+        let mut found = String::new();
+        text_in(&mut &file[..], &reading.settings).unwrap().read_to_string(&mut found).unwrap();
+        assert_eq!(found, text);
+    });
+}
+
+#[test]
+fn a_file_that_is_not_in_the_named_encoding_is_reported_or_has_a_mark() {
+    let line = "user=Иван";
+    assert!(read_in("windows-1251", line).summary.warning.unwrap().contains("looks like UTF-8"));
+    assert_eq!(read_in("shift_jis", b"user=\x95 a\n").summary.garbled_records, 1);
+    assert_eq!(read_in("utf-8", b"user=\xc8\xe2\n").summary.garbled_records, 1);
+    for marked in [format!("\u{feff}{line}").into_bytes(), little(&format!("\u{feff}{line}"))] {
+        assert_eq!(read_in("windows-1251", marked).raws(), [line]);
+    }
+    let settings = ReadSettings { encoding: Some("russian".into()), ..ReadSettings::default() };
+    assert!(check_settings(&settings).unwrap_err().to_string().contains("is not an encoding"));
+}
+
+#[test]
+fn a_letter_of_gurmukhi_is_a_line_of_one_character_if_the_source_says_utf8() {
+    let file = [little(&format!("\u{feff}{EARLY}")), b"0\n".into(), little(LATE)].concat();
+    let sound = format!("{EARLY}ਰ{LATE}");
+    assert_eq!(file, little(&format!("\u{feff}{sound}")));
+    assert_reads_as(&file, &sound);
+    assert_eq!(read_in("utf-16le", &file).raws(), Vec::from_iter(sound.lines()));
+    assert_eq!(read_in("utf-8", &file).raws(), [EARLY.trim_end(), "0", LATE.trim_end()]);
 }

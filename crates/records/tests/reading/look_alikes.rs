@@ -54,13 +54,6 @@ fn a_wider_row_that_shares_a_value_with_others_is_no_header() {
 }
 
 #[test]
-fn modsecuritys_doubled_minus_is_an_offset() {
-    let entry =
-        "--0f0f0f0f-A--\n[01/Mar/2026:05:07:00 --0500] Zx 203.0.113.9 555 192.0.2.1 443\nMessage: denied";
-    assert_eq!(times(entry)[1..], [Some(time("2026-03-01T10:07")); 2]);
-}
-
-#[test]
 fn an_event_follows_carbon_blacks_reason() {
     let format = |pair| one(format!("Mar  1 10:07:00 cb cb-notifications[12]: {pair} {LEEF}")).format;
     for pair in

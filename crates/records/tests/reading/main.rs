@@ -1,13 +1,16 @@
 mod appended;
 mod asides;
+mod azure_flows;
 mod client_text;
 mod delivered;
 mod first_edition;
 mod formats;
 mod harness;
 mod limits;
+mod log_format;
 mod look_alikes;
 mod mixed_files;
+mod modsecurity;
 mod open_files;
 mod own_fields;
 mod own_records;

@@ -176,9 +176,7 @@ fn a_counted_message_that_is_cut_swallows_no_other() {
                 let outcome = Reading { block_bytes, ..Reading::default() }.run(file.as_bytes()).unwrap();
                 let raws = outcome.raws();
                 assert!(raws[..5] == messages[..5] && raws[raws.len() - 6..] == messages, "{raws:#?}");
-                // Less than a priority is taken for the rest of a message whose count is too small.
-                let is_apart = cut.contains('>') || !end.is_empty();
-                assert!(!is_apart || raws.len() == 13 && raws[5] == messages[5], "{raws:#?}");
+                assert!(raws.len() == 13 && raws[5] == messages[5], "{raws:#?}");
             }
         }
     }
@@ -338,8 +336,7 @@ fn counted_messages_are_framed_alike_however_they_and_their_blocks_are_cut() {
 }
 
 #[test]
-#[ignore = "known issue: with no line ends, a counted message that is cut inside its count or after another cut one joins the one before it"]
-fn known_issue_cut_message_joins_the_one_before() {
+fn a_message_that_is_cut_in_its_count_or_after_another_joins_none() {
     let whole = "26 <13>Mar  1 10:00:02 h a: z";
     let counts = ["927 ", &"927 <13>Mar  1 10:00:02 h a: cut".repeat(2)]
         .map(|cut| read(format!("{whole}{cut}{whole}")).records.len());
@@ -527,8 +524,7 @@ fn a_table_whose_first_column_starts_with_a_level_keeps_its_header() {
 }
 
 #[test]
-#[ignore = "known issue: a cut message whose count is over 64 KiB swallows the next ones if they are not all ASCII"]
-fn known_issue_long_cut_message_swallows_others_beyond_ascii() {
+fn a_long_cut_message_swallows_no_others_beyond_ascii() {
     let whole = "27 <13>Mar  1 10:00:02 h a: é";
     assert_eq!(read(format!("{whole}70000 <13>Mar  1 10:00:02 h a: cut{whole}{whole}")).records.len(), 4);
 }

@@ -11,7 +11,7 @@ use crate::harness::Reading;
 const KEY: &str = "a.csv";
 
 /// Its records, and whether any was left out.
-fn read_open(text: &[u8], block_bytes: usize) -> (Vec<String>, bool) {
+pub fn read_open(text: &[u8], block_bytes: usize) -> (Vec<String>, bool) {
     read_open_with(text, block_bytes, &ReadSettings::default())
 }
 
@@ -41,7 +41,7 @@ fn events() -> Vec<Value> {
 }
 
 #[track_caller]
-fn assert_no_cut_gives_half_a_record(text: &str, first_cut: usize) {
+pub fn assert_no_cut_gives_half_a_record(text: &str, first_cut: usize) {
     assert_no_cut_gives_half_a_record_with(text, first_cut, &ReadSettings::default());
 }
 

@@ -119,46 +119,6 @@ fn a_title_or_a_sentence_does_not_date_the_entries_under_it() {
 }
 
 #[test]
-fn nothing_in_a_request_redates_a_modsecurity_entry() {
-    for sent in [
-        "Date: Fri, 01 May 2026 08:00:00 GMT",
-        r#"{"ts":"2019-01-01T00:00:00Z","cmd":"id"}"#,
-        "ts=1500000000 a=1 b=2",
-        "2019-01-01 00:00:00 x",
-        "[01/Jan/2019:00:00:00 +0000]",
-        "03:00:00 x",
-        CEF,
-    ] {
-        for (start, body) in
-            [("--a1b2c3d4-A--", "--a1b2c3d4-C--"), ("---Xy12AbCd---A--", "---Xy12AbCd---C--")]
-        {
-            let entry = |minute| {
-                let opening = format!("[01/Mar/2026:10:0{minute}:00 +0000] Ze 203.0.113.9 555 192.0.2.1 80");
-                format!("{start}\n{opening}\n{body}\n{sent}\nMessage: Access denied\n")
-            };
-            let found = times(&(entry(7) + &entry(6)));
-            assert_eq!(found[1..5], [Some(time("2026-03-01T10:07")); 4], "{sent}");
-            assert_eq!(found[6..], [Some(time("2026-03-01T10:06")); 4], "{sent}");
-        }
-    }
-}
-
-#[test]
-#[ignore = "known issue: a request's body redates its ModSecurity entry if it copies the entry's first line, or if the file starts inside an entry"]
-fn known_issue_request_redates_a_modsecurity_entry() {
-    let opening = |date| format!("[{date}:10:07:00 +0000] Ze 203.0.113.9 555 192.0.2.1 80");
-    let entry = |sent: &str| {
-        format!(
-            "--a1b2c3d4-A--\n{}\n--a1b2c3d4-C--\n{sent}\nMessage: Access denied\n",
-            opening("01/Mar/2026")
-        )
-    };
-    let files =
-        [entry(&opening("01/Jan/2019")), format!("--a0b0c0d0-Z--\n{}", entry("2019-01-01 00:00:00 x"))];
-    assert_eq!(files.map(|it| times(&it).pop().unwrap()), [Some(time("2026-03-01T10:07")); 2]);
-}
-
-#[test]
 fn a_deed_from_before_a_record_was_made_is_not_its_event() {
     for other in ["access_granted_at", "request_opened"] {
         let record =

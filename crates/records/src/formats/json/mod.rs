@@ -100,7 +100,7 @@ fn parse(document: &[u8], table: &mut Table, written_at: usize, decoded_at: usiz
 }
 
 /// The contents of a string, or None if it has a bad escape.
-pub(super) fn unescape(mut rest: &[u8]) -> Option<Vec<u8>> {
+pub(crate) fn unescape(mut rest: &[u8]) -> Option<Vec<u8>> {
     let mut decoded = Vec::with_capacity(rest.len());
     while let Some(position) = memchr(b'\\', rest) {
         decoded.extend_from_slice(&rest[..position]);
