@@ -137,13 +137,21 @@ impl Searcher {
         let read = self.read_aside(&principal, move || {
             let _held_until_read = waiting;
             let list = match (request.list.take(), std::mem::take(&mut request.indicators)) {
+                (None, _) if !request.columns.is_empty() => {
+                    return Err(SearchError::Invalid("`columns` goes with `list`".into()));
+                }
                 (None, items) => IndicatorList::from_items(items),
-                (Some(text), items) if items.is_empty() => IndicatorList::read(text.as_bytes()),
+                (Some(text), items) if items.is_empty() => {
+                    IndicatorList::read_columns(text.as_bytes(), &request.columns)
+                }
                 _ => return Err(SearchError::Invalid("give `list` or `indicators`, not both".into())),
             };
             let list = list.map_err(|error| SearchError::Invalid(error.to_string()))?;
             let indicators = list.indicators.into_iter().chain(list.doubtful).collect();
-            Ok::<_, SearchError>((Question::sweep(&local, request, indicators)?, list.rejected))
+            let rejected = Vec::from_iter(list.rejected.into_iter().chain(list.unsearched));
+            let mut question = Question::sweep(&local, request, indicators)?;
+            question.leaves_out_text = !rejected.is_empty();
+            Ok::<_, SearchError>((question, rejected))
         });
         let (question, rejected) = read.await??;
         let events = self.ask(question, started).await?;

@@ -16,6 +16,9 @@ use crate::output::{EXIT_NO_MATCH, EXIT_PARTIAL, note, show_answer};
 pub struct Args {
     /// Addresses, domains, URLs, hashes and the like, as pasted or as a feed writes them; - for standard input
     file: PathBuf,
+    /// Search for each value of this column or JSON key, and leave out the others. A title or a number; may be repeated
+    #[arg(long = "column", value_name = "NAME")]
+    columns: Vec<String>,
     #[command(flatten)]
     scope: Scope,
     #[command(flatten)]
@@ -33,7 +36,10 @@ pub async fn run(args: Args, client: Client) -> Result<ExitCode> {
         );
     }
     let text = if is_guessed { in_both_readings(&list) } else { spoor_query::list_text(&list) };
-    let events = client.post(&["sweep"], &args.scope.apply(json!({ "list": text }))).lines().await?;
+    let events = client
+        .post(&["sweep"], &args.scope.apply(json!({ "list": text, "columns": args.columns })))
+        .lines()
+        .await?;
     let code = show_answer(events, "", args.shown.output, args.shown.stats).await?;
     Ok(if is_guessed && code == EXIT_NO_MATCH.into() { EXIT_PARTIAL.into() } else { code })
 }

@@ -27,6 +27,7 @@ pub async fn show_answer(mut events: Lines, query: &str, format: Format, stats: 
     let (query, mut nothing_counted) = (spoor_query::parse(query), false);
     let (mut any_rejected, mut skipped_cost) = (false, None::<Cost>);
     let mut gone_lines = 0;
+    let mut sweep_rows = Vec::new();
     printer.outlive_reader(true);
     loop {
         // Output is flushed only when the node has nothing more for now.
@@ -52,7 +53,8 @@ pub async fn show_answer(mut events: Lines, query: &str, format: Format, stats: 
             Event::Summary(_) => printer.outlive_reader(true),
             _ => {}
         }
-        any_rejected |= matches!(event, Event::Rejected(_));
+        // Most feeds have columns of remarks. They put only an all-clear in doubt, and the summary says so.
+        any_rejected |= matches!(&event, Event::Rejected(item) if item.columns.is_empty());
         match event {
             Event::Error { error } => bail!(error),
             Event::Scan(cost) => {
@@ -73,6 +75,7 @@ pub async fn show_answer(mut events: Lines, query: &str, format: Format, stats: 
                 if format == Format::Jsonl {
                     printer.json(&event)?;
                 }
+                print_sweep(&mut printer, sweep_rows)?;
                 printer.flush()?;
                 let code = conclude(summary, stats, nothing_counted);
                 if gone_lines > 0 {
@@ -93,14 +96,16 @@ pub async fn show_answer(mut events: Lines, query: &str, format: Format, stats: 
                 return Ok(if any_rejected { EXIT_PARTIAL.into() } else { code });
             }
             _ if format == Format::Jsonl => printer.json(&event)?,
+            Event::Rejected(item) if !item.columns.is_empty() => {
+                note(&format!("not searched: {}\n  {}", item.text, item.reason))
+            }
             Event::Rejected(item) => {
                 note(&format!("not searched: line {}, `{}`: {}", item.line, item.text, item.reason))
             }
             Event::Skipped { indicator, reason, cost, .. } => {
                 skipped_cost = Some(cost);
                 note(&format!("not searched: `{indicator}`: {reason}"));
-                let row = json!({ "indicator": indicator, "count": "not searched" });
-                printer.row(SWEEP_COLUMNS, &row)?
+                sweep_rows.push(json!({ "indicator": indicator, "count": "not searched" }));
             }
             Event::Line(_) => gone_lines += u64::from(print_line(&mut printer, json)?),
             Event::Row { values } => match values.values().next() {
@@ -109,9 +114,17 @@ pub async fn show_answer(mut events: Lines, query: &str, format: Format, stats: 
                 }
                 _ => printer.row(&[], &Value::Object(values))?,
             },
-            Event::Indicator(report) => printer.row(SWEEP_COLUMNS, &json!(report))?,
+            Event::Indicator(report) => sweep_rows.push(json!(report)),
         }
     }
+}
+
+/// A table has the hits first, for whoever reads it. CSV keeps the order of the list, to be set beside it.
+fn print_sweep(printer: &mut Printer, mut rows: Vec<Value>) -> std::io::Result<()> {
+    if printer.format != Format::Csv {
+        rows.sort_by_key(|row| row["count"] == 0);
+    }
+    rows.iter().try_for_each(|row| printer.row(SWEEP_COLUMNS, row))
 }
 
 /// What is printed of a [`spoor_search::Line`], with its time left as text.

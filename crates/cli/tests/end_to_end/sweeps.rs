@@ -43,7 +43,9 @@ async fn a_pasted_list_finds_what_the_oracle_does_and_names_the_rest() {
     for (report, count) in of_type(&events, "indicator").iter().zip(counts) {
         assert_eq!(user.search(&[report["query"].as_str().unwrap()]).await.len() as u64, count);
     }
-    assert!(matches!(of_type(&events, "rejected")[..], [only] if only["line"] == 6));
+    assert!(
+        matches!(of_type(&events, "rejected")[..], [broken, rest] if broken["line"] == 6 && rest["columns"][0] == "remarks")
+    );
     assert_eq!(user.run(&["sweep", &list]).await.code, 3);
 }
 
@@ -76,7 +78,7 @@ async fn what_a_list_only_cites_is_reported_if_it_is_seen() {
     assert!(quiet.code == 1 && !(quiet.out + &quiet.err).contains("blog"));
     for (list, seen) in [
         ("ip,reference\n10.1.2.3,http://blog.example/post", "line 2, `http://blog.example/post`"),
-        ("192.0.2.30,77", "line 1, `192.0.2.77`"),
+        ("10.1.2.3\n0xC000024D", "line 2, `192.0.2.77`"),
     ] {
         let told = sweep(list).await;
         assert!(
@@ -86,7 +88,8 @@ async fn what_a_list_only_cites_is_reported_if_it_is_seen() {
         );
         let events = user.json(&["sweep", &user.write("list.txt", list)]).await;
         assert!(
-            of_type(&events, "indicator").len() == 1 && events.last().unwrap()["lines"] == 0,
+            of_type(&events, "indicator").iter().all(|it| it["count"] == 0)
+                && events.last().unwrap()["status"] == "partial",
             "{events:?}"
         );
     }
@@ -102,4 +105,23 @@ async fn the_index_counts_an_ipv6_address_before_a_short_port() {
     assert_eq!(user.ok(&["search", "2001:db8::1 | count", "--output=raw"]).await.trim(), "2");
     let swept = user.ok(&["sweep", &user.write("list.txt", "2001:db8::1"), "--output=csv"]).await;
     assert!(swept.contains("\n2001:db8::1,2,"), "{swept}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_column_that_is_not_searched_gives_no_all_clear() {
+    let user = User::new().await;
+    user.land("a.log", "AKIAZQZQZQZQZQZQZQZQ was used from 192.0.2.7\n").await;
+    let list = user.write("list.csv", "ip,access_key\n10.1.2.3,AKIAZQZQZQZQZQZQZQZQ\n");
+    let told = user.run(&["sweep", &list]).await;
+    assert!(told.code == 3 && told.err.contains("not searched: access_key (AKIA"), "{}", told.err);
+    let events = user.json(&["sweep", &list]).await;
+    assert!(events[0]["columns"][0] == "access_key" && events.last().unwrap()["status"] == "partial");
+    assert_eq!(user.run(&["sweep", &list, "--column", "ip"]).await.code, 1);
+    assert_eq!(user.run(&["sweep", &list, "--column", "key"]).await.code, 2);
+
+    let both = ["sweep", &list, "--column", "ip", "--column", "access_key"];
+    assert!(user.ok(&both).await.lines().nth(1).unwrap().starts_with("AKIA"), "hits come first");
+    assert!(user.ok(&[&both[..], &["-o", "csv"]].concat()).await.lines().nth(2).unwrap().starts_with("AKIA"));
+    let told = user.run(&["sweep", &user.write("list.csv", "ip,note\n192.0.2.7,scanner\n")]).await;
+    assert!(told.code == 0 && told.err.contains("note (scanner)"), "{}", told.err);
 }

@@ -16,6 +16,8 @@ use crate::error::ApiError;
 #[serde(deny_unknown_fields)]
 pub(super) struct List {
     list: String,
+    #[serde(default)]
+    columns: Vec<String>,
 }
 
 pub(super) async fn sweep(State(node): Shared, caller: Caller, Input(request): Input<SweepRequest>) -> Reply {
@@ -25,6 +27,7 @@ pub(super) async fn sweep(State(node): Shared, caller: Caller, Input(request): I
         "count": entries.count(),
         "indicators": request.indicators,
         "list": request.list,
+        "columns": request.columns,
         "from": request.from,
         "to": request.to,
         "sources": request.sources,
@@ -55,13 +58,14 @@ fn describe_each<S: Serializer>(indicators: &[Indicator], out: S) -> Result<S::O
 pub(super) async fn read_list(
     State(node): Shared,
     caller: Caller,
-    Queued(List { list }, upload): Queued<List>,
+    Queued(List { list, columns }, upload): Queued<List>,
 ) -> Reply {
     let memory = node.searcher.reserve(&caller.name);
     let read = move || {
         drop(upload);
-        let IndicatorList { indicators, rejected, .. } =
-            IndicatorList::read(list.as_bytes()).map_err(ApiError::invalid)?;
+        let IndicatorList { indicators, mut rejected, unsearched, .. } =
+            IndicatorList::read_columns(list.as_bytes(), &columns).map_err(ApiError::invalid)?;
+        rejected.extend(unsearched);
         json_within(&ReadList { indicators, rejected }, memory)
     };
     node.searcher.read_aside(&caller.name, read).await?

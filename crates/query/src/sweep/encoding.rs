@@ -1,6 +1,5 @@
 //! The text of a list, as shells write it.
 
-use std::borrow::Cow;
 use std::sync::LazyLock;
 
 use regex::Regex;
@@ -22,9 +21,9 @@ fn utf16(mut rest: &[u8], unit: fn([u8; 2]) -> u16) -> String {
     let mut units = Vec::new();
     while !rest.is_empty() {
         // U+0A0D is no character.
-        let starts_line = units.last().is_none_or(|last| *last == u16::from(b'\n'))
+        let may_change = units.last().is_none_or(|last| *last < 0x80)
             || rest.starts_with(b"\r\n") && unit(*b"\r\n") == 0x0a0d;
-        if let Some(length) = starts_line.then(|| appended_bytes(rest)).flatten() {
+        if may_change && let Some(length) = appended_bytes(rest) {
             units.extend(String::from_utf8_lossy(&rest[..length]).encode_utf16());
             rest = &rest[length..];
         } else if let Some((pair, after)) = rest.split_first_chunk() {
@@ -39,11 +38,11 @@ fn utf16(mut rest: &[u8], unit: fn([u8; 2]) -> u16) -> String {
 
 /// The length of the lines of ASCII at the start. Chinese letters may be such bytes too, but end no file or line so.
 fn appended_bytes(text: &[u8]) -> Option<usize> {
-    // Up to the end of the file, they may be any UTF-8. A few Chinese letters may spell `N.Y`.
+    // Up to the end of the file, they may be any UTF-8. A few Chinese letters may spell `N.Y`, but never half a unit.
     if !text.contains(&0)
         && let Ok(all) = str::from_utf8(text)
         && all.len() > 6
-        && holds_any(all)
+        && (all.len() % 2 == 1 || holds_any(all))
     {
         return Some(text.len());
     }
@@ -55,8 +54,9 @@ fn appended_bytes(text: &[u8]) -> Option<usize> {
     }
 }
 
-/// As `grep --color` writes them.
-pub(super) fn without_colours(text: &str) -> Cow<'_, str> {
-    static CODE: LazyLock<Regex> = LazyLock::new(|| regex(r"\x1b\[[0-9;:]*[mK]"));
-    CODE.replace_all(text, "")
+/// With one kind of line end, also at the end, and without the marks of joined files or the codes of `grep --color`.
+pub(super) fn plain_lines(text: &str) -> String {
+    static NOISE: LazyLock<Regex> = LazyLock::new(|| regex(r"(?mR)\x1b\[[0-9;:]*[mK]|^\u{feff}"));
+    static LINE_END: LazyLock<Regex> = LazyLock::new(|| regex(r"\r+\n|\r"));
+    LINE_END.replace_all(&NOISE.replace_all(text, ""), "\n").into_owned() + "\n"
 }

@@ -76,7 +76,7 @@ pub(super) enum Kind {
     Other,
 }
 
-fn kind_named(label: &str) -> Option<Kind> {
+pub(super) fn kind_named(label: &str) -> Option<Kind> {
     let label = bare_title(label);
     let hash = label.trim_start_matches("filehash").trim_end_matches("sum");
     let hashes = HASH_KINDS.iter().find(|(name, _)| *name == hash || hash.strip_suffix("hash") == Some(name));

@@ -1,26 +1,25 @@
 //! Indicators for sweeps: reading a list of them, and finding them all in one pass.
 
 mod anchors;
-mod bars;
 mod builder;
-mod comments;
+mod cells;
+mod columns;
 mod disguises;
 mod doubts;
 mod encoding;
 mod entry;
-mod feeds;
 mod hosts;
-mod json_lines;
-mod layout;
+mod json;
 mod list;
 mod matcher;
 mod ranges;
 mod remarks;
 mod respellings;
-mod runs;
 mod shorthand;
 mod spot;
 mod stix;
+mod table;
+mod titles;
 mod tokens;
 mod url;
 mod variants;
@@ -54,11 +53,14 @@ pub struct Rejected {
     pub line: usize,
     pub text: String,
     pub reason: String,
+    /// Set if it stands for the text of these columns, and not for one entry.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub columns: Vec<String>,
 }
 
 impl Rejected {
     fn new(line: usize, text: &str, reason: String) -> Self {
-        Self { line, text: text.chars().take(200).collect(), reason }
+        Self { line, text: text.chars().take(200).collect(), reason, columns: Vec::new() }
     }
 }
 

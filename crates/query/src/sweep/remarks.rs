@@ -1,42 +1,117 @@
 //! Tells the indicators of a line from what people write around them: bullets, numbers, headings and remarks.
 
+use std::borrow::Cow;
+use std::net::Ipv4Addr;
+use std::ops::Range;
 use std::sync::LazyLock;
 
-use regex::Regex;
+use regex::{Captures, Regex};
 
 use super::Indicator;
 use super::entry::{has_shape, is_verbatim, labelled, refang};
 use super::hosts::{has_usual_ending, host, is_among, is_file_name, regex};
-use super::layout::{QUOTES, Role, SEPARATORS, cells, without_folder};
 use super::ranges::DASHED;
 use super::spot::{SINKS, holds_any};
+use super::titles::Role;
 
 /// A line of nothing but these words introduces a part of the list.
 const HEADING_WORDS: &str = "indicators iocs of compromise ip ips ipv4 ipv6 addresses network networks domain \
     domains host hosts hostnames names url urls file files hash hashes md5 sha1 sha256 sha-1 sha-256 email emails \
     c2 servers malicious and";
 const MOST_WORDS_OF_A_PHRASE: usize = 4;
+pub(super) const SEPARATORS: [char; 3] = ['\t', ';', ','];
+pub(super) const QUOTES: [char; 8] = ['"', '\'', '`', '“', '”', '‘', '’', '\u{200b}'];
 
-/// The entries of a line of free text, or why it is not searched for.
-pub(super) fn entries(line: &str, separator: Option<char>) -> Result<Vec<&str>, &'static str> {
+/// Closes the spaces of `evil [.] com` and `10.1.2.0 255.255.255.0`, and gives the rows of a Markdown table tabs for bars.
+/// Snort's `|04|evil|03|com|00|` is no row.
+pub(super) fn tidy(text: &str) -> Cow<'_, str> {
+    static UNTIDY: LazyLock<Regex> = LazyLock::new(|| {
+        regex(concat!(
+            r"(?imR)(?<verbatim>^[^A-Za-z\n]{0,8}text:.*|^ *\|[0-9a-f]{2}\|\S*\|00\| *$)| ?[\[({] ?(?:\.|dot|at|@) ?[\])}] ?|^ *\|(?<row>.*[^|\n].*)\| *$",
+            r"|(?<end>[.\]][0-9]{1,3})(?:(?:\s+(?:subnet[ _]?|net)?mask[:=]?\s+)(?:0x)?(?<bits>[0-9a-f]{8})(?-u:\b)",
+            r"|(?: +| */ ?)0x(?<bare_bits>ff+[ec8]?0*)(?-u:\b)",
+            r"|(?:\s+(?:subnet[ _]?|net)?mask[:=]?\s+| +)(?<mask>255(?:\.[0-9]+){3})| +/ ?(?<length>3[0-2]|[12][0-9]|[89])(?-u:\b))",
+        ))
+    });
+    UNTIDY.replace_all(text, |found: &Captures<'_>| {
+        let part = |names: [&str; 2]| names.into_iter().find_map(|it| found.name(it)).map(|it| it.as_str());
+        let bits = part(["bits", "bare_bits"]);
+        let dotted = bits.filter(|it| it.len() == 8).and_then(|it| u32::from_str_radix(it, 16).ok());
+        let mask = dotted.map(|it| Ipv4Addr::from_bits(it).to_string());
+        let mask = mask.filter(|_| !found.name("bare_bits").is_some_and(|it| is_in_path(text, it.range())));
+        match (found.name("row"), mask.as_deref().or(part(["mask", "length"]))) {
+            (Some(row), _) => tidy(&row.as_str().replace('|', "\t")).into_owned(),
+            (_, Some(mask)) => format!("{}/{mask}", &found["end"]),
+            _ if found.name("verbatim").is_some() || bits.is_some() => found[0].to_owned(),
+            _ => found[0].replace(' ', ""),
+        }
+    })
+}
+
+/// Whether its word has a slash after it, or one before that which it follows.
+fn is_in_path(text: &str, part: Range<usize>) -> bool {
+    let is_in_word = |c: &char| !c.is_whitespace() && !SEPARATORS.contains(c) && !QUOTES.contains(c);
+    let mut before = text[..part.start].chars().rev().take_while(is_in_word);
+    before.any(|c| c == '/') && (before.any(|c| c == '/') || text[part.end..].starts_with('/'))
+}
+
+/// The separator that several lines have, and at least half of them, since a table may have a title.
+pub(super) fn common_separator<'a>(lines: impl Iterator<Item = &'a str> + Clone) -> Option<char> {
+    let enough = lines.clone().count().div_ceil(2).max(2);
+    let lines_with = |separator| lines.clone().filter(|line| cells(line, separator).nth(1).is_some()).count();
+    SEPARATORS.into_iter().find(|&separator| lines_with(separator) >= enough)
+}
+
+/// Splits at the separator outside double quotes. Entries are slices of their line, which CSV's readers cannot give.
+fn cells(line: &str, separator: char) -> impl Iterator<Item = &str> {
+    let mut is_quoted = false;
+    let ends_cell = move |c: char| {
+        is_quoted ^= c == '"';
+        c == separator && !is_quoted
+    };
+    line.split(ends_cell).map(|cell| cell.trim().trim_matches(QUOTES).trim())
+}
+
+/// The folder is often the one in which the list's author kept the sample.
+pub(super) fn without_folder(path: &str) -> &str {
+    path.rsplit(['/', '\\']).next().unwrap_or(path)
+}
+
+/// What the line says, without its bullet, its number and its comment. Nothing if it is a rule, or a heading
+/// that ends in a colon.
+pub(super) fn content(line: &str) -> &str {
     static BULLET: LazyLock<Regex> = LazyLock::new(|| {
         regex(
             r"^(?:[•◦▪●■‣·→\u{f0b7}]\s*|(?:[-*+>–—o]|\[[ xX]\]|[(\[]?(?:[0-9]{1,5}|[a-z])[.)\]:])\s+|[0-9]{1,5}\))+",
         )
     });
+    let line = &line[BULLET.find(line).map_or(0, |bullet| bullet.end())..];
+    if is_verbatim(line) {
+        return line;
+    }
+    let line = [" #", "\t#"].iter().fold(line, |line, mark| line.split(mark).next().unwrap_or(line));
+    let whole = unwrapped(line.trim());
+    if is_heading(whole) && whole.ends_with(':') || whole.chars().all(|c| "-=_*|:+`~\t ".contains(c)) {
+        ""
+    } else {
+        line
+    }
+}
+
+/// The entries of a line's [`content`], or why it is not searched for.
+pub(super) fn entries(line: &str, separator: Option<char>) -> Result<Vec<&str>, &'static str> {
     static REMARK: LazyLock<Regex> = LazyLock::new(|| {
         regex(r"\t|\s+(?:[-–—|#;]|--|//|<-|->|=>)\s|\s+#|[,;:]\s|\s+[(\[][^()\[\]]*[)\]][.,;]?$")
     });
     static AGENT_OR_PATH: LazyLock<Regex> =
         LazyLock::new(|| regex(r"^(?:[A-Za-z-]+/[0-9]|[^\s,;]*\\[^.]|~?/[\w.])"));
 
-    let line = &line[BULLET.find(line).map_or(0, |bullet| bullet.end())..];
     if is_verbatim(line) {
         return Ok(vec![line]);
     }
-    let line = [" #", "\t#", " ;"].iter().fold(line, |line, mark| line.split(mark).next().unwrap_or(line));
+    let line = line.split(" ;").next().unwrap_or(line);
     let whole = unwrapped(line.trim());
-    if is_heading(whole) || whole.chars().all(|c| "-=_*|:+`~\t ".contains(c)) {
+    if whole.is_empty() || is_heading(whole) {
         return Ok(Vec::new());
     }
     let value = labelled(whole).map_or(whole, |(_, value)| value);

@@ -13,8 +13,8 @@ use crate::text::{find_addresses, is_word_char};
 pub(super) const SINKS: [&str; 4] = ["0.0.0.0", "127.0.0.1", "::1", "::"];
 pub(super) const HASH_DIGITS: [usize; 6] = [32, 40, 56, 64, 96, 128];
 
-/// The URLs, names, addresses and hashes of the text, with their fangs restored.
-pub(super) fn spot(text: &str, mut found: impl FnMut(&str)) {
+/// The URLs, names, addresses and hashes of the text, with their fangs restored. True if it has other words too.
+pub(super) fn spot(text: &str, mut found: impl FnMut(&str)) -> bool {
     static NAMED: LazyLock<Regex> = LazyLock::new(|| {
         let letters = r"0-9A-Za-zÀ-ÖØ-öø-ɏά-ώА-џ";
         let (label, path) = (format!("[{letters}_-]+"), format!("[{letters}_./?=&%~+:@!$-]*"));
@@ -27,7 +27,7 @@ pub(super) fn spot(text: &str, mut found: impl FnMut(&str)) {
         ))
     });
     if text.len() < 8 && !text.contains(['.', ':']) {
-        return;
+        return text.contains(is_word_char);
     }
     let text = undisguised(text);
     let text = refang(&text);
@@ -52,11 +52,15 @@ pub(super) fn spot(text: &str, mut found: impl FnMut(&str)) {
         }
     });
     // A footnote's number would otherwise join an address.
-    numbers(&rest.replace(|c: char| !c.is_ascii(), " "), |it| {
+    let ascii = rest.replace(|c: char| !c.is_ascii(), " ");
+    let mut left = ascii.clone().into_bytes();
+    numbers(&ascii, |it| {
+        left[it.as_ptr().addr() - ascii.as_ptr().addr()..][..it.len()].fill(b' ');
         if !SINKS.contains(&it) {
             found(it);
         }
     });
+    left.iter().any(u8::is_ascii_alphanumeric) || rest.contains(|c: char| !c.is_ascii() && is_word_char(c))
 }
 
 pub(super) fn holds_any(text: &str) -> bool {

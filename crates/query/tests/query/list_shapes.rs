@@ -155,15 +155,15 @@ fn an_ampersand_has_several_escapes_and_its_url_needs_no_scheme() {
 }
 
 #[test]
-fn a_file_in_a_remark_is_sought_as_in_free_text() {
-    assert_listed(&[("ip|comment\n198.51.100.1|drops drop.exe\n", "drop.exe")]);
-    let list = read(&format!("# feed\n{}", json!({"ip": ADDRESS, "description": "drops drop.exe"})));
-    assert!(list.doubtful.iter().any(|it| it.text == "drop.exe"), "{list:?}");
+fn a_file_in_a_remark_is_sought() {
+    let json = format!("# feed\n{}", json!({"ip": ADDRESS, "description": "drops drop.exe"}));
+    for list in [&json, "ip|comment\n198.51.100.1|drops drop.exe\n", "ip,note\n198.51.100.1,drops drop.exe"] {
+        assert!(read(list).doubtful.iter().any(|it| it.text == "drop.exe"), "{list}");
+    }
 }
 
 #[test]
-#[ignore = "known issue: a sweep passes over a file that is named only by its path, in a remark of a list in JSON"]
-fn known_issue_path_in_a_remark_is_not_sought() {
+fn a_path_in_a_remark_is_sought_by_its_name() {
     let is_sought = |remark: &str| {
         let list = read(&format!("# feed\n{}", json!({"ip": ADDRESS, "description": remark})));
         list.doubtful.iter().any(|it| it.text == "drop.exe")
@@ -173,8 +173,7 @@ fn known_issue_path_in_a_remark_is_not_sought() {
 }
 
 #[test]
-#[ignore = "known issue: text such as an access key is passed over in Python's tuples and under unknown keys of JSON, such as `result`"]
-fn known_issue_text_in_a_tuple_or_under_an_unknown_key() {
+fn text_is_an_entry_in_a_tuple_and_under_an_unknown_key() {
     assert_listed(&[
         (&format!("('{ADDRESS}', '{KEY}')"), KEY),
         (&json!({"result": [ADDRESS, KEY]}).to_string(), KEY),
@@ -197,13 +196,11 @@ fn appended_lines_need_no_last_line_end_and_may_be_utf8() {
 }
 
 #[test]
-#[ignore = "known issue: text that is appended to a list in UTF-16 in the middle of a line is read as UTF-16"]
-fn known_issue_text_appended_within_a_line_of_utf16() {
+fn text_may_be_appended_within_a_line_of_utf16() {
     assert!(is_found_after_utf16("a.com\r\nb.com", " evil.com\r\n"));
 }
 
 #[test]
-#[ignore = "known issue: in indented JSON under a banner, a path under `files` is swept whole and not by its name"]
-fn known_issue_indented_json_under_a_banner_loses_its_titles() {
+fn indented_json_under_a_banner_keeps_its_titles() {
     assert_listed(&[(&format!("# feed\n{:#}", json!({"files": [r"C:\x\drop.exe"]})), "drop.exe")]);
 }

@@ -3,6 +3,7 @@
 mod addresses;
 mod aggregates;
 mod ambiguity;
+mod columns;
 mod costly;
 mod decoding;
 mod errors;

@@ -229,10 +229,10 @@ fn text_entries_survive_headings_and_other_tables() {
 }
 
 #[test]
-fn an_indicator_in_a_comment_is_reported_but_a_feeds_banner_is_not() {
+fn an_indicator_in_a_comment_is_searched_for_but_is_no_entry() {
     for list in ["# 203.0.113.9\na.example", "a.example\n; b.example", "a.example\n## http://b.example/x"] {
         let read = IndicatorList::read(list.as_bytes()).unwrap();
-        assert_eq!((read.indicators.len(), read.rejected.len()), (1, 1), "{list}");
+        assert_eq!((read.indicators.len(), read.doubtful.len()), (1, 1), "{list}");
     }
     let feed = "# The feed.example list\n# Terms: https://feed.example/terms\n# Mail info [at] feed.example\n10.1.2.3";
     assert_eq!(searches(feed), ["10.1.2.3"]);

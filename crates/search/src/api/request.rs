@@ -55,6 +55,8 @@ pub struct SweepRequest {
     pub indicators: Vec<String>,
     /// In place of `indicators`, a list as it was pasted or saved.
     pub list: Option<String>,
+    /// Of the list, by title, key or number. Each of their values is an entry, and all others are left out.
+    pub columns: Vec<String>,
     pub from: Option<Timestamp>,
     pub to: Option<Timestamp>,
     #[serde(deserialize_with = "some_sources")]

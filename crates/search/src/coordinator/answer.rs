@@ -206,5 +206,9 @@ async fn reports(session: &mut Session<'_>, indicators: &[Indicator]) -> Result<
     }
     session.sent =
         total.seen.keys().filter(|&&number| indicators[number as usize].doubt.is_none()).count() as u64;
+    // A complete answer with no hit says that nothing in the list was seen.
+    if session.sent == 0 && (session.question.leaves_out_text || !total.seen.is_empty()) {
+        session.coverage.note_skipped(&session.gather.selection);
+    }
     Ok(())
 }

@@ -45,6 +45,8 @@ pub struct Question {
     pub must_scan: bool,
     /// Left out of a sweep, since they would make it a scan.
     pub skipped: Vec<Indicator>,
+    /// A sweep's list has text that is not searched for.
+    pub leaves_out_text: bool,
     /// The most uncompressed logs to read.
     pub scan_limit: u64,
     pub lane: Lane,
@@ -84,6 +86,7 @@ impl Question {
             most_rows: None,
             must_scan: false,
             skipped: Vec::new(),
+            leaves_out_text: false,
             scan_limit: local.config.scan_limit_bytes,
             lane: Lane::Quick,
             probe_weight: LOOKUP_WEIGHT,

@@ -1,0 +1,127 @@
+//! Every cell of a list is searched for, or its column is named as not searched.
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use serde_json::{Value, json};
+use spoor_query::{IndicatorList, ListError};
+
+use crate::fixture::pick;
+
+const KEY: &str = "AKIAZQZQZQZQZQZQZQZQ";
+
+fn read(list: &str, columns: &[&str]) -> Result<IndicatorList, ListError> {
+    let columns = Vec::from_iter(columns.iter().map(|it| it.to_string()));
+    IndicatorList::read_columns(list.replace("KEY", KEY).as_bytes(), &columns)
+}
+
+fn entries(list: &IndicatorList) -> Vec<&str> {
+    list.indicators.iter().map(|it| &*it.text).collect()
+}
+
+#[test]
+fn a_column_that_is_not_searched_is_named_and_can_be_chosen() {
+    for (list, named, chosen) in [
+        ("ip,access_key\n10.1.2.3,KEY", "access_key", "Access_Key"),
+        ("ip;access_key\n10.1.2.3;KEY", "access_key", "2"),
+        ("| ip | key |\n|---|---|\n| 10.1.2.3 | KEY |", "key", "key"),
+        ("# \"ip\",\"key\"\n\"10.1.2.3\", \"KEY\"", "key", "key"),
+        ("ip\n10.1.2.3\n\nip,\n10.1.2.3,KEY", "2", "2"),
+        ("10.1.2.3,KEY\n10.1.2.4,", "remarks", "2"),
+        (r#"{"result": {"ip": "10.1.2.3", "key": "KEY"}}"#, "key", "result.key"),
+        ("{\"ip\": \"10.1.2.3\"}\n{\"keys\": [\"KEY\"]}", "keys", "keys"),
+    ] {
+        assert_eq!(read(list, &[]).unwrap().unsearched.unwrap().columns, [named], "{list}");
+        let chosen = read(list, &[chosen]).unwrap();
+        assert_eq!((entries(&chosen).last(), &chosen.unsearched), (Some(&KEY), &None), "{list}");
+    }
+    assert_eq!(entries(&read("owner,key\nann,KEY", &["key"]).unwrap()), [KEY]);
+    assert_eq!(entries(&read(r#"[{"account": 123456789012}]"#, &["account"]).unwrap()), ["123456789012"]);
+    assert_eq!(read("10.1.2.3 ; SBL1\nevil.example - phishing", &["1"]).unwrap().unsearched, None);
+}
+
+#[test]
+fn a_list_that_is_searched_whole_names_nothing() {
+    for list in [
+        "# a feed\n10.1.2.3 # a scanner\nevil.example\nKEY\ntwo words\nC:\\a b\\c.exe",
+        "Domains:\n1. evil[.]example\n- 10.1.2.3, 10.1.2.4",
+        "0.0.0.0 evil.example\n127.0.0.1 worse.example",
+        "type,value\nip,10.1.2.3\nusername,KEY",
+        "ip,reference,note\n10.1.2.3,https://blog.example/a,\n10.1.2.4,,n/a",
+        r#"{"data": ["10.1.2.3", "KEY"], "next": null}"#,
+    ] {
+        let list = read(list, &[]).unwrap();
+        assert!(list.unsearched.is_none() && list.rejected.is_empty(), "{list:?}");
+    }
+}
+
+#[test]
+fn a_misspelt_column_and_a_list_with_none_to_search_are_refused() {
+    for list in ["ip,key\n10.1.2.3,KEY", r#"{"ip": "10.1.2.3", "key": "KEY"}"#] {
+        let refusal = read(list, &["ip", "kye"]).unwrap_err().to_string();
+        assert_eq!(refusal, "the list has no column `kye`; its other titles are: key");
+    }
+    assert!(read(r#"{"key": "KEY"}"#, &[]).unwrap_err().to_string().contains("--column"));
+}
+
+#[test]
+fn a_list_of_too_many_lines_is_refused_whatever_they_repeat() {
+    let list =
+        |lines: usize| String::from_iter((0..lines).map(|at| ["a\n", "\n"][at.count_ones() as usize % 2]));
+    assert_eq!(read(&list(100_000), &[]).unwrap().indicators.len(), 1);
+    assert_eq!(read(&list(1_000_001), &[]), Err(ListError::TooLong));
+}
+
+/// One text with no shape, among cells that are all searched for. So whatever is named can only be that text.
+#[test]
+fn text_is_searched_for_or_named_wherever_it_stands() {
+    const TITLES: [&str; 12] = [
+        "ip",
+        "value",
+        "file",
+        "reference",
+        "comment",
+        "tags",
+        "type",
+        "result",
+        "data",
+        "x",
+        "start",
+        "name",
+    ];
+    let mut named = 0;
+    for seed in 0..5000 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let text = pick(random, &[KEY, "mallory", "123456789012", "svc_backup", "ann-lee", "李雷", "x9"]);
+        let (width, height) = (random.random_range(1..4), random.random_range(1..4));
+        let mut cells = Vec::from_iter((1..=width * height).map(|n| format!("10.1.{n}.3")));
+        let form =
+            pick(random, &["_", "_", "_", "@ _", "_ @", "@ (_)", "@,_", "_;@", "_|@", "@\n_", "other,_"]);
+        cells[random.random_range(0..width * height)] = form.replace('_', text).replace('@', "evil.example");
+        let titles = Vec::from_iter((0..width).map(|at| TITLES[(seed as usize + 5 * at) % 12].to_owned()));
+        let objects =
+            cells.chunks(width).map(|row| Value::from_iter(titles.iter().cloned().zip(row.to_vec())));
+        let list = match pick(random, &[",", ";", "\t", "|", "lines", "array", "python", "columns", "text"]) {
+            "lines" => String::from_iter(objects.map(|it| format!("{it}\n"))),
+            "array" => format!("# feed\n{:#}", json!({ &titles[0]: Vec::from_iter(objects) })),
+            "python" => String::from_iter(objects.map(|it| format!("{it},\n"))).replace('"', "'"),
+            "columns" => json!({ &titles[0]: cells }).to_string(),
+            "text" => String::from_iter(cells.chunks(width).map(|row| format!("- {}\n", row.join(" ")))),
+            mark => {
+                let quote = pick(random, &["", "\""]);
+                let row =
+                    |row: &[String]| format!("{quote}{}{quote}\n", row.join(&[quote, mark, quote].concat()));
+                let header = titles.contains(&"ip".into()) || titles.contains(&"value".into());
+                String::from_iter(
+                    header.then_some(&titles[..]).into_iter().chain(cells.chunks(width)).map(row),
+                )
+            }
+        };
+        let Ok(read) = read(&list, &[]) else { continue };
+        if !entries(&read).contains(&text) {
+            named += 1;
+            let reports = read.unsearched.iter().chain(&read.rejected);
+            assert!(reports.count() > 0, "seed {seed}: {text} is lost from\n{list}\n{:?}", entries(&read));
+        }
+    }
+    assert!((1000..4500).contains(&named), "{named}");
+}
