@@ -10,6 +10,7 @@ mod hints;
 mod ledger;
 mod lengthened;
 mod load;
+mod openapi;
 mod pitfalls;
 mod random_logs;
 mod random_queries;
