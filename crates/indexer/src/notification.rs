@@ -119,6 +119,14 @@ impl Message {
             // Its token would undo what somebody chose to do.
         } else if let (Some(bucket), Some(keys)) = (text("/s3Bucket"), value["s3ObjectKey"].as_array()) {
             keys.iter().filter_map(Value::as_str).for_each(|key| self.push(bucket, key.to_owned()));
+        } else if let (Some(bucket), Some(files)) = (text("/bucket"), value["files"].as_array()) {
+            // CrowdStrike's Falcon Data Replicator.
+            for file in files {
+                match file["path"].as_str() {
+                    Some(key) => self.push(bucket, key.to_owned()),
+                    None => self.unknown = true,
+                }
+            }
         } else if let Some(inner) = text("/Message").or(text("/Sns/Message")).or(text("/body")) {
             self.read_text(inner.as_bytes(), depth, items);
         } else {
@@ -174,6 +182,10 @@ mod tests {
         assert_eq!(keys(&json!({"Records": [{"body": sns(&s3_event("k"))}]}).to_string()), ["k"]);
         assert_eq!(keys(cloudtrail), ["k+1", "k2"]);
         assert_eq!(keys(&sns(cloudtrail)), ["k+1", "k2"]);
+        let files = [json!({"path": "c/data/x/part-00000.gz", "size": 9}), json!({"path": "c/a+b"})];
+        let falcon =
+            json!({"cid": "c", "fileCount": 2, "bucket": "b", "pathPrefix": "c/data/x", "files": files});
+        assert_eq!(keys(&falcon.to_string()), ["c/data/x/part-00000.gz", "c/a+b"]);
         assert_eq!(keys(&bridge("k")), ["k"]);
         assert_eq!(keys(r#"{"detail":{"requestParameters":{"bucketName":"b","key":"k+1"}}}"#), ["k+1"]);
         assert_eq!(keys(&bridge("a+b")), ["a+b", "a b"]);

@@ -1,5 +1,9 @@
 //! Takes notifications from an SQS queue, and deletes each only once its files are committed.
+//!
+//! A message is hidden from other receivers only briefly, and that is renewed while its files wait. So a node that dies
+//! holds none back for long, and a backlog sends none to a dead-letter queue.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -13,7 +17,7 @@ use spoor_model::Access;
 use spoor_store::{Cloud, Refusal, http_client};
 use tokio::sync::watch;
 use tokio::task::JoinError;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use super::remote::announce;
@@ -25,8 +29,10 @@ use crate::{Error, notification};
 const RECEIVERS: usize = 4;
 const BATCHES_IN_FLIGHT: usize = 1_000;
 const LONG_POLL: Duration = Duration::from_secs(20);
-/// A message that is not deleted by then comes back, which does no harm.
-const VISIBILITY: Duration = Duration::from_secs(120);
+const VISIBILITY: Duration = Duration::from_secs(30);
+const RENEW_EVERY: Duration = Duration::from_secs(10);
+/// For a role that may not change a message's visibility.
+const VISIBILITY_WITHOUT_RENEWAL: Duration = Duration::from_secs(120);
 const PAUSE_AFTER_ERROR: Duration = Duration::from_secs(2);
 const ERROR_TEXT_MAX: usize = 300;
 
@@ -53,6 +59,8 @@ struct Queue {
     cloud: Arc<Cloud>,
     access: Access,
     client: HttpClient,
+    /// The last change of visibility worked, or none has been tried.
+    can_renew: AtomicBool,
 }
 
 /// Gives the endpoint, and the region if the host names one.
@@ -77,7 +85,7 @@ impl Queue {
         let ((endpoint, region), cloud) = (check_queue_url(url)?, node.config.cloud.clone());
         cloud.check_server(url, &access)?;
         let client = http_client(&endpoint, LONG_POLL * 2);
-        Ok(Self { url: url.to_owned(), endpoint, region, cloud, access, client })
+        Ok(Self { url: url.to_owned(), endpoint, region, cloud, access, client, can_renew: true.into() })
     }
 
     fn is_in_use(&self, node: &Node) -> bool {
@@ -107,28 +115,57 @@ impl Queue {
     }
 
     async fn receive(&self) -> Result<Vec<Message>, String> {
+        let visibility = if self.can_renew.load(Relaxed) { VISIBILITY } else { VISIBILITY_WITHOUT_RENEWAL };
         let request = json!({
             "MaxNumberOfMessages": 10,
             "WaitTimeSeconds": LONG_POLL.as_secs(),
-            "VisibilityTimeout": VISIBILITY.as_secs(),
+            "VisibilityTimeout": visibility.as_secs(),
         });
         let reply = self.call("ReceiveMessage", request).await.map_err(|error| error.to_string())?;
         Ok(Option::deserialize(&reply["Messages"]).map_err(|error| error.to_string())?.unwrap_or_default())
     }
 
-    async fn delete(&self, messages: &[Message]) -> Result<(), String> {
+    /// Each message's entry is `fields` and its names. Gives the first failure among them.
+    async fn call_for_each(
+        &self,
+        action: &str,
+        messages: &[Message],
+        fields: Value,
+    ) -> Result<Option<Value>, String> {
         let entry = |(n, message): (usize, &Message)| {
-            json!({
-                "Id": n.to_string(),
-                "ReceiptHandle": message.receipt_handle,
-            })
+            let mut entry = fields.clone();
+            (entry["Id"], entry["ReceiptHandle"]) =
+                (n.to_string().into(), message.receipt_handle.as_str().into());
+            entry
         };
         let entries: Value = messages.iter().enumerate().map(entry).collect();
-        let reply = self
-            .call("DeleteMessageBatch", json!({"Entries": entries}))
-            .await
-            .map_err(|error| error.to_string())?;
-        reply["Failed"].get(0).map_or(Ok(()), |failed| Err(format!("cannot delete a message: {failed}")))
+        let reply =
+            self.call(action, json!({"Entries": entries})).await.map_err(|error| error.to_string())?;
+        Ok(reply["Failed"].get(0).cloned())
+    }
+
+    async fn delete(&self, messages: &[Message]) -> Result<(), String> {
+        let failed = self.call_for_each("DeleteMessageBatch", messages, json!({})).await?;
+        failed.map_or(Ok(()), |failed| Err(format!("cannot delete a message: {failed}")))
+    }
+
+    /// If it fails, the messages come back sooner or later than they should, which loses nothing.
+    async fn hide_for(&self, messages: &[Message], time: Duration) -> bool {
+        let fields = json!({"VisibilityTimeout": time.as_secs()});
+        let changed = self.call_for_each("ChangeMessageVisibilityBatch", messages, fields).await;
+        if let (true, Err(error)) = (self.can_renew.swap(changed.is_ok(), Relaxed), &changed) {
+            tracing::warn!(error, "messages whose files wait for over two minutes will be received again");
+        }
+        changed == Ok(None)
+    }
+
+    /// Ends when the messages may be with another receiver.
+    async fn keep_hidden(&self, messages: &[Message], stop: &CancellationToken) {
+        sleep(RENEW_EVERY).await;
+        while !stop.is_cancelled() && self.hide_for(messages, VISIBILITY).await {
+            sleep(RENEW_EVERY).await;
+        }
+        sleep(VISIBILITY_WITHOUT_RENEWAL - RENEW_EVERY).await;
     }
 }
 
@@ -163,9 +200,16 @@ async fn poll(node: Weak<Node>, queue: Queue, health: Arc<Mutex<QueueHealth>>, s
         Some((received.unwrap_or_default(), receiver))
     };
     let receivers = (0..RECEIVERS).map(|receiver| stream::unfold(receiver, receive).boxed());
-    let handle = |messages: Vec<Message>| async {
-        let Some(node) = node.upgrade().filter(|node| queue.is_in_use(node)) else { return };
-        if let Err(cause) = handle(&node, queue, messages, health).await {
+    let node = &node;
+    let handle = |messages: Vec<Message>| async move {
+        if messages.is_empty() {
+            return;
+        }
+        let Some(node) = node.upgrade().filter(|node| queue.is_in_use(node)) else {
+            queue.hide_for(&messages, Duration::ZERO).await;
+            return;
+        };
+        if let Err(cause) = handle(&node, queue, messages, health, stop).await {
             health.lock().error = Some(cause);
         }
     };
@@ -177,6 +221,7 @@ async fn handle(
     queue: &Queue,
     messages: Vec<Message>,
     health: &Mutex<QueueHealth>,
+    stop: &CancellationToken,
 ) -> Result<(), String> {
     let (mut objects, mut done, mut unconfirmed) = (Vec::new(), Vec::new(), Ok(()));
     for message in messages {
@@ -201,10 +246,16 @@ async fn handle(
     // A FIFO queue holds a group's next messages back until these are deleted. If their files are then lost
     // with this node, the next one's first listing finds them.
     let until_committed = !queue.url.ends_with(".fifo");
-    match timeout(VISIBILITY, announce(node, &objects, None, until_committed)).await {
-        Ok(Ok(_)) => queue.delete(&done).await.and(unconfirmed),
-        Ok(Err(error)) => Err(error.to_string()),
-        Err(_) => unconfirmed,
+    // A full backlog refuses them, and receiving them again would count against them.
+    let until_taken = async {
+        while let Err(error) = announce(node, &objects, None, until_committed).await {
+            health.lock().error = Some(error.to_string());
+            sleep(RENEW_EVERY).await;
+        }
+    };
+    tokio::select! {
+        () = until_taken => queue.delete(&done).await.and(unconfirmed),
+        () = queue.keep_hidden(&done, stop) => unconfirmed,
     }
 }
 

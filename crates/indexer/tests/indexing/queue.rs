@@ -203,8 +203,8 @@ async fn a_change_to_a_source_leaves_no_message_hidden() {
 
 /// Needs `SPOOR_TEST_MOTO`.
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: the last poll of a node that stops can hide a queue's next messages for two minutes, so their files wait for that or for a listing"]
-async fn known_issue_stopped_nodes_poll_hides_a_message() {
+#[ignore = "needs SPOOR_TEST_MOTO"]
+async fn the_last_poll_of_a_node_that_has_stopped_gives_its_messages_back() {
     let moto = Moto::start().await;
     let (cluster, _) = moto.cluster().await;
     let queue =
@@ -220,4 +220,32 @@ async fn known_issue_stopped_nodes_poll_hides_a_message() {
     // Time for a poll that is still open to take it.
     tokio::time::sleep(std::time::Duration::from_secs(3)).await;
     assert_eq!(moto.messages(&queue).await, (1, 0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs SPOOR_TEST_MOTO"]
+async fn a_message_whose_file_waits_past_its_visibility_is_not_received_again() {
+    let moto = Moto::start().await;
+    let (cluster, uploads) = moto.cluster().await;
+    let create =
+        async |request| moto.sqs("CreateQueue", request).await["QueueUrl"].as_str().unwrap().to_owned();
+    let dead = create(json!({"QueueName": "dead"})).await;
+    let policy =
+        json!({"deadLetterTargetArn": "arn:aws:sqs:us-east-1:123456789012:dead", "maxReceiveCount": 1});
+    let queue =
+        create(json!({"QueueName": "logs", "Attributes": {"RedrivePolicy": policy.to_string()}})).await;
+    let settings = SourceSettings { sqs_queue_url: Some(queue.clone()), ..Default::default() };
+    cluster.node().indexer.add_source("logs", LOGS, settings).await.unwrap();
+    cluster.settle().await;
+    uploads.set_faults(Faults { cut_off: true, ..Faults::default() });
+    cluster.put("a.log", "x\n").await;
+    let message = json!({"bucket": "bucket", "files": [{"path": "logs/a.log"}]});
+    moto.sqs("SendMessage", json!({"QueueUrl": queue, "MessageBody": message.to_string()})).await;
+    eventually(async || moto.messages(&queue).await == (0, 1)).await;
+    // Moto goes by the real clock, and a message is hidden for 30 s.
+    tokio::time::sleep(std::time::Duration::from_secs(35)).await;
+    assert_eq!((moto.messages(&queue).await, moto.messages(&dead).await), ((0, 1), (0, 0)));
+    uploads.set_faults(Faults::default());
+    eventually(async || moto.messages(&queue).await == (0, 0)).await;
+    assert_eq!((cluster.files_indexed().await, moto.messages(&dead).await), (1, (0, 0)));
 }
