@@ -125,14 +125,17 @@ pub async fn import(
     }
 }
 
-/// Gives what the snapshot names in vain. Objects that it does not know may then be their successors, with the
-/// only copy of some lines, and are spared by the collector.
+/// Gives what the snapshot names in vain, and marks such segments for rebuilding. Objects that it does not know may then be
+/// their successors, with the only copy of some lines, and are spared by the collector.
 async fn take_stock(bucket: &Bucket, snapshot: &mut Snapshot) -> Result<Vec<String>, CatalogError> {
     let segments = snapshot.segments().flat_map(|segment| segment.meta.objects.iter().copied()).collect();
     let (mut missing, mut last_born) = (Vec::new(), None);
     for (kind, named) in [(ObjectKind::Segment, segments), (ObjectKind::Blob, vital_blobs(snapshot))] {
         let stored = bucket.stored(kind).await?;
         missing.extend(named.difference(&stored).map(|id| id.key(kind)));
+        if kind == ObjectKind::Segment {
+            snapshot.mark_damaged_unless(|object| stored.contains(object), "it was missing at the import");
+        }
         last_born = last_born.max(stored.difference(&named).map(|id| id.born).max());
     }
     if let Some(last_born) = last_born.filter(|_| !missing.is_empty()) {

@@ -137,6 +137,13 @@ impl Snapshot {
         Some(object.born) <= last_born
     }
 
+    pub(crate) fn mark_damaged_unless(&mut self, is_stored: impl Fn(&ObjectId) -> bool, cause: &str) {
+        let lost = self.segments().filter(|segment| !segment.meta.objects.iter().all(&is_stored));
+        for segment in Vec::from_iter(lost.cloned()) {
+            self.segments.insert_mut(segment.meta.id, Segment { damaged: Some(cause.into()), ..segment });
+        }
+    }
+
     pub(crate) fn spare_orphans(&mut self, last_born: Seq) {
         if !self.spares(ObjectId { born: last_born, random: 0 }) {
             let value = crate::codec::encode(&last_born);

@@ -58,8 +58,7 @@ async fn a_source_that_is_added_after_a_move_leaves_the_old_index_out() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: after an import, copied lines of deleted files are a gap if their segment was merged away after the export"]
-async fn known_issue_old_export_loses_merged_copies() {
+async fn copies_that_were_merged_away_after_an_export_are_a_gap_until_they_are_dismissed() {
     let (site, spoor) = (Site::new().await, env!("CARGO_BIN_EXE_spoor"));
     let mut old = site.start_with(spoor.into(), &["--segment-bytes=1"]).await;
     old.run(&["source", "add", "logs", "s3://site/logs", "--copy=always"]).await.unwrap();
@@ -88,5 +87,36 @@ async fn known_issue_old_export_loses_merged_copies() {
     let new = site.start().await;
     new.wait_until_indexed().await.unwrap();
     let answer = new.client(0).search("hello").await.unwrap();
-    assert_eq!((answer.lines.len(), answer.summary.status.as_str()), (3, "complete"));
+    assert_eq!((answer.lines.len(), answer.summary.status.as_str()), (0, "partial"));
+    assert!(new.run(&["status"]).await.unwrap().contains("index of logs is missing or damaged"));
+    new.run(&["source", "dismiss", "logs", "a.log", "b.log", "c.log"]).await.unwrap();
+    let is_whole = || async { Ok((new.client(0).status().await?["segments_damaged"] == 0).then_some(())) };
+    wait_for("the end of the gap", Duration::from_secs(120), is_whole).await.unwrap();
+    assert_eq!(new.client(0).search("hello").await.unwrap().summary.status, "complete");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_import_into_an_empty_bucket_shows_in_status_and_is_rebuilt_with_no_search() {
+    let (site, spoor) = (Site::new().await, env!("CARGO_BIN_EXE_spoor"));
+    let old = site.start_with(spoor.into(), &["--segment-bytes=1"]).await;
+    old.run(&["source", "add", "logs", "s3://site/logs"]).await.unwrap();
+    let (bucket, export) = (site.bucket(), old.setup.logs.join("catalog.bin").display().to_string());
+    for number in 0..5 {
+        site.put(&format!("logs/{number}.log"), format!("hello from {number}\n")).await;
+        old.wait_until_indexed().await.unwrap();
+    }
+    old.nodes[0].process.terminate().await.unwrap();
+    old.run(&["catalog", "export", "--index=s3://site/index", &export]).await.unwrap();
+    for object in bucket.list(Some(&object_path("index"))).try_collect::<Vec<_>>().await.unwrap() {
+        bucket.delete(&object.location).await.unwrap();
+    }
+    old.run(&["catalog", "import", "--index=s3://site/index", &export]).await.unwrap();
+    // It keeps one segment from being rebuilt, so that status is sure to be asked in time.
+    bucket.delete(&object_path("logs/4.log")).await.unwrap();
+
+    let new = site.start_with(spoor.into(), &["--segment-bytes=1"]).await;
+    let one_is_left = || async { Ok((new.client(0).status().await?["segments_damaged"] == 1).then_some(())) };
+    wait_for("the rebuild", Duration::from_secs(120), one_is_left).await.unwrap();
+    assert!(new.run(&["status"]).await.unwrap().contains("index of logs is missing or damaged"));
+    assert_eq!(new.client(0).search("hello").await.unwrap().lines.len(), 4);
 }

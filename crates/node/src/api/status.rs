@@ -1,6 +1,6 @@
 //! The cluster's health, as far as the caller may see it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -39,6 +39,8 @@ pub(super) struct Status {
     records: u64,
     log_bytes: u64,
     pub segments: usize,
+    /// Missing or unreadable, and being rebuilt from the log files.
+    pub segments_damaged: usize,
     pub routers: usize,
     router_bytes: u64,
     /// Of segments and routers.
@@ -80,7 +82,7 @@ pub(super) struct SourceHealth {
     pub name: String,
     url: String,
     pub files_to_reindex: u64,
-    /// About records whose time is guessed or that have no fields.
+    /// About records whose time is guessed or that have no fields, and about lines that answers lack for now.
     warnings: Vec<String>,
     #[serde(flatten)]
     pub totals: SourceTotals,
@@ -143,13 +145,26 @@ pub(super) async fn gather(node: &Node, caller: &Caller) -> Status {
     let newest = backlog.sources.iter().map(|discovery| discovery.source).max();
     backlog.sources.extend(node.indexer.sources().into_iter().filter(|it| Some(it.source) > newest));
     backlog.sources.retain(|discovery| visible.contains_key(&discovery.source));
+    let damaged = snapshot.segments().filter(|segment| segment.damaged.is_some());
+    let damaged: BTreeSet<_> = damaged.flat_map(|segment| &segment.meta.sources).collect();
     let health = |discovery: &SourceStatus| {
         let state = visible[&discovery.source];
+        let mut warnings = crate::guesses::warnings(state);
+        let name = &state.source.name;
+        if damaged.contains(&state.source.id) {
+            warnings.push(format!(
+                "Part of the index of {name} is missing or damaged. Answers that need it are partial until it has been \
+                 rebuilt from the log files. If those are gone, dismiss them."
+            ));
+        }
+        if !state.unrestored(snapshot.seq()).is_empty() {
+            warnings.push(format!("Lines of {name} that had expired are being indexed again."));
+        }
         SourceHealth {
             name: state.source.name.clone(),
             url: state.source.url.clone(),
             files_to_reindex: state.files_to_reindex(),
-            warnings: crate::guesses::warnings(state),
+            warnings,
             totals: state.totals,
             discovery: discovery.clone(),
         }
@@ -182,6 +197,7 @@ pub(super) async fn gather(node: &Node, caller: &Caller) -> Status {
         records: total(|totals| totals.records),
         log_bytes: total(|totals| totals.log_bytes),
         segments: segments().count(),
+        segments_damaged: segments().filter(|segment| segment.damaged.is_some()).count(),
         routers: routers.len(),
         router_bytes,
         index_bytes: segments().map(|segment| segment.meta.index_bytes).sum::<u64>() + router_bytes,
