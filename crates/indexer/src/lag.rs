@@ -9,8 +9,8 @@ use spoor_catalog::{Catalog, SourceState};
 use spoor_model::SourceId;
 use tokio::time::Instant;
 
-use crate::age::{Age, seconds_if_known};
-use crate::protocol::{Ages, Health, Lags};
+use crate::age::{Age, UNKNOWN, seconds_if_known};
+use crate::protocol::{Ages, Found, Health, Lags};
 use crate::{Lag, SourceStatus};
 
 #[derive(Default)]
@@ -79,6 +79,12 @@ impl LagView {
         }
     }
 
+    /// `None` if it is not known.
+    pub fn of(&self, source: SourceId, catalog: &Catalog, now: Instant) -> Option<Duration> {
+        let ages = self.0.lock().health(source, catalog.added_within(source), now).ages;
+        Some(ages.listing?.max(ages.oldest_pending.unwrap_or_default())).filter(|lag| *lag != UNKNOWN)
+    }
+
     pub fn sources(&self, catalog: &Catalog) -> Vec<SourceStatus> {
         let (snapshot, known, now) = (catalog.latest(), self.0.lock(), Instant::now());
         let health = |id| known.health(id, catalog.added_within(id), now);
@@ -86,16 +92,27 @@ impl LagView {
     }
 }
 
-fn source_status(state: &SourceState, health: Health) -> SourceStatus {
+fn source_status(state: &SourceState, mut health: Health) -> SourceStatus {
+    if let Some(found) = health.ages.found.filter(|_| !health.is_counted) {
+        let done = Found::of(&state.totals);
+        let left = found.files.saturating_sub(done.files);
+        if left > health.files_pending {
+            (health.files_pending, health.bytes_pending) = (left, found.bytes.saturating_sub(done.bytes));
+        }
+    }
     // A file's own date may be wrong, but it was not written after it was indexed.
     let all_indexed_at = state.totals.last_published.filter(|_| health.files_pending == 0);
-    let Ages { listing, full_listing, oldest_pending } = health.ages;
+    let Ages { listing, full_listing, oldest_pending, source, .. } = health.ages;
+    let bounded = |age: Duration| if age == UNKNOWN { age } else { age.min(source.unwrap_or(age)) };
+    let [listing, full_listing, oldest_pending] =
+        [listing, full_listing, oldest_pending].map(|age| age.map(bounded));
     let lag_since =
         |listing: Option<Duration>| seconds_if_known(listing?.max(oldest_pending.unwrap_or_default()));
     SourceStatus {
         source: state.source.id,
         lag: Lag { seconds: lag_since(listing), late_seconds: lag_since(full_listing) },
         files_pending: health.files_pending,
+        files_pending_is_estimate: !health.is_counted,
         files_skipped: health.files_skipped,
         skipped_names: health.skipped_names.clone(),
         bytes_pending: health.bytes_pending,
@@ -125,5 +142,14 @@ mod tests {
         let listed = Health::of_source_added(Some(Duration::from_secs(1)));
         known.hear(SourceId(1), listed.ages, now);
         assert_eq!(known.health(SourceId(1), age, now), listed);
+    }
+
+    #[test]
+    fn a_report_that_seems_older_for_a_pause_does_not_make_its_source_older() {
+        let (start, seconds, mut known) = (Instant::now(), Duration::from_secs, Known::default());
+        let reported = |age| Health::of_source_added(Some(seconds(age))).ages;
+        known.hear(SourceId(1), reported(300), start);
+        known.hear(SourceId(1), reported(364).after(seconds(55)), start + seconds(64));
+        assert_eq!(known.health(SourceId(1), None, start + seconds(66)).ages.source, Some(seconds(366)));
     }
 }

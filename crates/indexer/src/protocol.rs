@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use spoor_catalog::SourceTotals;
 use spoor_model::{SourceId, Timestamp};
 use spoor_net::NodeAddress;
 
@@ -50,6 +51,28 @@ pub(crate) struct Ages {
     /// Of the part that was listed longest ago.
     pub full_listing: Option<Duration>,
     pub oldest_pending: Option<Duration>,
+    /// The source was added no longer ago than this. Each age may grow by a whole pause of any node that passes it on,
+    /// and this bounds the result.
+    pub source: Option<Duration>,
+    /// As of the last report that counted all. It travels with the ages so that every node has it after a failover.
+    pub found: Option<Found>,
+}
+
+/// A source's files, whether they are done or pending.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Found {
+    pub files: u64,
+    pub bytes: u64,
+}
+
+impl Found {
+    pub fn of(totals: &SourceTotals) -> Self {
+        Self { files: totals.files_indexed + totals.files_failed, bytes: totals.stored_bytes }
+    }
+
+    pub fn plus(self, files: u64, bytes: u64) -> Self {
+        Self { files: self.files + files, bytes: self.bytes + bytes }
+    }
 }
 
 impl Ages {
@@ -59,15 +82,20 @@ impl Ages {
             listing: older(self.listing),
             full_listing: older(self.full_listing),
             oldest_pending: older(self.oldest_pending),
+            source: older(self.source),
+            found: self.found,
         }
     }
 
     /// What is known once `newer` is heard. A discoverer that is still on its first listing has not seen
     /// all that its predecessor saw, so it cannot lower the lag.
     pub fn updated(self, newer: Self) -> Self {
+        let (source, found) = (self.source.into_iter().chain(newer.source).min(), newer.found.or(self.found));
         match newer.listing {
-            Some(_) => newer,
-            None => Self { oldest_pending: self.oldest_pending.max(newer.oldest_pending), ..self },
+            Some(_) => Self { source, found, ..newer },
+            None => {
+                Self { oldest_pending: self.oldest_pending.max(newer.oldest_pending), source, found, ..self }
+            }
         }
     }
 }
@@ -75,6 +103,8 @@ impl Ages {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Health {
     pub ages: Ages,
+    /// Its discoverer has listed all of it. Until then `files_pending` has only what that has found so far.
+    pub is_counted: bool,
     pub files_pending: u64,
     pub files_skipped: u64,
     pub skipped_names: Vec<String>,
@@ -89,7 +119,10 @@ pub(crate) struct Health {
 impl Health {
     /// Before its first listing. None of its files can have waited for longer than it has been a source.
     pub fn of_source_added(ago: Option<Duration>) -> Self {
-        Self { ages: Ages { listing: ago, full_listing: ago, oldest_pending: None }, ..Self::default() }
+        Self {
+            ages: Ages { listing: ago, full_listing: ago, source: ago, ..Ages::default() },
+            ..Self::default()
+        }
     }
 
     pub fn after(&self, elapsed: Duration) -> Self {

@@ -10,7 +10,7 @@ use spoor_model::{Source, SourceSettings};
 use spoor_store::Location;
 use tokio::time::{Instant, timeout};
 
-use crate::discovery::{Lister, baseline_register, note_baseline, waiting_register};
+use crate::discovery::{Lister, baseline_register, note_baseline, waiting_register, watermark_register};
 use crate::node::Place;
 use crate::pipeline::{HeldBlocks, OldLogs};
 use crate::placement::{check_is_apart, check_is_folder, check_settings};
@@ -171,12 +171,15 @@ impl Indexer {
         let through = bequest::leave(&self.node, &source, 0).await?;
         bequest::leave(&self.node, &source, through).await?;
         catalog.commit(Command::RemoveSource { id: source.id }).await?;
-        let delete =
-            |name: String| snapshot.register(&name).map(|it| RegisterUpdate::delete(name, it.version));
-        let names = [baseline_register(name), OldLogs::register_name(name)];
-        let (latest, note) = (catalog.latest(), waiting_register(source.id));
-        let note = latest.register(&note).map(|it| RegisterUpdate::delete(&note, it.version));
-        let registers = Vec::from_iter(names.into_iter().filter_map(delete).chain(note));
+        let latest = catalog.latest();
+        let delete = |snapshot: &Snapshot, name: String| {
+            snapshot.register(&name).map(|it| RegisterUpdate::delete(name, it.version))
+        };
+        // Those that go by its name may be a new source's by now.
+        let by_name = [baseline_register(name), OldLogs::register_name(name)].map(|it| delete(&snapshot, it));
+        let by_id =
+            [waiting_register(source.id), watermark_register(source.id)].map(|it| delete(&latest, it));
+        let registers = Vec::from_iter(by_name.into_iter().chain(by_id).flatten());
         if !registers.is_empty() {
             // If they are left behind, they only take a little room.
             let _ = catalog.commit(Command::Transact { registers, alerts: Vec::new() }).await;

@@ -41,6 +41,8 @@ pub struct SourceStatus {
     #[serde(flatten)]
     pub lag: Lag,
     pub files_pending: u64,
+    /// It has not been listed to its end since it was added, or its discovery or the leader moved. More may be pending.
+    pub files_pending_is_estimate: bool,
     /// Left out for their names, or as links to files that are indexed under their own. A folder counts as one.
     pub files_skipped: u64,
     /// The first ten of them that look like drafts, and that no exclusion names.

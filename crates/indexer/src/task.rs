@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use spoor_catalog::{FileEntry, Mark};
-use spoor_model::{FileId, FileRef, FileVersion, SourceId, Timestamp};
+use spoor_model::{FileId, FileRef, FileVersion, Seq, SourceId, Timestamp};
 
 const USUAL_COMPRESSION_RATIO: u64 = 8;
 /// Fetching and recording a file costs about as much as indexing this many bytes.
@@ -26,6 +26,8 @@ pub(crate) struct Task {
     pub rechecks: Option<FileId>,
     /// How a local file began when it was found. Should it vanish, this shows whether another has its lines.
     pub start: Option<Mark>,
+    /// Every later commit came after this version was found.
+    pub found_by: Seq,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,6 +91,7 @@ impl Task {
             overwrites: false,
             rechecks: None,
             start: None,
+            found_by: Seq::MAX,
         }
     }
 

@@ -21,9 +21,22 @@ pub(crate) struct BucketClock(Mutex<Option<(Timestamp, Instant, Instant)>>);
 impl BucketClock {
     pub fn note(&self, header: &http::HeaderValue, asked: Instant) {
         if let Ok(date) = jiff::fmt::rfc2822::DateTimeParser::new().parse_timestamp(header) {
-            *self.0.lock() = Some((date.into(), asked, Instant::now()));
+            let (mut last, new) = (self.0.lock(), (date.into(), asked, Instant::now()));
+            // A slow reply says less than the last one did, unless it shows that the store's clock has been set.
+            let is_slow = asked.elapsed() > HTTP_DATE_STEP;
+            if !(is_slow
+                && last.is_some_and(|last| {
+                    time_by(new).overlaps(time_by(last)) && last.2 - last.1 < asked.elapsed()
+                }))
+            {
+                *last = Some(new);
+            }
         }
     }
+}
+
+fn time_by((date, asked, arrived): (Timestamp, Instant, Instant)) -> TimeRange {
+    TimeRange { from: date.plus(arrived.elapsed()), to: date.plus(asked.elapsed() + HTTP_DATE_STEP) }
 }
 
 impl Cloud {
@@ -31,13 +44,7 @@ impl Cloud {
     /// request, so a bucket must have answered a listing or a HEAD.
     pub fn time_at(&self, location: &Location, access: &Access) -> Option<TimeRange> {
         match location {
-            Location::S3 { bucket, .. } => {
-                let (date, asked, arrived) = (*self.learnt(bucket, access).clock.0.lock())?;
-                Some(TimeRange {
-                    from: date.plus(arrived.elapsed()),
-                    to: date.plus(asked.elapsed() + HTTP_DATE_STEP),
-                })
-            }
+            Location::S3 { bucket, .. } => self.learnt(bucket, access).clock.0.lock().map(time_by),
             // The kernel dates a new pipe as it does a file, and this needs no place to write to.
             Location::Directory(_) => {
                 let pipe = File::from(OwnedFd::from(std::io::pipe().ok()?.0));
@@ -84,5 +91,14 @@ mod tests {
         let time =
             cloud.time_at(&Location::S3 { bucket: "dated".into(), prefix: String::new() }, &access).unwrap();
         assert_eq!((time.from.seconds(), time.to.seconds()), (3_600, 3_606));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_request_that_waited_through_a_pause_does_not_put_the_store_ahead() {
+        let (clock, asked) = (BucketClock::default(), Instant::now());
+        clock.note(&http::HeaderValue::from_static("Thu, 01 Jan 1970 01:00:00 GMT"), asked);
+        tokio::time::sleep(Duration::from_secs(55)).await;
+        clock.note(&http::HeaderValue::from_static("Thu, 01 Jan 1970 01:00:55 GMT"), asked);
+        assert_eq!(time_by(clock.0.lock().unwrap()).to.seconds(), 3_656);
     }
 }

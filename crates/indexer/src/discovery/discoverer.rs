@@ -18,9 +18,10 @@ use super::session::{self, SessionEvent};
 use super::sqs::{self, QueueHealth};
 use super::stalls::Stalls;
 use super::waiting::WaitingNote;
+use super::watermark;
 use crate::age::{Age, UNKNOWN};
 use crate::node::{Node, Place, RETRY_PAUSE};
-use crate::protocol::{Ages, Health};
+use crate::protocol::{Ages, Found, Health};
 use crate::task::{Reason, Task};
 
 const OFFERS_PER_REPORT: usize = 10_000;
@@ -44,7 +45,7 @@ enum Event {
         asker: Option<(Reply, bool)>,
     },
     RecordedLost(Vec<Lost>),
-    NotedWaiting,
+    Noted,
 }
 
 /// Somebody who waits for files to be committed.
@@ -76,6 +77,13 @@ struct Discoverer {
     report_due: bool,
     /// A file that is new to a listing cannot have landed before this.
     all_listed_at: Option<Instant>,
+    /// Since the places where files land were last listed. What is found may have waited that long, whatever its date
+    /// says: that is only of its last write.
+    unlisted_for: Option<Age>,
+    /// `None` until the store's clock or this node's memory gives it.
+    source_age: Option<Age>,
+    /// The lag of the last report, until the next round.
+    reported_lag: Option<Age>,
     last_file_at: Option<Timestamp>,
     /// The last error, and since when listings have been failing.
     failing: Option<(String, Instant)>,
@@ -161,6 +169,9 @@ impl Discoverer {
             ready_to_report: None,
             report_due: true,
             all_listed_at: None,
+            unlisted_for: None,
+            source_age: None,
+            reported_lag: None,
             last_file_at: None,
             failing: None,
             queue_health: Arc::default(),
@@ -201,14 +212,29 @@ impl Discoverer {
 
     fn note_waiting(&mut self, now: Instant) {
         let Some(note) = &mut self.note else { return };
-        let (node, store_time) = (self.node.clone(), self.node.time_at(Place::of(&self.source)).from);
-        let source = (&*node.catalog.latest(), self.source.id);
-        if let Some(renewal) = note.renewal(&self.pending, source, store_time, now) {
+        let (snapshot, store_time) =
+            (self.node.catalog.latest(), self.node.time_at(Place::of(&self.source)).from);
+        let renewal = note.renewal(&self.pending, (&snapshot, self.source.id), store_time, now);
+        let lag = self.reported_lag.take().map(|lag| lag.at(now)).filter(|lag| *lag != UNKNOWN);
+        let advance = lag.and_then(|lag| watermark::advance(&snapshot, &self.source, store_time.minus(lag)));
+        for command in renewal.into_iter().chain(advance) {
+            let node = self.node.clone();
             self.work.spawn(async move {
-                let _ = node.catalog.commit(renewal).await;
-                Event::NotedWaiting
+                let _ = node.catalog.commit(command).await;
+                Event::Noted
             });
         }
+    }
+
+    /// Until it has listed the source itself, a discoverer goes by what its predecessors knew. Call it only once the
+    /// store has answered, and so told its time.
+    fn unlisted_for(&mut self, now: Instant) -> Duration {
+        let (node, source) = (&self.node, &self.source);
+        let by_watermark =
+            || node.time_at(Place::of(source)).to.since(watermark::of(&node.catalog.latest(), source));
+        let inherited =
+            || Age::new(node.lag.of(source.id, &node.catalog, now).unwrap_or_else(by_watermark), now);
+        self.unlisted_for.get_or_insert_with(inherited).at(now)
     }
 
     fn on_session(&mut self, event: SessionEvent, now: Instant) {
@@ -345,7 +371,7 @@ impl Discoverer {
             Event::Inspected { keys, missing: Ok(missing), asker } => {
                 self.on_inspected(keys, missing, asker, now)
             }
-            Event::NotedWaiting => {}
+            Event::Noted => {}
             Event::RecordedLost(lost) => lost.iter().for_each(|it| self.pending.recorded(&it.task.key)),
             Event::Inspected { keys, missing: Err(_), asker: None } => self.inspect(keys, POLL, None),
             Event::Inspected { missing: Err(cause), asker: Some((reply, _)), .. } => {
@@ -368,7 +394,8 @@ impl Discoverer {
             self.arrivals.found(&task.key, now);
             landed = true;
         }
-        let unqueued = self.admit(scanned.missing, scan.landed_since, now);
+        let unlisted_for = self.unlisted_for(now);
+        let unqueued = self.admit(scanned.missing, unlisted_for, scan.landed_since, now);
         self.last_file_at = self.last_file_at.max(scanned.newest);
         let idle = scanned.newest.map(|newest| self.node.time_at(Place::of(&self.source)).from.since(newest));
         let listed = Listed {
@@ -401,7 +428,10 @@ impl Discoverer {
         if let Some((_, ranges)) = &mut self.listing {
             keys.iter().for_each(|key| ranges.touch(key, now));
         }
-        if self.admit(missing, None, now).files > 0 {
+        // Notifications that are relied on would have told of an earlier upload too.
+        let unlisted_for =
+            if self.arrivals.is_notified(now) { Duration::ZERO } else { self.unlisted_for(now) };
+        if self.admit(missing, unlisted_for, None, now).files > 0 {
             match asker {
                 Some((reply, _)) => drop(reply.send(Err("too many files are waiting to be indexed".into()))),
                 None => self.inspect(keys, POLL, None),
@@ -431,7 +461,13 @@ impl Discoverer {
     }
 
     /// Queues as many as there is room for, and gives what is left.
-    fn admit(&mut self, missing: Missing, landed_since: Option<Instant>, now: Instant) -> Unqueued {
+    fn admit(
+        &mut self,
+        missing: Missing,
+        unlisted_for: Duration,
+        landed_since: Option<Instant>,
+        now: Instant,
+    ) -> Unqueued {
         let (store_time, mut unqueued) = (self.node.time_at(Place::of(&self.source)).to, Unqueued::default());
         let source_age = self.node.catalog.added_within(self.source.id);
         for task in missing.tasks {
@@ -440,6 +476,9 @@ impl Discoverer {
             }
             let (fresh, room) = (task.reason == Reason::Fresh, self.pending.room(self.allowance));
             let mut age = age_by_dates(&task, self.source.added_at, store_time);
+            if task.reason != Reason::Historical {
+                age = age.max(unlisted_for);
+            }
             // After a slow reply, the store's time is known only roughly.
             if let Some(most) = source_age.filter(|_| age != UNKNOWN) {
                 age = age.min(most);
@@ -484,16 +523,27 @@ impl Discoverer {
 
         let (totals, queue) = (self.pending.totals(now), self.queue_health.lock().clone());
         let oldest_pending = totals.oldest.max(unqueued.oldest.map(|age| age.at(now)));
+        let latest = summary.and_then(|it| it.latest);
+        let (files_pending, bytes_pending) = (totals.files + unqueued.files, totals.bytes + unqueued.bytes);
+        if let Some(listed) = latest {
+            self.unlisted_for = Some(Age::new(Duration::ZERO, listed));
+            self.reported_lag = Some(Age::new((now - listed).max(oldest_pending.unwrap_or_default()), now));
+        }
+        let snapshot = self.node.catalog.latest();
+        let done = snapshot.source(self.source.id).filter(|_| everything.is_some());
         let health = Health {
             ages: Ages {
-                listing: summary.and_then(|it| it.latest).map(|at| now - at),
+                listing: latest.map(|at| now - at),
                 full_listing: everything.map(|at| now - at),
                 oldest_pending,
+                source: latest.and_then(|_| self.source_age(now)),
+                found: done.map(|state| Found::of(&state.totals).plus(files_pending, bytes_pending)),
             },
-            files_pending: totals.files + unqueued.files,
+            is_counted: everything.is_some(),
+            files_pending,
             files_skipped: summary.map_or(0, |it| it.skipped),
             skipped_names: self.listing.as_ref().map_or_else(Vec::new, |(_, ranges)| ranges.drafts()),
-            bytes_pending: totals.bytes + unqueued.bytes,
+            bytes_pending,
             last_file_at: self.last_file_at,
             listing_error: self.failing.as_ref().map(|(cause, _)| cause.as_str()).or(stall).map(Into::into),
             indexing_error: totals.trouble,
@@ -504,6 +554,18 @@ impl Discoverer {
             self.being_reported.append(&mut self.satisfied);
         }
         self.report_due = ready.send((self.pending.take_offers(OFFERS_PER_REPORT), health, now)).is_err();
+    }
+
+    /// Call it only once the store has told its time.
+    fn source_age(&mut self, now: Instant) -> Option<Duration> {
+        if self.source_age.is_none() {
+            let (added_at, store_time) =
+                (self.source.added_at, self.node.time_at(Place::of(&self.source)).to);
+            let by_dates = (added_at <= store_time).then(|| store_time.since(added_at));
+            self.source_age =
+                self.node.catalog.added_within(self.source.id).or(by_dates).map(|it| Age::new(it, now));
+        }
+        self.source_age.map(|age| age.at(now))
     }
 
     fn release_waiters(&mut self, all_queued_at: Option<Instant>, now: Instant) {

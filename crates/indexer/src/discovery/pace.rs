@@ -146,7 +146,7 @@ impl Arrivals {
         self.announced = None;
     }
 
-    fn is_notified(&mut self, now: Instant) -> bool {
+    pub fn is_notified(&mut self, now: Instant) -> bool {
         self.unannounced.retain(|_, found| now - *found < MISS_COUNTS_FOR);
         self.announced
             .is_some_and(|(since, files)| files >= ANNOUNCEMENTS_UNTIL_TRUSTED && now - since >= PROBATION)

@@ -1,7 +1,7 @@
 //! Compares what the store has with what the ledger has.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::ops::Bound;
 use std::path::Path;
 use std::sync::Arc;
@@ -10,8 +10,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use spoor_catalog::{
-    Amend, Amendment, CatalogError, Command, CommitError, FileEntry, FileOutcome, Former, Ledger,
-    PublishedFile, Succession,
+    Amend, Amendment, Command, CommitError, FileEntry, FileOutcome, Former, Ledger, PublishedFile, Succession,
 };
 use spoor_model::{FileId, FileRef, FileVersion, Source, SourceId, Timestamp};
 use spoor_store::{ReadError, Reader, has_grown, is_addressable};
@@ -19,7 +18,6 @@ use tokio::time::{Instant, timeout};
 
 use super::absences::Absences;
 use super::baseline::{Baseline, note_skipped_logs};
-use super::first_line;
 use super::given_up::release;
 use super::lister::Lister;
 use super::mapped::MappedLogs;
@@ -154,9 +152,6 @@ impl Reconciler {
         self.record_obstacles(blocked).await?;
         self.record_too_old(&pairs).await?;
         let mut tasks = self.tasks(pairs, scan.only_new_files).await;
-        if !scan.only_new_files {
-            tasks = self.date_first_lines(tasks).await?;
-        }
         tasks.extend(duplicates.into_iter().chain(filled));
         Ok(Scanned {
             missing: Missing { tasks, as_of },
@@ -218,33 +213,6 @@ impl Reconciler {
             differs.then(|| Task { rechecks, ..Task::of(entry.file, Reason::Fresh) })
         };
         tokio::task::spawn_blocking(|| pairs.into_iter().filter_map(recheck).collect()).await.map_err(text)
-    }
-
-    /// Historical files need none, as they count from when their source was added.
-    async fn date_first_lines(&self, mut tasks: Vec<Task>) -> Result<Vec<Task>, String> {
-        let needs_date = |task: &Task| matches!(task.reason, Reason::Fresh | Reason::Doubtful);
-        if !self.is_local() || !tasks.iter().any(needs_date) {
-            return Ok(tasks);
-        }
-        let names: BTreeSet<_> =
-            tasks.iter().filter(|it| needs_date(it)).flat_map(first_line::names_of).collect();
-        let (ledger, source) = (&self.ledger().await?, self.source.clone());
-        let versions = |name: String| async move {
-            let mut entries = Vec::from_iter(self.stalls.watch(ledger.file(self.source.id, &name)).await?);
-            if !entries.is_empty() {
-                entries.extend(self.stalls.watch(ledger.displaced(self.source.id, &name)).await?);
-            }
-            Ok::<_, CatalogError>((name, entries.into_iter().map(|entry| entry.file.version).collect()))
-        };
-        let indexed = stream::iter(names).map(versions).buffered(REQUESTS_AT_ONCE);
-        let indexed: first_line::Indexed = indexed.try_collect().await.map_err(text)?;
-        let date = move || {
-            for task in tasks.iter_mut().filter(|it| needs_date(it)) {
-                task.waits_from = first_line::date(task, Path::new(&source.url), &indexed);
-            }
-            tasks
-        };
-        tokio::task::spawn_blocking(date).await.map_err(text)
     }
 
     /// The files that waited under an earlier discoverer, and have not been indexed since.
@@ -573,8 +541,16 @@ impl Reconciler {
             (it.modified, it.size) > (version.modified, version.size)
                 && (!self.is_local() || has_grown(&version.etag, &it.etag))
         };
+        // A read that succeeded after this version was found is of a later one, whatever their dates.
+        let was_read_later = |entry: &FileEntry| {
+            let is_indexed = matches!(entry.outcome, FileOutcome::Indexed { .. });
+            is_indexed
+                && !self.is_local()
+                && entry.facts.read_as_of > Some(task.found_by)
+                && entry.file.version.modified >= version.modified
+        };
         let is_accounted_for = |entry: &FileEntry| match entry.outcome {
-            _ if is_later(&entry.file.version) => true,
+            _ if is_later(&entry.file.version) || was_read_later(entry) => true,
             FileOutcome::Forgotten => false,
             FileOutcome::Failed { .. } if entry.is_unread() => true,
             // A local file of the same size has most likely been touched.
@@ -681,6 +657,7 @@ impl Reconciler {
                 overwrites,
                 rechecks: restores,
                 start: None,
+                found_by: snapshot.seq(),
             });
         }
         unreadable.sort_by_cached_key(|_| self.node.environment.random());

@@ -177,8 +177,7 @@ async fn a_noted_file_whose_reads_hang_does_not_keep_its_source_from_being_liste
 }
 
 #[tokio::test]
-#[ignore = "known issue: a waiting file that was uploaded again counts from its last upload if every node went down in the first seconds of its wait"]
-async fn known_issue_lag_of_file_uploaded_again() {
+async fn a_file_that_was_uploaded_again_before_it_was_noted_keeps_its_age_through_a_restart() {
     let mut cluster = only_discovering(1).await;
     cluster.add_source().await;
     cluster.put("a.log", "first\n").await;
@@ -192,4 +191,56 @@ async fn known_issue_lag_of_file_uploaded_again() {
     let waited = landed.elapsed().as_secs_f64();
     let lag = cluster.node().indexer.status().await.lag().seconds;
     assert!(lag.is_none_or(|lag| lag > waited - 1.0), "{lag:?} after {waited}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_that_a_late_listing_finds_may_have_been_uploaded_before() {
+    let cluster = only_discovering(1).await;
+    let (node, indexer) = (cluster.node(), &cluster.node().indexer);
+    cluster.add_source().await;
+    cluster.settle().await;
+    node.logs.set_faults(cannot_list(Duration::ZERO));
+    cluster.put("a.log", "first\n").await;
+    let landed = Instant::now();
+    sleep(Duration::from_secs(12)).await;
+    cluster.put("a.log", "first\nsecond\n").await;
+    node.logs.set_faults(Faults::default());
+    eventually(async || indexer.status().await.files_pending() == 1).await;
+    let (waited, lag) = (landed.elapsed().as_secs_f64(), indexer.status().await.lag().seconds.unwrap());
+    assert!((waited..waited + 2.0).contains(&lag), "{lag} after {waited}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn files_stay_pending_while_a_new_leader_and_discoverer_count_them() {
+    let cluster = only_discovering(3).await;
+    add_sources(&cluster).await;
+    land_and_find(&cluster, "a.log").await;
+    sleep(Duration::from_secs(2)).await;
+    let slow = Faults { stall_rate: 1.0, stall: Duration::from_secs(10), ..Faults::default() };
+    cluster.nodes.iter().for_each(|node| node.logs.set_faults(slow));
+    let leader =
+        cluster.nodes.iter().position(|it| it.catalog.leader().as_ref() == Some(&it.address)).unwrap();
+    cluster.kill(leader);
+    let (survivor, mut was_estimate) = (&cluster.nodes[(leader + 1) % 3].indexer, false);
+    for _ in 0..200 {
+        let status = survivor.status().await;
+        assert_eq!(status.files_pending(), SOURCES as u64);
+        was_estimate |= status.sources.iter().any(|it| it.files_pending_is_estimate);
+        sleep(Duration::from_millis(250)).await;
+    }
+    assert!(was_estimate && survivor.status().await.sources.iter().all(|it| !it.files_pending_is_estimate));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn after_every_node_was_down_the_lag_counts_from_the_watermark_and_not_from_an_old_sources_start() {
+    let mut cluster = only_discovering(1).await;
+    let (name, url) = ("logs".into(), crate::cluster::LOGS.into());
+    let added = Command::AddSource { name, url, added_at: Timestamp(1), settings: Default::default() };
+    cluster.node().catalog.commit(added).await.unwrap();
+    eventually(async || cluster.node().catalog.latest().registers("watermark/").count() == 1).await;
+    cluster.kill(0);
+    cluster.put("a.log", "first\n").await;
+    cluster.add_node(|config| config.threads = 0).await;
+    eventually(async || cluster.node().indexer.status().await.files_pending() == 1).await;
+    assert!(cluster.node().indexer.status().await.lag().seconds.is_some_and(|lag| lag < 600.0));
 }

@@ -118,8 +118,7 @@ async fn a_log_that_was_rotated_while_every_node_was_down_counts_from_its_indexe
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: lines that wait count in the lag as new if their log is copied to an unrelated name and deleted"]
-async fn known_issue_copy_under_another_name_lowers_the_lag() {
+async fn a_log_that_is_copied_to_any_name_while_every_node_is_down_keeps_its_age() {
     rotate_while_stopped(Rotation::CopiedToAnyName, true).await;
 }
 

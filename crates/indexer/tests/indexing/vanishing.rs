@@ -272,14 +272,19 @@ async fn a_waiting_version_is_not_lost_if_another_node_has_indexed_a_later_one()
     assert_eq!(failed_once_indexed(&mut cluster).await, ["earlier", "same-second-shorter"]);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a waiting version is taken for lost if another node indexed a shorter upload of the same second, which was then deleted"]
-async fn known_issue_version_replaced_within_its_second_is_taken_for_lost() {
+/// Another node commits a shorter upload of the same second as the version that waits, and the key is deleted.
+async fn failed_after_another_upload(is_read_after_the_find: bool) -> Vec<String> {
     let mut cluster = with_idle_discoverer(|_| {}).await;
     let source = cluster.add_source().await.id;
+    let before = cluster.node().catalog.latest().seq();
     cluster.put("a.log", "the first upload\n").await;
     until_pending(&cluster, 1).await;
     let waiting = cluster.bucket.head(&"logs/a.log".into()).await.unwrap();
+    let catalog = &cluster.node().catalog;
+    let other = spoor_catalog::RegisterUpdate::set("other", None, "");
+    let later =
+        catalog.commit(Command::Transact { registers: vec![other], alerts: Vec::new() }).await.unwrap().seq;
+    let read_as_of = Some(if is_read_after_the_find { later } else { before });
     cluster.bucket.delete(&waiting.location).await.unwrap();
     let modified = Timestamp(waiting.last_modified.timestamp_nanos_opt().unwrap());
     let version = FileVersion { etag: "second".into(), size: 0, modified };
@@ -287,13 +292,20 @@ async fn known_issue_version_replaced_within_its_second_is_taken_for_lost() {
         file: FileRef { id: FileId(0), source, key: "a.log".into(), version },
         replaces: None,
         outcome: FileOutcome::Indexed { records: 0, log_bytes: 0, time: TimeRange::EMPTY, warning: None },
-        facts: Default::default(),
+        facts: spoor_catalog::FileFacts { read_as_of, ..Default::default() },
         alerts: Vec::new(),
         log: None,
     };
     let publish = Command::Publish { files: vec![file], segments: Vec::new(), alerts: Vec::new() };
     cluster.node().catalog.commit(publish).await.unwrap();
-    assert_eq!(failed_once_indexed(&mut cluster).await, [""; 0]);
+    failed_once_indexed(&mut cluster).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn of_two_uploads_in_one_second_the_one_that_was_read_after_the_other_was_found_is_the_later() {
+    assert_eq!(failed_after_another_upload(true).await, [""; 0]);
+    // The waiting one may have grown from it.
+    assert_eq!(failed_after_another_upload(false).await, ["a.log"]);
 }
 
 /// Until the catalog has a note of the waiting files, or has none.
