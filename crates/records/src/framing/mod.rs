@@ -66,6 +66,7 @@ pub(crate) struct Progress {
     pub held_from: Option<usize>,
     pub unclosed: Unclosed,
     pub entry_ends: modsecurity::Ends,
+    pub counts: counted::Seen,
 }
 
 /// Text that is no record.
@@ -107,6 +108,7 @@ impl Default for Progress {
             held_from: None,
             unclosed: Unclosed::default(),
             entry_ends: Default::default(),
+            counts: Default::default(),
         }
     }
 }
@@ -482,7 +484,7 @@ impl Framer {
             Layout::Lines { .. } | Layout::Asides => return window.line(start),
             Layout::Rows(table) => return quoted::unnamed_row(window, start, table),
             Layout::WindowsXml => return xml::step(window, start),
-            Layout::Counted => return counted::step(window, start),
+            Layout::Counted => return counted::step(window, start, &progress.counts),
             Layout::ModSecurity => return modsecurity::step(window, start, &progress.entry_ends),
             Layout::AzureFlows(nesting) => return nesting.step(window, start),
             Layout::Json | Layout::Batch(_) | Layout::CloudWatch(_) | Layout::CloudWatchWithoutEnvelope => {

@@ -158,6 +158,23 @@ fn rows_that_each_close_and_open_a_quote_are_read_in_linear_time() {
 }
 
 #[test]
+fn entries_and_messages_that_never_end_are_read_in_linear_time() {
+    let opening = "[01/Mar/2026:10:07:00 +0000] Ze 192.0.2.1 5 192.0.2.2 80";
+    let entries = String::from_iter((0..50_000).map(|id| format!("--{id}-A--\n{opening}\n")));
+    let objects =
+        format!(r#"{{"records":[{{"category":"FlowLogFlowEvent","flows":[{}"#, "\n{\"a\":".repeat(50_000));
+    let messages = "9999999 <13>Mar  1 10:00:00 h a: é".repeat(50_000);
+    for file in [entries, objects, messages] {
+        let (name, settings) = (loose_file("log", time("2026-03-02")), ReadSettings::default());
+        let count = |_: &Block<'_>| ControlFlow::Continue(());
+        let spent = time_on_cpu(|| {
+            _ = read_file(file.as_bytes(), name, &settings, ReadOptions::default(), count).unwrap()
+        });
+        assert!(spent < Duration::from_secs(4), "{spent:?} for {}", &file[..60]);
+    }
+}
+
+#[test]
 fn a_list_of_times_is_read_in_linear_time() {
     for time in ["\"2026-03-01 10:07:00\",", "\"2026-03-01\","] {
         assert_linear(&format!(r#"{{"history":{{"event_date":[{}1]}}}}"#, time.repeat(40_000)));

@@ -137,6 +137,25 @@ pub const CASES: &[Case] = &[
         &[("c-ip", "192.0.2.1")],
     ),
     (
+        "--a1-A--\n[01/Mar/2026:10:00:00 +0000] Ze 192.0.2.1 5 192.0.2.2 80\n--a1-B--\nGET /a?b=c HTTP/1.1\nReferer: \\x22\n--a1-Z--\n",
+        "modsecurity",
+        "2026-03-01T10:00:00Z",
+        &[("client_ip", "192.0.2.1"), ("referer", "\"")],
+    ),
+    (
+        r#"{"records":[{"category":"FlowLogFlowEvent","flows":[{"rule":"a\u0062","flowTuples":["1772359200,192.0.2.1,::1,1,2,6,I"]}]}]}"#,
+        "azure-flow",
+        "2026-03-01T10:00:00Z",
+        &[("dst_ip", "::1"), ("flows.rule", "ab")],
+    ),
+    ("time;n\n2026-03-01 10:00:00;1.500,5\n", "csv", "2026-03-01T10:00:00Z", &[("n", "1500.5")]),
+    (
+        "#Fields: date time cs(Referer)\n#Software: Apache Tomcat/8\n2026-03-01 10:00:00 'a'' b'\n",
+        "w3c",
+        "2026-03-01T10:00:00Z",
+        &[("cs(Referer)", "a' b")],
+    ),
+    (
         "srcaddr dstaddr start action\n192.0.2.1 192.0.2.2 1772359200 REJECT\n",
         "vpc-flow",
         "2026-03-01T10:00:00Z",

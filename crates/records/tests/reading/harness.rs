@@ -202,6 +202,8 @@ fn describe(block: Block<'_>) -> Vec<PreviewRecord> {
 fn check_contract(record: &Record<'_>, shared_values: &[&[u8]], is_respelt: bool) {
     let (raw, text_before_parsing, mut hidden) = (record.raw(), record.text(), Vec::new());
     find_hidden(raw, true, |_, it| hidden.push(it));
+    // A prefilter lets a record pass whose shared values hold any escape.
+    shared_values.iter().for_each(|value| find_hidden(value, true, |_, _| hidden.push(Hidden::Anything)));
     let shown = || String::from_utf8_lossy(raw);
     let parts: Vec<_> = record.pieces().chain(record.fields().map(|field| field.value.bytes)).collect();
     let text = record.text();
@@ -217,7 +219,7 @@ fn check_contract(record: &Record<'_>, shared_values: &[&[u8]], is_respelt: bool
         assert!(!is_adjoined, "{:?} in {}", String::from_utf8_lossy(part), shown());
         if !is_respelt
             && !hidden.contains(&Hidden::Anything)
-            && !shared_values.contains(&part)
+            && !shared_values.iter().any(|value| memchr::memmem::find(value, part).is_some())
             && raw.len() < 4096
         {
             let is_hidden = |byte: u8| {

@@ -21,4 +21,5 @@ mod samples;
 mod saved_files;
 mod second_edition;
 mod settings;
+mod third_edition;
 mod times;

@@ -187,8 +187,12 @@ fn a_counted_message_that_is_cut_swallows_no_other() {
 #[test]
 fn a_count_of_characters_lets_no_client_split_its_message() {
     let forged = "<13>Mar  1 10:00:00 dc sshd[7]: user=root";
-    let message = format!("<13>Mar  1 10:00:00 h app: bad user é {} {forged}", forged.len());
-    assert_eq!(read(format!("{} {message}", message.chars().count()).repeat(2)).raws(), [&message; 2]);
+    for name in ["é".into(), "aé😀".repeat(900), "é".repeat(70_000)] {
+        let message = format!("<13>Mar  1 10:00:00 h app: bad user {name} {} {forged}", forged.len());
+        for count in [message.chars().count(), message.encode_utf16().count()] {
+            assert_eq!(read(format!("{count} {message}").repeat(3)).raws(), [&message; 3]);
+        }
+    }
 }
 
 #[test]

@@ -7,7 +7,7 @@ use spoor_records::{BlockReader, Parser, PreviewRecord};
 use crate::first_edition::stored;
 use crate::harness::read;
 
-fn assert_reopens(file: &str, raw: Range<u64>, resume: &[u8], expected: &[&str]) {
+pub fn assert_reopens(file: &str, raw: Range<u64>, resume: &[u8], expected: &[&str]) {
     let describe = |record: PreviewRecord| {
         let fields = record.fields.iter().map(|(name, value)| format!(" {name}={value}"));
         format!("{} {}{}", record.format, record.time, String::from_iter(fields))
