@@ -99,6 +99,7 @@ impl Cloud {
             Location::Directory(path) => return Ok(Arc::new(Directory::open(path)?)),
             Location::S3 { bucket, prefix } => (bucket, prefix),
         };
+        check_kind_of_bucket(&bucket)?;
         self.check_has_credentials(access)?;
         let whole = self.bucket(&bucket, &prefix, access, true)?;
         let store: Store = match prefix.as_str() {
@@ -115,6 +116,23 @@ impl Cloud {
     }
 }
 
+/// AWS reserves these forms of name, and its tools send them elsewhere whatever the endpoint.
+fn check_kind_of_bucket(name: &str) -> Result<(), Refusal> {
+    if name.starts_with("arn:") {
+        return Err(Refusal::lasting(
+            "an ARN cannot stand for a bucket. Give the bucket's name, or the access point's alias, \
+             as in s3://NAME-s3alias/prefix",
+        ));
+    }
+    // Discovery goes on from the last key that it saw, and would pass over files.
+    if name.ends_with("--x-s3") || name.ends_with("--xa-s3") {
+        return Err(Refusal::lasting(format!(
+            "`{name}` is a directory bucket, which lists its keys in no order. Use a general purpose bucket"
+        )));
+    }
+    Ok(())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -126,6 +144,22 @@ mod tests {
         assert_eq!(Location::parse("file:///no/such").unwrap().to_string(), "/no/such");
         for url in ["", "s3://", "s3://../a", "s3://a?b/c", "gs://logs", "https://example.com/logs"] {
             assert!(Location::parse(url).is_err(), "{url}");
+        }
+    }
+
+    #[test]
+    fn arns_and_directory_buckets_are_refused_with_what_to_use() {
+        let cloud = Cloud::new([("AWS_SKIP_SIGNATURE", "true"), ("AWS_ENDPOINT_URL", "http://127.0.0.1:9")]);
+        for (url, advice) in [
+            ("s3://arn:aws:s3:us-west-2:123456789012:accesspoint/logs/web", Some("alias")),
+            ("s3://logs--usw2-az1--x-s3/web", Some("general purpose")),
+            ("s3://point--usw2-az1--xa-s3", Some("general purpose")),
+            ("s3://logs-hrzrlukc5m36ft7okagglf3gmwluquse1b-s3alias/web", None),
+            ("s3://tenant:logs", None),
+        ] {
+            let refusal = cloud.open(url, &Access::default()).err().map(|error| error.to_string());
+            assert_eq!(refusal.is_some(), advice.is_some(), "{url}");
+            assert!(refusal.unwrap_or_default().contains(advice.unwrap_or_default()), "{url}");
         }
     }
 

@@ -14,8 +14,12 @@ const NO_SUCH_KEY: &str = "<Error><Code>NoSuchKey</Code></Error>";
 
 type Answer = (u16, String, &'static str);
 
-/// Answers each request, given as its head and body, with a status, headers and a body.
 async fn store_at(url: &str, answer: impl Fn(&str) -> Answer + Send + Sync + 'static) -> Store {
+    cloud_at(&server(answer).await).open(url, &Default::default()).unwrap()
+}
+
+/// Answers each request, given as its head and body, with a status, headers and a body. Gives its URL.
+async fn server(answer: impl Fn(&str) -> Answer + Send + Sync + 'static) -> String {
     let (listener, answer) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Arc::new(answer));
     let endpoint = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(async move {
@@ -24,7 +28,7 @@ async fn store_at(url: &str, answer: impl Fn(&str) -> Answer + Send + Sync + 'st
             tokio::spawn(async move { serve(&mut stream, &*answer).await });
         }
     });
-    cloud_at(&endpoint).open(url, &Default::default()).unwrap()
+    endpoint
 }
 
 fn cloud_at(endpoint: &str) -> Arc<Cloud> {
@@ -250,4 +254,81 @@ async fn requests_get_round_connections_that_have_fallen_silent() {
     burst(&first, 10).await;
     burst(&second, 10).await;
     assert!(unanswered.lock().contains("/first/") && !unanswered.lock().contains("/second/"));
+}
+
+/// Reads an object with the machine's role, and gives the requests to the issuer of keys and to the bucket.
+/// `{issuer}` and `{file}` in a variable stand for that issuer and for a file with a token.
+async fn read_with_role(variables: &[(&str, &str)]) -> Result<[String; 2], String> {
+    const SESSION: &str = "<R><AssumeRoleWithWebIdentityResult><Credentials><AccessKeyId>web</AccessKeyId>\
+        <SecretAccessKey>s</SecretAccessKey></Credentials></AssumeRoleWithWebIdentityResult></R>";
+    const KEYS: &str = r#"{"AccessKeyId":"pod","SecretAccessKey":"s","Token":"session","Expiration":"2999-01-01T00:00:00Z"}"#;
+    let seen = Arc::new(Mutex::new([const { String::new() }; 3]));
+    let recording = |at: usize, answer: fn(&str) -> Answer| {
+        let seen = seen.clone();
+        server(move |request| {
+            seen.lock()[at] += request;
+            answer(request)
+        })
+    };
+    let issuer =
+        recording(0, |it| (200, String::new(), if it.starts_with("GET") { KEYS } else { SESSION })).await;
+    let bucket = recording(1, |_| (200, OBJECT.into(), "x")).await;
+    let instance = recording(2, |_| (403, String::new(), "")).await;
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, "in-file\n").unwrap();
+    let own = [
+        ("SPOOR_INSTANCE_CREDENTIALS", "true"),
+        ("AWS_ENDPOINT_URL", &bucket),
+        ("AWS_ENDPOINT_URL_STS", &issuer),
+        ("AWS_METADATA_ENDPOINT", &instance),
+    ];
+    let filled =
+        |value: &str| value.replace("{issuer}", &issuer).replace("{file}", file.path().to_str().unwrap());
+    let cloud =
+        Cloud::new(own.iter().chain(variables).map(|(name, value)| (name.to_string(), filled(value))));
+    let read = cloud.open("s3://b", &Default::default()).unwrap().get(&object_path("a")).await;
+    let [to_issuer, to_bucket, to_instance] = seen.lock().clone();
+    assert_eq!(to_instance, "", "it asked for the instance's role");
+    read.map(|_| [to_issuer, to_bucket]).map_err(|error| format!("{error:?}"))
+}
+
+const CONTAINER: (&str, &str) = ("AWS_CONTAINER_CREDENTIALS_FULL_URI", "{issuer}/keys");
+
+#[tokio::test]
+async fn a_containers_agent_is_asked_with_its_token_or_with_none() {
+    let variable = ("AWS_CONTAINER_AUTHORIZATION_TOKEN", "in-variable");
+    let file = ("AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE", "{file}");
+    for (variables, token) in [
+        (&[CONTAINER][..], None),
+        (&[CONTAINER, variable], Some("in-variable")),
+        (&[CONTAINER, variable, file], Some("in-file")),
+    ] {
+        let [to_agent, to_bucket] = read_with_role(variables).await.unwrap();
+        assert!(to_agent.starts_with("GET /keys ") && to_bucket.contains("Credential=pod/"), "{to_bucket}");
+        assert_eq!(header(&to_agent, "authorization"), token);
+        assert_eq!(header(&to_bucket, "x-amz-security-token"), Some("session"));
+    }
+}
+
+#[tokio::test]
+async fn a_web_identity_comes_first_and_needs_its_role() {
+    let file = ("AWS_WEB_IDENTITY_TOKEN_FILE", "{file}");
+    let (role, name) = (("AWS_ROLE_ARN", "arn:aws:iam::1:role/r"), ("AWS_ROLE_SESSION_NAME", "mine"));
+    let [to_sts, to_bucket] = read_with_role(&[file, role, name, CONTAINER]).await.unwrap();
+    assert!(
+        to_sts.contains("RoleSessionName=mine") && to_sts.ends_with("WebIdentityToken=in-file"),
+        "{to_sts}"
+    );
+    assert!(to_bucket.contains("Credential=web/"), "{to_bucket}");
+    assert!(read_with_role(&[file]).await.unwrap_err().contains("needs AWS_ROLE_ARN"));
+}
+
+#[tokio::test]
+async fn the_requester_pays_if_the_variable_says_so_as_for_the_tools_of_aws() {
+    for (value, payer) in [("requester", Some("requester")), ("true", Some("requester")), ("", None)] {
+        let variables =
+            [("AWS_ACCESS_KEY_ID", "id"), ("AWS_SECRET_ACCESS_KEY", "s"), ("AWS_REQUEST_PAYER", value)];
+        let [_, to_bucket] = read_with_role(&variables).await.unwrap();
+        assert_eq!(header(&to_bucket, "x-amz-request-payer"), payer, "{value}");
+    }
 }

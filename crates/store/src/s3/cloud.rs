@@ -29,9 +29,10 @@ const INSTANCE_CREDENTIALS: &str = "SPOOR_INSTANCE_CREDENTIALS";
 // Empty by default, because whoever adds a source could have signed requests sent to any host. It gains only reach,
 // so nothing was measured. Name in it each further S3 or SQS server that sources use. See journal/accounts.md.
 const SOURCE_ENDPOINTS: &str = "SPOOR_SOURCE_ENDPOINTS";
-const DEFAULT_REGION: &str = "us-east-1";
+const THE_NODE: &str = "the node";
+pub(super) const DEFAULT_REGION: &str = "us-east-1";
 /// For keys that name no end. Files are read again in half this time, and a machine's role has five minutes left.
-const KEYS_GOOD_FOR: Duration = Duration::from_secs(120);
+pub(super) const KEYS_GOOD_FOR: Duration = Duration::from_secs(120);
 const PROFILE_DEPTH_MAX: usize = 8;
 
 static OF_THIS_PROCESS: OnceLock<Arc<Cloud>> = OnceLock::new();
@@ -44,7 +45,7 @@ pub struct Cloud {
     /// In a worker, where all grants come from.
     node: Option<tokio::sync::Mutex<Line>>,
     grants: Mutex<HashMap<Access, Renewed<Grant>>>,
-    machine_role: Mutex<Option<AwsCredentialProvider>>,
+    pub(super) machine_role: Mutex<Option<AwsCredentialProvider>>,
     buckets: Mutex<HashMap<ServerAndName, Arc<Learnt>>>,
     pub(super) silences: Silences,
 }
@@ -257,6 +258,15 @@ impl Cloud {
         Ok(Variant { fips, dual_stack }.host(service, region))
     }
 
+    /// AWS's own, unless another is `named`.
+    pub(super) fn sts(&self, named: Option<&str>, region: &str) -> Result<Sts, Refusal> {
+        let url = match named {
+            Some(url) => url.to_owned(),
+            None => format!("https://{}/", self.aws_host("sts", region)?),
+        };
+        Ok(Sts { url, region: region.to_owned() })
+    }
+
     fn profile(&self, name: &str) -> Result<Profile, Refusal> {
         let at_home = |file| PathBuf::from_iter([self.variable("HOME").unwrap_or("/"), ".aws", file]);
         let files = [("AWS_CONFIG_FILE", "config"), ("AWS_SHARED_CREDENTIALS_FILE", "credentials")];
@@ -312,11 +322,7 @@ impl Cloud {
                 self.variable("AWS_ENDPOINT_URL_STS").or(own_store).or(self.variable("AWS_ENDPOINT_URL"));
             // The node's own region is the nearest, and what its STS gives is good in all others.
             let region = self.variable("AWS_REGION").filter(|_| own_store.is_none()).unwrap_or(&region);
-            let url = match named {
-                Some(url) => url.to_owned(),
-                None => format!("https://{}/", self.aws_host("sts", region)?),
-            };
-            Ok(Sts { url, region: region.to_owned() })
+            self.sts(named, region)
         };
         let mut identity = match self.profile_name(access) {
             Some(name) => self.identity_of(name, &sts, PROFILE_DEPTH_MAX).await?,
@@ -338,30 +344,12 @@ impl Cloud {
         } else if let Some(keys) = keys_in(|name| self.variable(&name.to_uppercase())) {
             Some(keys)
         } else if self.is_on(INSTANCE_CREDENTIALS) {
-            let fetched = self.machine_role()?.get_credential().await;
-            let keys = fetched
-                .map_err(|error| Refusal::passing(format!("cannot get this machine's role: {error}")))?;
-            Some(Keys::from(&*keys))
+            let (keys, good_for) = self.machine_keys().await?;
+            return Ok(Identity { who: THE_NODE.into(), keys: Some(keys), good_for });
         } else {
             return Err(no_credentials());
         };
-        Ok(Identity { who: "the node".into(), keys, good_for: KEYS_GOOD_FOR })
-    }
-
-    /// The library knows an instance's, a task's and a pod's, but only a whole client gives its provider away.
-    fn machine_role(&self) -> Result<AwsCredentialProvider, Refusal> {
-        let mut known = self.machine_role.lock();
-        let provider = match known.take() {
-            Some(provider) => provider,
-            None => self
-                .builder()
-                .with_bucket_name("unused")
-                .build()
-                .map_err(Refusal::lasting)?
-                .credentials()
-                .clone(),
-        };
-        Ok(known.insert(provider).clone())
+        Ok(Identity { who: THE_NODE.into(), keys, good_for: KEYS_GOOD_FOR })
     }
 
     async fn identity_of(
@@ -386,7 +374,7 @@ impl Cloud {
         if let Some(file) = profile.get("web_identity_token_file") {
             let token =
                 std::fs::read_to_string(file).map_err(|error| unusable(&format!("names {file}: {error}")))?;
-            return assume(sts()?, role, Proof::WebIdentity(token)).await;
+            return assume(sts()?, role, Proof::WebIdentity { token, session_name: None }).await;
         }
         let source = match (profile.get("source_profile"), profile.get("credential_source")) {
             (Some(source), _) if source == name => {

@@ -7,6 +7,7 @@ mod broker;
 mod client;
 mod cloud;
 mod endpoint;
+mod machine_role;
 mod marks;
 mod overtake;
 mod pool;

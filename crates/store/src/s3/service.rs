@@ -114,7 +114,11 @@ impl Cloud {
             learnt: self.learnt(name, access),
             retries,
             // The variable is `Access::requester_pays` for every bucket, and off by default for the same reason.
-            requester_pays: access.requester_pays || self.is_on("AWS_REQUEST_PAYER"),
+            requester_pays: access.requester_pays
+                || self.is_on("AWS_REQUEST_PAYER")
+                || self
+                    .variable("AWS_REQUEST_PAYER")
+                    .is_some_and(|payer| payer.eq_ignore_ascii_case("requester")),
             region: access.region.clone(),
             route: Arc::default(),
         };
@@ -357,8 +361,11 @@ impl Service {
         Ok(match &grant.endpoint {
             Some(endpoint) if host_names_bucket && access.endpoint.is_none() => endpoint.clone(),
             Some(endpoint) => format!("{endpoint}/{bucket}"),
-            // FIPS hosts know no other form.
-            None if host_names_bucket || cloud.is_on("AWS_USE_FIPS_ENDPOINT") => {
+            // FIPS hosts and access points know no other form.
+            None if host_names_bucket
+                || cloud.is_on("AWS_USE_FIPS_ENDPOINT")
+                || bucket.ends_with("-s3alias") =>
+            {
                 format!("https://{bucket}.{}", cloud.aws_host("s3", region)?)
             }
             None => format!("https://{}/{bucket}", cloud.aws_host("s3", region)?),

@@ -1,4 +1,4 @@
-//! Temporary credentials: from STS, or from a program that a profile names.
+//! Temporary credentials: from STS, from a container's agent, or from a program that a profile names.
 
 use std::process::Stdio;
 use std::time::Duration;
@@ -18,12 +18,13 @@ const TIMEOUT: Duration = Duration::from_secs(10);
 /// The most that a role may ask for in another role's name, and the least that any role allows.
 const SESSION: Duration = Duration::from_secs(3_600);
 
-/// The names are those of STS's replies and of a `credential_process`.
+/// The names are those of STS's replies, of a container's agent and of a `credential_process`.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(rename_all = "PascalCase")]
 pub(super) struct Keys {
     pub access_key_id: String,
     pub secret_access_key: String,
+    #[serde(alias = "Token")]
     pub session_token: Option<String>,
     pub expiration: Option<Timestamp>,
 }
@@ -40,6 +41,26 @@ impl Keys {
         let left = |end: Timestamp| end.duration_since(now).try_into().unwrap_or_default();
         let life = self.expiration.map_or(SESSION, left).min(SESSION);
         (self, life)
+    }
+
+    pub async fn from_container_agent(url: &str, authorization: Option<&str>) -> Fetched<Self> {
+        let client = http_client(url, TIMEOUT);
+        let attempt = || async {
+            let mut request = http::Request::get(url);
+            if let Some(token) = authorization {
+                request = request.header(http::header::AUTHORIZATION, token.trim());
+            }
+            let request = request.body(HttpRequestBody::empty()).map_err(Refusal::lasting)?;
+            let unreachable = |error| Refusal::unreachable("the container's agent", &error);
+            let (head, body) = client.execute(request).await.map_err(unreachable)?.into_parts();
+            if !head.status.is_success() {
+                return Err(Refusal::passing(format!("the container's agent answers {}", head.status)));
+            }
+            let keys: Self = serde_json::from_slice(&body.bytes().await.map_err(unreachable)?)
+                .map_err(|_| Refusal::lasting("the container's agent gave no credentials"))?;
+            Ok(keys.with_life(date_of(&head).unwrap_or_else(Timestamp::now)))
+        };
+        Retry::BRIEFLY.run(attempt, |it: &Refusal| it.kind.may_pass().into()).await
     }
 
     pub async fn from_program(profile: &str, command: &str) -> Fetched<Self> {
@@ -79,7 +100,7 @@ pub(super) struct Sts {
 /// How the caller shows that it may take a role.
 pub(super) enum Proof {
     Keys { who: String, keys: Keys, external_id: Option<String> },
-    WebIdentity(String),
+    WebIdentity { token: String, session_name: Option<String> },
 }
 
 impl Sts {
@@ -88,15 +109,19 @@ impl Sts {
             Proof::Keys { who, external_id, .. } => {
                 ("sts:AssumeRole", &**who, external_id.as_deref().map(|id| ("ExternalId", id)))
             }
-            Proof::WebIdentity(token) => (
+            Proof::WebIdentity { token, .. } => (
                 "sts:AssumeRoleWithWebIdentity",
                 "the web identity",
                 Some(("WebIdentityToken", token.trim())),
             ),
         };
+        let session_name = match &proof {
+            Proof::WebIdentity { session_name: Some(name), .. } => name,
+            _ => "spoor",
+        };
         let form = form_urlencoded::Serializer::new(String::new())
             .extend_pairs([("Action", &action["sts:".len()..]), ("Version", "2011-06-15"), ("RoleArn", role)])
-            .append_pair("RoleSessionName", "spoor")
+            .append_pair("RoleSessionName", session_name)
             .append_pair("DurationSeconds", &SESSION.as_secs().to_string())
             .extend_pairs(extra)
             .finish();

@@ -1,0 +1,69 @@
+//! The role of the pod, task or instance that a node runs on, looked for in the order of AWS's own tools.
+//!
+//! The first that the environment names is the only one tried: an instance's role may be able to read far more.
+
+use object_store::aws::AwsCredentialProvider;
+
+use super::cloud::{DEFAULT_REGION, KEYS_GOOD_FOR};
+use super::renewed::Fetched;
+use super::sts::{Keys, Proof, Sts};
+use super::{Cloud, Refusal};
+
+const WEB_IDENTITY: &str = "AWS_WEB_IDENTITY_TOKEN_FILE";
+
+impl Cloud {
+    pub(super) async fn machine_keys(&self) -> Fetched<Keys> {
+        if let Some(token) = self.file_named_by(WEB_IDENTITY)? {
+            let role = self.variable("AWS_ROLE_ARN");
+            let role = role.ok_or_else(|| Refusal::lasting(format!("{WEB_IDENTITY} needs AWS_ROLE_ARN")))?;
+            let session_name = self.variable("AWS_ROLE_SESSION_NAME").map(str::to_owned);
+            return self.own_sts()?.assume(role, Proof::WebIdentity { token, session_name }).await;
+        }
+        if self.variable("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI").is_none()
+            && let Some(url) = self.variable("AWS_CONTAINER_CREDENTIALS_FULL_URI")
+        {
+            let in_file = self.file_named_by("AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE")?;
+            let token = in_file.as_deref().or(self.variable("AWS_CONTAINER_AUTHORIZATION_TOKEN"));
+            return Keys::from_container_agent(url, token).await;
+        }
+        match self.task_or_instance()?.get_credential().await {
+            Ok(keys) => Ok((Keys::from(&*keys), KEYS_GOOD_FOR)),
+            Err(error) => Err(Refusal::passing(format!("cannot get this machine's role: {error}"))),
+        }
+    }
+
+    /// No source's endpoint has a say in where the pod's token goes.
+    fn own_sts(&self) -> Result<Sts, Refusal> {
+        let region = self.variable("AWS_REGION").or(self.variable("AWS_DEFAULT_REGION"));
+        self.sts(self.variable("AWS_ENDPOINT_URL_STS"), region.unwrap_or(DEFAULT_REGION))
+    }
+
+    /// Read each time, since such tokens are replaced while the node runs.
+    fn file_named_by(&self, variable: &str) -> Result<Option<String>, Refusal> {
+        let Some(file) = self.variable(variable) else { return Ok(None) };
+        let unreadable = |error| Refusal::passing(format!("{variable} names {file}: {error}"));
+        std::fs::read_to_string(file).map(Some).map_err(unreadable)
+    }
+
+    /// Only a whole client of the library gives its provider away.
+    fn task_or_instance(&self) -> Result<AwsCredentialProvider, Refusal> {
+        let mut known = self.machine_role.lock();
+        if let Some(provider) = &*known {
+            return Ok(provider.clone());
+        }
+        let client = self.builder().with_bucket_name("unused").build().map_err(Refusal::lasting)?;
+        Ok(known.insert(client.credentials().clone()).clone())
+    }
+}
+
+#[cfg(test)]
+#[test]
+fn a_web_identity_goes_to_the_sts_of_the_nodes_region_and_variant() {
+    for (switch, url) in [
+        ("AWS_USE_FIPS_ENDPOINT", "https://sts-fips.us-west-2.amazonaws.com/"),
+        ("AWS_USE_DUALSTACK_ENDPOINT", "https://sts.us-west-2.api.aws/"),
+    ] {
+        let cloud = Cloud::new([("AWS_REGION", "us-west-2"), (switch, "true")]);
+        assert_eq!(cloud.own_sts().unwrap().url, url);
+    }
+}
