@@ -9,5 +9,9 @@ it stops leading, and owns no duty and commits nothing. See [histories](../histo
 
 **Test.** `a_lone_leader_deletes_nothing_of_a_catalog_that_is_put_in_place_of_its_own` and `a_follower_whose_store_shows_another_catalog_commits_nothing` in `catalog/tests/catalog/histories.rs`.
 
-**Left.** A follower takes up to 5 s to notice, and a commit in that time may name an upload that went to the other place
-(`known_issue_follower_commits_before_it_notices_another_catalog`).
+**Found later.** A follower took up to 5 s to notice, and a commit in that time could name an upload that had gone to the other place. A node now reads the head
+between an upload and its commit. That is one conditional read, shared with others under way.
+
+**Wrong at first.** Doing so before every commit kept a node that had lost the store from committing through its peers, which a failover test caught. Commands that name no upload skip it.
+
+**Left.** A store that is exchanged and put back between one upload's start and its commit is not noticed. The segment is then found missing, which is a gap until it is rebuilt.

@@ -10,7 +10,9 @@ use super::leader::Answer;
 use super::node::{Node, Question};
 use crate::log::Mark;
 use crate::state::{Request, RequestId, Verdict};
-use crate::{Command, CommitError, Committed, Proviso, Refusal};
+use crate::{
+    CatalogError, Command, CommitError, Committed, Proviso, Refusal, RegisterChange, RegisterUpdate,
+};
 
 const ATTEMPT_LIMIT: Duration = Duration::from_secs(10);
 const RETRY_PAUSE_FIRST: Duration = Duration::from_millis(20);
@@ -39,23 +41,50 @@ impl Question for Submission {
     }
 }
 
+/// A node that has lost the store can still commit the others, through its peers.
+fn may_name_uploads(command: &Command) -> bool {
+    let names_blobs = |update: &RegisterUpdate| matches!(&update.change, RegisterChange::Set { blobs, .. } if !blobs.is_empty());
+    match command {
+        Command::AddSource { .. } | Command::UpdateSource { .. } | Command::RemoveSource { .. } => false,
+        Command::Transact { registers, alerts } => !alerts.is_empty() || registers.iter().any(names_blobs),
+        _ => true,
+    }
+}
+
 impl Node {
     pub async fn commit(self: &Arc<Self>, command: Command) -> Result<Committed, CommitError> {
-        // What the command names may have been uploaded to that other place.
-        if self.replica.is_displaced() {
-            self.replica.confirm().await.map_err(|error| CommitError::Unknown(error.to_string()))?;
-        }
-        let mut trouble = "no leader answered".to_owned();
-        let attempts = timeout(self.config.commit_timeout, self.submit(command, &mut trouble));
+        let mut trouble = "the store does not answer".to_owned();
+        let attempts = timeout(self.config.commit_timeout, async {
+            if self.replica.is_displaced() || may_name_uploads(&command) {
+                self.confirm_store(&mut trouble).await?;
+            }
+            trouble = "no leader answered".to_owned();
+            Ok(self.submit(command, &mut trouble).await?)
+        });
         match self.stop.run_until_cancelled(attempts).await {
             // Losing a compare-and-swap is routine.
-            Some(Ok(Err(refusal))) if !matches!(refusal, Refusal::RegisterChanged(_)) => {
+            Some(Ok(Err(CommitError::Refused(refusal))))
+                if !matches!(refusal, Refusal::RegisterChanged(_)) =>
+            {
                 tracing::info!(reason = %refusal, "the catalog refused a commit");
                 Err(refusal.into())
             }
-            Some(Ok(verdict)) => Ok(verdict?),
+            Some(Ok(outcome)) => outcome,
             Some(Err(_)) => Err(CommitError::Unknown(trouble)),
             None => Err(CommitError::Unknown("this node is stopping".into())),
+        }
+    }
+
+    /// What a command names was uploaded to this node's store, and the leader's may have become another. Only a read
+    /// of the head after the upload shows that they are still one.
+    async fn confirm_store(&self, trouble: &mut String) -> Result<(), CommitError> {
+        loop {
+            match self.replica.confirm().await {
+                Ok(_) => return Ok(()),
+                Err(error @ CatalogError::Displaced) => return Err(CommitError::Unknown(error.to_string())),
+                Err(error) => *trouble = error.to_string(),
+            }
+            sleep(RETRY_PAUSE_MAX).await;
         }
     }
 

@@ -146,31 +146,9 @@ async fn a_follower_whose_store_shows_another_catalog_commits_nothing() {
     let follower = tokio::select! { follower = &mut follower => follower, () = mirror => unreachable!() };
     assert_eq!(follower.leader(), leader.leader());
     copy(&other.bucket, &view).await;
+    // Before and after a read has told it so.
+    assert!(follower.commit(publish("a", 1, None)).await.is_err());
     assert!(follower.confirmed().await.is_err());
     assert!(follower.commit(publish("a", 1, None)).await.is_err());
     assert!(leader.latest().segment(object(1)).is_none());
-}
-
-#[tokio::test(start_paused = true)]
-#[ignore = "known issue: for up to 5 s after another catalog has taken the place of its store, a follower can commit a segment that it uploaded there"]
-async fn known_issue_follower_commits_before_it_notices_another_catalog() {
-    let cluster = Cluster::new();
-    let leader = cluster.start_all(1).await.remove(0);
-    let (view, other) = (Arc::new(InMemory::new()) as Store, cluster.beside(Arc::new(InMemory::new())));
-    other.start("other").await.shut_down().await;
-    // Until it has joined, the two stores are kept alike.
-    copy(&cluster.bucket, &view).await;
-    let mirror = async {
-        loop {
-            seconds(0.001).await;
-            for object in view.list(Some(&"catalog/objects".into())).try_collect::<Vec<_>>().await.unwrap() {
-                cluster.bucket.put(&object.location, "x".into()).await.unwrap();
-            }
-        }
-    };
-    let beside = cluster.beside(view.clone());
-    let follower = tokio::select! { it = beside.start("follower") => it, () = mirror => unreachable!() };
-    copy(&other.bucket, &view).await;
-    _ = follower.commit(publish("a", 1, None)).await;
-    assert!(leader.latest().segment(object(1)).is_none(), "the catalog names a segment of another store");
 }
