@@ -14,5 +14,13 @@ Found by the simulation, in seed 14603778, the only one of 5,000 new seeds that 
 
 **Tests.** `a_leader_whose_loop_keeps_panicking_hands_over_to_a_node_where_it_did_so_earlier` and `a_loop_that_panics_on_every_node_moves_the_lead_seldom` in `catalog/tests/catalog/half_broken.rs`, in simulated time.
 
-**What stands.** A second helper, a model, ran 300 new seeds with a doomed loop, and one failed. Only the lead moves: a node that has recovered still declines that loop's duties for five minutes, and when all decline,
-the broken one may keep them. That cause is read from the code, and no fix was tried. `known_issue_recovered_node_leaves_its_duty_to_a_broken_one` in `simulation/tests/simulation.rs` shows it.
+**Duties too.** In one of 300 new seeds with a doomed loop, a node that had recovered still declined that loop's duties for five minutes. When all declined, the broken one kept them.
+A decline now says whether the loop has since run for 10 s, its longest pause, and such a node comes before one where it still panics.
+
+| Not chosen | Why |
+|---|---|
+| A loop that keeps panicking ends its process | One input that makes a loop panic everywhere would then end every node, and searches with them |
+| No five minutes: decline only while the loop is down | A loop that panics only on the leader would move the lead for ever |
+| The duty goes to the node that failed longest ago | Each panic would then be news for every node |
+
+**Tests of that.** `duties_go_to_a_node_whose_loop_has_recovered_before_one_where_it_still_panics` in `catalog/tests/catalog/half_broken.rs`, and the seed in `simulation/tests/simulation.rs`.

@@ -29,8 +29,7 @@ fn the_others_carry_on_while_a_loop_of_the_leader_keeps_panicking() {
 }
 
 #[test]
-#[ignore = "known issue: if a loop has lately panicked on every node, its duties can stay for five minutes with a node where it still does"]
-fn known_issue_recovered_node_leaves_its_duty_to_a_broken_one() {
+fn a_recovered_node_takes_its_duty_back_from_a_broken_one() {
     let (passed, report) = simulate(&["--seed", "15000107", "--doom", "discovery"]);
     assert!(passed, "{report}");
 }

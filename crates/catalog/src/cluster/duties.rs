@@ -13,7 +13,7 @@ use spoor_net::NodeAddress;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::failures::Declined;
-use super::members::{followers, owner};
+use super::members::{Fitness, followers, owner};
 use super::node::Node;
 use super::store_watch::newest_write;
 
@@ -34,19 +34,23 @@ impl Node {
             return None;
         }
         let declined = self.declined.lock().clone();
-        let declines = |node: &NodeAddress| declined.iter().any(|it| it.covers(duty) && it.node == *node);
-        owner(&self.members(), duty, declines).cloned()
+        let fitness = |node: &NodeAddress| {
+            let declines = declined.iter().filter(|it| it.covers(duty) && it.node == *node);
+            let each =
+                declines.map(|it| if it.has_recovered { Fitness::Recovered } else { Fitness::Failing });
+            each.min().unwrap_or(Fitness::Sound)
+        };
+        owner(&self.members(), duty, fitness).cloned()
     }
 
     pub fn own_declines(&self) -> Vec<Declined> {
-        let mut failures = self.failures.lock();
-        let all = self.inability().map(|cause| (EVERY_DUTY, cause));
-        let declined = |(duty, cause): (&str, &str)| Declined {
+        let all = self.inability().map(|cause| Declined {
             node: self.me.address.clone(),
-            duty: duty.to_owned(),
+            duty: EVERY_DUTY.to_owned(),
             cause: cause.to_owned(),
-        };
-        all.into_iter().chain(failures.declined(Instant::now())).map(declined).collect()
+            has_recovered: false,
+        });
+        all.into_iter().chain(self.failures.lock().declined(&self.me.address, Instant::now())).collect()
     }
 
     pub fn duty_failed(&self, duty: &str, cause: &str) {
@@ -92,7 +96,8 @@ impl Node {
         let (mut pause, mut panics_as_leader) = (RESTART_PAUSE_FIRST, 0);
         let mut panics_borne = PANICS_UNTIL_ANY_SUCCESSOR;
         let before_step = || (self.config.before_step)(&self.me.address, name);
-        while let Err(panic) = catch_panic(run().boxed(), before_step).await {
+        let mut outcome = catch_panic(run().boxed(), before_step).await;
+        while let Err(panic) = outcome {
             let cause = format!("it panicked: {}", message_of(&*panic));
             self.failures.lock().decline(name, &cause, Instant::now());
             self.failures.lock().last_panic = Some(Instant::now());
@@ -108,7 +113,18 @@ impl Node {
             }
             sleep(pause).await;
             pause = (pause * 2).min(RESTART_PAUSE_MAX);
+            outcome = self.watch_recovery(name, catch_panic(run().boxed(), before_step)).await;
         }
+    }
+
+    /// A loop has recovered once it has run for longer than a broken one is ever down.
+    async fn watch_recovery<T>(&self, name: &str, run: impl Future<Output = T>) -> T {
+        let (mut run, restarted) = (pin!(run), Instant::now());
+        if let Ok(outcome) = timeout(RESTART_PAUSE_MAX, &mut run).await {
+            return outcome;
+        }
+        self.failures.lock().note_recovery(name, restarted);
+        run.await
     }
 
     /// Some loops work for all while their node leads. One that panics everywhere must not keep the lead moving.

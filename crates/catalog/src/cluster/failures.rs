@@ -20,6 +20,8 @@ pub struct Declined {
     pub node: NodeAddress,
     pub duty: String,
     pub cause: String,
+    /// It was a loop's panic, and the loop has run well since. It is declined only in favour of a node without one.
+    pub has_recovered: bool,
 }
 
 impl Declined {
@@ -34,8 +36,14 @@ impl Declined {
 pub struct Failures {
     /// The first and the last of an unbroken series.
     series: BTreeMap<String, (Instant, Instant)>,
-    declined: BTreeMap<String, (Instant, String)>,
+    declined: BTreeMap<String, Failure>,
     pub last_panic: Option<Instant>,
+}
+
+struct Failure {
+    at: Instant,
+    cause: String,
+    has_recovered: bool,
 }
 
 impl Failures {
@@ -49,11 +57,22 @@ impl Failures {
     }
 
     pub fn decline(&mut self, duty: &str, cause: &str, now: Instant) {
-        let (at, _) = self.declined.entry(duty.to_owned()).or_insert_with(|| {
+        let failure = self.declined.entry(duty.to_owned()).or_insert_with(|| {
             tracing::warn!(duty, cause, "this node declines a duty that fails here");
-            (now, cause.chars().take(CAUSE_CHARACTERS_MAX).collect())
+            Failure {
+                at: now,
+                cause: cause.chars().take(CAUSE_CHARACTERS_MAX).collect(),
+                has_recovered: false,
+            }
         });
-        *at = now;
+        (failure.at, failure.has_recovered) = (now, false);
+    }
+
+    /// Unless it has failed again after `last_failed`.
+    pub fn note_recovery(&mut self, duty: &str, last_failed: Instant) {
+        if let Some(failure) = self.declined.get_mut(duty) {
+            failure.has_recovered = failure.at <= last_failed;
+        }
     }
 
     pub fn break_series(&mut self, duty: &str) {
@@ -65,9 +84,13 @@ impl Failures {
         self.declined.remove(duty);
     }
 
-    /// Each duty with its cause.
-    pub fn declined(&mut self, now: Instant) -> impl Iterator<Item = (&str, &str)> {
-        self.declined.retain(|_, (at, _)| now - *at < DECLINED_FOR);
-        self.declined.iter().map(|(duty, (_, cause))| (duty.as_str(), cause.as_str()))
+    pub fn declined(&mut self, me: &NodeAddress, now: Instant) -> impl Iterator<Item = Declined> {
+        self.declined.retain(|_, failure| now - failure.at < DECLINED_FOR);
+        self.declined.iter().map(|(duty, failure)| Declined {
+            node: me.clone(),
+            duty: duty.clone(),
+            cause: failure.cause.clone(),
+            has_recovered: failure.has_recovered,
+        })
     }
 }

@@ -26,24 +26,32 @@ fn choose<'a>(among: impl Iterator<Item = &'a NodeAddress>, key: &str) -> Option
     among.max_by_key(|address| xxh3_64_with_seed(address.as_bytes(), seed))
 }
 
-/// The first of the duty's candidates that does not decline it. What all decline is no node's fault, and stays with
-/// the last.
+/// What a node says of a duty, worst first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Fitness {
+    Failing,
+    Recovered,
+    Sound,
+}
+
+/// The first of the duty's candidates that is sound, or else the last of the fittest. So what fails on all, and is no
+/// node's fault, stays with the last.
 pub fn owner<'a>(
     members: &'a [Member],
     duty: &str,
-    declines: impl Fn(&NodeAddress) -> bool,
+    fitness: impl Fn(&NodeAddress) -> Fitness,
 ) -> Option<&'a NodeAddress> {
     let working = members.iter().filter(|member| member.cores > 0).map(|member| &member.address);
     let mut passed_over = Vec::new();
     while passed_over.len() < CANDIDATES
         && let Some(next) = choose(working.clone().filter(|address| !passed_over.contains(address)), duty)
     {
-        if !declines(next) {
+        if fitness(next) == Fitness::Sound {
             return Some(next);
         }
         passed_over.push(next);
     }
-    passed_over.pop()
+    passed_over.into_iter().max_by_key(|node| fitness(node))
 }
 
 pub fn followers<'a>(
@@ -106,7 +114,7 @@ mod tests {
     fn a_departure_moves_only_the_leavers_duties() {
         let members = cluster(10);
         let mut moved = 0;
-        let owner = |members, duty: &String| owner(members, duty, |_| false);
+        let owner = |members, duty: &String| owner(members, duty, |_| Fitness::Sound);
         for duty in (0..1_000).map(|number| format!("discover/{number}")) {
             if owner(&members, &duty) != owner(&members[1..], &duty) {
                 assert_eq!(owner(&members, &duty), Some(&members[0].address));

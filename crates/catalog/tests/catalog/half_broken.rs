@@ -152,6 +152,35 @@ async fn a_leader_whose_loop_keeps_panicking_hands_over_to_a_node_where_it_did_s
 }
 
 #[tokio::test(start_paused = true)]
+async fn duties_go_to_a_node_whose_loop_has_recovered_before_one_where_it_still_panics() {
+    for (recovered, broken) in [(0, 1), (1, 0)] {
+        let nodes = Cluster::new().start_all(2).await;
+        let mut runs = 0;
+        let recovers = nodes[recovered].keep_running("chore", || {
+            runs += 1;
+            async move {
+                assert!(runs > 3, "planted");
+                std::future::pending().await
+            }
+        });
+        let doomed = nodes[broken].keep_running("chore", async || panic!("planted"));
+        let watch = async {
+            seconds(20.0).await;
+            for _ in 0..120 {
+                seconds(1.0).await;
+                for duty in (0..20).map(|number| format!("chore/{number}")) {
+                    assert!(nodes[recovered].owns(&duty) && !nodes[broken].owns(&duty), "{duty}");
+                }
+            }
+        };
+        tokio::select! {
+            _ = futures::future::join(recovers, doomed) => unreachable!(),
+            () = watch => {}
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_loop_that_panics_on_every_node_moves_the_lead_seldom() {
     let nodes = Cluster::new().start_all(2).await;
     let doomed = nodes.iter().map(|node| node.keep_running("chore", async || panic!("planted")));
