@@ -2,7 +2,8 @@
 //! processor: a hunt's small reads would queue behind all the bytes that they have under way.
 //!
 //! So a node's background slices share a window of bytes. It follows how long their own requests wait for a
-//! first byte, which is what a hunt's request would wait, wherever the queue is.
+//! first byte, which is what a hunt's request would wait, wherever the queue is. A wait that is
+//! the same under the least window is no queue of this node's, and leaves it a slice for each core.
 
 use std::time::Duration;
 
@@ -40,6 +41,8 @@ pub struct RightOfWay {
     last_cut: Instant,
     /// The store's latency without a queue, in this period and the one before.
     quickest: (Instant, [Duration; 2]),
+    /// The wait in the last round that had the least window.
+    wait_at_least_window: Option<Duration>,
 }
 
 impl RightOfWay {
@@ -54,6 +57,7 @@ impl RightOfWay {
             round: (now, Vec::new()),
             last_cut: now,
             quickest: (now, [Duration::MAX; 2]),
+            wait_at_least_window: None,
         }
     }
 
@@ -66,7 +70,7 @@ impl RightOfWay {
         let now = Instant::now();
         if self.last_active.replace(now).is_none_or(|last| now - last > STALE_AFTER) {
             self.bytes = self.first_bytes();
-            self.round = (now, Vec::new());
+            (self.round, self.wait_at_least_window) = ((now, Vec::new()), None);
         }
     }
 
@@ -107,10 +111,23 @@ impl RightOfWay {
         // A window that a scan is too busy to use would be filled at once by the next sweep.
         let rate = readings.iter().map(|reading| reading.bytes as f64).sum::<f64>() / elapsed.as_secs_f64();
         let bytes = (self.bytes as f64 * change).min((rate * target * 4.0).max(self.first_bytes() as f64));
+        let bytes = bytes.max(self.harmless_bytes(waited, delay) as f64);
         if bytes < self.bytes as f64 * 0.75 {
             self.last_cut = Instant::now();
         }
         self.bytes = (bytes as u64).clamp(LEAST_SLICE_BYTES, self.most_slices as u64 * MOST_SLICE_BYTES);
+    }
+
+    /// The quickest reply can be far from the usual one, and then no cut reaches the target. So the window may grow
+    /// for as long as that delays nothing. The queue may still be other nodes', hence the bound.
+    fn harmless_bytes(&mut self, waited: Duration, delay: Duration) -> u64 {
+        if self.bytes == LEAST_SLICE_BYTES {
+            self.wait_at_least_window = Some(waited);
+        }
+        match self.wait_at_least_window {
+            Some(least) if waited <= least + delay => (self.bytes * 2).min(self.cores * LEAST_SLICE_BYTES),
+            _ => 0,
+        }
     }
 
     fn first_bytes(&self) -> u64 {
@@ -150,8 +167,7 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    #[ignore = "known issue: after one quick reply, a store's usual latency is taken for a queue"]
-    async fn known_issue_one_quick_reply_leaves_scans_one_slice() {
+    async fn one_quick_reply_leaves_scans_a_slice_for_each_core() {
         let (mut way, latency) = (RightOfWay::new(8, 24), Duration::from_millis(150));
         way.hear(&[Reading { bytes: MIB, first_byte: latency / 30, waited: latency / 30 }]);
         for _ in 0..50 {
@@ -160,7 +176,7 @@ mod tests {
             tokio::time::advance(latency).await;
             way.hear(&[Reading { bytes: way.bytes / 8, first_byte: latency, waited: latency }; 8]);
         }
-        assert!(way.slices() > 1);
+        assert_eq!(way.slices(), 8);
     }
 
     #[tokio::test(start_paused = true)]
