@@ -20,4 +20,7 @@ A lane for small requests was not chosen, since a short rule can expand to megab
 
 **Test of that.** `long_rule_tests_of_two_authors_hold_up_nobody`.
 
-**Open.** `known_issue_rule_test_keeps_its_turn_without_memory`. Giving way then would leave its memory without a bound, so no fix was tried.
+**With no room to pause** a test kept its turn, and others waited for its end. It is now refused with 429, and only if someone waits for that very turn.
+Charging every test on admission was not chosen: the charge includes all saved rules, so a small node would refuse tests that it runs well when nobody waits.
+
+**Tests of that.** `a_long_rule_test_with_no_room_to_pause_is_refused_and_holds_up_nobody`, and those in `search/src/reading.rs`.

@@ -31,25 +31,28 @@ pub struct Turn {
 }
 
 impl Turn {
-    /// Blocks while others have their turn, if they have waited. Only the turns bound what work takes, so it goes on
-    /// instead unless `reserve` finds room for it, which is held meanwhile.
-    pub fn give_way<T>(&mut self, reserve: impl FnOnce() -> Option<T>) {
+    /// Blocks while others have their turn, if they wait for this one. Only the turns bound what work takes, so
+    /// `reserve` must find room for it, which is held meanwhile. Work that cannot pause must end.
+    pub fn give_way<T>(&mut self, reserve: impl FnOnce() -> Option<T>) -> Result<(), SearchError> {
         if self.since.elapsed() < TURN {
-            return;
+            return Ok(());
         }
-        let Readers { turns, paused } = &*self.readers;
-        if turns.waiting() > 0
-            && let Some(Ok(_place)) = paused.enter(&self.principal).now_or_never()
-            && let Some(_memory) = reserve()
-        {
-            // It joins the line first, which may be full.
+        if self.slot.as_ref().is_some_and(Slot::is_awaited) {
+            let Readers { turns, paused } = &*self.readers;
+            let Some(Ok(_place)) = paused.enter(&self.principal).now_or_never() else {
+                return Err(SearchError::Overloaded);
+            };
+            let _memory = reserve().ok_or(SearchError::Overloaded)?;
+            // It joins the line before it leaves its turn, or the line could fill up in between.
             let mut next = pin!(turns.enter(&self.principal));
-            if next.as_mut().now_or_never().is_none() {
-                self.slot = None;
-                self.slot = futures::executor::block_on(next).ok();
+            if next.as_mut().now_or_never().is_some() {
+                return Err(SearchError::Overloaded);
             }
+            self.slot = None;
+            self.slot = Some(futures::executor::block_on(next).map_err(|QueueFull| SearchError::Overloaded)?);
         }
         self.since = Instant::now();
+        Ok(())
     }
 }
 
@@ -96,19 +99,48 @@ impl Readers {
 }
 
 #[cfg(test)]
-#[tokio::test]
-#[ignore = "known issue: a long rule test keeps its turn if the search memory has no room for it, so others wait for its end"]
-async fn known_issue_rule_test_keeps_its_turn_without_memory() {
-    let readers = Arc::new(Readers::of_rules(4));
-    let (has_run, seen) = std::sync::mpsc::channel();
-    let long = readers.run_in_turns("ann", move |mut turn| {
-        while turn.readers.turns.waiting() == 0 {
-            std::thread::sleep(TURN);
+mod tests {
+    use super::*;
+
+    /// What came of giving way once the others had asked for their turns, and whether one of them had then run.
+    async fn give_way_to(others: &[&str], room: Option<()>) -> (bool, bool) {
+        let readers = Arc::new(Readers::of_rules(4));
+        let (release, released) = std::sync::mpsc::channel::<()>();
+        let (has_run, seen) = std::sync::mpsc::channel();
+        let long = readers.run_in_turns("ann", move |mut turn| {
+            _ = released.recv();
+            turn.since -= TURN;
+            (turn.give_way(|| room).is_ok(), seen.try_recv().is_ok())
+        });
+        let mut long = pin!(long);
+        assert!(long.as_mut().now_or_never().is_none());
+        let mut holders = Vec::new();
+        for other in &others[1..] {
+            holders.push(readers.turns.enter(other).await.unwrap());
         }
-        std::thread::sleep(TURN);
-        turn.give_way(|| None::<()>);
-        seen.try_recv().is_ok()
-    });
-    let (gave_way, _) = futures::join!(long, readers.run("ann", move || has_run.send(())));
-    assert!(gave_way.unwrap());
+        let mut short = pin!(readers.run(others[0], move || _ = has_run.send(())));
+        assert!(short.as_mut().now_or_never().is_none());
+        drop(release);
+        let long = async {
+            let outcome = long.await.unwrap();
+            drop(holders);
+            outcome
+        };
+        let (outcome, short) = futures::join!(long, short);
+        short.unwrap();
+        outcome
+    }
+
+    #[tokio::test]
+    async fn long_work_pauses_for_others_or_ends_if_there_is_no_room_for_it() {
+        for others in [&["ann"][..], &["bob", "eve"]] {
+            assert_eq!(give_way_to(others, Some(())).await, (true, true));
+            assert_eq!(give_way_to(others, None).await, (false, false));
+        }
+    }
+
+    #[tokio::test]
+    async fn it_goes_on_beside_work_that_waits_for_another_turn() {
+        assert_eq!(give_way_to(&["bob", "bob"], None).await, (true, false));
+    }
 }

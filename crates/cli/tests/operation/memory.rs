@@ -264,6 +264,26 @@ async fn long_rule_tests_of_two_authors_hold_up_nobody() {
 }
 
 #[tokio::test]
+async fn a_long_rule_test_with_no_room_to_pause_is_refused_and_holds_up_nobody() {
+    let scratch = tempfile::tempdir().unwrap();
+    let setup = Setup { node_args: vec!["--search-memory=32MB".into()], ..setup(scratch.path()) };
+    let cluster = Cluster::start(setup, 1).await.unwrap();
+    let rules = Vec::from_iter((0..10_000).map(|at| format!("id: r{at}\nquery: x\n"))).join("---\n");
+    let test =
+        |text, sample| call(&cluster, "POST /api/v1/rule-tests", json!({ "text": text, "sample": sample }));
+    let short_ones = async {
+        loop {
+            assert_eq!(test("id: a\nquery: x", "x".to_owned()).await.0, 200);
+        }
+    };
+    let (status, answer) = tokio::select! {
+        answer = timeout(PATIENCE, test(&rules, "x\n".repeat(1_000_000))) => answer.expect("it kept its turn"),
+        never = short_ones => never,
+    };
+    assert!(status == 429 && answer.contains("no room to pause"), "{status}: {answer:.200}");
+}
+
+#[tokio::test]
 async fn many_measures_of_a_long_line_stay_under_two_gigabytes() {
     let scratch = tempfile::tempdir().unwrap();
     let setup = Setup { node_args: vec!["--cores=1".into()], ..setup(scratch.path()) };

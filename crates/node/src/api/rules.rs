@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Path, State};
+use axum::http::StatusCode;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -138,6 +139,7 @@ pub(super) async fn test(State(node): Shared, caller: Caller, Queued(test, uploa
     let memory = node.searcher.reserve(&principal);
     let (cancelled, shared, asker) = (CancellationToken::new(), node.clone(), caller.clone());
     let _when_the_client_leaves = cancelled.clone().drop_guard();
+    let stopped = cancelled.clone();
     let run = move |turn: Turn| {
         drop(upload);
         let drafts = load_rules(test.text.as_bytes())?;
@@ -154,10 +156,13 @@ pub(super) async fn test(State(node): Shared, caller: Caller, Queued(test, uploa
             let (turn, cancelled, shared, user) =
                 (turn.clone(), cancelled.clone(), node.clone(), principal.clone());
             trial.stop_when(move || {
-                turn.lock().give_way(|| {
+                let gave_way = turn.lock().give_way(|| {
                     let mut memory = shared.searcher.reserve(&user);
                     memory.hold(bytes).ok().map(|()| memory)
                 });
+                if gave_way.is_err() {
+                    cancelled.cancel();
+                }
                 cancelled.is_cancelled()
             });
             trial.limit_memory(node.searcher.reserve(&principal));
@@ -171,6 +176,12 @@ pub(super) async fn test(State(node): Shared, caller: Caller, Queued(test, uploa
         outcome = shared.searcher.work_long_on_rules(&asker.name, run) => outcome?,
         () = shared.tokens.lapse_of(&asker.pass) => return Err(ApiError::unavailable("the token is no longer valid")),
     };
+    // The client is still there, so the test stopped itself.
+    if stopped.is_cancelled() {
+        let why = "other work on rules is waiting, and the node has no room to pause this test; \
+            try again, or with fewer rules or a smaller sample";
+        return Err(ApiError::new(StatusCode::TOO_MANY_REQUESTS, why));
+    }
     outcome.map_err(|error| ApiError::invalid(format!("{error:#}")))?
 }
 

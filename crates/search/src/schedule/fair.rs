@@ -94,6 +94,17 @@ impl FairQueue {
     }
 }
 
+impl Slot {
+    /// Whether giving it back would let in someone who waits.
+    pub fn is_awaited(&self) -> bool {
+        let state = self.queue.0.lock();
+        state.principals.iter().any(|(name, principal)| {
+            let freed = if *name == self.principal { self.slots } else { 0 };
+            !principal.waiting.is_empty() && principal.held - freed < state.limits.slots_per_principal
+        })
+    }
+}
+
 impl State {
     fn join(&mut self, name: &Arc<str>, waiter: Waiter) -> Result<u64, QueueFull> {
         let principal = self.principals.entry(name.clone()).or_default();
