@@ -10,5 +10,9 @@ Found by a tester of rules and aggregates, a model.
 
 **Test.** `the_searches_of_a_counting_backtest_share_its_scan_limit` in `cli/tests/end_to_end/rule_trials.rs`.
 
-**A tester of the fix** found that a limited token still got the whole limit each time, since its searches withhold what they read. Its scans now count by the size that they announce (`the_scans_of_a_limited_tokens_backtest_share_its_limit`).
-Its indexed searches announce none, and a remainder would tell it what is withheld, so that stands (`known_issue_limited_tokens_backtest_passes_the_scan_limit`).
+**A tester of the fix** found that a limited token still got the whole limit each time, since its searches withhold what they read. The backtest now learns that inside the node, and never shows the remainder.
+
+**Guessed wrongly.** That being stopped by the true remainder would tell the token something. It can already find what one search reads, by trying limits on it.
+Dividing the limit beforehand was not chosen, since it refuses a backtest of one large and one small source that fits.
+
+**Tests of that.** `the_scans_of_a_limited_tokens_backtest_share_its_limit` and `the_indexed_searches_of_a_limited_tokens_backtest_share_its_limit`.

@@ -339,7 +339,6 @@ async fn the_scans_of_a_limited_tokens_backtest_share_its_limit() {
 }
 
 #[tokio::test]
-#[ignore = "known issue: each indexed search of a limited token's counting backtest has the whole scan limit"]
-async fn known_issue_limited_tokens_backtest_passes_the_scan_limit() {
+async fn the_indexed_searches_of_a_limited_tokens_backtest_share_its_limit() {
     assert!(!passes_the_scan_limit("user=eve").await);
 }

@@ -14,7 +14,7 @@ use spoor_catalog::Snapshot;
 use spoor_model::{FileId, Source, SourceId, TimeRange, Timestamp};
 use spoor_query::Expr;
 use spoor_rules::{CountingBacktest, FoundLine, Rule, RuleKind, RuleSet};
-use spoor_search::{Event, Reservation, SearchError, SearchRequest, Status, Summary, Uncovered};
+use spoor_search::{Cost, Event, Reservation, SearchError, SearchRequest, Status, Summary, Uncovered};
 
 use super::body::Queued;
 use super::search::{answer, lag_of, on_behalf_of};
@@ -344,10 +344,9 @@ async fn feed(
             ..request.clone()
         };
         let mut events = node.searcher.search(request).await.map_err(|error| match error {
-            SearchError::OverLimit(_) if spent > 0 => OVER_SCAN_LIMIT.to_owned(),
+            SearchError::OverLimit(_) if index > 0 => OVER_SCAN_LIMIT.to_owned(),
             error => error.to_string(),
         })?;
-        let mut announced = 0;
         loop {
             match events.next().await.ok_or("a search of the backtest was cut short")? {
                 Event::Row { values } => {
@@ -359,8 +358,7 @@ async fn feed(
                         .map_err(|error| error.to_string())?;
                 }
                 Event::Summary(summary) => {
-                    // A limited token's searches tell only what they were going to read.
-                    spent += if summary.stats.withheld { announced } else { summary.stats.scanned_bytes };
+                    spent += summary.stats.limited_bytes;
                     total.stats += summary.stats;
                     total.uncovered.extend(summary.uncovered);
                     if !summary.warnings.iter().all(|warning| total.warnings.contains(warning)) {
@@ -369,9 +367,9 @@ async fn feed(
                     }
                     break;
                 }
+                // The remainder would tell a limited token what is withheld.
                 Event::Scan(cost) => {
-                    announced = cost.log_bytes;
-                    drop(out.send(Event::Scan(cost)).await);
+                    drop(out.send(Event::Scan(Cost { limit_bytes: scan_limit, ..cost })).await)
                 }
                 Event::Error { error } => return Err(error),
                 progress => drop(out.send(progress).await),

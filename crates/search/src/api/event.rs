@@ -183,6 +183,9 @@ pub struct Stats {
     /// The caller may see only some sources. All but the time is then zero, since the index is shared and
     /// what it cost to read tells of the others.
     pub withheld: bool,
+    /// What counted against the scan limit, withheld or not, for searches that share one. It never leaves the node.
+    #[serde(skip)]
+    pub limited_bytes: u64,
 }
 
 impl AddAssign for Stats {

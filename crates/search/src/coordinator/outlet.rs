@@ -187,6 +187,7 @@ impl Outlet {
                         let elapsed_seconds = cover.started.elapsed().as_secs_f64();
                         summary.stats = Stats { elapsed_seconds, withheld: true, ..Stats::default() };
                     }
+                    summary.stats.limited_bytes = self.spent.scanned_bytes;
                 }
                 _ => totals.failed += 1,
             }
