@@ -92,6 +92,11 @@ impl RunningNode {
             }
         };
 
+        if let Some(note) = catalog.latest().note_earlier_holders() {
+            // Another node may be first. Until one succeeds, limited tokens only see less.
+            let _ = catalog.commit(note).await;
+        }
+
         let started_indexer = Arc::new(OnceLock::new());
         let alerting = spoor_alerts::Config {
             cluster_key,

@@ -524,19 +524,47 @@ async fn an_alert_that_counted_a_namesake_is_left_out_with_its_alerts() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known issue: a limited token can see a namesake's alerts, or those that counted it, if an earlier release gave the name to another source"]
-async fn known_issue_namesake_of_an_earlier_release_is_not_known() {
+async fn alerts_that_an_earlier_release_may_have_had_from_a_namesake_are_left_out() {
     let mut rig = Rig::new(&count(">= 2")).await;
     rig.land(&a("ann", [0])).await;
     rig.node.land_in("other", "a.json", &a("ann", [1]), false).await;
     seconds(10.0).await;
     add_the_source_again(&rig, Default::default()).await;
-    // Earlier releases wrote no such register.
+    forget_who_has_the_name(&rig).await;
+    let filter = AlertFilter { without_namesakes: true, ..Default::default() };
+    assert_eq!(rig.node.list(filter.clone()).await, []);
+
+    // As a node does when it starts.
+    let catalog = rig.node.catalog.clone();
+    catalog.commit(catalog.latest().note_earlier_holders().unwrap()).await.unwrap();
+    assert!(catalog.latest().note_earlier_holders().is_none());
+    rig.land(&a("bob", 0..2)).await;
+    seconds(10.0).await;
+    let seen = rig.node.list(filter.clone()).await;
+    assert!(matches!(&seen[..], [it] if it.raw.contains("bob")), "{seen:?}");
+
+    let id = catalog.latest().source_named("logs").unwrap().source.id;
+    catalog.commit(Command::RemoveSource { id }).await.unwrap();
+    assert_eq!(rig.node.list(filter.clone()).await, seen);
+    forget_who_has_the_name(&rig).await;
+    assert_eq!(rig.node.list(filter).await, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_earlier_release_that_removed_no_source_keeps_its_alerts_in_sight() {
+    let mut rig = Rig::new(&count(">= 2")).await;
+    rig.land(&a("ann", 0..2)).await;
+    seconds(10.0).await;
+    forget_who_has_the_name(&rig).await;
+    assert_eq!(rig.node.list(AlertFilter { without_namesakes: true, ..Default::default() }).await.len(), 1);
+}
+
+/// Earlier releases wrote no such register.
+async fn forget_who_has_the_name(rig: &Rig) {
     let name = "source-name/logs";
     let version = rig.node.catalog.confirmed().await.unwrap().register(name).unwrap().version;
     let registers = vec![spoor_catalog::RegisterUpdate::delete(name, version)];
     rig.node.catalog.commit(Command::Transact { registers, alerts: Vec::new() }).await.unwrap();
-    assert_eq!(rig.node.list(AlertFilter { without_namesakes: true, ..Default::default() }).await, []);
 }
 
 #[tokio::test(start_paused = true)]
