@@ -259,3 +259,16 @@ fn an_escape_that_completes_another_is_noticed_under_two_layers_of_quotes() {
         assert_eq!(scan(&filter, file.as_bytes(), 1 << 20), expected, "{spelt}");
     }
 }
+
+#[test]
+fn an_address_is_found_in_malformed_text() {
+    let fragments = [
+        "fe80::1", "fe80::1", "10.1.2.3", "10.1.2.3", "::ffff:", "a01:203", ":443", ":44321", ":", "::", ".",
+        "0", "1", "f", "n", "[", "]", "%", "%3A", "%2e", "\\", "\n", " ", "é", "字", "/", "\x1b[0m",
+    ];
+    let networks = ["fe80::1", "fe80::/10", "fe80::1:443", "10.1.2.3", "10.1.0.0/16", "0.0.0.0/0", "::1"];
+    check_filters(&fragments, |random| Test::Network {
+        network: Network::parse(pick(random, &networks)).unwrap(),
+        whole: random.random_bool(0.1),
+    });
+}
