@@ -228,14 +228,12 @@ fn list(cursor: &mut Cursor<'_>, field: &FieldPath, subject: Subject<'_>) -> Par
             None => {
                 let word = value(cursor, field, true)?;
                 cursor.refuse(ambiguity::of_listed(cursor, &word));
-                if let Subject::Rows(_) = subject {
-                    cursor.refuse(ambiguity::of_name(
-                        cursor,
-                        (field.as_str(), Comparison::Equal),
-                        &word,
-                        subject,
-                    ));
-                }
+                cursor.refuse(ambiguity::of_name(
+                    cursor,
+                    (field.as_str(), Comparison::Equal),
+                    &word,
+                    subject,
+                ));
                 equals(cursor, field, word, subject)?
             }
         });

@@ -4,13 +4,13 @@
 use super::builder::{Added, Builder, ListError, parse};
 use super::columns::REMARKS;
 use super::doubts::DoubtKind;
-use super::entry::{bare_title, has_shape, is_verbatim, kind_named, refang};
+use super::entry::{has_shape, is_verbatim, kind_named, refang};
 use super::hosts::{host, is_among, is_archive, is_file_name, is_lookalike};
 use super::remarks::{tidy, without_folder};
 use super::shorthand::abbreviated_addresses;
 use super::spot::{holds_any, spot};
 use super::stix::{stix, stix_within};
-use super::titles::{Role, is_field_name};
+use super::titles::{Role, heads_kinds, is_field_name};
 use super::{Indicator, remarks};
 
 /// What tables put in a cell that has no value.
@@ -72,8 +72,7 @@ impl Builder {
 
     pub fn add_cell(&mut self, column: &str, role: Role, cell: &str) -> Added {
         // The `ip` under `type` is a label, as it is in `ip: 10.1.2.3`.
-        let is_label =
-            role != Role::Listed && bare_title(column).ends_with("type") && kind_named(cell).is_some();
+        let is_label = role != Role::Listed && heads_kinds(column) && kind_named(cell).is_some();
         let is_blank = cell.trim_matches(['-', ':']).is_empty()
             || cell.len() < 8 && is_among(BLANKS, &cell.to_ascii_lowercase());
         if is_label || is_blank {

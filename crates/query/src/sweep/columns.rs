@@ -19,6 +19,8 @@ pub(super) struct Columns {
     passed_over: IndexSet<String>,
     /// The first line and text of each.
     unsearched: IndexMap<String, (usize, String)>,
+    /// The first, with its line.
+    unknown_title: Option<(usize, String)>,
 }
 
 impl Columns {
@@ -53,8 +55,17 @@ impl Columns {
         }
     }
 
+    /// `mutex,Bad81` may be a row and no header.
+    pub fn note_unknown_title(&mut self, line: usize, title: &str) {
+        self.unknown_title.get_or_insert_with(|| (line, shown(title)));
+    }
+
     /// One report of all that was not searched for. A chosen column that is missing is more likely misspelt.
-    pub fn finish(self) -> Result<Option<Rejected>, ListError> {
+    pub fn finish(mut self) -> Result<Option<Rejected>, ListError> {
+        // Any other report already asks for the columns, and choosing them confirms the header.
+        if self.unsearched.is_empty() && !self.are_chosen() {
+            self.unsearched.extend(self.unknown_title.map(|title| ("header".to_owned(), title)));
+        }
         if let Some((name, _)) = self.chosen.into_iter().find(|(_, is_there)| !is_there) {
             return Err(ListError::NoColumn(shown(&name), Vec::from_iter(self.passed_over).join(", ")));
         }

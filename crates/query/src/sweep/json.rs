@@ -137,7 +137,11 @@ impl Feed<'_> {
 
     /// A number or a truth value is an entry only in a chosen column.
     fn add_bare(&mut self, text: &str) {
-        self.add(Role::Other, text);
+        if self.builder.columns.are_chosen() {
+            self.add(Role::Other, text);
+        } else if !text.is_empty() {
+            self.builder.note_unsearched_in(self.path.last().map_or(REMARKS, |key| key), text);
+        }
     }
 
     fn add_under(&mut self, key: String, role: Role, text: &str) {

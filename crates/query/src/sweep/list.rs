@@ -126,9 +126,7 @@ impl<'a> Reader<'a> {
     }
 
     fn begin_table(&mut self, table: Table) {
-        for title in table.titles() {
-            self.builder.columns.take(title);
-        }
+        table.add_header(&mut self.builder);
         // Under one title, commas part nothing.
         self.separator = self.separator.filter(|_| table.width() > 1);
         self.table = Some(table).filter(|table| table.width() > 1);

@@ -8,7 +8,7 @@ use super::entry::has_shape;
 use super::hosts::is_file_name;
 use super::ranges::{End, Ends};
 use super::remarks::QUOTES;
-use super::titles::{Role, is_known};
+use super::titles::{Role, heads_kinds, is_known};
 
 /// In a tie the later wins.
 const DELIMITERS: [u8; 4] = *b"|\t;,";
@@ -110,8 +110,13 @@ impl Table {
         self.titles.len()
     }
 
-    pub fn titles(&self) -> impl Iterator<Item = &str> {
-        self.titles.iter().map(|title| &*title.text)
+    pub fn add_header(&self, builder: &mut Builder) {
+        for Title { text, end, .. } in &self.titles {
+            builder.columns.take(text);
+            if !(text.is_empty() || is_known(text) || heads_kinds(text) || end.is_some()) {
+                builder.columns.note_unknown_title(builder.line, text);
+            }
+        }
     }
 
     pub fn add_row(&self, cells: &[String], builder: &mut Builder) -> Added {

@@ -56,6 +56,11 @@ pub(super) fn is_known(title: &str) -> bool {
     Role::of(title) != Role::Other || is_among(USUAL_COLUMNS, &bare_title(title))
 }
 
+/// Such as `ioc_type`, whose cells say what kind the entry beside them is.
+pub(super) fn heads_kinds(title: &str) -> bool {
+    bare_title(title).ends_with("type")
+}
+
 /// Such as `source.ip`, which has the shape of a host's name.
 pub(super) fn is_field_name(key: &str) -> bool {
     let is_in_group = key.split_once('.').is_some_and(|(first, _)| is_among(FIELD_GROUPS, first));

@@ -9,6 +9,7 @@ fn the_refusal_points_at_the_place_and_gives_the_spellings() {
     for (query, place, advice) in [
         ("| where a.id != b_id", "b_id", "`a.id != field(b_id)` for the field, or `a.id != \"b_id\"`"),
         ("| where x=1 AND a==b", "b", "`a = field(b)`"),
+        ("| where a not in (1, b)", "b", "field(b)"),
         ("| where a > b", "b", "`a > field(b)`"),
         ("| stats count as n, count(e) as errs | where errs = N", "N", "`errs = field(N)`"),
         ("| count by a, b | where a in (x, b)", "b", "field(b)"),

@@ -34,6 +34,7 @@ fn a_column_that_is_not_searched_is_named_and_can_be_chosen() {
         let chosen = read(list, &[chosen]).unwrap();
         assert_eq!((entries(&chosen).last(), &chosen.unsearched), (Some(&KEY), &None), "{list}");
     }
+    assert_eq!(read("mutex,KEY\nip,10.1.2.3", &[]).unwrap().unsearched.unwrap().columns, ["header"]);
     assert_eq!(entries(&read("owner,key\nann,KEY", &["key"]).unwrap()), [KEY]);
     assert_eq!(entries(&read(r#"[{"account": 123456789012}]"#, &["account"]).unwrap()), ["123456789012"]);
     assert_eq!(read("10.1.2.3 ; SBL1\nevil.example - phishing", &["1"]).unwrap().unsearched, None);

@@ -204,3 +204,11 @@ fn text_may_be_appended_within_a_line_of_utf16() {
 fn indented_json_under_a_banner_keeps_its_titles() {
     assert_listed(&[(&format!("# feed\n{:#}", json!({"files": [r"C:\x\drop.exe"]})), "drop.exe")]);
 }
+
+/// An even number of letters, with no line end and no indicator, is valid UTF-16 too.
+#[test]
+fn appended_bytes_that_may_be_utf16_are_named_as_not_searched() {
+    let start = Vec::from_iter("\u{feff}a.com\r\nb.com ".encode_utf16().flat_map(u16::to_le_bytes));
+    let list = IndicatorList::read(&[&start, KEY.as_bytes()].concat()).unwrap();
+    assert_eq!((list.indicators.len(), list.unsearched.unwrap().line), (2, 2));
+}
