@@ -21,3 +21,30 @@ not searched for, since descriptions mention `powershell.exe`.
 
 **Test.** `planted.rs` puts over 10,000 indicators in 3,000 seeded lists: tables of five forms, JSON, prose and bullets, with marks that touch them. Each
 must be searched for as itself or reported, and under 1% may be only reported.
+
+## Plain text was still dropped
+
+**Problem.** The finder saves only what has a shape. An access key in a column `access_key`, or under `result`, was dropped, and the sweep said complete and no hit.
+
+| Option | Why not, or why |
+|---|---|
+| Search every cell | `high`, `online` and dates are in every block, so a feed's sweep would read all the logs, and its hits would drown |
+| Search cells that look like identifiers | One more guess, which misses `mallory`. A STIX bundle's own IDs would use up the 100,000 |
+| Refuse a table without `--column` | Breaks every script that sweeps a feed |
+| Name what is left, by column | Chosen. Titles now decide only what is searched by default, and a missing title costs a second run |
+
+Each line or cell is accounted for: what remains once its entries and indicators are taken out is noted under its column. That replaced the guesses at
+whether a number after an address is a port, a size or the end of a range, at ranges broken across lines, and the three word lists that told a feed's banner
+from a commented-out entry. Those texts are now named, and comments are searched as citations were. Parts are read by kind, with `serde_json` and `csv-core`.
+The `csv` crate itself cannot skip the space of `"a", "b"`, which ThreatFox writes.
+
+The exit code was the hard choice. Exiting with 3 whenever a column is named would stop `spoor sweep feed.csv && page` from paging on a hit.
+So named columns make only an answer with no hit partial.
+
+**Result.** Fourteen lists, most in the forms of public feeds (URLhaus, ThreatFox, DROP, DShield, OTX, MISP, STIX and others, written from memory), give the same indicators as 0.3.0.
+So do 429 of 432 texts taken from the old tests; two of the others now name what they no longer search, and one searches more.
+`columns.rs` plants one shapeless text in each of 5,000 lists; each is an entry or is named. The `variants` tool wrote 176 forms of five lists: none lost an entry,
+and two with several title rows above the header also searched a title.
+
+**What missed.** The aim was 600 lines for the 2,249 that interpret lists. It is 2,244: five files went, and `--column` and the accounting took their place.
+The rest reads free text, ranges and odd spellings. Deleting it would turn indicators that are found today into a note, or into a literal search that finds nothing.
