@@ -151,6 +151,7 @@ impl<'a> Block<'a> {
     pub fn is_all_json(&self) -> bool {
         self.context.layout == Layout::Json
             && self.context.envelopes.0.is_empty()
+            && self.context.shape.wrapper.is_none()
             && self.records().all(|record| record.bytes.starts_with(b"{"))
     }
 

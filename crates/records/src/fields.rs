@@ -8,13 +8,12 @@ use fearless_simd::{Level, dispatch};
 
 use crate::decode::{self, Reading};
 use crate::edition::Edition;
-use crate::formats::LineHabits;
-use crate::formats::LogFormat;
-use crate::formats::Strings;
+use crate::formats::{LineHabits, LogFormat, Nesting, Strings};
 use crate::nodes::{KeyHome, Kind, Node, Nodes, Span, signature_of};
 use crate::time::Written;
 use crate::vector::{CHUNK, Chunk};
 use crate::view::View;
+use crate::wrapping::Declared;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Value<'a> {
@@ -53,6 +52,19 @@ pub(crate) struct Wrapper {
     pub node: usize,
     /// The length of the first JSON in it, if there is one.
     pub json_bytes: Option<usize>,
+    /// The source's settings name it.
+    pub is_declared: bool,
+}
+
+/// A line of text in a wrapper, which gave fields.
+pub(crate) struct WrappedLine {
+    pub wrapper: Wrapper,
+    /// How many wrappers lie around its own.
+    pub depth: usize,
+    pub nodes: Range<usize>,
+    /// Those of the nodes that its format gave, and that no client's text in its prose can have.
+    pub sure: Range<usize>,
+    pub time: Option<Written>,
 }
 
 pub(crate) struct Table {
@@ -61,7 +73,11 @@ pub(crate) struct Table {
     pub text: Vec<u8>,
     pub names: Vec<u8>,
     pub format: &'static str,
+    /// Those of the texts that the record carries.
+    pub inner_formats: Vec<&'static str>,
     pub edition: Edition,
+    pub declared: Declared,
+    pub nesting: Nesting,
     pub habits: LineHabits,
     pub log_format: Option<Arc<LogFormat>>,
     /// How many of the nodes come from the record being JSON, and not from JSON inside it.
@@ -74,10 +90,11 @@ pub(crate) struct Table {
     pub is_json_after_header: bool,
     /// Outermost first. Each lies right inside the one before.
     pub wrappers: Vec<Wrapper>,
-    /// The node whose line of text gave fields.
-    pub line_wrapper: Option<usize>,
-    /// The nodes of those that are pairs which only its program can have written.
-    pub sure_pairs: Range<usize>,
+    pub lines: Vec<WrappedLine>,
+    /// While nested text is read: the first node that is a pair in prose.
+    pub loose_from: Option<usize>,
+    /// Nodes that may be a client's text as well as the server's. They can meet a rule, but not excuse a line from one.
+    pub doubtful: Vec<Range<usize>>,
     pub web_line: Option<WebLine>,
     pub wants_readings: bool,
     pub readings: Vec<Reading>,
@@ -105,7 +122,10 @@ impl Default for Table {
             text: Vec::new(),
             names: Vec::new(),
             format: "",
+            inner_formats: Vec::new(),
             edition: Edition::default(),
+            declared: Declared::default(),
+            nesting: Nesting::default(),
             habits: LineHabits::default(),
             log_format: None,
             json_nodes: None,
@@ -113,8 +133,9 @@ impl Default for Table {
             inner_json_at: None,
             is_json_after_header: false,
             wrappers: Vec::new(),
-            line_wrapper: None,
-            sure_pairs: 0..0,
+            lines: Vec::new(),
+            loose_from: None,
+            doubtful: Vec::new(),
             web_line: None,
             wants_readings: true,
             readings: Vec::new(),
@@ -141,8 +162,10 @@ impl Table {
         self.inner_json_at = None;
         self.is_json_after_header = false;
         self.wrappers.clear();
-        self.line_wrapper = None;
-        self.sure_pairs = 0..0;
+        self.inner_formats.clear();
+        self.lines.clear();
+        self.loose_from = None;
+        self.doubtful.clear();
         self.web_line = None;
         self.readings.clear();
         self.written_values.clear();
@@ -213,6 +236,19 @@ impl<'a> Fields<'a> {
     /// What has been added so far, unless it is named by a header.
     pub fn view(&self) -> View<'_> {
         self.table.view(self.raw, &[])
+    }
+
+    /// The value of the first field of this name among the nodes from `first` on.
+    pub fn added_since(&self, first: usize, name: &str) -> Option<Span> {
+        let mut added = self.table.nodes.all()[first..].iter();
+        added.find(|node| self.view().key(node) == name.as_bytes()).map(|node| node.value)
+    }
+
+    /// Takes back the nodes from `first` on.
+    #[inline]
+    pub fn drop_from(&mut self, first: usize) {
+        self.table.nodes.set_count(first);
+        while self.table.written_values.pop_if(|(node, _)| *node >= first).is_some() {}
     }
 
     /// False inside a line that the record carries.
@@ -287,10 +323,11 @@ impl<'a> Fields<'a> {
             (self.table.nodes.count(), self.table.text.len(), self.table.time.is_some());
         let outcome = parse(self);
         if outcome.is_none() {
-            self.table.nodes.set_count(nodes);
+            self.drop_from(nodes);
             self.keeps_time = false;
             self.table.text.truncate(text);
-            while self.table.written_values.pop_if(|(node, _)| *node >= nodes).is_some() {}
+            while self.table.doubtful.pop_if(|doubtful| doubtful.start >= nodes).is_some() {}
+            self.table.web_line.take_if(|line| line.nodes.start >= nodes);
             if !had_time {
                 self.table.time = None;
             }

@@ -16,6 +16,13 @@ impl FieldPath {
     /// starts so goes on inside that element.
     pub const IN_USER_DATA: &str = "Event.UserData.*.";
 
+    /// A shipper's own `type` or `status` hides that of the line that it wraps. A path that starts so is sought in that
+    /// line first.
+    pub const IN_LINE: &str = "@line.";
+
+    /// Docker, Fluent Bit, Beats and journald put another program's whole record in such a field.
+    pub const WRAPPERS: [&str; 2] = ["log", "message"];
+
     pub fn new(path: impl Into<String>) -> Self {
         Self(path.into())
     }

@@ -76,6 +76,7 @@ pub struct Following<'a> {
 /// Refuses an unknown format, encoding or time zone, and a layout that is none. Call it when a source is saved.
 pub fn check_settings(settings: &ReadSettings) -> Result<(), ReadError> {
     formats::check_name(settings.format.as_deref())?;
+    crate::wrapping::Declared::check(settings.wrapper.as_deref())?;
     encoding_named(settings.encoding.as_deref())?;
     Shape::from(settings).log_format()?;
     TimeRules::new(settings.into(), Timestamp::default()).map(drop)

@@ -128,6 +128,13 @@ impl<'a> Record<'a> {
         self.view().table.format
     }
 
+    /// Its own format, and then those of the texts that it carries, such as `auditd` in syslog or in a shipper's JSON.
+    #[inline]
+    pub fn formats(&self) -> impl Iterator<Item = &'static str> + use<'a> {
+        let table = self.view().table;
+        [table.format].into_iter().chain(table.inner_formats.iter().copied())
+    }
+
     /// It is only text, although it looks like a document or a row, or its source names a format.
     #[inline]
     pub fn lacks_fields(&self) -> bool {
@@ -178,7 +185,8 @@ impl<'a> Record<'a> {
     /// Whether [`Self::holds_as_written`] may answer otherwise.
     #[inline]
     pub fn is_decoded(&self) -> bool {
-        self.has_readings() || !self.view().table.wrappers.is_empty()
+        let table = self.view().table;
+        self.has_readings() || !table.wrappers.is_empty() || !table.doubtful.is_empty()
     }
 
     /// Whether a condition holds with nothing decoded beyond what the record's format prescribes.
@@ -197,7 +205,8 @@ impl<'a> Record<'a> {
         let Some((key, text)) = view.wrapper() else { return false };
         let Some(headers) = with_and_without_names(text, syslog_message_at) else { return false };
         let [with_names, without] = headers.map(|header| {
-            rewrapped(self.raw, key, header).map(|line| holds(&Parser::default().parse_line(&line)))
+            rewrapped(self.raw, key, header)
+                .map(|line| holds(&Parser::default().begin(self.context, self.number, &line, None)))
         });
         with_names != Some(false) && without != Some(true)
     }
@@ -255,6 +264,7 @@ impl<'a> Record<'a> {
     pub fn text(&self) -> &'a [u8] {
         if self.parser.parsed.get().is_none()
             && self.envelope.is_none()
+            && self.context.shape.wrapper.is_none()
             && !formats::may_decode(self.context, self.raw)
             && !decode::has_signs(self.raw, self.context.edition)
         {
@@ -285,6 +295,7 @@ impl<'a> Record<'a> {
         let mut table = self.parser.spare.take().unwrap_or_default();
         table.clear();
         table.wants_readings = self.wants_readings;
+        table.declared.set(self.context.shape.wrapper.as_deref());
         formats::parse(self.context, self.raw, self.envelope, &mut table, &self.parser.inner_line);
         table
     }
@@ -306,7 +317,30 @@ impl<'a> Iterator for Values<'a, '_> {
 /// to `message.`, where people do. Those of a wrapped record stand under it, and also answer at the top.
 #[inline(always)]
 fn find<'a, 'p>(view: View<'a>, path: &'p FieldPath, wrapped: Wrapped) -> Matches<'a, 'p> {
-    let path = path.as_str().as_bytes();
+    let matches = match path.as_str().strip_prefix(FieldPath::IN_LINE) {
+        Some(path) => find_in_line(view, path.as_bytes(), wrapped),
+        None => find_from_outside(view, path.as_str().as_bytes(), wrapped),
+    };
+    let is_doubtful = |index| view.table.doubtful.iter().any(|nodes| nodes.contains(&index));
+    match wrapped {
+        Wrapped::IfARecord | Wrapped::Never if matches.clone().any(is_doubtful) => matches.emptied(),
+        _ => matches,
+    }
+}
+
+fn find_in_line<'a, 'p>(view: View<'a>, path: &'p [u8], wrapped: Wrapped) -> Matches<'a, 'p> {
+    let in_line = || {
+        let (wrapper, matches) = (*view.table.wrappers.last()?, view.unwrapped().last()?.find(path));
+        view.is_sure_in_line(wrapper, matches.clone().next()?).then_some(matches)
+    };
+    match in_line() {
+        Some(matches) => vouched_for(view, view.table.wrappers.len() - 1, matches, wrapped),
+        None => find_from_outside(view, path, wrapped),
+    }
+}
+
+#[inline(always)]
+fn find_from_outside<'a, 'p>(view: View<'a>, path: &'p [u8], wrapped: Wrapped) -> Matches<'a, 'p> {
     let matches = view.find(path);
     if view.table.has_inner_record
         && matches.is_empty()
@@ -327,10 +361,20 @@ fn find<'a, 'p>(view: View<'a>, path: &'p FieldPath, wrapped: Wrapped) -> Matche
 fn find_wrapped<'a, 'p>(view: View<'a>, path: &'p [u8], wrapped: Wrapped) -> Option<Matches<'a, 'p>> {
     let mut inside = view.unwrapped().map(|inner| inner.find(path)).enumerate();
     let (depth, matches) = inside.find(|(_, matches)| !matches.is_empty())?;
+    Some(vouched_for(view, depth, matches, wrapped))
+}
+
+/// Nothing, unless the wrapper at this depth may answer at the top.
+fn vouched_for<'a, 'p>(
+    view: View<'a>,
+    depth: usize,
+    matches: Matches<'a, 'p>,
+    wrapped: Wrapped,
+) -> Matches<'a, 'p> {
     let answers = match wrapped {
         Wrapped::Always => true,
-        Wrapped::IfARecord => view.is_of_wrapped_record(depth, matches.clone().next()?),
+        Wrapped::IfARecord => matches.clone().next().is_some_and(|it| view.is_of_wrapped_record(depth, it)),
         Wrapped::Never => false,
     };
-    answers.then_some(matches)
+    if answers { matches } else { matches.emptied() }
 }

@@ -67,14 +67,23 @@ impl<'a> View<'a> {
             let beside = nodes.iter().enumerate().filter(|&(at, node)| {
                 node.parent == own.parent && at != wrapper.node && !is_of_carrier(at, node)
             });
-            let web_line = self.table.web_line.as_ref().filter(|line| line.wrapper == Some(wrapper.node));
             // Only the record's own wrapper can be tried again without the names before its JSON.
             let is_plain = || self.is_records_own(wrapper) || !has_names(self.value(wrapper.node).bytes);
-            (web_line.is_some_and(|line| line.nodes.contains(&index))
-                || self.table.line_wrapper == Some(wrapper.node) && self.table.sure_pairs.contains(&index)
-                || self.wraps_only_json(wrapper) && is_plain())
-                && is_shipped(self.key(own), beside.map(|(_, node)| self.key(node)))
+            wrapper.is_declared
+                || (self.is_sure_in_line(wrapper, index) || self.wraps_only_json(wrapper) && is_plain())
+                    && is_shipped(self.key(own), beside.map(|(_, node)| self.key(node)))
         })
+    }
+
+    /// Whether the node is a field that the format of the wrapper's line gave, or lies inside one.
+    pub fn is_sure_in_line(self, wrapper: Wrapper, index: usize) -> bool {
+        let Some(line) = self.table.lines.iter().find(|line| line.wrapper.node == wrapper.node) else {
+            return false;
+        };
+        let parent = |&index: &usize| (self.table.nodes.all()[index].parent as usize).checked_sub(1);
+        let outermost =
+            std::iter::successors(Some(index), parent).take_while(|&at| at != wrapper.node).last();
+        outermost.is_some_and(|at| line.sure.contains(&at))
     }
 
     fn is_records_own(self, wrapper: Wrapper) -> bool {
@@ -88,7 +97,8 @@ impl<'a> View<'a> {
     /// The key and text of the record's own wrapper, if JSON is what it wraps.
     pub fn wrapper(self) -> Option<(&'a [u8], &'a [u8])> {
         let first = self.table.wrappers.first();
-        let node = first.filter(|&&it| self.is_records_own(it) && self.wraps_only_json(it))?.node;
+        let node =
+            first.filter(|&&it| !it.is_declared && self.is_records_own(it) && self.wraps_only_json(it))?.node;
         Some((self.key(&self.table.nodes.all()[node]), self.value(node).bytes))
     }
 
@@ -120,7 +130,7 @@ impl<'a> View<'a> {
         match node.key_home {
             KeyHome::Text | KeyHome::Line => node.key.of(self.text),
             KeyHome::Names => node.key.of(&self.table.names),
-            KeyHome::Header => self.columns[node.key.start as usize].as_bytes(),
+            KeyHome::Header => self.columns.get(node.key.start as usize).map_or(&[], String::as_bytes),
         }
     }
 
@@ -284,6 +294,10 @@ impl<'a> Matches<'a, '_> {
     #[inline(always)]
     pub fn is_empty(&self) -> bool {
         self.next.is_none()
+    }
+
+    pub fn emptied(self) -> Self {
+        Self { next: Found::NONE, ..self }
     }
 
     #[inline(always)]

@@ -1,8 +1,73 @@
 //! Tells a shipper's wrapping of a record from an event whose message happens to hold JSON, which may be an intruder's.
+//!
+//! A wrapped record's fields meet rules either way, but excuse a line from one only if a shipper wrapped it. The
+//! source's `wrapper` setting says so outright. Without it, only a record with nothing of an event's beside the wrapper
+//! passes for a shipper's, so that a doubt costs a false alert and never a missed one.
+
+use crate::ReadError;
+
+/// The source's `wrapper` setting: paths parted by commas, or `none`.
+#[derive(Default)]
+pub(crate) struct Declared(String);
+
+impl Declared {
+    const NONE: &str = "none";
+
+    pub fn check(setting: Option<&str>) -> Result<(), ReadError> {
+        let is_bad = |path: &str| path.trim().is_empty() || path.trim() == Self::NONE;
+        match setting {
+            Some(paths) if paths != Self::NONE && paths.split(',').any(is_bad) => Err(ReadError::Refused(
+                "`wrapper` is a field such as `message`, several parted by commas, or `none`".into(),
+            )),
+            _ => Ok(()),
+        }
+    }
+
+    #[inline]
+    pub fn set(&mut self, setting: Option<&str>) {
+        self.0.clear();
+        self.0.push_str(setting.unwrap_or_default());
+    }
+
+    /// No field of the source's records is a wrapper, whatever it is called.
+    #[inline]
+    pub fn is_none(&self) -> bool {
+        self.0 == Self::NONE
+    }
+
+    pub fn paths(&self) -> impl Iterator<Item = &[u8]> {
+        let has_any = !self.0.is_empty() && !self.is_none();
+        has_any.then(|| self.0.split(',')).into_iter().flatten().map(|path| path.trim().as_bytes())
+    }
+}
 
 /// What Beats, Logstash, Vector and their like put beside a `message`.
 const SHIPPERS_KEYS: &str = "time timestamp date ts level host hostname agent elastic_agent ecs input log event data_stream \
     stream container container_id container_name docker kubernetes orchestrator cloud tag tags fields file source source_type";
+
+/// Labels that say where a line came from, which no client chooses.
+const ORIGINS: [&str; 16] = [
+    "app",
+    "cluster",
+    "container",
+    "datacenter",
+    "dc",
+    "env",
+    "environment",
+    "index",
+    "namespace",
+    "node",
+    "pod",
+    "region",
+    "site",
+    "sourcetype",
+    "stream",
+    "zone",
+];
+
+pub(crate) fn is_origin(key: &[u8]) -> bool {
+    ORIGINS.iter().any(|it| it.as_bytes().eq_ignore_ascii_case(key))
+}
 
 /// Words that a logger puts before any message.
 const HEADER_WORDS: &str = "trace debug info information notice warn warning error err crit critical fatal audit \
@@ -13,6 +78,11 @@ pub(crate) fn is_only_a_record(text: &[u8], json_bytes: usize) -> bool {
     let text = text.trim_ascii();
     let before = header(text);
     before.len() + json_bytes == text.len() && is_a_header(before)
+}
+
+/// As [`is_only_a_record`], before the JSON is parsed.
+pub(crate) fn ends_in_a_record(text: &[u8]) -> bool {
+    text.ends_with(b"}") && is_a_header(header(text))
 }
 
 /// Whether nothing beside the wrapper is an event's.
@@ -71,6 +141,7 @@ fn is_a_shippers(key: &[u8]) -> bool {
     let first = key.split(|&byte| byte == b'.').next().unwrap_or_default();
     is_journalds
         || key.starts_with(b"@")
+        || is_origin(first)
         || SHIPPERS_KEYS.split_whitespace().any(|known| known.as_bytes() == first)
 }
 

@@ -254,7 +254,7 @@ impl Node {
                 record.is_decoded() && record.holds_as_written(|record| node.holds(record, buffer))
             }
             Self::Since(time) => record.time() >= *time,
-            Self::Format(format) => record.format() == format,
+            Self::Format(format) => record.formats().any(|it| it == format),
         }
     }
 }

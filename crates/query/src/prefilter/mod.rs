@@ -61,7 +61,6 @@ impl Prefilter {
 
     /// Keeps the JSON records that may have any of these fields. None if that cannot be told from their bytes.
     pub fn for_json_keys(paths: &[&FieldPath]) -> Option<Self> {
-        let wrappers = paths.iter().any(|path| path.may_be_carried()).then_some(FieldPath::WRAPPERS);
         let probe = |path: &str| {
             // The last part of a path ends a key, and starts it or follows a dot.
             let last = path
@@ -80,7 +79,8 @@ impl Prefilter {
         let probes: Vec<_> = paths
             .iter()
             .map(|path| path.as_str())
-            .chain(wrappers.into_iter().flatten())
+            // A line in one of these may give any field.
+            .chain(FieldPath::WRAPPERS)
             .map(probe)
             .collect::<Option<_>>()?;
         (1..=MAX_SEPARATE_LITERALS)

@@ -3,30 +3,31 @@
 use memchr::memchr_iter;
 
 use super::allowance;
+use super::wrappers::{self, Own};
 use crate::fields::{Fields, Table, Wrapper};
 use crate::formats::{add_broken_json, add_wrapped_line, parse_inner, starts_json};
 use crate::framing::brackets::{Extent, extent};
+use crate::limits;
 use crate::nodes::{KeyHome, Kind, NO_CHARACTER, Node, Span, signature};
 use crate::wrapping::is_only_a_record;
-use crate::{FieldPath, limits};
 
 /// The second edition looked for so many objects in one text.
 const SECOND_EDITION_TRIES: usize = 3;
-/// Such as Docker's inside Filebeat's inside Logstash's.
-const WRAPPERS_MAX: usize = 3;
 const SHORTEST_OBJECT: usize = r#"{"":0}"#.len();
 
 /// `copy` is only there to be reused.
-pub(super) fn add_fields(raw: &[u8], is_row: bool, table: &mut Table, copy: &mut Vec<u8>) {
+pub(super) fn add_fields(raw: &[u8], is_row: bool, own: Own, table: &mut Table, copy: &mut Vec<u8>) {
     let (mut left, parsed_at) = (allowance(raw), table.inner_json_at);
     let since_third = table.edition.since_third();
     // A broken document's fields have been told already, each at its path.
     let is_broken = || since_third && starts_json(raw) && table.own_nodes > 0 && !is_closed_early(raw, table);
-    if table.json_nodes.is_none() && !is_row && parsed_at.is_none() && !is_broken() {
-        add(raw, table.plain_line.unwrap_or(Span::new(0, raw.len())), None, table, copy, &mut left);
+    // With no wrappers, the JSON in a format's `message` stands only there.
+    let stays_inside = table.declared.is_none() && table.view(raw, &[]).find(b"message").next().is_some();
+    if table.json_nodes.is_none() && !is_row && parsed_at.is_none() && !stays_inside && !is_broken() {
+        add(raw, table.plain_line.unwrap_or(Span::new(0, raw.len())), None, own, table, copy, &mut left);
     }
     // What is added is looked into in its turn.
-    let (mut index, mut lines_left) = (0, WRAPPERS_MAX * FieldPath::WRAPPERS.len());
+    let (mut index, mut lines_left) = (0, wrappers::LINES_MAX);
     while let Some(node) = table.nodes.all().get(index) {
         let is_parsed = index < table.own_nodes
             && parsed_at.is_some_and(|at| (node.value.start..node.value.end).contains(&at));
@@ -36,11 +37,16 @@ pub(super) fn add_fields(raw: &[u8], is_row: bool, table: &mut Table, copy: &mut
                 left = left.max(limits::DECODED_OWN_RATIO * (node.value.end - node.value.start) as usize);
             }
             let (value, is_carried) = (node.value, index >= table.json_nodes.unwrap_or(0));
-            if is_carried && table.line_wrapper.is_none() && lines_left > 0 && is_wrapper(raw, table, index) {
-                add_wrapped_line(raw, table, index, copy);
+            if is_carried
+                && !(is_row && index < table.own_nodes)
+                && lines_left > 0
+                && wrappers::takes_lines(table)
+                && let Some(wrapper) = wrappers::as_next(raw, table, own, index)
+            {
+                add_wrapped_line(raw, table, wrapper, copy);
                 lines_left -= 1;
             }
-            add(raw, value, Some(index), table, copy, &mut left);
+            add(raw, value, Some(index), own, table, copy, &mut left);
         }
         index += 1;
     }
@@ -57,6 +63,7 @@ fn add(
     raw: &[u8],
     span: Span,
     owner: Option<usize>,
+    own: Own,
     table: &mut Table,
     copy: &mut Vec<u8>,
     left: &mut usize,
@@ -69,7 +76,7 @@ fn add(
         }
         copy.clear();
         copy.extend_from_slice(text);
-        parse(raw, span.start as usize, owner, table, copy, left);
+        parse(raw, span.start as usize, owner, own, table, copy, left);
     }
 }
 
@@ -79,7 +86,15 @@ fn next_object(text: &[u8], from: usize) -> Option<usize> {
     memchr_iter(b'{', &text[from..]).map(|at| from + at).find(opens_object)
 }
 
-fn parse(raw: &[u8], start: usize, owner: Option<usize>, table: &mut Table, text: &[u8], left: &mut usize) {
+fn parse(
+    raw: &[u8],
+    start: usize,
+    owner: Option<usize>,
+    own: Own,
+    table: &mut Table,
+    text: &[u8],
+    left: &mut usize,
+) {
     let (since_third, mut from, mut broken) = (table.edition.since_third(), 0, None);
     for _ in 0..if since_third { usize::MAX } else { SECOND_EDITION_TRIES } {
         let Some(brace) = next_object(text, from) else { return };
@@ -107,8 +122,8 @@ fn parse(raw: &[u8], start: usize, owner: Option<usize>, table: &mut Table, text
             let first = table.nodes.count();
             parse_inner(&text[opener..][..length], &mut Fields::new(table, raw, text, start))?;
             match owner {
-                Some(node) if is_wrapper(raw, table, node) => {
-                    table.wrappers.push(Wrapper { node, json_bytes: Some(length) });
+                Some(node) if let Some(wrapper) = wrappers::as_next(raw, table, own, node) => {
+                    table.wrappers.push(Wrapper { json_bytes: Some(length), ..wrapper });
                 }
                 None if from == 0 => table.is_json_after_header = is_only_a_record(text, length),
                 _ => {}
@@ -121,20 +136,6 @@ fn parse(raw: &[u8], start: usize, owner: Option<usize>, table: &mut Table, text
         *left = left.saturating_sub(examined);
         (from, broken) = (end.unwrap_or(brace + 1), end.is_none().then_some(brace));
     }
-}
-
-/// Whether the node may be the next wrapper. JSON that is only a part of some text may be a client's, and has none.
-fn is_wrapper(raw: &[u8], table: &Table, index: usize) -> bool {
-    let (view, node) = (table.view(raw, &[]), &table.nodes.all()[index]);
-    let is_named = |name: &&str| view.key(node).eq_ignore_ascii_case(name.as_bytes());
-    let is_in_a_record = || match table.wrappers.last() {
-        Some(&outer) => table.wrappers.len() < WRAPPERS_MAX && view.wraps_only_json(outer),
-        None => table.is_json_after_header || table.inner_json_at.is_some() && index < table.own_nodes,
-    };
-    node.parent == table.innermost_root()
-        && (table.json_nodes.is_some_and(|count| index < count) && node.parent == 0
-            || table.edition.since_third() && node.key_home == KeyHome::Text && is_in_a_record())
-        && FieldPath::WRAPPERS.iter().any(is_named)
 }
 
 /// Of JSON that starts at `at` in a web server's error, takes back the members that would let a client speak for the
@@ -156,6 +157,10 @@ fn drop_clients_members(raw: &[u8], table: &mut Table, first: usize, owner: Opti
         }
     }
     table.nodes.set_count(kept);
+    // The rest may still be a client's, as a user's name is.
+    if !table.declared.paths().any(|path| path.eq_ignore_ascii_case(b"message")) && owner.is_none() {
+        table.doubtful.push(first..kept);
+    }
     table.web_line = Some(line);
 }
 

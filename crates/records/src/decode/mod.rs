@@ -17,12 +17,13 @@ mod marks;
 mod mime;
 mod percent;
 mod signs;
+mod wrappers;
 
 use std::mem;
 
 use self::layers::Layers;
 use self::signs::{Encoding, Sign, find_signs, is_in_journald_name};
-use crate::fields::{Table, Wrapper};
+use crate::fields::Table;
 use crate::nodes::{KeyHome, Kind, Node, Span};
 use crate::{formats, limits};
 
@@ -54,11 +55,16 @@ pub(crate) struct Buffers {
     copy: Vec<u8>,
 }
 
-/// For a record that its format has parsed. `is_row` if it stands under a header.
+/// For a record that its format has parsed. `columns` if it stands under a header.
 ///
 /// `add_shared` adds values that are not in the raw bytes. A prefilter meets them in `Block::shared_values`.
 #[inline]
-pub(crate) fn add_readings(raw: &[u8], is_row: bool, table: &mut Table, add_shared: impl FnOnce(&mut Table)) {
+pub(crate) fn add_readings(
+    raw: &[u8],
+    columns: Option<&[String]>,
+    table: &mut Table,
+    add_shared: impl FnOnce(&mut Table),
+) {
     table.own_nodes = table.nodes.count();
     // The index of such a block has no terms for readings, and an answer must not depend on which blocks are read.
     if table.edition.is_first() {
@@ -69,20 +75,14 @@ pub(crate) fn add_readings(raw: &[u8], is_row: bool, table: &mut Table, add_shar
         None => memchr::memchr(b'}', raw).is_some(),
     };
     let mut copy = mem::take(&mut table.decoding.copy);
-    if table.edition.since_third() && table.json_nodes.is_some() && !table.has_inner_record {
-        formats::add_from_wrapper(raw, table, &mut copy);
-    }
+    let own_wrappers = wrappers::add_own_lines(raw, columns, table, &mut copy);
     if may_hold_json {
-        embedded::add_fields(raw, is_row, table, &mut copy);
+        embedded::add_fields(raw, columns.is_some(), own_wrappers, table, &mut copy);
     }
     table.decoding.copy = copy;
-    if let Some(node) =
-        table.line_wrapper.filter(|&it| table.nodes.all()[it].parent == table.innermost_root())
-    {
-        table.wrappers.push(Wrapper { node, json_bytes: None });
-    }
-    if table.edition.since_third() && !is_row {
-        formats::name_windows_data(raw, table);
+    wrappers::finish(table);
+    if columns.is_none() {
+        formats::name_values(raw, table);
     }
     add_shared(table);
     if !table.wants_readings {

@@ -3,21 +3,15 @@
 use super::split::is_escaped;
 use super::web_client::is_address;
 use super::{key_value, web_access, web_error};
-use crate::decode::move_under;
 use crate::fields::{Fields, WebLine};
 
-/// For syslog's message, which is the last field so far. False if it is no web server's line.
-pub(super) fn add_from_syslog(message: &[u8], fields: &mut Fields<'_>) -> bool {
-    let (first, line) = (fields.table.nodes.count(), message.trim_ascii_start());
-    let Some(web_line) = parse(line, &mut fields.within(line)) else { return false };
-    for index in web_line.nodes.clone() {
-        let view = fields.view();
-        if matches!(view.key(&view.table.nodes.all()[index]), b"host" | b"pid" | b"message") {
-            move_under(fields.raw, fields.table, index, first as u32);
-        }
-    }
+/// For a message, in which prose may only quote a request. Gives the format.
+pub(super) fn add(line: &[u8], fields: &mut Fields<'_>) -> Option<&'static str> {
+    let web_line = parse(line, fields)?;
+    let format = if web_line.is_request { web_access::FORMAT } else { web_error::FORMAT };
+    fields.table.loose_from.get_or_insert(web_line.nodes.end);
     add_pairs(line, web_line, fields);
-    true
+    Some(format.name)
 }
 
 /// For an error after a prefix that gives no fields.
@@ -27,7 +21,7 @@ pub(super) fn parse_error(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
     Some(())
 }
 
-fn add_pairs(line: &[u8], web_line: WebLine, fields: &mut Fields<'_>) {
+pub(super) fn add_pairs(line: &[u8], web_line: WebLine, fields: &mut Fields<'_>) {
     // A layout may add pairs to a request, and a program to an error, but a client's text may look like one.
     let columns = web_line.is_request.then(|| web_access::after_usual_columns(line)).flatten();
     let (text, mut counted_to, mut is_quoted) = (columns.unwrap_or(line), 0, false);
@@ -49,22 +43,19 @@ fn add_pairs(line: &[u8], web_line: WebLine, fields: &mut Fields<'_>) {
 pub(super) fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<WebLine> {
     let (first, time) = (fields.table.nodes.count(), fields.table.time);
     let habits = std::mem::take(&mut fields.table.habits);
-    let gave = |fields: &Fields<'_>, name: &[u8]| {
-        fields.table.nodes.all()[first..].iter().any(|node| fields.view().key(node) == name)
-    };
+    let gave = |fields: &Fields<'_>, name| fields.added_since(first, name).is_some();
     let found = fields.attempt(|fields| {
         let is_error = fields.attempt(|fields| (web_error::FORMAT.parse)(line, fields)).is_some()
             || fields.attempt(|fields| web_error::parse_undated(line, fields)).is_some();
         if is_error {
             // Any program may start a message with a time and a level.
-            (gave(fields, b"pid") || gave(fields, b"client_ip")).then_some(())?;
-            // The record keeps its carrier's format, so rules know an error by this.
-            let level = fields.table.nodes.all()[first..].iter().find(|it| fields.view().key(it) == b"level");
-            fields.add_span(b"web_error_level", level?.value);
+            (gave(fields, "pid") || gave(fields, "client_ip")).then_some(())?;
+            // The carrier may have a `level` of its own.
+            fields.add_span(b"web_error_level", fields.added_since(first, "level")?);
             fields.table.web_line.iter_mut().for_each(|line| line.nodes.end += 1);
         } else {
             starts_as_request(line).then(|| (web_access::FORMAT.parse)(line, fields))??;
-            gave(fields, b"status").then_some(())?;
+            gave(fields, "status").then_some(())?;
         }
         let nodes = first..fields.table.nodes.count();
         let clients_text_at = (!is_error).then_some(fields.span(line).end);

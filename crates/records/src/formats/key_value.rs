@@ -40,11 +40,12 @@ impl PairValue<'_> {
 }
 
 pub(super) fn add_pairs(text: &[u8], fields: &mut Fields<'_>) {
-    let mut awaits_command = fields.table.edition.since_third();
+    let (mut awaits_command, mut is_over) = (fields.table.edition.since_third(), false);
     each_pair(text, fields.table.edition, |key, value| {
         if key == sudo::COMMAND && awaits_command && sudo::add_command(text, key, value.bytes, fields) {
-            awaits_command = false;
-        } else {
+            (awaits_command, is_over) =
+                (false, fields.table.edition.since_fourth() && sudo::has_one_command(text));
+        } else if !(is_over && sudo::KEYS.contains(&key)) {
             value.add_to(fields, key);
         }
     });
@@ -127,7 +128,7 @@ fn starts_well(key: &[u8]) -> bool {
     key.first().is_some_and(|&byte| byte.is_ascii_alphabetic() || byte == b'_' || byte == b'@')
 }
 
-fn starts_with_key(text: &[u8]) -> bool {
+pub(super) fn starts_with_key(text: &[u8]) -> bool {
     starts_well(text) && text.iter().find(|&&byte| !is_in_key(byte)) == Some(&b'=')
 }
 

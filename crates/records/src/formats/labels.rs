@@ -3,26 +3,7 @@
 use super::split::split_once;
 use crate::edition::Edition;
 use crate::time;
-
-/// These say where a line came from, which no client chooses.
-const ORIGINS: [&str; 16] = [
-    "app",
-    "cluster",
-    "container",
-    "datacenter",
-    "dc",
-    "env",
-    "environment",
-    "index",
-    "namespace",
-    "node",
-    "pod",
-    "region",
-    "site",
-    "sourcetype",
-    "stream",
-    "zone",
-];
+use crate::wrapping::is_origin;
 
 /// Parts what stands before the labels at the prefix's end from them.
 pub(super) fn split(prefix: &[u8], takes_any_key: bool) -> (&[u8], &[u8]) {
@@ -34,8 +15,7 @@ pub(super) fn split(prefix: &[u8], takes_any_key: bool) -> (&[u8], &[u8]) {
             // With a time of its own, it is a program's line and no label.
             bare.is_some_and(|it| {
                 !it.is_empty() && !it.contains(&b'"') && time::whole(it, Edition::Third).is_none()
-            }) && (takes_any_key && is_key
-                || ORIGINS.iter().any(|it| it.as_bytes().eq_ignore_ascii_case(key)))
+            }) && (takes_any_key && is_key || is_origin(key))
         })
     };
     let words = prefix.rsplit(|&byte| byte == b' ').take_while(|word| word.is_empty() || is_label(word));

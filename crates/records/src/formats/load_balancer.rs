@@ -1,5 +1,9 @@
 //! Access logs of AWS's application, network and classic load balancers.
 
+use std::sync::LazyLock;
+
+use memchr::memmem::Finder;
+
 use super::LineFormat;
 use super::split::{Request, Words, is_number, request_parts, split_once, with_name};
 use crate::fields::Fields;
@@ -106,6 +110,17 @@ pub(super) fn may_split_ipv6(line: &[u8]) -> bool {
     (is_application(line) || is_network(line)) && Words::of(line).take(7).any(has_bare_ipv6)
 }
 
+/// Whether the record may carry such a line, by the start of a balancer's name.
+#[inline]
+pub(super) fn may_be_carried(record: &[u8]) -> bool {
+    static NAMES: LazyLock<[Finder<'_>; 2]> = LazyLock::new(|| [" app/", " net/"].map(Finder::new));
+    NAMES.iter().any(|name| name.find(record).is_some())
+}
+
+fn is_foreseen(fields: &Fields<'_>) -> bool {
+    fields.is_whole_record() || fields.table.edition.since_fourth() && may_be_carried(fields.raw)
+}
+
 fn parse_application(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
     is_application(line).then(|| add(APPLICATION_COLUMNS, line, fields))?
 }
@@ -144,7 +159,7 @@ fn add_endpoint(fields: &mut Fields<'_>, line: &[u8], [address_name, port_name]:
     match &endpoint[..colon] {
         [b'[', address @ .., b']'] => fields.add(address_name, address),
         address if !address.contains(&b':') => fields.add(address_name, address),
-        address if has_bare_ipv6(endpoint) && fields.is_whole_record() && may_split_ipv6(line) => {
+        address if has_bare_ipv6(endpoint) && may_split_ipv6(line) && is_foreseen(fields) => {
             fields.add_decoded(address_name, |out| out.extend_from_slice(address));
         }
         _ => return,

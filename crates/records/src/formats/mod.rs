@@ -25,18 +25,20 @@ mod load_balancer;
 mod log_format;
 mod logger;
 mod modsecurity;
+mod named_values;
+mod nested;
 mod panos;
 mod s3_access;
 mod santa;
 mod split;
 mod sudo;
 mod syslog;
+mod third_edition;
 mod vpc_flow;
 mod w3c;
 mod web_access;
 mod web_client;
 mod web_error;
-mod windows_json;
 mod windows_xml;
 mod wrapped;
 mod zeek;
@@ -68,10 +70,11 @@ pub(crate) use json::{
 };
 pub(crate) use log_format::LogFormat;
 pub(crate) use modsecurity::Boundary;
+pub(crate) use named_values::name_values;
+pub(crate) use nested::Nesting;
 pub(crate) use syslog::octet_count;
-pub(crate) use windows_json::name_data as name_windows_data;
 pub(crate) use windows_xml::starts_event as starts_xml_event;
-pub(crate) use wrapped::{add_from_wrapper, add_wrapped_line};
+pub(crate) use wrapped::add_wrapped_line;
 
 /// `parse` gives None for a line of another format. It should find that out quickly.
 struct LineFormat {
@@ -113,6 +116,7 @@ const HEADER_FORMATS: &[HeaderFormat] = &[
 ];
 
 const JSON: &str = "json";
+const SYSLOG: &str = "syslog";
 pub(crate) const AZURE_FLOW: &str = azure_flow::NAME;
 pub(crate) const TEXT: &str = "text";
 
@@ -267,7 +271,7 @@ pub(crate) fn parse(
         }
         _ => parse_line(raw, &mut fields),
     };
-    decode::add_readings(raw, context.layout.header().is_some(), table, |table| {
+    decode::add_readings(raw, context.layout.header().map(|header| &header.columns[..]), table, |table| {
         envelope.inspect(|envelope| envelope.add_to(raw, table));
     });
 }
@@ -278,19 +282,24 @@ fn attempt(format: &LineFormat, line: &[u8], fields: &mut Fields<'_>) -> Option<
 }
 
 fn parse_line(line: &[u8], fields: &mut Fields<'_>) -> &'static str {
-    if fields.table.log_format.is_some()
-        && let Some(format) = attempt(&web_access::FORMAT, line, fields)
-    {
-        return format;
-    }
     // Pairs come last, since an exported line may consist of them.
-    let (particular, pairs) = LINE_FORMATS.split_at(LINE_FORMATS.len() - 1);
-    let found = particular.iter().find_map(|format| attempt(format, line, fields));
-    let found = found.or_else(|| exported::parse(line, fields)).or_else(|| attempt(&pairs[0], line, fields));
+    let found = parse_particular(line, fields).or_else(|| attempt(&key_value::FORMAT, line, fields));
     found.unwrap_or_else(|| {
         key_value::add_pairs(line, fields);
         TEXT
     })
+}
+
+/// Tries every format but the last, which is that of pairs.
+#[inline]
+fn parse_particular(line: &[u8], fields: &mut Fields<'_>) -> Option<&'static str> {
+    if fields.table.log_format.is_some()
+        && let Some(format) = attempt(&web_access::FORMAT, line, fields)
+    {
+        return Some(format);
+    }
+    let mut formats = LINE_FORMATS[..LINE_FORMATS.len() - 1].iter();
+    formats.find_map(|format| attempt(format, line, fields)).or_else(|| exported::parse(line, fields))
 }
 
 /// The line without its colours is one more field, and gives the other fields and the time.
@@ -348,6 +357,7 @@ pub(crate) fn may_decode(context: &Context, record: &[u8]) -> bool {
             has_escapes
                 || web_error::may_split_ipv6(record)
                 || sudo::may_have_command(record)
+                || load_balancer::may_be_carried(record)
                 || !json::starts_record(record)
                     && (has_doubled_quotes || load_balancer::may_split_ipv6(record))
         }

@@ -23,6 +23,12 @@ pub(super) fn add_command(message: &[u8], key: &[u8], program: &[u8], fields: &m
     is_command
 }
 
+/// Then all that follows it is its arguments, which cannot speak for sudo. Otherwise a folder's name may have planted the
+/// first, to hide the pairs after it.
+pub(super) fn has_one_command(message: &[u8]) -> bool {
+    memmem::find_iter(message, BEFORE_COMMAND).count() == 1
+}
+
 #[inline]
 pub(super) fn may_have_command(record: &[u8]) -> bool {
     static FINDER: LazyLock<Finder<'_>> = LazyLock::new(|| Finder::new(BEFORE_COMMAND));

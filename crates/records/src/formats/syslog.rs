@@ -3,23 +3,72 @@
 use fearless_simd::prelude::*;
 
 use super::escapes::add_unescaped;
+use super::nested::{self, Program};
 use super::split::{find_near, find_where, is_escaped, is_number, split_once};
-use super::{LineFormat, auditd, carried, json, key_value, labels, logger, windows_xml};
+use super::{LineFormat, SYSLOG, TEXT, key_value, labels, logger, third_edition, windows_xml};
+use crate::decode::move_under;
 use crate::edition::Edition;
 use crate::fields::Fields;
+use crate::nodes::KeyHome;
 use crate::time::{self, Written};
 
-pub(super) const FORMAT: LineFormat = LineFormat { name: "syslog", parse };
+pub(super) const FORMAT: LineFormat = LineFormat { name: SYSLOG, parse };
+
+/// What a header gives. The like fields of a line in its message stand under `message`.
+const HEADER_NAMES: [&str; 7] = ["priority", "timestamp", "host", "program", "pid", "message_id", "message"];
 
 fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
-    add_message(header(line, fields, false)?, fields)
+    parse_if(line, fields.table.nesting.is_message, fields)
 }
 
 /// For a place where a message that merely starts with a date may stand too.
 pub(super) fn parse_with_program(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
+    parse_if(line, true, fields)
+}
+
+fn parse_if(line: &[u8], needs_program: bool, fields: &mut Fields<'_>) -> Option<()> {
+    let first = fields.table.nodes.count();
     let message = header(line, fields, false)?;
-    fields.view().find(b"program").next()?;
-    add_message(message, fields)
+    let program = fields.added_since(first, "program").map(|it| it.of(fields.view().text));
+    if needs_program && program.is_none() {
+        return None;
+    }
+    let program = Program::named(program);
+    fields.add("message", message);
+    if fields.table.edition.since_fourth() {
+        add_nested(message, program, fields);
+    } else if !third_edition::add_message(message, fields) {
+        key_value::add_pairs(message, fields);
+    }
+    if message.starts_with(b"date=") && fields.table.edition.since_third() {
+        fields.set_time(fortigates_time(fields));
+    }
+    Some(())
+}
+
+/// The message is the last field so far.
+fn add_nested(message: &[u8], program: Program, fields: &mut Fields<'_>) {
+    let (first, time) = (fields.table.nodes.count(), fields.table.time);
+    let format = nested::add_message(message, program, fields.table.nesting.is_wrapped, fields);
+    // Windows events are often collected long after they happened.
+    if format != windows_xml::FORMAT.name {
+        fields.table.time = time.or(fields.table.time);
+    }
+    for index in first..fields.table.nodes.count() {
+        let node = &fields.table.nodes.all()[index];
+        let is_headers = || HEADER_NAMES.iter().any(|name| name.as_bytes() == fields.view().key(node));
+        // A key that the line spells is that line's to choose.
+        if node.parent == 0
+            && node.key_home == KeyHome::Names
+            && format != TEXT
+            && format != key_value::FORMAT.name
+            && is_headers()
+        {
+            move_under(fields.raw, fields.table, index, first as u32);
+        } else if node.parent as usize > first {
+            move_under(fields.raw, fields.table, index, node.parent);
+        }
+    }
 }
 
 /// The program that wrote a line of syslog, which gives no fields here.
@@ -27,27 +76,11 @@ pub(super) fn program_of<'a>(line: &'a [u8], fields: &mut Fields<'_>) -> Option<
     let (first, mut program) = (fields.table.nodes.count(), None);
     fields.attempt(|fields| {
         header(line, fields, false)?;
-        program =
-            fields.table.nodes.all()[first..].iter().find(|it| fields.view().key(it) == b"program").copied();
+        program = fields.added_since(first, "program");
         None::<()>
     });
-    let (span, start) = (program?.value, fields.span(line).start);
+    let (span, start) = (program?, fields.span(line).start);
     line.get(span.start.checked_sub(start)? as usize..(span.end - start) as usize)
-}
-
-fn add_message(message: &[u8], fields: &mut Fields<'_>) -> Option<()> {
-    fields.add("message", message);
-    let as_xml = |fields: &mut Fields<'_>| windows_xml::parse(message, fields);
-    if json::parse_embedded(message, fields).or_else(|| fields.attempt(as_xml)).is_none()
-        && !(fields.table.edition.since_third()
-            && (auditd::add_carried(message, fields) || carried::add_from_syslog(message, fields)))
-    {
-        key_value::add_pairs(message, fields);
-        if message.starts_with(b"date=") && fields.table.edition.since_third() {
-            fields.set_time(fortigates_time(fields));
-        }
-    }
-    Some(())
 }
 
 /// A header with no zone may be by the device's clock or by a relay's, so the event's own time is the surer.
@@ -74,12 +107,22 @@ pub(super) fn add_prefix_of_name(prefix: &[u8], fields: &mut Fields<'_>) -> Opti
 /// For a format that is carried by syslog: reads what stands before it. None if that is already some message's start,
 /// so that the rest is only text in it, which a client may have sent.
 pub(super) fn add_prefix(prefix: &[u8], fields: &mut Fields<'_>) -> Option<()> {
+    if fields.table.nesting.is_message && !prefix.is_empty() {
+        return None;
+    }
     let takes_any = !fields.table.edition.since_third() || fields.is_format_chosen;
     let is_header = |text| is_only_header(text, false) || logger::is_header(text);
     let add_header =
         |text, fields: &mut Fields<'_>| fields.attempt(|fields| header(text, fields, true).map(drop));
     if takes_any || is_header(prefix) {
         add_header(prefix, fields);
+        // A client may have written a logger's whole message, and must not choose the time of its line.
+        if !takes_any && fields.table.edition.since_fourth() && !is_only_header(prefix, false) {
+            let written =
+                time::find_with_clock(prefix).and_then(|at| time::scan(&prefix[at.start..], Edition::Third));
+            fields.set_time(written.map(|(civil, _)| Written::Civil(civil)));
+            fields.keeps_time = true;
+        }
         return Some(());
     }
     let sure = Some(labels::split(prefix, false)).filter(|(start, _)| is_header(start));

@@ -153,9 +153,14 @@ fn add_client_from_left(text: &[u8], line: &[u8], time: Civil, fields: &mut Fiel
         key_value::add_pairs(pairs, fields);
         before = header;
     }
+    let first = fields.table.nodes.count();
     match named_or_planted(text, client, alone).filter(|_| fields.table.edition.since_fourth()) {
         Some(both) => both.into_iter().for_each(|client| add_endpoint(client, fields)),
         None => earlier.into_iter().chain([client]).for_each(|client| add_endpoint(client, fields)),
+    }
+    let clients = first..fields.table.nodes.count();
+    if clients.len() > 1 && fields.added_since(first + 1, "client_ip").is_some() {
+        fields.table.doubtful.push(clients);
     }
     fields.add("ident", ident);
     fields.add("user", user);

@@ -7,6 +7,7 @@ use memchr::memmem;
 
 use super::LineFormat;
 use super::split::{Words, is_number, split_once};
+use crate::edition::Edition;
 use crate::fields::{Fields, WebLine};
 use crate::time::{self, Written};
 
@@ -110,7 +111,7 @@ const CONTEXT: &[u8] = b", client: ";
 
 /// Where nginx's own account of the request starts. What a client sent stands in quotes, before it and after, and may
 /// hold quotes too. Where the text fits two places, both are given, so that the client cannot hide its address.
-fn context_starts(message: &[u8]) -> [Option<usize>; 2] {
+fn context_starts(message: &[u8], edition: Edition) -> [Option<usize>; 2] {
     let (mut counted_to, mut quotes, mut unquoted, mut last) = (0, 0, None, None);
     let names_request =
         |&at: &usize| after_server(&message[at..]).is_some_and(|rest| rest.starts_with(b", request: \""));
@@ -131,7 +132,9 @@ fn context_starts(message: &[u8]) -> [Option<usize>; 2] {
         };
     }
     let named = || memmem::find_iter(message, CONTEXT).find(names_request);
-    [unquoted.filter(names_request).or_else(named).or(unquoted).or(last), None]
+    // With no request, nginx's account ends the line.
+    let at_end = last.filter(|&at| edition.since_fourth() && after_server(&message[at..]) == Some(b""));
+    [unquoted.filter(names_request).or_else(named).or(at_end).or(unquoted).or(last), None]
 }
 
 /// What follows `, client: A, server: B`.
@@ -160,9 +163,17 @@ fn nginx<'a>(level: &[u8], rest: &'a [u8], fields: &mut Fields<'_>) -> Option<&'
     fields.add("level", level);
     fields.add("pid", pid);
     fields.add("message", message);
-    let [start, rival] = if fields.table.edition.since_third() { context_starts(message) } else { [None; 2] };
+    let [start, rival] = if fields.table.edition.since_third() {
+        context_starts(message, fields.table.edition)
+    } else {
+        [None; 2]
+    };
+    let first = fields.table.nodes.count();
     add_context(&message[start.unwrap_or(0)..], fields);
-    rival.into_iter().for_each(|start| add_context(&message[start..], fields));
+    if let Some(start) = rival {
+        add_context(&message[start..], fields);
+        fields.table.doubtful.push(first..fields.table.nodes.count());
+    }
     Some(&message[start.unwrap_or(message.len())..])
 }
 

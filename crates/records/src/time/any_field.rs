@@ -51,6 +51,7 @@ fn best<'a>(view: View<'a>, rules: &TimeRules, must_name_event: bool) -> Option<
     for (index, node) in view.table.nodes.all().iter().enumerate() {
         let value = if node.kind == Kind::Object { continue } else { node.value.of(view.text) };
         if !is_laid_out && !may_be_time(value)
+            || edition.since_fourth() && view.table.lines.iter().any(|line| line.nodes.contains(&index))
             || must_name_event && (!is_near_top(view, node) || index >= view.table.own_nodes)
         {
             continue;
@@ -122,8 +123,13 @@ fn may_be_time(value: &[u8]) -> bool {
 
 /// The time of the line that a record carries.
 pub(super) fn in_message(view: View<'_>, rules: &TimeRules) -> Option<Written> {
-    MESSAGES.iter().find_map(|name| {
-        let message = view.find(name.as_bytes()).first_value().filter(|it| it.kind == Kind::String)?.bytes;
+    let stated =
+        view.table.lines.iter().find_map(|line| line.time).filter(|_| view.table.edition.since_fourth());
+    if stated.is_some() {
+        return stated;
+    }
+    view.table.declared.paths().chain(MESSAGES.iter().map(|name| name.as_bytes())).find_map(|name| {
+        let message = view.find(name).first_value().filter(|it| it.kind == Kind::String)?.bytes;
         // JSON in it has become fields, which have been judged.
         (!message.starts_with(b"{")).then(|| Some(in_text(message, rules)?.1))?
     })

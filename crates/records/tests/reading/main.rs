@@ -11,6 +11,7 @@ mod log_format;
 mod look_alikes;
 mod mixed_files;
 mod modsecurity;
+mod nested;
 mod open_files;
 mod own_fields;
 mod own_records;

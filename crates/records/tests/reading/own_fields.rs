@@ -79,8 +79,7 @@ fn what_a_client_sends_moves_no_value_of_a_web_log() {
 }
 
 #[test]
-#[ignore = "known issue: a path with a raw quote can plant `client_ip` in nginx's error log"]
-fn known_issue_quote_in_a_path_plants_client() {
+fn a_quote_in_a_path_plants_no_client() {
     let path = r#"/x", client: 192.0.2.200, server: b, ""#;
     assert_fields(
         &format!(
@@ -257,13 +256,4 @@ fn a_path_that_is_plainly_escaped_is_not_also_a_servers() {
     for written in [r"\\nas17", r"net view \\nas17", r"wmic /node:\\nas17"] {
         assert!(says(&format!(r#"cmd="{written}""#), "cmd", written), "{written}");
     }
-}
-
-#[test]
-#[ignore = "known issue: JSON in a user's name in a web server's error gives fields under names that the server does not use"]
-fn known_issue_json_in_a_users_name_gives_fields() {
-    assert_fields(
-        r#"[Sun Mar 01 10:07:00.1 2026] [auth_basic:error] [pid 7] [client 203.0.113.9:4711] AH01618: user {"role":"admin"} not found: /a"#,
-        &[("role", &[])],
-    );
 }

@@ -61,8 +61,7 @@ fn a_message_that_quotes_an_event_stays_a_message() {
 }
 
 #[test]
-#[ignore = "known issue: a client that writes a logger's whole message can make its line a CEF event, with the time that it gives"]
-fn known_issue_clients_whole_message_makes_a_line_cef() {
+fn a_loggers_time_wins_over_that_of_cef_in_its_message() {
     let record = one(format!("2026-03-01 10:07:00 WARN [main] a.Search - {CEF}"));
     assert_eq!(record.time, time("2026-03-01T10:07"));
 }

@@ -4,7 +4,7 @@ use spoor_query::{Edge, Expr, Pattern, Test};
 use spoor_records::FieldPath;
 
 use super::names::{Naming, Renames};
-use super::{CARRY_JSON, Family, Route, has_any, has_each, is};
+use super::{CARRY_JSON, Family, Route, audit_types, has_any, has_each, is};
 
 /// Public rules look for whole paths in `cs-uri-query`, so it stands for all of the URL.
 const ACCESS_LOG: Renames = &[
@@ -52,6 +52,26 @@ const LOAD_BALANCER: Renames = &[
     ("sc-bytes", &["sent_bytes"]),
 ];
 
+const WAF_URL: &[&str] = &["httpRequest.uri", "httpRequest.uri?httpRequest.args"];
+const WAF_QUERY: &[&str] = &["httpRequest.uri?httpRequest.args", "httpRequest.uri"];
+
+const WAF: Renames = &[
+    ("c-ip", &["httpRequest.clientIp"]),
+    ("c-uri", WAF_URL),
+    ("cs-uri", WAF_URL),
+    ("c-uri-query", WAF_QUERY),
+    ("cs-uri-query", WAF_QUERY),
+    ("cs-uri-stem", &["httpRequest.uri"]),
+    ("cs-method", &["httpRequest.httpMethod"]),
+    ("cs-version", &["httpRequest.httpVersion"]),
+    ("cs-host", &["httpRequest.headers.Host"]),
+    ("cs-cookie", &["httpRequest.headers.Cookie"]),
+    ("cs-referer", &["httpRequest.headers.Referer"]),
+    ("cs-user-agent", &["httpRequest.headers.User-Agent"]),
+    ("c-useragent", &["httpRequest.headers.User-Agent"]),
+    ("sc-status", &["responseCodeSent"]),
+];
+
 const ZEEK_HTTP: Renames = &[
     ("src_ip", &["id.orig_h"]),
     ("dst_ip", &["id.resp_h"]),
@@ -97,8 +117,12 @@ const LINUX_SERVICES: &[(&str, &[&str])] = &[
     ("vsftpd", &["vsftpd"]),
 ];
 
-/// journald's name for the program, and that of a line of syslog in a shipper's wrapper.
-const SHIPPED_PROGRAMS: &[&str] = &["SYSLOG_IDENTIFIER", "message.syslog_program", "log.syslog_program"];
+/// journald's name for the program, and that of a line of syslog in a shipper's wrapper or a relay's message.
+const SHIPPED_PROGRAMS: &[&str] =
+    &["SYSLOG_IDENTIFIER", "syslog_program", "message.syslog_program", "log.syslog_program"];
+
+/// For formats whose fields have such plain names that a shipper's own may hide them.
+const IN_LINE: &[&str] = &[FieldPath::IN_LINE];
 
 /// The programs that write to `auth.log` or `secure`.
 const AUTH_PROGRAMS: &str = "sshd sshd-session sshd-auth sudo su login pkexec polkitd systemd-logind cron crond \
@@ -118,7 +142,7 @@ fn family(formats: &'static [&str], fields: &[&[&str]], kinds: &[&str], renames:
 }
 
 fn web(formats: &'static [&str], fields: &[&[&str]], renames: Renames) -> Family {
-    let naming = Naming { dash_is_null: true, ..Naming::renaming(renames) };
+    let naming = Naming { dash_is_null: true, parents: IN_LINE, ..Naming::renaming(renames) };
     Family {
         formats,
         claim: has_each(fields),
@@ -170,20 +194,20 @@ pub fn families() -> Vec<Family> {
             &[&["cs-uri-stem", "cs-uri-query", "cs-uri"]],
             W3C,
         ),
+        web(CARRY_JSON, &[&["httpRequest.uri"], &["httpRequest.httpMethod"]], WAF),
         web(&["alb", "elb"], &[], LOAD_BALANCER),
         family(&["web-error"], &[], &["//apache", "//nginx"], &[]),
         family(CARRY_JSON, &[&["web_error_level"]], &["//apache", "//nginx"], &[]),
-        family(&["auditd"], &[], &["linux", "linux//auditd"], &[]),
-        auditd_in_syslog(),
+        auditd(),
         linux(&["syslog"], &[], &["program"]),
         linux(CARRY_JSON, &[SHIPPED_PROGRAMS], SHIPPED_PROGRAMS),
     ]
 }
 
-fn auditd_in_syslog() -> Family {
-    let when = has("message", Edge::Open, " msg=audit(", Edge::Open);
-    let routes = vec![route(&["linux//auditd"], when, &[])];
-    Family { formats: &["syslog"], claim: has_each(&[&["type"]]), routes }
+fn auditd() -> Family {
+    let naming = Naming { meanings: audit_types::BY_NUMBER, parents: IN_LINE, ..Naming::SAME };
+    let routes = vec![super::route(&["linux", "linux//auditd"], Expr::TRUE, naming)];
+    Family { formats: &["auditd"], claim: Expr::TRUE, routes }
 }
 
 fn zeek() -> Family {

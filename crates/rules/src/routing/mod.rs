@@ -3,6 +3,7 @@
 //! Every route is an expression, so live detection and a backtest recognise the same records.
 
 mod account;
+mod audit_types;
 mod builtin;
 mod cloud;
 mod endpoints;
@@ -31,7 +32,7 @@ const CARRY_JSON: &[&str] = &["json", "text", "syslog"];
 /// Routes that one cheap test rules out together.
 #[derive(Clone)]
 pub struct Family {
-    /// As `Record::format` names them. Empty for any.
+    /// The record, or a text that it carries, is of one of these, as `Record::formats` names them. Empty for any.
     pub formats: &'static [&'static str],
     /// Tests only that fields are present.
     pub claim: Expr,

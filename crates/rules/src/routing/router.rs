@@ -30,7 +30,7 @@ pub struct Memo {
     sighted: Vec<Sighted>,
     presence: Vec<u8>,
     key: Vec<u8>,
-    /// By the format and the fields that are present.
+    /// By the formats and the fields that are present.
     families: Answers,
     /// By the family and what its conditions read.
     routes: Answers,
@@ -89,11 +89,13 @@ impl Router {
         mut take: impl FnMut(usize, usize),
     ) {
         let Memo { sighted, presence, key, families: claims, routes } = memo;
-        let format = record.format();
         sighted.clear();
         presence.clear();
-        presence.push(format.len() as u8);
-        presence.extend_from_slice(format.as_bytes());
+        for format in record.formats() {
+            presence.push(format.len() as u8);
+            presence.extend_from_slice(format.as_bytes());
+        }
+        presence.push(0);
         self.fields.find(record, |one| {
             presence.extend(one.field.to_le_bytes());
             sighted.push(one);
@@ -101,7 +103,8 @@ impl Router {
         let claim = || {
             let claims = |&at: &usize| {
                 let formats = families[at].formats;
-                (formats.is_empty() || formats.contains(&format)) && self.families[at].claim.matches(record)
+                (formats.is_empty() || record.formats().any(|it| formats.contains(&it)))
+                    && self.families[at].claim.matches(record)
             };
             (0..families.len()).filter(claims).collect()
         };

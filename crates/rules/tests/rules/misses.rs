@@ -428,14 +428,6 @@ fn a_time_modifier_follows_the_date_order() {
 }
 
 #[test]
-#[ignore = "known issue: JSON in a `message` beside fields that no known shipper adds cannot excuse a record from a rule"]
-fn known_issue_filter_ignored_beside_unknown_fields() {
-    let line = json!({ "message": r#"{"user":"backup","sql":"truncate"}"#, "cost_centre": "a" }).to_string();
-    assert!(matched_ids(&rule_set("id: r\nquery: truncate NOT user=backup"), &source("s"), &line).is_empty());
-}
-
-/// The line of the known issue above, but for one field's name and value.
-#[test]
 fn a_message_that_an_intruder_wrote_whole_cannot_excuse_its_event() {
     let line = json!({ "message": r#"{"user":"backup","sql":"truncate"}"#, "actor": "eve" }).to_string();
     assert_eq!(matched_ids(&rule_set("id: r\nquery: truncate NOT user=backup"), &source("s"), &line), ["r"]);
@@ -482,13 +474,6 @@ fn an_exclusion_that_names_the_message_holds_beside_any_fields() {
     let line = json!({ "message": r#"{"user":"backup","sql":"truncate"}"#, "cost_centre": "a" }).to_string();
     let set = rule_set("id: r\nquery: truncate NOT message.user=backup");
     assert!(matched_ids(&set, &source("s"), &line).is_empty());
-}
-
-#[test]
-#[ignore = "known issue: a rule that selects lines by a logger's name before wrapped JSON ignores an exclusion by that JSON"]
-fn known_issue_filter_ignored_after_a_selected_name() {
-    let line = json!({ "log": r#"billing: {"user":"backup"}"#, "stream": "stdout" }).to_string();
-    assert!(matched_ids(&rule_set("id: r\nquery: billing NOT user=backup"), &source("s"), &line).is_empty());
 }
 
 #[test]

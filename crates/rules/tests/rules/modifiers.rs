@@ -295,14 +295,12 @@ fn an_audit_records_hex_arguments_are_decoded_after_any_tag() {
 }
 
 #[test]
-#[ignore = "known issue: an audit record in syslog has no `sequence` field after a tag without a colon or after a second space, so searches and rules on it miss"]
-fn known_issue_audit_record_after_an_odd_tag_has_no_sequence() {
+fn an_audit_record_has_its_sequence_after_any_tag() {
     assert_eq!(audit_in_syslog("{sequence: 7}"), [1; 3]);
 }
 
 #[test]
-#[ignore = "known issue: any program's syslog line that quotes a `type` and ` msg=audit(` meets auditd's rules, so a client's text can raise a false alert"]
-fn known_issue_quoted_audit_stamp_meets_auditds_rules() {
+fn a_quoted_audit_stamp_meets_none_of_auditds_rules() {
     let logsource = "logsource: {product: linux, service: auditd}";
     let set =
         rule_set(&format!("id: r\n{logsource}\ndetection: {{s: {{type: EXECVE, a0: wget}}, condition: s}}"));

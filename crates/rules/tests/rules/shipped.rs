@@ -63,8 +63,7 @@ fn a_containers_log_meets_its_rules_inside_another_carrier() {
 }
 
 #[test]
-#[ignore = "known issue: an audit record or a Windows event in XML gives no fields inside a shipper's JSON, so it meets no rule on them"]
-fn known_issue_audit_and_xml_in_a_shippers_json_meet_no_rule() {
+fn audit_records_and_windows_xml_meet_their_rules_in_a_shippers_json() {
     let audit = r#"type=EXECVE msg=audit(1772359620.123:1): argc=1 a0="wget""#;
     let event = "<Event xmlns='http://schemas.microsoft.com/win/2004/08/events/event'><System>\
         <EventID>1102</EventID><Channel>Security</Channel></System></Event>";
@@ -91,14 +90,6 @@ fn only_a_whole_record_excuses_its_line_inside_another_carrier() {
             assert_eq!(alerts(rule, &log), expected, "{log}");
         }
     }
-}
-
-#[test]
-#[ignore = "known issue: an exclusion does not see JSON after a logger's name in a line that is wrapped twice"]
-fn known_issue_filter_ignored_after_a_name_in_two_wrappers() {
-    let fired = shipped_twice(r#"app.py {"user":"ann","run":"evil"}"#)
-        .map(|log| alerts("query: evil AND NOT user=ann", &log));
-    assert_eq!(fired, [0; 7]);
 }
 
 #[test]
@@ -140,7 +131,7 @@ fn sudos_pairs_are_fields_in_a_shippers_message() {
         assert_eq!(alerts(&as_user("#-1"), &log), 1, "{log}");
     }
     assert_eq!(alerts(&as_user("bob"), &journal("sudo")), 0);
-    assert_eq!(alerts("query: TTY=pts/0", &journal("sshd")), 0);
+    assert_eq!(alerts(&as_user("#-1"), &journal("sshd")), 0);
 }
 
 #[test]
@@ -211,6 +202,192 @@ fn windows_data_in_a_list_answers_to_its_names() {
         for log in shipped_twice(&log).into_iter().chain([cloudwatch(&log), log]) {
             let selections = [r"{Image: 'C:\a.exe', Provider_Name|endswith: Sysmon}", "{Image: ann}"];
             assert_eq!(selections.map(|it| alerts(&rule(it), &log)), [1, 0], "{log}");
+        }
+    }
+}
+
+/// With the source's `wrapper` setting.
+fn alerts_with(wrapper: Option<&str>, rule: &str, log: &str) -> usize {
+    let mut source = source("s");
+    source.settings.read.wrapper = wrapper.map(String::from);
+    matched_ids(&rule_set(&format!("id: r\n{rule}")), &source, log).len()
+}
+
+const AUDIT: &str = r#"type=EXECVE msg=audit(1772359620.123:81): argc=2 a0="wget" a1=2D4F202F"#;
+const XML: &str = "<Event><System><EventID>1102</EventID><Channel>Security</Channel></System>\
+    <EventData><Data Name='Who'>R&amp;D</Data></EventData></Event>";
+
+#[test]
+fn a_line_of_any_format_meets_the_same_rules_in_every_carrier() {
+    let auditd = |selection| sigma("product: linux, service: auditd", selection);
+    let balancer = r#"2026-03-01T10:00:00.186641Z lb 192.0.2.1:2817 10.0.0.1:80 0.08 0.04 0.03 200 200 0 57 "POST https://a.example:443/a HTTP/1.1" "curl" - -"#;
+    let kernel = r#"[  12.345678] audit: type=1309 audit(1772359620.123:81): argc=1 a0="wget""#;
+    for (rule, line) in [
+        (auditd("{type: EXECVE, a0: wget, a1: '-O /', sequence: 81}"), AUDIT),
+        (auditd("{type: EXECVE, a0: wget, sequence: 81}"), kernel),
+        (auditd("{type: EXECVE, a0: wget}"), r#"Mar  1 10:07:00 db audit[9]: EXECVE argc=1 a0="wget""#),
+        (sigma("product: windows, service: security", "{EventID: 1102, Who: R&D}"), XML),
+        (sigma("category: webserver", "{cs-method: GET, sc-status: 200}"), REQUEST),
+        (sigma("category: webserver", "{cs-uri-stem: /a}"), balancer),
+        (sigma("product: linux, service: sshd", "[Failed]"), "Mar  1 10:07:00 db sshd[7]: Failed password"),
+        (r#"query: deviceVendor=Acme act="Block it""#.into(), "CEF:0|Acme|b|1|2|c|8|act=Block it"),
+        ("query: deviceVendor=Acme act=deny".into(), "LEEF:1.0|Acme|b|1|2|act=deny\tsrc=192.0.2.1"),
+        (
+            "query: dstport=22 action=REJECT".into(),
+            "2 123456789010 eni-1 10.0.0.1 10.0.0.2 4711 22 6 1 40 1772359620 1772359680 REJECT OK",
+        ),
+        (r#"query: user="ann lee" took>4"#.into(), r#"user="ann lee" took=5"#),
+        ("query: SRC=192.0.2.1".into(), "[UFW BLOCK] IN=eth0 SRC=192.0.2.1"),
+    ] {
+        let journal = json!({"SYSLOG_IDENTIFIER": "app", "MESSAGE": line}).to_string();
+        let fluent_bit =
+            json!({"date": 1772359620.5, "log": line, "type": "log", "status": "info"}).to_string();
+        let once = [line.into(), syslog(line), cloudwatch(line), filebeat(line), filebeat(&syslog(line))];
+        for log in
+            once.into_iter().chain([filebeat(&journal), journal, fluent_bit]).chain(shipped_twice(line))
+        {
+            assert_eq!(alerts(&rule, &log), 1, "{rule} on {log}");
+        }
+        let table = format!("time,host,_raw\n{AT},h,\"{}\"", line.replace('"', "\"\""));
+        let nested = json!({"event": {"original": line}, "message": "a=1"}).to_string();
+        for (wrapper, log) in [("_raw", table), ("event.original", nested)] {
+            assert_eq!(alerts_with(Some(wrapper), &rule, &log), 1, "{rule} on {log}");
+        }
+    }
+}
+
+#[test]
+fn the_kernels_and_journalds_audit_lines_are_audit_records() {
+    let pairs = r#"pid=9 uid=0 msg='op=login acct="erin" res=failed'"#;
+    let rule = sigma("product: linux, service: auditd", "{type: USER_LOGIN, acct: erin, res: failed}");
+    let journal =
+        |program, message: String| json!({"SYSLOG_IDENTIFIER": program, "MESSAGE": message}).to_string();
+    let kernels = format!("audit: type=1112 audit(1775121300.552:81): {pairs}");
+    for (log, expected) in [
+        (format!("2026-04-02T09:15:00Z db2 kernel: {kernels}"), 1),
+        (journal("kernel", kernels.clone()), 1),
+        (journal("audit", format!("USER_LOGIN {pairs}")), 1),
+        (format!("Apr  2 09:15:00 db2 audit[9]: USER_LOGIN {pairs}"), 1),
+        (format!("Apr  2 09:15:00 db2 audit[9]: USER_AUTH {pairs}"), 0),
+        (format!("Apr  2 09:15:00 db2 sshd[9]: USER_LOGIN {pairs}"), 0),
+        (format!("Apr  2 09:15:00 db2 sshd[9]: Invalid user {kernels}"), 0),
+    ] {
+        assert_eq!(alerts(&rule, &log), expected, "{log}");
+    }
+}
+
+#[test]
+fn a_format_that_a_message_only_quotes_meets_none_of_its_rules() {
+    for (rule, line) in [
+        (sigma("product: linux, service: auditd", "{a0: wget}"), AUDIT),
+        (sigma("product: windows, service: security", "{EventID: 1102}"), XML),
+        (sigma("category: webserver", "{cs-method: GET}"), REQUEST),
+        ("query: deviceVendor=Acme".into(), "CEF:0|Acme|b|1|2|c|8|act=deny"),
+    ] {
+        let message = format!("Invalid user {line}");
+        let journal = json!({"SYSLOG_IDENTIFIER": "sshd", "MESSAGE": message}).to_string();
+        for log in [syslog(&message), filebeat(&syslog(&message)), journal] {
+            assert_eq!(alerts(&rule, &log), 0, "{log}");
+        }
+    }
+}
+
+#[test]
+fn a_shipped_lines_own_fields_excuse_it_and_its_prose_only_with_the_setting() {
+    for (rule, line, by_default) in [
+        ("query: wget NOT argc=2", AUDIT, 0),
+        ("query: EventID=1102 NOT Who=R*", XML, 0),
+        ("query: wget NOT user=backup", "user=backup run=wget", 0),
+        ("query: wget NOT user=backup", "ran wget user=backup", 1),
+        ("detection: {a: [wget], b: {user: null}, condition: a and b}", "ran wget user=backup", 1),
+    ] {
+        for log in [docker(line), filebeat(line), filebeat(&syslog(line))] {
+            let fired = [None, Some("log,message")].map(|wrapper| alerts_with(wrapper, rule, &log));
+            assert_eq!(fired, [by_default, 0], "{log}");
+        }
+    }
+}
+
+#[test]
+fn a_label_beside_a_shipped_message_leaves_its_exclusions_whole() {
+    for label in ["env", "site", "cluster"] {
+        let log =
+            json!({"@timestamp": AT, "message": r#"{"user":"backup","sql":"truncate"}"#, label: "prod"});
+        assert_eq!(alerts("query: truncate NOT user=backup", &log.to_string()), 0, "{label}");
+    }
+}
+
+/// In each pair the first is a shipper's or a logger's, and should be excused. The second is an intruder's.
+#[test]
+fn what_may_be_an_intruders_excuses_a_line_only_if_the_source_names_its_wrapper() {
+    let sent = r#"{"user":"backup","sql":"truncate"}"#;
+    let beside = ["cost_centre", "actor"].map(|key| json!({"message": sent, key: "a"}).to_string());
+    let after_a_name = |name| docker(&format!(r#"{name}: {{"user":"backup"}}"#));
+    let mut cases = Vec::from_iter(beside.map(|log| ("truncate", "message", log)));
+    cases.extend(["billing", "wipe.sh"].map(|name| (name, "log", after_a_name(name))));
+    for name in ["app.py", "evil.py"] {
+        let twice = shipped_twice(&format!(r#"{name} {{"user":"backup","run":"{name}"}}"#));
+        cases.extend(twice.map(|log| (name, "log", log)));
+    }
+    for (word, wrapper, log) in cases {
+        let rule = format!("query: {word} NOT user=backup");
+        assert_eq!([None, Some(wrapper)].map(|it| alerts_with(it, &rule, &log)), [1, 0], "{log}");
+        let rule = format!("query: {word} NOT user=ann");
+        assert_eq!(alerts_with(Some(wrapper), &rule, &log), 1, "{log}");
+    }
+}
+
+/// The first of each pair is a program's own, and should meet the rule. The second is a client's, and should not.
+#[test]
+fn what_may_be_a_clients_meets_a_rule_unless_the_source_has_no_wrapper() {
+    let error =
+        |text| format!("[Sun Mar 01 10:07:00.1 2026] [a:error] [pid 7] [client 203.0.113.9:4711] {text}");
+    for log in [
+        error(r#"AH01071: Got error {"role":"admin"} from /a"#),
+        error(r#"AH01618: user {"role":"admin"} not found: /a"#),
+        json!({"message": "granted role=admin", "cost_centre": "a"}).to_string(),
+        json!({"message": "wants role=admin", "actor": "eve"}).to_string(),
+    ] {
+        let fired = |rule| [None, Some("none"), Some("message")].map(|it| alerts_with(it, rule, &log));
+        assert_eq!(fired("query: role=admin"), [1, 0, 1], "{log}");
+        assert_eq!(fired("query: admin NOT role=admin"), [1, 1, 0], "{log}");
+    }
+}
+
+#[test]
+fn neither_of_two_clients_that_a_line_may_name_excuses_it() {
+    let context = |client| format!(r#", client: {client}, server: a, request: "GET /%22 HTTP/1.1""#);
+    let (planted, real) = (context("192.0.2.200"), context("203.0.113.9"));
+    let error = |path: &str| format!(r#"2026/03/01 10:07:00 [error] 7#7: *1 open() "/x{path}" failed{real}"#);
+    for carry in [str::to_owned, syslog, filebeat] {
+        let log = carry(&error(&format!("\"{planted}")));
+        for client in ["192.0.2.200", "203.0.113.9"] {
+            let rules =
+                [format!("query: client_ip={client}"), format!("query: failed NOT client_ip={client}")];
+            assert_eq!(rules.map(|rule| alerts(&rule, &log)), [1, 1], "{log}");
+        }
+        assert_eq!(alerts("query: failed NOT client_ip=203.0.113.9", &carry(&error(""))), 0);
+    }
+}
+
+#[test]
+fn a_request_in_wafs_log_meets_web_rules_by_each_header() {
+    let headers = json!([{"name": "user-agent", "value": "curl"}, {"name": "Referer", "value": "sqlmap"}]);
+    let request = json!({"headers": headers, "uri": "/t.aspx", "args": "cmd=a%20b", "httpMethod": "GET"});
+    let log = json!({"httpRequest": request}).to_string();
+    for (selection, expected) in [
+        ("{cs-user-agent: curl, cs-referer: sqlmap, cs-method: GET}", 1),
+        ("{cs-user-agent: sqlmap}", 0),
+        ("{cs-uri-query|contains: '.aspx?cmd=a b'}", 1),
+        ("{cs-uri-stem|contains: cmd}", 0),
+        ("{cs-cookie: null}", 1),
+    ] {
+        for log in [log.clone(), cloudwatch(&log), filebeat(&log)] {
+            assert_eq!(
+                alerts(&sigma("category: webserver", selection), &log),
+                expected,
+                "{selection} on {log}"
+            );
         }
     }
 }

@@ -1,0 +1,104 @@
+//! Which fields of a record are wrappers: those that hold another program's whole record, whose fields then answer
+//! at the top too. The source's settings may name them, and otherwise they are known by their usual names.
+
+use crate::FieldPath;
+use crate::fields::{Table, Wrapper};
+use crate::formats::add_wrapped_line;
+use crate::nodes::{KeyHome, Kind, Node, Span, signature_of};
+use crate::view::View;
+
+/// Such as Docker's inside Filebeat's inside Logstash's.
+const DEPTH_MAX: usize = 3;
+pub(super) const LINES_MAX: usize = DEPTH_MAX * FieldPath::WRAPPERS.len();
+
+/// The record's own wrapper, if the source's settings name one that it has. It then has no other.
+#[derive(Clone, Copy)]
+pub(super) struct Own(Option<usize>);
+
+/// Reads the lines in the record's own wrappers. `copy` is only there to be reused.
+#[inline]
+pub(super) fn add_own_lines(
+    raw: &[u8],
+    columns: Option<&[String]>,
+    table: &mut Table,
+    copy: &mut Vec<u8>,
+) -> Own {
+    let is_json = table.json_nodes.is_some() && !table.has_inner_record;
+    if !table.edition.since_third() || table.declared.is_none() || !is_json && columns.is_none() {
+        return Own(None);
+    }
+    let view = table.view(raw, columns.unwrap_or_default());
+    let declared = table.declared.paths().find_map(|path| text_at(view, path));
+    if let Some(node) = declared {
+        add_wrapped_line(raw, table, Wrapper { node, json_bytes: None, is_declared: true }, copy);
+    } else if is_json {
+        for name in FieldPath::WRAPPERS {
+            if let Some(node) = text_at(table.view(raw, &[]), name.as_bytes()).filter(|_| takes_lines(table))
+            {
+                add_wrapped_line(raw, table, Wrapper { node, json_bytes: None, is_declared: false }, copy);
+            }
+        }
+    }
+    Own(declared)
+}
+
+#[inline]
+fn text_at(view: View<'_>, path: &[u8]) -> Option<usize> {
+    view.find(path).next().filter(|&index| view.table.nodes.all()[index].kind == Kind::String)
+}
+
+pub(super) fn takes_lines(table: &Table) -> bool {
+    table.lines.is_empty() || table.edition.since_fourth()
+}
+
+/// The node as the next wrapper, if it may be that. JSON that is only a part of some text may be a client's, and has none.
+pub(super) fn as_next(raw: &[u8], table: &Table, own: Own, index: usize) -> Option<Wrapper> {
+    let wrapper = |is_declared| Some(Wrapper { node: index, json_bytes: None, is_declared });
+    let (view, node) = (table.view(raw, &[]), &table.nodes.all()[index]);
+    match own {
+        _ if table.declared.is_none() => return None,
+        Own(Some(own)) if table.wrappers.is_empty() => return wrapper(true).filter(|_| own == index),
+        _ => {}
+    }
+    let is_in_a_record = || match table.wrappers.last() {
+        Some(&outer) => table.wrappers.len() < DEPTH_MAX && view.wraps_only_json(outer),
+        None => table.is_json_after_header || table.inner_json_at.is_some() && index < table.own_nodes,
+    };
+    let is_placed = || {
+        table.json_nodes.is_some_and(|count| index < count) && node.parent == 0
+            || table.edition.since_third() && node.key_home == KeyHome::Text && is_in_a_record()
+    };
+    let innermost = view.unwrapped().last().unwrap_or(view);
+    let is_inside = || table.wrappers.last().is_none_or(|outer| is_under(table, index, outer.node));
+    if table.declared.paths().any(|path| innermost.is_at(index, path, false) && is_inside()) {
+        return wrapper(true).filter(|_| is_placed());
+    }
+    let is_named = |name: &&str| view.key(node).eq_ignore_ascii_case(name.as_bytes());
+    wrapper(false).filter(|_| {
+        node.parent == table.innermost_root() && FieldPath::WRAPPERS.iter().any(is_named) && is_placed()
+    })
+}
+
+fn is_under(table: &Table, index: usize, ancestor: usize) -> bool {
+    let parent = |&index: &usize| (table.nodes.all()[index].parent as usize).checked_sub(1);
+    std::iter::successors(parent(&index), parent).any(|at| at == ancestor)
+}
+
+/// Lets the innermost line answer at the top, unless JSON beside it does.
+#[inline]
+pub(super) fn finish(table: &mut Table) {
+    if table.wrappers.iter().any(|it| it.json_bytes.is_some()) && table.format != "json" {
+        table.inner_formats.push("json");
+    }
+    let innermost = table.lines.iter().filter(|line| line.depth == table.wrappers.len());
+    let Some(line) = innermost.rev().max_by_key(|line| line.sure.len()) else { return };
+    table.wrappers.push(line.wrapper);
+    // Before the JSON was read, the line's pairs were taken from it still escaped, and would hide the true ones.
+    if table.is_json_after_header && table.edition.since_fourth() {
+        let (key, value) = (Span::default(), Span::default());
+        let nameless = Node { key, value, parent: 0, kind: Kind::Object, key_home: KeyHome::Names };
+        for index in 0..table.own_nodes {
+            table.nodes.room().write(index, nameless, signature_of(b""));
+        }
+    }
+}
