@@ -3,7 +3,7 @@
 use super::csv_header::{self, is_blank, renamed, shape};
 use super::header::{CSV, Head, Header, HeaderFormat, HeaderLine};
 use super::split::{Quoting, cells, first_cell, split_once, with_name};
-use super::{decimal_comma, key_value};
+use super::{key_value, spelt_numbers};
 use crate::edition::Edition;
 use crate::fields::Fields;
 
@@ -112,10 +112,10 @@ pub(super) fn parse(header: &Header, row: &[u8], fields: &mut Fields<'_>) {
     let edition = fields.table.edition;
     let has_backslashes = edition.since_third() && header.escapes_with_backslashes(row);
     let quoting = if has_backslashes { Quoting::Backslash } else { Quoting::usual(edition) };
-    if edition.since_fourth() && decimal_comma::may_be_in(header, row) {
+    if edition.since_fourth() && spelt_numbers::may_be_in(header, row) {
         for (position, cell) in cells(row, header.delimiter, quoting).enumerate() {
             with_name(&header.columns, position, |name| {
-                if !decimal_comma::add(header, position, name, cell.bytes, fields) {
+                if !spelt_numbers::add(header, position, name, cell.bytes, fields) {
                     cell.add_to(fields, name);
                 }
             });

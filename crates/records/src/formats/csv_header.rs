@@ -4,7 +4,7 @@ use std::net::IpAddr;
 
 use super::header::{Head, Header};
 use super::split::{self, Cell, Quoting};
-use super::{decimal_comma, is_log_line, key_value, starts_json};
+use super::{is_log_line, key_value, spelt_numbers, starts_json};
 use crate::decode::code_page;
 use crate::edition::Edition;
 use crate::{limits, time};
@@ -324,7 +324,10 @@ fn header_at(head: &Head<'_>, index: usize) -> (Header, usize) {
     let first_row = head.lines.get(index + 1).map_or(line.end, |row| row.start);
     let names = code_page::decode(names);
     let header = Header::new(delimiter, row(&names, delimiter).into_iter());
-    (Header { lists: decimal_comma::lists(head, &header, first_row as usize), ..header }, first_row as usize)
+    (
+        Header { unusual: spelt_numbers::unusual_columns(head, &header, first_row as usize), ..header },
+        first_row as usize,
+    )
 }
 
 fn could_be_title(line: &[u8], is_expected: bool) -> bool {

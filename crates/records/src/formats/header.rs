@@ -4,7 +4,7 @@ use fearless_simd::dispatch;
 use serde::{Deserialize, Serialize};
 
 use super::split::with_name;
-use super::{HEADER_FORMATS, decimal_comma, w3c};
+use super::{HEADER_FORMATS, spelt_numbers, w3c};
 use crate::edition::Edition;
 use crate::fields::Fields;
 use crate::limits;
@@ -54,8 +54,8 @@ pub(crate) struct Header {
     pub format: u8,
     pub delimiter: u8,
     pub columns: Vec<String>,
-    /// The positions of the columns that hold several values.
-    pub lists: Vec<u16>,
+    /// The positions of the columns that are read otherwise, rising: Zeek's sets, and those of `spelt_numbers`.
+    pub unusual: Vec<u16>,
     pub log_type: Option<String>,
 }
 
@@ -169,7 +169,7 @@ impl Header {
     /// Whether a value of the row may be spelt otherwise than it is written, although no escape shows that.
     #[inline]
     pub fn may_respell(&self, row: &[u8]) -> bool {
-        decimal_comma::may_be_in(self, row) || w3c::may_double_quotes(self, row)
+        spelt_numbers::may_be_in(self, row) || w3c::may_double_quotes(self, row)
     }
 
     pub fn parse(&self, line: &[u8], fields: &mut Fields<'_>) -> Option<&'static str> {

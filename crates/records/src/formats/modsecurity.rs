@@ -61,7 +61,9 @@ pub(super) fn starts_file(head: &Head<'_>) -> bool {
 
 /// None for a line that lies outside the entries.
 pub(super) fn parse(entry: &[u8], fields: &mut Fields<'_>) -> Option<()> {
-    let mut lines = entry.split(|&byte| byte == b'\n').map(<[u8]>::trim_ascii_end);
+    let line_end = if entry.contains(&b'\n') { b'\n' } else { b'\r' };
+    let all_lines = || entry.split(|&byte| byte == line_end).map(<[u8]>::trim_ascii_end);
+    let mut lines = all_lines();
     let id = Boundary::starting(lines.next()?)?;
     let (first, mut part, mut is_first_line) = (fields.table.nodes.count(), Boundary::FIRST_PART, true);
     for line in lines.filter(|line| !line.is_empty()) {
@@ -83,8 +85,8 @@ pub(super) fn parse(entry: &[u8], fields: &mut Fields<'_>) -> Option<()> {
     // Pairs and JSON in a body are fields too, but add no value to the server's own.
     let nodes = first..fields.table.nodes.count();
     let own = WebLine { nodes, is_request: false, clients_text_at: Some(u32::MAX), wrapper: None };
-    for line in entry.split(|&byte| byte == b'\n') {
-        key_value::each_pair(line.trim_ascii_end(), fields.table.edition, |key, value| {
+    for line in all_lines() {
+        key_value::each_pair(line, fields.table.edition, |key, value| {
             if own.admits(fields.view(), key, fields.span(key).start) {
                 value.add_to(fields, key);
             }

@@ -32,7 +32,7 @@ fn classify(header: &Header, line: &[u8], _: Edition) -> HeaderLine {
                 |name: &[u8]| [&b"set["[..], b"vector[", b"table["].iter().any(|kind| name.starts_with(kind));
             let types = (0..).zip(plain(types, header.delimiter).take(limits::COLUMNS));
             let lists = types.filter(|(_, name)| is_list(name)).map(|(index, _)| index).collect();
-            HeaderLine::Changes(Header { lists, ..header.clone() })
+            HeaderLine::Changes(Header { unusual: lists, ..header.clone() })
         }
         Some((b"path", path)) if path.len() <= 256 => HeaderLine::Changes(Header {
             log_type: Some(String::from_utf8_lossy(path).into()),
@@ -44,7 +44,7 @@ fn classify(header: &Header, line: &[u8], _: Edition) -> HeaderLine {
 
 fn parse(header: &Header, line: &[u8], fields: &mut Fields<'_>) {
     let has_escapes = memchr(b'\\', line).is_some();
-    let mut lists = header.lists.iter().peekable();
+    let mut lists = header.unusual.iter().peekable();
     for (index, value) in plain(line, header.delimiter).enumerate() {
         let is_list = lists.next_if(|&&list| usize::from(list) == index).is_some();
         let add = |fields: &mut Fields<'_>, value| match has_escapes {

@@ -41,14 +41,37 @@ fn a_table_with_semicolons_has_decimal_commas() {
         let rows = String::from_iter(rows.iter().map(|row| format!("2026-03-01 10:07:00;{row}\n")));
         read(format!("time;bytes;ports\n{rows}")).records
     };
-    let records = table(&["1500,5;80,443", "\"-1.500,25\";22,80,443", "12;22", "1,500;22", "1.5,5;22"]);
+    let records = table(&[
+        "1500,5;80,443",
+        "\"-1.500,25\";22,80,443",
+        "12;22",
+        "1,500;22",
+        "1.5,5;22",
+        "1\u{a0}500;22",
+        "1 500,5;22",
+        "192.168.100.200;22",
+    ]);
     let column = |name| Vec::from_iter(records.iter().flat_map(|it| values(it, name)));
-    assert_eq!(column("bytes"), ["1500.5", "-1500.25", "12", "1.500", "1.5,5"]);
+    assert_eq!(
+        column("bytes"),
+        ["1500.5", "-1500.25", "12", "1.500", "1.5,5", "1500", "1500.5", "192.168.100.200"]
+    );
     assert_eq!(column("ports")[..2], ["80,443", "22,80,443"]);
 
     let mut late = vec!["12;22"; 4000];
     late.push("0,5;22");
     assert_eq!(values(&table(&late)[4000], "bytes"), ["0.5"]);
+}
+
+#[test]
+fn a_column_has_thousands_if_one_of_its_first_cells_can_be_no_list() {
+    for shown in ["1,050", "1,500.25"] {
+        let rows = [("12,345,678", "80,443"), (shown, "22")];
+        let rows = rows.map(|(bytes, ports)| format!("2026-03-01 10:07:00,\"{bytes}\",\"{ports}\"\n"));
+        let records = read(format!("time,bytes,ports\n{}", rows.concat())).records;
+        assert_eq!([values(&records[0], "bytes"), values(&records[0], "ports")], [["12345678"], ["80,443"]]);
+        assert_eq!(values(&records[1], "bytes"), [shown.replace(',', "")]);
+    }
 }
 
 #[test]

@@ -23,7 +23,7 @@ fn entry(id: &str, body: &str) -> String {
 
 #[test]
 fn an_entry_has_the_fields_of_its_request() {
-    for (id, end) in [("a1b2c3d4", "\n"), ("-Xy12AbCd--", "\n"), ("a1b2c3d4", "\r\n")] {
+    for (id, end) in [("a1b2c3d4", "\n"), ("-Xy12AbCd--", "\n"), ("a1b2c3d4", "\r\n"), ("a1b2c3d4", "\r")] {
         let body = "user=root status=200\n{\"cmd\":\"id\",\"client_ip\":\"10.0.0.1\"}";
         let record = one(entry(id, body).replace('\n', end));
         let names = ["client_ip", "method", "uri", "vhost", "user_agent", "status", "verdict", "user", "cmd"];
