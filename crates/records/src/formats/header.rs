@@ -3,8 +3,8 @@
 use fearless_simd::dispatch;
 use serde::{Deserialize, Serialize};
 
+use super::HEADER_FORMATS;
 use super::split::with_name;
-use super::{HEADER_FORMATS, spelt_numbers, w3c};
 use crate::edition::Edition;
 use crate::fields::Fields;
 use crate::limits;
@@ -164,12 +164,6 @@ impl Header {
         }
         nodes.set_count(count + added);
         added
-    }
-
-    /// Whether a value of the row may be spelt otherwise than it is written, although no escape shows that.
-    #[inline]
-    pub fn may_respell(&self, row: &[u8]) -> bool {
-        spelt_numbers::may_be_in(self, row) || w3c::may_double_quotes(self, row)
     }
 
     pub fn parse(&self, line: &[u8], fields: &mut Fields<'_>) -> Option<&'static str> {

@@ -177,6 +177,14 @@ impl Layout {
     }
 }
 
+impl Header {
+    /// Whether a value of the row may be spelt otherwise than it is written, although no escape shows that.
+    #[inline]
+    pub fn may_respell(&self, row: &[u8]) -> bool {
+        spelt_numbers::may_be_in(self, row) || w3c::may_double_quotes(self, row)
+    }
+}
+
 pub(crate) fn check_name(format: Option<&str>) -> Result<(), ReadError> {
     let mut names = vec![JSON, TEXT, AZURE_FLOW, modsecurity::NAME];
     names.extend(
